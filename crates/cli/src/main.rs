@@ -1,0 +1,3 @@
+//! The `waterline` command.
+
+fn main() {}

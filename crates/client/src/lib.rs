@@ -1,0 +1,1 @@
+//! Transactions, routing, retries and scans.

@@ -1,0 +1,1 @@
+//! The manifest, Parquet writing, point reads and scans at a log position.

@@ -1,0 +1,1 @@
+//! The compute node: PostgreSQL supervision and the gateway of its backends.

@@ -1,0 +1,1 @@
+//! The manifest writer and the Iceberg REST catalog.

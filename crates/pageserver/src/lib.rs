@@ -1,0 +1,1 @@
+//! Row pages, row locks and cold reads.

@@ -1,0 +1,1 @@
+//! The DataFusion query server.

@@ -1,0 +1,1 @@
+//! Folding of the log into column files, and compaction.

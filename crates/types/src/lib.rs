@@ -1,0 +1,1 @@
+//! Log positions, schemas, and the key, row and log-record encodings.
