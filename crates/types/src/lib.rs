@@ -1,1 +1,22 @@
-//! Log positions, schemas, and the key, row and log-record encodings.
+//! Log positions, schemas, and the key, row and log-record encodings that every role shares.
+
+pub mod control;
+pub mod error;
+pub mod ids;
+pub mod key;
+pub mod record;
+pub mod row;
+pub mod schema;
+pub mod shard;
+pub mod varint;
+pub mod write_batch;
+
+pub use control::ControlState;
+pub use error::{Error, ErrorKind, Result};
+pub use ids::{Epoch, Lsn, NodeName, ProcessId, SequenceId, SessionId, TableId, TransactionId};
+pub use key::{Direction, KeyBuilder, KeyRange, SortOrder};
+pub use record::{Commit, Intent, Record};
+pub use row::{RowBuilder, RowReader, RowVersion, Value};
+pub use schema::{Column, ColumnType, TableDescriptor};
+pub use shard::{SHARD_COUNT, ShardId, ShardSet};
+pub use write_batch::{Replaced, Write, WriteBatch, WriteBatchBuilder};

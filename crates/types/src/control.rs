@@ -1,0 +1,277 @@
+//! The control state: everything in the log except rows.
+//!
+//! It is a deterministic function of the log prefix. The leader calls [`ControlState::validate`] before it appends a
+//! record; every reader calls [`ControlState::apply`]. A reader of a filtered feed misses commits, so its
+//! `commit_lsn` and transaction outcomes are incomplete; the rest is exact.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::record::{
+    CatalogChange, Lease, LeaseHolder, SequenceDefinition, SequenceRange, SequenceState, SingletonRole, Watermark,
+};
+use crate::{
+    Commit, Epoch, Intent, Lsn, NodeName, ProcessId, Record, Result, SHARD_COUNT, SequenceId, SessionId,
+    TableDescriptor, TableId, TransactionId, error,
+};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControlState {
+    /// The last record applied.
+    pub lsn: Lsn,
+    /// The last commit.
+    pub commit_lsn: Lsn,
+    /// The last catalog change or `setval`.
+    pub schema_lsn: Lsn,
+    pub layout: Layout,
+    pub tables: BTreeMap<TableId, Arc<TableDescriptor>>,
+    pub sessions: BTreeMap<SessionId, Session>,
+    /// Undecided transactions that have intents in the log.
+    pub open_intents: BTreeMap<TransactionId, OpenIntents>,
+    pub sequences: BTreeMap<SequenceId, SequenceState>,
+    pub watermark: Watermark,
+    pub leases: BTreeMap<LeaseHolder, Lease>,
+    /// Positions below this one are not readable.
+    pub retention_floor: Lsn,
+}
+
+/// Which process serves what.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// The last record that changed the layout.
+    pub lsn: Lsn,
+    /// Indexed by shard.
+    pub shards: Vec<ShardPlacement>,
+    pub singletons: BTreeMap<SingletonRole, (ProcessId, Epoch)>,
+}
+
+impl Default for Layout {
+    fn default() -> Self {
+        Self { lsn: Lsn::ZERO, shards: vec![ShardPlacement::default(); SHARD_COUNT], singletons: BTreeMap::new() }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardPlacement {
+    pub replicas: Vec<NodeName>,
+    pub owner: Option<ProcessId>,
+    pub epoch: Epoch,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Session {
+    pub client_name: String,
+    /// The last decided transaction of each slot.
+    pub outcomes: BTreeMap<u32, SlotOutcome>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotOutcome {
+    pub sequence: u64,
+    /// The commit's LSN, or the reason for the abort.
+    pub result: Result<Lsn>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenIntents {
+    pub first_lsn: Lsn,
+    pub count: u32,
+}
+
+/// What the leader does with a proposed record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Append,
+    /// Append an abort record for the transaction instead, so that its locks and intents are released.
+    Abort(TransactionId, crate::Error),
+    /// Append nothing. Reply with this result once the records that it was derived from are committed.
+    Reply(Result<Lsn>),
+}
+
+impl ControlState {
+    pub fn validate(&self, record: &Record) -> Verdict {
+        let reject = |error| Verdict::Reply(Err(error));
+        match record {
+            Record::Commit(commit) => self.validate_transaction(commit.transaction, || self.validate_commit(commit)),
+            Record::Intent(intent) => self.validate_transaction(intent.transaction, || self.validate_intent(intent)),
+            Record::Abort { transaction, .. } => self.validate_transaction(*transaction, || Verdict::Append),
+            Record::AllocateSequence { sequence, definition, count } => {
+                match get_sequence_range(self.sequences.get(sequence), definition, *count) {
+                    Some(_) => Verdict::Append,
+                    None => reject(error!(SequenceExhausted, "sequence {sequence} has reached its limit")),
+                }
+            }
+            Record::SetLease { holder: LeaseHolder::Session(session), .. } if !self.sessions.contains_key(session) => {
+                reject(error!(SessionFenced, "session {session} is fenced"))
+            }
+            Record::SetLease { lease, .. } if lease.lsn < self.retention_floor => reject(error!(
+                SnapshotTooOld,
+                "snapshot too old: LSN {} is below the retention floor {}", lease.lsn, self.retention_floor
+            )),
+            _ => Verdict::Append,
+        }
+    }
+
+    fn validate_transaction(&self, transaction: TransactionId, validate_record: impl FnOnce() -> Verdict) -> Verdict {
+        let Some(session) = self.sessions.get(&transaction.session) else {
+            // The fence discarded the session's outcomes, so an earlier attempt may have committed.
+            return Verdict::Reply(Err(error!(SessionFenced, "session {} is fenced", transaction.session)));
+        };
+        match session.outcomes.get(&transaction.slot) {
+            Some(outcome) if outcome.sequence == transaction.sequence => Verdict::Reply(outcome.result.clone()),
+            Some(outcome) if outcome.sequence > transaction.sequence => {
+                Verdict::Reply(Err(error!(OutcomeUnknown, "transaction {transaction} was superseded in its slot")))
+            }
+            _ => validate_record(),
+        }
+    }
+
+    fn validate_commit(&self, commit: &Commit) -> Verdict {
+        let abort = |error| Verdict::Abort(commit.transaction, error);
+        for &(shard, epoch) in &commit.lock_epochs {
+            if self.layout.shards[shard.to_index()].epoch != epoch {
+                return abort(error!(SerializationFailure, "locks were lost: the owner of shard {shard} changed"));
+            }
+        }
+        for table in &commit.tables {
+            let is_created =
+                |change: &CatalogChange| matches!(change, CatalogChange::PutTable(put) if put.id == *table);
+            let is_current = match self.tables.get(table) {
+                Some(descriptor) => descriptor.version <= commit.schema_lsn,
+                None => commit.catalog_changes.iter().any(is_created),
+            };
+            if !is_current {
+                return abort(error!(SerializationFailure, "table {table} was altered or dropped concurrently"));
+            }
+        }
+        let logged_count = self.get_intent_count(commit.transaction);
+        if logged_count != commit.intent_count {
+            return abort(error!(Internal, "commit names {} intents, the log has {logged_count}", commit.intent_count));
+        }
+        Verdict::Append
+    }
+
+    fn validate_intent(&self, intent: &Intent) -> Verdict {
+        let expected_index = self.get_intent_count(intent.transaction);
+        match intent.index.cmp(&expected_index) {
+            std::cmp::Ordering::Less => Verdict::Reply(Ok(self.lsn)),
+            std::cmp::Ordering::Equal => Verdict::Append,
+            std::cmp::Ordering::Greater => {
+                Verdict::Reply(Err(error!(Unavailable, "intent {} precedes intent {expected_index}", intent.index)))
+            }
+        }
+    }
+
+    fn get_intent_count(&self, transaction: TransactionId) -> u32 {
+        self.open_intents.get(&transaction).map_or(0, |intents| intents.count)
+    }
+
+    /// Returns the position above which the log is needed to continue from this state.
+    pub fn get_restart_lsn(&self) -> Lsn {
+        self.open_intents.values().map(|intents| Lsn(intents.first_lsn.0 - 1)).min().unwrap_or(self.lsn)
+    }
+
+    /// Applies the record at `lsn`. Returns the range that an `AllocateSequence` record takes.
+    pub fn apply(&mut self, lsn: Lsn, record: &Record) -> Option<SequenceRange> {
+        self.lsn = lsn;
+        match record {
+            Record::Commit(commit) => self.apply_commit(commit),
+            Record::Intent(intent) => {
+                let first_intent = OpenIntents { first_lsn: lsn, count: 0 };
+                self.open_intents.entry(intent.transaction).or_insert(first_intent).count = intent.index + 1;
+            }
+            Record::Abort { transaction, reason } => self.decide_transaction(*transaction, Err(reason.clone())),
+            Record::OpenSession { client_name } => {
+                let session = Session { client_name: client_name.clone(), outcomes: BTreeMap::new() };
+                self.sessions.insert(SessionId(lsn.0), session);
+            }
+            Record::FenceSession(session) => {
+                self.sessions.remove(session);
+                self.open_intents.retain(|transaction, _| transaction.session != *session);
+                self.leases.remove(&LeaseHolder::Session(*session));
+            }
+            Record::AssignShards(assignments) => {
+                self.layout.lsn = lsn;
+                for assignment in assignments {
+                    let placement = &mut self.layout.shards[assignment.shard.to_index()];
+                    placement.replicas.clone_from(&assignment.replicas);
+                    if placement.owner != assignment.owner {
+                        (placement.owner, placement.epoch) = (assignment.owner.clone(), Epoch(lsn.0));
+                    }
+                }
+            }
+            Record::Activate { role, process } => {
+                self.layout.lsn = lsn;
+                self.layout.singletons.insert(*role, (process.clone(), Epoch(lsn.0)));
+            }
+            Record::AllocateSequence { sequence, definition, count } => {
+                let range = get_sequence_range(self.sequences.get(sequence), definition, *count)?;
+                let last_value = range.first.wrapping_add(definition.increment.wrapping_mul((range.count - 1).into()));
+                self.sequences.insert(*sequence, SequenceState { last_value, is_called: true });
+                return Some(range);
+            }
+            Record::SetSequence { sequence, state } => {
+                self.schema_lsn = lsn;
+                self.sequences.insert(*sequence, *state);
+            }
+            Record::Watermark(watermark) if watermark.manifest_number > self.watermark.manifest_number => {
+                self.watermark = *watermark;
+            }
+            Record::Watermark(_) => {}
+            Record::SetLease { holder, lease } => drop(self.leases.insert(holder.clone(), *lease)),
+            Record::ReleaseLease(holder) => drop(self.leases.remove(holder)),
+            Record::RaiseRetentionFloor { floor, now_unix_ms } => {
+                self.leases.retain(|_, lease| lease.expiry_unix_ms.is_none_or(|expiry| expiry > *now_unix_ms));
+                let allowed_floor = self.leases.values().map(|lease| lease.lsn).fold(*floor, Lsn::min);
+                self.retention_floor = self.retention_floor.max(allowed_floor);
+            }
+        }
+        None
+    }
+
+    fn apply_commit(&mut self, commit: &Commit) {
+        self.commit_lsn = self.lsn;
+        self.decide_transaction(commit.transaction, Ok(self.lsn));
+        for change in &commit.catalog_changes {
+            self.schema_lsn = self.lsn;
+            match change {
+                CatalogChange::PutTable(table) => {
+                    self.tables.insert(table.id, Arc::new(TableDescriptor { version: self.lsn, ..table.clone() }));
+                }
+                CatalogChange::DropTable(table) => drop(self.tables.remove(table)),
+                CatalogChange::DropSequence(sequence) => drop(self.sequences.remove(sequence)),
+                CatalogChange::Touch => {}
+            }
+        }
+    }
+
+    fn decide_transaction(&mut self, transaction: TransactionId, result: Result<Lsn>) {
+        self.open_intents.remove(&transaction);
+        if let Some(session) = self.sessions.get_mut(&transaction.session) {
+            session.outcomes.insert(transaction.slot, SlotOutcome { sequence: transaction.sequence, result });
+        }
+    }
+}
+
+/// Returns the next range of at most `count` values, or `None` if the sequence is exhausted.
+fn get_sequence_range(
+    state: Option<&SequenceState>,
+    definition: &SequenceDefinition,
+    count: u32,
+) -> Option<SequenceRange> {
+    let increment = i128::from(definition.increment);
+    let (min_value, max_value) = (i128::from(definition.min_value), i128::from(definition.max_value));
+    let (cycle_start, limit) = if increment > 0 { (min_value, max_value) } else { (max_value, min_value) };
+    let mut first = match state {
+        None => i128::from(definition.start),
+        Some(state) => i128::from(state.last_value) + if state.is_called { increment } else { 0 },
+    };
+    if !(min_value..=max_value).contains(&first) {
+        first = definition.is_cyclic.then_some(cycle_start)?;
+    }
+    let available_count = (limit - first).checked_div(increment)? + 1;
+    let count = u32::try_from(available_count.min(count.into())).ok().filter(|&count| count > 0)?;
+    Some(SequenceRange { first: first as i64, count })
+}

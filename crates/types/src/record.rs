@@ -1,0 +1,161 @@
+//! Log records. Each has its own LSN.
+//!
+//! The leader validates a record before it appends it, so readers apply every record as it stands.
+//! Enums are stored by variant index: append only.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{
+    Epoch, Error, Lsn, NodeName, ProcessId, SequenceId, SessionId, ShardId, TableDescriptor, TableId, TransactionId,
+    WriteBatch,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record {
+    Commit(Commit),
+    Intent(Intent),
+    /// Ends a transaction without effect. The first commit or abort of a transaction decides it.
+    Abort {
+        transaction: TransactionId,
+        reason: Error,
+    },
+    /// Opens the session whose id is this record's LSN.
+    OpenSession {
+        client_name: String,
+    },
+    /// Ends a session: aborts its undecided transactions and releases its locks and its lease.
+    FenceSession(SessionId),
+    /// Replaces the placement of shards. A shard whose owner changes gets this record's LSN as its epoch.
+    AssignShards(Vec<ShardAssignment>),
+    /// Makes `process` the one active instance of `role`, with this record's LSN as its epoch.
+    Activate {
+        role: SingletonRole,
+        process: ProcessId,
+    },
+    /// Takes up to `count` values from a sequence, which is created on first use.
+    AllocateSequence {
+        sequence: SequenceId,
+        definition: SequenceDefinition,
+        count: u32,
+    },
+    /// `setval`. Advances the schema position, which invalidates the ranges that compute nodes hold.
+    SetSequence {
+        sequence: SequenceId,
+        state: SequenceState,
+    },
+    /// Announces a committed manifest.
+    Watermark(Watermark),
+    /// Creates or renews a lease. Rejected below the retention floor.
+    SetLease {
+        holder: LeaseHolder,
+        lease: Lease,
+    },
+    ReleaseLease(LeaseHolder),
+    /// Removes the leases that have expired at `now_unix_ms`, then raises the retention floor toward `floor`,
+    /// but not past any lease.
+    RaiseRetentionFloor {
+        floor: Lsn,
+        now_unix_ms: u64,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    pub transaction: TransactionId,
+    /// Every shard in which the transaction holds locks, with the epoch of their grant.
+    pub lock_epochs: SmallVec<[(ShardId, Epoch); 4]>,
+    /// The commit is rejected if one of these tables was dropped or has a version above `schema_lsn`.
+    pub tables: SmallVec<[TableId; 6]>,
+    /// The schema position under which the writes were made.
+    pub schema_lsn: Lsn,
+    /// At most one write per key, in ascending (table, key) order. Empty if `intent_count` is not 0.
+    pub writes: WriteBatch,
+    /// The number of intent records that take effect at this commit.
+    pub intent_count: u32,
+    /// Applied before the writes. Any change advances the schema position.
+    pub catalog_changes: Vec<CatalogChange>,
+}
+
+/// Part of the writes of a large transaction. They take effect at the LSN of its commit, or never.
+/// Across a transaction's intents, (table, key) is strictly ascending.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Intent {
+    pub transaction: TransactionId,
+    /// Consecutive from 0.
+    pub index: u32,
+    pub writes: WriteBatch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CatalogChange {
+    /// Creates or alters a table.
+    PutTable(TableDescriptor),
+    DropTable(TableId),
+    DropSequence(SequenceId),
+    /// Advances the schema position for a change that only compute nodes interpret, such as CREATE FUNCTION.
+    Touch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardAssignment {
+    pub shard: ShardId,
+    pub replicas: Vec<NodeName>,
+    pub owner: Option<ProcessId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SingletonRole {
+    Transcoder,
+    Metadata,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SequenceDefinition {
+    pub start: i64,
+    pub increment: i64,
+    pub min_value: i64,
+    pub max_value: i64,
+    pub is_cyclic: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SequenceState {
+    pub last_value: i64,
+    /// If false, `last_value` is the next value to return.
+    pub is_called: bool,
+}
+
+/// The values `first + i * increment` for `i` in `0..count`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SequenceRange {
+    pub first: i64,
+    pub count: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Watermark {
+    /// W: the column files hold every commit at or below it.
+    pub lsn: Lsn,
+    /// Replay from the manifest reads the records above this position. It is `lsn`, or just below the first intent
+    /// of any transaction that is undecided at `lsn`.
+    pub restart_lsn: Lsn,
+    pub manifest_number: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LeaseHolder {
+    /// The oldest snapshot in use by a session.
+    Session(SessionId),
+    /// A position that the catalog has served.
+    Catalog(Lsn),
+    /// A pin that a user created.
+    Pin(String),
+}
+
+/// Keeps `lsn` readable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    pub lsn: Lsn,
+    pub expiry_unix_ms: Option<u64>,
+}
