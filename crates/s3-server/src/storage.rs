@@ -1,0 +1,259 @@
+//! Objects as plain files: the key `a/b` is the file `objects/BUCKET/a/b`.
+//!
+//! A write goes to a staging file, which is synced and then renamed under the key's lock. The in-memory index learns
+//! of the object only after its directory is synced, so no client sees an object that a power loss could remove. The
+//! ETag is the file's size and modification time, so the rename commits it together with the data.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::ops::Bound;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use s3s::dto::{ETag, ETagCondition};
+use s3s::{S3Error, S3Result, s3_error};
+use tempfile::NamedTempFile;
+
+const KEY_LOCK_COUNT: usize = 1024;
+const MAX_KEY_SEGMENT_BYTES: usize = 255;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ObjectVersion {
+    pub size_bytes: u64,
+    pub modified_at: SystemTime,
+}
+
+impl ObjectVersion {
+    pub fn read_from(file: &File) -> io::Result<Self> {
+        let metadata = file.metadata()?;
+        Ok(Self { size_bytes: metadata.len(), modified_at: metadata.modified()? })
+    }
+
+    /// The hyphen tells clients that the value is not an MD5 digest.
+    pub fn to_etag(self) -> ETag {
+        let nanoseconds = self.modified_at.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
+        ETag::Strong(format!("{nanoseconds:x}-{:x}", self.size_bytes))
+    }
+
+    pub fn matches_condition(self, condition: &ETagCondition) -> bool {
+        condition.as_etag().is_none_or(|etag| etag.value() == self.to_etag().value())
+    }
+}
+
+#[derive(Default)]
+pub struct WriteCondition {
+    pub if_match: Option<ETagCondition>,
+    pub if_none_match: Option<ETagCondition>,
+}
+
+impl WriteCondition {
+    fn check_against(&self, current: Option<ObjectVersion>) -> S3Result<()> {
+        if let Some(condition) = &self.if_match {
+            let current =
+                current.ok_or_else(|| s3_error!(NoSuchKey, "If-Match names an object that does not exist"))?;
+            if !current.matches_condition(condition) {
+                return Err(s3_error!(PreconditionFailed, "If-Match differs from the object's ETag"));
+            }
+        }
+        match (&self.if_none_match, current) {
+            (Some(condition), Some(current)) if current.matches_condition(condition) => {
+                Err(s3_error!(PreconditionFailed, "If-None-Match is set and the object exists"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct ListingPage {
+    pub objects: Vec<(String, ObjectVersion)>,
+    pub common_prefixes: Vec<String>,
+    /// Set if the listing is truncated: the `start_after` of the next page.
+    pub next_start_after: Option<String>,
+}
+
+pub struct Storage {
+    bucket_directory: PathBuf,
+    staging_directory: PathBuf,
+    index: RwLock<BTreeMap<String, ObjectVersion>>,
+    key_locks: Vec<Mutex<()>>,
+    key_hasher: RandomState,
+    /// Held while directories are created, so that no writer uses one before its entry is durable.
+    directory_lock: Mutex<()>,
+    _process_lock: File,
+}
+
+impl Storage {
+    pub fn open(data_directory: &Path, bucket: &str) -> io::Result<Self> {
+        let bucket_directory = data_directory.join("objects").join(bucket);
+        create_directory_durably(&bucket_directory)?;
+        let process_lock = File::open(&bucket_directory)?;
+        process_lock.try_lock().map_err(|_| io::Error::other("another object store process uses this directory"))?;
+        let staging_directory = data_directory.join("staging");
+        if staging_directory.exists() {
+            fs::remove_dir_all(&staging_directory)?;
+        }
+        fs::create_dir(&staging_directory)?;
+        let mut index = BTreeMap::new();
+        index_directory(&bucket_directory, "", &mut index)?;
+        Ok(Self {
+            bucket_directory,
+            staging_directory,
+            index: RwLock::new(index),
+            key_locks: (0..KEY_LOCK_COUNT).map(|_| Mutex::new(())).collect(),
+            key_hasher: RandomState::new(),
+            directory_lock: Mutex::new(()),
+            _process_lock: process_lock,
+        })
+    }
+
+    pub fn create_staging_file(&self) -> io::Result<NamedTempFile> {
+        NamedTempFile::new_in(&self.staging_directory)
+    }
+
+    /// Makes `staged` the durable content of `key` if `condition` holds. Blocks on the disk.
+    pub fn commit_object(
+        &self,
+        key: &str,
+        staged: NamedTempFile,
+        condition: &WriteCondition,
+    ) -> S3Result<ObjectVersion> {
+        let path = self.resolve_path(key)?;
+        let directory = path.parent().expect("an object path is below the bucket directory");
+        let _key_guard = self.lock_key(key);
+        let current = self.index.read().get(key).copied();
+        condition.check_against(current)?;
+        // File systems stamp files with a coarse clock, which could give two versions of a key one ETag.
+        let earliest = current.map_or(UNIX_EPOCH, |current| current.modified_at + Duration::from_micros(1));
+        let write_durably = || {
+            staged.as_file().set_modified(SystemTime::now().max(earliest))?;
+            staged.as_file().sync_all()?;
+            let version = ObjectVersion::read_from(staged.as_file())?;
+            {
+                let _directory_guard = self.directory_lock.lock();
+                create_directory_durably(directory)?;
+            }
+            staged.persist(&path)?;
+            File::open(directory)?.sync_all()?;
+            Ok(version)
+        };
+        let version = write_durably().map_err(convert_io_error)?;
+        self.index.write().insert(key.to_owned(), version);
+        Ok(version)
+    }
+
+    pub fn open_object(&self, key: &str) -> S3Result<(File, ObjectVersion)> {
+        let indexed = self.index.read().get(key).copied().ok_or_else(|| s3_error!(NoSuchKey))?;
+        let open_file = || {
+            let file = File::open(self.bucket_directory.join(key))?;
+            let version = ObjectVersion::read_from(&file)?;
+            Ok((file, version))
+        };
+        let opened: io::Result<_> = match open_file() {
+            Ok((file, version)) if version == indexed => Ok((file, version)),
+            _ => {
+                // An overwrite or delete is in progress. Its lock is released once it is durable.
+                let _key_guard = self.lock_key(key);
+                open_file()
+            }
+        };
+        opened.map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => s3_error!(NoSuchKey),
+            _ => convert_io_error(error),
+        })
+    }
+
+    /// Deleting a missing key succeeds, as in S3. Blocks on the disk.
+    pub fn delete_object(&self, key: &str) -> S3Result<()> {
+        let _key_guard = self.lock_key(key);
+        if !self.index.read().contains_key(key) {
+            return Ok(());
+        }
+        let path = self.bucket_directory.join(key);
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(convert_io_error(error)),
+            _ => self.index.write().remove(key),
+        };
+        let directory = path.parent().expect("an object path is below the bucket directory");
+        File::open(directory).and_then(|directory| directory.sync_all()).map_err(convert_io_error)
+    }
+
+    pub fn list_objects(&self, prefix: &str, delimiter: Option<&str>, start_after: &str, limit: usize) -> ListingPage {
+        let index = self.index.read();
+        let mut page = ListingPage::default();
+        let mut cursor = start_after.to_owned();
+        loop {
+            let lower = if *cursor < *prefix { Bound::Included(prefix) } else { Bound::Excluded(&*cursor) };
+            let next = index.range::<str, _>((lower, Bound::Unbounded)).next();
+            let Some((key, version)) = next.filter(|(key, _)| key.starts_with(prefix)) else { return page };
+            if page.objects.len() + page.common_prefixes.len() == limit {
+                page.next_start_after = Some(cursor);
+                return page;
+            }
+            let common_prefix_length = delimiter
+                .and_then(|delimiter| Some(prefix.len() + key[prefix.len()..].find(delimiter)? + delimiter.len()));
+            if let Some(length) = common_prefix_length {
+                page.common_prefixes.push(key[..length].to_owned());
+                // Sorts after every key with this common prefix, since `resolve_path` refuses the character.
+                cursor = format!("{}{}", &key[..length], char::MAX);
+            } else {
+                page.objects.push((key.clone(), *version));
+                cursor.clone_from(key);
+            }
+        }
+    }
+
+    fn lock_key(&self, key: &str) -> MutexGuard<'_, ()> {
+        self.key_locks[self.key_hasher.hash_one(key) as usize % KEY_LOCK_COUNT].lock()
+    }
+
+    fn resolve_path(&self, key: &str) -> S3Result<PathBuf> {
+        let is_invalid = |segment: &str| {
+            matches!(segment, "" | "." | "..")
+                || segment.len() > MAX_KEY_SEGMENT_BYTES
+                || segment.contains(['\0', char::MAX])
+        };
+        match key.split('/').find(|segment| is_invalid(segment)) {
+            Some(segment) => Err(s3_error!(InvalidArgument, "key segment {segment:?} is not a valid file name")),
+            None => Ok(self.bucket_directory.join(key)),
+        }
+    }
+}
+
+pub fn convert_io_error(error: io::Error) -> S3Error {
+    match error.kind() {
+        io::ErrorKind::NotADirectory | io::ErrorKind::IsADirectory | io::ErrorKind::AlreadyExists => {
+            s3_error!(InvalidArgument, "a key cannot also be the directory prefix of another key")
+        }
+        _ => s3_error!(InternalError, "disk operation failed: {error}"),
+    }
+}
+
+fn create_directory_durably(directory: &Path) -> io::Result<()> {
+    if directory.is_dir() {
+        return Ok(());
+    }
+    let parent = directory.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    create_directory_durably(parent)?;
+    fs::create_dir(directory)?;
+    File::open(parent)?.sync_all()
+}
+
+fn index_directory(directory: &Path, key_prefix: &str, index: &mut BTreeMap<String, ObjectVersion>) -> io::Result<()> {
+    // The previous process may have been killed between a rename and its sync.
+    File::open(directory)?.sync_all()?;
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let key = format!("{key_prefix}{}", entry.file_name().to_string_lossy());
+        let metadata = entry.metadata()?;
+        if metadata.is_dir() {
+            index_directory(&entry.path(), &format!("{key}/"), index)?;
+        } else {
+            index.insert(key, ObjectVersion { size_bytes: metadata.len(), modified_at: metadata.modified()? });
+        }
+    }
+    Ok(())
+}
