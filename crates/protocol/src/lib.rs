@@ -1,1 +1,12 @@
 //! Messages, transport and cluster configuration.
+
+pub mod config;
+pub mod log;
+pub mod log_client;
+pub mod node;
+pub mod page;
+pub mod transport;
+
+pub use config::{ClusterConfig, NodeConfig, Role};
+pub use log_client::{LogClient, LogFeed};
+pub use node::NodeContext;

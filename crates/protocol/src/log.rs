@@ -1,0 +1,126 @@
+//! Requests that log nodes serve. All but `Fetch` go to the leader; other nodes reply `WrongNode`.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use waterline_types::control::Layout;
+use waterline_types::record::SequenceRange;
+use waterline_types::{ControlState, Lsn, ProcessId, Record, SessionId, ShardSet};
+
+use crate::{Role, define_service};
+
+define_service! {
+    pub enum LogRequest {
+        Submit -> Receipt,
+        GetReadPosition -> ReadPosition,
+        GetLayout -> Layout,
+        GetControlState -> ControlState,
+        SessionHeartbeat -> ReadPosition,
+        NodeHeartbeat -> ReadPosition,
+        Fetch -> RecordBatch,
+    }
+}
+
+/// Appends a record and replies once a majority holds it durably.
+///
+/// Commits, intents and aborts are idempotent. For those, the reply is the transaction's outcome: an abort's reply
+/// is its `reason`, or the commit's LSN if the commit came first. `Unavailable`, `WrongNode` and `SessionFenced` say
+/// nothing about earlier attempts; any other error is final.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submit(pub Record);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub lsn: Lsn,
+    /// The result of `AllocateSequence`.
+    pub sequence_range: Option<SequenceRange>,
+}
+
+/// Read index: the reply covers every record that was acknowledged before the request was sent.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetReadPosition;
+
+/// A committed log position, with the last records of each kind at or below it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadPosition {
+    pub lsn: Lsn,
+    pub commit_lsn: Lsn,
+    pub schema_lsn: Lsn,
+    pub layout_lsn: Lsn,
+    pub watermark_lsn: Lsn,
+}
+
+impl From<&ControlState> for ReadPosition {
+    fn from(state: &ControlState) -> Self {
+        Self {
+            lsn: state.lsn,
+            commit_lsn: state.commit_lsn,
+            schema_lsn: state.schema_lsn,
+            layout_lsn: state.layout.lsn,
+            watermark_lsn: state.watermark.lsn,
+        }
+    }
+}
+
+/// Returns the layout at the leader's committed position.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetLayout;
+
+/// Returns the state at the leader's committed position.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetControlState;
+
+pub const HEARTBEAT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(200);
+
+/// Keeps a session open, or fails with `SessionFenced`. The reply is committed but is not a read index.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SessionHeartbeat(pub SessionId);
+
+/// Sent by page servers, transcoders and metadata services. The leader assigns work and meters commits by it.
+/// The reply is committed but is not a read index.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeHeartbeat {
+    pub process: ProcessId,
+    pub role: Role,
+    pub applied_lsn: Lsn,
+    /// The shards that a page server has caught up on and can own.
+    pub ready_shards: ShardSet,
+    /// Bytes on disk that cannot be evicted until they are tiered.
+    pub untiered_bytes: u64,
+    pub disk_budget_bytes: u64,
+    /// Why the node makes no progress. It is named as the cause when writes are refused.
+    pub problem: Option<String>,
+}
+
+/// The longest time for which a node holds a `Fetch` that has nothing to return.
+pub const MAX_FETCH_WAIT: std::time::Duration = std::time::Duration::from_millis(500);
+
+/// Returns committed records above `after`, as soon as the node's committed position is above it.
+///
+/// A node that is not in contact with a leader replies `Unavailable`, and one that has truncated those records
+/// replies `LogTruncated`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fetch {
+    pub after: Lsn,
+    pub filter: FeedFilter,
+    /// A soft limit: the reply has at least one record if there is one.
+    pub max_bytes: u32,
+}
+
+/// Records other than commits and intents are never filtered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedFilter {
+    All,
+    /// Keeps only the writes in these shards. Omits a commit that has no write or lock in them, no intents and no
+    /// catalog change. Never omits an intent record.
+    Shards(ShardSet),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordBatch {
+    pub records: Vec<(Lsn, Arc<Record>)>,
+    /// The batch covers the log through this position, including omitted records.
+    pub through_lsn: Lsn,
+    /// The committed position of the node that replied.
+    pub committed_lsn: Lsn,
+}

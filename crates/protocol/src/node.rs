@@ -1,0 +1,35 @@
+//! What a role receives when its process starts, and the status that it reports.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use waterline_types::ProcessId;
+
+use crate::{ClusterConfig, NodeConfig};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The node has caught up and serves requests, or stands by.
+    pub is_ready: bool,
+    /// The node is the log leader, or the active transcoder or metadata service.
+    pub is_leader: bool,
+    /// What is wrong and what the operator can do about it.
+    pub problem: Option<String>,
+    pub disk_used_bytes: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct NodeContext {
+    pub config: Arc<ClusterConfig>,
+    pub node: NodeConfig,
+    pub process: ProcessId,
+    pub status: Arc<Mutex<NodeStatus>>,
+}
+
+impl NodeContext {
+    pub fn new(config: Arc<ClusterConfig>, node: NodeConfig) -> Self {
+        let process = ProcessId { node: node.name.clone(), incarnation: rand::random() };
+        Self { config, node, process, status: Arc::default() }
+    }
+}

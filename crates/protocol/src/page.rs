@@ -1,0 +1,132 @@
+//! Requests that page servers serve. A request for a shard that the server does not hold, or for locks that it does
+//! not own, fails with `WrongNode`. A request at a position that is not applied yet waits for it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use waterline_types::{Direction, Epoch, KeyRange, Lsn, RowVersion, ShardId, ShardSet, TableId, TransactionId};
+
+use crate::define_service;
+
+define_service! {
+    pub enum PageRequest {
+        Read -> Vec<Option<RowVersion>>,
+        GetChanges -> Changes,
+        Lock -> LockReply,
+        ValidateReads -> ShardEpochs,
+        Release -> (),
+        Evict -> (),
+    }
+}
+
+pub type ShardEpochs = SmallVec<[(ShardId, Epoch); 4]>;
+
+/// Returns each key's live version at `lsn`, from either tier. May fail with `BelowHorizon` if `lsn` is below the
+/// eviction horizon.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub table: TableId,
+    pub keys: Vec<Bytes>,
+    pub lsn: Lsn,
+}
+
+/// Returns, in key order, the newest version in `(base_lsn, lsn]` of each key that has one.
+///
+/// Fails with `BelowHorizon` if `base_lsn` or `lsn` is below the eviction horizon.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetChanges {
+    pub table: TableId,
+    pub range: KeyRange,
+    pub shards: ShardSet,
+    /// `None` means the server's eviction horizon.
+    pub base_lsn: Option<Lsn>,
+    pub lsn: Lsn,
+    pub direction: Direction,
+    pub max_count: u32,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Changes {
+    pub base_lsn: Lsn,
+    pub changes: Vec<Change>,
+    /// If false, `changes` is not empty and the range continues after its last key.
+    pub is_complete: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    pub key: Bytes,
+    pub lsn: Lsn,
+    /// `None` if the key was deleted.
+    pub row: Option<Bytes>,
+}
+
+/// PostgreSQL's row-lock modes, weakest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LockMode {
+    KeyShare,
+    Share,
+    NoKeyUpdate,
+    Update,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LockTarget {
+    pub table: TableId,
+    pub key: Bytes,
+    pub mode: LockMode,
+    /// If false, only the key's existence is needed, and a version in the reply has an empty row.
+    pub returns_row: bool,
+}
+
+/// Locks keys, present or absent, and returns their newest committed versions. Locking a held key again is harmless.
+///
+/// Fails with `Deadlock`, with `LockNotAvailable`, or with `Canceled` if the request was released or its transaction
+/// has ended. Locks that a failed request took stay until they are released.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lock {
+    pub transaction: TransactionId,
+    /// Increases with each request of the transaction, from 1. A retry has the same number.
+    pub request_number: u32,
+    pub targets: Vec<LockTarget>,
+    pub is_waiting: bool,
+    /// The owner applies this position before it reports `LockNotAvailable`, since the holder may have committed.
+    pub min_lsn: Lsn,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LockReply {
+    /// The epoch of every shard in the request.
+    pub epochs: ShardEpochs,
+    /// At least the LSN of every version returned, and of every deletion behind an absent key.
+    pub applied_lsn: Lsn,
+    /// One per target.
+    pub versions: Vec<Option<RowVersion>>,
+}
+
+/// For SERIALIZABLE: takes shared locks on the parts of `ranges` in `shards`, then fails with `SerializationFailure`
+/// if a key in them has changed above `snapshot_lsn` or another transaction holds a write lock on one.
+/// Until the locks are released, writers of keys in the ranges wait.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ValidateReads {
+    pub transaction: TransactionId,
+    pub request_number: u32,
+    pub shards: ShardSet,
+    pub ranges: Vec<(TableId, KeyRange)>,
+    pub snapshot_lsn: Lsn,
+}
+
+/// Cancels requests and releases their locks. Never sent for a transaction whose commit was submitted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Release {
+    pub transaction: TransactionId,
+    /// The request numbers to undo, as at a rollback to a savepoint; these are rejected if they arrive later.
+    /// `None` ends the transaction.
+    pub request_numbers: Option<std::ops::RangeInclusive<u32>>,
+}
+
+/// Waits until the published watermark reaches `lsn`, raises the eviction horizon to it, and drops every cache.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Evict {
+    pub lsn: Lsn,
+}

@@ -1,0 +1,134 @@
+//! Connection set-up: TLS, the protocol version and authentication.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::Serialize;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use tokio_rustls::{TlsAcceptor, TlsConnector, rustls};
+use waterline_types::{Error, Result, error};
+
+use super::frame::{FrameReader, encode_frame};
+use crate::ClusterConfig;
+use crate::config::{Secret, TlsConfig};
+
+pub const PROTOCOL_VERSION: u32 = 1;
+const MAGIC: [u8; 4] = *b"WTRL";
+const MAX_HANDSHAKE_BYTES: usize = 4096;
+pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// The credentials with which a process makes and accepts connections.
+#[derive(Clone)]
+pub struct Transport {
+    secret: Secret,
+    tls: Option<(TlsConnector, TlsAcceptor)>,
+}
+
+impl Transport {
+    pub fn new(config: &ClusterConfig) -> Result<Self> {
+        let tls = config.tls.as_ref().map(load_tls).transpose()?;
+        Ok(Self { secret: config.credentials.cluster_secret.clone(), tls })
+    }
+
+    /// Returns a transport that is restricted to loopback.
+    pub fn without_tls(secret: Secret) -> Self {
+        Self { secret, tls: None }
+    }
+
+    /// Fails if the secret and the data would cross a network in plain text.
+    pub(super) fn check_address(&self, address: std::net::SocketAddr) -> Result<()> {
+        if self.tls.is_none() && !address.ip().is_loopback() {
+            return Err(error!(InvalidInput, "{address} is not a loopback address, so it requires the [tls] section"));
+        }
+        Ok(())
+    }
+
+    pub(super) async fn connect(&self, address: &str, service: &str) -> Result<(Box<dyn Stream>, FrameReader)> {
+        let socket = TcpStream::connect(address).await?;
+        socket.set_nodelay(true)?;
+        self.check_address(socket.peer_addr()?)?;
+        let mut stream: Box<dyn Stream> = match &self.tls {
+            Some((connector, _)) => {
+                let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+                let name = ServerName::try_from(host).map_err(|cause| error!(InvalidInput, "{host}: {cause}"))?;
+                Box::new(connector.connect(name.to_owned(), socket).await?)
+            }
+            None => Box::new(socket),
+        };
+        write_frame(&mut stream, &(MAGIC, PROTOCOL_VERSION, service, &self.secret.0)).await?;
+        let mut reader = FrameReader::default();
+        postcard::from_bytes::<Result<()>>(&reader.read_frame(&mut stream, MAX_HANDSHAKE_BYTES).await?)??;
+        Ok((stream, reader))
+    }
+
+    pub(super) async fn accept(&self, socket: TcpStream, service: &str) -> Result<(Box<dyn Stream>, FrameReader)> {
+        socket.set_nodelay(true)?;
+        let mut stream: Box<dyn Stream> = match &self.tls {
+            Some((_, acceptor)) => Box::new(acceptor.accept(socket).await?),
+            None => Box::new(socket),
+        };
+        let mut reader = FrameReader::default();
+        let result = self.check_hello(&reader.read_frame(&mut stream, MAX_HANDSHAKE_BYTES).await?, service);
+        write_frame(&mut stream, &result).await?;
+        result.map(|()| (stream, reader))
+    }
+
+    fn check_hello(&self, hello: &[u8], service: &str) -> Result<()> {
+        let ((magic, version), rest) = postcard::take_from_bytes::<([u8; 4], u32)>(hello)?;
+        if (magic, version) != (MAGIC, PROTOCOL_VERSION) {
+            return Err(error!(Unsupported, "peer has protocol version {version}, expected {PROTOCOL_VERSION}"));
+        }
+        let (requested_service, secret) = postcard::from_bytes::<(&str, &str)>(rest)?;
+        if !self.secret.matches(secret) {
+            return Err(error!(Unauthorized, "credentials.cluster_secret does not match"));
+        }
+        if requested_service != service {
+            return Err(error!(InvalidInput, "listener serves {service}, not {requested_service}"));
+        }
+        Ok(())
+    }
+}
+
+async fn write_frame(stream: &mut Box<dyn Stream>, payload: &impl Serialize) -> Result<()> {
+    let mut frame = Vec::new();
+    encode_frame(&mut frame, payload)?;
+    stream.write_all(&frame).await?;
+    Ok(stream.flush().await?)
+}
+
+fn convert_pem_error(path: &Path) -> impl Fn(pem::Error) -> Error {
+    move |cause| error!(InvalidInput, "cannot load {}: {cause}", path.display())
+}
+
+fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(convert_pem_error(path))
+}
+
+fn load_tls(config: &TlsConfig) -> Result<(TlsConnector, TlsAcceptor)> {
+    let convert_error = |cause: rustls::Error| error!(InvalidInput, "invalid [tls] section: {cause}");
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let mut roots = rustls::RootCertStore::empty();
+    for certificate in load_certificates(&config.ca_certificate)? {
+        roots.add(certificate).map_err(convert_error)?;
+    }
+    let client = rustls::ClientConfig::builder_with_provider(provider.clone())
+        .with_safe_default_protocol_versions()
+        .map_err(convert_error)?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    let key = PrivateKeyDer::from_pem_file(&config.private_key).map_err(convert_pem_error(&config.private_key))?;
+    let server = rustls::ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .map_err(convert_error)?
+        .with_no_client_auth()
+        .with_single_cert(load_certificates(&config.certificate)?, key)
+        .map_err(convert_error)?;
+    Ok((Arc::new(client).into(), Arc::new(server).into()))
+}

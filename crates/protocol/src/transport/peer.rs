@@ -1,0 +1,193 @@
+//! The calling side of a connection.
+
+use std::marker::PhantomData;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::task::AbortHandle;
+use waterline_types::{Error, ErrorKind, Result, error};
+
+use super::frame::{MAX_FRAME_BYTES, OutputQueue};
+use super::handshake::HANDSHAKE_TIMEOUT;
+use super::server::ONE_WAY_ID;
+use super::{Call, Service, Transport};
+
+/// Requests fail while this many bytes wait for a peer that does not read.
+const MAX_QUEUED_BYTES: usize = 128 * 1024 * 1024;
+
+/// A handle to one remote listener. It connects on first use, and again on the first use after a failure.
+///
+/// A call is never resent. `Unavailable` means that the request may or may not have been executed.
+pub struct Peer<S> {
+    transport: Transport,
+    address: Arc<str>,
+    runtime: tokio::runtime::Handle,
+    connection: Mutex<Option<(Arc<Connection>, AbortHandle)>>,
+    service: PhantomData<fn(S)>,
+}
+
+#[derive(Default)]
+struct Connection {
+    output: OutputQueue,
+    calls: Mutex<PendingCalls>,
+}
+
+#[derive(Default)]
+struct PendingCalls {
+    last_id: u64,
+    senders: HashMap<u64, oneshot::Sender<Bytes>>,
+    failure: Option<Error>,
+}
+
+/// Unregisters a call that is dropped before its reply.
+struct PendingCall {
+    connection: Arc<Connection>,
+    request_id: u64,
+    receiver: oneshot::Receiver<Bytes>,
+}
+
+impl Drop for PendingCall {
+    fn drop(&mut self) {
+        if !self.receiver.is_terminated() {
+            self.connection.calls.lock().senders.remove(&self.request_id);
+        }
+    }
+}
+
+impl<S: Service> Peer<S> {
+    /// Must be called inside a Tokio runtime, which then drives the connection. Any thread may use the peer.
+    pub fn new(transport: &Transport, address: &str) -> Self {
+        Self {
+            transport: transport.clone(),
+            address: address.into(),
+            runtime: tokio::runtime::Handle::current(),
+            connection: Mutex::default(),
+            service: PhantomData,
+        }
+    }
+
+    pub fn get_address(&self) -> &str {
+        &self.address
+    }
+
+    /// Queues `request` at once, before the returned future is polled. The future has no timeout.
+    pub fn call<C: Call<S>>(&self, request: &C) -> impl Future<Output = Result<C::Reply>> + Send + use<S, C> {
+        let pending_call = self.start_call(request);
+        async move {
+            let mut call = pending_call?;
+            match (&mut call.receiver).await {
+                Ok(reply) => postcard::from_bytes(&reply)?,
+                Err(_) => Err(call.connection.calls.lock().failure.clone().expect("set before senders are dropped")),
+            }
+        }
+    }
+
+    pub async fn call_with_timeout<C: Call<S>>(&self, request: &C, timeout: Duration) -> Result<C::Reply> {
+        let reply = tokio::time::timeout(timeout, self.call(request)).await;
+        reply.map_err(|_| error!(Unavailable, "{} did not reply within {timeout:?}", self.address))?
+    }
+
+    /// Queues a request whose reply is not sent. It is lost if the connection fails.
+    pub fn send<C: Call<S>>(&self, request: &C) -> Result<()> {
+        self.get_connection()?.output.push_frame(&(ONE_WAY_ID, C::NAME_HASH, request))
+    }
+
+    /// Fails all pending calls and closes the connection. After a partition, a new connection recovers sooner than
+    /// the retransmissions of the old one.
+    pub fn disconnect(&self) {
+        if let Some((_, task)) = self.connection.lock().take() {
+            task.abort();
+        }
+    }
+
+    fn start_call<C: Call<S>>(&self, request: &C) -> Result<PendingCall> {
+        let connection = self.get_connection()?;
+        let (sender, receiver) = oneshot::channel();
+        let request_id = {
+            let mut calls = connection.calls.lock();
+            calls.failure.clone().map_or(Ok(()), Err)?;
+            calls.last_id += 1;
+            let request_id = calls.last_id;
+            calls.senders.insert(request_id, sender);
+            request_id
+        };
+        let call = PendingCall { connection, request_id, receiver };
+        call.connection.output.push_frame(&(request_id, C::NAME_HASH, request))?;
+        Ok(call)
+    }
+
+    fn get_connection(&self) -> Result<Arc<Connection>> {
+        let mut current = self.connection.lock();
+        if let Some((connection, _)) = &*current
+            && connection.calls.lock().failure.is_none()
+        {
+            if connection.output.get_byte_count() > MAX_QUEUED_BYTES {
+                return Err(error!(Unavailable, "{} is not reading its requests", self.address));
+            }
+            return Ok(connection.clone());
+        }
+        let connection = Arc::new(Connection::default());
+        let mut task = ConnectionTask { connection: connection.clone(), address: self.address.clone(), cause: None };
+        let transport = self.transport.clone();
+        let handle = self.runtime.spawn(async move {
+            task.cause = task.run(&transport, S::NAME).await.err();
+            drop(task);
+        });
+        *current = Some((connection.clone(), handle.abort_handle()));
+        Ok(connection)
+    }
+}
+
+impl<S> Drop for Peer<S> {
+    fn drop(&mut self) {
+        if let Some((_, task)) = self.connection.get_mut() {
+            task.abort();
+        }
+    }
+}
+
+/// Fails the pending calls when it ends or is aborted.
+struct ConnectionTask {
+    connection: Arc<Connection>,
+    address: Arc<str>,
+    cause: Option<Error>,
+}
+
+impl ConnectionTask {
+    async fn run(&self, transport: &Transport, service: &str) -> Result<()> {
+        let (stream, mut reader) = tokio::time::timeout(HANDSHAKE_TIMEOUT, transport.connect(&self.address, service))
+            .await
+            .map_err(|_| error!(Unavailable, "handshake timed out"))??;
+        let (mut input, output) = tokio::io::split(stream);
+        let read_replies = async {
+            loop {
+                let frame = reader.read_frame(&mut input, MAX_FRAME_BYTES).await?;
+                let (request_id, reply) = postcard::take_from_bytes::<u64>(&frame)?;
+                let sender = self.connection.calls.lock().senders.remove(&request_id);
+                if let Some(sender) = sender {
+                    let _ = sender.send(frame.slice_ref(reply));
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = read_replies => result,
+            result = self.connection.output.run_writer(output) => result,
+        }
+    }
+}
+
+impl Drop for ConnectionTask {
+    fn drop(&mut self) {
+        let cause = self.cause.take().unwrap_or_else(|| error!(Unavailable, "connection closed"));
+        let is_permanent = matches!(cause.kind, ErrorKind::Unauthorized | ErrorKind::InvalidInput);
+        let kind = if is_permanent { cause.kind } else { ErrorKind::Unavailable };
+        let mut calls = self.connection.calls.lock();
+        calls.failure = Some(Error::new(kind, format!("{}: {cause}", self.address)));
+        calls.senders.clear();
+    }
+}

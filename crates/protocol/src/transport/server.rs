@@ -1,0 +1,131 @@
+//! The accepting side of a connection.
+
+use std::marker::PhantomData;
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::net::{TcpListener, TcpStream};
+use waterline_types::{Result, error};
+
+use super::frame::{MAX_FRAME_BYTES, OutputQueue};
+use super::handshake::HANDSHAKE_TIMEOUT;
+use super::{Service, Transport};
+
+/// The request id of a message that expects no reply.
+pub(super) const ONE_WAY_ID: u64 = 0;
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct UntypedResponder {
+    output: Weak<OutputQueue>,
+    request_id: u64,
+}
+
+impl UntypedResponder {
+    pub fn decode<Q: DeserializeOwned, R>(self, payload: &[u8]) -> Result<(Q, Responder<R>)> {
+        Ok((postcard::from_bytes(payload)?, Responder { inner: self, reply_type: PhantomData }))
+    }
+
+    fn send<R: Serialize>(&mut self, result: Result<R>) {
+        let request_id = std::mem::replace(&mut self.request_id, ONE_WAY_ID);
+        if request_id != ONE_WAY_ID
+            && let Some(output) = self.output.upgrade()
+            && let Err(error) = output.push_frame(&(request_id, result))
+        {
+            output.push_frame(&(request_id, Err::<(), _>(error))).expect("an error fits in a frame");
+        }
+    }
+}
+
+impl Drop for UntypedResponder {
+    fn drop(&mut self) {
+        if self.request_id != ONE_WAY_ID {
+            self.send::<()>(Err(error!(Unavailable, "the node dropped the request")));
+        }
+    }
+}
+
+/// Sends the reply to one request, from any thread and without blocking. Dropping it replies `Unavailable`.
+pub struct Responder<R> {
+    inner: UntypedResponder,
+    reply_type: PhantomData<fn(R)>,
+}
+
+impl<R: Serialize> Responder<R> {
+    pub fn send(mut self, result: Result<R>) {
+        self.inner.send(result);
+    }
+
+    /// Sends a borrowed or pre-encoded value that serializes exactly as `R` does.
+    pub fn send_equivalent(mut self, reply: &impl Serialize) {
+        self.inner.send(Ok(reply));
+    }
+
+    pub fn is_disconnected(&self) -> bool {
+        self.inner.output.strong_count() == 0
+    }
+}
+
+pub struct Listener {
+    socket: TcpListener,
+    transport: Transport,
+}
+
+impl Listener {
+    pub async fn bind(transport: &Transport, address: &str) -> Result<Self> {
+        let socket =
+            TcpListener::bind(address).await.map_err(|cause| error!(Io, "cannot listen on {address}: {cause}"))?;
+        transport.check_address(socket.local_addr()?)?;
+        Ok(Self { socket, transport: transport.clone() })
+    }
+
+    pub fn get_address(&self) -> Result<SocketAddr> {
+        Ok(self.socket.local_addr()?)
+    }
+
+    /// Serves until the future is dropped. `handler` runs on the connection's task, in request order, and must not
+    /// block: it answers at once or passes the request on.
+    pub async fn serve<S: Service>(self, handler: impl Fn(S) + Send + Sync + 'static) {
+        let handler = Arc::new(handler);
+        let mut connections = tokio::task::JoinSet::new();
+        loop {
+            match self.socket.accept().await {
+                Ok((socket, address)) => {
+                    let (transport, handler) = (self.transport.clone(), handler.clone());
+                    connections.spawn(async move {
+                        let result = serve_connection(&transport, socket, &*handler).await;
+                        tracing::debug!(%address, ?result, "connection ended");
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
+                }
+            }
+            while connections.try_join_next().is_some() {}
+        }
+    }
+}
+
+async fn serve_connection<S: Service>(transport: &Transport, socket: TcpStream, handler: &impl Fn(S)) -> Result<()> {
+    let (stream, mut reader) = tokio::time::timeout(HANDSHAKE_TIMEOUT, transport.accept(socket, S::NAME))
+        .await
+        .map_err(|_| error!(Unavailable, "handshake timed out"))??;
+    let (mut input, output_stream) = tokio::io::split(stream);
+    let output = Arc::new(OutputQueue::default());
+    let read_requests = async {
+        loop {
+            let frame = reader.read_frame(&mut input, MAX_FRAME_BYTES).await?;
+            let ((request_id, name_hash), payload) = postcard::take_from_bytes(&frame)?;
+            let responder = UntypedResponder { output: Arc::downgrade(&output), request_id };
+            handler(S::decode_request(name_hash, payload, responder)?);
+        }
+    };
+    tokio::select! {
+        biased;
+        result = read_requests => result,
+        result = output.run_writer(output_stream) => result,
+    }
+}
