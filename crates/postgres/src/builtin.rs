@@ -1,0 +1,60 @@
+//! Replaces entries of PostgreSQL's built-in function table, for the behaviour that has no hook.
+//!
+//! This is the only code that writes to memory outside PostgreSQL's extension interfaces. It runs in the postmaster,
+//! so every backend inherits the result, and it refuses to start unless an entry is exactly the expected one.
+
+use std::ffi::CStr;
+use std::ptr;
+
+use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
+use waterline_types::{Result, error};
+
+pub type BuiltinFunction = unsafe extern "C-unwind" fn(FunctionCallInfo) -> Datum;
+
+/// `FmgrBuiltin` in `utils/fmgrtab.h`.
+#[repr(C)]
+struct BuiltinEntry {
+    oid: pg_sys::Oid,
+    argument_count: i16,
+    is_strict: bool,
+    returns_set: bool,
+    name: *const libc::c_char,
+    function: Option<BuiltinFunction>,
+}
+
+unsafe extern "C" {
+    static fmgr_builtins: BuiltinEntry;
+    static fmgr_nbuiltins: libc::c_int;
+}
+
+/// Makes every call through the entry of `function_oid` reach `replacement`, and returns the original function.
+/// `name` is the entry's C symbol.
+pub fn replace_function(function_oid: u32, name: &CStr, replacement: BuiltinFunction) -> Result<BuiltinFunction> {
+    // SAFETY: the two symbols are the length and the first element of a static array in the server binary.
+    let entries = unsafe { std::slice::from_raw_parts(&raw const fmgr_builtins, fmgr_nbuiltins as usize) };
+    let entry = entries
+        .iter()
+        .find(|entry| entry.oid.to_u32() == function_oid)
+        .ok_or_else(|| error!(Unsupported, "this PostgreSQL has no built-in function with OID {function_oid}"))?;
+    // SAFETY: `entry.name` is a static C string, and `dlsym` only reads `name`.
+    let (entry_name, symbol) = unsafe { (CStr::from_ptr(entry.name), libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr())) };
+    let original = entry
+        .function
+        .filter(|&function| entry_name == name && function as usize == symbol as usize)
+        .ok_or_else(|| error!(Unsupported, "built-in function {function_oid} is not PostgreSQL's own {name:?}"))?;
+    let address = ptr::from_ref(&entry.function) as usize;
+    set_page_protection(address, libc::PROT_READ | libc::PROT_WRITE)?;
+    // SAFETY: the page is writable, and the postmaster has one thread.
+    unsafe { ptr::write_volatile(address as *mut BuiltinFunction, replacement) };
+    set_page_protection(address, libc::PROT_READ)?;
+    Ok(original)
+}
+
+fn set_page_protection(address: usize, protection: libc::c_int) -> Result<()> {
+    // SAFETY: the page belongs to a constant table in the middle of the server's read-only data.
+    let status = unsafe {
+        let page_size = libc::sysconf(libc::_SC_PAGESIZE) as usize;
+        libc::mprotect((address - address % page_size) as *mut libc::c_void, page_size, protection)
+    };
+    if status == 0 { Ok(()) } else { Err(std::io::Error::last_os_error().into()) }
+}

@@ -1,0 +1,21 @@
+//! The extension for stock PostgreSQL 18 that keeps tables, indexes, sequences and the catalog in Waterline.
+//!
+//! Safety convention: a pointer that PostgreSQL passes to a callback is valid for that call, and an `unsafe fn` here
+//! requires the same of its pointer arguments. Comments give only the conditions beyond that.
+
+#![allow(unsafe_op_in_unsafe_fn, clippy::missing_safety_doc)]
+
+pub mod builtin;
+pub mod error;
+pub mod local;
+
+use pgrx::{pg_guard, pg_sys};
+
+pgrx::pg_module_magic!();
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn _PG_init() {
+    if !pg_sys::process_shared_preload_libraries_in_progress {
+        error::Report::new("55000", "waterline must be listed in shared_preload_libraries").raise();
+    }
+}
