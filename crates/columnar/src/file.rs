@@ -1,0 +1,182 @@
+//! Descriptors of column files, as the manifest stores them.
+//!
+//! Files are immutable. A descriptor holds the checksum of its file's directory, which holds the checksums of
+//! everything else, so a reader detects both a damaged file and a different file under the same name.
+
+use std::fmt;
+use std::ops::Range;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+use waterline_types::{Lsn, TableId};
+
+use crate::Statistics;
+
+/// The key prefix of all column files.
+pub const TABLES_PREFIX: &str = "tables";
+
+/// Unique among all files ever written. The paths of one table's data files sort in the order of their ids.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct FileId(pub u128);
+
+impl FileId {
+    pub const MAX: FileId = FileId(u128::MAX);
+
+    /// Returns an id made of the Unix time in microseconds and 64 random bits.
+    pub fn generate() -> Self {
+        let unix_us = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
+        Self(unix_us << 64 | u128::from(rand::random::<u64>()))
+    }
+
+    /// Returns when [`generate`](Self::generate) was called, by the writer's clock.
+    pub fn get_creation_time(self) -> SystemTime {
+        UNIX_EPOCH + Duration::from_micros((self.0 >> 64) as u64)
+    }
+}
+
+impl fmt::Display for FileId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:032x}", self.0)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FileKind {
+    /// At most one version of each key.
+    Data,
+    /// Versions that were committed and replaced within one fold.
+    History,
+    /// Iceberg v2 position deletes.
+    Delete,
+}
+
+impl FileKind {
+    const ALL: [FileKind; 3] = [Self::Data, Self::History, Self::Delete];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Data => "data",
+            Self::History => "history",
+            Self::Delete => "deletes",
+        }
+    }
+}
+
+/// Everything that a file's object key is made of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FileName {
+    pub table: TableId,
+    pub kind: FileKind,
+    pub id: FileId,
+}
+
+impl FileName {
+    /// Returns the object key, relative to the cluster's prefix.
+    pub fn to_path(&self) -> Path {
+        Path::from(self.to_string())
+    }
+
+    /// Returns the URI that Iceberg metadata and position deletes refer to the file by.
+    pub fn to_uri(&self, root_uri: &str) -> String {
+        format!("{}/{self}", root_uri.trim_end_matches('/'))
+    }
+
+    /// The inverse of [`to_path`](Self::to_path). Returns `None` for objects that are not column files.
+    pub fn parse_path(path: &Path) -> Option<Self> {
+        let [TABLES_PREFIX, table, kind, id] = path.as_ref().split('/').collect::<Vec<_>>()[..] else { return None };
+        let name = Self {
+            table: TableId(table.parse().ok()?),
+            kind: FileKind::ALL.into_iter().find(|candidate| candidate.get_name() == kind)?,
+            id: FileId(u128::from_str_radix(id.strip_suffix(".parquet")?, 16).ok()?),
+        };
+        (name.to_path() == *path).then_some(name)
+    }
+}
+
+impl fmt::Display for FileName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{TABLES_PREFIX}/{}/{}/{}.parquet", self.table, self.kind.get_name(), self.id)
+    }
+}
+
+/// A checksummed byte range of a file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub offset: u64,
+    pub length: u32,
+    /// CRC-32C.
+    pub checksum: u32,
+}
+
+impl Extent {
+    pub fn get_range(&self) -> Range<u64> {
+        self.offset..self.offset + u64::from(self.length)
+    }
+}
+
+/// What files of every kind have in common.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileInfo {
+    pub name: FileName,
+    pub size_bytes: u64,
+    /// At least 1.
+    pub row_count: u64,
+    /// The inclusive bounds of the rows' commit LSNs, or in a delete file of the deleting LSNs.
+    pub min_lsn: Lsn,
+    pub max_lsn: Lsn,
+    pub directory: Extent,
+}
+
+/// A data file or a history file, sorted by key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DataFile {
+    pub info: FileInfo,
+    /// The inclusive key bounds.
+    pub min_key: Bytes,
+    pub max_key: Bytes,
+    pub statistics: Statistics,
+    /// Whether some value is null in its column and stored in the hidden column of exceptional values.
+    pub has_exceptional_values: bool,
+}
+
+impl DataFile {
+    pub fn get_id(&self) -> FileId {
+        self.info.name.id
+    }
+}
+
+/// A position delete file, sorted by data file and position.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeleteFile {
+    pub info: FileInfo,
+    /// The data files that it deletes rows from, in ascending order, each with the number of rows.
+    pub targets: Vec<(FileId, u64)>,
+}
+
+impl DeleteFile {
+    pub fn get_id(&self) -> FileId {
+        self.info.name.id
+    }
+
+    /// Returns the number of rows that this file deletes from `data_file`.
+    pub fn get_delete_count(&self, data_file: FileId) -> u64 {
+        self.targets.binary_search_by_key(&data_file, |&(id, _)| id).map_or(0, |index| self.targets[index].1)
+    }
+}
+
+/// A row of a data file. Positions start at 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RowLocation {
+    pub file: FileId,
+    pub position: u64,
+}
+
+/// The row at `location` is not visible at `lsn` or later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PositionDelete {
+    pub location: RowLocation,
+    pub lsn: Lsn,
+}

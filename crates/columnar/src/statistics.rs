@@ -1,0 +1,97 @@
+//! Column statistics of a file or row group, and the predicates that prune by them.
+
+use std::cmp::Ordering;
+use std::ops::Bound;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use waterline_types::{RowReader, Value};
+
+/// Longer byte strings are not kept as bounds.
+const MAX_BOUND_BYTES: usize = 48;
+
+/// `min` and `max` are inclusive, and `Value::Null` when unknown: for floats, long strings and all-null columns.
+/// Exceptional values count as nulls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ColumnStatistics<'a> {
+    pub min: Value<'a>,
+    pub max: Value<'a>,
+    pub null_count: u64,
+}
+
+/// One [`ColumnStatistics`] for each column that the table had when the file was written. They are packed in the row
+/// encoding, because every node keeps those of every file in memory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statistics(Bytes);
+
+impl Statistics {
+    pub fn iter(&self) -> impl Iterator<Item = ColumnStatistics<'_>> {
+        let mut values = RowReader::new(&self.0).map_while(Result::ok);
+        std::iter::from_fn(move || {
+            let (min, max) = (values.next()?, values.next()?);
+            let Value::Int(null_count) = values.next()? else { return None };
+            Some(ColumnStatistics { min, max, null_count: null_count as u64 })
+        })
+    }
+
+    /// Returns `None` if the column at `position` was added after the file was written.
+    pub fn get_column(&self, position: usize) -> Option<ColumnStatistics<'_>> {
+        self.iter().nth(position)
+    }
+}
+
+impl<'a> FromIterator<ColumnStatistics<'a>> for Statistics {
+    fn from_iter<I: IntoIterator<Item = ColumnStatistics<'a>>>(columns: I) -> Self {
+        let mut bytes = Vec::new();
+        for column in columns {
+            for bound in [column.min, column.max] {
+                let is_long = matches!(bound, Value::Bytes(bound_bytes) if bound_bytes.len() > MAX_BOUND_BYTES);
+                if is_long { Value::Null } else { bound }.encode(&mut bytes);
+            }
+            Value::Int(column.null_count as i64).encode(&mut bytes);
+        }
+        Self(bytes.into_boxed_slice().into())
+    }
+}
+
+/// An owned value to compare a column with, in the representation of [`Value`]. Byte strings compare as bytes.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Scalar {
+    Int(i128),
+    Bytes(Bytes),
+}
+
+impl Scalar {
+    fn compare_with(&self, value: Value<'_>) -> Option<Ordering> {
+        match (self, value) {
+            (Self::Int(left), Value::Int(right)) => Some(left.cmp(&right.into())),
+            (Self::Int(left), Value::WideInt(right)) => Some(left.cmp(&right)),
+            (Self::Bytes(left), Value::Bytes(right)) => Some(left[..].cmp(right)),
+            _ => None,
+        }
+    }
+}
+
+/// States that the caller needs only rows whose column at `position` is not null and lies within the bounds. Scans
+/// use it to skip files and row groups; they still return rows that do not satisfy it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ColumnRange {
+    pub position: usize,
+    pub lower: Bound<Scalar>,
+    pub upper: Bound<Scalar>,
+}
+
+impl ColumnRange {
+    /// Returns false only if none of the `row_count` rows that `statistics` describes satisfies the range.
+    pub fn may_match(&self, statistics: &Statistics, row_count: u64) -> bool {
+        let Some(column) = statistics.get_column(self.position) else { return true };
+        let excludes = |bound: &Bound<Scalar>, value, outside: Ordering| match bound {
+            Bound::Included(scalar) => scalar.compare_with(value) == Some(outside),
+            Bound::Excluded(scalar) => scalar.compare_with(value).is_some_and(|order| order != outside.reverse()),
+            Bound::Unbounded => false,
+        };
+        column.null_count < row_count
+            && !excludes(&self.lower, column.max, Ordering::Greater)
+            && !excludes(&self.upper, column.min, Ordering::Less)
+    }
+}
