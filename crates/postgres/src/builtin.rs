@@ -42,7 +42,7 @@ pub fn replace_function(function_oid: u32, name: &CStr, replacement: BuiltinFunc
         .function
         .filter(|&function| entry_name == name && function as usize == symbol as usize)
         .ok_or_else(|| error!(Unsupported, "built-in function {function_oid} is not PostgreSQL's own {name:?}"))?;
-    let address = ptr::from_ref(&entry.function) as usize;
+    let address = ptr::from_ref(entry).expose_provenance() + std::mem::offset_of!(BuiltinEntry, function);
     set_page_protection(address, libc::PROT_READ | libc::PROT_WRITE)?;
     // SAFETY: the page is writable, and the postmaster has one thread.
     unsafe { ptr::write_volatile(address as *mut BuiltinFunction, replacement) };
