@@ -1,10 +1,12 @@
 //! The manifest, Parquet writing, point reads and scans at a log position.
 
+mod bucket;
 mod file;
 mod interval_tree;
 mod statistics;
 mod table_files;
 
+pub use bucket::{convert_store_error, get_root_uri, open_object_store};
 pub use file::{
     DataFile, DeleteFile, Extent, FileId, FileInfo, FileKind, FileName, PositionDelete, RowLocation, TABLES_PREFIX,
 };

@@ -1,0 +1,149 @@
+//! The connection to the object store.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::stream::BoxStream;
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{
+    BackoffConfig, ClientOptions, CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, RetryConfig,
+};
+use waterline_protocol::config::ObjectStoreConfig;
+use waterline_types::{Error, Result, error};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The longest wait for a response, or for the next bytes of its body.
+const READ_TIMEOUT: Duration = Duration::from_secs(4);
+/// No attempt starts later than this after the first.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(6);
+/// Replaces `READ_TIMEOUT` for large uploads, whose response arrives only after the whole body is sent.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
+const LARGE_UPLOAD_BYTES: usize = 1 << 20;
+
+/// Returns the cluster's store, with paths relative to `config.prefix`. It uses only the credentials in `config`.
+///
+/// In an outage a request fails within 10 s, or 70 s for a large upload. Requests are retried, so a conditional put
+/// can report a conflict with its own first attempt.
+pub fn open_object_store(config: &ObjectStoreConfig) -> Result<Arc<dyn ObjectStore>> {
+    let clients = S3Clients {
+        default_client: build_client(config, READ_TIMEOUT)?,
+        upload_client: build_client(config, UPLOAD_TIMEOUT)?,
+    };
+    let prefix = Path::parse(&config.prefix)
+        .map_err(|cause| error!(InvalidInput, "object_store.prefix {:?} is invalid: {cause}", config.prefix))?;
+    Ok(Arc::new(PrefixStore::new(clients, prefix)))
+}
+
+/// Returns `s3://bucket/prefix`, without a trailing slash.
+pub fn get_root_uri(config: &ObjectStoreConfig) -> String {
+    format!("s3://{}/{}", config.bucket, config.prefix.trim_matches('/')).trim_end_matches('/').to_owned()
+}
+
+/// Converts a failure of `operation`, such as "reading manifest 7", keeping the root cause in the message.
+pub fn convert_store_error(operation: impl std::fmt::Display, cause: &object_store::Error) -> Error {
+    let message = cause.to_string();
+    let sources = std::iter::successors(std::error::Error::source(cause), |source| source.source());
+    match sources.last().map(ToString::to_string).filter(|root_cause| !message.contains(root_cause)) {
+        Some(root_cause) => error!(ObjectStore, "object store failed while {operation}: {root_cause} ({message})"),
+        None => error!(ObjectStore, "object store failed while {operation}: {message}"),
+    }
+}
+
+fn build_client(config: &ObjectStoreConfig, read_timeout: Duration) -> Result<AmazonS3> {
+    let is_plain_http = config.endpoint.starts_with("http://");
+    let options = ClientOptions::new()
+        .with_allow_http(is_plain_http)
+        .with_connect_timeout(CONNECT_TIMEOUT)
+        .with_timeout_disabled()
+        .with_read_timeout(read_timeout);
+    let backoff =
+        BackoffConfig { init_backoff: Duration::from_millis(50), max_backoff: Duration::from_secs(1), base: 3.0 };
+    AmazonS3Builder::new()
+        .with_client_options(options)
+        .with_retry(RetryConfig { backoff, max_retries: 5, retry_timeout: RETRY_TIMEOUT })
+        .with_endpoint(&config.endpoint)
+        .with_region(&config.region)
+        .with_bucket_name(&config.bucket)
+        .with_access_key_id(&config.read_write.access_key_id)
+        .with_secret_access_key(&config.read_write.secret_access_key.0)
+        // TLS protects the body already, so hashing it for the signature would only cost time.
+        .with_unsigned_payload(!is_plain_http)
+        .build()
+        .map_err(|cause| error!(InvalidInput, "the object_store configuration is invalid: {cause}"))
+}
+
+/// Chooses the timeout by request type, and counts requests, which is what S3 bills.
+#[derive(Debug)]
+struct S3Clients {
+    default_client: AmazonS3,
+    upload_client: AmazonS3,
+}
+
+impl std::fmt::Display for S3Clients {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.default_client.fmt(formatter)
+    }
+}
+
+fn count_request(operation: &'static str) {
+    metrics::counter!("waterline_object_store_requests_total", "operation" => operation).increment(1);
+}
+
+#[async_trait]
+impl ObjectStore for S3Clients {
+    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> object_store::Result<PutResult> {
+        count_request("put");
+        let is_large = payload.content_length() > LARGE_UPLOAD_BYTES;
+        if is_large { &self.upload_client } else { &self.default_client }.put_opts(path, payload, options).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        path: &Path,
+        options: PutMultipartOptions,
+    ) -> object_store::Result<Box<dyn MultipartUpload>> {
+        count_request("put_multipart");
+        self.upload_client.put_multipart_opts(path, options).await
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> object_store::Result<GetResult> {
+        count_request("get");
+        self.default_client.get_opts(path, options).await
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, object_store::Result<Path>>,
+    ) -> BoxStream<'static, object_store::Result<Path>> {
+        count_request("delete");
+        self.upload_client.delete_stream(paths)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, object_store::Result<ObjectMeta>> {
+        count_request("list");
+        self.default_client.list(prefix)
+    }
+
+    fn list_with_offset(
+        &self,
+        prefix: Option<&Path>,
+        offset: &Path,
+    ) -> BoxStream<'static, object_store::Result<ObjectMeta>> {
+        count_request("list");
+        self.default_client.list_with_offset(prefix, offset)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> object_store::Result<ListResult> {
+        count_request("list");
+        self.default_client.list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> object_store::Result<()> {
+        count_request("copy");
+        self.upload_client.copy_opts(from, to, options).await
+    }
+}
