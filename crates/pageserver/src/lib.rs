@@ -1,1 +1,3 @@
-//! Row pages, row locks and cold reads.
+//! The page server: replays its shards of the log into row pages, owns row locks, and reads cold rows.
+
+pub mod store;
