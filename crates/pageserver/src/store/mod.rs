@@ -51,7 +51,7 @@ struct Version {
 
 /// What one layer holds of a key, relative to a requested LSN.
 #[derive(Default)]
-struct Probe {
+pub struct Probe {
     version: Option<Version>,
     has_newer_version: bool,
 }
