@@ -1,0 +1,41 @@
+//! Shares one client among the single-threaded processes of a machine, such as PostgreSQL's backends.
+//!
+//! Each process has a blocking [`Connection`] over a Unix socket. The gateway executes its requests, and batches them
+//! with those of all other processes on one TCP connection per server. A frame is a little-endian `u32` length and a
+//! postcard payload. Access is controlled by the permissions of the socket.
+
+mod connection;
+
+use serde::{Deserialize, Serialize};
+use waterline_types::Result;
+
+pub use self::connection::{Connection, block_on};
+use crate::request::Request;
+
+const HEADER_BYTES: usize = size_of::<u32>();
+
+#[derive(Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant)]
+enum Message {
+    /// Has exactly one reply.
+    Execute(Request),
+    /// Makes the running request fail with `Canceled`, unless it has finished or its commit was submitted.
+    Cancel,
+    EndReads,
+}
+
+fn encode_frame(output: &mut Vec<u8>, payload: &impl Serialize) -> Result<()> {
+    output.clear();
+    output.extend([0; HEADER_BYTES]);
+    postcard::to_io(payload, &mut *output)?;
+    let length = u32::try_from(output.len() - HEADER_BYTES)
+        .map_err(|_| waterline_types::error!(LimitExceeded, "message of {} bytes is too large", output.len()))?;
+    output[..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
+    Ok(())
+}
+
+/// Returns the payload of the frame at the start of `input`, if it is complete.
+fn get_payload(input: &[u8]) -> Option<&[u8]> {
+    let (header, rest) = input.split_first_chunk()?;
+    rest.get(..u32::from_le_bytes(*header) as usize)
+}

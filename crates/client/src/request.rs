@@ -1,0 +1,139 @@
+//! The requests that a [`Transaction`](crate::Transaction) makes. Each is one blocking wait for its caller, however
+//! many servers it involves.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use waterline_protocol::log::{ReadPosition, Receipt};
+use waterline_protocol::page::LockTarget;
+use waterline_types::record::CatalogChange;
+use waterline_types::{ControlState, Direction, KeyRange, Lsn, Record, Result, RowVersion, TableId, WriteBatch};
+
+use crate::RowBatch;
+
+/// Executes the requests of one transaction at a time.
+pub trait Storage {
+    fn execute(&mut self, request: Request) -> impl Future<Output = Result<Reply>> + Send;
+
+    /// Ends a transaction that holds no locks: closes its cursors and releases its snapshots. Does not wait.
+    fn end_reads(&mut self);
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    GetReadPosition,
+    /// Checks that a past position is retained, and keeps it so until the transaction ends.
+    LeaseHistory(Lsn),
+    Read {
+        table: TableId,
+        keys: Vec<Bytes>,
+        lsn: Lsn,
+    },
+    OpenScan {
+        spec: ScanSpec,
+        closed_cursors: Vec<CursorId>,
+    },
+    ContinueScan(CursorId),
+    Lock(LockRequest),
+    /// Takes a shared lock on every key of a table, present or absent.
+    LockTable {
+        table: TableId,
+        request_number: u32,
+    },
+    Release(RangeInclusive<u32>),
+    WriteIntent(WriteBatch),
+    Commit(CommitRequest),
+    Rollback,
+    /// Appends a record that is not part of the transaction.
+    Submit(Box<Record>),
+    GetControlState,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Position(ReadPosition),
+    Versions(Vec<Option<RowVersion>>),
+    /// `cursor` is `None` at the end of the scan, and otherwise `rows` is not empty.
+    Rows {
+        rows: RowBatch,
+        cursor: Option<CursorId>,
+    },
+    Locked {
+        versions: Vec<Option<RowVersion>>,
+        applied_lsn: Lsn,
+    },
+    /// The inserted key at this index of the request's checks already exists.
+    Violation(usize),
+    Receipt(Receipt),
+    ControlState(Box<ControlState>),
+}
+
+pub type CursorId = u32;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScanSpec {
+    pub table: TableId,
+    pub range: KeyRange,
+    pub direction: Direction,
+    pub lsn: Lsn,
+    pub columns: Option<Vec<u16>>,
+    pub row_count_hint: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WaitPolicy {
+    Block,
+    /// Fails with `LockNotAvailable` after the timeout.
+    Timeout(Duration),
+    /// Fails with `LockNotAvailable` at once.
+    NoWait,
+}
+
+/// A lock request may use this many request numbers, from its own.
+pub(crate) const NUMBERS_PER_LOCK_REQUEST: u32 = 4;
+
+/// Locks the inserted keys in `checks` and verifies that they are absent, then locks `targets`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LockRequest {
+    pub request_number: u32,
+    pub checks: Vec<(TableId, Bytes)>,
+    pub targets: Vec<LockTarget>,
+    /// Applies to `targets`. Checks always wait.
+    pub wait_policy: WaitPolicy,
+    /// Releases the locks on `targets` again if none of them exists.
+    pub requires_row: bool,
+    pub min_lsn: Lsn,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CommitRequest {
+    /// The remaining insert checks.
+    pub locks: LockRequest,
+    pub serializable_reads: Option<ReadSet>,
+    pub tables: SmallVec<[TableId; 6]>,
+    pub schema_lsn: Lsn,
+    pub writes: WriteBatch,
+    pub catalog_changes: Vec<CatalogChange>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadSet {
+    pub request_number: u32,
+    pub snapshot_lsn: Lsn,
+    pub ranges: Vec<(TableId, KeyRange)>,
+}
+
+/// Executes a request and destructures the expected reply.
+macro_rules! execute {
+    ($storage:expr, $request:expr, $pattern:pat => $value:expr) => {
+        match $storage.execute($request).await? {
+            $pattern => $value,
+            reply => return Err(waterline_types::error!(Internal, "unexpected reply {reply:?}")),
+        }
+    };
+}
+pub(crate) use execute;

@@ -1,0 +1,107 @@
+//! Rows as reads return them.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use waterline_types::{Lsn, RowVersion, varint};
+
+/// Numbers the commands of a transaction. A snapshot sees the writes of earlier commands only.
+pub type CommandId = u32;
+
+/// Who wrote a row version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Origin {
+    Committed(Lsn),
+    Own(CommandId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Row {
+    pub origin: Origin,
+    pub row: Bytes,
+}
+
+impl From<RowVersion> for Row {
+    fn from(version: RowVersion) -> Self {
+        Self { origin: Origin::Committed(version.lsn), row: version.row }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RowRef<'a> {
+    pub key: &'a [u8],
+    pub origin: Origin,
+    pub row: &'a [u8],
+}
+
+impl<'a> RowRef<'a> {
+    #[inline]
+    fn decode(input: &mut &'a [u8]) -> Option<Self> {
+        let key = varint::read_bytes(input)?;
+        let tagged_origin = varint::read_u64(input)?;
+        let origin = match tagged_origin & 1 {
+            0 => Origin::Committed(Lsn(tagged_origin >> 1)),
+            _ => Origin::Own((tagged_origin >> 1) as CommandId),
+        };
+        Some(Self { key, origin, row: varint::read_bytes(input)? })
+    }
+}
+
+/// Consecutive rows of a scan, packed in one buffer, with a read position.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RowBatch {
+    bytes: Bytes,
+    last_offset: usize,
+    read_offset: usize,
+}
+
+impl RowBatch {
+    /// Returns whether every row has been read.
+    pub fn is_empty(&self) -> bool {
+        self.read_offset == self.bytes.len()
+    }
+
+    #[inline]
+    pub fn next_row(&mut self) -> Option<RowRef<'_>> {
+        let mut rest = &self.bytes[self.read_offset..];
+        let row = RowRef::decode(&mut rest)?;
+        self.read_offset = self.bytes.len() - rest.len();
+        Some(row)
+    }
+
+    pub fn peek_row(&self) -> Option<RowRef<'_>> {
+        RowRef::decode(&mut &self.bytes[self.read_offset..])
+    }
+
+    pub fn get_last_row(&self) -> Option<RowRef<'_>> {
+        RowRef::decode(&mut &self.bytes[self.last_offset..])
+    }
+
+    /// Returns the buffer. `Bytes::slice_ref` turns a key or row into an owned value without a copy.
+    pub fn as_bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct RowBatchBuilder {
+    bytes: Vec<u8>,
+    last_offset: usize,
+}
+
+impl RowBatchBuilder {
+    #[inline]
+    pub fn push(&mut self, row: RowRef<'_>) {
+        self.last_offset = self.bytes.len();
+        varint::write_bytes(&mut self.bytes, row.key);
+        let tagged_origin = match row.origin {
+            Origin::Committed(lsn) => lsn.0 << 1,
+            Origin::Own(command) => u64::from(command) << 1 | 1,
+        };
+        varint::write_u64(&mut self.bytes, tagged_origin);
+        varint::write_bytes(&mut self.bytes, row.row);
+    }
+
+    pub fn finish(self) -> RowBatch {
+        RowBatch { bytes: self.bytes.into(), last_offset: self.last_offset, read_offset: 0 }
+    }
+}

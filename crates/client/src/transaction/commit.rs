@@ -1,0 +1,106 @@
+//! The end of a transaction.
+
+use smallvec::SmallVec;
+use waterline_types::record::CatalogChange;
+use waterline_types::{
+    Direction, KeyRange, Lsn, Replaced, Result, TableId, Write, WriteBatch, WriteBatchBuilder, error,
+};
+
+use super::Transaction;
+use crate::request::{CommitRequest, Reply, Request, execute};
+use crate::{Storage, WaitPolicy};
+
+/// Writes beyond this size go to the log as intents of about this size.
+const INTENT_BYTES: usize = 1024 * 1024;
+const INITIAL_BATCH_BYTES: usize = 512;
+
+impl<S: Storage> Transaction<S> {
+    /// Commits the writes, which were made under the schema at `schema_lsn`, and returns the commit's LSN. Returns
+    /// `None` if there was nothing to log.
+    ///
+    /// After an error the caller must call `rollback`. Every error but `OutcomeUnknown` means that nothing was committed.
+    pub async fn commit(&mut self, schema_lsn: Lsn) -> Result<Option<Lsn>> {
+        // A transaction that only locked rows commits too: the log confirms that its locks were never lost.
+        if !self.has_writes() && self.request_number == 0 {
+            self.rollback().await?;
+            return Ok(None);
+        }
+        let mut tables: SmallVec<[TableId; 6]> = self.writes.iter_tables().collect();
+        for change in &self.catalog_changes {
+            if let CatalogChange::DropTable(dropped_table) = change {
+                tables.retain(|table| table != dropped_table);
+            }
+        }
+        let locks = self.build_lock_request(Vec::new(), WaitPolicy::Block);
+        let writes = self.stream_intents(&mut tables).await?;
+        let reads = self.serializable_reads.take().filter(|_| self.has_writes());
+        self.request_number += 1;
+        let request = CommitRequest {
+            locks,
+            serializable_reads: reads.map(|reads| reads.into_read_set(self.request_number)),
+            tables,
+            schema_lsn,
+            writes,
+            catalog_changes: std::mem::take(&mut self.catalog_changes),
+        };
+        match self.storage.execute(Request::Commit(request)).await? {
+            Reply::Receipt(receipt) => {
+                self.observe_lsn(receipt.lsn);
+                self.reset_state();
+                Ok(Some(receipt.lsn))
+            }
+            Reply::Violation(check_index) => Err(self.report_failed_check(check_index)),
+            reply => Err(error!(Internal, "unexpected reply {reply:?}")),
+        }
+    }
+
+    /// Discards the writes and releases the locks. The next transaction can start even if this fails.
+    pub async fn rollback(&mut self) -> Result<()> {
+        let may_hold_locks = self.request_number > 0;
+        self.reset_state();
+        if !may_hold_locks {
+            self.storage.end_reads();
+            return Ok(());
+        }
+        execute!(self.storage, Request::Rollback, Reply::Done => Ok(()))
+    }
+
+    /// Returns the final writes if they fit in the commit record. Otherwise sends them all as intents and returns an
+    /// empty batch. Removes from `tables` those that end up with no write.
+    async fn stream_intents(&mut self, tables: &mut SmallVec<[TableId; 6]>) -> Result<WriteBatch> {
+        let mut builder = WriteBatchBuilder::with_capacity(INITIAL_BATCH_BYTES);
+        let mut has_intents = false;
+        let all_keys = KeyRange::ALL;
+        for table in std::mem::take(tables) {
+            for entry in self.writes.iter_range(table, &all_keys, Direction::Forward) {
+                let (key, history) = entry?;
+                let (replaced, row) = (history[0].replaced, history[history.len() - 1].row.as_deref());
+                if replaced == Replaced::Nothing && row.is_none() {
+                    continue;
+                }
+                if builder.get_byte_count() >= INTENT_BYTES {
+                    has_intents = true;
+                    execute!(self.storage, Request::WriteIntent(builder.finish()), Reply::Done => ());
+                }
+                if tables.last() != Some(&table) {
+                    tables.push(table);
+                }
+                builder.push(Write::new(table, &key, replaced, row));
+            }
+        }
+        if has_intents {
+            execute!(self.storage, Request::WriteIntent(builder.finish()), Reply::Done => ());
+        }
+        Ok(builder.finish())
+    }
+
+    fn reset_state(&mut self) {
+        self.writes.clear();
+        self.pending_checks.clear();
+        self.held_locks.clear();
+        self.new_tables.clear();
+        self.catalog_changes.clear();
+        self.closed_cursors.clear();
+        (self.violation, self.serializable_reads, self.request_number) = (None, None, 0);
+    }
+}

@@ -1,0 +1,219 @@
+//! Row locks, and inserts whose uniqueness checks travel with the next lock or commit request.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use waterline_protocol::page::{LockMode, LockTarget};
+use waterline_types::{Error, Lsn, Replaced, Result, RowVersion, TableId, error};
+
+use super::Transaction;
+use crate::request::{LockRequest, NUMBERS_PER_LOCK_REQUEST, Reply, Request, execute};
+use crate::{CommandId, Row, Storage, WaitPolicy};
+
+const MAX_PENDING_CHECKS: usize = 16 * 1024;
+const MAX_CACHED_LOCKS: usize = 16 * 1024;
+const MAX_CACHED_ROW_BYTES: usize = 4096;
+
+/// The key behind a `UniqueViolation` error.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    pub table: TableId,
+    pub key: Bytes,
+}
+
+/// A lock under which no other transaction can change the row.
+pub(super) struct HeldLock {
+    mode: LockMode,
+    version: Option<RowVersion>,
+    request_number: u32,
+}
+
+impl<S: Storage> Transaction<S> {
+    /// Buffers an insert. If `key` exists, this or a later call fails with `UniqueViolation`, at the latest `commit`.
+    pub async fn insert(&mut self, table: TableId, key: Bytes, row: Bytes, command: CommandId) -> Result<()> {
+        let is_present = match self.writes.get(table, &key, CommandId::MAX)? {
+            Some(write) => Some(write.row.is_some()),
+            None if self.new_tables.contains(&table) => Some(false),
+            None => self.get_held_lock(table, &key, LockMode::Update).map(|lock| lock.version.is_some()),
+        };
+        if is_present == Some(true) {
+            self.check_inserts().await?;
+            return Err(self.report_violation(Violation { table, key }));
+        }
+        let check = is_present.is_none().then(|| (table, key.clone()));
+        self.write(table, key, Replaced::Nothing, Some(row), command)?;
+        self.pending_checks.extend(check);
+        if self.pending_checks.len() >= MAX_PENDING_CHECKS {
+            self.check_inserts().await?;
+        }
+        Ok(())
+    }
+
+    pub fn has_pending_checks(&self) -> bool {
+        !self.pending_checks.is_empty()
+    }
+
+    /// Locks the inserted keys and verifies that they were absent.
+    pub async fn check_inserts(&mut self) -> Result<()> {
+        if self.has_pending_checks() {
+            self.request_locks(Vec::new(), WaitPolicy::Block, false).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the first duplicate key, in insertion order, behind the last `UniqueViolation`.
+    pub fn take_violation(&mut self) -> Option<Violation> {
+        self.violation.take()
+    }
+
+    pub(super) fn report_violation(&mut self, violation: Violation) -> Error {
+        let error = error!(UniqueViolation, "table {} already has the key {:?}", violation.table, violation.key);
+        self.violation = Some(violation);
+        error
+    }
+
+    /// Locks `key` and returns its newest version, which may be an own write. An absent key stays locked against
+    /// inserts unless `requires_row` is set.
+    pub async fn lock(
+        &mut self,
+        table: TableId,
+        key: &Bytes,
+        mode: LockMode,
+        wait_policy: WaitPolicy,
+        requires_row: bool,
+    ) -> Result<Option<Row>> {
+        let rows = self.lock_many(table, std::slice::from_ref(key), mode, wait_policy, requires_row).await?;
+        Ok(rows.into_iter().next().flatten())
+    }
+
+    /// Locks `keys` in no particular order, with at most one request. `requires_row` takes effect only if all the
+    /// requested keys are absent.
+    pub async fn lock_many(
+        &mut self,
+        table: TableId,
+        keys: &[Bytes],
+        mode: LockMode,
+        wait_policy: WaitPolicy,
+        requires_row: bool,
+    ) -> Result<Vec<Option<Row>>> {
+        let mut rows = vec![None; keys.len()];
+        let (mut targets, mut row_indexes) = (Vec::new(), Vec::new());
+        for (index, key) in keys.iter().enumerate() {
+            let own_write = self.writes.get(table, key, CommandId::MAX)?;
+            let held_lock = self.get_held_lock(table, key, mode);
+            // An insert holds the strongest lock, and any other write at least `NoKeyUpdate`.
+            let is_locked_by_write = own_write
+                .as_ref()
+                .is_some_and(|write| mode <= LockMode::NoKeyUpdate || write.replaced == Replaced::Nothing);
+            if held_lock.is_none() && !is_locked_by_write && !self.new_tables.contains(&table) {
+                targets.push(LockTarget { table, key: key.clone(), mode, returns_row: true });
+                row_indexes.push((index, own_write.is_some()));
+            }
+            rows[index] = match own_write {
+                Some(write) => write.into_row(),
+                None => held_lock.and_then(|lock| lock.version.clone()).map(Row::from),
+            };
+        }
+        if targets.is_empty() {
+            return Ok(rows);
+        }
+        let versions = self.request_locks(targets, wait_policy, requires_row).await?;
+        for ((index, is_own_write), version) in row_indexes.into_iter().zip(versions) {
+            if version.is_some() || !requires_row {
+                self.cache_lock(table, &keys[index], mode, &version);
+            }
+            if !is_own_write {
+                rows[index] = version.map(Row::from);
+            }
+        }
+        Ok(rows)
+    }
+
+    /// Waits for the writers of `table` to end, and blocks later ones until this transaction ends.
+    pub async fn lock_table(&mut self, table: TableId) -> Result<()> {
+        self.check_inserts().await?;
+        self.request_number += 1;
+        let request = Request::LockTable { table, request_number: self.request_number };
+        let position = execute!(self.storage, request, Reply::Position(position) => position);
+        self.observe_lsn(position.lsn);
+        Ok(())
+    }
+
+    /// Returns the number of the last lock request. The numbers that a call adds identify the locks that it took.
+    pub fn get_request_number(&self) -> u32 {
+        self.request_number
+    }
+
+    /// Releases the locks that the requests with these numbers took. The locked keys must have no writes.
+    pub async fn release_locks(&mut self, request_numbers: RangeInclusive<u32>) -> Result<()> {
+        if request_numbers.is_empty() {
+            return Ok(());
+        }
+        self.held_locks.retain(|_, lock| !request_numbers.contains(&lock.request_number));
+        execute!(self.storage, Request::Release(request_numbers), Reply::Done => Ok(()))
+    }
+
+    /// Returns the version of a locked row, if it is the one that a snapshot at `lsn` sees.
+    pub(super) fn get_locked_version(&self, table: TableId, key: &Bytes, lsn: Lsn) -> Option<Row> {
+        let version = self.get_held_lock(table, key, LockMode::Share)?.version.as_ref()?;
+        (version.lsn <= lsn).then(|| version.clone().into())
+    }
+
+    fn get_held_lock(&self, table: TableId, key: &Bytes, mode: LockMode) -> Option<&HeldLock> {
+        if self.held_locks.is_empty() {
+            return None;
+        }
+        self.held_locks.get(&(table, key.clone())).filter(|lock| lock.mode >= mode)
+    }
+
+    fn cache_lock(&mut self, table: TableId, key: &Bytes, mode: LockMode, version: &Option<RowVersion>) {
+        if mode == LockMode::KeyShare
+            || version.as_ref().is_some_and(|version| version.row.len() > MAX_CACHED_ROW_BYTES)
+        {
+            return;
+        }
+        if self.held_locks.len() >= MAX_CACHED_LOCKS {
+            self.held_locks.clear();
+        }
+        let lock = HeldLock { mode, version: version.clone(), request_number: self.request_number };
+        self.held_locks.insert((table, key.clone()), lock);
+    }
+
+    /// The pending checks stay pending until the reply shows that they passed.
+    pub(super) fn build_lock_request(&mut self, targets: Vec<LockTarget>, wait_policy: WaitPolicy) -> LockRequest {
+        let request_number = self.request_number + 1;
+        self.request_number += NUMBERS_PER_LOCK_REQUEST;
+        let checks = self.pending_checks.clone();
+        LockRequest {
+            request_number,
+            checks,
+            targets,
+            wait_policy,
+            requires_row: false,
+            min_lsn: self.newest_known_lsn,
+        }
+    }
+
+    pub(super) fn report_failed_check(&mut self, check_index: usize) -> Error {
+        let (table, key) = self.pending_checks[check_index].clone();
+        self.report_violation(Violation { table, key })
+    }
+
+    async fn request_locks(
+        &mut self,
+        targets: Vec<LockTarget>,
+        wait_policy: WaitPolicy,
+        requires_row: bool,
+    ) -> Result<Vec<Option<RowVersion>>> {
+        let request = LockRequest { requires_row, ..self.build_lock_request(targets, wait_policy) };
+        match self.storage.execute(Request::Lock(request)).await? {
+            Reply::Locked { versions, applied_lsn } => {
+                self.pending_checks.clear();
+                self.observe_lsn(applied_lsn);
+                Ok(versions)
+            }
+            Reply::Violation(check_index) => Err(self.report_failed_check(check_index)),
+            reply => Err(error!(Internal, "unexpected reply {reply:?}")),
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Ordered scans: the committed rows from storage, overlaid with the transaction's own writes.
+
+use bytes::Bytes;
+use waterline_types::key::get_successor;
+use waterline_types::{Direction, KeyRange, Result, TableId};
+
+use super::{Snapshot, Transaction};
+use crate::request::{CursorId, Reply, Request, ScanSpec, execute};
+use crate::row_batch::RowBatchBuilder;
+use crate::{CommandId, Origin, RowBatch, RowRef, Storage};
+
+const MAX_OWN_KEYS_PER_BATCH: usize = 4096;
+const MAX_OWN_BYTES_PER_BATCH: usize = 4 * 1024 * 1024;
+
+#[derive(Clone, Debug, Default)]
+pub struct ScanOptions {
+    pub direction: Direction,
+    /// The column positions that the caller reads, ascending. Other columns may come back as null.
+    pub columns: Option<Vec<u16>>,
+    /// How many rows the caller expects to read. `None` means the whole range.
+    pub row_count_hint: Option<u32>,
+}
+
+enum Source {
+    Unopened(ScanSpec),
+    Open(CursorId),
+    Exhausted,
+}
+
+/// The state of a scan. The transaction may write, and run other scans, between its batches.
+pub struct Scan {
+    table: TableId,
+    /// The keys that have not been returned.
+    range: KeyRange,
+    direction: Direction,
+    command: CommandId,
+    source: Source,
+    committed_rows: RowBatch,
+}
+
+impl<S: Storage> Transaction<S> {
+    /// Makes no request until the first `next_batch`.
+    pub fn open_scan(&mut self, table: TableId, range: KeyRange, snapshot: Snapshot, options: ScanOptions) -> Scan {
+        let ScanOptions { direction, columns, row_count_hint } = options;
+        let source = if range.is_empty() || self.new_tables.contains(&table) {
+            Source::Exhausted
+        } else {
+            self.track_read(table, snapshot.lsn, || range.clone());
+            Source::Unopened(ScanSpec {
+                table,
+                range: range.clone(),
+                direction,
+                lsn: snapshot.lsn,
+                columns,
+                row_count_hint,
+            })
+        };
+        Scan { table, range, direction, command: snapshot.command, source, committed_rows: RowBatch::default() }
+    }
+
+    /// Frees the resources of an unfinished scan. The end of the transaction does so too.
+    pub fn close_scan(&mut self, scan: Scan) {
+        if let Source::Open(cursor) = scan.source {
+            self.closed_cursors.push(cursor);
+        }
+    }
+
+    /// Returns the next rows, or `None` at the end. After an error the scan can only be closed.
+    pub async fn next_batch(&mut self, scan: &mut Scan) -> Result<Option<RowBatch>> {
+        while !scan.range.is_empty() {
+            if scan.committed_rows.is_empty() {
+                self.fetch_committed_rows(scan).await?;
+            }
+            let batch = self.overlay_own_writes(scan)?;
+            if !batch.is_empty() {
+                return Ok(Some(batch));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn fetch_committed_rows(&mut self, scan: &mut Scan) -> Result<()> {
+        let request = match &scan.source {
+            Source::Unopened(spec) => {
+                Request::OpenScan { spec: spec.clone(), closed_cursors: std::mem::take(&mut self.closed_cursors) }
+            }
+            Source::Open(cursor) => Request::ContinueScan(*cursor),
+            Source::Exhausted => return Ok(()),
+        };
+        let (rows, cursor) = execute!(self.storage, request, Reply::Rows { rows, cursor } => (rows, cursor));
+        (scan.committed_rows, scan.source) = (rows, cursor.map_or(Source::Exhausted, Source::Open));
+        Ok(())
+    }
+
+    /// Returns the rows of the leading part of `scan.range` for which both sources are known, and advances past it.
+    fn overlay_own_writes(&self, scan: &mut Scan) -> Result<RowBatch> {
+        let mut known_range = scan.range.clone();
+        if let (Source::Open(_), Some(last_row)) = (&scan.source, scan.committed_rows.get_last_row()) {
+            match scan.direction {
+                Direction::Forward => known_range.end = get_successor(last_row.key),
+                Direction::Backward => known_range.start = Bytes::copy_from_slice(last_row.key),
+            }
+        }
+        let mut builder = RowBatchBuilder::default();
+        let (mut key_count, mut byte_count) = (0, 0);
+        let own_entries =
+            self.writes.has_table(scan.table).then(|| self.writes.iter_range(scan.table, &known_range, scan.direction));
+        for entry in own_entries.into_iter().flatten() {
+            let (key, history) = entry?;
+            let visible_write = history.iter().rfind(|write| write.command < scan.command);
+            while let Some(row) = scan.committed_rows.peek_row()
+                && scan.direction.compare_keys(row.key, &key).is_le()
+            {
+                if row.key != key || visible_write.is_none() {
+                    builder.push(row);
+                }
+                scan.committed_rows.next_row();
+            }
+            if let Some(write) = visible_write
+                && let Some(row) = &write.row
+            {
+                builder.push(RowRef { key: &key, origin: Origin::Own(write.command), row });
+                byte_count += row.len();
+            }
+            key_count += 1;
+            if key_count == MAX_OWN_KEYS_PER_BATCH || byte_count >= MAX_OWN_BYTES_PER_BATCH {
+                scan.range.advance_past(&key, scan.direction);
+                return Ok(builder.finish());
+            }
+        }
+        match scan.direction {
+            Direction::Forward => scan.range.start = known_range.end.clone(),
+            Direction::Backward => scan.range.end = known_range.start.clone(),
+        }
+        let mut remaining_rows = std::mem::take(&mut scan.committed_rows);
+        if key_count == 0 {
+            return Ok(remaining_rows);
+        }
+        while let Some(row) = remaining_rows.next_row() {
+            builder.push(row);
+        }
+        Ok(builder.finish())
+    }
+}
