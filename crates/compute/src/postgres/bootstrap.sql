@@ -1,0 +1,30 @@
+-- Runs in single-user mode after initdb. An empty line ends a command.
+-- Every object gets an OID below 16384 that is the same on every node, and pg_dump omits it.
+-- Append only: stored catalogs refer to these OIDs.
+
+CREATE EXTENSION waterline;
+
+-- Tables name the access method "heap", so dumps restore unchanged in both directions.
+UPDATE pg_am SET amname = 'local_heap' WHERE amname = 'heap';
+
+UPDATE pg_am SET amname = 'heap' WHERE amname = 'waterline';
+
+CREATE ROLE pg_waterline_peer LOGIN SUPERUSER PASSWORD :peer_password;
+
+ALTER ROLE postgres PASSWORD :postgres_password;
+
+-- The other two databases are copied again, so that all three have the same catalog.
+ALTER DATABASE template0 IS_TEMPLATE false;
+
+DROP DATABASE template0;
+
+DROP DATABASE postgres;
+
+CREATE DATABASE template0 IS_TEMPLATE true ALLOW_CONNECTIONS false OID 4 STRATEGY file_copy;
+
+UPDATE pg_database SET datcollversion = NULL WHERE datname = 'template0';
+
+REVOKE CREATE, TEMPORARY ON DATABASE template0 FROM PUBLIC;
+
+CREATE DATABASE postgres OID 5 STRATEGY file_copy;
+

@@ -1,0 +1,170 @@
+//! Creates and supervises the node's PostgreSQL server.
+//!
+//! The data directory holds only a cache of the catalog and temporary data. It is created afresh at every start, and
+//! the extension fills the catalog from storage, so a restart, an old disk and an empty disk are one case.
+
+mod account;
+mod installation;
+mod settings;
+
+use std::path::{Path, PathBuf};
+use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use tokio::io::AsyncWriteExt;
+use tokio::process::{Child, Command};
+use waterline_protocol::NodeContext;
+
+use account::Account;
+pub use installation::Installation;
+use settings::quote_literal;
+
+/// The extension creates this file in the data directory once its catalog has caught up.
+const READY_FILE: &str = "waterline.ready";
+/// The extension writes the reason why its catalog cannot catch up to this file.
+const PROBLEM_FILE: &str = "waterline.problem";
+/// The extension reads the password for its connections to other compute nodes from this file.
+const PEER_PASSWORD_FILE: &str = "waterline.peer_password";
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const EXTENSION_CONTROL: &str = "default_version = '1'\nschema = pg_catalog\ncomment = 'Waterline storage'\n";
+
+pub struct Instance {
+    context: NodeContext,
+    installation: Installation,
+    account: Account,
+    data_directory: PathBuf,
+    /// A directory of its own keeps the socket path short, whatever the length of the data directory's.
+    socket_directory: tempfile::TempDir,
+}
+
+pub struct Server<'a> {
+    instance: &'a Instance,
+    postmaster: Child,
+}
+
+impl Instance {
+    pub fn new(context: &NodeContext) -> anyhow::Result<Self> {
+        let installation = Installation::find()?;
+        let node_directory = &context.node.data_directory;
+        std::fs::create_dir_all(node_directory).with_context(|| format!("cannot create {node_directory:?}"))?;
+        let node_directory = node_directory.canonicalize()?;
+        let account =
+            Account::select(&[&node_directory, &installation.get_program("postgres"), &installation.extension_library]);
+        let socket_directory = tempfile::Builder::new().prefix("waterline-").tempdir_in("/tmp")?;
+        account.take_ownership(socket_directory.path())?;
+        let data_directory = node_directory.join("postgres");
+        Ok(Self { context: context.clone(), installation, account, data_directory, socket_directory })
+    }
+
+    pub fn get_gateway_socket(&self) -> PathBuf {
+        self.socket_directory.path().join("gateway.sock")
+    }
+
+    pub async fn start_server(&self) -> anyhow::Result<Server<'_>> {
+        self.create_data_directory().await?;
+        self.write_configuration()?;
+        self.bootstrap_catalog().await?;
+        let postmaster = self.build_command("postgres").stdin(Stdio::null()).spawn()?;
+        Ok(Server { instance: self, postmaster })
+    }
+
+    fn build_command(&self, program: &str) -> Command {
+        let mut command = Command::new(self.installation.get_program(program));
+        // A `PATH` without `locale` keeps the machine's locales, which differ between nodes, out of the catalog.
+        command.env_clear().env("PATH", self.installation.get_program("")).env("LC_ALL", "C").env("TZ", "UTC");
+        command.env("PGDATA", &self.data_directory).current_dir("/");
+        self.account.configure_command(&mut command);
+        command
+    }
+
+    async fn create_data_directory(&self) -> anyhow::Result<()> {
+        if self.data_directory.exists() {
+            std::fs::remove_dir_all(&self.data_directory)
+                .with_context(|| format!("cannot remove {}", self.data_directory.display()))?;
+        }
+        std::fs::create_dir(&self.data_directory)?;
+        self.account.take_ownership(&self.data_directory)?;
+        let mut initdb = self.build_command("initdb");
+        initdb.args(["--username=postgres", "--auth=reject", "--encoding=UTF8", "--locale=C", "--no-sync"]);
+        initdb.args(["--locale-provider=builtin", "--builtin-locale=C.UTF-8", "--no-data-checksums"]);
+        run_to_completion(initdb, "").await.context("initdb failed")
+    }
+
+    fn write_file(&self, name: &str, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
+        let path = self.data_directory.join(name);
+        std::fs::write(&path, contents).with_context(|| format!("cannot write {}", path.display()))?;
+        self.account.take_ownership(&path)
+    }
+
+    fn write_configuration(&self) -> anyhow::Result<()> {
+        let settings = settings::render_settings(&self.context, &self.installation, &self.get_gateway_socket())?;
+        self.write_file("postgresql.conf", settings)?;
+        self.write_file("pg_hba.conf", settings::AUTHENTICATION_RULES)?;
+        self.write_file(PEER_PASSWORD_FILE, self.derive_peer_password())?;
+        if let Some(tls) = &self.context.config.tls {
+            let read_file = |path: &Path| std::fs::read(path).with_context(|| format!("cannot read {path:?}"));
+            self.write_file(settings::CERTIFICATE_FILE, read_file(&tls.certificate)?)?;
+            self.write_file(settings::PRIVATE_KEY_FILE, read_file(&tls.private_key)?)?;
+            self.write_file(settings::CA_CERTIFICATE_FILE, read_file(&tls.ca_certificate)?)?;
+        }
+        Ok(())
+    }
+
+    /// The derivation is one-way, so that a PostgreSQL superuser, who can read the password, learns no other secret.
+    fn derive_peer_password(&self) -> String {
+        use sha2::Digest;
+        let secret = &self.context.config.credentials.cluster_secret.0;
+        sha2::Sha256::digest(format!("compute peer\0{secret}")).iter().map(|byte| format!("{byte:02x}")).collect()
+    }
+
+    async fn bootstrap_catalog(&self) -> anyhow::Result<()> {
+        let extension_directory = self.data_directory.join("extension");
+        std::fs::create_dir(&extension_directory)?;
+        self.account.take_ownership(&extension_directory)?;
+        self.write_file("extension/waterline.control", EXTENSION_CONTROL)?;
+        self.write_file("extension/waterline--1.sql", include_str!("extension.sql"))?;
+        let postgres_password = quote_literal(&self.context.config.credentials.postgres_password.0);
+        let script = include_str!("bootstrap.sql")
+            .replace(":peer_password", &quote_literal(&self.derive_peer_password()))
+            .replace(":postgres_password", &format!("E{postgres_password}"));
+        let mut backend = self.build_command("postgres");
+        backend.args(["--single", "-j", "-O", "-c", "exit_on_error=on", "-c", "log_min_error_statement=panic"]);
+        // PostgreSQL's working directory is the data directory.
+        backend.args(["-c", "extension_control_path=/proc/self/cwd", "template1"]);
+        run_to_completion(backend, &script).await.context("cannot install the extension")
+    }
+}
+
+async fn run_to_completion(mut command: Command, input: &str) -> anyhow::Result<()> {
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
+    // A write fails only if the child has exited, which its status reports.
+    let _ = child.stdin.take().expect("stdin is piped").write_all(input.as_bytes()).await;
+    let output = child.wait_with_output().await?;
+    ensure!(output.status.success(), "{}: {}", output.status, String::from_utf8_lossy(&output.stderr).trim());
+    Ok(())
+}
+
+impl Server<'_> {
+    /// Reports the server's state until it exits.
+    pub async fn supervise(&mut self) -> anyhow::Result<ExitStatus> {
+        let Instance { context, data_directory, .. } = self.instance;
+        loop {
+            let exit_status = tokio::time::timeout(STATUS_POLL_INTERVAL, self.postmaster.wait()).await.ok();
+            let mut status = context.status.lock();
+            status.is_ready = exit_status.is_none() && data_directory.join(READY_FILE).exists();
+            status.problem = std::fs::read_to_string(data_directory.join(PROBLEM_FILE)).ok();
+            if let Some(exit_status) = exit_status {
+                return Ok(exit_status?);
+            }
+        }
+    }
+
+    pub async fn stop(mut self) -> anyhow::Result<()> {
+        if let Some(pid) = self.postmaster.id() {
+            account::send_quit_signal(pid);
+        }
+        self.postmaster.wait().await?;
+        Ok(())
+    }
+}

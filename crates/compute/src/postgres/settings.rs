@@ -1,0 +1,107 @@
+//! The generated `postgresql.conf` and `pg_hba.conf`.
+
+use std::path::Path;
+
+use anyhow::Context;
+use waterline_protocol::{NodeContext, Role};
+
+use super::Installation;
+
+pub const CERTIFICATE_FILE: &str = "server.crt";
+pub const PRIVATE_KEY_FILE: &str = "server.key";
+pub const CA_CERTIFICATE_FILE: &str = "ca.crt";
+
+const FIXED_SETTINGS: &[(&str, &str)] = &[
+    ("shared_preload_libraries", "libwaterline"),
+    ("unix_socket_directories", ""),
+    ("max_connections", "1000"),
+    // Sessions of other compute nodes use these connections.
+    ("superuser_reserved_connections", "20"),
+    ("max_worker_processes", "16"),
+    ("max_locks_per_transaction", "128"),
+    // The data directory is rebuilt at every start, so nothing in it needs to survive a crash.
+    ("fsync", "off"),
+    ("full_page_writes", "off"),
+    ("restart_after_crash", "off"),
+    ("max_wal_senders", "0"),
+    ("max_replication_slots", "0"),
+    ("max_logical_replication_workers", "0"),
+    ("min_wal_size", "32MB"),
+    ("max_wal_size", "256MB"),
+    ("allow_alter_system", "off"),
+    // Shared buffers hold only the catalog.
+    ("shared_buffers", "128MB"),
+    ("io_method", "sync"),
+    // Segments in the data directory cannot outlive it, unlike those in /dev/shm.
+    ("dynamic_shared_memory_type", "mmap"),
+    ("max_parallel_maintenance_workers", "0"),
+    ("jit", "off"),
+    ("autovacuum_naptime", "10s"),
+    ("timezone", "UTC"),
+    ("log_timezone", "UTC"),
+    ("datestyle", "iso, mdy"),
+    ("default_text_search_config", "pg_catalog.english"),
+    ("log_checkpoints", "off"),
+];
+
+/// Returns `value` as a string literal of SQL with `E` in front, or of the configuration file.
+pub fn quote_literal(value: &str) -> String {
+    format!("'{}'", value.replace('\\', r"\\").replace('\'', "''").replace('\n', r"\n").replace('\r', r"\r"))
+}
+
+pub fn render_settings(
+    context: &NodeContext,
+    installation: &Installation,
+    gateway_socket: &Path,
+) -> anyhow::Result<String> {
+    let (host, port) = split_address(context.node.get_listen_address())?;
+    let library_directory = installation.extension_library.parent().context("the library has no directory")?;
+    let work_memory_kib = (context.node.memory_budget.as_u64() / 1024 / 128).clamp(4 * 1024, 256 * 1024);
+    let peers = context.config.iter_nodes(Role::Compute).filter(|node| node.name != context.node.name);
+    let peers: Vec<_> = peers.map(|node| node.address.as_str()).collect();
+    let mut settings = vec![
+        ("listen_addresses", host.to_owned()),
+        ("port", port.to_owned()),
+        ("cluster_name", context.node.name.to_string()),
+        ("work_mem", format!("{work_memory_kib}kB")),
+        ("dynamic_library_path", format!("$libdir:{}", library_directory.display())),
+        ("waterline.gateway_socket", gateway_socket.display().to_string()),
+        ("waterline.node_address", context.node.address.clone()),
+        ("waterline.peer_addresses", peers.join(",")),
+    ];
+    if context.config.tls.is_some() {
+        settings.push(("ssl", "on".to_owned()));
+        settings.push(("ssl_cert_file", CERTIFICATE_FILE.to_owned()));
+        settings.push(("ssl_key_file", PRIVATE_KEY_FILE.to_owned()));
+    }
+    let settings = FIXED_SETTINGS.iter().copied().chain(settings.iter().map(|(name, value)| (*name, value.as_str())));
+    Ok(settings.map(|(name, value)| format!("{name} = {}\n", quote_literal(value))).collect())
+}
+
+/// Every connection needs a password, and one from another machine needs TLS as well.
+pub const AUTHENTICATION_RULES: &str = "\
+host    all all 127.0.0.0/8 scram-sha-256
+host    all all ::1/128     scram-sha-256
+hostssl all all all         scram-sha-256
+";
+
+fn split_address(address: &str) -> anyhow::Result<(&str, &str)> {
+    let (host, port) = address.rsplit_once(':').with_context(|| format!("address {address:?} is not host:port"))?;
+    Ok((host.trim_start_matches('[').trim_end_matches(']'), port))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quoted_literal_stays_on_one_line() {
+        assert_eq!(quote_literal("a'b\\c\n\nd"), r"'a''b\\c\n\nd'");
+    }
+
+    #[test]
+    fn address_splits_at_the_last_colon() {
+        assert_eq!(split_address("[::1]:5432").unwrap(), ("::1", "5432"));
+        assert!(split_address("localhost").is_err());
+    }
+}
