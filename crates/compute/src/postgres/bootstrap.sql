@@ -9,7 +9,10 @@ UPDATE pg_am SET amname = 'local_heap' WHERE amname = 'heap';
 
 UPDATE pg_am SET amname = 'heap' WHERE amname = 'waterline';
 
-CREATE ROLE pg_waterline_peer LOGIN SUPERUSER PASSWORD :peer_password;
+-- Compute nodes connect to each other as this role. Its prefix hides it from pg_dumpall and forbids ALTER ROLE.
+CREATE ROLE waterline_peer LOGIN SUPERUSER PASSWORD :peer_password;
+
+UPDATE pg_authid SET rolname = 'pg_waterline_peer' WHERE rolname = 'waterline_peer';
 
 ALTER ROLE postgres PASSWORD :postgres_password;
 
