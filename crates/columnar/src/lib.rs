@@ -3,6 +3,7 @@
 mod bucket;
 mod file;
 mod interval_tree;
+pub mod manifest;
 mod statistics;
 mod table_files;
 

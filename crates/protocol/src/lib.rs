@@ -5,6 +5,7 @@ pub mod log;
 pub mod log_client;
 pub mod node;
 pub mod page;
+pub mod singleton;
 pub mod transport;
 
 pub use config::{ClusterConfig, NodeConfig, Role};

@@ -1,0 +1,232 @@
+//! The changes that lead from one manifest to the next, and the rules that they must satisfy.
+//!
+//! Folds and compactions are prepared against older manifests. [`Manifest::validate_edit`] refuses one that has
+//! missed a concurrent change, and its author repeats the affected work against the newest manifest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use waterline_types::{ControlState, Epoch, Lsn, Result, TableDescriptor, TableId, error};
+
+use super::{Manifest, iter_table_files};
+use crate::{DataFile, DeleteFile, FileId, FileInfo, FileName, TableFiles};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delta {
+    pub number: u64,
+    pub id: u128,
+    /// The id of manifest `number - 1`.
+    pub parent_id: u128,
+    pub epoch: Epoch,
+    pub unix_ms: u64,
+    pub min_new_file_id: FileId,
+    pub edit: Edit,
+}
+
+/// Stored by variant index: append only.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Edit {
+    /// Changes no rows. A new writer commits it to fence its predecessor.
+    Fence,
+    Fold(Arc<FoldEdit>),
+    /// Compactions with disjoint inputs.
+    Compactions(Vec<Arc<CompactionEdit>>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewFiles {
+    /// Data files and history files.
+    pub row_files: Vec<Arc<DataFile>>,
+    pub delete_files: Vec<Arc<DeleteFile>>,
+}
+
+impl NewFiles {
+    pub fn iter_files(&self) -> impl Iterator<Item = &FileInfo> {
+        self.row_files.iter().map(|file| &file.info).chain(self.delete_files.iter().map(|file| &file.info))
+    }
+}
+
+/// The effect of the records in `(base_watermark, control.lsn]`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FoldEdit {
+    pub base_watermark: Lsn,
+    /// The state at the new watermark. Its `tables` are left empty; `catalog_edits` holds their changes.
+    pub control: ControlState,
+    pub catalog_edits: Vec<CatalogEdit>,
+    pub files: NewFiles,
+}
+
+/// Sets or, with `None`, removes a table's descriptor.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogEdit {
+    pub lsn: Lsn,
+    pub table: TableId,
+    pub descriptor: Option<Arc<TableDescriptor>>,
+}
+
+impl CatalogEdit {
+    /// Applies the edit to `descriptors` and returns its inverse.
+    pub(super) fn apply(&self, descriptors: &mut BTreeMap<TableId, Arc<TableDescriptor>>) -> CatalogEdit {
+        let descriptor = match &self.descriptor {
+            Some(descriptor) => descriptors.insert(self.table, descriptor.clone()),
+            None => descriptors.remove(&self.table),
+        };
+        CatalogEdit { descriptor, ..*self }
+    }
+}
+
+/// Replaces data files, or delete files, of one table without changing its rows at the watermark.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CompactionEdit {
+    pub table: TableId,
+    pub inputs: Vec<FileId>,
+    pub outputs: NewFiles,
+}
+
+impl Manifest {
+    /// Checks that `edit` can follow this manifest. `SerializationFailure` means that it missed a concurrent change.
+    pub fn validate_edit(&self, edit: &Edit) -> Result<()> {
+        match edit {
+            Edit::Fence => Ok(()),
+            Edit::Fold(fold) => self.validate_fold(fold),
+            Edit::Compactions(compactions) => {
+                let mut inputs = BTreeSet::new();
+                if !compactions.iter().flat_map(|compaction| &compaction.inputs).all(|input| inputs.insert(input)) {
+                    return Err(error!(SerializationFailure, "two compactions share an input file"));
+                }
+                compactions.iter().try_for_each(|compaction| self.validate_compaction(compaction))
+            }
+        }
+    }
+
+    fn validate_new_files(&self, files: &NewFiles) -> Result<()> {
+        match files.iter_files().find(|file| file.name.id < self.min_new_file_id) {
+            Some(file) => Err(error!(
+                SnapshotTooOld,
+                "file {} is too old to publish and may have been collected; check its writer's clock", file.name
+            )),
+            None => Ok(()),
+        }
+    }
+
+    fn validate_fold(&self, fold: &FoldEdit) -> Result<()> {
+        if fold.base_watermark != self.watermark || fold.control.lsn <= self.watermark {
+            let (start, end, watermark) = (fold.base_watermark, fold.control.lsn, self.watermark);
+            return Err(error!(SerializationFailure, "fold ({start}, {end}] does not follow watermark {watermark}"));
+        }
+        for file in &fold.files.delete_files {
+            let files = self.tables.get(&file.info.name.table);
+            let is_present = |id| files.is_some_and(|files| files.get_data_files().contains_key(id));
+            if let Some((id, _)) = file.targets.iter().find(|(id, _)| !is_present(id)) {
+                return Err(error!(SerializationFailure, "the fold deletes from file {id}, which was compacted"));
+            }
+        }
+        self.validate_new_files(&fold.files)
+    }
+
+    /// A data file's deletes only accumulate, so equal live row counts prove that the outputs carry all of them.
+    fn validate_compaction(&self, compaction: &CompactionEdit) -> Result<()> {
+        let table = compaction.table;
+        let before = self.tables.get(&table).filter(|_| self.control.tables.contains_key(&table));
+        let before = before.ok_or_else(|| error!(SerializationFailure, "table {table} was dropped"))?;
+        let is_present =
+            |id: &FileId| before.get_data_files().contains_key(id) || before.get_delete_files().contains_key(id);
+        if let Some(id) = compaction.inputs.iter().find(|id| !is_present(id)) {
+            return Err(error!(SerializationFailure, "input file {id} was removed"));
+        }
+        let mut after = TableFiles::clone(before);
+        apply_compaction(&mut after, compaction, &mut Vec::new());
+        let (expected_count, actual_count) = (before.get_live_row_count(), after.get_live_row_count());
+        if actual_count != expected_count {
+            return Err(error!(
+                SerializationFailure,
+                "compaction leaves table {table} with {actual_count} live rows instead of {expected_count}"
+            ));
+        }
+        self.validate_new_files(&compaction.outputs)
+    }
+
+    /// Returns the next manifest, and appends to `removed_files` the files that it no longer names.
+    pub fn apply_delta(&self, delta: &Delta, removed_files: &mut Vec<FileName>) -> Result<Manifest> {
+        if delta.number != self.number + 1 || delta.parent_id != self.id {
+            return Err(error!(
+                Corrupt,
+                "delta {} does not follow this version of manifest {}", delta.number, self.number
+            ));
+        }
+        let mut next = Manifest {
+            number: delta.number,
+            id: delta.id,
+            epoch: delta.epoch,
+            unix_ms: delta.unix_ms,
+            min_new_file_id: delta.min_new_file_id,
+            min_readable_lsn: self.watermark,
+            replaced_descriptors: Vec::new(),
+            ..self.clone()
+        };
+        next.remove_fold_history(removed_files);
+        match &delta.edit {
+            Edit::Fence => {}
+            Edit::Fold(fold) => next.apply_fold(fold),
+            Edit::Compactions(compactions) => {
+                for compaction in compactions {
+                    apply_compaction(next.get_table_mut(compaction.table), compaction, removed_files);
+                }
+            }
+        }
+        Ok(next)
+    }
+
+    /// Removes what only reads inside the last fold need: its history files and the tables that it dropped.
+    fn remove_fold_history(&mut self, removed_files: &mut Vec<FileName>) {
+        for (table, files) in self.tables.clone() {
+            if !self.control.tables.contains_key(&table) {
+                removed_files.extend(iter_table_files(&files).map(|file| file.name));
+                self.tables.remove(&table);
+            } else if !files.get_history_files().is_empty() {
+                removed_files.extend(files.get_history_files().values().map(|file| file.info.name));
+                self.get_table_mut(table).clear_history_files();
+            }
+        }
+    }
+
+    fn apply_fold(&mut self, fold: &FoldEdit) {
+        let mut tables = self.control.tables.clone();
+        self.replaced_descriptors = fold.catalog_edits.iter().map(|edit| edit.apply(&mut tables)).collect();
+        self.control = Arc::new(ControlState { tables, ..fold.control.clone() });
+        self.watermark = self.control.lsn;
+        for file in &fold.files.row_files {
+            self.get_table_mut(file.info.name.table).insert_data_file(file.clone());
+        }
+        for file in &fold.files.delete_files {
+            self.get_table_mut(file.info.name.table).insert_delete_file(file.clone());
+        }
+    }
+
+    fn get_table_mut(&mut self, table: TableId) -> &mut TableFiles {
+        Arc::make_mut(self.tables.entry(table).or_default())
+    }
+}
+
+/// Also removes the delete files that are left with no target.
+fn apply_compaction(files: &mut TableFiles, compaction: &CompactionEdit, removed_files: &mut Vec<FileName>) {
+    let mut affected_delete_files = BTreeMap::new();
+    for &id in &compaction.inputs {
+        affected_delete_files.extend(files.iter_delete_files_for(id).map(|file| (file.get_id(), file.clone())));
+        let data_file = files.get_data_files().get(&id).map(|file| file.info.name);
+        removed_files.extend(data_file.or_else(|| files.get_delete_files().get(&id).map(|file| file.info.name)));
+        files.remove_file(id);
+    }
+    compaction.outputs.row_files.iter().for_each(|file| files.insert_data_file(file.clone()));
+    for file in &compaction.outputs.delete_files {
+        files.insert_delete_file(file.clone());
+        affected_delete_files.insert(file.get_id(), file.clone());
+    }
+    for (id, file) in affected_delete_files {
+        if !file.targets.iter().any(|(target, _)| files.get_data_files().contains_key(target)) && files.remove_file(id)
+        {
+            removed_files.push(file.info.name);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! The object names and the encoding of deltas and checkpoints.
+//!
+//! An object is: magic, format version, the CRC-32C of the payload, and the payload, which is postcard compressed
+//! with zstd. Integers in the header are little-endian `u32`.
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use waterline_types::{Lsn, Result, error};
+
+use super::Manifest;
+use crate::convert_store_error;
+
+const MAGIC: [u8; 4] = *b"WLMF";
+const FORMAT_VERSION: u32 = 1;
+const ZSTD_LEVEL: i32 = 3;
+const DELTAS_PREFIX: &str = "manifest/deltas";
+const CHECKPOINTS_PREFIX: &str = "manifest/checkpoints";
+
+pub fn get_delta_path(number: u64) -> Path {
+    Path::from(format!("{DELTAS_PREFIX}/{number:020}"))
+}
+
+/// A checkpoint's name holds its watermark, so that one listing finds where to start for an LSN.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CheckpointName {
+    pub number: u64,
+    pub watermark: Lsn,
+}
+
+impl CheckpointName {
+    pub fn for_manifest(manifest: &Manifest) -> Self {
+        Self { number: manifest.number, watermark: manifest.watermark }
+    }
+
+    pub fn to_path(self) -> Path {
+        Path::from(format!("{CHECKPOINTS_PREFIX}/{:020}-{:020}", self.number, self.watermark.0))
+    }
+
+    fn parse_file_name(name: &str) -> Option<Self> {
+        let (number, watermark) = name.split_once('-')?;
+        Some(Self { number: number.parse().ok()?, watermark: Lsn(watermark.parse().ok()?) })
+    }
+}
+
+pub fn encode_object(value: &impl Serialize) -> Result<Bytes> {
+    let payload = zstd::bulk::compress(&postcard::to_stdvec(value)?, ZSTD_LEVEL)?;
+    let checksum = crc32c::crc32c(&payload);
+    Ok([&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &checksum.to_le_bytes(), &payload].concat().into())
+}
+
+pub fn decode_object<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<T> {
+    let Some((header, payload)) = bytes.split_at_checked(12).filter(|(header, _)| header[..4] == MAGIC) else {
+        return Err(error!(Corrupt, "{path} is not a manifest object"));
+    };
+    let [version, checksum] = [1, 2].map(|index| u32::from_le_bytes(header.as_chunks().0[index]));
+    if version != FORMAT_VERSION {
+        return Err(error!(Unsupported, "{path} has format version {version}; this build reads {FORMAT_VERSION}"));
+    }
+    if checksum != crc32c::crc32c(payload) {
+        return Err(error!(Corrupt, "{path} fails its checksum"));
+    }
+    postcard::from_bytes(&zstd::decode_all(payload)?).map_err(|cause| error!(Corrupt, "{path} is malformed: {cause}"))
+}
+
+/// Returns `None` if the object does not exist.
+pub async fn read_object<T: DeserializeOwned>(store: &dyn ObjectStore, path: &Path) -> Result<Option<T>> {
+    match async { store.get(path).await?.bytes().await }.await {
+        Ok(bytes) => decode_object(path, &bytes).map(Some),
+        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        Err(cause) => Err(convert_store_error(format_args!("reading {path}"), &cause)),
+    }
+}
+
+/// Returns the numbers of the stored deltas above `after_number`, in ascending order.
+pub async fn list_deltas(store: &dyn ObjectStore, after_number: u64) -> Result<Vec<u64>> {
+    let objects = store.list_with_offset(Some(&DELTAS_PREFIX.into()), &get_delta_path(after_number));
+    collect_names(objects, |name| name.parse().ok()).await
+}
+
+/// Returns the stored checkpoints in ascending order.
+pub async fn list_checkpoints(store: &dyn ObjectStore) -> Result<Vec<CheckpointName>> {
+    collect_names(store.list(Some(&CHECKPOINTS_PREFIX.into())), CheckpointName::parse_file_name).await
+}
+
+async fn collect_names<T: Ord>(
+    objects: impl futures::Stream<Item = object_store::Result<object_store::ObjectMeta>>,
+    parse_file_name: fn(&str) -> Option<T>,
+) -> Result<Vec<T>> {
+    let objects: Vec<_> =
+        objects.try_collect().await.map_err(|cause| convert_store_error("listing manifests", &cause))?;
+    let mut names: Vec<T> = objects.iter().filter_map(|object| parse_file_name(object.location.filename()?)).collect();
+    names.sort_unstable();
+    Ok(names)
+}

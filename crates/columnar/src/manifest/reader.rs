@@ -1,0 +1,220 @@
+//! Follows the manifest chain in the object store.
+//!
+//! Garbage collection deletes only deltas below a checkpoint, and never the newest delta. So the highest listed
+//! number is the head of the chain, even if a paused writer has recreated a collected number.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use object_store::ObjectStore;
+use parking_lot::Mutex;
+use waterline_types::{ErrorKind, Lsn, Result, error};
+
+use super::format::{CheckpointName, get_delta_path, list_checkpoints, list_deltas, read_object};
+use super::{Delta, Manifest};
+
+/// The number of newest versions that stay in memory.
+const RECENT_VERSION_COUNT: usize = 32;
+/// The number of older versions that stay in memory after they were asked for.
+const HISTORICAL_VERSION_COUNT: usize = 8;
+const CONCURRENT_READ_COUNT: usize = 32;
+
+#[derive(Default)]
+struct Versions {
+    recent: BTreeMap<u64, Arc<Manifest>>,
+    historical: std::collections::VecDeque<Arc<Manifest>>,
+}
+
+/// Loads manifests and keeps some in memory. One reader serves a whole process.
+///
+/// `SnapshotTooOld` means that the manifest was collected. A manifest in memory may outlive its files; only a lease
+/// at or below its watermark keeps them.
+pub struct ManifestReader {
+    store: Arc<dyn ObjectStore>,
+    versions: Mutex<Versions>,
+    /// Held while the head advances, so that concurrent callers fetch each delta once.
+    advance_lock: tokio::sync::Mutex<()>,
+}
+
+impl ManifestReader {
+    pub fn new(store: Arc<dyn ObjectStore>) -> Self {
+        Self { store, versions: Mutex::default(), advance_lock: tokio::sync::Mutex::new(()) }
+    }
+
+    /// Returns the newest manifest in memory, which is manifest 0 before the first load.
+    pub fn get_cached_latest(&self) -> Arc<Manifest> {
+        self.versions.lock().recent.values().next_back().cloned().unwrap_or_default()
+    }
+
+    /// Adds a committed manifest to those in memory.
+    pub fn insert_version(&self, manifest: Arc<Manifest>) {
+        let recent = &mut self.versions.lock().recent;
+        recent.insert(manifest.number, manifest);
+        if recent.len() > RECENT_VERSION_COUNT {
+            recent.pop_first();
+        }
+    }
+
+    /// Returns a manifest at least as new as any that was committed before the call.
+    pub async fn load_latest(&self) -> Result<Arc<Manifest>> {
+        let mut known_number = self.get_cached_latest().number;
+        if known_number == 0 {
+            known_number = list_checkpoints(&*self.store).await?.last().map_or(0, |checkpoint| checkpoint.number);
+        }
+        let head_number = list_deltas(&*self.store, known_number).await?.pop().unwrap_or(known_number);
+        match self.load_at_least(head_number).await {
+            // The chain advanced and was collected since the listing.
+            Err(error) if error.kind == ErrorKind::SnapshotTooOld => {
+                self.load_newest_checkpoint_above(head_number).await
+            }
+            result => result,
+        }
+    }
+
+    async fn load_newest_checkpoint_above(&self, number: u64) -> Result<Arc<Manifest>> {
+        match list_checkpoints(&*self.store).await?.last().filter(|checkpoint| checkpoint.number > number) {
+            Some(checkpoint) => self.load_at_least(checkpoint.number).await,
+            None => Err(error!(Corrupt, "a delta at or below manifest {number} is missing from the object store")),
+        }
+    }
+
+    /// Returns manifest `number`, which a watermark record has announced, or a newer one that is in memory.
+    pub async fn load_at_least(&self, number: u64) -> Result<Arc<Manifest>> {
+        let get_cached = || Some(self.get_cached_latest()).filter(|latest| latest.number >= number);
+        if let Some(manifest) = get_cached() {
+            return Ok(manifest);
+        }
+        let _guard = self.advance_lock.lock().await;
+        match get_cached() {
+            Some(manifest) => Ok(manifest),
+            None => {
+                self.build_version(self.get_cached_latest(), number, |manifest| self.insert_version(manifest)).await
+            }
+        }
+    }
+
+    pub async fn load_by_number(&self, number: u64) -> Result<Arc<Manifest>> {
+        self.load_at_least(number).await?;
+        let base = self.find_cached(|manifest| manifest.number <= number).unwrap_or_default();
+        if base.number == number {
+            return Ok(base);
+        }
+        Ok(self.insert_historical(self.build_version(base, number, drop).await?))
+    }
+
+    /// Returns a manifest that covers `lsn`, or the latest manifest if `lsn` is above its watermark.
+    pub async fn load_for_lsn(&self, lsn: Lsn) -> Result<Arc<Manifest>> {
+        let mut latest = self.get_cached_latest();
+        if latest.watermark < lsn {
+            latest = self.load_latest().await?;
+        }
+        if latest.watermark <= lsn {
+            return Ok(latest);
+        }
+        if let Some(manifest) = self.find_cached(|manifest| manifest.covers_lsn(lsn)) {
+            return Ok(manifest);
+        }
+        let checkpoints = list_checkpoints(&*self.store).await?;
+        let lower_count = checkpoints.partition_point(|checkpoint| checkpoint.watermark < lsn);
+        let cached_base = self.find_cached(|manifest| manifest.watermark < lsn).unwrap_or_default();
+        let base = self.choose_base(cached_base, &checkpoints[..lower_count]).await?;
+        let last_number = checkpoints.get(lower_count).map_or(latest.number, |checkpoint| checkpoint.number);
+        let manifest = match self.replay_deltas(base, last_number, |manifest| manifest.watermark >= lsn, drop).await {
+            // The oldest checkpoint has no predecessor, but may itself be the fold that holds `lsn`.
+            Err(error) if error.kind == ErrorKind::SnapshotTooOld && lower_count < checkpoints.len() => {
+                self.read_checkpoint(checkpoints[lower_count]).await?
+            }
+            result => result?,
+        };
+        if !manifest.covers_lsn(lsn) {
+            return Err(error!(SnapshotTooOld, "snapshot too old: the manifest for LSN {lsn} is no longer retained"));
+        }
+        Ok(self.insert_historical(manifest))
+    }
+
+    /// Returns the newest manifest in memory that satisfies `predicate`.
+    fn find_cached(&self, predicate: impl Fn(&Manifest) -> bool) -> Option<Arc<Manifest>> {
+        let versions = self.versions.lock();
+        let candidates = versions.recent.values().chain(&versions.historical).filter(|manifest| predicate(manifest));
+        candidates.max_by_key(|manifest| manifest.number).cloned()
+    }
+
+    fn insert_historical(&self, manifest: Arc<Manifest>) -> Arc<Manifest> {
+        let historical = &mut self.versions.lock().historical;
+        historical.push_front(manifest.clone());
+        historical.truncate(HISTORICAL_VERSION_COUNT);
+        manifest
+    }
+
+    /// Builds manifest `number` from `base` if that is near and still linked to it, and otherwise from a checkpoint.
+    async fn build_version(
+        &self,
+        base: Arc<Manifest>,
+        number: u64,
+        visit: impl Fn(Arc<Manifest>),
+    ) -> Result<Arc<Manifest>> {
+        if number - base.number <= CONCURRENT_READ_COUNT as u64 {
+            match self.replay_deltas(base, number, |_| false, &visit).await {
+                Err(error) if matches!(error.kind, ErrorKind::SnapshotTooOld | ErrorKind::Corrupt) => {}
+                result => return result,
+            }
+        }
+        let mut checkpoints = list_checkpoints(&*self.store).await?;
+        checkpoints.retain(|checkpoint| checkpoint.number <= number);
+        let base = self.choose_base(Arc::default(), &checkpoints).await?;
+        visit(base.clone());
+        self.replay_deltas(base, number, |_| false, visit).await
+    }
+
+    /// Returns the newest of `cached_base` and the readable `checkpoints`.
+    async fn choose_base(&self, cached_base: Arc<Manifest>, checkpoints: &[CheckpointName]) -> Result<Arc<Manifest>> {
+        for &name in checkpoints.iter().rev().take_while(|name| name.number > cached_base.number) {
+            match self.read_checkpoint(name).await {
+                Err(error) if matches!(error.kind, ErrorKind::SnapshotTooOld | ErrorKind::Corrupt) => {
+                    tracing::warn!(%error, "skipping a manifest checkpoint");
+                }
+                result => return result,
+            }
+        }
+        Ok(cached_base)
+    }
+
+    pub async fn read_checkpoint(&self, name: CheckpointName) -> Result<Arc<Manifest>> {
+        let manifest = read_object(&*self.store, &name.to_path()).await?;
+        manifest.ok_or_else(|| error!(SnapshotTooOld, "snapshot too old: checkpoint {} was collected", name.number))
+    }
+
+    /// Streams the deltas with the given numbers, in order.
+    pub fn read_deltas(
+        &self,
+        numbers: std::ops::RangeInclusive<u64>,
+    ) -> futures::stream::BoxStream<'static, Result<Delta>> {
+        let store = self.store.clone();
+        let reads = futures::stream::iter(numbers).map(move |number| {
+            let store = store.clone();
+            async move {
+                let delta = read_object(&*store, &get_delta_path(number)).await?;
+                delta.ok_or_else(|| error!(SnapshotTooOld, "snapshot too old: manifest {number} is not retained"))
+            }
+        });
+        reads.buffered(CONCURRENT_READ_COUNT).boxed()
+    }
+
+    async fn replay_deltas(
+        &self,
+        mut manifest: Arc<Manifest>,
+        last_number: u64,
+        is_target: impl Fn(&Manifest) -> bool,
+        visit: impl Fn(Arc<Manifest>),
+    ) -> Result<Arc<Manifest>> {
+        let mut deltas = self.read_deltas(manifest.number + 1..=last_number);
+        while !is_target(&manifest)
+            && let Some(delta) = deltas.next().await
+        {
+            manifest = Arc::new(manifest.apply_delta(&delta?, &mut Vec::new())?);
+            visit(manifest.clone());
+        }
+        Ok(manifest)
+    }
+}

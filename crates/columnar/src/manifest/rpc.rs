@@ -1,0 +1,111 @@
+//! Requests that the active metadata service and the active transcoder serve. Standbys reply `WrongNode`;
+//! `waterline_protocol::singleton::SingletonClient` finds the active node.
+//!
+//! Leases and turns only avoid wasted work. Correctness rests on [`Manifest::validate_edit`](super::Manifest).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use waterline_protocol::define_service;
+use waterline_protocol::singleton::CheckActive;
+use waterline_types::record::Watermark;
+use waterline_types::{Lsn, TableId};
+
+use super::{CompactionEdit, FoldEdit};
+use crate::FileId;
+
+/// How often a worker repeats `BeginFold` or `RenewCompaction` while it works.
+pub const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+
+define_service! {
+    pub enum MetadataRequest {
+        CheckActive -> (),
+        BeginFold -> Watermark,
+        PublishFold -> Watermark,
+        ClaimCompaction -> Option<CompactionJob>,
+        RenewCompaction -> (),
+        BeginCompactionCommit -> Watermark,
+        PublishCompaction -> Watermark,
+        CancelCompaction -> (),
+        GetTieringState -> TieringState,
+    }
+}
+
+/// Waits for the fold's turn, during which no compaction is published, and returns the newest manifest.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct BeginFold {
+    /// Below the id of every file of the fold.
+    pub min_file_id: FileId,
+}
+
+/// Commits a fold and ends its turn. `Unavailable` means that the outcome is unknown.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PublishFold(pub Arc<FoldEdit>);
+
+/// Reserves the inputs of the most useful compaction, if there is one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClaimCompaction {
+    /// Below the id of every file that the job will write. It also identifies the job.
+    pub job_id: FileId,
+    /// Excludes jobs that read more, so that a compactor can keep a worker free for short jobs.
+    pub max_input_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CompactionJob {
+    /// The manifest to read the inputs from.
+    pub manifest_number: u64,
+    pub table: TableId,
+    pub inputs: Vec<FileId>,
+    pub kind: CompactionKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CompactionKind {
+    /// Merges data files and drops their deleted rows. The outputs get these attributes.
+    MergeData {
+        level: u8,
+        is_rewrite: bool,
+    },
+    MergeDeletes,
+}
+
+/// Keeps a job's reservation, or fails with `Canceled` if it has lapsed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RenewCompaction(pub FileId);
+
+/// Waits for the job's turn, during which no fold is published, and returns the newest manifest.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct BeginCompactionCommit(pub FileId);
+
+/// Commits a compaction and ends its turn. After `SerializationFailure` the job stays reserved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PublishCompaction {
+    pub job_id: FileId,
+    pub edit: Arc<CompactionEdit>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CancelCompaction(pub FileId);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetTieringState;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TieringState {
+    pub watermark: Watermark,
+    /// Whether a compaction is running or waits for a compactor.
+    pub has_pending_compaction: bool,
+}
+
+define_service! {
+    pub enum TranscoderRequest {
+        CheckActive -> (),
+        FoldThrough -> Watermark,
+    }
+}
+
+/// Folds without waiting for the interval, and replies once W reaches the given position.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FoldThrough(pub Lsn);

@@ -1,0 +1,118 @@
+//! Roles with one active instance and standbys: how an instance learns that it is active, and how callers find it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use tokio::sync::watch;
+use waterline_types::record::SingletonRole;
+use waterline_types::{Epoch, ErrorKind, Lsn, Result, error};
+
+use crate::log::{GetLayout, HEARTBEAT_INTERVAL, NodeHeartbeat, ReadPosition};
+use crate::transport::{Call, Peer, Service, Transport};
+use crate::{ClusterConfig, LogClient, NodeContext, Role};
+
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a caller waits for one node's liveness probe before it tries the next node.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The liveness probe that every singleton service includes. The active node replies at once, a standby `WrongNode`.
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+pub struct CheckActive;
+
+/// What the last heartbeat told a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Assignment {
+    /// Set while the log names this process as the active instance. It may be out of date, so it fences nothing.
+    pub epoch: Option<Epoch>,
+    pub position: ReadPosition,
+}
+
+/// Sends heartbeats, with the problem in the node's status, until the future is dropped.
+pub async fn send_heartbeats(
+    context: NodeContext,
+    log: Arc<LogClient>,
+    role: SingletonRole,
+    assignment: watch::Sender<Assignment>,
+) {
+    let (mut layout_lsn, mut epoch) = (Lsn::ZERO, None);
+    loop {
+        let heartbeat = NodeHeartbeat {
+            process: context.process.clone(),
+            role: context.node.role,
+            applied_lsn: assignment.borrow().position.watermark_lsn,
+            ready_shards: Default::default(),
+            untiered_bytes: 0,
+            disk_budget_bytes: context.node.disk_budget.as_u64(),
+            problem: context.status.lock().problem.clone(),
+        };
+        if let Ok(position) = log.call_leader_with_timeout(&heartbeat, HEARTBEAT_TIMEOUT).await {
+            if position.layout_lsn > layout_lsn
+                && let Ok(layout) = log.call_leader_with_timeout(&GetLayout, HEARTBEAT_TIMEOUT).await
+                && layout.lsn > layout_lsn
+            {
+                layout_lsn = layout.lsn;
+                let active = layout.singletons.get(&role).filter(|(process, _)| *process == context.process);
+                epoch = active.map(|&(_, epoch)| epoch);
+            }
+            let mut status = context.status.lock();
+            (status.is_ready, status.is_leader) = (true, epoch.is_some());
+            assignment.send_replace(Assignment { epoch, position });
+        }
+        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+    }
+}
+
+/// Calls the active instance of a role.
+pub struct SingletonClient<S> {
+    role: Role,
+    peers: Vec<Peer<S>>,
+    active_index: AtomicUsize,
+}
+
+impl<S: Service> SingletonClient<S>
+where
+    CheckActive: Call<S>,
+{
+    /// Must be called inside a Tokio runtime.
+    pub fn new(config: &ClusterConfig, transport: &Transport, role: Role) -> Self {
+        let peers = config.iter_nodes(role).map(|node| Peer::new(transport, &node.address)).collect();
+        Self { role, peers, active_index: AtomicUsize::new(0) }
+    }
+
+    /// Tries each node once, and waits for as long as the one that took the request stays active and responsive.
+    /// `Unavailable` means that the request may or may not have been executed.
+    pub async fn call_active<C: Call<S>>(&self, request: &C) -> Result<C::Reply> {
+        let first_index = self.active_index.load(Ordering::Relaxed);
+        let mut causes = Vec::new();
+        for index in (first_index..self.peers.len()).chain(0..first_index) {
+            let peer = &self.peers[index];
+            let result = tokio::select! {
+                result = peer.call(request) => result,
+                error = wait_for_probe_failure(peer) => Err(error),
+            };
+            match result {
+                Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::WrongNode) => {
+                    causes.push(error.message);
+                }
+                result => {
+                    self.active_index.store(index, Ordering::Relaxed);
+                    return result;
+                }
+            }
+        }
+        Err(error!(Unavailable, "no {:?} node is active: {}", self.role, causes.join("; ")))
+    }
+}
+
+async fn wait_for_probe_failure<S: Service>(peer: &Peer<S>) -> waterline_types::Error
+where
+    CheckActive: Call<S>,
+{
+    loop {
+        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        if let Err(error) = peer.call_with_timeout(&CheckActive, PROBE_TIMEOUT).await {
+            return error;
+        }
+    }
+}
