@@ -188,3 +188,9 @@ impl KeyRange {
         self.end.starts_with(first_component).then(|| ShardId::for_key(first_component))
     }
 }
+
+/// Identifies a key in the row caches of compute nodes. A collision only invalidates an entry needlessly.
+#[inline]
+pub fn hash_table_key(table: crate::TableId, key: &[u8]) -> u32 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(key, table.0.into()) as u32
+}

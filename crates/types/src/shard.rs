@@ -66,8 +66,13 @@ impl ShardSet {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = ShardId> + use<> {
-        let set = *self;
-        ShardId::iter_all().filter(move |&shard| set.contains(shard))
+        let mut remaining = *self;
+        std::iter::from_fn(move || {
+            let word_index = remaining.0.iter().position(|&word| word != 0)?;
+            let shard = ShardId(word_index as u8 * 64 + remaining.0[word_index].trailing_zeros() as u8);
+            remaining.remove(shard);
+            Some(shard)
+        })
     }
 }
 
