@@ -140,6 +140,10 @@ pub struct DataFile {
     pub statistics: Statistics,
     /// Whether some value is null in its column and stored in the hidden column of exceptional values.
     pub has_exceptional_values: bool,
+    /// How many times the rows were merged. Writers leave it 0; compaction sets it.
+    pub level: u8,
+    /// Whether the file holds new versions of old keys, which compaction keeps apart from new keys. Writers leave it false.
+    pub is_rewrite: bool,
 }
 
 impl DataFile {

@@ -1,16 +1,30 @@
 //! The manifest, Parquet writing, point reads and scans at a log position.
+//!
+//! Writers produce immutable files and their descriptors, which the [`manifest`] publishes. Readers start from a
+//! [`ColumnStore`], take a [`View`] at an LSN, and look up keys or scan it. `docs/column-files.md` has the format.
 
 mod bucket;
 mod file;
+mod format;
 mod interval_tree;
 pub mod manifest;
+mod read;
 mod statistics;
+mod store;
 mod table_files;
+mod write;
 
 pub use bucket::{convert_store_error, get_root_uri, open_object_store};
 pub use file::{
     DataFile, DeleteFile, Extent, FileId, FileInfo, FileKind, FileName, PositionDelete, RowLocation, TABLES_PREFIX,
 };
+pub use format::rows_to_arrays::convert_rows;
+pub use format::schema::{
+    DELETE_FILE_PATH_FIELD_ID, DELETE_POSITION_FIELD_ID, Projection, get_arrow_schema, get_arrow_type, get_field_id,
+};
 pub use interval_tree::OverlappingFiles;
+pub use read::{FileReader, Row, Scan, ScanOptions, View};
 pub use statistics::{ColumnRange, ColumnStatistics, Scalar, Statistics};
+pub use store::ColumnStore;
 pub use table_files::TableFiles;
+pub use write::{DataFileWriter, WriterOptions, write_delete_file};

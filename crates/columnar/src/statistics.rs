@@ -4,8 +4,10 @@ use std::cmp::Ordering;
 use std::ops::Bound;
 
 use bytes::Bytes;
+use parquet::file::metadata::ColumnChunkMetaData;
+use parquet::file::statistics::{Statistics as ChunkStatistics, ValueStatistics};
 use serde::{Deserialize, Serialize};
-use waterline_types::{RowReader, Value};
+use waterline_types::{ColumnType, RowReader, Value};
 
 /// Longer byte strings are not kept as bounds.
 const MAX_BOUND_BYTES: usize = 48;
@@ -62,6 +64,13 @@ pub enum Scalar {
 }
 
 impl Scalar {
+    fn to_value(&self) -> Value<'_> {
+        match self {
+            Self::Int(integer) => Value::WideInt(*integer),
+            Self::Bytes(bytes) => Value::Bytes(bytes),
+        }
+    }
+
     fn compare_with(&self, value: Value<'_>) -> Option<Ordering> {
         match (self, value) {
             (Self::Int(left), Value::Int(right)) => Some(left.cmp(&right.into())),
@@ -93,5 +102,51 @@ impl ColumnRange {
         column.null_count < row_count
             && !excludes(&self.lower, column.max, Ordering::Greater)
             && !excludes(&self.upper, column.min, Ordering::Less)
+    }
+}
+
+/// The statistics of a column while its file is being written.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ColumnSummary {
+    bounds: Option<(Scalar, Scalar)>,
+    null_count: u64,
+}
+
+impl ColumnSummary {
+    pub fn from_chunk(column_type: ColumnType, chunk: &ColumnChunkMetaData) -> Self {
+        fn convert<T>(values: &ValueStatistics<T>, to_scalar: impl Fn(&T) -> Scalar) -> Option<(Scalar, Scalar)> {
+            Some((to_scalar(values.min_opt()?), to_scalar(values.max_opt()?)))
+        }
+        let convert_bytes = |bytes: &[u8]| match column_type {
+            ColumnType::Decimal { .. } => {
+                let sign = if bytes[0] >= 0x80 { -1 } else { 0 };
+                Scalar::Int(bytes.iter().fold(sign, |value, &byte| value << 8 | i128::from(byte)))
+            }
+            _ => Scalar::Bytes(Bytes::copy_from_slice(bytes)),
+        };
+        let statistics = chunk.statistics().expect("chunk statistics are enabled");
+        let bounds = match statistics {
+            ChunkStatistics::Boolean(values) => convert(values, |&value| Scalar::Int(value.into())),
+            ChunkStatistics::Int32(values) => convert(values, |&value| Scalar::Int(value.into())),
+            ChunkStatistics::Int64(values) => convert(values, |&value| Scalar::Int(value.into())),
+            ChunkStatistics::ByteArray(values) => convert(values, |value| convert_bytes(value.data())),
+            ChunkStatistics::FixedLenByteArray(values) => convert(values, |value| convert_bytes(value.data())),
+            _ => None,
+        };
+        Self { bounds, null_count: statistics.null_count_opt().expect("the writer counts nulls") }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.null_count += other.null_count;
+        self.bounds = match (self.bounds.take(), other.bounds.clone()) {
+            (Some(own), Some(other)) => Some((own.0.min(other.0), own.1.max(other.1))),
+            (own, other) => own.or(other),
+        };
+    }
+
+    pub fn to_statistics(&self) -> ColumnStatistics<'_> {
+        let bounds = self.bounds.as_ref().map(|(min, max)| (min.to_value(), max.to_value()));
+        let (min, max) = bounds.unwrap_or((Value::Null, Value::Null));
+        ColumnStatistics { min, max, null_count: self.null_count }
     }
 }

@@ -1,0 +1,128 @@
+//! The sections that locate a file's row groups and pages.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use waterline_types::{KeyRange, Result, error};
+
+use super::schema::{ColumnFormat, HiddenColumn};
+use crate::{Extent, Statistics};
+
+const FORMAT_VERSION: u8 = 1;
+
+pub(crate) fn encode_section(section: &impl Serialize) -> Result<Vec<u8>> {
+    Ok(postcard::to_extend(section, vec![FORMAT_VERSION])?)
+}
+
+pub(crate) fn decode_section<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    match bytes.split_first() {
+        Some((&FORMAT_VERSION, payload)) => Ok(postcard::from_bytes(payload)?),
+        Some((version, _)) => Err(error!(Unsupported, "column file format {version} is not {FORMAT_VERSION}")),
+        None => Err(error!(Corrupt, "a column file section is empty")),
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Directory {
+    pub columns: Vec<ColumnFormat>,
+    pub value_column_count: usize,
+    pub row_groups: Vec<RowGroup>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RowGroup {
+    pub first_position: u64,
+    pub row_count: usize,
+    pub min_key: Bytes,
+    pub max_key: Bytes,
+    pub statistics: Statistics,
+    pub has_exceptional_values: bool,
+    pub page_index: Extent,
+    /// Absent when the key pages are smaller than a filter would be.
+    pub key_filter: Option<Extent>,
+}
+
+impl Directory {
+    pub fn get_column_index(&self, column: HiddenColumn) -> usize {
+        self.value_column_count + column as usize
+    }
+
+    /// Returns the indexes of the row groups whose key bounds overlap `range`.
+    pub fn find_row_groups(&self, range: &KeyRange) -> Range<usize> {
+        let start = self.row_groups.partition_point(|group| group.max_key < range.start);
+        start..self.row_groups.partition_point(|group| group.min_key < range.end).max(start)
+    }
+
+    /// Returns the index of the first row group whose key bounds contain `key`.
+    pub fn find_row_group(&self, key: &[u8]) -> Option<usize> {
+        let index = self.row_groups.partition_point(|group| &group.max_key[..] < key);
+        (&self.row_groups.get(index)?.min_key[..] <= key).then_some(index)
+    }
+
+    pub fn estimate_memory_bytes(&self) -> usize {
+        let get_size = |group: &RowGroup| 256 + group.min_key.len() + group.max_key.len() + 24 * self.columns.len();
+        self.row_groups.iter().map(get_size).sum()
+    }
+}
+
+/// The pages of one row group. Row numbers are relative to the row group.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct PageIndex {
+    pub columns: Vec<ColumnPages>,
+    /// The first key of each page of the key column.
+    pub first_keys: Vec<Box<[u8]>>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ColumnPages {
+    /// A copy of the dictionary page, or empty. Dictionaries are small, and the copy saves a request for each column.
+    pub dictionary: Bytes,
+    /// Empty if every value is null, and for the columns of a delete file that only Iceberg readers use.
+    pub pages: Vec<Page>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Page {
+    pub first_row: u32,
+    pub row_count: u32,
+    pub extent: Extent,
+}
+
+impl Page {
+    pub fn get_rows(&self) -> Range<usize> {
+        self.first_row as usize..(self.first_row + self.row_count) as usize
+    }
+}
+
+impl ColumnPages {
+    /// Returns the indexes of the pages that hold `rows`, which must not be empty.
+    pub fn find_pages(&self, rows: &Range<usize>) -> Range<usize> {
+        let start = self.pages.partition_point(|page| page.get_rows().end <= rows.start);
+        start..self.pages.partition_point(|page| page.get_rows().start < rows.end)
+    }
+}
+
+impl PageIndex {
+    /// Returns the indexes of the key pages that may hold keys in `range`.
+    pub fn find_key_pages(&self, range: &KeyRange, has_unique_keys: bool) -> Range<usize> {
+        // Versions of one key may begin on the page before the one that starts with that key.
+        let is_before = |first_key: &[u8]| first_key < &range.start[..] || has_unique_keys && first_key == range.start;
+        let start = self.first_keys.partition_point(|first_key| is_before(first_key)).saturating_sub(1);
+        start..self.first_keys.partition_point(|first_key| first_key[..] < range.end[..]).max(start)
+    }
+
+    /// Returns the index of the only key page that may hold `key`, in a file of unique keys.
+    pub fn find_key_page(&self, key: &[u8]) -> usize {
+        self.first_keys.partition_point(|first_key| &first_key[..] <= key).saturating_sub(1)
+    }
+
+    pub fn estimate_memory_bytes(&self) -> usize {
+        let get_size = |column: &ColumnPages| {
+            size_of::<ColumnPages>() + column.dictionary.len() + column.pages.len() * size_of::<Page>()
+        };
+        let key_bytes: usize = self.first_keys.iter().map(|key| 32 + key.len()).sum();
+        key_bytes + self.columns.iter().map(get_size).sum::<usize>()
+    }
+}

@@ -1,0 +1,175 @@
+//! Converts encoded rows to Arrow arrays.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, BinaryViewBuilder, BooleanBuilder, Decimal128Builder, FixedSizeBinaryBuilder, Int32Builder, Int64Builder,
+    RecordBatch, RecordBatchOptions, StringViewBuilder, make_array, new_null_array,
+};
+use arrow::datatypes::{DataType, SchemaRef};
+use waterline_types::{Column, ColumnType, Result, RowReader, TableDescriptor, Value, error};
+
+use super::schema::{Projection, get_arrow_schema, get_arrow_type};
+
+const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
+
+/// Builds by physical representation; `finish` applies the logical type.
+enum PhysicalBuilder {
+    Boolean(BooleanBuilder),
+    Int32(Int32Builder),
+    Int64(Int64Builder),
+    Int128(Decimal128Builder),
+    Uuid(FixedSizeBinaryBuilder),
+    Text(StringViewBuilder),
+    Binary(BinaryViewBuilder),
+}
+
+pub(crate) struct ColumnBuilder {
+    builder: PhysicalBuilder,
+    data_type: DataType,
+    /// The inclusive bounds of the integers that the type holds.
+    min_value: i128,
+    max_value: i128,
+}
+
+impl ColumnBuilder {
+    pub fn new(column_type: ColumnType) -> Self {
+        use PhysicalBuilder as Builder;
+        let build_int32 = || Builder::Int32(Int32Builder::new());
+        let build_int64 = || Builder::Int64(Int64Builder::new());
+        let (builder, min_value, max_value) = match column_type {
+            ColumnType::Boolean => (Builder::Boolean(BooleanBuilder::new()), 0, 1),
+            ColumnType::Int32 | ColumnType::Date => (build_int32(), i32::MIN.into(), i32::MAX.into()),
+            ColumnType::Float32 => (build_int32(), 0, u32::MAX.into()),
+            ColumnType::Int64 | ColumnType::Float64 | ColumnType::Timestamp | ColumnType::TimestampTz => {
+                (build_int64(), i64::MIN.into(), i64::MAX.into())
+            }
+            ColumnType::Time => (build_int64(), 0, (MICROSECONDS_PER_DAY - 1).into()),
+            ColumnType::Decimal { precision, .. } => {
+                let limit = 10i128.saturating_pow(precision.into()) - 1;
+                (Builder::Int128(Decimal128Builder::new()), -limit, limit)
+            }
+            ColumnType::Uuid => (Builder::Uuid(FixedSizeBinaryBuilder::new(16)), 1, 0),
+            ColumnType::Text => (Builder::Text(StringViewBuilder::new()), 1, 0),
+            ColumnType::Binary => (Builder::Binary(BinaryViewBuilder::new()), 1, 0),
+        };
+        Self { builder, data_type: get_arrow_type(column_type), min_value, max_value }
+    }
+
+    /// Appends `value`. If the column's type cannot hold it, appends null and returns false.
+    #[inline]
+    pub fn append_value(&mut self, value: Value<'_>) -> bool {
+        let is_appended = match value {
+            Value::Int(integer) => self.append_integer(integer.into()),
+            Value::WideInt(integer) => self.append_integer(integer),
+            Value::Bytes(bytes) => self.append_bytes(bytes),
+            Value::Null | Value::Exceptional(_) => false,
+        };
+        if !is_appended {
+            self.append_null();
+        }
+        is_appended || value == Value::Null
+    }
+
+    #[inline]
+    fn append_integer(&mut self, integer: i128) -> bool {
+        if integer < self.min_value || integer > self.max_value {
+            return false;
+        }
+        match &mut self.builder {
+            PhysicalBuilder::Boolean(builder) => builder.append_value(integer != 0),
+            PhysicalBuilder::Int32(builder) => builder.append_value(integer as i32),
+            PhysicalBuilder::Int64(builder) => builder.append_value(integer as i64),
+            PhysicalBuilder::Int128(builder) => builder.append_value(integer),
+            _ => return false,
+        }
+        true
+    }
+
+    #[inline]
+    fn append_bytes(&mut self, bytes: &[u8]) -> bool {
+        match &mut self.builder {
+            PhysicalBuilder::Uuid(builder) => builder.append_value(bytes).is_ok(),
+            PhysicalBuilder::Text(builder) => str::from_utf8(bytes).map(|text| builder.append_value(text)).is_ok(),
+            PhysicalBuilder::Binary(builder) => {
+                builder.append_value(bytes);
+                true
+            }
+            _ => false,
+        }
+    }
+
+    fn append_null(&mut self) {
+        match &mut self.builder {
+            PhysicalBuilder::Boolean(builder) => builder.append_null(),
+            PhysicalBuilder::Int32(builder) => builder.append_null(),
+            PhysicalBuilder::Int64(builder) => builder.append_null(),
+            PhysicalBuilder::Int128(builder) => builder.append_null(),
+            PhysicalBuilder::Uuid(builder) => builder.append_null(),
+            PhysicalBuilder::Text(builder) => builder.append_null(),
+            PhysicalBuilder::Binary(builder) => builder.append_null(),
+        }
+    }
+
+    /// Returns the values appended since the last call.
+    pub fn finish(&mut self) -> Result<ArrayRef> {
+        let array: ArrayRef = match &mut self.builder {
+            PhysicalBuilder::Boolean(builder) => Arc::new(builder.finish()),
+            PhysicalBuilder::Int32(builder) => Arc::new(builder.finish()),
+            PhysicalBuilder::Int64(builder) => Arc::new(builder.finish()),
+            PhysicalBuilder::Int128(builder) => Arc::new(builder.finish()),
+            PhysicalBuilder::Uuid(builder) => Arc::new(builder.finish()),
+            PhysicalBuilder::Text(builder) => Arc::new(builder.finish()),
+            PhysicalBuilder::Binary(builder) => Arc::new(builder.finish()),
+        };
+        if array.data_type() == &self.data_type {
+            return Ok(array);
+        }
+        let data = array.to_data().into_builder().data_type(self.data_type.clone()).build();
+        Ok(make_array(data.map_err(|cause| error!(Internal, "cannot build a {} array: {cause}", self.data_type))?))
+    }
+}
+
+/// Returns the values of `column` in `row_count` rows that were written before it was added.
+pub(crate) fn build_missing_array(column: &Column, row_count: usize) -> Result<ArrayRef> {
+    let value = column.decode_missing_value()?;
+    if value == Value::Null {
+        return Ok(new_null_array(&get_arrow_type(column.column_type), row_count));
+    }
+    let mut builder = ColumnBuilder::new(column.column_type);
+    for _ in 0..row_count {
+        builder.append_value(value);
+    }
+    builder.finish()
+}
+
+pub(crate) fn build_batch(schema: SchemaRef, arrays: Vec<ArrayRef>, row_count: usize) -> Result<RecordBatch> {
+    RecordBatch::try_new_with_options(schema, arrays, &RecordBatchOptions::new().with_row_count(Some(row_count)))
+        .map_err(|cause| error!(Internal, "columns do not match the table's schema: {cause}"))
+}
+
+/// Converts encoded rows to a batch like those of a scan: short rows take their columns' missing values, and
+/// exceptional values become null.
+pub fn convert_rows<'a>(
+    table: &TableDescriptor,
+    projection: &Projection,
+    rows: impl IntoIterator<Item = &'a [u8]>,
+) -> Result<RecordBatch> {
+    let columns = projection.select_columns(table)?;
+    let mut builders: Vec<_> = columns.iter().map(|(_, column)| ColumnBuilder::new(column.column_type)).collect();
+    let needed_value_count = columns.iter().map(|(position, _)| position + 1).max().unwrap_or(0);
+    let mut values = Vec::with_capacity(needed_value_count);
+    let mut row_count = 0;
+    for row in rows {
+        values.clear();
+        for value in RowReader::new(row).take(needed_value_count) {
+            values.push(value?);
+        }
+        for (builder, &(position, column)) in builders.iter_mut().zip(&columns) {
+            builder.append_value(values.get(position).map_or_else(|| column.decode_missing_value(), |&v| Ok(v))?);
+        }
+        row_count += 1;
+    }
+    let arrays = builders.iter_mut().map(ColumnBuilder::finish).collect::<Result<_>>()?;
+    build_batch(get_arrow_schema(table, projection), arrays, row_count)
+}

@@ -1,0 +1,250 @@
+//! Blocks: decoded runs of a file's rows, and which of those rows a view sees. All scans are built from them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, BooleanBufferBuilder, RecordBatch};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::FilterBuilder;
+use arrow::datatypes::{Int64Type, SchemaRef};
+use bytes::Bytes;
+use futures::future::try_join;
+use waterline_types::{Column, KeyRange, Lsn, Result, error};
+
+use super::View;
+use super::decode::ColumnDecoder;
+use super::row_group::{RowGroupReader, count_keys_below};
+use crate::format::arrays_to_rows::{ValueReader, encode_row};
+use crate::format::rows_to_arrays::{build_batch, build_missing_array};
+use crate::format::schema::HiddenColumn;
+use crate::{FileKind, Projection, RowLocation};
+
+const BLOCK_ROW_COUNT: usize = 8192;
+
+/// A row version read from a file. `key` and `row` share a buffer with neighboring rows, so copy them to keep them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Row {
+    pub key: Bytes,
+    pub lsn: Lsn,
+    /// It has the columns that the table had when the file was written.
+    pub row: Bytes,
+    pub location: RowLocation,
+}
+
+/// What a scan reads.
+pub(super) struct Selection {
+    pub view: View,
+    pub projection: Projection,
+    pub key_range: KeyRange,
+    /// Sorted keys to leave out.
+    pub masked_keys: Arc<[Bytes]>,
+}
+
+/// Whether a scan yields whole rows, or only the projected columns.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Output {
+    Rows,
+    Batches,
+}
+
+impl Selection {
+    /// Returns the columns of `group` that the scan needs, in ascending order.
+    pub fn choose_columns(&self, group: &RowGroupReader, output: Output) -> Vec<usize> {
+        let (directory, row_group) = (&group.directory, group.get_row_group());
+        let mut columns = self.projection.to_positions(directory.value_column_count);
+        columns.retain(|&position| position < directory.value_column_count);
+        columns.sort_unstable();
+        columns.dedup();
+        let is_whole = self.key_range.contains(&row_group.min_key)
+            && self.key_range.contains(&row_group.max_key)
+            && self.get_masked_keys(&row_group.min_key, &row_group.max_key).is_empty();
+        let needs_rows = output == Output::Rows;
+        let hidden_columns = [
+            (HiddenColumn::Key, needs_rows || !is_whole),
+            (HiddenColumn::Lsn, needs_rows || group.file.max_lsn > self.view.get_lsn()),
+            (HiddenColumn::Exceptional, needs_rows && row_group.has_exceptional_values),
+            (HiddenColumn::EndLsn, group.file.name.kind == FileKind::History),
+        ];
+        columns.extend(hidden_columns.iter().filter(|entry| entry.1).map(|entry| directory.get_column_index(entry.0)));
+        columns
+    }
+
+    fn get_masked_keys(&self, min_key: &[u8], max_key: &[u8]) -> &[Bytes] {
+        let keys = &self.masked_keys[self.masked_keys.partition_point(|key| &key[..] < min_key)..];
+        &keys[..keys.partition_point(|key| &key[..] <= max_key)]
+    }
+
+    /// Reads the rows of one key page that are in the key range, through the cache.
+    pub async fn read_key_page(&self, group: &RowGroupReader, key_page: usize) -> Result<Option<Block>> {
+        let columns = self.choose_columns(group, Output::Rows);
+        let positions = [group.to_positions(&group.get_key_page_rows(key_page..key_page + 1))];
+        let (mut pages, deleted_positions) = try_join(
+            group.load_key_pages(&[key_page], &columns),
+            self.view.read_deleted_positions(group.file.name, &positions),
+        )
+        .await?;
+        let rows = group.find_rows(&pages, key_page, &self.key_range);
+        if rows.is_empty() {
+            return Ok(None);
+        }
+        let needed: Vec<_> = group.iter_pages(&columns, rows.clone()).collect();
+        group.load_pages(needed, &mut pages).await?;
+        let arrays = columns.iter().map(|&column| Ok((column, group.slice_column(&pages, column, &rows)?)));
+        Ok(Some(self.build_block(group, rows.clone(), arrays.collect::<Result<_>>()?, &deleted_positions)))
+    }
+
+    /// Fetches a non-empty run of rows without caching it. The result decodes it block by block.
+    pub async fn fetch_blocks(
+        self: Arc<Self>,
+        group: RowGroupReader,
+        rows: Range<usize>,
+        output: Output,
+    ) -> Result<Blocks> {
+        let columns = self.choose_columns(&group, output);
+        let (decoders, deleted_positions) = try_join(
+            group.fetch_columns(&columns, rows.clone(), BLOCK_ROW_COUNT),
+            self.view.read_deleted_positions(group.file.name, &[group.to_positions(&rows)]),
+        )
+        .await?;
+        let decoders = columns.into_iter().zip(decoders).collect();
+        Ok(Blocks { selection: self, group, rows, decoders, deleted_positions })
+    }
+
+    fn build_block(
+        &self,
+        group: &RowGroupReader,
+        rows: Range<usize>,
+        arrays: Vec<(usize, ArrayRef)>,
+        deleted_positions: &[u64],
+    ) -> Block {
+        let positions = group.to_positions(&rows);
+        let mut block = Block {
+            first_location: RowLocation { file: group.file.name.id, position: positions.start },
+            value_column_count: group.directory.value_column_count,
+            arrays,
+            visible: BooleanBuffer::new_set(0),
+        };
+        let mut visible = BooleanBufferBuilder::new(rows.len());
+        visible.append_n(rows.len(), true);
+        let deleted_positions = &deleted_positions[deleted_positions.partition_point(|&p| p < positions.start)..];
+        for position in deleted_positions.iter().take_while(|&&position| position < positions.end) {
+            visible.set_bit((position - positions.start) as usize, false);
+        }
+        if let Some(keys) = block.get_keys() {
+            let (start, end) =
+                (count_keys_below(keys, &self.key_range.start), count_keys_below(keys, &self.key_range.end));
+            (0..start).chain(end..keys.len()).for_each(|index| visible.set_bit(index, false));
+            for masked_key in self.get_masked_keys(keys.value(0), keys.value(keys.len() - 1)) {
+                let indexes = count_keys_below(keys, masked_key)..keys.len();
+                indexes.take_while(|&index| keys.value(index) == masked_key).for_each(|i| visible.set_bit(i, false));
+            }
+        }
+        block.visible = visible.finish();
+        let view_lsn = self.view.get_lsn().0 as i64;
+        if let Some(lsns) = block.get_lsns(HiddenColumn::Lsn).filter(|_| group.file.max_lsn > self.view.get_lsn()) {
+            block.visible = &block.visible & &BooleanBuffer::collect_bool(lsns.len(), |index| lsns[index] <= view_lsn);
+        }
+        if let Some(lsns) = block.get_lsns(HiddenColumn::EndLsn) {
+            block.visible = &block.visible & &BooleanBuffer::collect_bool(lsns.len(), |index| lsns[index] > view_lsn);
+        }
+        block
+    }
+}
+
+/// Fetched rows that are not decoded yet.
+pub(super) struct Blocks {
+    selection: Arc<Selection>,
+    group: RowGroupReader,
+    rows: Range<usize>,
+    decoders: Vec<(usize, ColumnDecoder)>,
+    deleted_positions: Vec<u64>,
+}
+
+impl Iterator for Blocks {
+    type Item = Result<Block>;
+
+    fn next(&mut self) -> Option<Result<Block>> {
+        let rows = self.rows.start..self.rows.end.min(self.rows.start + BLOCK_ROW_COUNT);
+        if rows.is_empty() {
+            return None;
+        }
+        let decode = |(column, decoder): &mut (usize, ColumnDecoder)| {
+            decoder.decode_array(rows.len()).map(|array| (*column, array))
+        };
+        let arrays = self.decoders.iter_mut().map(decode).collect::<Result<_, _>>();
+        self.rows.start = if arrays.is_ok() { rows.end } else { self.rows.end };
+        let arrays = arrays.map_err(|cause| self.group.convert_error(cause));
+        Some(arrays.map(|arrays| self.selection.build_block(&self.group, rows, arrays, &self.deleted_positions)))
+    }
+}
+
+pub(super) struct Block {
+    first_location: RowLocation,
+    value_column_count: usize,
+    /// Sorted by column index.
+    arrays: Vec<(usize, ArrayRef)>,
+    visible: BooleanBuffer,
+}
+
+impl Block {
+    fn get_array(&self, column: usize) -> Option<&ArrayRef> {
+        self.arrays.binary_search_by_key(&column, |entry| entry.0).ok().map(|index| &self.arrays[index].1)
+    }
+
+    fn get_keys(&self) -> Option<&BinaryViewArray> {
+        Some(self.get_array(self.value_column_count + HiddenColumn::Key as usize)?.as_binary_view())
+    }
+
+    fn get_lsns(&self, column: HiddenColumn) -> Option<&[i64]> {
+        Some(self.get_array(self.value_column_count + column as usize)?.as_primitive::<Int64Type>().values())
+    }
+
+    /// Returns the visible rows in ascending key order. The block must have been read for `Output::Rows`.
+    pub fn to_rows(&self) -> Result<Vec<Row>> {
+        let keys = self.get_keys().expect("rows need keys");
+        let lsns = self.get_lsns(HiddenColumn::Lsn).expect("rows need LSNs");
+        let create_reader = |column| self.get_array(column).map_or(ValueReader::NULL, |array| ValueReader::new(array));
+        let readers: Vec<_> = (0..self.value_column_count).map(create_reader).collect();
+        let exceptional = create_reader(self.value_column_count + HiddenColumn::Exceptional as usize);
+        let row_count = self.visible.count_set_bits();
+        let mut buffer = Vec::with_capacity(row_count * (16 + self.value_column_count + 6 * self.arrays.len()));
+        let mut offsets = Vec::with_capacity(row_count);
+        for index in self.visible.set_indices() {
+            let key_start = buffer.len();
+            buffer.extend_from_slice(keys.value(index));
+            let row_start = buffer.len();
+            encode_row(
+                readers.iter().map(|reader| reader.get_value(index)),
+                exceptional.get_value(index),
+                &mut buffer,
+            )?;
+            offsets.push((index, key_start, row_start, buffer.len()));
+        }
+        let buffer = Bytes::from(buffer);
+        let build_row = |(index, key_start, row_start, row_end): (usize, usize, usize, usize)| Row {
+            key: buffer.slice(key_start..row_start),
+            lsn: Lsn(lsns[index] as u64),
+            row: buffer.slice(row_start..row_end),
+            location: RowLocation { position: self.first_location.position + index as u64, ..self.first_location },
+        };
+        Ok(offsets.into_iter().map(build_row).collect())
+    }
+
+    /// Returns the visible rows of `columns`, which are the scan's projection with their positions.
+    pub fn to_batch(&self, schema: &SchemaRef, columns: &[(usize, Column)]) -> Result<RecordBatch> {
+        let row_count = self.visible.count_set_bits();
+        let filter = (row_count < self.visible.len())
+            .then(|| FilterBuilder::new(&BooleanArray::new(self.visible.clone(), None)).optimize().build());
+        let build_array = |(position, column): &(usize, Column)| match (
+            self.get_array(*position).filter(|_| *position < self.value_column_count),
+            &filter,
+        ) {
+            (None, _) => build_missing_array(column, row_count),
+            (Some(array), None) => Ok(array.clone()),
+            (Some(array), Some(filter)) => {
+                filter.filter(array).map_err(|cause| error!(Internal, "cannot filter deleted rows: {cause}"))
+            }
+        };
+        build_batch(schema.clone(), columns.iter().map(build_array).collect::<Result<_>>()?, row_count)
+    }
+}

@@ -1,0 +1,103 @@
+//! Reads position delete files.
+
+use std::ops::Range;
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::Int64Type;
+use bytes::Bytes;
+use futures::future::try_join_all;
+use waterline_types::{KeyRange, Lsn, Result};
+
+use super::FileReader;
+use super::row_group::{DecodedPages, RowGroupReader};
+use crate::format::schema::HiddenColumn;
+use crate::write::{decode_delete_key, encode_delete_key};
+use crate::{DeleteFile, FileId, FileKind, FileName, PositionDelete, RowLocation, TableFiles};
+
+fn get_key_range(file: FileId, positions: &Range<u64>) -> KeyRange {
+    let encode = |position| Bytes::copy_from_slice(&encode_delete_key(RowLocation { file, position }));
+    KeyRange { start: encode(positions.start), end: encode(positions.end) }
+}
+
+impl FileReader {
+    /// Returns the deletes in `file`, in order: all of them, or those of `data_file`.
+    pub async fn read_deletes(&self, file: &DeleteFile, data_file: Option<FileId>) -> Result<Vec<PositionDelete>> {
+        let range = match data_file {
+            Some(id) => get_key_range(id, &(0..u64::MAX)),
+            None => KeyRange { start: Bytes::new(), end: get_key_range(FileId::MAX, &(0..u64::MAX)).end },
+        };
+        self.read_delete_ranges(file, &[range], true).await
+    }
+
+    /// Returns, in order, the positions within `ranges` of `data_file` that are deleted at `lsn`. `ranges` must ascend.
+    pub(super) async fn read_deleted_positions(
+        &self,
+        files: &TableFiles,
+        data_file: FileName,
+        ranges: &[Range<u64>],
+        lsn: Lsn,
+    ) -> Result<Vec<u64>> {
+        let delete_files = files.iter_delete_files_for(data_file.id).filter(|file| file.info.min_lsn <= lsn);
+        let delete_files: Vec<_> = delete_files.collect();
+        if delete_files.is_empty() || data_file.kind != FileKind::Data {
+            return Ok(Vec::new());
+        }
+        let ranges: Vec<_> = ranges.iter().map(|positions| get_key_range(data_file.id, positions)).collect();
+        let reads: Vec<_> =
+            delete_files.iter().map(|file| self.read_delete_ranges(file, &ranges, file.info.max_lsn > lsn)).collect();
+        let deletes = try_join_all(reads).await?.into_iter().flatten();
+        let mut positions: Vec<_> = deletes.filter(|delete| delete.lsn <= lsn).map(|d| d.location.position).collect();
+        // A stable sort merges the sorted runs.
+        positions.sort();
+        Ok(positions)
+    }
+
+    /// Unless `needs_lsns`, the deletes carry the file's greatest LSN instead of their own.
+    async fn read_delete_ranges(
+        &self,
+        file: &DeleteFile,
+        ranges: &[KeyRange],
+        needs_lsns: bool,
+    ) -> Result<Vec<PositionDelete>> {
+        let (Some(first), Some(last)) = (ranges.first(), ranges.last()) else { return Ok(Vec::new()) };
+        let directory = self.load_directory(&file.info).await?;
+        let lsn_column = needs_lsns.then(|| directory.get_column_index(HiddenColumn::Lsn));
+        let mut deletes = Vec::new();
+        for group_index in directory.find_row_groups(&KeyRange { start: first.start.clone(), end: last.end.clone() }) {
+            let group = RowGroupReader::open(self, &file.info, &directory, group_index).await?;
+            let columns: Vec<_> = [group.get_key_column()].into_iter().chain(lsn_column).collect();
+            let key_pages: Vec<_> =
+                ranges.iter().flat_map(|range| group.find_key_pages(range).map(move |page| (page, range))).collect();
+            let needed: Vec<_> = key_pages
+                .iter()
+                .flat_map(|&(page, _)| group.iter_pages(&columns, group.get_key_page_rows(page..page + 1)))
+                .collect();
+            let mut pages = DecodedPages::new();
+            group.load_pages(needed, &mut pages).await?;
+            for (key_page, range) in key_pages {
+                let rows = group.find_rows(&pages, key_page, range);
+                if !rows.is_empty() {
+                    let keys = group.slice_column(&pages, group.get_key_column(), &rows)?;
+                    let lsns = lsn_column.map(|column| group.slice_column(&pages, column, &rows)).transpose()?;
+                    append_deletes(&group, &keys, lsns.as_ref(), &mut deletes)?;
+                }
+            }
+        }
+        Ok(deletes)
+    }
+}
+
+fn append_deletes(
+    group: &RowGroupReader,
+    keys: &ArrayRef,
+    lsns: Option<&ArrayRef>,
+    deletes: &mut Vec<PositionDelete>,
+) -> Result<()> {
+    let lsns = lsns.map(|array| array.as_primitive::<Int64Type>());
+    for (index, key) in keys.as_binary_view().iter().enumerate() {
+        let location = key.and_then(decode_delete_key).ok_or_else(|| group.convert_error("invalid delete key"))?;
+        let lsn = lsns.map_or(group.file.max_lsn, |lsns| Lsn(lsns.value(index) as u64));
+        deletes.push(PositionDelete { location, lsn });
+    }
+    Ok(())
+}

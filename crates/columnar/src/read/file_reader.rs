@@ -1,0 +1,258 @@
+//! Fetches verified byte ranges of column files, and caches what is decoded from them.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use arrow::array::ArrayRef;
+use bytes::Bytes;
+use futures::future::try_join_all;
+use object_store::{ObjectStore, ObjectStoreExt};
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, Weighter};
+use tokio::sync::Semaphore;
+use waterline_types::{Result, error};
+
+use crate::format::directory::{Directory, PageIndex, decode_section};
+use crate::{Extent, FileId, FileInfo, convert_store_error};
+
+/// A file up to this size is fetched whole: one request then serves its directory, index, filter and pages.
+const MAX_WHOLE_FILE_BYTES: u64 = 512 << 10;
+/// Extents this close together are fetched by one request.
+const MAX_GAP_BYTES: u64 = 64 << 10;
+const MAX_REQUEST_BYTES: u64 = 8 << 20;
+const MAX_CONCURRENT_REQUESTS: usize = 512;
+/// Keeps requests from queueing without bound behind those that wait for an unresponsive store.
+const REQUEST_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+const CACHE_ENTRY_OVERHEAD_BYTES: usize = 160;
+
+/// A file and the offset of a section or page in it. Offset 0 stands for the whole file.
+type CacheKey = (FileId, u64);
+
+#[derive(Clone)]
+enum CacheEntry {
+    Directory(Arc<Directory>),
+    PageIndex(Arc<PageIndex>),
+    Bytes(Bytes),
+    Page(ArrayRef),
+}
+
+#[derive(Clone)]
+struct EntryWeighter;
+
+impl Weighter<CacheKey, CacheEntry> for EntryWeighter {
+    fn weight(&self, _: &CacheKey, entry: &CacheEntry) -> u64 {
+        let size_bytes = match entry {
+            CacheEntry::Directory(directory) => directory.estimate_memory_bytes(),
+            CacheEntry::PageIndex(index) => index.estimate_memory_bytes(),
+            CacheEntry::Bytes(bytes) => bytes.len(),
+            CacheEntry::Page(array) => array.get_array_memory_size(),
+        };
+        (size_bytes + CACHE_ENTRY_OVERHEAD_BYTES) as u64
+    }
+}
+
+type EntryCache = Cache<CacheKey, CacheEntry, EntryWeighter, foldhash::fast::RandomState>;
+
+fn build_cache(capacity_bytes: u64) -> EntryCache {
+    // An entry must fit in one shard.
+    let shard_count = (capacity_bytes >> 25).clamp(1, 32) as usize;
+    let mut options = OptionsBuilder::new();
+    options
+        .shards(shard_count)
+        .weight_capacity(capacity_bytes)
+        .estimated_items_capacity((capacity_bytes >> 14) as usize + 1024);
+    let options = options.build().expect("the capacities are set");
+    Cache::with_options(options, EntryWeighter, Default::default(), DefaultLifecycle::default())
+}
+
+/// Clones share the caches and the limit on concurrent requests.
+#[derive(Clone)]
+pub struct FileReader(Arc<Shared>);
+
+struct Shared {
+    store: Arc<dyn ObjectStore>,
+    request_permits: Semaphore,
+    /// Directories, page indexes and key filters. They have their own budget so that pages cannot evict them.
+    index_cache: EntryCache,
+    /// Decoded pages and small files.
+    page_cache: EntryCache,
+}
+
+impl FileReader {
+    /// `cache_bytes` bounds all caches together.
+    pub fn new(store: Arc<dyn ObjectStore>, cache_bytes: u64) -> Self {
+        Self(Arc::new(Shared {
+            store,
+            request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
+            index_cache: build_cache(cache_bytes / 3),
+            page_cache: build_cache(cache_bytes - cache_bytes / 3),
+        }))
+    }
+
+    pub fn get_object_store(&self) -> &Arc<dyn ObjectStore> {
+        &self.0.store
+    }
+
+    pub fn get_cached_bytes(&self) -> u64 {
+        self.0.index_cache.weight() + self.0.page_cache.weight()
+    }
+
+    /// Drops every cached page. Indexes and key filters stay, so inserts still need no request.
+    pub fn drop_pages(&self) {
+        self.0.page_cache.clear();
+    }
+
+    pub fn drop_indexes(&self) {
+        self.0.index_cache.clear();
+    }
+
+    pub(super) async fn load_directory(&self, file: &FileInfo) -> Result<Arc<Directory>> {
+        let decode = |bytes: Bytes| Ok(CacheEntry::Directory(Arc::new(decode_section(&bytes)?)));
+        match self.load_section(file, file.directory, decode).await? {
+            CacheEntry::Directory(directory) => Ok(directory),
+            _ => unreachable!("the offset of a directory names a directory"),
+        }
+    }
+
+    pub(super) async fn load_page_index(&self, file: &FileInfo, extent: Extent) -> Result<Arc<PageIndex>> {
+        let decode = |bytes: Bytes| Ok(CacheEntry::PageIndex(Arc::new(decode_section(&bytes)?)));
+        match self.load_section(file, extent, decode).await? {
+            CacheEntry::PageIndex(index) => Ok(index),
+            _ => unreachable!("the offset of a page index names a page index"),
+        }
+    }
+
+    pub(super) async fn load_key_filter(&self, file: &FileInfo, extent: Extent) -> Result<Bytes> {
+        // The copy keeps the cache from holding a larger buffer than it accounts for.
+        match self.load_section(file, extent, |bytes| Ok(CacheEntry::Bytes(Bytes::copy_from_slice(&bytes)))).await? {
+            CacheEntry::Bytes(filter) => Ok(filter),
+            _ => unreachable!("the offset of a key filter names a key filter"),
+        }
+    }
+
+    async fn load_section(
+        &self,
+        file: &FileInfo,
+        extent: Extent,
+        decode: impl FnOnce(Bytes) -> Result<CacheEntry>,
+    ) -> Result<CacheEntry> {
+        let key = (file.name.id, extent.offset);
+        if let Some(entry) = self.0.index_cache.get(&key) {
+            return Ok(entry);
+        }
+        let load = async { decode(self.fetch_extents(file, &[extent]).await?.remove(0)) };
+        Box::pin(limit_wait(file, self.0.index_cache.get_or_insert_async(&key, load))).await
+    }
+
+    pub(super) fn get_cached_directory(&self, file: &FileInfo) -> Option<Arc<Directory>> {
+        let CacheEntry::Directory(directory) = self.get_cached_section(file, file.directory)? else { return None };
+        Some(directory)
+    }
+
+    pub(super) fn get_cached_page_index(&self, file: &FileInfo, extent: Extent) -> Option<Arc<PageIndex>> {
+        let CacheEntry::PageIndex(index) = self.get_cached_section(file, extent)? else { return None };
+        Some(index)
+    }
+
+    pub(super) fn get_cached_key_filter(&self, file: &FileInfo, extent: Extent) -> Option<Bytes> {
+        let CacheEntry::Bytes(filter) = self.get_cached_section(file, extent)? else { return None };
+        Some(filter)
+    }
+
+    fn get_cached_section(&self, file: &FileInfo, extent: Extent) -> Option<CacheEntry> {
+        self.0.index_cache.get(&(file.name.id, extent.offset))
+    }
+
+    pub(super) fn get_cached_page(&self, file: &FileInfo, extent: Extent) -> Option<ArrayRef> {
+        let CacheEntry::Page(array) = self.0.page_cache.get(&(file.name.id, extent.offset))? else { return None };
+        Some(array)
+    }
+
+    pub(super) fn insert_page(&self, file: &FileInfo, extent: Extent, array: ArrayRef) {
+        self.0.page_cache.insert((file.name.id, extent.offset), CacheEntry::Page(array));
+    }
+
+    /// Returns the verified bytes of `extents`, which must ascend, in one round of parallel requests.
+    pub(super) async fn fetch_extents(&self, file: &FileInfo, extents: &[Extent]) -> Result<Vec<Bytes>> {
+        if extents.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (ranges, buffers) = if file.size_bytes <= MAX_WHOLE_FILE_BYTES {
+            (std::iter::once(0..file.size_bytes).collect(), vec![self.load_whole_file(file).await?])
+        } else {
+            let ranges = coalesce_extents(extents);
+            let buffers = try_join_all(ranges.iter().map(|range| self.fetch_range(file, range.clone()))).await?;
+            (ranges, buffers)
+        };
+        let extract = |extent: &Extent| {
+            let index = ranges.partition_point(|range| range.start <= extent.offset) - 1;
+            let start = (extent.offset - ranges[index].start) as usize;
+            match buffers[index].get(start..start + extent.length as usize) {
+                Some(bytes) if crc32c::crc32c(bytes) == extent.checksum => Ok(buffers[index].slice_ref(bytes)),
+                _ => {
+                    // The object may be repaired, or the damage may have happened in transit.
+                    self.0.page_cache.remove(&(file.name.id, 0));
+                    metrics::counter!("waterline_column_checksum_failures_total").increment(1);
+                    Err(error!(Corrupt, "checksum mismatch in bytes {:?} of {}", extent.get_range(), file.name))
+                }
+            }
+        };
+        extents.iter().map(extract).collect()
+    }
+
+    async fn load_whole_file(&self, file: &FileInfo) -> Result<Bytes> {
+        let load = async {
+            let bytes = self.fetch_range(file, 0..file.size_bytes).await?;
+            Ok(CacheEntry::Bytes(Bytes::copy_from_slice(&bytes)))
+        };
+        match limit_wait(file, self.0.page_cache.get_or_insert_async(&(file.name.id, 0), load)).await? {
+            CacheEntry::Bytes(bytes) => Ok(bytes),
+            _ => unreachable!("offset 0 names a whole file"),
+        }
+    }
+
+    async fn fetch_range(&self, file: &FileInfo, range: Range<u64>) -> Result<Bytes> {
+        let name = file.name;
+        let _permit =
+            tokio::time::timeout(REQUEST_QUEUE_TIMEOUT, self.0.request_permits.acquire()).await.map_err(|_| {
+                error!(
+                    ObjectStore,
+                    "object store is unresponsive: {MAX_CONCURRENT_REQUESTS} requests are ahead of {name}"
+                )
+            })?;
+        let start_time = Instant::now();
+        let bytes = self.0.store.get_range(&name.to_path(), range.clone()).await.map_err(|cause| match cause {
+            object_store::Error::NotFound { .. } => {
+                error!(ObjectStore, "column file {name} is missing from the object store")
+            }
+            _ => convert_store_error(format_args!("reading {name}"), &cause),
+        })?;
+        metrics::histogram!("waterline_column_get_seconds").record(start_time.elapsed());
+        metrics::counter!("waterline_column_read_bytes_total").increment(bytes.len() as u64);
+        if bytes.len() as u64 != range.end - range.start {
+            return Err(error!(Corrupt, "{name} is truncated: bytes {range:?} have length {}", bytes.len()));
+        }
+        Ok(bytes)
+    }
+}
+
+/// Readers of one entry wait for a single load, and take turns when it fails. In an outage each turn takes seconds.
+async fn limit_wait(file: &FileInfo, load: impl Future<Output = Result<CacheEntry>>) -> Result<CacheEntry> {
+    const LOAD_TIMEOUT: Duration = Duration::from_secs(12);
+    let result = tokio::time::timeout(LOAD_TIMEOUT, load).await;
+    result.map_err(|_| error!(ObjectStore, "object store did not return {} within {LOAD_TIMEOUT:?}", file.name))?
+}
+
+fn coalesce_extents(extents: &[Extent]) -> Vec<Range<u64>> {
+    let mut ranges: Vec<Range<u64>> = Vec::new();
+    for next in extents.iter().map(Extent::get_range) {
+        match ranges.last_mut() {
+            Some(last) if next.start <= last.end + MAX_GAP_BYTES && next.end - last.start <= MAX_REQUEST_BYTES => {
+                last.end = next.end;
+            }
+            _ => ranges.push(next),
+        }
+    }
+    ranges
+}

@@ -1,0 +1,281 @@
+//! Batched look-ups by key.
+//!
+//! At most one version of a key is visible, so the files whose bounds contain it can be searched in any order. The
+//! small ones go first, because their filters are usually cached; the largest is searched only if they miss.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::AsArray;
+use bytes::Bytes;
+use futures::future::{try_join, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
+use waterline_types::{KeyRange, Lsn, Result, RowVersion, TableId, Value};
+
+use super::View;
+use super::row_group::{DecodedPages, RowGroupReader, find_key};
+use crate::format::arrays_to_rows::{ValueReader, encode_row};
+use crate::format::directory::Directory;
+use crate::format::key_filter::may_contain_key;
+use crate::format::schema::HiddenColumn;
+use crate::{DataFile, FileId, Projection, RowLocation};
+
+const MAX_CONCURRENT_FILES: usize = 128;
+const MAX_CONCURRENT_ROW_GROUPS: usize = 16;
+/// Bounds the decoded pages that the search of one row group holds.
+const MAX_KEY_PAGES_PER_ROUND: usize = 32;
+
+#[derive(Clone, Copy)]
+struct Probe<'a> {
+    /// The index in the caller's list.
+    index: usize,
+    key: &'a [u8],
+    /// The LSN of the visible version, if the caller knows it.
+    known_lsn: Option<Lsn>,
+}
+
+#[derive(Clone)]
+struct Match {
+    lsn: Lsn,
+    location: RowLocation,
+    /// Empty unless the search needs rows.
+    row: Bytes,
+}
+
+#[derive(Clone, Copy)]
+struct Search<'a> {
+    view: &'a View,
+    needs_rows: bool,
+    /// Whether to fetch a filter that is not cached. That costs a round trip when the key is present.
+    fetches_filters: bool,
+}
+
+type ProbesByFile<'a> = foldhash::HashMap<FileId, (&'a DataFile, Vec<Probe<'a>>)>;
+/// Matches with the indexes of their probes.
+type Matches = Vec<(usize, Match)>;
+
+impl View {
+    /// Returns the visible version of each key.
+    pub async fn get_rows(&self, table: TableId, keys: &[Bytes]) -> Result<Vec<Option<RowVersion>>> {
+        let matches = self.find_matches(table, keys.iter().map(|key| (key, None)).collect(), true).await?;
+        Ok(matches.into_iter().map(|found| found.map(|Match { lsn, row, .. }| RowVersion { lsn, row })).collect())
+    }
+
+    /// Returns the LSN of the visible version of each key, without reading the rows.
+    pub async fn get_versions(&self, table: TableId, keys: &[Bytes]) -> Result<Vec<Option<Lsn>>> {
+        let matches = self.find_matches(table, keys.iter().map(|key| (key, None)).collect(), false).await?;
+        Ok(matches.into_iter().map(|found| Some(found?.lsn)).collect())
+    }
+
+    /// Returns the location of the visible version of each key. A key that comes with an LSN matches only that
+    /// version, which the caller must know to be visible: its deletes are not read.
+    pub async fn locate_rows(&self, table: TableId, keys: &[(Bytes, Option<Lsn>)]) -> Result<Vec<Option<RowLocation>>> {
+        let matches = self.find_matches(table, keys.iter().map(|(key, lsn)| (key, *lsn)).collect(), false).await?;
+        Ok(matches.into_iter().map(|found| Some(found?.location)).collect())
+    }
+
+    /// Returns false if key bounds and cached filters and pages show that `key` has no visible version. Does no I/O.
+    pub fn may_contain_key(&self, table: TableId, key: &[u8]) -> bool {
+        let Some(files) = self.get_table_files(table) else { return false };
+        let mut is_possible = self.iter_history_files(table).any(|file| file.min_key <= key && file.max_key >= key);
+        files.visit_files_containing(key, |file| {
+            is_possible = is_possible || self.needs_file(file) && self.check_cached_file(file, key).unwrap_or(true);
+        });
+        is_possible
+    }
+
+    /// Returns whether `file` may contain `key`, or `None` if the cache does not tell.
+    fn check_cached_file(&self, file: &DataFile, key: &[u8]) -> Option<bool> {
+        let (reader, file) = (self.get_reader(), &file.info);
+        let directory = reader.get_cached_directory(file)?;
+        let Some(group) = directory.find_row_group(key).map(|index| &directory.row_groups[index]) else {
+            return Some(false);
+        };
+        let filter = group.key_filter.and_then(|extent| reader.get_cached_key_filter(file, extent));
+        if filter.is_some_and(|filter| !may_contain_key(&filter, key)) {
+            return Some(false);
+        }
+        let index = reader.get_cached_page_index(file, group.page_index)?;
+        let page = index.columns[directory.get_column_index(HiddenColumn::Key)].pages[index.find_key_page(key)];
+        Some(find_key(reader.get_cached_page(file, page.extent)?.as_binary_view(), key).is_some())
+    }
+
+    async fn find_matches(
+        &self,
+        table: TableId,
+        keys: Vec<(&Bytes, Option<Lsn>)>,
+        needs_rows: bool,
+    ) -> Result<Vec<Option<Match>>> {
+        let mut matches = vec![None; keys.len()];
+        let Some(files) = self.get_table_files(table) else { return Ok(matches) };
+        let (mut smaller_files, mut largest_files) = (ProbesByFile::default(), ProbesByFile::default());
+        let mut candidates: Vec<&DataFile> = Vec::new();
+        for (index, &(key, known_lsn)) in keys.iter().enumerate() {
+            files.visit_files_containing(key, |file| {
+                if self.needs_file(file)
+                    && known_lsn.is_none_or(|lsn| (file.info.min_lsn..=file.info.max_lsn).contains(&lsn))
+                {
+                    candidates.push(file);
+                }
+            });
+            let largest_id = candidates.iter().max_by_key(|file| file.info.row_count).map(|file| file.get_id());
+            for file in candidates.drain(..) {
+                let round = if Some(file.get_id()) == largest_id { &mut largest_files } else { &mut smaller_files };
+                round.entry(file.get_id()).or_insert((file, Vec::new())).1.push(Probe { index, key, known_lsn });
+            }
+        }
+        let search = Search { view: self, needs_rows, fetches_filters: true };
+        search.search_files(smaller_files, &mut matches).await?;
+        Search { fetches_filters: !needs_rows, ..search }.search_files(largest_files, &mut matches).await?;
+        if self.iter_history_files(table).next().is_some() {
+            let unmatched = matches.iter_mut().zip(&keys).filter(|(found, _)| found.is_none());
+            let searches: Vec<_> = unmatched.map(|(found, key)| self.search_history(table, key.0, found)).collect();
+            stream::iter(searches).buffer_unordered(MAX_CONCURRENT_FILES).try_collect::<()>().await?;
+        }
+        Ok(matches)
+    }
+
+    async fn search_history(&self, table: TableId, key: &[u8], found: &mut Option<Match>) -> Result<()> {
+        let files = self.iter_history_files(table).cloned().collect();
+        let mut batches = self.merge_projected_files(files, KeyRange::for_key(key), Projection::All);
+        if let Some(row) = batches.try_next().await?.and_then(|mut rows| rows.pop()) {
+            *found = Some(Match { lsn: row.lsn, location: row.location, row: row.row });
+        }
+        Ok(())
+    }
+}
+
+impl Search<'_> {
+    /// Searches for the probes that have no match yet.
+    async fn search_files(self, mut files: ProbesByFile<'_>, matches: &mut [Option<Match>]) -> Result<()> {
+        files.retain(|_, (_, probes)| {
+            probes.retain(|probe| matches[probe.index].is_none());
+            !probes.is_empty()
+        });
+        let searches: Vec<_> = files.into_values().map(|(file, probes)| self.search_file(file, probes)).collect();
+        for (index, found) in collect_matches(searches, MAX_CONCURRENT_FILES).await? {
+            matches[index] = Some(found);
+        }
+        Ok(())
+    }
+
+    async fn search_file(self, file: &DataFile, probes: Vec<Probe<'_>>) -> Result<Matches> {
+        let directory = self.view.get_reader().load_directory(&file.info).await?;
+        let groups = group_probes(probes, |key| directory.find_row_group(key));
+        let searches = groups.into_iter().map(|(index, probes)| self.search_row_group(file, &directory, index, probes));
+        collect_matches(searches.collect(), MAX_CONCURRENT_ROW_GROUPS).await
+    }
+
+    async fn search_row_group(
+        self,
+        file: &DataFile,
+        directory: &Arc<Directory>,
+        group_index: usize,
+        mut probes: Vec<Probe<'_>>,
+    ) -> Result<Matches> {
+        let reader = self.view.get_reader();
+        if let Some(extent) = directory.row_groups[group_index].key_filter {
+            let is_present = !self.needs_rows && probes.iter().all(|probe| probe.known_lsn.is_some());
+            let filter = match reader.get_cached_key_filter(&file.info, extent) {
+                None if self.fetches_filters && !(is_present && extent.length > 64 << 10) => {
+                    Some(reader.load_key_filter(&file.info, extent).await?)
+                }
+                cached_filter => cached_filter,
+            };
+            probes.retain(|probe| filter.as_ref().is_none_or(|filter| may_contain_key(filter, probe.key)));
+        }
+        if probes.is_empty() {
+            return Ok(Vec::new());
+        }
+        let group = RowGroupReader::open(reader, &file.info, directory, group_index).await?;
+        let key_pages: Vec<_> =
+            group_probes(probes, |key| Some(group.page_index.find_key_page(key))).into_iter().collect();
+        let mut matches = Vec::new();
+        for chunk in key_pages.chunks(MAX_KEY_PAGES_PER_ROUND) {
+            matches.append(&mut Box::pin(self.search_key_pages(&group, chunk)).await?);
+        }
+        Ok(matches)
+    }
+
+    async fn search_key_pages(
+        self,
+        group: &RowGroupReader,
+        probes_by_page: &[(usize, Vec<Probe<'_>>)],
+    ) -> Result<Matches> {
+        let lsn_column = group.directory.get_column_index(HiddenColumn::Lsn);
+        let columns: Vec<_> =
+            if self.needs_rows { 0..group.directory.columns.len() } else { lsn_column..lsn_column + 1 }.collect();
+        let key_pages: Vec<_> = probes_by_page.iter().map(|entry| entry.0).collect();
+        let unknown_ranges: Vec<_> = probes_by_page
+            .iter()
+            .filter(|(_, probes)| probes.iter().any(|probe| probe.known_lsn.is_none()))
+            .map(|&(page, _)| group.to_positions(&group.get_key_page_rows(page..page + 1)))
+            .collect();
+        let (mut pages, deleted_positions) = try_join(
+            group.load_key_pages(&key_pages, &columns),
+            self.view.read_deleted_positions(group.file.name, &unknown_ranges),
+        )
+        .await?;
+
+        let first_position = group.get_row_group().first_position;
+        let mut hits = Vec::new();
+        for (page, probes) in probes_by_page {
+            let id = (group.get_key_column(), *page);
+            let (keys, first_row) = (pages[&id].as_binary_view(), group.get_page(id).first_row as usize);
+            hits.extend(probes.iter().filter_map(|probe| Some((probe, first_row + find_key(keys, probe.key)?))));
+        }
+        hits.retain(|&(_, row)| deleted_positions.binary_search(&(first_position + row as u64)).is_err());
+        let needed: Vec<_> = hits.iter().flat_map(|&(_, row)| group.iter_pages(&columns, row..row + 1)).collect();
+        group.load_pages(needed, &mut pages).await?;
+
+        let mut matches = Vec::with_capacity(hits.len());
+        for (probe, row) in hits {
+            let Value::Int(lsn) = get_value(group, &pages, lsn_column, row) else {
+                return Err(group.convert_error("a row has no LSN"));
+            };
+            let lsn = Lsn(lsn as u64);
+            if lsn <= self.view.get_lsn() && probe.known_lsn.is_none_or(|known_lsn| known_lsn == lsn) {
+                let location = RowLocation { file: group.file.name.id, position: first_position + row as u64 };
+                let row = if self.needs_rows { build_row(group, &pages, row)? } else { Bytes::new() };
+                matches.push((probe.index, Match { lsn, location, row }));
+            }
+        }
+        Ok(matches)
+    }
+}
+
+async fn collect_matches(searches: Vec<impl Future<Output = Result<Matches>>>, concurrency: usize) -> Result<Matches> {
+    if searches.len() <= concurrency {
+        return Ok(try_join_all(searches).await?.concat());
+    }
+    stream::iter(searches).buffer_unordered(concurrency).try_concat().await
+}
+
+/// Leaves out the probes for which `get_group` returns `None`.
+fn group_probes<'a>(
+    probes: Vec<Probe<'a>>,
+    get_group: impl Fn(&[u8]) -> Option<usize>,
+) -> BTreeMap<usize, Vec<Probe<'a>>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for probe in probes {
+        if let Some(group) = get_group(probe.key) {
+            groups.entry(group).or_default().push(probe);
+        }
+    }
+    groups
+}
+
+fn get_value<'a>(group: &RowGroupReader, pages: &'a DecodedPages, column: usize, row: usize) -> Value<'a> {
+    group
+        .iter_pages(&[column], row..row + 1)
+        .next()
+        .map_or(Value::Null, |id| ValueReader::new(&pages[&id]).get_value(row - group.get_page(id).first_row as usize))
+}
+
+fn build_row(group: &RowGroupReader, pages: &DecodedPages, row: usize) -> Result<Bytes> {
+    let values = (0..group.directory.value_column_count).map(|column| get_value(group, pages, column, row));
+    let exceptional = get_value(group, pages, group.directory.get_column_index(HiddenColumn::Exceptional), row);
+    let mut bytes = Vec::with_capacity(256);
+    encode_row(values, exceptional, &mut bytes)?;
+    Ok(bytes.into_boxed_slice().into())
+}

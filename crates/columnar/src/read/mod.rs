@@ -1,0 +1,16 @@
+//! Reads column files. Every byte is verified against a checksum before it is decoded.
+
+mod block;
+mod decode;
+mod deletes;
+mod file_reader;
+mod lookup;
+mod ordered_scan;
+mod row_group;
+mod scan;
+mod view;
+
+pub use block::Row;
+pub use file_reader::FileReader;
+pub use scan::{Scan, ScanOptions};
+pub use view::View;

@@ -1,0 +1,209 @@
+//! Unordered scans that are split into partitions and fetch ahead of their consumer.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use bytes::Bytes;
+use futures::future::{ready, try_join_all};
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryStreamExt};
+use tokio::task::JoinError;
+use tokio_util::task::AbortOnDropHandle;
+use waterline_types::{Direction, KeyRange, Result, TableDescriptor, TableId, error};
+
+use super::block::{Block, Blocks, Output, Selection};
+use super::row_group::RowGroupReader;
+use super::{Row, View};
+use crate::{ColumnRange, DataFile, Projection, Statistics, get_arrow_schema};
+
+/// The stored bytes that one task fetches, as estimated from the file's size and the projection.
+const MAX_TASK_BYTES: u64 = 8 << 20;
+const MIN_TASK_ROW_COUNT: u64 = 64 << 10;
+const MAX_TASK_FILE_COUNT: usize = 32;
+/// The tasks that a partition runs ahead of its consumer.
+const PREFETCH_TASK_COUNT: usize = 4;
+
+#[derive(Clone, Debug)]
+pub struct ScanOptions {
+    pub projection: Projection,
+    /// Used only to skip files and row groups: the scan also returns rows outside them.
+    pub ranges: Vec<ColumnRange>,
+    /// Applied exactly.
+    pub key_range: KeyRange,
+    /// Keys to leave out, in ascending order.
+    pub masked_keys: Arc<[Bytes]>,
+    /// The most partitions to split the scan into. Each holds about 40 MiB of fetched pages.
+    pub partition_count: usize,
+}
+
+impl Default for ScanOptions {
+    fn default() -> Self {
+        Self {
+            projection: Projection::All,
+            ranges: Vec::new(),
+            key_range: KeyRange::ALL,
+            masked_keys: Arc::default(),
+            partition_count: 1,
+        }
+    }
+}
+
+/// Consecutive rows of one file.
+struct Segment {
+    file: Arc<DataFile>,
+    positions: Range<u64>,
+}
+
+/// A planned scan. Its partitions can be read independently and more than once; together they hold each row once.
+#[derive(Clone)]
+pub struct Scan(Arc<Plan>);
+
+struct Plan {
+    selection: Arc<Selection>,
+    ranges: Vec<ColumnRange>,
+    /// The segments of a task are fetched together. Task `i` belongs to partition `i % partition_count`.
+    tasks: Vec<Vec<Segment>>,
+    partition_count: usize,
+}
+
+impl View {
+    /// Plans a scan of the visible rows of `table`, without I/O.
+    pub fn plan_scan(&self, table: TableId, options: ScanOptions) -> Scan {
+        let ScanOptions { projection, ranges, key_range, masked_keys, partition_count } = options;
+        assert!(masked_keys.is_sorted(), "masked_keys must ascend");
+        let table_files = self.get_table_files(table).into_iter();
+        let files: Vec<_> = table_files
+            .flat_map(|files| files.iter_overlapping_files(key_range.clone(), Direction::Forward))
+            .chain(self.iter_history_files(table).cloned())
+            .filter(|file| self.needs_file(file))
+            .filter(|file| may_match(&ranges, &file.statistics, file.info.row_count, file.has_exceptional_values))
+            .collect();
+        let tasks = plan_tasks(&files, &projection, partition_count.max(1));
+        let partition_count = partition_count.min(tasks.len()).max(1);
+        let selection = Arc::new(Selection { view: self.clone(), projection, key_range, masked_keys });
+        Scan(Arc::new(Plan { selection, ranges, tasks, partition_count }))
+    }
+}
+
+/// An exceptional value, such as an infinite timestamp, may satisfy a range that the statistics exclude.
+fn may_match(ranges: &[ColumnRange], statistics: &Statistics, row_count: u64, has_exceptional_values: bool) -> bool {
+    has_exceptional_values || ranges.iter().all(|range| range.may_match(statistics, row_count))
+}
+
+/// Splits large files and groups small ones, so that tasks are of similar size and every partition gets several.
+fn plan_tasks(files: &[Arc<DataFile>], projection: &Projection, partition_count: usize) -> Vec<Vec<Segment>> {
+    let total_row_count: u64 = files.iter().map(|file| file.info.row_count).sum();
+    let balanced_row_count = (total_row_count / (4 * partition_count as u64)).max(MIN_TASK_ROW_COUNT);
+    let mut tasks: Vec<Vec<Segment>> = Vec::new();
+    // The fraction of the last task's capacity that is used.
+    let mut task_load = 1.0;
+    for file in files {
+        let column_count = file.statistics.iter().count();
+        let projected_share = (projection.to_positions(column_count).len() + 1) as f64 / (column_count + 1) as f64;
+        let row_bytes = file.info.size_bytes as f64 / file.info.row_count as f64 * projected_share;
+        let max_row_count = balanced_row_count.min((MAX_TASK_BYTES as f64 / row_bytes) as u64).max(1);
+        // A power of two keeps segments aligned with pages and row groups.
+        let segment_row_count = 1 << max_row_count.ilog2();
+        for start in (0..file.info.row_count).step_by(segment_row_count) {
+            let positions = start..file.info.row_count.min(start + segment_row_count as u64);
+            let load = (positions.end - start) as f64 / segment_row_count as f64;
+            let segment = Segment { file: file.clone(), positions };
+            match tasks.last_mut().filter(|task| task_load + load <= 1.0 && task.len() < MAX_TASK_FILE_COUNT) {
+                Some(task) => {
+                    task.push(segment);
+                    task_load += load;
+                }
+                None => {
+                    tasks.push(vec![segment]);
+                    task_load = load;
+                }
+            }
+        }
+    }
+    tasks
+}
+
+impl Scan {
+    /// Returns at least 1.
+    pub fn get_partition_count(&self) -> usize {
+        self.0.partition_count
+    }
+
+    /// Returns an upper bound of the number of rows in all partitions.
+    pub fn get_max_row_count(&self) -> u64 {
+        self.0.tasks.iter().flatten().map(|segment| segment.positions.end - segment.positions.start).sum()
+    }
+
+    /// Returns non-empty batches with the schema [`get_arrow_schema`]. Exceptional values are null.
+    pub fn read_batches(&self, partition: usize, table: &TableDescriptor) -> BoxStream<'static, Result<RecordBatch>> {
+        let projection = &self.0.selection.projection;
+        let columns: Vec<_> = match projection.select_columns(table) {
+            Ok(columns) => columns.into_iter().map(|(position, column)| (position, column.clone())).collect(),
+            Err(error) => return stream::iter([Err(error)]).boxed(),
+        };
+        let schema = get_arrow_schema(table, projection);
+        let batches = self.read_blocks(partition, Output::Batches).map(move |block| block?.to_batch(&schema, &columns));
+        batches.try_filter(|batch| ready(batch.num_rows() > 0)).boxed()
+    }
+
+    /// Returns non-empty batches of exact rows. Columns outside the projection may be null.
+    pub fn read_rows(&self, partition: usize) -> BoxStream<'static, Result<Vec<Row>>> {
+        let batches = self.read_blocks(partition, Output::Rows).map(|block| block?.to_rows());
+        batches.try_filter(|rows| ready(!rows.is_empty())).boxed()
+    }
+
+    fn read_blocks(&self, partition: usize, output: Output) -> impl Stream<Item = Result<Block>> + Send + use<> {
+        let plan = self.0.clone();
+        let first_task = if partition < plan.partition_count { partition } else { plan.tasks.len() };
+        stream::iter((first_task..plan.tasks.len()).step_by(plan.partition_count))
+            .map(move |task| AbortOnDropHandle::new(tokio::spawn(plan.clone().fetch_task(task, output))))
+            .buffered(PREFETCH_TASK_COUNT)
+            .map(|joined| flatten_task_result(joined).map(|runs| stream::iter(runs.into_iter().flatten())))
+            .try_flatten()
+            .then(|block| async {
+                // Decoding never waits, so it must yield for cancellation and for the fetching tasks.
+                tokio::task::consume_budget().await;
+                block
+            })
+    }
+}
+
+impl Plan {
+    async fn fetch_task(self: Arc<Self>, task: usize, output: Output) -> Result<Vec<Blocks>> {
+        let fetches: Vec<_> = self.tasks[task].iter().map(|segment| self.fetch_segment(segment, output)).collect();
+        Ok(try_join_all(fetches).await?.into_iter().flatten().collect())
+    }
+
+    async fn fetch_segment(&self, segment: &Segment, output: Output) -> Result<Vec<Blocks>> {
+        let (reader, file) = (self.selection.view.get_reader(), &segment.file.info);
+        let directory = &reader.load_directory(file).await?;
+        let key_range = &self.selection.key_range;
+        let mut fetches = Vec::new();
+        for group_index in directory.find_row_groups(key_range) {
+            let group = &directory.row_groups[group_index];
+            let to_row = |position: u64| (position.saturating_sub(group.first_position) as usize).min(group.row_count);
+            let rows = to_row(segment.positions.start)..to_row(segment.positions.end);
+            if rows.is_empty()
+                || !may_match(&self.ranges, &group.statistics, group.row_count as u64, group.has_exceptional_values)
+            {
+                continue;
+            }
+            fetches.push(async move {
+                let group = RowGroupReader::open(reader, file, directory, group_index).await?;
+                let key_pages = group.find_key_pages(key_range);
+                let key_rows = if key_pages.is_empty() { 0..0 } else { group.get_key_page_rows(key_pages) };
+                let rows = rows.start.max(key_rows.start)..rows.end.min(key_rows.end);
+                if rows.is_empty() {
+                    return Ok(None);
+                }
+                self.selection.clone().fetch_blocks(group, rows, output).await.map(Some)
+            });
+        }
+        Ok(try_join_all(fetches).await?.into_iter().flatten().collect())
+    }
+}
+
+pub(super) fn flatten_task_result<T>(joined: Result<Result<T>, JoinError>) -> Result<T> {
+    joined.map_err(|cause| error!(Internal, "a task that fetches column pages failed: {cause}"))?
+}

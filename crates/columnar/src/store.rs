@@ -1,0 +1,92 @@
+//! The entry point for readers: the manifest chain together with the caches of column files.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::ObjectStore;
+use waterline_types::{Lsn, Result, error};
+
+use crate::manifest::{Manifest, ManifestReader};
+use crate::{FileReader, View};
+
+/// One serves a whole process. Clones share the manifests and caches.
+#[derive(Clone)]
+pub struct ColumnStore {
+    manifests: Arc<ManifestReader>,
+    reader: FileReader,
+}
+
+impl ColumnStore {
+    /// Does no I/O: the store starts at the empty manifest. `cache_bytes` bounds the caches of column files.
+    pub fn new(store: Arc<dyn ObjectStore>, cache_bytes: u64) -> Self {
+        Self { manifests: Arc::new(ManifestReader::new(store.clone())), reader: FileReader::new(store, cache_bytes) }
+    }
+
+    pub fn get_reader(&self) -> &FileReader {
+        &self.reader
+    }
+
+    pub fn get_manifest_reader(&self) -> &Arc<ManifestReader> {
+        &self.manifests
+    }
+
+    /// Returns the newest manifest in memory, or `None` if none was loaded yet.
+    pub fn get_manifest(&self) -> Option<Arc<Manifest>> {
+        Some(self.manifests.get_cached_latest()).filter(|manifest| manifest.number > 0)
+    }
+
+    /// Returns the watermark of the newest manifest in memory.
+    pub fn get_watermark(&self) -> Lsn {
+        self.manifests.get_cached_latest().watermark
+    }
+
+    /// Loads the newest manifest. It costs a LIST request; [`advance_to_number`](Self::advance_to_number) does not.
+    pub async fn refresh(&self) -> Result<Arc<Manifest>> {
+        self.manifests.load_latest().await
+    }
+
+    /// Loads at least manifest `number`, which a watermark record has announced.
+    pub async fn advance_to_number(&self, number: u64) -> Result<Arc<Manifest>> {
+        self.manifests.load_at_least(number).await
+    }
+
+    /// Loads a manifest whose watermark reaches `watermark`, unless one is in memory.
+    pub async fn advance_to(&self, watermark: Lsn) -> Result<()> {
+        if self.get_watermark() < watermark && self.refresh().await?.watermark < watermark {
+            return Err(error!(Unavailable, "the object store has no manifest with watermark {watermark} yet"));
+        }
+        Ok(())
+    }
+
+    /// Refreshes every `interval` in a background task, until the store and its clones are dropped.
+    pub fn spawn_follower(&self, interval: Duration) {
+        let weak_manifests = Arc::downgrade(&self.manifests);
+        tokio::spawn(async move {
+            let mut was_failing = false;
+            while let Some(manifests) = weak_manifests.upgrade() {
+                let failure = manifests.load_latest().await.err();
+                if let (Some(error), false) = (&failure, was_failing) {
+                    tracing::warn!(%error, "cannot follow the manifest");
+                }
+                was_failing = failure.is_some();
+                drop(manifests);
+                tokio::time::sleep(interval).await;
+            }
+        });
+    }
+
+    /// Returns the state at `lsn`, or at the newest watermark in memory if that is lower. Only a position below that
+    /// watermark can need I/O. Fails with `SnapshotTooOld` if the manifest that covers `lsn` was collected.
+    pub async fn view_at(&self, lsn: Lsn) -> Result<View> {
+        let mut manifest = self.manifests.get_cached_latest();
+        if lsn < manifest.min_readable_lsn {
+            manifest = self.manifests.load_for_lsn(lsn).await?;
+        }
+        Ok(View::new(self.reader.clone(), manifest, lsn))
+    }
+
+    /// Drops every cached page. Indexes and key filters stay, so that inserts still need no request.
+    pub fn drop_caches(&self) {
+        self.reader.drop_pages();
+    }
+}

@@ -1,0 +1,30 @@
+//! Streaming writers of column files. A writer holds one row group and a few upload parts in memory.
+
+mod data_file;
+mod delete_file;
+mod encoder;
+mod encodings;
+mod upload;
+
+pub use data_file::DataFileWriter;
+pub use delete_file::write_delete_file;
+pub(crate) use delete_file::{decode_delete_key, encode_delete_key};
+
+/// The layout of a file. Readers accept any layout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WriterOptions {
+    /// Large row groups let engines scan with few requests. Small ones let a point read fetch its row in one.
+    pub row_group_row_count: usize,
+    /// A row group also ends when it takes this much memory.
+    pub row_group_bytes: usize,
+    /// A point read fetches and decodes one page of each column.
+    pub page_row_count: usize,
+    /// The Zstandard level.
+    pub compression_level: i32,
+}
+
+impl Default for WriterOptions {
+    fn default() -> Self {
+        Self { row_group_row_count: 1 << 20, row_group_bytes: 96 << 20, page_row_count: 4096, compression_level: 1 }
+    }
+}
