@@ -1,0 +1,120 @@
+//! The RPC transport on real loopback sockets.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::task::JoinHandle;
+use waterline_protocol::config::Secret;
+use waterline_protocol::define_service;
+use waterline_protocol::log::{RecordBatch, Submit};
+use waterline_protocol::page::{GetChanges, Lock};
+use waterline_protocol::transport::{Listener, Peer, Transport};
+use waterline_types::ErrorKind;
+
+#[derive(Serialize, Deserialize)]
+struct Echo {
+    text: String,
+    delay_ms: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Discard;
+
+define_service! {
+    enum TestRequest { Echo -> String, Discard -> () }
+}
+
+fn create_transport(secret: &str) -> Transport {
+    Transport::without_tls(Secret(secret.into()))
+}
+
+async fn start_server(address: &str) -> (String, JoinHandle<()>) {
+    let listener = Listener::bind(&create_transport("secret"), address).await.unwrap();
+    let address = listener.get_address().unwrap().to_string();
+    let handler = |request| match request {
+        TestRequest::Echo(echo, responder) => drop(tokio::spawn(async move {
+            tokio::time::sleep(Duration::from_millis(echo.delay_ms)).await;
+            responder.send(Ok(echo.text));
+        })),
+        TestRequest::Discard(Discard, responder) => drop(responder),
+    };
+    (address, tokio::spawn(listener.serve(handler)))
+}
+
+fn build_echo(text: &str, delay_ms: u64) -> Echo {
+    Echo { text: text.into(), delay_ms }
+}
+
+#[tokio::test]
+async fn replies_reach_their_callers_in_any_order() {
+    let (address, _server) = start_server("127.0.0.1:0").await;
+    let peer = Peer::<TestRequest>::new(&create_transport("secret"), &address);
+    let texts: Vec<String> = (0..500).map(|index| index.to_string().repeat(index * 10)).collect();
+    let calls = texts.iter().zip((0..20).rev().cycle()).map(|(text, delay_ms)| peer.call(&build_echo(text, delay_ms)));
+    assert_eq!(try_join_all(calls).await.unwrap(), texts);
+    assert_eq!(peer.call(&Discard).await.unwrap_err().kind, ErrorKind::Unavailable);
+}
+
+#[tokio::test]
+async fn pending_calls_fail_when_the_connection_ends_and_later_calls_reconnect() {
+    let (address, _server) = start_server("127.0.0.1:0").await;
+    let peer = Peer::<TestRequest>::new(&create_transport("secret"), &address);
+    let pending_call = peer.call(&build_echo("never", u32::MAX.into()));
+    peer.call(&build_echo("first", 0)).await.unwrap();
+    peer.disconnect();
+    assert_eq!(pending_call.await.unwrap_err().kind, ErrorKind::Unavailable);
+    assert_eq!(peer.call(&build_echo("second", 0)).await.unwrap(), "second");
+}
+
+#[tokio::test]
+async fn a_wrong_secret_is_refused() {
+    let (address, _server) = start_server("127.0.0.1:0").await;
+    let peer = Peer::<TestRequest>::new(&create_transport("other"), &address);
+    assert_eq!(peer.call(&build_echo("", 0)).await.unwrap_err().kind, ErrorKind::Unauthorized);
+}
+
+#[tokio::test]
+async fn a_listener_beyond_loopback_requires_tls() {
+    let error = Listener::bind(&create_transport("secret"), "0.0.0.0:0").await.err().unwrap();
+    assert!(error.message.contains("[tls]"), "{error}");
+}
+
+#[tokio::test]
+async fn an_oversized_frame_or_another_version_closes_the_connection() {
+    let (address, _server) = start_server("127.0.0.1:0").await;
+    for (input, expected_text) in [(&b"\xff\xff\xff\x7f"[..], ""), (b"\x05\0\0\0WTRL\x63", "protocol version 99")] {
+        let mut socket = TcpStream::connect(&address).await.unwrap();
+        socket.write_all(input).await.unwrap();
+        let mut output = Vec::new();
+        socket.read_to_end(&mut output).await.unwrap();
+        assert_eq!(output.is_empty(), expected_text.is_empty());
+        assert!(String::from_utf8_lossy(&output).contains(expected_text));
+    }
+}
+
+/// Decodes `bytes` and, if that succeeds, checks that the value has a stable encoding.
+fn check_decoder<T: Serialize + serde::de::DeserializeOwned>(bytes: &[u8]) {
+    if let Ok(value) = postcard::from_bytes::<T>(bytes) {
+        let encoded = postcard::to_stdvec(&value).unwrap();
+        assert_eq!(postcard::to_stdvec(&postcard::from_bytes::<T>(&encoded).unwrap()).unwrap(), encoded);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 20_000, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn decoders_accept_or_reject_arbitrary_bytes(
+        bytes in proptest::collection::vec(prop_oneof![4 => 0u8..4, 2 => 0u8..16, 1 => any::<u8>()], 0..80),
+    ) {
+        check_decoder::<Submit>(&bytes);
+        check_decoder::<RecordBatch>(&bytes);
+        check_decoder::<Lock>(&bytes);
+        check_decoder::<GetChanges>(&bytes);
+    }
+}
