@@ -1,11 +1,18 @@
 //! Transactions, routing, retries and scans: the public Rust API of the storage layer.
+//!
+//! A process has one [`Client`], which holds its session and its connections. A [`Transaction`] buffers writes and
+//! sends [`request`]s to a [`Channel`] of that client, directly or through a [`gateway`].
 
+mod channel;
+mod cluster;
 pub mod gateway;
 pub mod request;
 mod row_batch;
 mod transaction;
 mod write_set;
 
+pub use channel::Channel;
+pub use cluster::{Client, SnapshotGuard};
 pub use request::{Storage, WaitPolicy};
 pub use row_batch::{CommandId, Origin, Row, RowBatch, RowRef};
 pub use transaction::{Savepoint, Scan, ScanOptions, Snapshot, Transaction, Violation};

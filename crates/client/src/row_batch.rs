@@ -101,6 +101,10 @@ impl RowBatchBuilder {
         varint::write_bytes(&mut self.bytes, row.row);
     }
 
+    pub fn get_byte_count(&self) -> usize {
+        self.bytes.len()
+    }
+
     pub fn finish(self) -> RowBatch {
         RowBatch { bytes: self.bytes.into(), last_offset: self.last_offset, read_offset: 0 }
     }

@@ -5,11 +5,13 @@
 //! postcard payload. Access is controlled by the permissions of the socket.
 
 mod connection;
+mod server;
 
 use serde::{Deserialize, Serialize};
 use waterline_types::Result;
 
 pub use self::connection::{Connection, block_on};
+pub use self::server::run;
 use crate::request::Request;
 
 const HEADER_BYTES: usize = size_of::<u32>();

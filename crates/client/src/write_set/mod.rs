@@ -175,6 +175,7 @@ fn orient<I: DoubleEndedIterator>(items: I, direction: Direction) -> impl Iterat
 type Entry = Result<(Bytes, History)>;
 
 /// Merges sorted sources and joins the histories of equal keys. An error comes out as soon as it is read.
+#[allow(clippy::result_large_err)]
 fn merge_sources(
     sources: impl Iterator<Item = impl Iterator<Item = Entry>>,
     direction: Direction,

@@ -1,0 +1,113 @@
+//! Submits intents, commits and aborts to the log.
+
+use std::time::Duration;
+
+use tokio::task::JoinHandle;
+use waterline_types::{Commit, ErrorKind, Intent, Record, Result, WriteBatch, error};
+
+use super::{Channel, OpenTransaction};
+use crate::request::{CommitRequest, Reply};
+use crate::{Client, Storage};
+
+/// After this long a rollback returns, and its locks are released in the background.
+const ROLLBACK_WAIT: Duration = Duration::from_secs(1);
+
+#[allow(clippy::large_enum_variant)]
+pub(crate) enum Prepared {
+    Commit(Commit),
+    Violation(usize),
+}
+
+impl Channel {
+    pub(super) async fn write_intent(&mut self, writes: WriteBatch) -> Result<Reply> {
+        let (client, transaction) = self.get_or_begin_transaction();
+        transaction.is_submitted = true;
+        let intent = Intent { transaction: transaction.id, index: transaction.intent_count, writes };
+        client.0.log.submit(Record::Intent(intent)).await?;
+        transaction.intent_count += 1;
+        Ok(Reply::Done)
+    }
+
+    /// Takes the remaining locks. This may wait for other transactions, and can be canceled.
+    pub(crate) async fn prepare_commit(&mut self, request: CommitRequest) -> Result<Prepared> {
+        let CommitRequest { locks, serializable_reads, tables, schema_lsn, writes, catalog_changes } = request;
+        if !locks.checks.is_empty()
+            && let Reply::Violation(index) = self.acquire_locks(locks).await?
+        {
+            return Ok(Prepared::Violation(index));
+        }
+        if let Some(reads) = serializable_reads {
+            Box::pin(self.validate_reads(reads)).await?;
+        }
+        let (client, transaction) = self.get_or_begin_transaction();
+        if transaction.id.session != client.0.session.get_id() {
+            return Err(error!(SessionFenced, "locks were lost: session {} was fenced", transaction.id.session));
+        }
+        // A shard that never replied is listed too, so that its owner learns the outcome.
+        let mut lock_epochs = transaction.granted_epochs.clone();
+        let mut silent_shards = transaction.requested_shards;
+        lock_epochs.iter().for_each(|&(shard, _)| silent_shards.remove(shard));
+        lock_epochs.extend(silent_shards.iter().map(|shard| (shard, client.0.router.get_epoch(shard))));
+
+        let (id, intent_count) = (transaction.id, transaction.intent_count);
+        Ok(Prepared::Commit(Commit {
+            transaction: id,
+            lock_epochs,
+            tables,
+            schema_lsn,
+            writes,
+            intent_count,
+            catalog_changes,
+        }))
+    }
+
+    /// The outcome is unknown if this is canceled.
+    pub(crate) async fn submit_commit(&mut self, prepared: Prepared) -> Result<Reply> {
+        let commit = match prepared {
+            Prepared::Commit(commit) => commit,
+            Prepared::Violation(index) => return Ok(Reply::Violation(index)),
+        };
+        let (client, transaction) = self.get_or_begin_transaction();
+        transaction.is_submitted = true;
+        let receipt = client.0.log.submit(Record::Commit(commit)).await.map_err(|cause| match cause.kind {
+            ErrorKind::Unavailable | ErrorKind::SessionFenced => {
+                error!(OutcomeUnknown, "the outcome of the commit is unknown: {cause}")
+            }
+            _ => cause,
+        })?;
+        if let Some(transaction) = self.open_transaction.take() {
+            self.client.0.session.release_slot(transaction.slot);
+        }
+        self.end_reads();
+        Ok(Reply::Receipt(receipt))
+    }
+
+    pub(super) async fn rollback(&mut self) -> Result<Reply> {
+        self.end_reads();
+        if let Some(abort) = self.spawn_abort() {
+            let _ = tokio::time::timeout(ROLLBACK_WAIT, abort).await;
+        }
+        Ok(Reply::Done)
+    }
+
+    pub(super) fn spawn_abort(&mut self) -> Option<JoinHandle<()>> {
+        let transaction = self.open_transaction.take()?;
+        Some(self.client.0.runtime.spawn(abort_transaction(self.client.clone(), transaction)))
+    }
+}
+
+/// Releases the locks directly if the transaction was never submitted and its owners answer. Otherwise logs an abort,
+/// which has no effect if the commit came first. The slot is reused only after one of these.
+async fn abort_transaction(client: Client, transaction: OpenTransaction) {
+    let is_released = !transaction.is_submitted
+        && matches!(
+            tokio::time::timeout(ROLLBACK_WAIT, transaction.release_locks(&client.0.router, None)).await,
+            Ok(Ok(()))
+        );
+    let abort =
+        Record::Abort { transaction: transaction.id, reason: error!(Canceled, "the transaction was rolled back") };
+    while !is_released
+        && client.0.log.submit(abort.clone()).await.is_err_and(|error| error.kind == ErrorKind::Unavailable)
+    {}
+    client.0.session.release_slot(transaction.slot);
+}

@@ -1,0 +1,194 @@
+//! Lock requests to the owners of shards.
+
+use std::ops::RangeInclusive;
+
+use smallvec::SmallVec;
+use waterline_protocol::page::{Lock, LockMode, LockReply, LockTarget, Release, ShardEpochs, ValidateReads};
+use waterline_types::{ErrorKind, KeyRange, Lsn, Result, ShardId, ShardSet, TableId, TransactionId, error};
+
+use super::{Channel, OpenTransaction};
+use crate::WaitPolicy;
+use crate::cluster::{Router, Target};
+use crate::request::{LockRequest, ReadSet, Reply};
+
+/// One numbered request, which may span several owners.
+struct LockCall<'a> {
+    router: &'a Router,
+    transaction: TransactionId,
+    request_number: u32,
+    min_lsn: Lsn,
+}
+
+/// Rejects a grant by an owner that the routes show to be deposed.
+fn check_epochs(router: &Router, epochs: &ShardEpochs) -> Result<()> {
+    match epochs.iter().find(|&&(shard, epoch)| epoch < router.get_epoch(shard)) {
+        Some((shard, epoch)) => Err(error!(WrongNode, "epoch {epoch} of shard {shard} has ended")),
+        None => Ok(()),
+    }
+}
+
+impl LockCall<'_> {
+    async fn lock_targets(&self, targets: &[LockTarget], wait_policy: WaitPolicy) -> Result<LockReply> {
+        let mut merged = LockReply { versions: vec![None; targets.len()], ..LockReply::default() };
+        if targets.is_empty() {
+            return Ok(merged);
+        }
+        let shards: SmallVec<[ShardId; 8]> = targets.iter().map(|target| ShardId::for_key(&target.key)).collect();
+        let select_indexes = |group: ShardSet| {
+            let shards = &shards;
+            (0..targets.len()).filter(move |&index| group.contains(shards[index]))
+        };
+        let build_request = |group: &ShardSet| Lock {
+            transaction: self.transaction,
+            request_number: self.request_number,
+            targets: select_indexes(*group).map(|index| targets[index].clone()).collect(),
+            is_waiting: wait_policy != WaitPolicy::NoWait,
+            min_lsn: self.min_lsn,
+        };
+        let accept_reply = |group: &ShardSet, reply: LockReply| {
+            check_epochs(self.router, &reply.epochs)?;
+            merged.epochs.extend(reply.epochs);
+            merged.applied_lsn = merged.applied_lsn.max(reply.applied_lsn);
+            select_indexes(*group).zip(reply.versions).for_each(|(index, version)| merged.versions[index] = version);
+            Ok(())
+        };
+        let call =
+            self.router.call_shards(shards.iter().copied().collect(), Target::LockOwner, build_request, accept_reply);
+        match wait_policy {
+            WaitPolicy::Timeout(timeout) => tokio::time::timeout(timeout, call)
+                .await
+                .map_err(|_| error!(LockNotAvailable, "canceling statement due to lock timeout"))??,
+            _ => call.await?,
+        }
+        Ok(merged)
+    }
+}
+
+impl OpenTransaction {
+    fn record_epochs(&mut self, epochs: &ShardEpochs) -> Result<()> {
+        for &(shard, epoch) in epochs {
+            match self.granted_epochs.binary_search_by_key(&shard, |&(granted_shard, _)| granted_shard) {
+                Err(index) => self.granted_epochs.insert(index, (shard, epoch)),
+                Ok(index) if self.granted_epochs[index].1 == epoch => {}
+                Ok(_) => {
+                    return Err(error!(SerializationFailure, "locks were lost: the owner of shard {shard} changed"));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn release_locks(
+        &self,
+        router: &Router,
+        request_numbers: Option<RangeInclusive<u32>>,
+    ) -> Result<()> {
+        let build_request = |_: &ShardSet| Release { transaction: self.id, request_numbers: request_numbers.clone() };
+        router.call_shards(self.requested_shards, Target::LockOwner, build_request, |_, ()| Ok(())).await
+    }
+}
+
+/// Why the insert checks did not pass at the first attempt.
+enum CheckFailure {
+    Duplicate(usize),
+    Contended,
+    Error(waterline_types::Error),
+}
+
+impl Channel {
+    /// The checks and the targets are requested in parallel, but the checks without waiting. If one would wait, the
+    /// locks are taken again one by one in statement order, which cannot deadlock where PostgreSQL would not.
+    pub(super) async fn acquire_locks(&mut self, request: LockRequest) -> Result<Reply> {
+        let LockRequest { request_number, checks, targets, wait_policy, requires_row, min_lsn } = request;
+        let to_target = |(table, key)| LockTarget { table, key, mode: LockMode::Update, returns_row: false };
+        let checks: Vec<LockTarget> = checks.into_iter().map(to_target).collect();
+        let (client, transaction) = self.get_or_begin_transaction();
+        checks
+            .iter()
+            .chain(&targets)
+            .for_each(|target| transaction.requested_shards.insert(ShardId::for_key(&target.key)));
+        let (router, id) = (&*client.0.router, transaction.id);
+        let create_call =
+            |offset, min_lsn| LockCall { router, transaction: id, request_number: request_number + offset, min_lsn };
+
+        let (check_call, mut target_call) = (create_call(0, Lsn::ZERO), create_call(1, min_lsn));
+        let run_checks = async {
+            match check_call.lock_targets(&checks, WaitPolicy::NoWait).await {
+                Ok(reply) => reply
+                    .versions
+                    .iter()
+                    .position(Option::is_some)
+                    .map_or(Ok(reply), |index| Err(CheckFailure::Duplicate(index))),
+                Err(error) if error.kind == ErrorKind::LockNotAvailable => Err(CheckFailure::Contended),
+                Err(error) => Err(CheckFailure::Error(error)),
+            }
+        };
+        let run_targets = async { target_call.lock_targets(&targets, wait_policy).await.map_err(CheckFailure::Error) };
+        let reply = match tokio::try_join!(run_checks, run_targets) {
+            Ok((check_reply, target_reply)) => transaction.record_epochs(&check_reply.epochs).map(|()| target_reply)?,
+            Err(CheckFailure::Duplicate(index)) => return Ok(Reply::Violation(index)),
+            Err(CheckFailure::Error(error)) => return Err(error),
+            Err(CheckFailure::Contended) => {
+                let lock_in_order = async {
+                    transaction.release_locks(router, Some(request_number..=request_number + 1)).await?;
+                    for (index, check) in checks.chunks(1).enumerate() {
+                        let reply = create_call(2, min_lsn).lock_targets(check, WaitPolicy::Block).await?;
+                        transaction.record_epochs(&reply.epochs)?;
+                        if reply.versions[0].is_some() {
+                            return Ok(Err(index));
+                        }
+                    }
+                    target_call = create_call(3, min_lsn);
+                    target_call.lock_targets(&targets, wait_policy).await.map(Ok)
+                };
+                match Box::pin(lock_in_order).await? {
+                    Ok(reply) => reply,
+                    Err(index) => return Ok(Reply::Violation(index)),
+                }
+            }
+        };
+        transaction.record_epochs(&reply.epochs)?;
+        if requires_row && reply.versions.iter().all(Option::is_none) {
+            let number = target_call.request_number;
+            Box::pin(transaction.release_locks(router, Some(number..=number))).await?;
+        }
+        Ok(Reply::Locked { versions: reply.versions, applied_lsn: reply.applied_lsn })
+    }
+
+    pub(super) async fn validate_reads(&mut self, reads: ReadSet) -> Result<()> {
+        let ReadSet { request_number, snapshot_lsn, ranges } = reads;
+        let (client, transaction) = self.get_or_begin_transaction();
+        let shards =
+            ranges.iter().map(|(_, range)| range.get_single_shard()).collect::<Option<_>>().unwrap_or(ShardSet::ALL);
+        shards.iter().for_each(|shard| transaction.requested_shards.insert(shard));
+        let (router, id) = (&client.0.router, transaction.id);
+        let build_request = |group: &ShardSet| {
+            let ranges =
+                ranges.iter().filter(|(_, range)| range.get_single_shard().is_none_or(|shard| group.contains(shard)));
+            ValidateReads {
+                transaction: id,
+                request_number,
+                shards: *group,
+                ranges: ranges.cloned().collect(),
+                snapshot_lsn,
+            }
+        };
+        let accept_reply =
+            |_: &ShardSet, epochs| check_epochs(router, &epochs).and_then(|()| transaction.record_epochs(&epochs));
+        router.call_shards(shards, Target::LockOwner, build_request, accept_reply).await
+    }
+
+    /// Replies with a position that covers every writer that was waited for.
+    pub(super) async fn lock_table(&mut self, table: TableId, request_number: u32) -> Result<Reply> {
+        self.validate_reads(ReadSet { request_number, snapshot_lsn: Lsn::MAX, ranges: vec![(table, KeyRange::ALL)] })
+            .await?;
+        self.client.fetch_read_position().await.map(Reply::Position)
+    }
+
+    pub(super) async fn release_requests(&mut self, request_numbers: RangeInclusive<u32>) -> Result<Reply> {
+        if let Some(transaction) = &self.open_transaction {
+            transaction.release_locks(&self.client.0.router, Some(request_numbers)).await?;
+        }
+        Ok(Reply::Done)
+    }
+}

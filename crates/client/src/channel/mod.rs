@@ -1,0 +1,116 @@
+//! Executes a transaction's requests against the cluster, and cleans up after it.
+
+mod commit;
+mod cursors;
+mod locks;
+
+use waterline_protocol::page::ShardEpochs;
+use waterline_types::{Result, ShardSet, TransactionId};
+
+use self::cursors::Cursors;
+use crate::cluster::Slot;
+use crate::request::{Reply, Request};
+use crate::{Client, SnapshotGuard, Storage};
+
+/// The cluster-side state of one transaction at a time. Dropping it rolls the transaction back.
+///
+/// A request may be canceled by dropping its future. The transaction must then roll back, to a savepoint or wholly.
+pub struct Channel {
+    client: Client,
+    snapshot_guard: SnapshotGuard,
+    history_guards: Vec<SnapshotGuard>,
+    cursors: Cursors,
+    open_transaction: Option<OpenTransaction>,
+}
+
+/// A transaction that servers may know of.
+struct OpenTransaction {
+    id: TransactionId,
+    slot: Slot,
+    /// Every shard that was asked for a lock, whether or not it replied.
+    requested_shards: ShardSet,
+    granted_epochs: ShardEpochs,
+    intent_count: u32,
+    /// The log may have a record of the transaction, so only the log can end it.
+    is_submitted: bool,
+}
+
+impl Channel {
+    /// Batches of long scans are prefetched on `scan_runtime`.
+    pub fn new(client: Client, scan_runtime: tokio::runtime::Handle) -> Self {
+        Self {
+            snapshot_guard: client.create_snapshot_guard(),
+            client,
+            history_guards: Vec::new(),
+            cursors: Cursors::new(scan_runtime),
+            open_transaction: None,
+        }
+    }
+
+    fn get_or_begin_transaction(&mut self) -> (&Client, &mut OpenTransaction) {
+        let session = &self.client.0.session;
+        let transaction = self.open_transaction.get_or_insert_with(|| {
+            let mut slot = session.acquire_slot();
+            OpenTransaction {
+                id: session.begin_transaction(&mut slot),
+                slot,
+                requested_shards: ShardSet::EMPTY,
+                granted_epochs: ShardEpochs::new(),
+                intent_count: 0,
+                is_submitted: false,
+            }
+        });
+        (&self.client, transaction)
+    }
+}
+
+impl Storage for Channel {
+    async fn execute(&mut self, request: Request) -> Result<Reply> {
+        match request {
+            Request::GetReadPosition => {
+                let position = self.client.fetch_read_position().await?;
+                self.snapshot_guard.hold(position.lsn);
+                Ok(Reply::Position(position))
+            }
+            Request::LeaseHistory(lsn) => {
+                self.history_guards.push(Box::pin(self.client.lease_history(lsn)).await?);
+                Ok(Reply::Done)
+            }
+            Request::Read { table, keys, lsn } => {
+                self.snapshot_guard.hold(lsn);
+                self.client.read_rows(table, &keys, lsn).await.map(Reply::Versions)
+            }
+            Request::OpenScan { spec, closed_cursors } => {
+                self.snapshot_guard.hold(spec.lsn);
+                self.cursors.close_cursors(&closed_cursors);
+                Box::pin(self.cursors.open_cursor(self.client.clone(), spec)).await
+            }
+            Request::ContinueScan(cursor) => self.cursors.continue_cursor(cursor).await,
+            Request::Lock(request) => self.acquire_locks(request).await,
+            Request::LockTable { table, request_number } => Box::pin(self.lock_table(table, request_number)).await,
+            Request::Release(request_numbers) => Box::pin(self.release_requests(request_numbers)).await,
+            Request::WriteIntent(writes) => Box::pin(self.write_intent(writes)).await,
+            Request::Commit(request) => {
+                let prepared = self.prepare_commit(request).await?;
+                self.submit_commit(prepared).await
+            }
+            Request::Rollback => Box::pin(self.rollback()).await,
+            Request::Submit(record) => Box::pin(self.client.0.log.submit(*record)).await.map(Reply::Receipt),
+            Request::GetControlState => {
+                Ok(Reply::ControlState(Box::new(Box::pin(self.client.fetch_control_state()).await?)))
+            }
+        }
+    }
+
+    fn end_reads(&mut self) {
+        self.cursors.clear();
+        self.history_guards.clear();
+        self.snapshot_guard.release();
+    }
+}
+
+impl Drop for Channel {
+    fn drop(&mut self) {
+        self.spawn_abort();
+    }
+}

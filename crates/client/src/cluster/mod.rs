@@ -1,0 +1,124 @@
+//! The state that all transactions of a process share.
+
+mod leases;
+mod range_scan;
+mod read_index;
+mod reads;
+mod router;
+mod session;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::task::JoinSet;
+use waterline_columnar::{ColumnStore, View, open_object_store};
+use waterline_protocol::log::{GetControlState, ReadPosition};
+use waterline_protocol::transport::Transport;
+use waterline_protocol::{ClusterConfig, LogClient};
+use waterline_types::{ControlState, Lsn, Result, error};
+
+use self::leases::Leases;
+pub use self::leases::SnapshotGuard;
+pub(crate) use self::range_scan::RangeScan;
+use self::read_index::ReadIndex;
+pub(crate) use self::router::{Router, Target};
+pub(crate) use self::session::{Session, Slot};
+use crate::{Channel, Transaction};
+
+const MANIFEST_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A connection to a cluster. Clones share it. When the last one is dropped, the log fences its session.
+#[derive(Clone)]
+pub struct Client(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub log: Arc<LogClient>,
+    pub router: Arc<Router>,
+    pub session: Arc<Session>,
+    pub runtime: tokio::runtime::Handle,
+    read_index: Arc<ReadIndex>,
+    leases: Arc<Leases>,
+    column_store: ColumnStore,
+    _background_tasks: JoinSet<()>,
+}
+
+impl Client {
+    /// Opens a session called `name`. `cache_bytes` bounds the caches of column files.
+    pub async fn connect(config: &ClusterConfig, name: &str, cache_bytes: u64) -> Result<Self> {
+        let transport = Transport::new(config)?;
+        let log = LogClient::new(config, &transport);
+        let column_store = ColumnStore::new(open_object_store(&config.object_store)?, cache_bytes);
+        column_store.spawn_follower(MANIFEST_POLL_INTERVAL);
+        let session = Arc::new(Session::open(log.clone(), name).await?);
+        let router = Arc::new(Router::new(config, &transport, log.clone()));
+        let read_index = Arc::new(ReadIndex::default());
+        let leases = Arc::new(Leases::new(log.clone(), session.clone()));
+
+        let mut tasks = JoinSet::new();
+        tasks.spawn(session.clone().send_heartbeats(router.clone()));
+        tasks.spawn(router.clone().probe_servers());
+        tasks.spawn(read_index.clone().serve_waiters(log.clone(), router.clone()));
+        tasks.spawn(leases.clone().renew_lease(Duration::from_secs(config.settings.retention_seconds)));
+        let runtime = tokio::runtime::Handle::current();
+        Ok(Self(Arc::new(Shared {
+            log,
+            router,
+            session,
+            runtime,
+            read_index,
+            leases,
+            column_store,
+            _background_tasks: tasks,
+        })))
+    }
+
+    pub fn open_transaction(&self) -> Transaction<Channel> {
+        Transaction::new(Channel::new(self.clone(), self.0.runtime.clone()))
+    }
+
+    /// Returns a position that covers every commit acknowledged before the call.
+    pub async fn fetch_read_position(&self) -> Result<ReadPosition> {
+        self.0.read_index.fetch_position().await
+    }
+
+    pub async fn fetch_control_state(&self) -> Result<ControlState> {
+        self.0.log.call_leader(&GetControlState).await
+    }
+
+    /// Keeps a recent position readable for as long as the guard lives.
+    pub fn hold_snapshot(&self, lsn: Lsn) -> SnapshotGuard {
+        let guard = self.0.leases.create_guard();
+        guard.hold(lsn);
+        guard
+    }
+
+    /// Keeps a past position readable for as long as the guard lives, or fails with `SnapshotTooOld`.
+    pub async fn lease_history(&self, lsn: Lsn) -> Result<SnapshotGuard> {
+        let newest_lsn = self.fetch_read_position().await?.lsn;
+        if lsn > newest_lsn {
+            return Err(error!(InvalidInput, "LSN {lsn} is above the newest position {newest_lsn}"));
+        }
+        self.0.leases.acquire_lease(lsn).await
+    }
+
+    pub(crate) fn create_snapshot_guard(&self) -> SnapshotGuard {
+        self.0.leases.create_guard()
+    }
+
+    pub fn get_column_store(&self) -> &ColumnStore {
+        &self.0.column_store
+    }
+
+    /// Returns the column files at `lsn` or, if that is not tiered yet, at the newest published watermark.
+    pub async fn open_view(&self, lsn: Lsn) -> Result<View> {
+        let store = &self.0.column_store;
+        if store.get_watermark() < lsn {
+            store.refresh().await?;
+        }
+        store.view_at(lsn).await
+    }
+
+    pub fn get_log(&self) -> &Arc<LogClient> {
+        &self.0.log
+    }
+}

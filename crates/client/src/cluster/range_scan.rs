@@ -1,0 +1,173 @@
+//! The committed rows of a key range at a position L, in key order.
+//!
+//! They are the rows of the column files committed at or below a base position B, masked by the page servers' changes
+//! in (B, L]. Any B from the eviction horizon to the watermark is correct. The horizon avoids object storage while a
+//! range is hot; the watermark spares the page servers a large scan.
+
+use std::collections::VecDeque;
+
+use futures::TryStreamExt;
+use futures::stream::BoxStream;
+use waterline_columnar::{Projection, Row as ColdRow};
+use waterline_protocol::page::{Change, GetChanges};
+use waterline_types::{ErrorKind, KeyRange, Lsn, Result, ShardSet};
+
+use super::reads::{MAX_CHANGES_PER_REQUEST, get_range_shards};
+use super::{Client, SnapshotGuard};
+use crate::request::ScanSpec;
+use crate::row_batch::RowBatchBuilder;
+use crate::{Origin, RowBatch, RowRef};
+
+const MAX_BATCH_ROWS: u32 = 16 * 1024;
+const MAX_BATCH_BYTES: usize = 1024 * 1024;
+const DEFAULT_FIRST_BATCH_ROWS: u32 = 1024;
+/// A scan of at least this many tiered rows reads them from the column files even if they are hot.
+const LARGE_SCAN_ROWS: u64 = 100_000;
+
+pub(crate) struct RangeScan {
+    client: Client,
+    projection: Projection,
+    /// Its range starts after the last buffered change.
+    request: GetChanges,
+    changes: VecDeque<Change>,
+    has_more_changes: bool,
+    cold_source: ColdSource,
+    cold_rows: VecDeque<ColdRow>,
+    batch_rows: u32,
+    /// Holds the position of the column files, which may be below the scan's.
+    view_guard: Option<SnapshotGuard>,
+}
+
+enum ColdSource {
+    Unopened,
+    Open(BoxStream<'static, Result<Vec<ColdRow>>>),
+    Exhausted,
+}
+
+impl RangeScan {
+    pub async fn open(client: Client, spec: ScanSpec) -> Result<Self> {
+        let ScanSpec { table, range, direction, lsn, columns, row_count_hint } = spec;
+        let shards = get_range_shards(&range);
+        let store = client.get_column_store();
+        let mut base_lsn = None;
+        if shards == ShardSet::ALL
+            && row_count_hint.is_none_or(|row_count| u64::from(row_count) >= LARGE_SCAN_ROWS)
+            && store.get_watermark() > Lsn::ZERO
+        {
+            let view = store.view_at(lsn).await?;
+            let is_large =
+                view.get_table_files(table).is_some_and(|files| files.get_live_row_count() >= LARGE_SCAN_ROWS);
+            base_lsn = is_large.then(|| view.get_lsn());
+        }
+        Ok(Self {
+            client,
+            projection: columns
+                .map_or(Projection::All, |columns| Projection::Columns(columns.into_iter().map(usize::from).collect())),
+            request: GetChanges { table, range, shards, base_lsn, lsn, direction, max_count: 0 },
+            changes: VecDeque::new(),
+            has_more_changes: true,
+            cold_source: ColdSource::Unopened,
+            cold_rows: VecDeque::new(),
+            view_guard: None,
+            batch_rows: row_count_hint
+                .map_or(DEFAULT_FIRST_BATCH_ROWS, |row_count| row_count.clamp(16, MAX_BATCH_ROWS)),
+        })
+    }
+
+    pub fn is_complete(&self) -> bool {
+        !self.has_more_changes
+            && matches!(self.cold_source, ColdSource::Exhausted)
+            && self.changes.is_empty()
+            && self.cold_rows.is_empty()
+    }
+
+    /// Returns the next rows. The batch is empty only if the scan is complete.
+    pub async fn read_batch(&mut self) -> Result<RowBatch> {
+        let mut builder = RowBatchBuilder::default();
+        let mut row_count = 0;
+        while row_count < self.batch_rows && builder.get_byte_count() < MAX_BATCH_BYTES {
+            if self.changes.is_empty() && self.has_more_changes {
+                self.fetch_changes().await?;
+            }
+            while self.cold_rows.is_empty()
+                && let ColdSource::Open(stream) = &mut self.cold_source
+            {
+                match stream.try_next().await? {
+                    Some(rows) => self.cold_rows = rows.into(),
+                    None => self.cold_source = ColdSource::Exhausted,
+                }
+            }
+            if self.is_complete() {
+                break;
+            }
+            row_count += u32::from(self.merge_next_key(&mut builder));
+        }
+        self.batch_rows = (self.batch_rows * 4).min(MAX_BATCH_ROWS);
+        Ok(builder.finish())
+    }
+
+    /// Consumes the next key. Returns whether it has a row.
+    fn merge_next_key(&mut self, builder: &mut RowBatchBuilder) -> bool {
+        let order = match (self.changes.front(), self.cold_rows.front()) {
+            (Some(change), Some(cold_row)) => self.request.direction.compare_keys(&change.key, &cold_row.key),
+            (Some(_), None) => std::cmp::Ordering::Less,
+            (None, _) => std::cmp::Ordering::Greater,
+        };
+        let cold_row = self.cold_rows.pop_front_if(|_| order.is_ge());
+        let (key, lsn, row) = match (self.changes.pop_front_if(|_| order.is_le()), cold_row) {
+            (Some(Change { key, lsn, row: Some(row) }), _) | (None, Some(ColdRow { key, lsn, row, .. })) => {
+                (key, lsn, row)
+            }
+            _ => return false,
+        };
+        builder.push(RowRef { key: &key, origin: Origin::Committed(lsn), row: &row });
+        true
+    }
+
+    /// Reads the next page of changes. Every key before the page has been consumed from both sources.
+    async fn fetch_changes(&mut self) -> Result<()> {
+        self.request.max_count = self.batch_rows.min(MAX_CHANGES_PER_REQUEST);
+        let remaining_range = self.request.range.clone();
+        loop {
+            if self.request.base_lsn == Some(self.request.lsn) {
+                self.has_more_changes = false;
+                break;
+            }
+            match self.client.read_changes(&mut self.request).await {
+                Ok(page) => {
+                    (self.changes, self.has_more_changes) = (page.changes.into(), !page.is_complete);
+                    break;
+                }
+                // The horizon never passes the published watermark, so the newest manifest gives a valid base.
+                Err(error) if error.kind == ErrorKind::BelowHorizon => {
+                    let base_lsn = Some(self.client.open_view(self.request.lsn).await?.get_lsn());
+                    if base_lsn == self.request.base_lsn {
+                        return Err(error);
+                    }
+                    (self.request.base_lsn, self.cold_source) = (base_lsn, ColdSource::Unopened);
+                    self.cold_rows.clear();
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        if matches!(self.cold_source, ColdSource::Unopened) {
+            self.open_cold_source(remaining_range).await?;
+        }
+        Ok(())
+    }
+
+    async fn open_cold_source(&mut self, range: KeyRange) -> Result<()> {
+        let GetChanges { table, lsn, direction, base_lsn, .. } = self.request;
+        self.cold_source = match base_lsn {
+            None | Some(Lsn::ZERO) => ColdSource::Exhausted,
+            Some(base_lsn) => {
+                let store = self.client.get_column_store();
+                store.advance_to(base_lsn).await?;
+                let view = store.view_at(lsn).await?.with_max_commit_lsn(base_lsn);
+                self.view_guard = Some(self.client.hold_snapshot(view.get_lsn()));
+                ColdSource::Open(view.scan_rows(table, range, direction, self.projection.clone()))
+            }
+        };
+        Ok(())
+    }
+}

@@ -1,0 +1,104 @@
+//! Point reads at a position, and the changes above a base position.
+
+use bytes::Bytes;
+use futures::{Stream, stream};
+use smallvec::SmallVec;
+use waterline_protocol::page::{Change, Changes, GetChanges, Read};
+use waterline_types::{Direction, ErrorKind, KeyRange, Lsn, Result, RowVersion, ShardId, ShardSet, TableId};
+
+use super::{Client, Target};
+
+pub(super) const MAX_CHANGES_PER_REQUEST: u32 = 8192;
+
+impl Client {
+    /// Returns the live version of each key at `lsn`.
+    pub async fn read_rows(&self, table: TableId, keys: &[Bytes], lsn: Lsn) -> Result<Vec<Option<RowVersion>>> {
+        let shards: SmallVec<[ShardId; 8]> = keys.iter().map(|key| ShardId::for_key(key)).collect();
+        let select_indexes = |group: ShardSet| {
+            let shards = &shards;
+            (0..keys.len()).filter(move |&index| group.contains(shards[index]))
+        };
+        let mut versions = vec![None; keys.len()];
+        let call = self.0.router.call_shards(
+            shards.iter().copied().collect(),
+            Target::AnyReplica,
+            |group| Read { table, keys: select_indexes(*group).map(|index| keys[index].clone()).collect(), lsn },
+            |group, reply| {
+                select_indexes(*group).zip(reply).for_each(|(index, version)| versions[index] = version);
+                Ok(())
+            },
+        );
+        match call.await {
+            Err(error) if error.kind == ErrorKind::BelowHorizon => {
+                self.get_column_store().advance_to(lsn).await?;
+                self.get_column_store().view_at(lsn).await?.get_rows(table, keys).await
+            }
+            result => result.map(|()| versions),
+        }
+    }
+
+    /// Streams, in key order, the newest version in `(base_lsn, lsn]` of each key that has one. Fails with
+    /// `BelowHorizon` once a page server has evicted past `base_lsn`.
+    pub fn scan_changes(
+        &self,
+        table: TableId,
+        range: KeyRange,
+        direction: Direction,
+        base_lsn: Lsn,
+        lsn: Lsn,
+    ) -> impl Stream<Item = Result<Vec<Change>>> + Send + use<> {
+        let shards = get_range_shards(&range);
+        let request = GetChanges {
+            table,
+            range,
+            shards,
+            base_lsn: Some(base_lsn),
+            lsn,
+            direction,
+            max_count: MAX_CHANGES_PER_REQUEST,
+        };
+        stream::try_unfold((self.clone(), request, base_lsn >= lsn), async |(client, mut request, is_complete)| {
+            if is_complete {
+                return Ok(None);
+            }
+            let page = client.read_changes(&mut request).await?;
+            Ok(Some((page.changes, (client, request, page.is_complete))))
+        })
+    }
+
+    /// Returns the next page of changes of all shards in `request`, and advances `request` past it.
+    ///
+    /// Without a base position each server uses its own horizon. The highest is a valid base for the whole page: a
+    /// change below it is still its key's newest version.
+    pub(super) async fn read_changes(&self, request: &mut GetChanges) -> Result<Changes> {
+        let mut replies = SmallVec::<[Changes; 1]>::new();
+        let build_request = |group: &ShardSet| GetChanges { shards: *group, ..request.clone() };
+        let accept_reply = |_: &ShardSet, reply| {
+            replies.push(reply);
+            Ok(())
+        };
+        self.0.router.call_shards(request.shards, Target::AnyReplica, build_request, accept_reply).await?;
+        let page = merge_changes(replies, request.direction);
+        request.base_lsn = Some(page.base_lsn);
+        if let Some(last_change) = page.changes.last() {
+            request.range.advance_past(&last_change.key, request.direction);
+        }
+        Ok(page)
+    }
+}
+
+pub(super) fn get_range_shards(range: &KeyRange) -> ShardSet {
+    range.get_single_shard().map_or(ShardSet::ALL, |shard| ShardSet::from_iter([shard]))
+}
+
+/// Merges the replies of disjoint shards, up to the first key after which one of them continues.
+fn merge_changes(replies: SmallVec<[Changes; 1]>, direction: Direction) -> Changes {
+    let base_lsn = replies.iter().map(|reply| reply.base_lsn).max().unwrap_or_default();
+    let last_keys = replies.iter().filter(|reply| !reply.is_complete).filter_map(|reply| reply.changes.last());
+    let bound = last_keys.map(|change| change.key.clone()).min_by(|left, right| direction.compare_keys(left, right));
+    let is_before = |left: &Change, right: &Change| direction.compare_keys(&left.key, &right.key).is_lt();
+    let changes = itertools::kmerge_by(replies.into_iter().map(|reply| reply.changes), is_before)
+        .take_while(|change| bound.as_ref().is_none_or(|bound| direction.compare_keys(&change.key, bound).is_le()))
+        .collect();
+    Changes { base_lsn, changes, is_complete: bound.is_none() }
+}

@@ -1,0 +1,83 @@
+//! The client's session in the log, and the slots that its transactions run in.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use waterline_protocol::LogClient;
+use waterline_protocol::log::{HEARTBEAT_INTERVAL, SessionHeartbeat};
+use waterline_types::{ErrorKind, Record, Result, SessionId, TransactionId};
+
+use super::Router;
+
+pub(crate) struct Session {
+    log: Arc<LogClient>,
+    name: String,
+    id: AtomicU64,
+    slots: Mutex<SlotPool>,
+}
+
+#[derive(Default)]
+struct SlotPool {
+    slot_count: u32,
+    free_slots: Vec<Slot>,
+}
+
+/// A slot may start a transaction only when its last one is decided or was never submitted.
+pub(crate) struct Slot {
+    index: u32,
+    last_sequence: u64,
+}
+
+impl Session {
+    pub async fn open(log: Arc<LogClient>, name: &str) -> Result<Self> {
+        let session = Self { log, name: name.into(), id: AtomicU64::new(0), slots: Mutex::default() };
+        session.register().await?;
+        Ok(session)
+    }
+
+    async fn register(&self) -> Result<()> {
+        let receipt = self.log.submit(Record::OpenSession { client_name: self.name.clone() }).await?;
+        self.id.store(receipt.lsn.0, Ordering::Relaxed);
+        Ok(())
+    }
+
+    pub fn get_id(&self) -> SessionId {
+        SessionId(self.id.load(Ordering::Relaxed))
+    }
+
+    pub fn acquire_slot(&self) -> Slot {
+        let mut pool = self.slots.lock();
+        pool.free_slots.pop().unwrap_or_else(|| {
+            pool.slot_count += 1;
+            Slot { index: pool.slot_count - 1, last_sequence: 0 }
+        })
+    }
+
+    pub fn release_slot(&self, slot: Slot) {
+        self.slots.lock().free_slots.push(slot);
+    }
+
+    pub fn begin_transaction(&self, slot: &mut Slot) -> TransactionId {
+        slot.last_sequence += 1;
+        TransactionId { session: self.get_id(), slot: slot.index, sequence: slot.last_sequence }
+    }
+
+    /// Keeps the session open, and opens a new one after a fence. Transactions of the old session then fail.
+    pub async fn send_heartbeats(self: Arc<Self>, router: Arc<Router>) {
+        loop {
+            let result = match self.log.call_leader(&SessionHeartbeat(self.get_id())).await {
+                Ok(position) => router.advance_layout(position.layout_lsn).await,
+                Err(error) if error.kind == ErrorKind::SessionFenced => {
+                    tracing::warn!(%error, "opening a new session");
+                    self.register().await
+                }
+                Err(error) => Err(error),
+            };
+            if let Err(error) = result {
+                tracing::warn!(%error, "session heartbeat failed");
+            }
+            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        }
+    }
+}
