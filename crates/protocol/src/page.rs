@@ -16,6 +16,7 @@ define_service! {
         ValidateReads -> ShardEpochs,
         Release -> (),
         Evict -> (),
+        GetWaitEdges -> Vec<WaitEdge>,
     }
 }
 
@@ -70,6 +71,15 @@ pub enum LockMode {
     Update,
 }
 
+impl LockMode {
+    pub fn conflicts_with(self, other: LockMode) -> bool {
+        matches!(
+            (self.min(other), self.max(other)),
+            (_, Self::Update) | (Self::Share | Self::NoKeyUpdate, Self::NoKeyUpdate)
+        )
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LockTarget {
     pub table: TableId,
@@ -90,7 +100,8 @@ pub struct Lock {
     pub request_number: u32,
     pub targets: Vec<LockTarget>,
     pub is_waiting: bool,
-    /// The owner applies this position before it reports `LockNotAvailable`, since the holder may have committed.
+    /// The owner applies this position first. It must cover any commit that wrote a target without locking it and,
+    /// if the request does not wait, any commit whose locks the caller expects to be gone.
     pub min_lsn: Lsn,
 }
 
@@ -107,6 +118,8 @@ pub struct LockReply {
 /// For SERIALIZABLE: takes shared locks on the parts of `ranges` in `shards`, then fails with `SerializationFailure`
 /// if a key in them has changed above `snapshot_lsn` or another transaction holds a write lock on one.
 /// Until the locks are released, writers of keys in the ranges wait.
+///
+/// With a `snapshot_lsn` of `Lsn::MAX` it validates nothing and waits for the current writers instead, as DDL does.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ValidateReads {
     pub transaction: TransactionId,
@@ -121,6 +134,7 @@ pub struct ValidateReads {
 pub struct Release {
     pub transaction: TransactionId,
     /// The request numbers to undo, as at a rollback to a savepoint; these are rejected if they arrive later.
+    /// The range must reach the last request that was sent, because a later request may rely on an earlier one's lock.
     /// `None` ends the transaction.
     pub request_numbers: Option<std::ops::RangeInclusive<u32>>,
 }
@@ -129,4 +143,15 @@ pub struct Release {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Evict {
     pub lsn: Lsn,
+}
+
+/// Returns the server's part of the wait-for graph. Page servers exchange these to detect deadlocks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetWaitEdges;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WaitEdge {
+    pub waiter: TransactionId,
+    pub request_number: u32,
+    pub holder: TransactionId,
 }

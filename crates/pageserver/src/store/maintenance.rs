@@ -3,7 +3,6 @@
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
-use std::sync::atomic::Ordering;
 
 use waterline_types::{Direction, KeyRange, Lsn, Result, ShardSet, TableId};
 
@@ -55,22 +54,32 @@ impl Store {
         usage
     }
 
+    /// Returns the memory of the frozen memory tables.
+    pub fn get_unflushed_bytes(&self) -> u64 {
+        let view = self.view.read();
+        view.layers.iter().filter(|layer| layer.get_file().is_none()).map(StackedLayer::get_memory_bytes).sum()
+    }
+
+    pub fn needs_flush(&self) -> bool {
+        self.get_unflushed_bytes() > 0 || self.is_memory_table_full()
+    }
+
     /// Writes the oldest frozen memory table to a file. Returns false if there is none.
-    pub fn flush_memory_table(&self, is_dropped: impl Fn(TableId) -> bool) -> Result<bool> {
+    pub fn flush_memory_table(&self) -> Result<bool> {
         // Cached rows fill the memory table even when nothing is replayed.
-        if self.get_view().active.contents.read().get_memory_bytes() as u64 >= self.options.memory_table_bytes {
+        if self.is_memory_table_full() {
             self.freeze_memory_table();
         }
         let view = self.get_view();
         let Some(index) = view.layers.iter().rposition(|layer| layer.get_file().is_none()) else { return Ok(false) };
         let (inputs, evicted_lsn) = (view.layers[index..=index].to_vec(), view.evicted_lsn);
         drop(view);
-        self.rewrite_layers(&inputs, evicted_lsn, is_dropped)?;
+        self.rewrite_layers(&inputs, evicted_lsn)?;
         Ok(true)
     }
 
     /// Merges one run of adjacent layer files. Returns false if none needs it.
-    pub fn merge_layers(&self, is_dropped: impl Fn(TableId) -> bool) -> Result<bool> {
+    pub fn merge_layers(&self) -> Result<bool> {
         let view = self.get_view();
         let max_layer_bytes = self.disk.budget_bytes / LAYER_BUDGET_DIVISOR;
         let free_bytes = self.disk.budget_bytes - self.disk.get_used_bytes();
@@ -79,20 +88,15 @@ impl Store {
         };
         let (inputs, evicted_lsn) = (inputs.to_vec(), view.evicted_lsn);
         drop(view);
-        self.rewrite_layers(&inputs, evicted_lsn, is_dropped)?;
+        self.rewrite_layers(&inputs, evicted_lsn)?;
         Ok(true)
     }
 
     /// Replaces the adjacent `inputs` with one file.
-    fn rewrite_layers(
-        &self,
-        inputs: &[StackedLayer],
-        evicted_lsn: Lsn,
-        is_dropped: impl Fn(TableId) -> bool,
-    ) -> Result<()> {
+    fn rewrite_layers(&self, inputs: &[StackedLayer], evicted_lsn: Lsn) -> Result<()> {
         let mut writer = self.create_layer_writer()?;
         let tables: BTreeSet<TableId> = inputs.iter().flat_map(StackedLayer::list_tables).collect();
-        for table in tables.into_iter().filter(|&table| !is_dropped(table)) {
+        for table in tables {
             let bounds = get_table_bounds(table, ShardSet::ALL, Lsn::MAX, evicted_lsn);
             let _ = scan_layers(inputs, &bounds, |entry| writer.push_entry(table, entry).map(ControlFlow::Continue))?;
         }
@@ -124,23 +128,23 @@ impl Store {
             || index_bytes > self.options.index_budget_bytes / 100 * percent
     }
 
-    /// Evicts the oldest layer if a budget is under pressure, a layer is damaged or `is_forced`, and the layer is
-    /// entirely at or below `watermark`, which the store must have applied. Returns whether it did.
-    pub fn evict_oldest_layer(&self, watermark: Lsn, is_forced: bool) -> bool {
-        let usage = self.get_usage(watermark);
+    /// Returns whether a budget is under pressure or a layer is damaged.
+    pub fn needs_eviction(&self) -> bool {
+        let (usage, view) = (self.get_usage(Lsn::MAX), self.get_view());
+        let mut layers = view.layers.iter().chain(view.resident_tables.values().map(|table| &table.layer));
+        self.exceeds_budget_share(usage.disk_bytes, usage.index_bytes, EVICTION_PERCENT)
+            || layers.any(StackedLayer::is_damaged)
+    }
+
+    /// Evicts a damaged resident table, or else the oldest layer if it is entirely at or below `watermark`, which the
+    /// store must have applied. Returns whether it evicted anything.
+    pub fn evict_oldest_layer(&self, watermark: Lsn) -> bool {
         let view = self.get_view();
-        let is_damaged =
-            |layer: &StackedLayer| layer.get_file().is_some_and(|file| file.is_damaged.load(Ordering::Relaxed));
-        for (&table, _) in view.resident_tables.iter().filter(|(_, table)| is_damaged(&table.layer)) {
+        if let Some((&table, _)) = view.resident_tables.iter().find(|(_, table)| table.layer.is_damaged()) {
             self.remove_resident_table(table);
+            return true;
         }
-        let linked_bytes = usage.resident_bytes + view.layers.iter().map(StackedLayer::get_disk_bytes).sum::<u64>();
-        let is_needed = is_forced
-            || self.exceeds_budget_share(linked_bytes, usage.index_bytes, EVICTION_PERCENT)
-            || view.layers.iter().any(is_damaged);
-        let Some(oldest) = view.layers.last().filter(|layer| is_needed && layer.get_max_lsn() <= watermark) else {
-            return false;
-        };
+        let Some(oldest) = view.layers.last().filter(|layer| layer.get_max_lsn() <= watermark) else { return false };
         let horizon = oldest.get_max_lsn();
         for (&table, _) in view.resident_tables.iter().filter(|(_, table)| table.lsn < horizon) {
             if let Err(error) = self.refresh_resident_table(&view, table, watermark) {
@@ -200,8 +204,7 @@ fn get_table_bounds(table: TableId, shards: ShardSet, lsn: Lsn, retained_lsn: Ls
 /// that a version is rewritten logarithmic.
 fn select_merge_inputs(layers: &[StackedLayer], max_output_bytes: u64) -> Option<&[StackedLayer]> {
     let get_total_bytes = |run: &&[StackedLayer]| run.iter().map(StackedLayer::get_disk_bytes).sum::<u64>();
-    let is_intact =
-        |layer: &StackedLayer| layer.get_file().is_some_and(|file| !file.is_damaged.load(Ordering::Relaxed));
+    let is_intact = |layer: &StackedLayer| layer.get_file().is_some() && !layer.is_damaged();
     let list_runs = |length| {
         layers.windows(length).filter(|run| run.iter().all(is_intact) && get_total_bytes(run) <= max_output_bytes)
     };

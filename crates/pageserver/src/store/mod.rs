@@ -25,6 +25,7 @@ use waterline_types::{Lsn, Result, SHARD_COUNT, ShardSet, TableId, WriteBatch};
 
 pub use self::cursor::ScanBounds;
 use self::disk::Disk;
+pub use self::filter::KeyHash;
 pub use self::layer_writer::LayerWriter;
 pub use self::maintenance::StoreUsage;
 use self::memory_table::MemoryTable;
@@ -81,8 +82,7 @@ impl Store {
     }
 
     /// Adds the writes of `commits` that are in `shards`. Commits are applied by one thread, in LSN order.
-    /// Returns whether the memory table was frozen and so needs a flush.
-    pub fn apply_commits(&self, commits: &[(Lsn, &WriteBatch)], shards: &ShardSet) -> bool {
+    pub fn apply_commits(&self, commits: &[(Lsn, &WriteBatch)], shards: &ShardSet) {
         // Holding the view's lock keeps the memory table from being frozen.
         let view = self.view.read();
         let mut contents = view.active.contents.write();
@@ -97,7 +97,10 @@ impl Store {
         if is_full {
             self.freeze_memory_table();
         }
-        is_full
+    }
+
+    fn is_memory_table_full(&self) -> bool {
+        self.get_view().active.contents.read().get_memory_bytes() as u64 >= self.options.memory_table_bytes
     }
 
     pub fn freeze_memory_table(&self) {

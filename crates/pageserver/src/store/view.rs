@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use waterline_types::{Lsn, Result, RowVersion, ShardId, ShardSet, TableId, error};
 
@@ -40,6 +41,10 @@ impl StackedLayer {
             Source::Memory(_) => None,
             Source::File(layer) => Some(layer),
         }
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.get_file().is_some_and(|layer| layer.is_damaged.load(Ordering::Relaxed))
     }
 
     pub fn get_max_lsn(&self) -> Lsn {
@@ -151,6 +156,10 @@ impl View {
         self.evicted_lsn = self.evicted_lsn.max(lsn);
         self.horizons.iter_mut().for_each(|horizon| *horizon = lsn.max(*horizon));
         self.resident_tables.retain(|_, table| table.lsn >= lsn);
+    }
+
+    pub fn get_evicted_lsn(&self) -> Lsn {
+        self.evicted_lsn
     }
 
     pub fn get_served_shards(&self) -> ShardSet {

@@ -1,0 +1,123 @@
+//! The tasks that run beside replay: flushing, merging, eviction, manifest loading and deadlock detection.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::task::{JoinSet, block_in_place};
+use tokio::time::sleep;
+use waterline_protocol::Role;
+use waterline_protocol::page::{GetWaitEdges, PageRequest};
+use waterline_protocol::transport::Peer;
+use waterline_types::Result;
+
+use crate::locks::DeadlockDetector;
+use crate::node::Node;
+use crate::resident;
+use crate::server::Server;
+use crate::store::StoreUsage;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const FAILURE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// A deadlock is broken within two intervals, which is PostgreSQL's default `deadlock_timeout`.
+const DEADLOCK_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+pub fn spawn_tasks(tasks: &mut JoinSet<Result<()>>, node: &Arc<Node>, server: &Arc<Server>) {
+    tasks.spawn(flush_and_evict(Arc::clone(node), Arc::clone(server)));
+    tasks.spawn(merge_layers(Arc::clone(server)));
+    tasks.spawn(follow_manifests(Arc::clone(node), Arc::clone(server)));
+    tasks.spawn(detect_deadlocks(Arc::clone(node), Arc::clone(server)));
+    tasks.spawn(resident::load_busy_tables(Arc::clone(node), Arc::clone(server)));
+    let server = Arc::clone(server);
+    tasks.spawn(async move {
+        loop {
+            sleep(10 * POLL_INTERVAL).await;
+            server.expire_deferred_requests();
+        }
+    });
+}
+
+/// If a flush fails, the oldest layer is evicted. With no usable disk that leaves only memory tables, which are
+/// dropped as the watermark passes them.
+async fn flush_and_evict(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
+    let store = &server.store;
+    loop {
+        while store.needs_eviction() && block_in_place(|| store.evict_oldest_layer(server.get_evictable_lsn())) {}
+        if !store.needs_flush() {
+            node.problems.lock().flush = None;
+            sleep(POLL_INTERVAL).await;
+            continue;
+        }
+        let result = block_in_place(|| store.flush_memory_table());
+        node.problems.lock().flush = result.as_ref().err().map(|error| format!("cannot flush row pages: {error}"));
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot flush a memory table");
+            if !block_in_place(|| store.evict_oldest_layer(server.get_evictable_lsn())) {
+                sleep(FAILURE_RETRY_INTERVAL).await;
+            }
+        }
+    }
+}
+
+async fn merge_layers(server: Arc<Server>) -> Result<()> {
+    loop {
+        match block_in_place(|| server.store.merge_layers()) {
+            Ok(true) => continue,
+            Ok(false) => {}
+            Err(error) => tracing::warn!(%error, "cannot merge layers"),
+        }
+        sleep(FAILURE_RETRY_INTERVAL).await;
+    }
+}
+
+async fn follow_manifests(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
+    let mut positions = node.log_position.subscribe();
+    while positions.changed().await.is_ok() {
+        let watermark = positions.borrow().watermark_lsn;
+        if watermark > server.cold.get_watermark() {
+            let error = server.cold.advance_watermark(watermark).await.err();
+            node.problems.lock().manifest = error.map(|error| format!("cannot load the manifest: {error}"));
+        }
+    }
+    Ok(())
+}
+
+pub fn connect_to_peers(node: &Node) -> Vec<Peer<PageRequest>> {
+    let peers = node.context.config.iter_nodes(Role::Pageserver).filter(|peer| peer.name != node.context.node.name);
+    peers.map(|peer| Peer::new(&node.transport, &peer.address)).collect()
+}
+
+async fn detect_deadlocks(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
+    let peers = connect_to_peers(&node);
+    let mut detector = DeadlockDetector::default();
+    loop {
+        sleep(DEADLOCK_CHECK_INTERVAL).await;
+        let mut edges = server.update_locks(|locks| locks.list_wait_edges());
+        if !edges.is_empty() {
+            // A server that does not answer loses its shards, and its waiters with them.
+            let calls = peers.iter().map(|peer| peer.call_with_timeout(&GetWaitEdges, DEADLOCK_CHECK_INTERVAL));
+            edges.extend(futures::future::join_all(calls).await.into_iter().flatten().flatten());
+        }
+        for victim in detector.find_victims(edges) {
+            server.update_locks(|locks| locks.fail_deadlock_victim(&victim));
+        }
+    }
+}
+
+pub fn record_gauges(server: &Arc<Server>, usage: &StoreUsage) {
+    let (row_lock_count, waiter_count) =
+        server.update_locks(|locks| (locks.get_row_lock_count(), locks.get_waiter_count()));
+    for (name, value) in [
+        ("pageserver_applied_lsn", server.get_applied_lsn().0),
+        ("pageserver_evicted_lsn", usage.evicted_lsn.0),
+        ("pageserver_disk_bytes", usage.disk_bytes),
+        ("pageserver_untiered_bytes", usage.untiered_bytes),
+        ("pageserver_resident_bytes", usage.resident_bytes),
+        ("pageserver_index_bytes", usage.index_bytes),
+        ("pageserver_unflushed_bytes", usage.unflushed_bytes),
+        ("pageserver_layers", usage.layer_count as u64),
+        ("pageserver_row_locks", row_lock_count as u64),
+        ("pageserver_lock_waiters", waiter_count as u64),
+    ] {
+        metrics::gauge!(name).set(value as f64);
+    }
+}

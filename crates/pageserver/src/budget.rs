@@ -1,0 +1,46 @@
+//! Divides a node's memory and disk budgets among the parts of the page server.
+
+use waterline_protocol::NodeConfig;
+
+use crate::locks::LockLimits;
+use crate::store::StoreOptions;
+
+const MIB: u64 = 1024 * 1024;
+/// Replay pauses while this many frozen memory tables wait for a flush.
+const MAX_FROZEN_TABLE_COUNT: u64 = 3;
+/// A key hash in a hash set that has just grown.
+const KEY_HASH_BYTES: u64 = 20;
+
+#[derive(Clone, Debug)]
+pub struct Budget {
+    pub store: StoreOptions,
+    pub locks: LockLimits,
+    pub max_unflushed_bytes: u64,
+    pub column_cache_bytes: u64,
+    /// The disk space for tables that stay resident.
+    pub resident_bytes: u64,
+}
+
+impl Budget {
+    /// The shares add up to 13/16 of the memory budget. The rest is for requests, replies and the allocator.
+    pub fn for_node(node: &NodeConfig) -> Self {
+        let (memory_bytes, disk_bytes) = (node.memory_budget.as_u64(), node.disk_budget.as_u64());
+        let memory_table_bytes = (memory_bytes / 16).min(disk_bytes / 16).min(512 * MIB);
+        Self {
+            store: StoreOptions {
+                directory: node.data_directory.join("layers"),
+                disk_budget_bytes: disk_bytes,
+                memory_table_bytes,
+                page_cache_bytes: memory_bytes / 4,
+                index_budget_bytes: memory_bytes / 8,
+            },
+            locks: LockLimits {
+                escalation_row_count: 8192,
+                max_key_hash_count: (memory_bytes / 16 / KEY_HASH_BYTES) as usize,
+            },
+            max_unflushed_bytes: MAX_FROZEN_TABLE_COUNT * memory_table_bytes,
+            column_cache_bytes: memory_bytes / 8,
+            resident_bytes: disk_bytes / 4,
+        }
+    }
+}

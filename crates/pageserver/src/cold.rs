@@ -1,0 +1,99 @@
+//! Reads of keys that the layers do not answer, from the column files.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::Semaphore;
+use waterline_columnar::{ColumnStore, View};
+use waterline_types::{Lsn, Result, RowVersion, TableId, error};
+
+/// A cold read that takes longer fails, so that an object-store outage does not hold locks and clients.
+const COLD_READ_TIMEOUT: Duration = Duration::from_secs(8);
+const MAX_CONCURRENT_READ_COUNT: usize = 2048;
+
+/// Keys of one table that have not changed between `horizon` and `lsn`.
+pub struct ColdRead {
+    pub table: TableId,
+    pub keys: Vec<Bytes>,
+    pub horizon: Lsn,
+    pub lsn: Lsn,
+    /// If false, the versions in the result have empty rows.
+    pub returns_rows: bool,
+}
+
+pub struct ColdReader {
+    pub column_store: ColumnStore,
+    /// The files at the newest loaded watermark.
+    newest_view: RwLock<Arc<View>>,
+    permits: Semaphore,
+    read_counts: Mutex<BTreeMap<TableId, u64>>,
+}
+
+impl ColdReader {
+    /// `column_store` must have loaded a manifest.
+    pub async fn new(column_store: ColumnStore) -> Result<Self> {
+        let newest_view = RwLock::new(Arc::new(column_store.view_at(column_store.get_watermark()).await?));
+        let permits = Semaphore::new(MAX_CONCURRENT_READ_COUNT);
+        Ok(Self { column_store, newest_view, permits, read_counts: Mutex::default() })
+    }
+
+    pub fn get_newest_view(&self) -> Arc<View> {
+        Arc::clone(&self.newest_view.read())
+    }
+
+    /// Returns the watermark of the newest loaded manifest. Nothing above it is evicted, so reads never depend on
+    /// loading a manifest.
+    pub fn get_watermark(&self) -> Lsn {
+        self.newest_view.read().get_lsn()
+    }
+
+    /// Loads a manifest whose watermark is at least `watermark`, which has been published.
+    pub async fn advance_watermark(&self, watermark: Lsn) -> Result<()> {
+        self.column_store.advance_to(watermark).await?;
+        let view = Arc::new(self.column_store.view_at(self.column_store.get_watermark()).await?);
+        let mut newest_view = self.newest_view.write();
+        if view.get_lsn() >= newest_view.get_lsn() {
+            *newest_view = view;
+        }
+        Ok(())
+    }
+
+    /// Returns true if key bounds and filters in memory show that a key, unchanged between `horizon` and `lsn`, does
+    /// not exist. This is what keeps inserts from waiting for object storage.
+    pub fn is_key_absent(&self, table: TableId, key: &[u8], horizon: Lsn, lsn: Lsn) -> bool {
+        let view = self.newest_view.read();
+        view.get_lsn() <= lsn && !View::clone(&view).with_max_commit_lsn(horizon).may_contain_key(table, key)
+    }
+
+    pub async fn read_rows(&self, read: &ColdRead) -> Result<Vec<Option<RowVersion>>> {
+        let start = std::time::Instant::now();
+        let rows = tokio::time::timeout(COLD_READ_TIMEOUT, self.read_column_files(read)).await.map_err(|_| {
+            error!(
+                ObjectStore,
+                "the object store did not answer a read of table {} within {COLD_READ_TIMEOUT:?}", read.table
+            )
+        })??;
+        metrics::histogram!("pageserver_cold_read_seconds").record(start.elapsed());
+        metrics::counter!("pageserver_cold_keys_total").increment(rows.len() as u64);
+        *self.read_counts.lock().entry(read.table).or_default() += rows.iter().flatten().count() as u64;
+        Ok(rows)
+    }
+
+    /// Returns the number of rows that cold reads have found in each table since the last call.
+    pub fn take_read_counts(&self) -> BTreeMap<TableId, u64> {
+        std::mem::take(&mut self.read_counts.lock())
+    }
+
+    async fn read_column_files(&self, read: &ColdRead) -> Result<Vec<Option<RowVersion>>> {
+        let _permit = self.permits.acquire().await;
+        let view = self.column_store.view_at(read.lsn).await?.with_max_commit_lsn(read.horizon);
+        if read.returns_rows {
+            return view.get_rows(read.table, &read.keys).await;
+        }
+        let lsns = view.get_versions(read.table, &read.keys).await?;
+        Ok(lsns.into_iter().map(|lsn| Some(RowVersion { lsn: lsn?, row: Bytes::new() })).collect())
+    }
+}

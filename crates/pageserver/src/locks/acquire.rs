@@ -1,0 +1,131 @@
+//! Granting, queueing and escalating locks.
+
+use waterline_protocol::page::{Lock, ShardEpochs};
+use waterline_types::{Result, ShardId, ShardSet, TransactionId, error};
+
+use super::range_lock::RangeLock;
+use super::{Completion, Holder, LockTable, RowLock, Waiter, WaiterId, get_target_lock};
+
+/// What blocks a request.
+pub(super) enum Conflict {
+    Row { key_hash: u64 },
+    Range,
+}
+
+impl<T> LockTable<T> {
+    /// Returns the request's completion, or `None` if it waits.
+    pub fn acquire_locks(&mut self, request: Lock, mut token: T) -> Option<Completion<T>> {
+        let shards = request.targets.iter().map(|target| ShardId::for_key(&target.key)).collect::<ShardSet>();
+        let waiter_id = match self.admit_request(request.transaction, request.request_number, &shards) {
+            Ok(waiter_id) => waiter_id,
+            Err(error) => return Some(Completion { token, request, result: Err(error) }),
+        };
+        if let Some(waiter) = waiter_id.and_then(|id| self.waiters.get_mut(&id)) {
+            // A retry takes over its first attempt's position in the queue.
+            std::mem::swap(&mut waiter.token, &mut token);
+            let error = error!(Unavailable, "request {} was sent again", request.request_number);
+            return Some(Completion { token, request, result: Err(error) });
+        }
+        self.advance_request(Waiter { token, request, target_index: 0 })
+    }
+
+    /// Checks that a request may take locks. Returns its id if it is already waiting.
+    pub(super) fn admit_request(
+        &mut self,
+        id: TransactionId,
+        number: u32,
+        shards: &ShardSet,
+    ) -> Result<Option<WaiterId>> {
+        shards.iter().try_for_each(|shard| self.get_epoch(shard).map(drop))?;
+        let transaction = self.open_transaction(id)?;
+        if transaction.released_requests.iter().any(|numbers| numbers.contains(&number)) {
+            return Err(error!(Canceled, "request {number} of transaction {id} was released"));
+        }
+        let waiter_ids = transaction.waiter_ids.clone();
+        Ok(waiter_ids.into_iter().find(|waiter_id| self.waiters[waiter_id].request.request_number == number))
+    }
+
+    /// Locks the remaining targets of a request that is in no queue, and queues it at the first conflict.
+    pub(super) fn advance_request(&mut self, mut waiter: Waiter<T>) -> Option<Completion<T>> {
+        let id = waiter.request.transaction;
+        let mut conflict = None;
+        while conflict.is_none() && waiter.target_index < waiter.request.targets.len() {
+            conflict = self.try_lock_row(id, get_target_lock(&waiter.request, waiter.target_index)).err();
+            waiter.target_index += usize::from(conflict.is_none());
+        }
+        let result = match conflict {
+            None => self.list_epochs(waiter.request.targets.iter().map(|target| ShardId::for_key(&target.key))),
+            Some(_) if !waiter.request.is_waiting => {
+                let table = waiter.request.targets[waiter.target_index].table;
+                Err(error!(LockNotAvailable, "could not obtain lock on row in table {table}"))
+            }
+            Some(conflict) => {
+                self.last_waiter_id.0 += 1;
+                let waiter_id = self.last_waiter_id;
+                match conflict {
+                    Conflict::Row { key_hash } => self.row_queues.entry(key_hash).or_default().push_back(waiter_id),
+                    Conflict::Range => self.range_queue.push(waiter_id),
+                }
+                self.transactions.entry(id).or_default().waiter_ids.push(waiter_id);
+                self.waiters.insert(waiter_id, waiter);
+                return None;
+            }
+        };
+        self.escalate_rows(id);
+        Some(Completion { token: waiter.token, request: waiter.request, result })
+    }
+
+    pub(super) fn list_epochs(&self, shards: impl Iterator<Item = ShardId>) -> Result<ShardEpochs> {
+        shards.collect::<ShardSet>().iter().map(|shard| Ok((shard, self.get_epoch(shard)?))).collect()
+    }
+
+    pub(super) fn try_lock_row(&mut self, id: TransactionId, row: RowLock) -> Result<(), Conflict> {
+        let own_holders = self.holders.get(&row.key_hash).into_iter().flatten();
+        let mut own_holders = own_holders.filter(|holder| holder.transaction == id && holder.mode >= row.mode);
+        match own_holders.clone().any(|holder| holder.request_number <= row.request_number) {
+            true => return Ok(()),
+            // A range lock can cover rows that others held before it, and these stay theirs.
+            false if own_holders.next().is_some() => {}
+            false if self.iter_row_conflicts(id, &row).next().is_some() => {
+                return Err(Conflict::Row { key_hash: row.key_hash });
+            }
+            false if self.iter_range_conflicts(id, &row).next().is_some() => return Err(Conflict::Range),
+            false => {}
+        }
+        let holder = Holder { transaction: id, request_number: row.request_number, mode: row.mode };
+        self.holders.entry(row.key_hash).or_default().push(holder);
+        self.transactions.entry(id).or_default().rows.push(row);
+        Ok(())
+    }
+
+    /// Replaces a transaction's row locks, if they are many, with one range lock for each table and mode.
+    ///
+    /// A range lock only excludes others. Its owner still requests each row, so it need not be free of other locks.
+    fn escalate_rows(&mut self, id: TransactionId) {
+        let transaction = self.transactions.entry(id).or_default();
+        if transaction.rows.len() < self.limits.escalation_row_count {
+            return;
+        }
+        transaction.has_range_locks = true;
+        let rows = std::mem::take(&mut transaction.rows);
+        for row in &rows {
+            let locks = self.range_locks.entry(row.table).or_default();
+            let index = locks.iter().position(|lock| lock.transaction == id && lock.mode == row.mode);
+            let index = index.unwrap_or_else(|| {
+                locks.push(RangeLock::for_escalation(id, row));
+                locks.len() - 1
+            });
+            locks[index].add_row(row);
+        }
+        let hash_count: usize = self.range_locks.values().flatten().map(RangeLock::get_hash_count).sum();
+        if hash_count > self.limits.max_key_hash_count {
+            let largest = self.range_locks.values_mut().flatten().max_by_key(|lock| lock.get_hash_count());
+            largest.into_iter().for_each(|lock| lock.key_hashes = None);
+        }
+        for row in &rows {
+            self.remove_holder(id, row);
+            // Whichever lock blocks them, these waiters are tried again when the range locks are released.
+            self.range_queue.extend(self.row_queues.get(&row.key_hash).into_iter().flatten());
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Locks on key ranges: the read ranges of SERIALIZABLE, and the escalated row locks of large transactions.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use foldhash::{HashMap, HashSet};
+use waterline_protocol::page::LockMode;
+use waterline_types::key::get_successor;
+use waterline_types::{KeyRange, ShardId, ShardSet, TransactionId};
+
+use super::RowLock;
+
+pub struct RangeLock {
+    pub transaction: TransactionId,
+    /// The requests that the lock stands for. It is released only with all of them.
+    pub request_numbers: RangeInclusive<u32>,
+    pub mode: LockMode,
+    pub shards: ShardSet,
+    pub range: KeyRange,
+    /// If present, only the keys with these hashes are locked. This keeps concurrent bulk writers of interleaved keys
+    /// from blocking each other, for as long as memory allows.
+    pub key_hashes: Option<HashMap<ShardId, HashSet<u64>>>,
+    /// The transactions that held conflicting locks when this one was requested. It does not block them, and it is
+    /// granted when none is left.
+    pub awaited_writers: Vec<TransactionId>,
+    pub is_deadlock_victim: bool,
+}
+
+impl RangeLock {
+    /// Returns a lock that `add_row` extends to the rows of an escalation, the first of which is `row`.
+    pub fn for_escalation(transaction: TransactionId, row: &RowLock) -> Self {
+        Self {
+            transaction,
+            request_numbers: row.request_number..=row.request_number,
+            mode: row.mode,
+            shards: ShardSet::EMPTY,
+            range: KeyRange::for_key(&row.key),
+            key_hashes: Some(HashMap::default()),
+            awaited_writers: Vec::new(),
+            is_deadlock_victim: false,
+        }
+    }
+
+    pub fn add_row(&mut self, row: &RowLock) {
+        let (first, last) = (*self.request_numbers.start(), *self.request_numbers.end());
+        self.request_numbers = first.min(row.request_number)..=last.max(row.request_number);
+        self.shards.insert(row.shard);
+        if row.key[..] < self.range.start[..] {
+            self.range.start = Bytes::copy_from_slice(&row.key);
+        } else if row.key[..] >= self.range.end[..] {
+            self.range.end = get_successor(&row.key);
+        }
+        if let Some(key_hashes) = &mut self.key_hashes {
+            key_hashes.entry(row.shard).or_default().insert(row.key_hash);
+        }
+    }
+
+    pub fn get_hash_count(&self) -> usize {
+        self.key_hashes.iter().flat_map(HashMap::values).map(HashSet::len).sum()
+    }
+
+    pub fn covers_row(&self, row: &RowLock) -> bool {
+        let has_hash = |hashes: &HashMap<ShardId, HashSet<u64>>| {
+            hashes.get(&row.shard).is_some_and(|hashes| hashes.contains(&row.key_hash))
+        };
+        self.shards.contains(row.shard)
+            && self.range.contains(&row.key)
+            && self.key_hashes.as_ref().is_none_or(has_hash)
+    }
+
+    pub fn overlaps_range(&self, range: &KeyRange, shards: &ShardSet) -> bool {
+        self.range.start < range.end
+            && range.start < self.range.end
+            && shards.iter().any(|shard| self.shards.contains(shard))
+    }
+}

@@ -1,0 +1,216 @@
+//! The page-server process: start from the manifest, follow the log, and report to its leader.
+
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use waterline_columnar::{ColumnStore, open_object_store};
+use waterline_protocol::log::{FeedFilter, GetLayout, HEARTBEAT_INTERVAL, NodeHeartbeat, ReadPosition};
+use waterline_protocol::page::PageRequest;
+use waterline_protocol::transport::{Listener, Transport};
+use waterline_protocol::{LogClient, LogFeed, NodeContext, Role};
+use waterline_types::control::Layout;
+use waterline_types::{ErrorKind, Lsn, Result, ShardSet, error};
+
+use crate::background;
+use crate::budget::Budget;
+use crate::cold::ColdReader;
+use crate::locks::LockTable;
+use crate::replay::{Replayer, get_assigned_shards};
+use crate::server::{Server, reject_request};
+use crate::store::Store;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const STALL_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_WORKER_THREAD_COUNT: usize = 8;
+
+/// Runs the page server until it fails.
+pub fn run(mut context: NodeContext) -> anyhow::Result<()> {
+    let thread_count = std::thread::available_parallelism()?.get().clamp(2, MAX_WORKER_THREAD_COUNT);
+    loop {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(thread_count)
+            .max_blocking_threads(64)
+            .enable_all()
+            .build()?;
+        match runtime.block_on(serve_node(context.clone())) {
+            Err(error) if error.kind == ErrorKind::LogTruncated => {
+                tracing::warn!(%error, "restarting from the manifest");
+                // The locks are lost, so the epochs that name this incarnation must end.
+                context.process.incarnation = rand::random();
+                context.status.lock().is_ready = false;
+                std::thread::sleep(RETRY_INTERVAL);
+            }
+            result => return Ok(result?),
+        }
+    }
+}
+
+/// What is wrong, by source. Each is cleared by the task that set it.
+#[derive(Default)]
+pub struct Problems {
+    pub startup: Option<String>,
+    pub flush: Option<String>,
+    pub manifest: Option<String>,
+}
+
+pub struct Node {
+    pub context: NodeContext,
+    pub budget: Budget,
+    pub transport: Transport,
+    log: Arc<LogClient>,
+    server: OnceLock<Arc<Server>>,
+    /// The leader's position at the last heartbeat. It brings the watermark even while replay is paused.
+    pub log_position: watch::Sender<ReadPosition>,
+    pub problems: Mutex<Problems>,
+    /// The shards whose busy tables are loaded, so that they can be owned.
+    pub warm_shards: Mutex<ShardSet>,
+}
+
+async fn serve_node(context: NodeContext) -> Result<()> {
+    let transport = Transport::new(&context.config)?;
+    let listener = Listener::bind(&transport, context.node.get_listen_address()).await?;
+    let node = Arc::new(Node {
+        budget: Budget::for_node(&context.node),
+        log: LogClient::new(&context.config, &transport),
+        context,
+        transport,
+        server: OnceLock::new(),
+        log_position: watch::Sender::default(),
+        problems: Mutex::default(),
+        warm_shards: Mutex::default(),
+    });
+    let handler_node = Arc::clone(&node);
+    let mut tasks = tokio::task::JoinSet::new();
+    tasks.spawn(async move {
+        let handle_request = move |request: PageRequest| match handler_node.server.get() {
+            Some(server) => server.handle_request(request),
+            None => reject_request(request, error!(Unavailable, "the page server is starting")),
+        };
+        listener.serve(handle_request).await;
+        Ok(())
+    });
+    tasks.spawn(Arc::clone(&node).send_heartbeats());
+    let (server, replayer) = node.start_server().await?;
+    background::spawn_tasks(&mut tasks, &node, &server);
+    tasks.spawn(node.follow_log(server, replayer));
+    // No task ends unless it fails. Serving without one of them could give wrong answers, so all end with it.
+    let result = tasks.join_next().await.expect("tasks were spawned");
+    result.unwrap_or_else(|cause| Err(error!(Internal, "a page-server task failed: {cause}")))
+}
+
+impl Node {
+    async fn start_server(&self) -> Result<(Arc<Server>, Replayer)> {
+        let store = Store::create(self.budget.store.clone())?;
+        let object_store = open_object_store(&self.context.config.object_store)?;
+        let column_store = ColumnStore::new(object_store, self.budget.column_cache_bytes);
+        let layout = self.wait_for_shards().await;
+        let manifest = loop {
+            match column_store.refresh().await {
+                Ok(manifest) => break manifest,
+                Err(error) => self.problems.lock().startup = Some(format!("cannot load the manifest: {error}")),
+            }
+            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        };
+        self.problems.lock().startup = None;
+        tracing::info!(watermark = %manifest.watermark, "starting from manifest {}", manifest.number);
+        let (cold, locks) = (ColdReader::new(column_store).await?, LockTable::new(self.budget.locks));
+        let server = Arc::new(Server::new(store, cold, locks, manifest.watermark));
+        let control = waterline_types::ControlState::clone(&manifest.control);
+        let replayer = Replayer::new(Arc::clone(&server), self.context.process.clone(), control, &layout);
+        Ok((Arc::clone(self.server.get_or_init(|| server)), replayer))
+    }
+
+    /// Returns a layout that places a shard on this node. Until then the node is a standby.
+    async fn wait_for_shards(&self) -> Layout {
+        let mut positions = self.log_position.subscribe();
+        loop {
+            match self.log.call_leader(&GetLayout).await {
+                Ok(layout) if !get_assigned_shards(&layout, &self.context.process).is_empty() => {
+                    self.context.status.lock().is_ready = false;
+                    return layout;
+                }
+                Ok(layout) => {
+                    self.problems.lock().startup = None;
+                    self.context.status.lock().is_ready = layout.shards.iter().all(|shard| shard.owner.is_some());
+                    drop(positions.wait_for(|position| position.layout_lsn > layout.lsn).await);
+                }
+                Err(error) => {
+                    self.problems.lock().startup = Some(error.message);
+                    tokio::time::sleep(RETRY_INTERVAL).await;
+                }
+            }
+        }
+    }
+
+    async fn follow_log(self: Arc<Self>, server: Arc<Server>, mut replayer: Replayer) -> Result<()> {
+        let start_lsn = replayer.control.get_restart_lsn();
+        let mut feed = LogFeed::new(Arc::clone(&self.log), start_lsn, FeedFilter::All);
+        let mut catch_up_lsn = Lsn::MAX;
+        loop {
+            feed.set_filter(FeedFilter::Shards(replayer.assigned_shards));
+            let batch = feed.read_batch().await?;
+            while server.store.get_unflushed_bytes() >= self.budget.max_unflushed_bytes {
+                tokio::time::sleep(STALL_POLL_INTERVAL).await;
+            }
+            replayer.apply_batch(&batch).await;
+            let position = *self.log_position.borrow();
+            replayer.serve_joined_shards(&position);
+            if batch.through_lsn >= catch_up_lsn.min(batch.committed_lsn) {
+                server.is_caught_up.store(true, Ordering::Relaxed);
+            }
+            catch_up_lsn = batch.committed_lsn;
+        }
+    }
+
+    async fn send_heartbeats(self: Arc<Self>) -> Result<()> {
+        loop {
+            let heartbeat = self.build_heartbeat();
+            if let Ok(position) = self.log.call_leader_with_timeout(&heartbeat, HEARTBEAT_INTERVAL).await {
+                self.log_position.send_replace(position);
+            }
+            let is_starting = heartbeat.ready_shards.is_empty();
+            tokio::time::sleep(if is_starting { RETRY_INTERVAL } else { HEARTBEAT_INTERVAL }).await;
+        }
+    }
+
+    /// Also updates the node's status and gauges.
+    fn build_heartbeat(&self) -> NodeHeartbeat {
+        let problems = self.problems.lock();
+        let problem = [&problems.startup, &problems.flush, &problems.manifest].into_iter().flatten().next().cloned();
+        let is_flush_failing = problems.flush.is_some();
+        drop(problems);
+        let mut heartbeat = NodeHeartbeat {
+            process: self.context.process.clone(),
+            role: Role::Pageserver,
+            applied_lsn: Lsn::ZERO,
+            ready_shards: ShardSet::EMPTY,
+            untiered_bytes: 0,
+            disk_budget_bytes: self.budget.store.disk_budget_bytes,
+            problem: problem.clone(),
+        };
+        self.context.status.lock().problem = problem;
+        let Some(server) = self.server.get() else { return heartbeat };
+        let usage = server.store.get_usage(server.get_evictable_lsn());
+        heartbeat.applied_lsn = server.get_applied_lsn();
+        heartbeat.untiered_bytes = usage.untiered_bytes;
+        if is_flush_failing {
+            // Memory is then the only space left, so its use is scaled to the disk budget.
+            let used_share = usage.unflushed_bytes as f64 / self.budget.max_unflushed_bytes as f64;
+            let scaled_bytes = (1.5 * used_share * heartbeat.disk_budget_bytes as f64) as u64;
+            heartbeat.untiered_bytes = heartbeat.untiered_bytes.max(scaled_bytes);
+        }
+        if server.is_caught_up.load(Ordering::Relaxed) {
+            let served_shards = server.store.get_view().get_served_shards();
+            heartbeat.ready_shards =
+                self.warm_shards.lock().iter().filter(|&shard| served_shards.contains(shard)).collect();
+        }
+        let mut status = self.context.status.lock();
+        status.is_ready |= !heartbeat.ready_shards.is_empty();
+        status.disk_used_bytes = usage.disk_bytes;
+        background::record_gauges(server, &usage);
+        heartbeat
+    }
+}

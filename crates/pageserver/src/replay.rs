@@ -1,0 +1,241 @@
+//! Applies the log to the store and the lock table.
+//!
+//! Replay starts at a manifest. A shard that is assigned later is replayed from then on, and is served as soon as the
+//! watermark passes that point, so no shard needs a second pass over the log.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use waterline_protocol::log::{ReadPosition, RecordBatch};
+use waterline_types::control::Layout;
+use waterline_types::record::CatalogChange;
+use waterline_types::{
+    Commit, ControlState, Intent, Lsn, ProcessId, Record, ShardId, ShardSet, TransactionId, WriteBatch, error,
+};
+
+use crate::server::{Locks, Server};
+use crate::store::{Entry, LayerWriter};
+
+/// Rows are published in steps of about this size, which bounds how long replay blocks reads.
+const STEP_BYTES: usize = 16 * 1024;
+const WATERMARK_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The intents of an undecided transaction.
+struct PendingIntents {
+    /// An error if the file could not be written.
+    writer: waterline_types::Result<LayerWriter>,
+    /// The shards that have been fetched since the first intent.
+    shards: ShardSet,
+}
+
+pub struct Replayer {
+    server: Arc<Server>,
+    process: ProcessId,
+    pub control: ControlState,
+    /// Layouts before this position are outdated and are ignored.
+    initial_layout_lsn: Lsn,
+    /// The shards that the newest layout places here, which the next batch must include.
+    pub assigned_shards: ShardSet,
+    /// The assigned shards that the current batch includes.
+    fetched_shards: ShardSet,
+    /// The fetched shards whose writes go to the store.
+    replayed_shards: ShardSet,
+    /// Replayed shards that are not served yet, each with the position above which it is complete.
+    joining_shards: BTreeMap<ShardId, Lsn>,
+    intents: BTreeMap<TransactionId, PendingIntents>,
+}
+
+pub fn get_assigned_shards(layout: &Layout, process: &ProcessId) -> ShardSet {
+    ShardId::iter_all().filter(|shard| layout.shards[shard.to_index()].replicas.contains(&process.node)).collect()
+}
+
+impl Replayer {
+    /// `control` is the state at the manifest's watermark, and `layout` the newest known. The first batch must start
+    /// at the manifest's restart position.
+    pub fn new(server: Arc<Server>, process: ProcessId, control: ControlState, layout: &Layout) -> Self {
+        let layout = if layout.lsn > control.layout.lsn { layout } else { &control.layout };
+        let shards = get_assigned_shards(layout, &process);
+        server.store.serve_shards(&shards, control.lsn);
+        server.update_locks(|locks| control.sessions.keys().for_each(|&session| locks.open_session(session)));
+        let replayer = Self {
+            server,
+            process,
+            initial_layout_lsn: layout.lsn,
+            control,
+            assigned_shards: shards,
+            fetched_shards: shards,
+            replayed_shards: shards,
+            joining_shards: BTreeMap::new(),
+            intents: BTreeMap::new(),
+        };
+        replayer.update_ownership();
+        replayer
+    }
+
+    /// Applies a batch that was fetched with `assigned_shards`.
+    pub async fn apply_batch(&mut self, batch: &RecordBatch) {
+        self.fetched_shards = self.assigned_shards;
+        let tiered_count = batch.records.partition_point(|(lsn, _)| *lsn <= self.control.lsn);
+        let (tiered_records, mut records) = batch.records.split_at(tiered_count);
+        for (_, record) in tiered_records {
+            if let Record::Intent(intent) = &**record
+                && self.control.open_intents.contains_key(&intent.transaction)
+            {
+                self.write_intent(intent);
+            }
+        }
+        while !records.is_empty() {
+            let (step, rest) = records.split_at(self.apply_step(records).await);
+            let lsn = if rest.is_empty() { batch.through_lsn } else { self.control.lsn };
+            self.server.publish_applied_lsn(lsn, |locks| {
+                step.iter().for_each(|(lsn, record)| update_locks(locks, *lsn, record))
+            });
+            if self.control.layout.lsn == self.control.lsn {
+                self.update_ownership();
+            }
+            records = rest;
+        }
+        if self.server.get_applied_lsn() < batch.through_lsn {
+            self.server.publish_applied_lsn(batch.through_lsn, |_| {});
+        }
+        if self.replayed_shards != self.fetched_shards {
+            self.start_new_shards(batch.through_lsn);
+        }
+    }
+
+    /// Applies a run of plain commits, or one other record, to the store. Returns the number of records.
+    async fn apply_step(&mut self, records: &[(Lsn, Arc<Record>)]) -> usize {
+        let mut commits: Vec<(Lsn, &WriteBatch)> = Vec::with_capacity(records.len().min(64));
+        let mut byte_count = 0;
+        for (lsn, record) in records {
+            let Record::Commit(commit) = &**record else { break };
+            if commit.intent_count > 0 || byte_count >= STEP_BYTES {
+                break;
+            }
+            byte_count += commit.writes.as_bytes().len();
+            commits.push((*lsn, &commit.writes));
+            self.apply_catalog_changes(commit);
+            self.control.apply(*lsn, record);
+        }
+        if !commits.is_empty() {
+            self.server.store.apply_commits(&commits, &self.replayed_shards);
+            return commits.len();
+        }
+        let (lsn, record) = &records[0];
+        self.control.apply(*lsn, record);
+        match &**record {
+            Record::Commit(commit) => self.commit_intents(*lsn, commit).await,
+            Record::Intent(intent) => self.write_intent(intent),
+            Record::Abort { transaction, .. } => drop(self.intents.remove(transaction)),
+            Record::FenceSession(session) => self.intents.retain(|transaction, _| transaction.session != *session),
+            Record::AssignShards(_) if *lsn > self.initial_layout_lsn => self.update_assigned_shards(),
+            _ => {}
+        }
+        1
+    }
+
+    fn apply_catalog_changes(&self, commit: &Commit) {
+        for change in &commit.catalog_changes {
+            if let CatalogChange::DropTable(table) = change {
+                self.server.store.remove_resident_table(*table);
+            }
+        }
+    }
+
+    fn write_intent(&mut self, intent: &Intent) {
+        let pending = self.intents.entry(intent.transaction).or_insert_with(|| PendingIntents {
+            writer: self.server.store.create_layer_writer(),
+            shards: self.fetched_shards,
+        });
+        let Ok(writer) = &mut pending.writer else { return };
+        let mut writes = intent.writes.iter().filter(|write| pending.shards.contains(write.shard));
+        let result = writes.try_for_each(|write| {
+            writer.push_entry(write.table, Entry { key: write.key, lsn: Lsn::ZERO, row: write.row })
+        });
+        if let Err(error) = result {
+            pending.writer = Err(error);
+        }
+    }
+
+    /// If the intents did not fit on the disk, waits until the column files have them and evicts everything below.
+    async fn commit_intents(&mut self, lsn: Lsn, commit: &Commit) {
+        self.apply_catalog_changes(commit);
+        let store = &self.server.store;
+        let pending = self.intents.remove(&commit.transaction);
+        let writer = pending.map_or_else(|| Err(error!(Internal, "no intent was replayed")), |pending| pending.writer);
+        let Err(error) = writer.and_then(|writer| store.commit_intents(writer, lsn, self.replayed_shards)) else {
+            return;
+        };
+        tracing::warn!(%lsn, %error, "cannot store a large transaction; replay waits until it is tiered");
+        while self.server.cold.get_watermark() < lsn {
+            tokio::time::sleep(WATERMARK_POLL_INTERVAL).await;
+        }
+        store.evict_through(lsn);
+    }
+
+    fn update_assigned_shards(&mut self) {
+        self.assigned_shards = get_assigned_shards(&self.control.layout, &self.process);
+        let lost_shards: ShardSet =
+            self.fetched_shards.iter().filter(|&shard| !self.assigned_shards.contains(shard)).collect();
+        for shard in lost_shards.iter() {
+            self.fetched_shards.remove(shard);
+            self.replayed_shards.remove(shard);
+            self.joining_shards.remove(&shard);
+            self.intents.values_mut().for_each(|pending| pending.shards.remove(shard));
+        }
+        if !lost_shards.is_empty() {
+            self.server.store.remove_shards(&lost_shards);
+        }
+    }
+
+    /// Starts to replay the fetched shards of which no undecided intent was missed.
+    fn start_new_shards(&mut self, lsn: Lsn) {
+        for shard in self.fetched_shards.iter() {
+            if !self.replayed_shards.contains(shard)
+                && self.intents.values().all(|pending| pending.shards.contains(shard))
+            {
+                self.replayed_shards.insert(shard);
+                self.joining_shards.insert(shard, lsn.max(self.control.lsn));
+            }
+        }
+    }
+
+    /// Serves the joining shards that the column files cover. `position` is any committed position.
+    pub fn serve_joined_shards(&mut self, position: &ReadPosition) {
+        if self.joining_shards.is_empty() {
+            return;
+        }
+        let watermark = self.server.get_evictable_lsn();
+        // An idle database is not folded, but then nothing was committed above the watermark.
+        let is_covered =
+            |start_lsn: Lsn| start_lsn <= watermark || (start_lsn <= position.lsn && position.commit_lsn <= watermark);
+        let joined = self.joining_shards.extract_if(.., |_, start_lsn| is_covered(*start_lsn));
+        let shards: ShardSet = joined.map(|(shard, _)| shard).collect();
+        if !shards.is_empty() {
+            self.server.store.serve_shards(&shards, watermark);
+            self.update_ownership();
+        }
+    }
+
+    /// Grants locks in the served shards whose current epoch names this process.
+    fn update_ownership(&self) {
+        let served_shards = self.server.store.get_view().get_served_shards();
+        let epochs = ShardId::iter_all().zip(&self.control.layout.shards).map(|(shard, placement)| {
+            let is_owner = placement.owner.as_ref() == Some(&self.process) && served_shards.contains(shard);
+            is_owner.then_some(placement.epoch)
+        });
+        self.server.update_locks(|locks| locks.set_epochs(epochs.collect()));
+    }
+}
+
+fn update_locks(locks: &mut Locks, lsn: Lsn, record: &Record) {
+    match record {
+        Record::Commit(Commit { transaction, .. }) | Record::Abort { transaction, .. } => {
+            locks.apply_outcome(*transaction)
+        }
+        Record::OpenSession { .. } => locks.open_session(waterline_types::SessionId(lsn.0)),
+        Record::FenceSession(session) => locks.fence_session(*session),
+        _ => {}
+    }
+}

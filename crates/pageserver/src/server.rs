@@ -1,0 +1,234 @@
+//! The state that requests, replay and background work share, and request dispatch.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use waterline_protocol::page::{GetChanges, Lock, LockReply, PageRequest, ShardEpochs, ValidateReads};
+use waterline_protocol::transport::Responder;
+use waterline_types::{Error, Lsn, Result, error};
+
+use crate::cold::ColdReader;
+use crate::locks::{Completion, LockTable};
+use crate::reads::{PointRead, check_ranges_unchanged, get_changes};
+use crate::store::Store;
+
+/// How long a request waits for replay to reach its position before it fails with `Unavailable`.
+const REPLAY_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
+const EVICT_WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+pub type Locks = LockTable<Responder<LockReply>>;
+
+struct DeferredRequest {
+    lsn: Lsn,
+    deadline: Instant,
+    request: PageRequest,
+}
+
+pub struct Server {
+    pub store: Store,
+    pub cold: ColdReader,
+    locks: Mutex<Locks>,
+    /// Raised while `locks` is held, after the rows are in the store and before their locks are released.
+    applied_lsn: AtomicU64,
+    /// Whether replay has reached the end of the log since the process started.
+    pub is_caught_up: AtomicBool,
+    deferred_requests: Mutex<Vec<DeferredRequest>>,
+}
+
+impl Server {
+    pub fn new(store: Store, cold: ColdReader, locks: Locks, applied_lsn: Lsn) -> Self {
+        Self {
+            store,
+            cold,
+            locks: Mutex::new(locks),
+            applied_lsn: applied_lsn.0.into(),
+            is_caught_up: false.into(),
+            deferred_requests: Mutex::default(),
+        }
+    }
+
+    pub fn get_applied_lsn(&self) -> Lsn {
+        Lsn(self.applied_lsn.load(Ordering::SeqCst))
+    }
+
+    /// Returns the highest position that is both applied and in the loaded column files.
+    pub fn get_evictable_lsn(&self) -> Lsn {
+        self.cold.get_watermark().min(self.get_applied_lsn())
+    }
+
+    /// Runs `update` on the lock table, then answers the waiting requests that it ended.
+    pub fn update_locks<R>(self: &Arc<Self>, update: impl FnOnce(&mut Locks) -> R) -> R {
+        let mut locks = self.locks.lock();
+        let result = update(&mut locks);
+        let completions = locks.take_completions();
+        drop(locks);
+        completions.into_iter().for_each(|completion| self.complete_lock(completion));
+        result
+    }
+
+    /// Publishes that the store holds the log through `lsn`, together with the lock releases up to there.
+    pub fn publish_applied_lsn(self: &Arc<Self>, lsn: Lsn, release_locks: impl FnOnce(&mut Locks)) {
+        self.update_locks(|locks| {
+            self.applied_lsn.fetch_max(lsn.0, Ordering::SeqCst);
+            release_locks(locks);
+        });
+        let ready: Vec<_> = self.deferred_requests.lock().extract_if(.., |deferred| deferred.lsn <= lsn).collect();
+        if !ready.is_empty() {
+            let server = Arc::clone(self);
+            tokio::spawn(
+                async move { ready.into_iter().for_each(|deferred| server.execute_request(deferred.request)) },
+            );
+        }
+    }
+
+    pub fn expire_deferred_requests(&self) {
+        let (now, applied_lsn) = (Instant::now(), self.get_applied_lsn());
+        let expired: Vec<_> =
+            self.deferred_requests.lock().extract_if(.., |deferred| deferred.deadline <= now).collect();
+        for DeferredRequest { lsn, request, .. } in expired {
+            reject_request(request, error!(Unavailable, "the page server has applied LSN {applied_lsn}, not {lsn}"));
+        }
+    }
+
+    /// Does not block: a request that needs replay, a long scan or the object store is answered later.
+    pub fn handle_request(self: &Arc<Self>, request: PageRequest) {
+        let lsn = get_required_lsn(&request);
+        if lsn > self.get_applied_lsn() {
+            if !self.is_caught_up.load(Ordering::Relaxed) {
+                return reject_request(request, error!(Unavailable, "the page server is catching up to LSN {lsn}"));
+            }
+            let deadline = Instant::now() + REPLAY_WAIT_TIMEOUT;
+            let mut deferred_requests = self.deferred_requests.lock();
+            if lsn > self.get_applied_lsn() {
+                return deferred_requests.push(DeferredRequest { lsn, deadline, request });
+            }
+        }
+        self.execute_request(request);
+    }
+
+    fn execute_request(self: &Arc<Self>, request: PageRequest) {
+        match request {
+            PageRequest::Read(read, responder) => {
+                let reads = read.keys.iter().map(|key| PointRead { table: read.table, key, returns_row: true });
+                self.read_rows(self.store.get_view(), reads, read.lsn, |versions| responder.send(versions));
+            }
+            PageRequest::GetChanges(request, responder) => {
+                let view = self.store.get_view();
+                let is_short = is_short_scan(&request);
+                let reply = move || responder.send(get_changes(&view, &request));
+                if is_short { reply() } else { drop(tokio::task::spawn_blocking(reply)) }
+            }
+            PageRequest::Lock(request, responder) => {
+                if let Some(completion) = self.update_locks(|locks| locks.acquire_locks(request, responder)) {
+                    self.complete_lock(completion);
+                }
+            }
+            PageRequest::ValidateReads(request, responder) if request.snapshot_lsn == Lsn::MAX => {
+                tokio::spawn(Arc::clone(self).wait_for_writers(request, responder));
+            }
+            PageRequest::ValidateReads(request, responder) => self.validate_reads(request, responder),
+            PageRequest::Release(request, responder) => {
+                self.update_locks(|locks| locks.release_locks(&request));
+                responder.send(Ok(()));
+            }
+            PageRequest::Evict(request, responder) => {
+                let server = Arc::clone(self);
+                tokio::spawn(async move { responder.send(server.evict_caches(request.lsn).await) });
+            }
+            PageRequest::GetWaitEdges(_, responder) => {
+                responder.send(Ok(self.update_locks(|locks| locks.list_wait_edges())));
+            }
+        }
+    }
+
+    /// Answers a lock request. The position is taken after the grant, so it covers the previous holders' commits.
+    fn complete_lock(self: &Arc<Self>, completion: Completion<Responder<LockReply>>) {
+        let Completion { token: responder, request: Lock { targets, .. }, result } = completion;
+        let epochs = match result {
+            Ok(epochs) => epochs,
+            Err(error) => return responder.send(Err(error)),
+        };
+        let (applied_lsn, view) = (self.get_applied_lsn(), self.store.get_view());
+        // Replay and eviction may have advanced between the two loads.
+        let applied_lsn = applied_lsn.max(view.get_evicted_lsn());
+        let reads = targets.iter().map(|target| PointRead {
+            table: target.table,
+            key: &target.key,
+            returns_row: target.returns_row,
+        });
+        self.read_rows(view, reads, applied_lsn, move |versions| {
+            responder.send(versions.map(|versions| LockReply { epochs, applied_lsn, versions }));
+        });
+    }
+
+    fn validate_reads(self: &Arc<Self>, request: ValidateReads, responder: Responder<ShardEpochs>) {
+        let epochs = self.update_locks(|locks| locks.lock_read_ranges(&request));
+        let view = self.store.get_view();
+        tokio::task::spawn_blocking(move || {
+            responder.send(epochs.and_then(|epochs| check_ranges_unchanged(&view, &request).map(|()| epochs)));
+        });
+    }
+
+    /// Table locks are rare and long, so they poll instead of joining the queues of the row locks.
+    async fn wait_for_writers(self: Arc<Self>, request: ValidateReads, responder: Responder<ShardEpochs>) {
+        while !responder.is_disconnected() {
+            if let Some(result) = self.update_locks(|locks| locks.poll_writer_exclusion(&request)).transpose() {
+                return responder.send(result);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn evict_caches(&self, lsn: Lsn) -> Result<()> {
+        let wait = async {
+            while self.get_evictable_lsn() < lsn {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        tokio::time::timeout(EVICT_WAIT_TIMEOUT, wait).await.map_err(|_| {
+            error!(
+                Unavailable,
+                "cannot evict through LSN {lsn}: only LSN {} is tiered and applied",
+                self.get_evictable_lsn()
+            )
+        })?;
+        tokio::task::block_in_place(|| self.store.evict_through(lsn));
+        self.cold.column_store.drop_caches();
+        self.cold.take_read_counts();
+        Ok(())
+    }
+}
+
+/// Returns the position that must be applied before `request` runs. A session is unknown until its record is applied.
+fn get_required_lsn(request: &PageRequest) -> Lsn {
+    match request {
+        PageRequest::Read(read, _) => read.lsn,
+        PageRequest::GetChanges(request, _) => request.lsn,
+        PageRequest::Lock(request, _) => request.min_lsn.max(Lsn(request.transaction.session.0)),
+        PageRequest::ValidateReads(request, _) if request.snapshot_lsn == Lsn::MAX => {
+            Lsn(request.transaction.session.0)
+        }
+        PageRequest::ValidateReads(request, _) => request.snapshot_lsn.max(Lsn(request.transaction.session.0)),
+        PageRequest::Release(request, _) => Lsn(request.transaction.session.0),
+        PageRequest::Evict(..) | PageRequest::GetWaitEdges(..) => Lsn::ZERO,
+    }
+}
+
+pub fn reject_request(request: PageRequest, error: Error) {
+    match request {
+        PageRequest::Read(_, responder) => responder.send(Err(error)),
+        PageRequest::GetChanges(_, responder) => responder.send(Err(error)),
+        PageRequest::Lock(_, responder) => responder.send(Err(error)),
+        PageRequest::ValidateReads(_, responder) => responder.send(Err(error)),
+        PageRequest::Release(_, responder) | PageRequest::Evict(_, responder) => responder.send(Err(error)),
+        PageRequest::GetWaitEdges(_, responder) => responder.send(Err(error)),
+    }
+}
+
+/// A scan within one first key component, such as the lines of one order, costs less than a change of thread.
+fn is_short_scan(request: &GetChanges) -> bool {
+    request.max_count <= 1024 && request.range.get_single_shard().is_some()
+}
