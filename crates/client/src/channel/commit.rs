@@ -69,12 +69,16 @@ impl Channel {
         };
         let (client, transaction) = self.get_or_begin_transaction();
         transaction.is_submitted = true;
+        let changes_schema = !commit.catalog_changes.is_empty();
         let receipt = client.0.log.submit(Record::Commit(commit)).await.map_err(|cause| match cause.kind {
             ErrorKind::Unavailable | ErrorKind::SessionFenced => {
                 error!(OutcomeUnknown, "the outcome of the commit is unknown: {cause}")
             }
             _ => cause,
         })?;
+        if changes_schema {
+            client.0.router.observe_schema_change(receipt.lsn);
+        }
         if let Some(transaction) = self.open_transaction.take() {
             self.client.0.session.release_slot(transaction.slot);
         }

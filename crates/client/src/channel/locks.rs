@@ -43,7 +43,7 @@ impl LockCall<'_> {
             request_number: self.request_number,
             targets: select_indexes(*group).map(|index| targets[index].clone()).collect(),
             is_waiting: wait_policy != WaitPolicy::NoWait,
-            min_lsn: self.min_lsn,
+            min_lsn: self.min_lsn.max(self.router.get_schema_lsn()),
         };
         let accept_reply = |group: &ShardSet, reply: LockReply| {
             check_epochs(self.router, &reply.epochs)?;
@@ -111,6 +111,8 @@ impl Channel {
         let create_call =
             |offset, min_lsn| LockCall { router, transaction: id, request_number: request_number + offset, min_lsn };
 
+        // Only a request that reports a conflict needs an owner that has seen every acknowledged commit.
+        let min_lsn = if wait_policy == WaitPolicy::NoWait { min_lsn } else { Lsn::ZERO };
         let (check_call, mut target_call) = (create_call(0, Lsn::ZERO), create_call(1, min_lsn));
         let run_checks = async {
             match check_call.lock_targets(&checks, WaitPolicy::NoWait).await {

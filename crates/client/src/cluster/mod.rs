@@ -82,7 +82,9 @@ impl Client {
     }
 
     pub async fn fetch_control_state(&self) -> Result<ControlState> {
-        self.0.log.call_leader(&GetControlState).await
+        let state = self.0.log.call_leader(&GetControlState).await?;
+        self.0.router.observe_schema_change(state.schema_lsn);
+        Ok(state)
     }
 
     /// Keeps a recent position readable for as long as the guard lives.

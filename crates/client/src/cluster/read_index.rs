@@ -37,7 +37,7 @@ impl ReadIndex {
                 continue;
             }
             let result = match log.get_read_position().await {
-                Ok(position) => router.advance_layout(position.layout_lsn).await.map(|()| position),
+                Ok(position) => router.advance_to(&position).await.map(|()| position),
                 Err(error) => Err(error),
             };
             for waiter in batch.drain(..) {

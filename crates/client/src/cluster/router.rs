@@ -4,14 +4,14 @@
 //! server loses a shard or fails a probe, which fails its pending calls.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use parking_lot::RwLock;
 use smallvec::SmallVec;
 use tokio::time::Instant;
-use waterline_protocol::log::GetLayout;
+use waterline_protocol::log::{GetLayout, ReadPosition};
 use waterline_protocol::page::{PageRequest, Read};
 use waterline_protocol::transport::{Call, Peer, Transport};
 use waterline_protocol::{ClusterConfig, LogClient, Role};
@@ -54,6 +54,7 @@ pub(crate) struct Router {
     log: Arc<LogClient>,
     servers: Vec<Server>,
     routes: RwLock<Routes>,
+    schema_lsn: AtomicU64,
     retry_timeout: Duration,
 }
 
@@ -68,6 +69,7 @@ impl Router {
             log,
             servers: servers.collect(),
             routes: RwLock::new(Routes { layout_lsn: Lsn::ZERO, shards: vec![Route::default(); SHARD_COUNT] }),
+            schema_lsn: AtomicU64::new(0),
             retry_timeout: Duration::from_millis(config.settings.retry_timeout_ms),
         }
     }
@@ -76,9 +78,20 @@ impl Router {
         self.routes.read().shards[shard.to_index()].epoch
     }
 
-    /// Returns once the routes reflect the layout record at `layout_lsn`.
-    pub async fn advance_layout(&self, layout_lsn: Lsn) -> Result<()> {
-        while self.routes.read().layout_lsn < layout_lsn {
+    /// Returns the last known schema change. A lock owner must apply it before it grants a lock, because the
+    /// transaction that creates a table fills it without locks.
+    pub fn get_schema_lsn(&self) -> Lsn {
+        Lsn(self.schema_lsn.load(Ordering::Relaxed))
+    }
+
+    pub fn observe_schema_change(&self, schema_lsn: Lsn) {
+        self.schema_lsn.fetch_max(schema_lsn.0, Ordering::Relaxed);
+    }
+
+    /// Returns once the routes are those of `position` or newer.
+    pub async fn advance_to(&self, position: &ReadPosition) -> Result<()> {
+        self.observe_schema_change(position.schema_lsn);
+        while self.routes.read().layout_lsn < position.layout_lsn {
             self.install_layout(&self.log.call_leader(&GetLayout).await?);
         }
         Ok(())

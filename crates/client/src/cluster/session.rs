@@ -67,7 +67,7 @@ impl Session {
     pub async fn send_heartbeats(self: Arc<Self>, router: Arc<Router>) {
         loop {
             let result = match self.log.call_leader(&SessionHeartbeat(self.get_id())).await {
-                Ok(position) => router.advance_layout(position.layout_lsn).await,
+                Ok(position) => router.advance_to(&position).await,
                 Err(error) if error.kind == ErrorKind::SessionFenced => {
                     tracing::warn!(%error, "opening a new session");
                     self.register().await

@@ -31,6 +31,9 @@ impl<S: Storage> Transaction<S> {
                 tables.retain(|table| table != dropped_table);
             }
         }
+        if self.serializable_reads.is_some() {
+            self.lock_written_keys(&tables).await?;
+        }
         let locks = self.build_lock_request(Vec::new(), WaitPolicy::Block);
         let writes = self.stream_intents(&mut tables).await?;
         let reads = self.serializable_reads.take().filter(|_| self.has_writes());

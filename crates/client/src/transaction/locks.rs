@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use waterline_protocol::page::{LockMode, LockTarget};
-use waterline_types::{Error, Lsn, Replaced, Result, RowVersion, TableId, error};
+use waterline_types::{Direction, Error, KeyRange, Lsn, Replaced, Result, RowVersion, TableId, error};
 
 use super::Transaction;
 use crate::request::{LockRequest, NUMBERS_PER_LOCK_REQUEST, Reply, Request, execute};
@@ -127,6 +127,34 @@ impl<S: Storage> Transaction<S> {
             }
         }
         Ok(rows)
+    }
+
+    /// Locks the keys that were written under another key's lock, such as index entries, so that they conflict with
+    /// the read ranges of other SERIALIZABLE transactions.
+    pub(super) async fn lock_written_keys(&mut self, tables: &[TableId]) -> Result<()> {
+        let mut targets = Vec::new();
+        for &table in tables {
+            let mut remaining_range = (!self.new_tables.contains(&table)).then_some(KeyRange::ALL);
+            while let Some(range) = remaining_range.take() {
+                for entry in self.writes.iter_range(table, &range, Direction::Forward) {
+                    let (key, history) = entry?;
+                    if targets.len() == MAX_PENDING_CHECKS {
+                        remaining_range = Some(KeyRange { start: key, ..KeyRange::ALL });
+                        break;
+                    }
+                    if !matches!(history[0].replaced, Replaced::Version(_)) {
+                        targets.push(LockTarget { table, key, mode: LockMode::NoKeyUpdate, returns_row: false });
+                    }
+                }
+                if targets.len() == MAX_PENDING_CHECKS {
+                    self.request_locks(std::mem::take(&mut targets), WaitPolicy::Block, false).await?;
+                }
+            }
+        }
+        if !targets.is_empty() {
+            self.request_locks(targets, WaitPolicy::Block, false).await?;
+        }
+        Ok(())
     }
 
     /// Waits for the writers of `table` to end, and blocks later ones until this transaction ends.
