@@ -1,0 +1,9 @@
+//! Tests of column files through the crate's public API.
+
+mod database;
+mod faults;
+mod histories;
+mod recording_store;
+mod requests;
+mod table_files;
+mod values;

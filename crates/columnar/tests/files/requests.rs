@@ -1,0 +1,84 @@
+//! What each kind of read fetches from the object store.
+
+use std::ops::Bound;
+
+use futures::TryStreamExt;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use waterline_columnar::{ColumnRange, Projection, Scalar, ScanOptions, WriterOptions};
+use waterline_types::{ColumnType, Direction, KeyRange, Lsn, Value};
+
+use crate::database::{Database, TABLE, encode_key, encode_row};
+
+const ROW_COUNT: i64 = 400_000;
+
+/// Returns one file of even ids, in four row groups.
+async fn create_database() -> Database {
+    let options = WriterOptions { row_group_row_count: 100_000, ..Default::default() };
+    let mut database = Database::new(&[ColumnType::Int64, ColumnType::Int64, ColumnType::Uuid], options);
+    let mut random = StdRng::seed_from_u64(0);
+    database.commit((0..ROW_COUNT).map(|index| {
+        let row =
+            encode_row(&[Value::Int(index), Value::Int(random.random()), Value::Bytes(&random.random::<[u8; 16]>())]);
+        (encode_key(2 * index), Some(row))
+    }));
+    database.fold().await;
+    database
+}
+
+/// Returns the number of requests since the last call, and the share of the data that they fetched.
+fn take_cost(database: &Database) -> (usize, f64) {
+    let reads = database.objects.take_reads();
+    let read_bytes: u64 = reads.iter().map(|(_, range)| range.end - range.start).sum();
+    (reads.len(), read_bytes as f64 / database.manifest.tables[&TABLE].get_data_bytes() as f64)
+}
+
+#[tokio::test]
+async fn point_read_fetches_one_page_of_each_column_once() {
+    let database = create_database().await;
+    let view = database.get_cold_view();
+    view.get_rows(TABLE, &[encode_key(0)]).await.unwrap();
+    take_cost(&database);
+    assert!(view.get_rows(TABLE, &[encode_key(100_000)]).await.unwrap()[0].is_some());
+    let (request_count, share) = take_cost(&database);
+    assert!(request_count <= 4 && share < 0.02, "{request_count} requests for {share} of the file");
+    assert!(view.get_rows(TABLE, &[encode_key(100_002)]).await.unwrap()[0].is_some());
+    assert!(!view.may_contain_key(TABLE, &encode_key(100_001)));
+    assert_eq!(take_cost(&database).0, 0);
+}
+
+#[tokio::test]
+async fn keys_outside_the_bounds_or_the_commit_limit_need_no_request() {
+    let database = create_database().await;
+    let view = database.get_cold_view();
+    assert!(!view.may_contain_key(TABLE, &encode_key(2 * ROW_COUNT)));
+    assert_eq!(view.get_versions(TABLE, &[encode_key(-1), encode_key(2 * ROW_COUNT)]).await, Ok(vec![None, None]));
+    assert_eq!(view.with_max_commit_lsn(Lsn::ZERO).get_rows(TABLE, &[encode_key(2)]).await, Ok(vec![None]));
+    assert_eq!(take_cost(&database).0, 0);
+}
+
+#[tokio::test]
+async fn scans_fetch_only_the_columns_and_row_groups_that_they_need() {
+    let database = create_database().await;
+    let run_scan = async |options| {
+        let batches = database.get_cold_view().plan_scan(TABLE, options).read_batches(0, &database.table);
+        batches.try_collect::<Vec<_>>().await.unwrap();
+        take_cost(&database).1
+    };
+    assert!(run_scan(ScanOptions { projection: Projection::Columns([1].into()), ..Default::default() }).await < 0.4);
+    let ranges = vec![ColumnRange { position: 0, lower: Bound::Unbounded, upper: Bound::Excluded(Scalar::Int(10)) }];
+    assert!(run_scan(ScanOptions { ranges, ..Default::default() }).await < 0.3);
+}
+
+#[tokio::test]
+async fn ordered_scan_reads_in_proportion_to_what_is_consumed() {
+    let database = create_database().await;
+    for direction in [Direction::Forward, Direction::Backward] {
+        let mut batches = database.get_cold_view().scan_rows(TABLE, KeyRange::ALL, direction, Projection::All);
+        batches.try_next().await.unwrap().unwrap();
+        assert!(take_cost(&database).1 < 0.02);
+        batches.try_concat().await.unwrap();
+        let (request_count, share) = take_cost(&database);
+        assert!(request_count < 80 && share < 1.2, "{request_count} requests for {share} of the file");
+    }
+}

@@ -1,0 +1,251 @@
+//! Values of every type come back exactly, and other Parquet readers see what Iceberg specifies.
+
+use std::ops::Bound;
+
+use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::compute::{cast, concat_batches};
+use arrow::datatypes::Int64Type;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::ObjectStoreExt;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use waterline_columnar::{
+    ColumnRange, DataFileWriter, FileId, FileName, Projection, Scalar, ScanOptions, WriterOptions, convert_rows,
+    get_arrow_schema,
+};
+use waterline_types::{Column, ColumnType, Direction, KeyRange, Lsn, Value};
+
+use crate::database::{Database, ROOT_URI, TABLE, encode_key, encode_row, scan_all_rows};
+
+const ALL_TYPES: [ColumnType; 17] = [
+    ColumnType::Boolean,
+    ColumnType::Int32,
+    ColumnType::Int64,
+    ColumnType::Float32,
+    ColumnType::Float64,
+    ColumnType::Decimal { precision: 1, scale: 0 },
+    ColumnType::Decimal { precision: 9, scale: 9 },
+    ColumnType::Decimal { precision: 18, scale: 2 },
+    ColumnType::Decimal { precision: 19, scale: 0 },
+    ColumnType::Decimal { precision: 38, scale: 10 },
+    ColumnType::Date,
+    ColumnType::Time,
+    ColumnType::Timestamp,
+    ColumnType::TimestampTz,
+    ColumnType::Uuid,
+    ColumnType::Text,
+    ColumnType::Binary,
+];
+
+/// The extremes of every type. Each is valid for some types and must be kept as exceptional by the others.
+fn list_extreme_values() -> Vec<Value<'static>> {
+    let float_bits = [f64::NAN, -f64::NAN, -0.0, f64::INFINITY, f64::MIN_POSITIVE].map(|value| value.to_bits() as i64);
+    let limits =
+        [1, 9, 999_999_999, 1 << 31, 0x7fc0_0001, u32::MAX.into(), 86_399_999_999, 10i64.pow(18) - 1, i64::MAX - 1];
+    let integers = limits.into_iter().flat_map(|limit| [limit, limit + 1, -limit, -limit - 1]);
+    let wide_integers =
+        [10i128.pow(19) - 1, 10i128.pow(38) - 1, i128::MAX].into_iter().flat_map(|limit| [limit, -limit]);
+    let strings: [&[u8]; 8] =
+        [b"", b"\0", "\u{10ffff}é".as_bytes(), b"\xff\xfe", &[0; 16], &[0xff; 16], &[b'z'; 100], &[0xff; 300]];
+    let values = integers.chain(float_bits).chain([0, i64::MIN, 0x7ff0_0000_0000_0001]).map(Value::Int);
+    let values = values.chain(wide_integers.map(Value::WideInt)).chain(strings.map(Value::Bytes));
+    values.chain([Value::Null, Value::Exceptional(b""), Value::Exceptional(b"-infinity")]).collect()
+}
+
+async fn load_rows(column_types: &[ColumnType], rows: &[Bytes], options: WriterOptions) -> Database {
+    let mut database = Database::new(column_types, options);
+    database.commit(rows.iter().zip(0..).map(|(row, id)| (encode_key(id), Some(row.clone()))));
+    database.fold().await;
+    database
+}
+
+async fn read_rows(database: &Database) -> Vec<Bytes> {
+    scan_all_rows(&database.get_cold_view()).await.unwrap().into_iter().map(|row| row.row).collect()
+}
+
+async fn read_batch(database: &Database, options: ScanOptions) -> RecordBatch {
+    let schema = get_arrow_schema(&database.table, &options.projection);
+    let batches = database.get_cold_view().plan_scan(TABLE, options).read_batches(0, &database.table);
+    concat_batches(&schema, &batches.try_collect::<Vec<_>>().await.unwrap()).unwrap()
+}
+
+/// Reads through the footer, as any Parquet reader does. Returns the field ids too.
+async fn read_as_parquet(database: &Database, name: FileName) -> (Vec<i32>, RecordBatch) {
+    let bytes = database.objects.get(&name.to_path()).await.unwrap().bytes().await.unwrap();
+    let builder = ParquetRecordBatchReaderBuilder::try_new(bytes).unwrap();
+    let field_ids = builder.parquet_schema().columns().iter().map(|c| c.self_type().get_basic_info().id()).collect();
+    (field_ids, builder.with_batch_size(1 << 20).build().unwrap().next().unwrap().unwrap())
+}
+
+#[tokio::test]
+async fn extreme_values_survive_folding_and_compaction() {
+    let values = list_extreme_values();
+    for seed in 0..40 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        // Few distinct values make the writer choose dictionaries.
+        let value_count = if seed % 2 == 0 { values.len() } else { 6 };
+        let choices: Vec<_> = values.choose_multiple(random, value_count).copied().collect();
+        let row_count = random.random_range(1..1500);
+        let rows: Vec<_> =
+            (0..row_count).map(|_| encode_row(&ALL_TYPES.map(|_| *choices.choose(random).unwrap()))).collect();
+        let page_row_count = *[3, 100, 4096].choose(random).unwrap();
+        let options = WriterOptions { page_row_count, row_group_row_count: 600, ..Default::default() };
+        let mut database = load_rows(&ALL_TYPES, &rows, options).await;
+        assert_eq!(read_rows(&database).await, rows, "seed {seed}");
+
+        database.compact(database.get_data_files()).await;
+        let keys: Vec<_> = (0..row_count).map(encode_key).collect();
+        let versions = database.get_cold_view().get_rows(TABLE, &keys).await.unwrap();
+        assert_eq!(versions.into_iter().map(|version| version.unwrap().row).collect::<Vec<_>>(), rows, "seed {seed}");
+
+        let expected = convert_rows(&database.table, &Projection::All, rows.iter().map(|row| &row[..])).unwrap();
+        assert_eq!(read_batch(&database, ScanOptions::default()).await, expected, "seed {seed}");
+        let (field_ids, batch) = read_as_parquet(&database, database.get_data_files()[0].info.name).await;
+        assert_eq!(field_ids, (1..=17).chain(1_000_000..1_000_003).collect::<Vec<_>>());
+        for (actual, expected) in batch.columns().iter().zip(expected.columns()) {
+            assert_eq!(&cast(actual, expected.data_type()).unwrap(), expected, "seed {seed}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn pruning_keeps_every_row_that_equals_the_bound() {
+    let values = list_extreme_values();
+    let options = WriterOptions { page_row_count: 1, row_group_row_count: 2, ..Default::default() };
+    for column_type in ALL_TYPES {
+        let table = Database::new(&[column_type], options).table;
+        let is_valid = |value: &&Value<'_>| {
+            convert_rows(&table, &Projection::All, [&encode_row(&[**value])[..]]).unwrap().column(0).is_valid(0)
+        };
+        let valid_values: Vec<_> = values.iter().filter(is_valid).collect();
+        assert!(valid_values.len() >= 2, "{column_type:?}");
+        let rows: Vec<_> = valid_values.iter().map(|&&value| encode_row(&[value])).collect();
+        let database = load_rows(&[column_type], &rows, options).await;
+        for (value, row) in valid_values.into_iter().zip(&rows) {
+            let bound = Bound::Included(match *value {
+                Value::Int(integer) => Scalar::Int(integer.into()),
+                Value::WideInt(integer) => Scalar::Int(integer),
+                Value::Bytes(bytes) => Scalar::Bytes(Bytes::copy_from_slice(bytes)),
+                _ => unreachable!(),
+            });
+            let ranges = vec![ColumnRange { position: 0, lower: bound.clone(), upper: bound }];
+            let scan = database.get_view().plan_scan(TABLE, ScanOptions { ranges, ..Default::default() });
+            let found = scan.read_rows(0).try_concat().await.unwrap();
+            assert!(found.iter().any(|found| found.row == row), "{value:?} as {column_type:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn infinite_timestamp_is_null_for_analytics_and_never_pruned() {
+    let rows = [encode_row(&[Value::Int(5)]), encode_row(&[Value::Exceptional(b"infinity")])];
+    let database = load_rows(&[ColumnType::TimestampTz], &rows, WriterOptions::default()).await;
+    let batch = read_batch(&database, ScanOptions::default()).await;
+    assert!(batch.column(0).is_valid(0) && batch.column(0).is_null(1));
+
+    let ranges = vec![ColumnRange { position: 0, lower: Bound::Excluded(Scalar::Int(100)), upper: Bound::Unbounded }];
+    let scan = database.get_view().plan_scan(TABLE, ScanOptions { ranges, ..Default::default() });
+    assert!(scan.read_rows(0).try_concat().await.unwrap().iter().any(|row| row.row == rows[1]));
+}
+
+#[tokio::test]
+async fn added_column_shows_its_default_on_old_rows_before_and_after_compaction() {
+    let mut database = load_rows(&[ColumnType::Int64], &[encode_row(&[Value::Int(1)])], WriterOptions::default()).await;
+    let missing_value = encode_row(&[Value::Int(42)]);
+    database.table.columns.push(Column { missing_value, ..Column::new("added", ColumnType::Int64) });
+    database.commit([
+        (encode_key(1), Some(encode_row(&[Value::Int(2)]))),
+        (encode_key(2), Some(encode_row(&[Value::Int(3), Value::Null]))),
+    ]);
+    database.fold().await;
+    for _ in 0..2 {
+        let bound = Bound::Included(Scalar::Int(42));
+        let ranges = vec![ColumnRange { position: 1, lower: bound.clone(), upper: bound }];
+        let options = ScanOptions { projection: Projection::Columns([1].into()), ranges, ..Default::default() };
+        let batch = read_batch(&database, options).await;
+        assert_eq!(batch.column(0).as_primitive::<Int64Type>().iter().collect::<Vec<_>>(), [Some(42), Some(42), None]);
+        database.compact(database.get_data_files()).await;
+    }
+}
+
+#[tokio::test]
+async fn projection_leaves_other_columns_null_and_may_be_empty() {
+    let row = encode_row(&[Value::Int(1), Value::Bytes(b"a"), Value::Int(3)]);
+    let database =
+        load_rows(&[ColumnType::Int64, ColumnType::Text, ColumnType::Int32], &[row], Default::default()).await;
+    let scan =
+        database.get_view().scan_rows(TABLE, KeyRange::ALL, Direction::Forward, Projection::Columns([2, 7].into()));
+    assert_eq!(scan.try_concat().await.unwrap()[0].row, encode_row(&[Value::Null, Value::Null, Value::Int(3)]));
+    let options = ScanOptions { projection: Projection::Columns([].into()), ..Default::default() };
+    assert_eq!(read_batch(&database, options).await.num_rows(), 1);
+}
+
+#[tokio::test]
+async fn table_without_columns_stores_keys() {
+    let database = load_rows(&[], &[Bytes::new(), Bytes::new()], WriterOptions::default()).await;
+    assert_eq!(read_rows(&database).await, [Bytes::new(), Bytes::new()]);
+    assert_eq!(
+        database.get_view().get_versions(TABLE, &[encode_key(1), encode_key(2)]).await,
+        Ok(vec![Some(Lsn(1)), None])
+    );
+}
+
+#[tokio::test]
+async fn column_names_never_collide_in_a_file() {
+    let mut database = Database::new(&[ColumnType::Int64; 6], WriterOptions::default());
+    for (column, name) in database.table.columns.iter_mut().zip(["_key", "a", "A", "_column_3", "a\"; b/../c", ""]) {
+        column.name = name.to_owned();
+    }
+    let row = encode_row(&[1, 2, 3, 4, 5, 6].map(Value::Int));
+    database.commit([(encode_key(0), Some(row.clone()))]);
+    database.fold().await;
+    assert_eq!(read_rows(&database).await, [row]);
+    let schema = read_as_parquet(&database, database.get_data_files()[0].info.name).await.1.schema();
+    let names: std::collections::BTreeSet<_> =
+        schema.fields().iter().map(|field| field.name().to_lowercase()).collect();
+    assert_eq!(names.len(), schema.fields().len());
+}
+
+/// The file is large enough for a multipart upload.
+#[tokio::test]
+async fn update_keeps_an_untouched_value_of_many_megabytes() {
+    let mut payload = vec![0; 40 << 20];
+    StdRng::seed_from_u64(0).fill(&mut payload[..]);
+    let rows = [0, 1].map(|amount| encode_row(&[Value::Int(amount), Value::Bytes(&payload)]));
+    let mut database = load_rows(&[ColumnType::Int64, ColumnType::Binary], &rows, WriterOptions::default()).await;
+    database.commit([(encode_key(0), Some(rows[1].clone()))]);
+    database.fold().await;
+    assert!(read_rows(&database).await == [rows[1].clone(), rows[1].clone()]);
+    assert!(database.get_view().get_rows(TABLE, &[encode_key(0)]).await.unwrap().remove(0).unwrap().row == rows[1]);
+}
+
+#[tokio::test]
+async fn delete_file_has_the_columns_that_iceberg_specifies() {
+    let mut database = load_rows(&[], &vec![Bytes::new(); 5], WriterOptions::default()).await;
+    database.commit([(encode_key(3), None), (encode_key(1), None)]);
+    database.fold().await;
+    let delete_file = database.manifest.tables[&TABLE].get_delete_files().values().next().unwrap().clone();
+    let (field_ids, batch) = read_as_parquet(&database, delete_file.info.name).await;
+    assert_eq!(field_ids[..2], [2_147_483_546, 2_147_483_545]);
+    let expected_path = format!("{ROOT_URI}/tables/100/data/{}.parquet", database.get_data_files()[0].get_id());
+    assert!(batch["file_path"].as_string::<i32>().iter().all(|path| path == Some(&expected_path)));
+    assert_eq!(batch["pos"].as_primitive::<Int64Type>().values()[..], [1, 3]);
+    let deletes = database.store.get_reader().read_deletes(&delete_file, None).await.unwrap();
+    assert_eq!(
+        deletes.iter().map(|delete| (delete.location.position, delete.lsn.0)).collect::<Vec<_>>(),
+        [(1, 2), (3, 2)]
+    );
+}
+
+#[tokio::test]
+async fn writer_refuses_unordered_keys() {
+    let database = Database::new(&[], WriterOptions::default());
+    let mut writer =
+        DataFileWriter::new(database.objects.clone(), &database.table, FileId::generate(), database.options);
+    assert_eq!(writer.append(b"b", Lsn(1), &[]).await, Ok(0));
+    assert!(writer.append(b"b", Lsn(2), &[]).await.is_err());
+    assert!(writer.append(b"a", Lsn(2), &[]).await.is_err());
+}
