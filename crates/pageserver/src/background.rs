@@ -1,6 +1,7 @@
 //! The tasks that run beside replay: flushing, merging, eviction, manifest loading and deadlock detection.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::task::{JoinSet, block_in_place};
@@ -69,16 +70,20 @@ async fn merge_layers(server: Arc<Server>) -> Result<()> {
     }
 }
 
+/// Replay announces manifests by number, which saves a LIST request. Heartbeats do so when replay is paused.
 async fn follow_manifests(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
-    let mut positions = node.log_position.subscribe();
-    while positions.changed().await.is_ok() {
-        let watermark = positions.borrow().watermark_lsn;
-        if watermark > server.cold.get_watermark() {
-            let error = server.cold.advance_watermark(watermark).await.err();
-            node.problems.lock().manifest = error.map(|error| format!("cannot load the manifest: {error}"));
+    loop {
+        sleep(POLL_INTERVAL).await;
+        let (number, watermark) =
+            (node.manifest_number.load(Ordering::Relaxed), node.log_position.borrow().watermark_lsn);
+        if number > server.cold.get_newest_view().get_manifest().number || watermark > server.cold.get_watermark() {
+            let error = server.cold.advance_manifest(number, watermark).await.err();
+            node.problems.lock().manifest = error.as_ref().map(|error| format!("cannot load the manifest: {error}"));
+            if error.is_some() {
+                sleep(FAILURE_RETRY_INTERVAL).await;
+            }
         }
     }
-    Ok(())
 }
 
 pub fn connect_to_peers(node: &Node) -> Vec<Peer<PageRequest>> {

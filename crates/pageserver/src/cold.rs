@@ -50,14 +50,12 @@ impl ColdReader {
         self.newest_view.read().get_lsn()
     }
 
-    /// Loads a manifest whose watermark is at least `watermark`, which has been published.
-    pub async fn advance_watermark(&self, watermark: Lsn) -> Result<()> {
+    /// Loads a manifest whose number and watermark are at least those given, which have been published.
+    pub async fn advance_manifest(&self, number: u64, watermark: Lsn) -> Result<()> {
+        self.column_store.advance_to_number(number).await?;
         self.column_store.advance_to(watermark).await?;
         let view = Arc::new(self.column_store.view_at(self.column_store.get_watermark()).await?);
-        let mut newest_view = self.newest_view.write();
-        if view.get_lsn() >= newest_view.get_lsn() {
-            *newest_view = view;
-        }
+        *self.newest_view.write() = view;
         Ok(())
     }
 
@@ -65,7 +63,7 @@ impl ColdReader {
     /// not exist. This is what keeps inserts from waiting for object storage.
     pub fn is_key_absent(&self, table: TableId, key: &[u8], horizon: Lsn, lsn: Lsn) -> bool {
         let view = self.newest_view.read();
-        view.get_lsn() <= lsn && !View::clone(&view).with_max_commit_lsn(horizon).may_contain_key(table, key)
+        view.get_lsn() <= lsn && !view.with_max_commit_lsn(horizon).may_contain_key(table, key)
     }
 
     pub async fn read_rows(&self, read: &ColdRead) -> Result<Vec<Option<RowVersion>>> {

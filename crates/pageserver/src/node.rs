@@ -1,6 +1,6 @@
 //! The page-server process: start from the manifest, follow the log, and report to its leader.
 
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -64,6 +64,8 @@ pub struct Node {
     server: OnceLock<Arc<Server>>,
     /// The leader's position at the last heartbeat. It brings the watermark even while replay is paused.
     pub log_position: watch::Sender<ReadPosition>,
+    /// The newest manifest that a replayed record has announced.
+    pub manifest_number: AtomicU64,
     pub problems: Mutex<Problems>,
     /// The shards whose busy tables are loaded, so that they can be owned.
     pub warm_shards: Mutex<ShardSet>,
@@ -79,6 +81,7 @@ async fn serve_node(context: NodeContext) -> Result<()> {
         transport,
         server: OnceLock::new(),
         log_position: watch::Sender::default(),
+        manifest_number: AtomicU64::new(0),
         problems: Mutex::default(),
         warm_shards: Mutex::default(),
     });
@@ -156,6 +159,7 @@ impl Node {
                 tokio::time::sleep(STALL_POLL_INTERVAL).await;
             }
             replayer.apply_batch(&batch).await;
+            self.manifest_number.store(replayer.control.watermark.manifest_number, Ordering::Relaxed);
             let position = *self.log_position.borrow();
             replayer.serve_joined_shards(&position);
             if batch.through_lsn >= catch_up_lsn.min(batch.committed_lsn) {

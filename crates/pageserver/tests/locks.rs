@@ -1,0 +1,282 @@
+//! Scenarios and a seeded model check for the lock table.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use waterline_pageserver::locks::{DeadlockDetector, LockLimits, LockTable};
+use waterline_protocol::page::LockMode::{self, KeyShare, NoKeyUpdate, Share, Update};
+use waterline_protocol::page::{Lock, LockTarget, Release, ValidateReads};
+use waterline_types::{
+    Epoch, ErrorKind, KeyBuilder, KeyRange, Lsn, SHARD_COUNT, SessionId, ShardId, ShardSet, SortOrder, TableId,
+    TransactionId,
+};
+
+const SESSION: SessionId = SessionId(1);
+const TABLE: TableId = TableId(100);
+const MODES: [LockMode; 4] = [KeyShare, Share, NoKeyUpdate, Update];
+const GRANTED: Option<Outcome> = Some(Ok(()));
+
+type Outcome = Result<(), ErrorKind>;
+
+fn build_key(id: i64) -> Bytes {
+    KeyBuilder::new().push_int(id, SortOrder::ASCENDING).to_bytes()
+}
+
+fn get_transaction(slot: u32) -> TransactionId {
+    TransactionId { session: SESSION, slot, sequence: 1 }
+}
+
+fn build_request(slot: u32, request_number: u32, ids: impl IntoIterator<Item = i64>, mode: LockMode) -> Lock {
+    let targets = ids.into_iter().map(|id| LockTarget { table: TABLE, key: build_key(id), mode, returns_row: true });
+    let transaction = get_transaction(slot);
+    Lock { transaction, request_number, targets: targets.collect(), is_waiting: true, min_lsn: Lsn::ZERO }
+}
+
+fn build_range_request(slot: u32, start: i64, end: i64) -> ValidateReads {
+    let ranges = vec![(TABLE, KeyRange { start: build_key(start), end: build_key(end) })];
+    let transaction = get_transaction(slot);
+    ValidateReads { transaction, request_number: 1, shards: ShardSet::ALL, ranges, snapshot_lsn: Lsn::ZERO }
+}
+
+struct Owner(LockTable<()>);
+
+impl Owner {
+    fn with_limits(escalation_row_count: usize, max_key_hash_count: usize) -> Self {
+        let mut table = LockTable::new(LockLimits { escalation_row_count, max_key_hash_count });
+        table.open_session(SESSION);
+        table.set_epochs(vec![Some(Epoch(2)); SHARD_COUNT]);
+        Self(table)
+    }
+
+    fn new() -> Self {
+        Self::with_limits(100, 1000)
+    }
+
+    fn send_request(&mut self, request: Lock) -> Option<Outcome> {
+        Some(self.0.acquire_locks(request, ())?.result.map(drop).map_err(|error| error.kind))
+    }
+
+    fn lock_row(&mut self, slot: u32, request_number: u32, id: i64, mode: LockMode) -> Option<Outcome> {
+        self.send_request(build_request(slot, request_number, [id], mode))
+    }
+
+    fn take_outcomes(&mut self) -> Vec<(u32, Outcome)> {
+        let completions = self.0.take_completions().into_iter();
+        completions
+            .map(|done| (done.request.transaction.slot, done.result.map(drop).map_err(|error| error.kind)))
+            .collect()
+    }
+
+    fn commit_transaction(&mut self, slot: u32) -> Vec<(u32, Outcome)> {
+        self.0.apply_outcome(get_transaction(slot));
+        self.take_outcomes()
+    }
+
+    fn release_requests(&mut self, slot: u32, first: u32, last: u32) -> Vec<(u32, Outcome)> {
+        self.0.release_locks(&Release { transaction: get_transaction(slot), request_numbers: Some(first..=last) });
+        self.take_outcomes()
+    }
+}
+
+#[test]
+fn modes_conflict_as_in_postgresql() {
+    let expected_rows = ["...X", "..XX", ".XXX", "XXXX"];
+    for (held_mode, expected_row) in MODES.into_iter().zip(expected_rows) {
+        for (mode, expected) in MODES.into_iter().zip(expected_row.chars()) {
+            let mut owner = Owner::new();
+            owner.lock_row(1, 1, 5, held_mode);
+            let outcome = owner.send_request(Lock { is_waiting: false, ..build_request(2, 1, [5], mode) });
+            assert_eq!(outcome, if expected == 'X' { Some(Err(ErrorKind::LockNotAvailable)) } else { GRANTED });
+        }
+    }
+}
+
+#[test]
+fn waiters_are_granted_in_arrival_order_and_a_retry_keeps_its_position() {
+    let mut owner = Owner::new();
+    assert_eq!(owner.lock_row(1, 1, 5, Update), GRANTED);
+    for (slot, mode) in [(2, Update), (3, Share), (4, Share)] {
+        assert_eq!(owner.lock_row(slot, 1, 5, mode), None);
+    }
+    assert_eq!(owner.lock_row(2, 1, 5, Update), Some(Err(ErrorKind::Unavailable)));
+    assert_eq!(owner.commit_transaction(1), [(2, Ok(()))]);
+    assert_eq!(owner.commit_transaction(2), [(3, Ok(())), (4, Ok(()))]);
+}
+
+#[test]
+fn rollback_to_a_savepoint_restores_the_earlier_mode() {
+    let mut owner = Owner::new();
+    owner.lock_row(1, 1, 5, Share);
+    owner.lock_row(1, 2, 5, Update);
+    owner.lock_row(2, 1, 5, Update);
+    owner.lock_row(3, 1, 5, Share);
+    assert_eq!(owner.release_requests(1, 2, 2), [(3, Ok(()))]);
+    assert_eq!(owner.release_requests(2, 1, 1), [(2, Err(ErrorKind::Canceled))]);
+}
+
+#[test]
+fn late_requests_are_rejected() {
+    let mut owner = Owner::new();
+    owner.commit_transaction(1);
+    assert_eq!(owner.lock_row(1, 1, 5, Update), Some(Err(ErrorKind::Canceled)));
+    owner.release_requests(2, 1, 3);
+    assert_eq!(owner.lock_row(2, 3, 5, Update), Some(Err(ErrorKind::Canceled)));
+    assert_eq!(owner.lock_row(2, 4, 5, Update), GRANTED);
+    owner.0.fence_session(SESSION);
+    assert_eq!(owner.lock_row(3, 1, 5, Update), Some(Err(ErrorKind::SessionFenced)));
+    assert_eq!(owner.0.get_row_lock_count(), 0);
+}
+
+#[test]
+fn submitted_transaction_keeps_its_locks_when_its_successor_gives_up() {
+    let mut owner = Owner::new();
+    owner.lock_row(1, 1, 5, Update);
+    let successor = TransactionId { sequence: 2, ..get_transaction(1) };
+    owner.0.release_locks(&Release { transaction: successor, request_numbers: None });
+    assert_eq!(owner.lock_row(2, 1, 5, Update), None);
+    assert_eq!(owner.commit_transaction(1), [(2, Ok(()))]);
+}
+
+#[test]
+fn deposed_owner_grants_nothing() {
+    let mut owner = Owner::new();
+    owner.lock_row(1, 1, 5, Update);
+    owner.lock_row(2, 1, 5, Update);
+    let mut epochs = vec![Some(Epoch(2)); SHARD_COUNT];
+    epochs[ShardId::for_key(&build_key(5)).to_index()] = None;
+    owner.0.set_epochs(epochs);
+    assert_eq!(owner.take_outcomes(), [(2, Err(ErrorKind::WrongNode))]);
+    assert_eq!(owner.lock_row(1, 2, 5, Update), Some(Err(ErrorKind::WrongNode)));
+    assert_eq!(owner.0.get_row_lock_count(), 0);
+}
+
+#[test]
+fn escalated_locks_are_exact_until_the_hash_limit() {
+    let mut owner = Owner::new();
+    assert_eq!(owner.send_request(build_request(1, 1, (0..500).map(|id| 2 * id), Update)), GRANTED);
+    assert_eq!(owner.0.get_row_lock_count(), 0);
+    assert_eq!(owner.lock_row(2, 1, 3, Update), GRANTED);
+    assert_eq!(owner.lock_row(3, 1, 4, KeyShare), None);
+
+    assert_eq!(owner.send_request(build_request(1, 2, (500..2000).map(|id| 2 * id), Update)), GRANTED);
+    assert_eq!(owner.lock_row(4, 1, 5, Update), None);
+    assert_eq!(owner.lock_row(5, 1, 4001, Update), GRANTED);
+    assert_eq!(owner.lock_row(2, 2, 3, Update), GRANTED);
+    assert_eq!(owner.lock_row(1, 3, 3, Update), None);
+    assert_eq!(owner.commit_transaction(2), [(1, Ok(()))]);
+    assert_eq!(owner.commit_transaction(1), [(3, Ok(())), (4, Ok(()))]);
+}
+
+#[test]
+fn read_ranges_exclude_writers_in_both_orders() {
+    let mut owner = Owner::new();
+    owner.lock_row(1, 1, 5, NoKeyUpdate);
+    let error = owner.0.lock_read_ranges(&build_range_request(2, 0, 10)).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::SerializationFailure);
+    owner.0.lock_read_ranges(&build_range_request(3, 6, 10)).unwrap();
+    assert_eq!(owner.lock_row(4, 1, 7, Share), GRANTED);
+    assert_eq!(owner.lock_row(5, 1, 8, Update), None);
+    assert_eq!(owner.commit_transaction(3), [(5, Ok(()))]);
+}
+
+#[test]
+fn writer_exclusion_lets_current_writers_finish_and_queues_new_ones() {
+    let (mut owner, request) = (Owner::new(), build_range_request(2, 0, 10));
+    owner.lock_row(1, 1, 5, Update);
+    assert_eq!(owner.0.poll_writer_exclusion(&request), Ok(None));
+    assert_eq!(owner.lock_row(1, 2, 6, Update), GRANTED);
+    assert_eq!(owner.lock_row(3, 1, 5, Update), None);
+    assert_eq!(owner.commit_transaction(1), []);
+    assert!(owner.0.poll_writer_exclusion(&request).unwrap().is_some());
+    assert_eq!(owner.commit_transaction(2), [(3, Ok(()))]);
+}
+
+#[test]
+fn deadlock_across_servers_has_one_victim_after_two_collections() {
+    let (mut first, mut second) = (Owner::new(), Owner::new());
+    first.lock_row(1, 1, 5, Update);
+    second.lock_row(2, 1, 6, Update);
+    second.lock_row(1, 2, 6, Update);
+    first.lock_row(2, 2, 5, Update);
+    first.lock_row(3, 1, 5, Update);
+    let edges = [first.0.list_wait_edges(), second.0.list_wait_edges()].concat();
+    let mut detector = DeadlockDetector::default();
+    assert_eq!(detector.find_victims(edges.clone()), []);
+    for victim in detector.find_victims(edges) {
+        first.0.fail_deadlock_victim(&victim);
+        second.0.fail_deadlock_victim(&victim);
+    }
+    assert_eq!((first.take_outcomes(), second.take_outcomes()), (vec![(2, Err(ErrorKind::Deadlock))], vec![]));
+}
+
+#[derive(Default)]
+struct Client {
+    sequence: u64,
+    request_count: u32,
+    pending_request: Option<Lock>,
+    granted_requests: Vec<Lock>,
+}
+
+fn check_mutual_exclusion(clients: &[Client]) {
+    let mut holders = BTreeMap::<&Bytes, Vec<(usize, LockMode)>>::new();
+    for (slot, client) in clients.iter().enumerate() {
+        for target in client.granted_requests.iter().flat_map(|request| &request.targets) {
+            let holders = holders.entry(&target.key).or_default();
+            assert!(holders.iter().all(|&(other, mode)| other == slot || !mode.conflicts_with(target.mode)));
+            holders.push((slot, target.mode));
+        }
+    }
+}
+
+#[test]
+fn random_histories_keep_mutual_exclusion_and_lose_no_waiter() {
+    for seed in 0..200 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut owner = Owner::with_limits(random.random_range(2..12), random.random_range(0..12));
+        let mut clients: Vec<Client> = (0..6).map(|_| Client::default()).collect();
+        for _ in 0..1000 {
+            let slot = random.random_range(0..clients.len());
+            let client = &mut clients[slot];
+            let transaction = TransactionId { sequence: client.sequence, ..get_transaction(slot as u32) };
+            let mut completions = Vec::new();
+            match random.random_range(0..10) {
+                0 => {
+                    owner.0.apply_outcome(transaction);
+                    *client = Client { sequence: client.sequence + 1, ..Client::default() };
+                }
+                1 if client.request_count > 0 => {
+                    let first = random.random_range(1..=client.request_count);
+                    owner
+                        .0
+                        .release_locks(&Release { transaction, request_numbers: Some(first..=client.request_count) });
+                    client.granted_requests.retain(|request| request.request_number < first);
+                    client.pending_request = None;
+                }
+                _ if client.pending_request.is_none() => {
+                    client.request_count += 1;
+                    let ids: Vec<i64> = (0..random.random_range(1..4)).map(|_| random.random_range(0..20)).collect();
+                    let request = build_request(0, client.request_count, ids, *MODES.choose(&mut random).unwrap());
+                    let request = client.pending_request.insert(Lock { transaction, ..request });
+                    completions.extend(owner.0.acquire_locks(request.clone(), ()));
+                }
+                _ => {}
+            }
+            completions.extend(owner.0.take_completions());
+            for completion in completions.into_iter().filter(|completion| completion.result.is_ok()) {
+                let client = &mut clients[completion.request.transaction.slot as usize];
+                client.granted_requests.push(client.pending_request.take().unwrap());
+            }
+            check_mutual_exclusion(&clients);
+            let edges = owner.0.list_wait_edges();
+            for request in clients.iter().filter_map(|client| client.pending_request.as_ref()) {
+                assert!(
+                    edges.iter().any(|edge| edge.waiter == request.transaction),
+                    "seed {seed}: nothing blocks {request:?}"
+                );
+            }
+        }
+    }
+}
