@@ -73,7 +73,7 @@ pub struct FileReader(Arc<Shared>);
 struct Shared {
     store: Arc<dyn ObjectStore>,
     request_permits: Semaphore,
-    /// Directories, page indexes and key filters. They have their own budget so that pages cannot evict them.
+    /// Directories, page indexes, filters and key pages. They have their own budget so that pages cannot evict them.
     index_cache: EntryCache,
     /// Decoded pages and small files.
     page_cache: EntryCache,
@@ -155,9 +155,19 @@ impl FileReader {
         Some(index)
     }
 
-    pub(super) fn get_cached_key_filter(&self, file: &FileInfo, extent: Extent) -> Option<Bytes> {
-        let CacheEntry::Bytes(filter) = self.get_cached_section(file, extent)? else { return None };
-        Some(filter)
+    /// Returns a key filter, or a key page that [`Self::prefetch_key_pages`] has fetched.
+    pub(super) fn get_cached_extent(&self, file: &FileInfo, extent: Extent) -> Option<Bytes> {
+        let CacheEntry::Bytes(bytes) = self.get_cached_section(file, extent)? else { return None };
+        Some(bytes)
+    }
+
+    /// Keeps key pages, still compressed, with the indexes. Dense keys take less space that way than a filter.
+    pub(super) async fn prefetch_key_pages(&self, file: &FileInfo, mut extents: Vec<Extent>) -> Result<()> {
+        extents.retain(|&extent| self.get_cached_section(file, extent).is_none());
+        for (extent, bytes) in extents.iter().zip(self.fetch_extents(file, &extents).await?) {
+            self.0.index_cache.insert((file.name.id, extent.offset), CacheEntry::Bytes(Bytes::copy_from_slice(&bytes)));
+        }
+        Ok(())
     }
 
     fn get_cached_section(&self, file: &FileInfo, extent: Extent) -> Option<CacheEntry> {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::array::AsArray;
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use waterline_types::{KeyRange, Lsn, Result, RowVersion, TableId, Value};
 
 use super::View;
@@ -42,12 +42,22 @@ struct Match {
     row: Bytes,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    /// The keys are expected to exist.
+    Rows,
+    /// The keys are expected to exist, and only their LSNs are read.
+    Locations,
+    /// The keys are expected to be absent, as when they are about to be inserted.
+    Existence,
+}
+
 #[derive(Clone, Copy)]
 struct Search<'a> {
     view: &'a View,
-    needs_rows: bool,
-    /// Whether to fetch a filter that is not cached. That costs a round trip when the key is present.
-    fetches_filters: bool,
+    purpose: Purpose,
+    /// If so, a filter is worth a round trip, and values are not fetched before the key is found.
+    expects_absence: bool,
 }
 
 type ProbesByFile<'a> = foldhash::HashMap<FileId, (&'a DataFile, Vec<Probe<'a>>)>;
@@ -57,54 +67,30 @@ type Matches = Vec<(usize, Match)>;
 impl View {
     /// Returns the visible version of each key.
     pub async fn get_rows(&self, table: TableId, keys: &[Bytes]) -> Result<Vec<Option<RowVersion>>> {
-        let matches = self.find_matches(table, keys.iter().map(|key| (key, None)).collect(), true).await?;
+        let matches = self.find_matches(table, keys.iter().map(|key| (key, None)).collect(), Purpose::Rows).await?;
         Ok(matches.into_iter().map(|found| found.map(|Match { lsn, row, .. }| RowVersion { lsn, row })).collect())
     }
 
     /// Returns the LSN of the visible version of each key, without reading the rows.
     pub async fn get_versions(&self, table: TableId, keys: &[Bytes]) -> Result<Vec<Option<Lsn>>> {
-        let matches = self.find_matches(table, keys.iter().map(|key| (key, None)).collect(), false).await?;
+        let matches =
+            self.find_matches(table, keys.iter().map(|key| (key, None)).collect(), Purpose::Existence).await?;
         Ok(matches.into_iter().map(|found| Some(found?.lsn)).collect())
     }
 
     /// Returns the location of the visible version of each key. A key that comes with an LSN matches only that
     /// version, which the caller must know to be visible: its deletes are not read.
     pub async fn locate_rows(&self, table: TableId, keys: &[(Bytes, Option<Lsn>)]) -> Result<Vec<Option<RowLocation>>> {
-        let matches = self.find_matches(table, keys.iter().map(|(key, lsn)| (key, *lsn)).collect(), false).await?;
+        let matches =
+            self.find_matches(table, keys.iter().map(|(key, lsn)| (key, *lsn)).collect(), Purpose::Locations).await?;
         Ok(matches.into_iter().map(|found| Some(found?.location)).collect())
-    }
-
-    /// Returns false if key bounds and cached filters and pages show that `key` has no visible version. Does no I/O.
-    pub fn may_contain_key(&self, table: TableId, key: &[u8]) -> bool {
-        let Some(files) = self.get_table_files(table) else { return false };
-        let mut is_possible = self.iter_history_files(table).any(|file| file.min_key <= key && file.max_key >= key);
-        files.visit_files_containing(key, |file| {
-            is_possible = is_possible || self.needs_file(file) && self.check_cached_file(file, key).unwrap_or(true);
-        });
-        is_possible
-    }
-
-    /// Returns whether `file` may contain `key`, or `None` if the cache does not tell.
-    fn check_cached_file(&self, file: &DataFile, key: &[u8]) -> Option<bool> {
-        let (reader, file) = (self.get_reader(), &file.info);
-        let directory = reader.get_cached_directory(file)?;
-        let Some(group) = directory.find_row_group(key).map(|index| &directory.row_groups[index]) else {
-            return Some(false);
-        };
-        let filter = group.key_filter.and_then(|extent| reader.get_cached_key_filter(file, extent));
-        if filter.is_some_and(|filter| !may_contain_key(&filter, key)) {
-            return Some(false);
-        }
-        let index = reader.get_cached_page_index(file, group.page_index)?;
-        let page = index.columns[directory.get_column_index(HiddenColumn::Key)].pages[index.find_key_page(key)];
-        Some(find_key(reader.get_cached_page(file, page.extent)?.as_binary_view(), key).is_some())
     }
 
     async fn find_matches(
         &self,
         table: TableId,
         keys: Vec<(&Bytes, Option<Lsn>)>,
-        needs_rows: bool,
+        purpose: Purpose,
     ) -> Result<Vec<Option<Match>>> {
         let mut matches = vec![None; keys.len()];
         let Some(files) = self.get_table_files(table) else { return Ok(matches) };
@@ -124,9 +110,11 @@ impl View {
                 round.entry(file.get_id()).or_insert((file, Vec::new())).1.push(Probe { index, key, known_lsn });
             }
         }
-        let search = Search { view: self, needs_rows, fetches_filters: true };
+        let search = Search { view: self, purpose, expects_absence: true };
         search.search_files(smaller_files, &mut matches).await?;
-        Search { fetches_filters: !needs_rows, ..search }.search_files(largest_files, &mut matches).await?;
+        Search { expects_absence: purpose == Purpose::Existence, ..search }
+            .search_files(largest_files, &mut matches)
+            .await?;
         if self.iter_history_files(table).next().is_some() {
             let unmatched = matches.iter_mut().zip(&keys).filter(|(found, _)| found.is_none());
             let searches: Vec<_> = unmatched.map(|(found, key)| self.search_history(table, key.0, found)).collect();
@@ -175,11 +163,8 @@ impl Search<'_> {
     ) -> Result<Matches> {
         let reader = self.view.get_reader();
         if let Some(extent) = directory.row_groups[group_index].key_filter {
-            let is_present = !self.needs_rows && probes.iter().all(|probe| probe.known_lsn.is_some());
-            let filter = match reader.get_cached_key_filter(&file.info, extent) {
-                None if self.fetches_filters && !(is_present && extent.length > 64 << 10) => {
-                    Some(reader.load_key_filter(&file.info, extent).await?)
-                }
+            let filter = match reader.get_cached_extent(&file.info, extent) {
+                None if self.expects_absence => Some(reader.load_key_filter(&file.info, extent).await?),
                 cached_filter => cached_filter,
             };
             probes.retain(|probe| filter.as_ref().is_none_or(|filter| may_contain_key(filter, probe.key)));
@@ -204,18 +189,20 @@ impl Search<'_> {
     ) -> Result<Matches> {
         let lsn_column = group.directory.get_column_index(HiddenColumn::Lsn);
         let columns: Vec<_> =
-            if self.needs_rows { 0..group.directory.columns.len() } else { lsn_column..lsn_column + 1 }.collect();
+            if self.purpose == Purpose::Rows { 0..group.directory.columns.len() } else { lsn_column..lsn_column + 1 }
+                .collect();
         let key_pages: Vec<_> = probes_by_page.iter().map(|entry| entry.0).collect();
         let unknown_ranges: Vec<_> = probes_by_page
             .iter()
             .filter(|(_, probes)| probes.iter().any(|probe| probe.known_lsn.is_none()))
             .map(|&(page, _)| group.to_positions(&group.get_key_page_rows(page..page + 1)))
             .collect();
-        let (mut pages, deleted_positions) = try_join(
-            group.load_key_pages(&key_pages, &columns),
-            self.view.read_deleted_positions(group.file.name, &unknown_ranges),
-        )
-        .await?;
+        let read_deletes = || self.view.read_deleted_positions(group.file.name, &unknown_ranges);
+        let (mut pages, deleted_positions) = if self.expects_absence {
+            (group.load_key_pages(&key_pages, &[]).await?, None)
+        } else {
+            try_join(group.load_key_pages(&key_pages, &columns), read_deletes().map_ok(Some)).await?
+        };
 
         let first_position = group.get_row_group().first_position;
         let mut hits = Vec::new();
@@ -224,6 +211,13 @@ impl Search<'_> {
             let (keys, first_row) = (pages[&id].as_binary_view(), group.get_page(id).first_row as usize);
             hits.extend(probes.iter().filter_map(|probe| Some((probe, first_row + find_key(keys, probe.key)?))));
         }
+        if hits.is_empty() {
+            return Ok(Vec::new());
+        }
+        let deleted_positions = match deleted_positions {
+            Some(positions) => positions,
+            None => read_deletes().await?,
+        };
         hits.retain(|&(_, row)| deleted_positions.binary_search(&(first_position + row as u64)).is_err());
         let needed: Vec<_> = hits.iter().flat_map(|&(_, row)| group.iter_pages(&columns, row..row + 1)).collect();
         group.load_pages(needed, &mut pages).await?;
@@ -236,7 +230,7 @@ impl Search<'_> {
             let lsn = Lsn(lsn as u64);
             if lsn <= self.view.get_lsn() && probe.known_lsn.is_none_or(|known_lsn| known_lsn == lsn) {
                 let location = RowLocation { file: group.file.name.id, position: first_position + row as u64 };
-                let row = if self.needs_rows { build_row(group, &pages, row)? } else { Bytes::new() };
+                let row = if self.purpose == Purpose::Rows { build_row(group, &pages, row)? } else { Bytes::new() };
                 matches.push((probe.index, Match { lsn, location, row }));
             }
         }

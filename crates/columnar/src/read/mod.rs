@@ -4,6 +4,7 @@ mod block;
 mod decode;
 mod deletes;
 mod file_reader;
+mod insert_checks;
 mod lookup;
 mod ordered_scan;
 mod row_group;

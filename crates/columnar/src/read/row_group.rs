@@ -104,11 +104,16 @@ impl RowGroupReader {
     pub async fn load_pages(&self, needed: impl IntoIterator<Item = PageId>, pages: &mut DecodedPages) -> Result<()> {
         let mut missing = BTreeSet::new();
         for id in needed {
-            if !pages.contains_key(&id) && !missing.contains(&id) {
-                match self.reader.get_cached_page(&self.file, self.get_page(id).extent) {
-                    Some(array) => drop(pages.insert(id, array)),
-                    None => drop(missing.insert(id)),
-                }
+            if pages.contains_key(&id) || missing.contains(&id) {
+                continue;
+            }
+            let extent = self.get_page(id).extent;
+            if let Some(array) = self.reader.get_cached_page(&self.file, extent) {
+                pages.insert(id, array);
+            } else if let Some(bytes) = self.reader.get_cached_extent(&self.file, extent) {
+                pages.insert(id, self.decode_page(id, bytes)?);
+            } else {
+                missing.insert(id);
             }
         }
         if missing.is_empty() {
@@ -118,16 +123,20 @@ impl RowGroupReader {
         let extents: Vec<_> = missing.iter().map(|&id| self.get_page(id).extent).collect();
         let buffers = Box::pin(self.reader.fetch_extents(&self.file, &extents)).await?;
         for (id, bytes) in missing.into_iter().zip(buffers) {
-            let page = self.get_page(id);
-            let row_count = page.row_count as usize;
-            let mut decoder = self.create_decoder(id.0, &[bytes], 0..row_count, row_count)?;
-            let mut array = decoder.decode_array(row_count).map_err(|cause| self.convert_error(cause))?;
-            drop(decoder);
-            array.shrink_to_fit();
-            self.reader.insert_page(&self.file, page.extent, array.clone());
-            pages.insert(id, array);
+            pages.insert(id, self.decode_page(id, bytes)?);
         }
         Ok(())
+    }
+
+    /// Also adds the result to the cache.
+    fn decode_page(&self, id: PageId, bytes: Bytes) -> Result<ArrayRef> {
+        let page = self.get_page(id);
+        let row_count = page.row_count as usize;
+        let decoded = self.create_decoder(id.0, &[bytes], 0..row_count, row_count)?.decode_array(row_count);
+        let mut array = decoded.map_err(|cause| self.convert_error(cause))?;
+        array.shrink_to_fit();
+        self.reader.insert_page(&self.file, page.extent, array.clone());
+        Ok(array)
     }
 
     /// Returns `rows` of `column` from `pages`, which must hold them.

@@ -82,3 +82,17 @@ async fn ordered_scan_reads_in_proportion_to_what_is_consumed() {
         assert!(request_count < 80 && share < 1.2, "{request_count} requests for {share} of the file");
     }
 }
+
+#[tokio::test]
+async fn inserts_into_gaps_need_no_request_after_a_prefetch() {
+    let mut database = create_database().await;
+    database.commit([(encode_key(10), None), (encode_key(2 * ROW_COUNT - 2), Some(encode_row(&[])))]);
+    database.fold().await;
+    database.get_view().prefetch_greatest_keys(TABLE).await.unwrap();
+    database.store.drop_caches();
+    take_cost(&database);
+    let keys: Vec<_> = (0..ROW_COUNT).map(|index| encode_key(2 * index + 1)).collect();
+    assert!(database.get_view().get_versions(TABLE, &keys).await.unwrap().iter().all(Option::is_none));
+    database.get_view().prefetch_greatest_keys(TABLE).await.unwrap();
+    assert_eq!(take_cost(&database).0, 0);
+}

@@ -1,0 +1,85 @@
+//! Shows that a key is absent without a request, so that inserts do not wait for the object store.
+
+use arrow::array::AsArray;
+use futures::future::try_join_all;
+use waterline_types::{Direction, KeyRange, Result, TableId};
+
+use super::View;
+use super::row_group::{RowGroupReader, find_key};
+use crate::DataFile;
+use crate::format::key_filter::may_contain_key;
+use crate::format::schema::HiddenColumn;
+
+/// Sequences hand out cached blocks, so a new key can be this far below the greatest one.
+const PREFETCH_ROW_COUNT: u64 = 2 << 20;
+const MAX_PREFETCH_FILE_COUNT: usize = 64;
+/// For a row group with larger key pages only the filter is prefetched.
+const MAX_PREFETCH_KEY_BYTES: u64 = 2 << 20;
+
+impl View {
+    /// Returns false if key bounds and cached filters and pages show that `key` has no visible version. Does no I/O.
+    pub fn may_contain_key(&self, table: TableId, key: &[u8]) -> bool {
+        let Some(files) = self.get_table_files(table) else { return false };
+        let mut is_possible = self.iter_history_files(table).any(|file| file.min_key <= key && file.max_key >= key);
+        files.visit_files_containing(key, |file| {
+            is_possible = is_possible || self.needs_file(file) && self.check_cached_file(file, key).unwrap_or(true);
+        });
+        is_possible
+    }
+
+    /// Returns whether `file` may contain `key`, or `None` if the cache does not tell.
+    fn check_cached_file(&self, file: &DataFile, key: &[u8]) -> Option<bool> {
+        let (reader, file) = (self.get_reader(), &file.info);
+        let directory = reader.get_cached_directory(file)?;
+        let Some(group) = directory.find_row_group(key).map(|index| &directory.row_groups[index]) else {
+            return Some(false);
+        };
+        let filter = group.key_filter.and_then(|extent| reader.get_cached_extent(file, extent));
+        if filter.is_some_and(|filter| !may_contain_key(&filter, key)) {
+            return Some(false);
+        }
+        let index = reader.get_cached_page_index(file, group.page_index)?;
+        let page = index.columns[directory.get_column_index(HiddenColumn::Key)].pages[index.find_key_page(key)];
+        Some(find_key(reader.get_cached_page(file, page.extent)?.as_binary_view(), key).is_some())
+    }
+
+    /// Caches the filters and key pages that cover the greatest keys of `table`. Afterwards
+    /// [`get_versions`](Self::get_versions) needs no request for an absent key among them. Cheap if they are cached.
+    pub async fn prefetch_greatest_keys(&self, table: TableId) -> Result<()> {
+        let Some(files) = self.get_table_files(table) else { return Ok(()) };
+        let files =
+            files.iter_overlapping_files(KeyRange::ALL, Direction::Backward).filter(|file| self.needs_file(file));
+        let mut remaining_row_count = PREFETCH_ROW_COUNT;
+        let mut prefetches = Vec::new();
+        for file in files.take(MAX_PREFETCH_FILE_COUNT) {
+            let row_count = remaining_row_count.min(file.info.row_count);
+            // A rewrite file spans old keys too, so its rows do not count as the greatest.
+            remaining_row_count -= if file.is_rewrite { 0 } else { row_count };
+            prefetches.push(async move { self.prefetch_last_keys(&file, row_count).await });
+            if remaining_row_count == 0 {
+                break;
+            }
+        }
+        try_join_all(prefetches).await.map(drop)
+    }
+
+    async fn prefetch_last_keys(&self, file: &DataFile, row_count: u64) -> Result<()> {
+        let (reader, file) = (self.get_reader(), &file.info);
+        let directory = reader.load_directory(file).await?;
+        for (index, row_group) in directory.row_groups.iter().enumerate().rev() {
+            if let Some(extent) = row_group.key_filter {
+                reader.load_key_filter(file, extent).await?;
+            }
+            let group = RowGroupReader::open(reader, file, &directory, index).await?;
+            let (columns, rows) = ([group.get_key_column()], 0..row_group.row_count);
+            if group.get_stored_bytes(&columns, rows.clone()) <= MAX_PREFETCH_KEY_BYTES {
+                let extents = group.iter_pages(&columns, rows).map(|id| group.get_page(id).extent).collect();
+                reader.prefetch_key_pages(file, extents).await?;
+            }
+            if row_group.first_position + row_count <= file.row_count {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
