@@ -1,1 +1,12 @@
-//! The manifest writer and the Iceberg REST catalog.
+//! The metadata role: the one writer of the manifest, the planner of compactions, the garbage collector, and the
+//! Iceberg REST catalog. It keeps no state outside the object store and the log.
+
+pub mod collector;
+mod maintenance;
+mod node;
+pub mod planner;
+pub mod scheduler;
+mod service;
+pub mod writer;
+
+pub use node::run;

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use waterline_types::{ControlState, Epoch, Lsn, Result, TableDescriptor, TableId, error};
 
-use super::{Manifest, iter_table_files};
-use crate::{DataFile, DeleteFile, FileId, FileInfo, FileName, TableFiles};
+use super::Manifest;
+use crate::{DataFile, DeleteFile, FileId, FileInfo, TableFiles};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delta {
@@ -136,7 +136,7 @@ impl Manifest {
             return Err(error!(SerializationFailure, "input file {id} was removed"));
         }
         let mut after = TableFiles::clone(before);
-        apply_compaction(&mut after, compaction, &mut Vec::new());
+        apply_compaction(&mut after, compaction);
         let (expected_count, actual_count) = (before.get_live_row_count(), after.get_live_row_count());
         if actual_count != expected_count {
             return Err(error!(
@@ -147,8 +147,8 @@ impl Manifest {
         self.validate_new_files(&compaction.outputs)
     }
 
-    /// Returns the next manifest, and appends to `removed_files` the files that it no longer names.
-    pub fn apply_delta(&self, delta: &Delta, removed_files: &mut Vec<FileName>) -> Result<Manifest> {
+    /// Returns the next manifest.
+    pub fn apply_delta(&self, delta: &Delta) -> Result<Manifest> {
         if delta.number != self.number + 1 || delta.parent_id != self.id {
             return Err(error!(
                 Corrupt,
@@ -165,13 +165,13 @@ impl Manifest {
             replaced_descriptors: Vec::new(),
             ..self.clone()
         };
-        next.remove_fold_history(removed_files);
+        next.remove_fold_history();
         match &delta.edit {
             Edit::Fence => {}
             Edit::Fold(fold) => next.apply_fold(fold),
             Edit::Compactions(compactions) => {
                 for compaction in compactions {
-                    apply_compaction(next.get_table_mut(compaction.table), compaction, removed_files);
+                    apply_compaction(next.get_table_mut(compaction.table), compaction);
                 }
             }
         }
@@ -179,13 +179,11 @@ impl Manifest {
     }
 
     /// Removes what only reads inside the last fold need: its history files and the tables that it dropped.
-    fn remove_fold_history(&mut self, removed_files: &mut Vec<FileName>) {
+    fn remove_fold_history(&mut self) {
         for (table, files) in self.tables.clone() {
             if !self.control.tables.contains_key(&table) {
-                removed_files.extend(iter_table_files(&files).map(|file| file.name));
                 self.tables.remove(&table);
             } else if !files.get_history_files().is_empty() {
-                removed_files.extend(files.get_history_files().values().map(|file| file.info.name));
                 self.get_table_mut(table).clear_history_files();
             }
         }
@@ -210,12 +208,10 @@ impl Manifest {
 }
 
 /// Also removes the delete files that are left with no target.
-fn apply_compaction(files: &mut TableFiles, compaction: &CompactionEdit, removed_files: &mut Vec<FileName>) {
+fn apply_compaction(files: &mut TableFiles, compaction: &CompactionEdit) {
     let mut affected_delete_files = BTreeMap::new();
     for &id in &compaction.inputs {
         affected_delete_files.extend(files.iter_delete_files_for(id).map(|file| (file.get_id(), file.clone())));
-        let data_file = files.get_data_files().get(&id).map(|file| file.info.name);
-        removed_files.extend(data_file.or_else(|| files.get_delete_files().get(&id).map(|file| file.info.name)));
         files.remove_file(id);
     }
     compaction.outputs.row_files.iter().for_each(|file| files.insert_data_file(file.clone()));
@@ -224,9 +220,8 @@ fn apply_compaction(files: &mut TableFiles, compaction: &CompactionEdit, removed
         affected_delete_files.insert(file.get_id(), file.clone());
     }
     for (id, file) in affected_delete_files {
-        if !file.targets.iter().any(|(target, _)| files.get_data_files().contains_key(target)) && files.remove_file(id)
-        {
-            removed_files.push(file.info.name);
+        if !file.targets.iter().any(|(target, _)| files.get_data_files().contains_key(target)) {
+            files.remove_file(id);
         }
     }
 }

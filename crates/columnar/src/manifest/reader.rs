@@ -63,34 +63,31 @@ impl ManifestReader {
             known_number = list_checkpoints(&*self.store).await?.last().map_or(0, |checkpoint| checkpoint.number);
         }
         let head_number = list_deltas(&*self.store, known_number).await?.pop().unwrap_or(known_number);
-        match self.load_at_least(head_number).await {
-            // The chain advanced and was collected since the listing.
-            Err(error) if error.kind == ErrorKind::SnapshotTooOld => {
-                self.load_newest_checkpoint_above(head_number).await
-            }
-            result => result,
-        }
+        self.load_at_least(head_number).await
     }
 
-    async fn load_newest_checkpoint_above(&self, number: u64) -> Result<Arc<Manifest>> {
-        match list_checkpoints(&*self.store).await?.last().filter(|checkpoint| checkpoint.number > number) {
-            Some(checkpoint) => self.load_at_least(checkpoint.number).await,
-            None => Err(error!(Corrupt, "a delta at or below manifest {number} is missing from the object store")),
-        }
-    }
-
-    /// Returns manifest `number`, which a watermark record has announced, or a newer one that is in memory.
+    /// Returns manifest `number`, which must have been committed, or a newer one.
     pub async fn load_at_least(&self, number: u64) -> Result<Arc<Manifest>> {
         let get_cached = || Some(self.get_cached_latest()).filter(|latest| latest.number >= number);
         if let Some(manifest) = get_cached() {
             return Ok(manifest);
         }
         let _guard = self.advance_lock.lock().await;
-        match get_cached() {
-            Some(manifest) => Ok(manifest),
-            None => {
-                self.build_version(self.get_cached_latest(), number, |manifest| self.insert_version(manifest)).await
+        if let Some(manifest) = get_cached() {
+            return Ok(manifest);
+        }
+        match self.build_version(self.get_cached_latest(), number, |manifest| self.insert_version(manifest)).await {
+            Err(error) if error.kind == ErrorKind::SnapshotTooOld => {
+                let Some(name) = list_checkpoints(&*self.store).await?.pop().filter(|name| name.number > number) else {
+                    return Err(error!(
+                        Corrupt,
+                        "a delta at or below manifest {number} is missing from the object store"
+                    ));
+                };
+                self.insert_version(self.read_checkpoint(name).await?);
+                Ok(self.get_cached_latest())
             }
+            result => result,
         }
     }
 
@@ -115,13 +112,26 @@ impl ManifestReader {
         if let Some(manifest) = self.find_cached(|manifest| manifest.covers_lsn(lsn)) {
             return Ok(manifest);
         }
+        Ok(self.insert_historical(self.load_first_for_lsn(lsn).await?))
+    }
+
+    /// Returns the first manifest whose watermark reaches `lsn`, which is at most the cached latest watermark.
+    pub async fn load_first_for_lsn(&self, lsn: Lsn) -> Result<Arc<Manifest>> {
+        let latest = self.get_cached_latest();
         let checkpoints = list_checkpoints(&*self.store).await?;
         let lower_count = checkpoints.partition_point(|checkpoint| checkpoint.watermark < lsn);
+        // The oldest checkpoint has no predecessor once garbage was collected, but may be the fold that holds `lsn`.
+        if lower_count == 0
+            && let Some(&name) = checkpoints.first()
+            && let Ok(oldest) = self.read_checkpoint(name).await
+            && oldest.min_readable_lsn < lsn
+        {
+            return Ok(oldest);
+        }
         let cached_base = self.find_cached(|manifest| manifest.watermark < lsn).unwrap_or_default();
         let base = self.choose_base(cached_base, &checkpoints[..lower_count]).await?;
         let last_number = checkpoints.get(lower_count).map_or(latest.number, |checkpoint| checkpoint.number);
         let manifest = match self.replay_deltas(base, last_number, |manifest| manifest.watermark >= lsn, drop).await {
-            // The oldest checkpoint has no predecessor, but may itself be the fold that holds `lsn`.
             Err(error) if error.kind == ErrorKind::SnapshotTooOld && lower_count < checkpoints.len() => {
                 self.read_checkpoint(checkpoints[lower_count]).await?
             }
@@ -130,7 +140,7 @@ impl ManifestReader {
         if !manifest.covers_lsn(lsn) {
             return Err(error!(SnapshotTooOld, "snapshot too old: the manifest for LSN {lsn} is no longer retained"));
         }
-        Ok(self.insert_historical(manifest))
+        Ok(manifest)
     }
 
     /// Returns the newest manifest in memory that satisfies `predicate`.
@@ -212,7 +222,7 @@ impl ManifestReader {
         while !is_target(&manifest)
             && let Some(delta) = deltas.next().await
         {
-            manifest = Arc::new(manifest.apply_delta(&delta?, &mut Vec::new())?);
+            manifest = Arc::new(manifest.apply_delta(&delta?)?);
             visit(manifest.clone());
         }
         Ok(manifest)

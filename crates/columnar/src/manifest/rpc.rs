@@ -1,4 +1,4 @@
-//! Requests that the active metadata service and the active transcoder serve. Standbys reply `WrongNode`;
+//! Requests that the active metadata service and the active transcoder serve. Standbys refuse them;
 //! `waterline_protocol::singleton::SingletonClient` finds the active node.
 //!
 //! Leases and turns only avoid wasted work. Correctness rests on [`Manifest::validate_edit`](super::Manifest).
@@ -17,6 +17,10 @@ use crate::FileId;
 
 /// How often a worker repeats `BeginFold` or `RenewCompaction` while it works.
 pub const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+/// The size at which a merge of delete files starts a new file, once it reaches the next data file.
+pub const DELETE_FILE_TARGET_ROWS: u64 = 256 * 1024;
+/// The most position deletes that one compaction holds in memory.
+pub const MAX_DELETES_IN_MEMORY: u64 = 4 * 1024 * 1024;
 
 define_service! {
     pub enum MetadataRequest {

@@ -1,0 +1,118 @@
+//! Garbage collection.
+//!
+//! One rule covers replaced files, dropped tables and the leftovers of crashed jobs: a file is garbage if the oldest
+//! retained manifest does not name it and its id is below that manifest's `min_new_file_id`. No later manifest can
+//! add such a file, so the rule stays true however long the collector is paused, and depends on no clock.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt};
+use object_store::ObjectStore;
+use object_store::path::Path;
+use waterline_columnar::manifest::format::{get_delta_path, list_checkpoints, list_deltas};
+use waterline_columnar::manifest::{Manifest, ManifestReader};
+use waterline_columnar::{FileId, FileName, TABLES_PREFIX, convert_store_error};
+use waterline_types::{Lsn, Result, error};
+
+use crate::writer::write_checkpoint;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SweepResult {
+    pub deleted_file_count: u64,
+    pub deleted_bytes: u64,
+    /// The lowest id among the files that the manifest does not name, but that a later manifest may.
+    pub min_undecided_file_id: Option<FileId>,
+}
+
+pub struct Collector {
+    store: Arc<dyn ObjectStore>,
+    reader: Arc<ManifestReader>,
+}
+
+impl Collector {
+    pub fn new(store: Arc<dyn ObjectStore>, reader: Arc<ManifestReader>) -> Self {
+        Self { store, reader }
+    }
+
+    /// Returns the oldest manifest that is still needed: one that was current at `cutoff_unix_ms` or later, or that
+    /// serves a position at or above `min_leased_lsn`. It is the first manifest with its watermark.
+    pub async fn find_oldest_needed(
+        &self,
+        retention_floor: Lsn,
+        cutoff_unix_ms: u64,
+        min_leased_lsn: Lsn,
+    ) -> Result<Arc<Manifest>> {
+        let head = self.reader.load_latest().await?;
+        let mut current = self.reader.load_first_for_lsn(retention_floor).await?;
+        let mut oldest = current.clone();
+        let mut deltas = self.reader.read_deltas(current.number + 1..=head.number);
+        // A manifest is trusted only once its successor links to it, because a paused writer can recreate a number.
+        while let Some(delta) = deltas.try_next().await? {
+            let next = Arc::new(current.apply_delta(&delta)?);
+            if delta.unix_ms > cutoff_unix_ms || current.watermark >= min_leased_lsn {
+                return Ok(oldest);
+            }
+            if next.watermark > current.watermark {
+                oldest = next.clone();
+            }
+            current = next;
+        }
+        if current.id != head.id {
+            return Err(error!(Corrupt, "manifest {} has two versions", head.number));
+        }
+        Ok(oldest)
+    }
+
+    /// Deletes the manifests below `oldest` and the garbage files. The log's retention floor must already be above
+    /// `oldest.min_readable_lsn`.
+    pub async fn collect_below(&self, oldest: &Arc<Manifest>) -> Result<SweepResult> {
+        let checkpoints = list_checkpoints(&*self.store).await?;
+        if !checkpoints.iter().any(|name| name.number == oldest.number) {
+            write_checkpoint(&*self.store, oldest.clone()).await?;
+        }
+        // Manifests go first, so that a stored manifest never names a deleted file.
+        let old_checkpoints = checkpoints.iter().filter(|name| name.number < oldest.number);
+        self.delete_objects(old_checkpoints.map(|name| name.to_path()).collect()).await?;
+        let old_deltas = list_deltas(&*self.store, 0).await?.into_iter().filter(|&number| number < oldest.number);
+        self.delete_objects(old_deltas.map(get_delta_path).collect()).await?;
+        self.sweep_files(oldest).await
+    }
+
+    async fn sweep_files(&self, oldest: &Manifest) -> Result<SweepResult> {
+        let named_ids: HashSet<FileId> = oldest.iter_files().map(|file| file.name.id).collect();
+        let (mut result, mut garbage) = (SweepResult::default(), Vec::new());
+        let mut objects = self.store.list(Some(&TABLES_PREFIX.into()));
+        while let Some(object) = objects.next().await {
+            let object = object.map_err(|cause| convert_store_error("listing column files", &cause))?;
+            let id = FileName::parse_path(&object.location).map(|name| name.id).filter(|id| !named_ids.contains(id));
+            match id {
+                Some(id) if id < oldest.min_new_file_id => {
+                    result.deleted_file_count += 1;
+                    result.deleted_bytes += object.size;
+                    garbage.push(object.location);
+                }
+                Some(id) => result.min_undecided_file_id = Some(id.min(result.min_undecided_file_id.unwrap_or(id))),
+                None => {}
+            }
+        }
+        self.delete_objects(garbage).await?;
+        metrics::counter!("waterline_collected_files_total").increment(result.deleted_file_count);
+        metrics::counter!("waterline_collected_bytes_total").increment(result.deleted_bytes);
+        Ok(result)
+    }
+
+    async fn delete_objects(&self, paths: Vec<Path>) -> Result<()> {
+        if paths.is_empty() {
+            return Ok(());
+        }
+        let mut results = self.store.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(cause) => return Err(convert_store_error("deleting garbage", &cause)),
+            }
+        }
+        Ok(())
+    }
+}

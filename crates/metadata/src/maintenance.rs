@@ -1,0 +1,110 @@
+//! The background tasks of the active metadata service. Each is safe to run on a node that has been deposed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use waterline_columnar::manifest::format::list_checkpoints;
+use waterline_columnar::manifest::{Edit, Manifest};
+use waterline_protocol::log::GetControlState;
+use waterline_types::{Lsn, Record, Result};
+
+use crate::collector::Collector;
+use crate::service::{ActiveService, Node};
+use crate::writer::{get_unix_ms, write_checkpoint};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// Collections per retention period, and the bounds on their interval.
+const COLLECTIONS_PER_RETENTION: u32 = 8;
+const COLLECTION_INTERVAL_LIMITS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(900));
+/// A checkpoint is written after one delta for each this many files, so its cost for each delta is constant.
+const FILES_PER_CHECKPOINT_DELTA: u64 = 128;
+const CHECKPOINT_INTERVAL_LIMITS: (u64, u64) = (64, 1024);
+
+async fn wait_for_manifest(node: &Node, predicate: impl Fn(&Manifest) -> bool) -> Arc<Manifest> {
+    let mut latest = node.latest.subscribe();
+    let manifest = latest.wait_for(|manifest| manifest.as_deref().is_some_and(&predicate)).await;
+    manifest.expect("the node holds the sender").clone().expect("the predicate requires a manifest")
+}
+
+/// Logs a watermark record for the newest manifest, whenever there is a new one.
+pub async fn announce_manifests(node: Arc<Node>) {
+    let mut announced_number = 0;
+    loop {
+        let manifest = wait_for_manifest(&node, |manifest| manifest.number > announced_number).await;
+        match node.log.submit(Record::Watermark(manifest.to_watermark())).await {
+            Ok(_) => announced_number = manifest.number,
+            Err(error) => {
+                tracing::warn!(%error, manifest = manifest.number, "cannot announce the manifest");
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+}
+
+pub async fn write_checkpoints(node: Arc<Node>) {
+    let checkpoints = list_checkpoints(&*node.store).await.unwrap_or_default();
+    let mut checkpoint_number = checkpoints.last().map_or(0, |name| name.number);
+    loop {
+        let manifest = wait_for_manifest(&node, |manifest| {
+            let interval = manifest.get_file_count() as u64 / FILES_PER_CHECKPOINT_DELTA;
+            let (min_interval, max_interval) = CHECKPOINT_INTERVAL_LIMITS;
+            manifest.number >= checkpoint_number + interval.clamp(min_interval, max_interval)
+        })
+        .await;
+        match write_checkpoint(&*node.store, manifest.clone()).await {
+            Ok(()) => checkpoint_number = manifest.number,
+            Err(error) => {
+                tracing::warn!(%error, manifest = manifest.number, "cannot write a checkpoint");
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+}
+
+pub async fn collect_garbage(service: Arc<ActiveService>) {
+    let retention = Duration::from_secs(service.node.context.config.settings.retention_seconds);
+    let (min_interval, max_interval) = COLLECTION_INTERVAL_LIMITS;
+    let mut finished_number = 0;
+    loop {
+        tokio::time::sleep((retention / COLLECTIONS_PER_RETENTION).clamp(min_interval, max_interval)).await;
+        if let Err(error) = run_collection(&service, retention, &mut finished_number).await {
+            tracing::warn!(%error, "garbage collection failed and will be repeated");
+        }
+    }
+}
+
+/// `finished_number` is the last oldest manifest for which a collection left nothing to do.
+async fn run_collection(service: &ActiveService, retention: Duration, finished_number: &mut u64) -> Result<()> {
+    let node = &service.node;
+    let collector = Collector::new(node.store.clone(), node.reader.clone());
+    let mut control = node.log.call_leader(&GetControlState).await?;
+    let now_unix_ms = get_unix_ms();
+    let live_leases =
+        control.leases.values().filter(|lease| lease.expiry_unix_ms.is_none_or(|expiry| expiry > now_unix_ms));
+    let min_job_watermark = service.use_scheduler(|scheduler, _, now| scheduler.get_min_job_watermark(now));
+    let min_leased_lsn =
+        live_leases.map(|lease| lease.lsn).fold(control.watermark.lsn.min(min_job_watermark), Lsn::min);
+    let cutoff_unix_ms = now_unix_ms.saturating_sub(retention.as_millis().try_into().unwrap_or(u64::MAX));
+    let oldest = collector.find_oldest_needed(control.retention_floor, cutoff_unix_ms, min_leased_lsn).await?;
+    let floor = oldest.watermark.min(min_leased_lsn);
+    if floor > control.retention_floor {
+        node.log.submit(Record::RaiseRetentionFloor { floor, now_unix_ms }).await?;
+        control = node.log.call_leader(&GetControlState).await?;
+    }
+    // A lease that was taken meanwhile has held the floor back.
+    if oldest.number == *finished_number || control.retention_floor <= oldest.min_readable_lsn {
+        return Ok(());
+    }
+    let result = collector.collect_below(&oldest).await?;
+    tracing::info!(oldest_manifest = oldest.number, ?result, "collected garbage");
+    match result.min_undecided_file_id {
+        // In an idle database no manifest would ever rule these files out.
+        Some(id) if node.reader.get_cached_latest().number == oldest.number => {
+            if id < service.get_min_new_file_id() {
+                service.publish_edit(Edit::Fence).await?;
+            }
+        }
+        _ => *finished_number = oldest.number,
+    }
+    Ok(())
+}

@@ -1,0 +1,98 @@
+//! The metadata process: it follows the manifest while it stands by, writes it while it is active, and always serves
+//! the catalog.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{mpsc, watch};
+use waterline_columnar::manifest::ManifestReader;
+use waterline_columnar::manifest::rpc::MetadataRequest;
+use waterline_columnar::open_object_store;
+use waterline_protocol::singleton::{Assignment, send_heartbeats};
+use waterline_protocol::transport::{Listener, Transport};
+use waterline_protocol::{LogClient, NodeContext};
+use waterline_types::record::SingletonRole;
+use waterline_types::{Epoch, error};
+
+use crate::service::{Node, serve_epoch};
+
+const WORKER_THREAD_COUNT: usize = 4;
+const REQUEST_QUEUE_LENGTH: usize = 1024;
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Runs the metadata role until the process ends.
+pub fn run(context: NodeContext) -> anyhow::Result<()> {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).enable_all().build()?;
+    runtime.block_on(serve_node(context))
+}
+
+async fn serve_node(context: NodeContext) -> anyhow::Result<()> {
+    let transport = Transport::new(&context.config)?;
+    let listener = Listener::bind(&transport, context.node.get_listen_address()).await?;
+    let store = open_object_store(&context.config.object_store)?;
+    let log = LogClient::new(&context.config, &transport);
+    let reader = Arc::new(ManifestReader::new(store.clone()));
+    let node = Arc::new(Node { context: context.clone(), store, reader, log, latest: watch::Sender::new(None) });
+
+    let (assignment_sender, assignment) = watch::channel(Assignment::default());
+    tokio::spawn(send_heartbeats(context.clone(), node.log.clone(), SingletonRole::Metadata, assignment_sender));
+    let (request_sender, requests) = mpsc::channel(REQUEST_QUEUE_LENGTH);
+    let handler_assignment = assignment.clone();
+    // A request that is dropped gets the reply `Unavailable`.
+    tokio::spawn(listener.serve(move |request| match (request, handler_assignment.borrow().epoch) {
+        (MetadataRequest::CheckActive(_, responder), epoch) => {
+            responder.send(epoch.map(drop).ok_or_else(|| error!(WrongNode, "the metadata node is a standby")));
+        }
+        (request, Some(_)) => drop(request_sender.try_send(request)),
+        (_, None) => {}
+    }));
+    run_assignments(node, assignment, requests).await
+}
+
+async fn run_assignments(
+    node: Arc<Node>,
+    mut assignment: watch::Receiver<Assignment>,
+    mut requests: mpsc::Receiver<MetadataRequest>,
+) -> anyhow::Result<()> {
+    loop {
+        let epoch = assignment.borrow().epoch;
+        let work = run_assignment(&node, epoch, assignment.clone(), &mut requests);
+        tokio::select! {
+            () = work => {}
+            result = assignment.wait_for(|assignment| assignment.epoch != epoch) => drop(result?),
+        }
+        while requests.try_recv().is_ok() {}
+    }
+}
+
+async fn run_assignment(
+    node: &Arc<Node>,
+    epoch: Option<Epoch>,
+    assignment: watch::Receiver<Assignment>,
+    requests: &mut mpsc::Receiver<MetadataRequest>,
+) {
+    let result = match epoch {
+        Some(epoch) => serve_epoch(node.clone(), epoch, requests).await,
+        None => follow_manifests(node, assignment).await,
+    };
+    if let Err(error) = result {
+        node.report_problem(&error);
+    }
+    tokio::time::sleep(RETRY_INTERVAL).await;
+}
+
+/// Loads the newest manifest whenever a heartbeat's reply shows a higher watermark.
+async fn follow_manifests(node: &Node, mut assignment: watch::Receiver<Assignment>) -> waterline_types::Result<()> {
+    loop {
+        let manifest = node.reader.load_latest().await?;
+        let watermark = manifest.watermark;
+        node.set_latest(manifest);
+        assignment.mark_unchanged();
+        if assignment.changed().await.is_err()
+            || assignment.wait_for(|assignment| assignment.position.watermark_lsn > watermark).await.is_err()
+        {
+            return Ok(());
+        }
+    }
+}

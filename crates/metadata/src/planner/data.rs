@@ -1,0 +1,125 @@
+//! When data files are merged.
+//!
+//! Three rules, each applied to new keys and to rewrites separately:
+//! - Small files are merged in size tiers until they are large.
+//! - Large files of one level that overlap are merged into narrower files of the next level. A key is then within the
+//!   bounds of a number of files that is logarithmic in the table's size, and increasing keys are never merged again.
+//! - Files with many deleted rows are rewritten.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, UNIX_EPOCH};
+
+use waterline_columnar::manifest::rpc::CompactionKind;
+use waterline_columnar::{DataFile, TableFiles};
+
+use super::{MAX_INPUT_COUNT, Plan, TIER_FAN_IN, get_size_tier};
+
+const FIRST_TIER_BYTES: u64 = 256 * 1024;
+/// Large files of one level are merged where this many contain one key.
+const MAX_LEVEL_OVERLAP: usize = 4;
+/// Scans slow down markedly beyond this share of deleted rows.
+const MAX_DELETED_FRACTION: f64 = 0.1;
+/// The limit for young files. A table whose rows all change every few folds would otherwise be rewritten every fold.
+const MAX_YOUNG_DELETED_FRACTION: f64 = 0.5;
+const YOUNG_FILE_AGE: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy)]
+struct Candidate<'a> {
+    file: &'a DataFile,
+    deleted_fraction: f64,
+}
+
+impl Candidate<'_> {
+    fn get_live_bytes(&self) -> u64 {
+        (self.file.info.size_bytes as f64 * (1.0 - self.deleted_fraction)) as u64
+    }
+
+    fn has_excess_deletes(&self, now_unix_ms: u64) -> bool {
+        let now = UNIX_EPOCH + Duration::from_millis(now_unix_ms);
+        if self.file.get_id().get_creation_time() + YOUNG_FILE_AGE <= now {
+            self.deleted_fraction >= MAX_DELETED_FRACTION
+        } else {
+            self.deleted_fraction >= MAX_YOUNG_DELETED_FRACTION && self.file.info.size_bytes >= FIRST_TIER_BYTES
+        }
+    }
+}
+
+pub(super) fn plan_data_merges(plan: &mut Plan, files: &TableFiles, target_bytes: u64, now_unix_ms: u64) {
+    let to_candidate = |file| {
+        let file: &DataFile = file;
+        Candidate { file, deleted_fraction: files.get_delete_count(file.get_id()) as f64 / file.info.row_count as f64 }
+    };
+    let mut candidates: Vec<Candidate> = files.get_data_files().values().map(|file| to_candidate(file)).collect();
+    candidates.sort_by(|left, right| left.file.min_key.cmp(&right.file.min_key));
+    for is_rewrite in [false, true] {
+        let (large_files, small_files): (Vec<Candidate>, Vec<Candidate>) = candidates
+            .iter()
+            .filter(|candidate| candidate.file.is_rewrite == is_rewrite)
+            .partition(|candidate| candidate.get_live_bytes() >= target_bytes / 4);
+        plan_overlap_merges(plan, &large_files);
+        for candidate in large_files.iter().filter(|candidate| candidate.has_excess_deletes(now_unix_ms)) {
+            if plan.is_available(&candidate.file.info) {
+                add_merge(plan, &[*candidate], 0);
+            }
+        }
+        // Merging across a large file would give the output bounds that overlap it.
+        let mut neighbors: BTreeMap<usize, Vec<Candidate>> = BTreeMap::new();
+        for candidate in small_files.into_iter().filter(|candidate| plan.is_available(&candidate.file.info)) {
+            let gap_index = large_files.partition_point(|large| large.file.min_key <= candidate.file.max_key);
+            neighbors.entry(gap_index).or_default().push(candidate);
+        }
+        for group in neighbors.into_values() {
+            plan_small_merges(plan, group, target_bytes, now_unix_ms);
+        }
+    }
+}
+
+/// `large_files` is sorted by minimum key.
+fn plan_overlap_merges(plan: &mut Plan, large_files: &[Candidate]) {
+    let mut open_files_by_level: BTreeMap<u8, Vec<Candidate>> = BTreeMap::new();
+    for &candidate in large_files {
+        if !plan.is_available(&candidate.file.info) {
+            continue;
+        }
+        let open_files = open_files_by_level.entry(candidate.file.level).or_default();
+        open_files.retain(|open| open.file.max_key >= candidate.file.min_key);
+        open_files.push(candidate);
+        if open_files.len() == MAX_LEVEL_OVERLAP {
+            add_merge(plan, &std::mem::take(open_files), 1);
+        }
+    }
+}
+
+fn plan_small_merges(plan: &mut Plan, group: Vec<Candidate>, target_bytes: u64, now_unix_ms: u64) {
+    let mut tiers: BTreeMap<u32, Vec<Candidate>> = BTreeMap::new();
+    for candidate in group {
+        tiers.entry(get_size_tier(candidate.get_live_bytes(), FIRST_TIER_BYTES)).or_default().push(candidate);
+    }
+    let mut sparse_files = Vec::new();
+    for tier in tiers.values() {
+        let mut rest = &tier[..];
+        while let Some(input_count) = count_tier_inputs(rest, target_bytes) {
+            add_merge(plan, rest.split_off(..input_count).expect("the count is within the slice"), 0);
+        }
+        sparse_files.extend(rest.iter().filter(|candidate| candidate.has_excess_deletes(now_unix_ms)));
+    }
+    sparse_files.chunks(MAX_INPUT_COUNT).for_each(|inputs| add_merge(plan, inputs, 0));
+}
+
+/// Returns how many of the leading `files` to merge, if there are enough for a full tier or a large output.
+fn count_tier_inputs(files: &[Candidate], target_bytes: u64) -> Option<usize> {
+    let (mut input_count, mut live_bytes) = (0, 0);
+    for candidate in files.iter().take(MAX_INPUT_COUNT) {
+        if live_bytes + candidate.get_live_bytes() > target_bytes {
+            return Some(input_count);
+        }
+        (input_count, live_bytes) = (input_count + 1, live_bytes + candidate.get_live_bytes());
+    }
+    (input_count >= TIER_FAN_IN).then_some(input_count)
+}
+
+fn add_merge(plan: &mut Plan, inputs: &[Candidate], level_increment: u8) {
+    let level = inputs.iter().map(|input| input.file.level).min().unwrap_or(0).saturating_add(level_increment);
+    let kind = CompactionKind::MergeData { level, is_rewrite: inputs[0].file.is_rewrite };
+    plan.add_job(kind, inputs.iter().map(|input| &input.file.info).collect());
+}

@@ -1,0 +1,72 @@
+//! When delete files are merged.
+//!
+//! A fold writes one small delete file for all the data files that it touches. Small files are merged in size tiers.
+//! A merge cuts its output between data files, so each further merge yields files with fewer targets and more rows
+//! for each, until a data file has one of its own. A delete is rewritten a logarithmic number of times.
+
+use std::collections::BTreeMap;
+
+use waterline_columnar::manifest::rpc::{CompactionKind, DELETE_FILE_TARGET_ROWS, MAX_DELETES_IN_MEMORY};
+use waterline_columnar::{DeleteFile, TableFiles};
+
+use super::{MAX_INPUT_COUNT, Plan, TIER_FAN_IN, get_size_tier};
+
+const FIRST_TIER_ROWS: u64 = 4096;
+/// A data file's delete files are merged when it has more than this many.
+const MAX_FILES_PER_TARGET: usize = 8;
+const MIN_TARGET_FAN_IN: usize = 4;
+
+pub(super) fn plan_delete_merges(plan: &mut Plan, files: &TableFiles) {
+    plan_small_merges(plan, files);
+    for &target in files.get_data_files().keys() {
+        if !plan.reserved.contains(&target) && files.iter_delete_files_for(target).nth(MAX_FILES_PER_TARGET).is_some() {
+            plan_target_merge(plan, files.iter_delete_files_for(target).map(|file| &**file).collect());
+        }
+    }
+}
+
+fn plan_small_merges(plan: &mut Plan, files: &TableFiles) {
+    let mut tiers: BTreeMap<u32, Vec<&DeleteFile>> = BTreeMap::new();
+    for file in files.get_delete_files().values() {
+        if !plan.is_available(&file.info) {
+            continue;
+        }
+        let live_targets = file.targets.iter().filter(|(id, _)| files.get_data_files().contains_key(id));
+        let live_row_count: u64 = live_targets.map(|&(_, row_count)| row_count).sum();
+        if file.info.row_count >= FIRST_TIER_ROWS && live_row_count < file.info.row_count / 4 {
+            add_merge(plan, &[file]);
+        } else if file.info.row_count < DELETE_FILE_TARGET_ROWS / 4 {
+            tiers.entry(get_size_tier(live_row_count, FIRST_TIER_ROWS)).or_default().push(file);
+        }
+    }
+    for tier in tiers.values() {
+        for inputs in tier.chunks(MAX_INPUT_COUNT).filter(|inputs| inputs.len() >= TIER_FAN_IN) {
+            add_merge(plan, inputs);
+        }
+    }
+}
+
+/// Merges the sparsest of one data file's delete files, and each denser one that at most doubles the density.
+fn plan_target_merge(plan: &mut Plan, mut delete_files: Vec<&DeleteFile>) {
+    let get_density = |file: &DeleteFile| file.info.row_count / file.targets.len() as u64;
+    delete_files.retain(|file| plan.is_available(&file.info));
+    if delete_files.len() <= MAX_FILES_PER_TARGET {
+        return;
+    }
+    delete_files.sort_by_key(|file| get_density(file));
+    let (mut input_count, mut density, mut row_count) = (0, 0, 0);
+    for file in delete_files.iter().take(MAX_INPUT_COUNT) {
+        row_count += file.info.row_count;
+        if row_count > MAX_DELETES_IN_MEMORY || (input_count >= MIN_TARGET_FAN_IN && get_density(file) > density) {
+            break;
+        }
+        (input_count, density) = (input_count + 1, density + get_density(file));
+    }
+    if input_count > 1 {
+        add_merge(plan, &delete_files[..input_count]);
+    }
+}
+
+fn add_merge(plan: &mut Plan, inputs: &[&DeleteFile]) {
+    plan.add_job(CompactionKind::MergeDeletes, inputs.iter().map(|file| &file.info).collect());
+}

@@ -1,0 +1,157 @@
+//! Which compactions run, and whose turn it is to publish. A state machine with no I/O; times are monotonic.
+//!
+//! A fold and a compaction of the same file invalidate each other, and a retry takes about as long as the interval
+//! between two of the other kind, so without turns either could starve. Turns alternate between the fold and all
+//! compactions that are ready. They expire, and correctness does not depend on them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use waterline_columnar::FileId;
+use waterline_columnar::manifest::Manifest;
+use waterline_columnar::manifest::rpc::{ClaimCompaction, CompactionJob};
+use waterline_types::{Lsn, Result, error};
+
+use crate::planner::{PlannedJob, Policy};
+
+const TURN_TIMEOUT: Duration = Duration::from_secs(2);
+const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A plan is made again after this long even if the manifest is unchanged, because files age.
+const PLAN_LIFETIME: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Turn {
+    NotRequested,
+    Waiting,
+    HeldUntil(Duration),
+}
+
+impl Turn {
+    fn is_held(self, now: Duration) -> bool {
+        matches!(self, Self::HeldUntil(expiry) if now < expiry)
+    }
+}
+
+struct RunningFold {
+    min_file_id: FileId,
+    lease_expiry: Duration,
+    turn: Turn,
+}
+
+struct RunningJob {
+    inputs: Vec<FileId>,
+    /// The watermark of the manifest that the job reads.
+    watermark: Lsn,
+    lease_expiry: Duration,
+    turn: Turn,
+}
+
+pub struct Scheduler {
+    policy: Policy,
+    fold: Option<RunningFold>,
+    jobs: BTreeMap<FileId, RunningJob>,
+    /// Jobs with disjoint inputs, cheapest last.
+    plan: Vec<PlannedJob>,
+    plan_manifest_number: u64,
+    plan_expiry: Duration,
+}
+
+impl Scheduler {
+    pub fn new(policy: Policy) -> Self {
+        let (jobs, plan) = Default::default();
+        Self { policy, fold: None, jobs, plan, plan_manifest_number: 0, plan_expiry: Duration::ZERO }
+    }
+
+    fn remove_expired_leases(&mut self, now: Duration) {
+        self.jobs.retain(|_, job| now < job.lease_expiry);
+        self.fold.take_if(|fold| fold.lease_expiry <= now);
+    }
+
+    /// Returns whether the fold has its turn. If not, the caller asks again.
+    pub fn request_fold_turn(&mut self, min_file_id: FileId, now: Duration) -> bool {
+        let is_granted = !self.jobs.values().any(|job| job.turn.is_held(now));
+        let turn = if is_granted { Turn::HeldUntil(now + TURN_TIMEOUT) } else { Turn::Waiting };
+        self.fold = Some(RunningFold { min_file_id, lease_expiry: now + LEASE_TIMEOUT, turn });
+        is_granted
+    }
+
+    pub fn finish_fold(&mut self, now: Duration) {
+        self.fold = None;
+        for job in self.jobs.values_mut().filter(|job| job.turn == Turn::Waiting) {
+            job.turn = Turn::HeldUntil(now + TURN_TIMEOUT);
+        }
+    }
+
+    /// Returns whether the job has its turn. If not, the caller asks again.
+    pub fn request_compaction_turn(&mut self, job_id: FileId, now: Duration) -> Result<bool> {
+        self.renew_job(job_id, now)?;
+        let is_blocked = self.fold.as_ref().is_some_and(|fold| fold.turn == Turn::Waiting || fold.turn.is_held(now));
+        let job = self.jobs.get_mut(&job_id).expect("the job was just renewed");
+        if !job.turn.is_held(now) {
+            job.turn = if is_blocked { Turn::Waiting } else { Turn::HeldUntil(now + TURN_TIMEOUT) };
+        }
+        Ok(job.turn != Turn::Waiting)
+    }
+
+    pub fn end_compaction_turn(&mut self, job_id: FileId) {
+        self.jobs.entry(job_id).and_modify(|job| job.turn = Turn::NotRequested);
+    }
+
+    pub fn renew_job(&mut self, job_id: FileId, now: Duration) -> Result<()> {
+        self.remove_expired_leases(now);
+        let job = self.jobs.get_mut(&job_id).ok_or_else(|| error!(Canceled, "compaction {job_id} is not reserved"))?;
+        job.lease_expiry = now + LEASE_TIMEOUT;
+        Ok(())
+    }
+
+    pub fn finish_job(&mut self, job_id: FileId) {
+        self.jobs.remove(&job_id);
+    }
+
+    fn refresh_plan(&mut self, manifest: &Manifest, now: Duration, now_unix_ms: u64) {
+        self.remove_expired_leases(now);
+        if manifest.number != self.plan_manifest_number || self.plan_expiry <= now {
+            let reserved: BTreeSet<FileId> = self.jobs.values().flat_map(|job| job.inputs.iter().copied()).collect();
+            self.plan = self.policy.plan_jobs(manifest, &reserved, now_unix_ms);
+            self.plan.sort_by_key(|job| std::cmp::Reverse(job.input_bytes));
+            (self.plan_manifest_number, self.plan_expiry) = (manifest.number, now + PLAN_LIFETIME);
+        }
+    }
+
+    /// A claim with no size limit takes the largest job, so that a stream of small jobs cannot starve it.
+    pub fn claim_job(
+        &mut self,
+        claim: ClaimCompaction,
+        manifest: &Manifest,
+        now: Duration,
+        now_unix_ms: u64,
+    ) -> Option<CompactionJob> {
+        self.refresh_plan(manifest, now, now_unix_ms);
+        let index = match claim.max_input_bytes {
+            u64::MAX => (!self.plan.is_empty()).then_some(0),
+            limit => self.plan.iter().rposition(|job| job.input_bytes <= limit),
+        };
+        let job = self.plan.remove(index?).job;
+        let (inputs, watermark) = (job.inputs.clone(), manifest.watermark);
+        let running_job = RunningJob { inputs, watermark, lease_expiry: now + LEASE_TIMEOUT, turn: Turn::NotRequested };
+        self.jobs.insert(claim.job_id, running_job);
+        Some(job)
+    }
+
+    pub fn has_pending_compaction(&mut self, manifest: &Manifest, now: Duration, now_unix_ms: u64) -> bool {
+        self.refresh_plan(manifest, now, now_unix_ms);
+        !self.plan.is_empty() || !self.jobs.is_empty()
+    }
+
+    /// Returns a bound below every file that a running fold or compaction may still publish.
+    pub fn get_min_unpublished_file_id(&mut self, now: Duration) -> FileId {
+        self.remove_expired_leases(now);
+        self.jobs.keys().copied().chain(self.fold.as_ref().map(|fold| fold.min_file_id)).min().unwrap_or(FileId::MAX)
+    }
+
+    /// Returns the oldest watermark whose files a running compaction reads.
+    pub fn get_min_job_watermark(&mut self, now: Duration) -> Lsn {
+        self.remove_expired_leases(now);
+        self.jobs.values().map(|job| job.watermark).min().unwrap_or(Lsn::MAX)
+    }
+}

@@ -1,0 +1,223 @@
+//! The active metadata service: it answers workers' requests and commits their edits, one manifest at a time.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use object_store::ObjectStore;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot, watch};
+use waterline_columnar::FileId;
+use waterline_columnar::manifest::rpc::{MetadataRequest, PublishCompaction, PublishFold, TieringState};
+use waterline_columnar::manifest::{Edit, Manifest, ManifestReader};
+use waterline_protocol::{LogClient, NodeContext};
+use waterline_types::record::Watermark;
+use waterline_types::{Epoch, Error, ErrorKind, Result, error};
+
+use crate::maintenance;
+use crate::planner::Policy;
+use crate::scheduler::Scheduler;
+use crate::writer::{ManifestWriter, get_unix_ms};
+
+const TURN_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const PUBLICATION_QUEUE_LENGTH: usize = 64;
+/// The bounds on how far `min_new_file_id` trails this node's clock, which is the clock skew that workers may have.
+const CLOCK_SKEW_LIMITS: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(600));
+
+/// What a metadata node has whether or not it is active.
+pub struct Node {
+    pub context: NodeContext,
+    pub store: Arc<dyn ObjectStore>,
+    pub reader: Arc<ManifestReader>,
+    pub log: Arc<LogClient>,
+    /// The newest committed manifest that this node knows.
+    pub latest: watch::Sender<Option<Arc<Manifest>>>,
+}
+
+impl Node {
+    pub fn report_problem(&self, error: &Error) {
+        tracing::warn!(%error, "the manifest cannot advance");
+        self.context.status.lock().problem = Some(format!("the manifest cannot advance: {error}"));
+    }
+
+    pub fn set_latest(&self, manifest: Arc<Manifest>) {
+        self.context.status.lock().problem = None;
+        metrics::gauge!("waterline_manifest_number").set(manifest.number as f64);
+        metrics::gauge!("waterline_manifest_files").set(manifest.get_file_count() as f64);
+        let data_bytes: u64 = manifest.tables.values().map(|files| files.get_data_bytes()).sum();
+        metrics::gauge!("waterline_manifest_data_bytes").set(data_bytes as f64);
+        self.latest.send_if_modified(|latest| {
+            let is_newer = latest.as_ref().is_none_or(|latest| latest.number < manifest.number);
+            if is_newer {
+                *latest = Some(manifest);
+            }
+            is_newer
+        });
+    }
+}
+
+struct Publication {
+    edit: Edit,
+    reply: oneshot::Sender<Result<Watermark>>,
+}
+
+/// The state of one epoch. It is rebuilt from the object store by the next.
+pub struct ActiveService {
+    pub node: Arc<Node>,
+    scheduler: Mutex<Scheduler>,
+    publications: mpsc::Sender<Publication>,
+    start_time: Instant,
+}
+
+/// Takes over the manifest and serves `requests` until another writer takes over.
+pub async fn serve_epoch(node: Arc<Node>, epoch: Epoch, requests: &mut mpsc::Receiver<MetadataRequest>) -> Result<()> {
+    let observed_node = node.clone();
+    let observe_error = Box::new(move |error: &Error| observed_node.report_problem(error));
+    let writer = ManifestWriter::take_over(node.store.clone(), node.reader.clone(), epoch, observe_error).await?;
+    tracing::info!(%epoch, manifest = writer.get_head().number, "took over the manifest");
+    node.set_latest(writer.get_head().clone());
+    let (publications, queue) = mpsc::channel(PUBLICATION_QUEUE_LENGTH);
+    let policy = Policy { target_file_bytes: node.context.config.settings.target_file_size.as_u64() };
+    let scheduler = Mutex::new(Scheduler::new(policy));
+    let service = Arc::new(ActiveService { node, scheduler, publications, start_time: Instant::now() });
+    let mut tasks = tokio::task::JoinSet::new();
+    tasks.spawn(maintenance::announce_manifests(service.node.clone()));
+    tasks.spawn(maintenance::write_checkpoints(service.node.clone()));
+    tasks.spawn(maintenance::collect_garbage(service.clone()));
+    let handle_requests = async {
+        while let Some(request) = requests.recv().await {
+            tasks.spawn(service.clone().handle_request(request));
+            while tasks.try_join_next().is_some() {}
+        }
+    };
+    tokio::select! {
+        result = service.commit_publications(writer, queue) => result,
+        () = handle_requests => Ok(()),
+    }
+}
+
+impl ActiveService {
+    /// Calls `operation` with the scheduler, the newest manifest and the monotonic time.
+    pub fn use_scheduler<T>(&self, operation: impl FnOnce(&mut Scheduler, &Manifest, Duration) -> T) -> T {
+        operation(&mut self.scheduler.lock(), &self.node.reader.get_cached_latest(), self.start_time.elapsed())
+    }
+
+    async fn handle_request(self: Arc<Self>, request: MetadataRequest) {
+        match request {
+            MetadataRequest::CheckActive(_, responder) => responder.send(Ok(())),
+            MetadataRequest::BeginFold(begin, responder) => responder.send(
+                self.wait_for_turn(|scheduler, now| Ok(scheduler.request_fold_turn(begin.min_file_id, now))).await,
+            ),
+            MetadataRequest::PublishFold(PublishFold(fold), responder) => {
+                let result = self.publish_edit(Edit::Fold(fold)).await;
+                self.use_scheduler(|scheduler, _, now| scheduler.finish_fold(now));
+                responder.send(result);
+            }
+            MetadataRequest::ClaimCompaction(claim, responder) => {
+                responder.send(Ok(self.use_scheduler(|scheduler, manifest, now| {
+                    scheduler.claim_job(claim, manifest, now, get_unix_ms())
+                })))
+            }
+            MetadataRequest::RenewCompaction(renew, responder) => {
+                responder.send(self.use_scheduler(|scheduler, _, now| scheduler.renew_job(renew.0, now)));
+            }
+            MetadataRequest::BeginCompactionCommit(begin, responder) => {
+                responder
+                    .send(self.wait_for_turn(|scheduler, now| scheduler.request_compaction_turn(begin.0, now)).await);
+            }
+            MetadataRequest::PublishCompaction(PublishCompaction { job_id, edit }, responder) => {
+                let result = self.publish_edit(Edit::Compactions(vec![edit])).await;
+                match result {
+                    Ok(_) => self.scheduler.lock().finish_job(job_id),
+                    Err(_) => self.scheduler.lock().end_compaction_turn(job_id),
+                }
+                responder.send(result);
+            }
+            MetadataRequest::CancelCompaction(cancel, responder) => {
+                self.scheduler.lock().finish_job(cancel.0);
+                responder.send(Ok(()));
+            }
+            MetadataRequest::GetTieringState(_, responder) => {
+                responder.send(Ok(self.use_scheduler(|scheduler, manifest, now| TieringState {
+                    watermark: manifest.to_watermark(),
+                    has_pending_compaction: scheduler.has_pending_compaction(manifest, now, get_unix_ms()),
+                })));
+            }
+        }
+    }
+
+    async fn wait_for_turn(
+        &self,
+        request_turn: impl Fn(&mut Scheduler, Duration) -> Result<bool>,
+    ) -> Result<Watermark> {
+        while !self.use_scheduler(|scheduler, _, now| request_turn(scheduler, now))? {
+            tokio::time::sleep(TURN_POLL_INTERVAL).await;
+        }
+        Ok(self.node.reader.get_cached_latest().to_watermark())
+    }
+
+    pub async fn publish_edit(&self, edit: Edit) -> Result<Watermark> {
+        let (reply, result) = oneshot::channel();
+        // If the epoch has ended, the publication is dropped and so is `reply`.
+        let _ = self.publications.send(Publication { edit, reply }).await;
+        result.await.map_err(|_| error!(Unavailable, "the metadata service stepped down; the outcome is unknown"))?
+    }
+
+    /// Returns the `min_new_file_id` for the next manifest.
+    pub fn get_min_new_file_id(&self) -> FileId {
+        let retention = Duration::from_secs(self.node.context.config.settings.retention_seconds);
+        let skew_limit = retention.clamp(CLOCK_SKEW_LIMITS.0, CLOCK_SKEW_LIMITS.1);
+        let unix_us = (u128::from(get_unix_ms()) * 1000).saturating_sub(skew_limit.as_micros());
+        self.use_scheduler(|scheduler, _, now| scheduler.get_min_unpublished_file_id(now)).min(FileId(unix_us << 64))
+    }
+
+    async fn commit_publications(
+        &self,
+        mut writer: ManifestWriter,
+        mut queue: mpsc::Receiver<Publication>,
+    ) -> Result<()> {
+        let mut publications = Vec::new();
+        while queue.recv_many(&mut publications, PUBLICATION_QUEUE_LENGTH).await > 0 {
+            let (mut compactions, mut compaction_replies) = (Vec::new(), Vec::new());
+            // Folds go first, each in a manifest of its own. The valid compactions then share one.
+            publications.sort_by_key(|publication| matches!(publication.edit, Edit::Compactions(_)));
+            for Publication { edit, reply } in publications.drain(..) {
+                let Edit::Compactions(edits) = &edit else {
+                    self.commit_edit(&mut writer, edit, vec![reply]).await?;
+                    continue;
+                };
+                match writer.get_head().validate_edit(&edit) {
+                    Ok(()) => {
+                        compactions.extend_from_slice(edits);
+                        compaction_replies.push(reply);
+                    }
+                    Err(error) => drop(reply.send(Err(error))),
+                }
+            }
+            if !compactions.is_empty() {
+                self.commit_edit(&mut writer, Edit::Compactions(compactions), compaction_replies).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails only if the writer is fenced.
+    async fn commit_edit(
+        &self,
+        writer: &mut ManifestWriter,
+        edit: Edit,
+        replies: Vec<oneshot::Sender<Result<Watermark>>>,
+    ) -> Result<()> {
+        let start_time = Instant::now();
+        let result = match writer.commit_edit(edit, self.get_min_new_file_id()).await {
+            Ok(manifest) => {
+                metrics::histogram!("waterline_manifest_commit_seconds").record(start_time.elapsed());
+                self.node.set_latest(manifest.clone());
+                Ok(manifest.to_watermark())
+            }
+            Err(error) if error.kind == ErrorKind::WrongNode => return Err(error),
+            Err(error) => Err(error),
+        };
+        replies.into_iter().for_each(|reply| drop(reply.send(result.clone())));
+        Ok(())
+    }
+}
