@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use waterline_types::ProcessId;
+use waterline_types::{Lsn, ProcessId};
 
 use crate::{ClusterConfig, NodeConfig};
 
@@ -17,6 +17,10 @@ pub struct NodeStatus {
     /// What is wrong and what the operator can do about it.
     pub problem: Option<String>,
     pub disk_used_bytes: u64,
+    /// `metadata` only: the watermark that a client gets if it attaches to the catalog now.
+    pub served_lsn: Option<Lsn>,
+    /// `metadata` only: an upper bound on the age of the oldest commit above `served_lsn`.
+    pub analytics_lag_seconds: Option<f64>,
 }
 
 #[derive(Clone, Debug)]

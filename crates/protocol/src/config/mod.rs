@@ -1,5 +1,7 @@
 //! The TOML file that describes a cluster. Every node and every command reads the same file.
 
+mod validation;
+
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -51,6 +53,8 @@ pub struct Credentials {
     pub postgres_password: Secret,
     /// The bearer token of the catalog and the query server.
     pub analytics_token: Secret,
+    /// Grants access to the status page and the metrics on listeners that are not on loopback.
+    pub monitoring_token: Option<Secret>,
 }
 
 /// Paths of PEM files.
@@ -129,6 +133,12 @@ pub enum Role {
     Compute,
 }
 
+impl std::fmt::Display for Role {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
@@ -165,6 +175,10 @@ pub fn get_default_memory_budget() -> ByteSize {
 }
 
 impl NodeConfig {
+    pub fn get_host(&self) -> &str {
+        split_address(&self.address).map_or(&self.address, |(host, _)| host)
+    }
+
     pub fn get_listen_address(&self) -> &str {
         self.listen_address.as_deref().unwrap_or(&self.address)
     }
@@ -173,7 +187,31 @@ impl NodeConfig {
 impl ClusterConfig {
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        toml::from_str(&text).with_context(|| format!("invalid configuration in {}", path.display()))
+        let directory = std::path::absolute(path)?.with_file_name("");
+        Self::parse(&text, &directory).with_context(|| format!("invalid configuration in {}", path.display()))
+    }
+
+    /// Parses and validates a configuration whose relative paths start at `directory`.
+    pub fn parse(text: &str, directory: &Path) -> anyhow::Result<Self> {
+        let mut config = validation::parse_config(text)?;
+        let tls_paths =
+            config.tls.iter_mut().flat_map(|tls| [&mut tls.ca_certificate, &mut tls.certificate, &mut tls.private_key]);
+        for path in config.nodes.iter_mut().map(|node| &mut node.data_directory).chain(tls_paths) {
+            *path = directory.join(&*path);
+        }
+        Ok(config)
+    }
+
+    /// Returns the scheme of the cluster's HTTP listeners.
+    pub fn get_http_scheme(&self) -> &'static str {
+        if self.tls.is_some() { "https" } else { "http" }
+    }
+
+    pub fn require_node(&self, name: &str) -> anyhow::Result<&NodeConfig> {
+        self.get_node(name).with_context(|| {
+            let names: Vec<_> = self.nodes.iter().map(|node| &*node.name).collect();
+            format!("no node is named {name:?}; the nodes are {}", names.join(", "))
+        })
     }
 
     pub fn get_node(&self, name: &str) -> Option<&NodeConfig> {
@@ -183,4 +221,16 @@ impl ClusterConfig {
     pub fn iter_nodes(&self, role: Role) -> impl Iterator<Item = &NodeConfig> {
         self.nodes.iter().filter(move |node| node.role == role)
     }
+}
+
+/// Splits `host:port`, and removes the brackets of an IPv6 host.
+pub fn split_address(address: &str) -> Option<(&str, u16)> {
+    let (host, port) = address.rsplit_once(':')?;
+    let is_valid_host = |host: &&str| !host.is_empty() && !host.contains([' ', '/', '@', ':']);
+    let ipv6_host = host.strip_prefix('[').and_then(|host| host.strip_suffix(']'));
+    Some((ipv6_host.or(Some(host).filter(is_valid_host))?, port.parse().ok()?))
+}
+
+pub fn is_loopback_host(host: &str) -> bool {
+    host == "localhost" || host.parse().is_ok_and(|address: std::net::IpAddr| address.is_loopback())
 }

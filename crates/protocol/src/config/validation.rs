@@ -1,0 +1,139 @@
+//! Reports a mistake in the configuration with its key and line, and without the line's text, which may hold a secret.
+
+use std::collections::HashSet;
+
+use anyhow::{Result, anyhow};
+use bytesize::ByteSize;
+use toml::de::{DeTable, DeValue};
+
+use super::{ClusterConfig, NodeConfig, Role, is_loopback_host, split_address};
+
+const MIN_SECRET_LENGTH: usize = 16;
+/// A smaller budget is most likely a number without its unit.
+const MIN_BUDGET: ByteSize = ByteSize::mib(1);
+
+/// A key's path, such as `node[2].address`, and what is wrong with its value.
+type Mistake = (String, String);
+
+pub fn parse_config(text: &str) -> Result<ClusterConfig> {
+    let mut keys = Vec::new();
+    let (document, _) = DeTable::parse_recoverable(text);
+    list_keys(&DeValue::Table(document.into_inner()), "", &mut keys);
+    let get_line = |offset: usize| text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
+
+    let config = toml::from_str(text).map_err(|error: toml::de::Error| {
+        let Some(span) = error.span().filter(|span| span.end > 0) else { return anyhow!("{}", error.message()) };
+        let line = get_line(span.start);
+        let preceding_keys = keys.iter().filter(|(_, offset)| *offset <= span.start && get_line(*offset) == line);
+        let key = preceding_keys.max_by_key(|(_, offset)| offset).or(keys.iter().find(|key| get_line(key.1) == line));
+        anyhow!("line {line}{}: {}", key.map(|(path, _)| format!(", {path}")).unwrap_or_default(), error.message())
+    })?;
+    check_config(&config).map_err(|(path, message)| {
+        // An absent key is reported at its table.
+        let enclosing_keys = keys.iter().filter(|(key_path, _)| path.starts_with(key_path));
+        let offset = enclosing_keys.max_by_key(|(key_path, _)| key_path.len()).map_or(0, |(_, offset)| *offset);
+        anyhow!("line {}, {path}: {message}", get_line(offset))
+    })?;
+    Ok(config)
+}
+
+/// Appends the path and byte offset of every key and array element below `value`.
+fn list_keys(value: &DeValue<'_>, path: &str, keys: &mut Vec<(String, usize)>) {
+    let table_children = value.as_table().into_iter().flatten().map(|(key, child)| {
+        (format!("{path}{}{}", if path.is_empty() { "" } else { "." }, key.get_ref()), key.span().start, child)
+    });
+    let elements = value.as_array().into_iter().flatten().enumerate();
+    let array_children = elements.map(|(index, child)| (format!("{path}[{index}]"), child.span().start, child));
+    for (child_path, offset, child) in table_children.chain(array_children) {
+        keys.push((child_path.clone(), offset));
+        list_keys(child.get_ref(), &child_path, keys);
+    }
+}
+
+fn require(condition: bool, path: &str, message: impl ToString) -> Result<(), Mistake> {
+    if condition { Ok(()) } else { Err((path.to_owned(), message.to_string())) }
+}
+
+fn check_config(config: &ClusterConfig) -> Result<(), Mistake> {
+    check_credentials(config)?;
+    let (store, settings) = (&config.object_store, &config.settings);
+    let is_url = store.endpoint.starts_with("https://") || store.endpoint.starts_with("http://");
+    require(is_url, "object_store.endpoint", "expected a URL that starts with https:// or http://")?;
+    let is_bucket_name = !store.bucket.is_empty() && !store.bucket.contains('/');
+    require(is_bucket_name, "object_store.bucket", "expected a bucket name; a path belongs in object_store.prefix")?;
+    for (key, value) in [
+        ("fold_interval_ms", settings.fold_interval_ms),
+        ("max_staleness_seconds", settings.max_staleness_seconds),
+        ("target_file_size", settings.target_file_size.as_u64()),
+        ("session_timeout_ms", settings.session_timeout_ms),
+        ("retry_timeout_ms", settings.retry_timeout_ms),
+    ] {
+        require(value > 0, &format!("settings.{key}"), "must be greater than 0")?;
+    }
+    for (index, node) in config.nodes.iter().enumerate() {
+        check_node(config, node, &config.nodes[..index])
+            .map_err(|(key, message)| (format!("node[{index}].{key}"), message))?;
+    }
+    for role in [Role::Log, Role::Pageserver, Role::Transcoder, Role::Metadata] {
+        require(config.iter_nodes(role).next().is_some(), "node", format!("no node has the role \"{role}\""))?;
+    }
+    Ok(())
+}
+
+fn check_credentials(config: &ClusterConfig) -> Result<(), Mistake> {
+    let credentials = &config.credentials;
+    let mut seen_secrets = HashSet::new();
+    for (key, secret) in [
+        ("cluster_secret", Some(&credentials.cluster_secret)),
+        ("postgres_password", Some(&credentials.postgres_password)),
+        ("analytics_token", Some(&credentials.analytics_token)),
+        ("monitoring_token", credentials.monitoring_token.as_ref()),
+    ] {
+        let (path, Some(secret)) = (format!("credentials.{key}"), secret) else { continue };
+        require(secret.0.len() >= MIN_SECRET_LENGTH, &path, format!("needs at least {MIN_SECRET_LENGTH} characters"))?;
+        require(seen_secrets.insert(&secret.0), &path, "must differ from the other credentials")?;
+    }
+    let store = &config.object_store;
+    require(
+        store.read_only.access_key_id != store.read_write.access_key_id,
+        "object_store.read_only.access_key_id",
+        "analysts receive this key, so it must differ from object_store.read_write",
+    )
+}
+
+fn check_node(config: &ClusterConfig, node: &NodeConfig, earlier_nodes: &[NodeConfig]) -> Result<(), Mistake> {
+    let is_name_character = |character: char| character.is_ascii_alphanumeric() || "-_".contains(character);
+    let is_valid_name = !node.name.is_empty() && node.name.chars().all(is_name_character);
+    require(is_valid_name, "name", "expected letters, digits, '-' and '_'")?;
+    let is_unique = earlier_nodes.iter().all(|other| other.name != node.name);
+    require(is_unique, "name", format!("an earlier node is also named \"{}\"", node.name))?;
+    let has_catalog = node.catalog_address.is_some();
+    let catalog_message = if has_catalog { "applies only to" } else { "is required for" };
+    require(has_catalog == (node.role == Role::Metadata), "catalog_address", format!("{catalog_message} metadata nodes"))?;
+    for (key, budget) in [("disk_budget", node.disk_budget), ("memory_budget", node.memory_budget)] {
+        require(budget >= MIN_BUDGET, key, format!("{budget} is below {MIN_BUDGET}; write a size such as \"16GiB\""))?;
+    }
+
+    let mut used_addresses: HashSet<_> =
+        earlier_nodes.iter().flat_map(list_addresses).map(|(_, address)| address).collect();
+    for (key, address) in list_addresses(node).chain(node.listen_address.as_deref().map(|text| ("listen_address", text))) {
+        let Some((host, 1..)) = split_address(address) else {
+            return require(false, key, format!("expected host:port, found {address:?}"));
+        };
+        let tls_message = format!("{host} is not a loopback address, so the [tls] section is required");
+        require(config.tls.is_some() || is_loopback_host(host), key, tls_message)?;
+        require(key == "listen_address" || used_addresses.insert(address), key, format!("{address} is used twice"))?;
+    }
+    for other in earlier_nodes.iter().filter(|other| other.get_host() == node.get_host()) {
+        let (path, other_path) = (&node.data_directory, &other.data_directory);
+        let is_separate = !path.starts_with(other_path) && !other_path.starts_with(path);
+        require(is_separate, "data_directory", format!("overlaps the data directory of {}", other.name))?;
+    }
+    Ok(())
+}
+
+/// Returns the keys and values of the addresses at which others reach `node`.
+fn list_addresses(node: &NodeConfig) -> impl Iterator<Item = (&'static str, &str)> {
+    let catalog_address = node.catalog_address.as_deref().map(|address| ("catalog_address", address));
+    [("address", &*node.address), ("admin_address", &*node.admin_address)].into_iter().chain(catalog_address)
+}
