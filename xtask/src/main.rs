@@ -1,3 +1,127 @@
-//! Development commands.
+//! `cargo xtask`: every command installs what it needs into `.tools/` first.
 
-fn main() {}
+mod install;
+mod tools;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use clap::{Args, Parser};
+use xshell::{Cmd, Shell, cmd};
+
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask")]
+enum Command {
+    /// Install PostgreSQL, libclang, the Python clients, MinIO and Trino into .tools/
+    Setup,
+    /// Build the waterline binary and the PostgreSQL extension
+    Build {
+        #[arg(long)]
+        release: bool,
+    },
+    /// Start a cluster, run the order workload and print a checked revenue report
+    Demo(Forwarded),
+    /// Run the linters, the Rust tests and the cluster tests. With arguments, run only pytest with them
+    Test(Forwarded),
+    /// Run rustfmt, Clippy, ruff and mypy
+    Lint,
+    /// Benchmark a release build; see `cargo xtask bench --help`
+    Bench(Forwarded),
+    /// Inject faults under load and check the promises; see `cargo xtask fault-test --help`
+    FaultTest(Forwarded),
+    /// Install a release build that needs no checkout
+    Install {
+        #[arg(long, value_name = "DIR")]
+        prefix: PathBuf,
+    },
+}
+
+#[derive(Args)]
+#[command(disable_help_flag = true)]
+struct Forwarded {
+    #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+    arguments: Vec<String>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Profile {
+    Dev,
+    Release,
+}
+
+fn main() -> Result<()> {
+    let shell = &Shell::new()?;
+    shell.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("xtask is inside the workspace"));
+    match Command::parse() {
+        Command::Setup => install_all_tools(shell),
+        Command::Build { release } => build(shell, if release { Profile::Release } else { Profile::Dev }).map(drop),
+        Command::Demo(forwarded) => run_python_module(shell, Profile::Dev, "bench.demo", &forwarded.arguments),
+        Command::Test(forwarded) => run_tests(shell, &forwarded.arguments),
+        Command::Lint => run_linters(shell),
+        Command::Bench(forwarded) => run_python_module(shell, Profile::Release, "bench", &forwarded.arguments),
+        Command::FaultTest(forwarded) => run_python_module(shell, Profile::Dev, "faults", &forwarded.arguments),
+        Command::Install { prefix } => install::install_release(shell, &std::path::absolute(prefix)?),
+    }
+}
+
+fn install_build_tools(shell: &Shell) -> Result<()> {
+    tools::POSTGRES.install(shell)?;
+    tools::CLANG.install(shell)
+}
+
+fn install_all_tools(shell: &Shell) -> Result<()> {
+    install_build_tools(shell)?;
+    tools::install_python(shell)?;
+    tools::MINIO.install(shell)?;
+    tools::TRINO.install(shell)
+}
+
+/// `cargo run` sets these variables for xtask itself. Build scripts that watch them would rebuild if they leaked.
+fn create_cargo_command(shell: &Shell) -> Cmd<'_> {
+    let inherited_names = std::env::vars_os().filter_map(|(name, _)| name.into_string().ok());
+    inherited_names
+        .filter(|name| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_"))
+        .fold(cmd!(shell, "cargo"), Cmd::env_remove)
+}
+
+/// Returns the directory that holds the binary and the extension.
+fn build(shell: &Shell, profile: Profile) -> Result<PathBuf> {
+    install_build_tools(shell)?;
+    let (profile_name, directory_name) = match profile {
+        Profile::Dev => ("dev", "debug"),
+        Profile::Release => ("release", "release"),
+    };
+    create_cargo_command(shell).args(["build", "--workspace", "--profile", profile_name]).run()?;
+    let target_directory = shell.var_os("CARGO_TARGET_DIR").unwrap_or("target".into());
+    Ok(shell.current_dir().join(target_directory).join(directory_name))
+}
+
+fn run_python_module(shell: &Shell, profile: Profile, module: &str, arguments: &[String]) -> Result<()> {
+    let python = tools::install_python(shell)?;
+    let binary = match shell.var_os("WATERLINE_BINARY") {
+        Some(binary) => binary.into(),
+        None => build(shell, profile)?.join("waterline"),
+    };
+    let command = cmd!(shell, "{python} -m {module} {arguments...}");
+    Ok(command.env("WATERLINE_BINARY", binary).env("PYTHONPATH", shell.current_dir().join("tests")).run()?)
+}
+
+fn run_linters(shell: &Shell) -> Result<()> {
+    install_build_tools(shell)?;
+    let python = tools::install_python(shell)?;
+    create_cargo_command(shell).args(["fmt", "--all", "--check"]).run()?;
+    cmd!(shell, "{python} -m ruff format --check").run()?;
+    cmd!(shell, "{python} -m ruff check").run()?;
+    cmd!(shell, "{python} -m mypy").run()?;
+    Ok(create_cargo_command(shell).args(["clippy", "--workspace", "--all-targets", "--", "-D", "warnings"]).run()?)
+}
+
+fn run_tests(shell: &Shell, pytest_arguments: &[String]) -> Result<()> {
+    install_all_tools(shell)?;
+    if !pytest_arguments.is_empty() {
+        return run_python_module(shell, Profile::Dev, "pytest", pytest_arguments);
+    }
+    run_linters(shell)?;
+    create_cargo_command(shell).args(["test", "--workspace"]).run()?;
+    run_python_module(shell, Profile::Dev, "pytest", &["--numprocesses=auto".to_owned()])
+}
