@@ -1,3 +1,56 @@
-//! The `waterline` command.
+//! The `waterline` command: runs nodes, manages a local cluster, and inspects any cluster.
 
-fn main() {}
+mod local;
+mod node;
+// mod query;
+mod status;
+mod target;
+mod tier;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A storage layer under PostgreSQL that keeps one copy of the data for transactions and analytics.
+#[derive(Parser)]
+#[command(name = "waterline", version)]
+enum Command {
+    /// Manage a cluster on this machine
+    #[command(subcommand)]
+    Local(local::LocalCommand),
+    /// Run one node in the foreground
+    Node(node::NodeArguments),
+    /// Show the state of the cluster, what is wrong, and how to connect
+    Status(status::StatusArguments),
+    /// Fold up to the newest commit and wait until the catalog serves it
+    Tier(tier::TierArguments),
+}
+
+fn main() -> ExitCode {
+    // Dependencies enable two providers, so rustls has no default of its own.
+    rustls::crypto::aws_lc_rs::default_provider().install_default().expect("no provider is installed before main");
+    match run_command(Command::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run_command(command: Command) -> Result<()> {
+    match command {
+        Command::Local(command) => block_on(local::run_command(command)),
+        Command::Node(arguments) => node::run_node(&arguments),
+        Command::Status(arguments) => block_on(status::print_status(&arguments)),
+        Command::Tier(arguments) => block_on(tier::tier_commits(&arguments)),
+    }
+}
+
+fn block_on(future: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future)
+}

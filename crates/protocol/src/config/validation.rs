@@ -109,14 +109,20 @@ fn check_node(config: &ClusterConfig, node: &NodeConfig, earlier_nodes: &[NodeCo
     require(is_unique, "name", format!("an earlier node is also named \"{}\"", node.name))?;
     let has_catalog = node.catalog_address.is_some();
     let catalog_message = if has_catalog { "applies only to" } else { "is required for" };
-    require(has_catalog == (node.role == Role::Metadata), "catalog_address", format!("{catalog_message} metadata nodes"))?;
+    require(
+        has_catalog == (node.role == Role::Metadata),
+        "catalog_address",
+        format!("{catalog_message} metadata nodes"),
+    )?;
     for (key, budget) in [("disk_budget", node.disk_budget), ("memory_budget", node.memory_budget)] {
         require(budget >= MIN_BUDGET, key, format!("{budget} is below {MIN_BUDGET}; write a size such as \"16GiB\""))?;
     }
 
     let mut used_addresses: HashSet<_> =
         earlier_nodes.iter().flat_map(list_addresses).map(|(_, address)| address).collect();
-    for (key, address) in list_addresses(node).chain(node.listen_address.as_deref().map(|text| ("listen_address", text))) {
+    for (key, address) in
+        list_addresses(node).chain(node.listen_address.as_deref().map(|text| ("listen_address", text)))
+    {
         let Some((host, 1..)) = split_address(address) else {
             return require(false, key, format!("expected host:port, found {address:?}"));
         };

@@ -1,0 +1,140 @@
+//! The files and processes of a local cluster.
+//!
+//! `cluster.toml` is the configuration, `NODE/` a node's data, `logs/NODE.log` its log and `run/NODE.pid` its
+//! process. If `overrides/NODE.toml` exists, that node reads it instead of `cluster.toml`.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
+use waterline_protocol::{ClusterConfig, NodeConfig, Role};
+
+use super::process::Process;
+use crate::status::StatusClient;
+
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+const LOG_TAIL_LINE_COUNT: usize = 15;
+
+pub struct LocalCluster {
+    pub directory: PathBuf,
+}
+
+impl LocalCluster {
+    pub fn new(directory: &Path) -> Result<Self> {
+        Ok(Self { directory: std::path::absolute(directory)? })
+    }
+
+    pub fn get_config_path(&self) -> PathBuf {
+        self.directory.join("cluster.toml")
+    }
+
+    fn get_log_path(&self, node_name: &str) -> PathBuf {
+        self.directory.join(format!("logs/{node_name}.log"))
+    }
+
+    fn get_pid_path(&self, node_name: &str) -> PathBuf {
+        self.directory.join(format!("run/{node_name}.pid"))
+    }
+
+    pub fn load_config(&self) -> Result<ClusterConfig> {
+        let path = self.get_config_path();
+        ensure!(path.exists(), "{} has no cluster; create one with `waterline local start`", self.directory.display());
+        ClusterConfig::load(&path)
+    }
+
+    pub fn find_process(&self, node_name: &str) -> Option<Process> {
+        let process: Process = serde_json::from_slice(&fs::read(self.get_pid_path(node_name)).ok()?).ok()?;
+        process.is_alive().then_some(process)
+    }
+
+    /// Starts the node's process unless it is alive.
+    pub fn spawn_node(&self, node_name: &str) -> Result<()> {
+        for name in ["logs", "run"] {
+            fs::create_dir_all(self.directory.join(name))?;
+        }
+        // Concurrent commands must not both find the node stopped.
+        let directory_lock = File::open(self.directory.join("run"))?;
+        directory_lock.lock()?;
+        if self.find_process(node_name).is_some() {
+            return Ok(());
+        }
+        let log_file = File::options().create(true).append(true).open(self.get_log_path(node_name))?;
+        let override_path = self.directory.join(format!("overrides/{node_name}.toml"));
+        let child = Command::new(std::env::current_exe()?)
+            .args(["node", node_name, "--config"])
+            .arg(if override_path.exists() { override_path } else { self.get_config_path() })
+            .current_dir(&self.directory)
+            .stdin(Stdio::null())
+            .stdout(log_file.try_clone()?)
+            .stderr(log_file)
+            .process_group(0)
+            .spawn()
+            .with_context(|| format!("cannot start {node_name}"))?;
+        Ok(fs::write(self.get_pid_path(node_name), serde_json::to_vec(&Process::from_pid(child.id())?)?)?)
+    }
+
+    /// Stops the clients of the storage roles first, so that they can end their sessions.
+    pub async fn stop_nodes(&self, nodes: &[NodeConfig]) -> Result<()> {
+        let (clients, storage_nodes): (Vec<_>, Vec<_>) =
+            nodes.iter().partition(|node| matches!(node.role, Role::Compute | Role::Query));
+        for group in [clients, storage_nodes] {
+            let processes: Vec<_> = group.iter().filter_map(|node| self.find_process(&node.name)).collect();
+            try_join_all(processes.iter().map(|process| process.terminate_tree(STOP_TIMEOUT))).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn wait_until_ready(
+        &self,
+        config: &ClusterConfig,
+        nodes: &[NodeConfig],
+        timeout: Duration,
+    ) -> Result<()> {
+        let client = StatusClient::new(config)?;
+        let deadline = tokio::time::Instant::now() + timeout;
+        loop {
+            let mut pending_descriptions = Vec::new();
+            for (node, report) in nodes.iter().zip(client.fetch_reports(nodes).await) {
+                let Some(process) = self.find_process(&node.name) else {
+                    bail!("{} exited. {}", node.name, self.read_log_tail(&node.name));
+                };
+                // Another cluster's node may answer on this port.
+                let report = report.filter(|report| report.pid == process.pid as u32);
+                let status = report.map(|report| report.status).unwrap_or_default();
+                if !status.is_ready {
+                    pending_descriptions.push(format!(
+                        "{} ({})",
+                        node.name,
+                        status.problem.as_deref().unwrap_or("starting")
+                    ));
+                }
+            }
+            if pending_descriptions.is_empty() {
+                return Ok(());
+            }
+            ensure!(
+                tokio::time::Instant::now() < deadline,
+                "not ready after {timeout:?}: {}. The logs are in {}",
+                pending_descriptions.join(", "),
+                self.directory.join("logs").display()
+            );
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    fn read_log_tail(&self, node_name: &str) -> String {
+        let path = self.get_log_path(node_name);
+        let text = String::from_utf8_lossy(&fs::read(&path).unwrap_or_default()).into_owned();
+        let lines: Vec<_> = text.lines().collect();
+        format!(
+            "{} ends with:\n{}",
+            path.display(),
+            lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
+        )
+    }
+}

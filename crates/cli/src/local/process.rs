@@ -1,0 +1,95 @@
+//! Signals to a node's processes.
+//!
+//! A process is identified by its id and its start time, so a stale PID file never selects another program.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use procfs::process::Stat;
+use rustix::process::{Pid, Signal, kill_process};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Process {
+    pub pid: i32,
+    start_ticks: u64,
+}
+
+impl From<&Stat> for Process {
+    fn from(statistics: &Stat) -> Self {
+        Self { pid: statistics.pid, start_ticks: statistics.starttime }
+    }
+}
+
+impl Process {
+    pub fn from_pid(pid: u32) -> Result<Self> {
+        Ok(Self::from(&procfs::process::Process::new(pid.try_into()?)?.stat()?))
+    }
+
+    fn read_statistics(&self) -> Option<Stat> {
+        let statistics = procfs::process::Process::new(self.pid).ok()?.stat().ok()?;
+        (Self::from(&statistics) == *self).then_some(statistics)
+    }
+
+    /// The main thread becomes a zombie before the last thread has closed the process's sockets.
+    pub fn is_alive(&self) -> bool {
+        self.read_statistics().is_some_and(|statistics| statistics.state != 'Z' || statistics.num_threads > 1)
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.read_statistics().is_some_and(|statistics| statistics.state == 'T')
+    }
+
+    pub fn send_signal(&self, signal: Signal) -> Result<()> {
+        match Pid::from_raw(self.pid).filter(|_| self.is_alive()).map(|pid| kill_process(pid, signal)) {
+            None | Some(Ok(()) | Err(rustix::io::Errno::SRCH)) => Ok(()),
+            Some(Err(error)) => Err(anyhow::anyhow!("cannot signal process {}: {error}", self.pid)),
+        }
+    }
+
+    /// Signals the process and its descendants, parents first, and returns them.
+    ///
+    /// PostgreSQL's backends start their own sessions, so a process group would miss them. A parent is signalled
+    /// before its children are listed, so with SIGSTOP none escapes.
+    pub fn signal_tree(&self, signal: Signal) -> Result<Vec<Process>> {
+        let (mut tree, mut generation) = (Vec::new(), vec![*self]);
+        while !generation.is_empty() {
+            generation.iter().try_for_each(|process| process.send_signal(signal))?;
+            tree.append(&mut generation);
+            for statistics in procfs::process::all_processes()?.filter_map(|process| process.ok()?.stat().ok()) {
+                let process = Process::from(&statistics);
+                if tree.iter().any(|parent| parent.pid == statistics.ppid) && !tree.contains(&process) {
+                    generation.push(process);
+                }
+            }
+        }
+        Ok(tree)
+    }
+
+    /// Kills the process and its descendants at one instant, as a machine's crash would.
+    pub async fn kill_tree(&self) -> Result<()> {
+        let tree = self.signal_tree(Signal::STOP)?;
+        tree.iter().rev().try_for_each(|process| process.send_signal(Signal::KILL))?;
+        wait_for_exit(&tree).await;
+        Ok(())
+    }
+
+    /// Asks the process to exit, and kills whatever remains of its tree after `timeout`.
+    pub async fn terminate_tree(&self, timeout: Duration) -> Result<()> {
+        let tree = self.signal_tree(Signal::CONT)?;
+        self.send_signal(Signal::TERM)?;
+        if tokio::time::timeout(timeout, wait_for_exit(&tree)).await.is_err() {
+            for process in tree.iter().filter(|process| process.is_alive()) {
+                process.kill_tree().await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn wait_for_exit(processes: &[Process]) {
+    while processes.iter().any(Process::is_alive) {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,118 @@
+//! A node's HTTP listener for status, health and metrics.
+//!
+//! It runs on its own thread, so it answers while the role is overloaded. It changes nothing in the node.
+
+use std::net::TcpListener;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use axum::extract::{Request, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use axum_server::tls_rustls::RustlsConfig;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use metrics::gauge;
+use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
+use waterline_protocol::NodeContext;
+use waterline_protocol::transport::Transport;
+
+use crate::status::NodeReport;
+
+/// Histograms buffer their samples until the recorder's upkeep.
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+struct AdminState {
+    context: NodeContext,
+    metrics: PrometheusHandle,
+}
+
+pub fn start_listener(context: &NodeContext) -> Result<()> {
+    let address = &context.node.admin_address;
+    let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+    listener.set_nonblocking(true)?;
+    Transport::new(&context.config)?.check_address(listener.local_addr()?)?;
+    let state = AdminState { context: context.clone(), metrics: PrometheusBuilder::new().install_recorder()? };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    std::thread::Builder::new().name("admin".into()).spawn(move || {
+        runtime.spawn(run_upkeep(state.metrics.clone()));
+        runtime.block_on(serve_requests(listener, state)).expect("the admin listener failed");
+    })?;
+    Ok(())
+}
+
+async fn run_upkeep(metrics: PrometheusHandle) {
+    loop {
+        tokio::time::sleep(UPKEEP_INTERVAL).await;
+        metrics.run_upkeep();
+    }
+}
+
+async fn serve_requests(listener: TcpListener, state: AdminState) -> std::io::Result<()> {
+    let mut router = Router::new().route("/status", get(get_report)).route("/metrics", get(render_metrics));
+    if !listener.local_addr()?.ip().is_loopback() {
+        router = router.route_layer(middleware::from_fn_with_state(state.clone(), authenticate_request));
+    }
+    let service = router.route("/health", get(check_health)).with_state(state.clone()).into_make_service();
+    match &state.context.config.tls {
+        Some(tls) => {
+            let tls_config = RustlsConfig::from_pem_file(&tls.certificate, &tls.private_key).await?;
+            axum_server::from_tcp_rustls(listener, tls_config)?.serve(service).await
+        }
+        None => axum_server::from_tcp(listener)?.serve(service).await,
+    }
+}
+
+/// Returns the bearer token, or the password of basic authentication, which is what browsers send.
+fn extract_token(request: &Request) -> Option<String> {
+    match request.headers().get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')? {
+        ("Bearer", token) => Some(token.to_owned()),
+        ("Basic", encoded) => {
+            let user_and_password = String::from_utf8(BASE64_STANDARD.decode(encoded).ok()?).ok()?;
+            Some(user_and_password.split_once(':')?.1.to_owned())
+        }
+        _ => None,
+    }
+}
+
+async fn authenticate_request(State(state): State<AdminState>, request: Request, next: Next) -> Response {
+    let credentials = &state.context.config.credentials;
+    let mut secrets = credentials.monitoring_token.iter().chain([&credentials.cluster_secret]);
+    if extract_token(&request).is_some_and(|token| secrets.any(|secret| secret.matches(&token))) {
+        return next.run(request).await;
+    }
+    let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"waterline\"")];
+    (StatusCode::UNAUTHORIZED, challenge, "credentials.monitoring_token is required\n").into_response()
+}
+
+async fn get_report(State(state): State<AdminState>) -> Json<NodeReport> {
+    let status = state.context.status.lock().clone();
+    Json(NodeReport { process: state.context.process, pid: std::process::id(), status })
+}
+
+async fn check_health(State(state): State<AdminState>) -> (StatusCode, &'static str) {
+    match state.context.status.lock().is_ready {
+        true => (StatusCode::OK, "ready\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+    }
+}
+
+async fn render_metrics(State(state): State<AdminState>) -> String {
+    let (status, node) = (state.context.status.lock().clone(), &state.context.node);
+    gauge!("waterline_node_info", "node" => node.name.to_string(), "role" => node.role.to_string()).set(1);
+    gauge!("waterline_node_ready").set(u8::from(status.is_ready));
+    gauge!("waterline_node_leader").set(u8::from(status.is_leader));
+    gauge!("waterline_node_problem").set(u8::from(status.problem.is_some()));
+    gauge!("waterline_node_disk_used_bytes").set(status.disk_used_bytes as f64);
+    gauge!("waterline_node_disk_budget_bytes").set(node.disk_budget.as_u64() as f64);
+    gauge!("waterline_node_memory_budget_bytes").set(node.memory_budget.as_u64() as f64);
+    if let Ok(statistics) = procfs::process::Process::myself().and_then(|process| process.stat()) {
+        let cpu_seconds = (statistics.utime + statistics.stime) as f64 / procfs::ticks_per_second() as f64;
+        gauge!("process_cpu_seconds_total").set(cpu_seconds);
+        gauge!("process_resident_memory_bytes").set((statistics.rss * procfs::page_size()) as f64);
+    }
+    state.metrics.render()
+}

@@ -1,0 +1,52 @@
+//! Fetches reports from the nodes' admin listeners.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use waterline_protocol::config::Secret;
+use waterline_protocol::node::NodeStatus;
+use waterline_protocol::{ClusterConfig, NodeConfig};
+use waterline_types::ProcessId;
+
+pub const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// The body of `GET /status`.
+#[derive(Serialize, Deserialize)]
+pub struct NodeReport {
+    pub process: ProcessId,
+    pub pid: u32,
+    pub status: NodeStatus,
+}
+
+pub struct StatusClient {
+    http_client: reqwest::Client,
+    scheme: &'static str,
+    secret: Secret,
+}
+
+impl StatusClient {
+    pub fn new(config: &ClusterConfig) -> Result<Self> {
+        let mut certificates = Vec::new();
+        if let Some(tls) = &config.tls {
+            let pem = std::fs::read(&tls.ca_certificate)
+                .with_context(|| format!("cannot read {}", tls.ca_certificate.display()))?;
+            certificates = reqwest::Certificate::from_pem_bundle(&pem)?;
+        }
+        let builder = reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT).tls_certs_only(certificates);
+        let secret = config.credentials.cluster_secret.clone();
+        Ok(Self { http_client: builder.build()?, scheme: config.get_http_scheme(), secret })
+    }
+
+    /// Returns one entry per node, `None` if the node does not answer.
+    pub async fn fetch_reports(&self, nodes: impl IntoIterator<Item = &NodeConfig>) -> Vec<Option<NodeReport>> {
+        join_all(nodes.into_iter().map(|node| self.fetch_report(node))).await
+    }
+
+    pub async fn fetch_report(&self, node: &NodeConfig) -> Option<NodeReport> {
+        let request = self.http_client.get(format!("{}://{}/status", self.scheme, node.admin_address));
+        let report: NodeReport = request.bearer_auth(&self.secret.0).send().await.ok()?.json().await.ok()?;
+        (report.process.node == node.name).then_some(report)
+    }
+}

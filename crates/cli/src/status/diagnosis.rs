@@ -1,0 +1,73 @@
+//! Turns the state of a cluster into sentences that say what is wrong and what to do.
+
+use bytesize::ByteSize;
+use waterline_protocol::Role;
+use waterline_protocol::config::Settings;
+
+use super::{ClusterStatus, NodeState, NodeSummary};
+
+const DISK_WARNING_PERCENT: u64 = 80;
+
+pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String> {
+    let mut problems = Vec::from_iter(describe_log_problem(status));
+    let mut roles: Vec<_> = status.nodes.iter().map(|node| node.role).collect();
+    roles.sort();
+    roles.dedup();
+    for role in roles {
+        if !status.nodes.iter().any(|node| node.role == role && node.is_running()) {
+            problems.extend(describe_outage(role).map(|effect| format!("No {role} node is running, so {effect}.")));
+        }
+    }
+    let limit_seconds = settings.max_staleness_seconds;
+    if let Some(lag_seconds) = status.analytics_lag_seconds.filter(|&lag| lag > limit_seconds as f64 / 2.0) {
+        problems.push(format!(
+            "Analytics lag is {lag_seconds:.0} s, and the catalog refuses requests above {limit_seconds} s. \
+             Check the transcoder, the metadata service and the object store."
+        ));
+    }
+    problems.extend(status.nodes.iter().filter_map(describe_node_problem));
+    problems
+}
+
+fn describe_log_problem(status: &ClusterStatus) -> Option<String> {
+    let log_nodes = || status.nodes.iter().filter(|node| node.role == Role::Log);
+    let answering_count = log_nodes().filter(|node| node.is_running() || node.state == NodeState::Starting).count();
+    status.commit_lsn.is_none().then(|| {
+        format!(
+            "The log has no leader, so transactions wait. {answering_count} of {} log nodes answer; \
+             start the others and check the network between them.",
+            log_nodes().count()
+        )
+    })
+}
+
+fn describe_outage(role: Role) -> Option<&'static str> {
+    Some(match role {
+        Role::Log => return None,
+        Role::ObjectStore => "cold reads fail and tiering is paused",
+        Role::Metadata => "the catalog is unavailable and tiering is paused",
+        Role::Transcoder => "tiering is paused, and writes will be refused when the disk budgets are used",
+        Role::Compactor => "small files accumulate and scans become slower",
+        Role::Pageserver => "transactions cannot read or lock rows",
+        Role::Query => "Flight SQL is unavailable",
+        Role::Compute => "PostgreSQL is unavailable",
+    })
+}
+
+fn describe_node_problem(node: &NodeSummary) -> Option<String> {
+    let name = &node.name;
+    let is_disk_low = node.disk_used_bytes / DISK_WARNING_PERCENT > node.disk_budget_bytes / 100;
+    Some(match (node.state, &node.problem) {
+        (_, Some(problem)) => format!("{name}: {problem}"),
+        (NodeState::Stopped, _) => format!("{name} is stopped. Start it with `waterline local restart`."),
+        (NodeState::Paused, _) => format!("{name} is paused. Resume it with `waterline local resume`."),
+        (NodeState::Unreachable, _) => format!("{name} does not answer. Check its process, machine and network."),
+        (NodeState::Starting, _) => format!("{name} is catching up and serves no requests yet."),
+        (NodeState::Running, _) if is_disk_low && node.role != Role::ObjectStore => format!(
+            "{name} uses {} of its {} disk budget. Check that tiering keeps up, or raise disk_budget.",
+            ByteSize(node.disk_used_bytes),
+            ByteSize(node.disk_budget_bytes)
+        ),
+        (NodeState::Running, _) => return None,
+    })
+}

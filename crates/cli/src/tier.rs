@@ -1,0 +1,91 @@
+//! `waterline tier`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use clap::Args;
+use futures::future::try_join_all;
+use waterline_columnar::manifest::rpc::{FoldThrough, TranscoderRequest};
+use waterline_protocol::page::{Evict, PageRequest};
+use waterline_protocol::singleton::SingletonClient;
+use waterline_protocol::transport::{Peer, Transport};
+use waterline_protocol::{ClusterConfig, LogClient, Role};
+use waterline_types::{ErrorKind, Lsn};
+
+use crate::status::StatusClient;
+use crate::target::Target;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Args)]
+pub struct TierArguments {
+    #[command(flatten)]
+    target: Target,
+    /// Also drop every cached row and column page
+    #[arg(long)]
+    evict: bool,
+    #[arg(long, value_name = "SECONDS", default_value_t = 900)]
+    timeout: u64,
+}
+
+pub async fn tier_commits(arguments: &TierArguments) -> Result<()> {
+    let config = arguments.target.load_config()?;
+    let timeout = Duration::from_secs(arguments.timeout);
+    let transport = Transport::new(&config)?;
+    let commit_lsn = LogClient::new(&config, &transport).get_read_position().await?.commit_lsn;
+    let fold_and_serve = async {
+        request_fold(&config, &transport, commit_lsn).await?;
+        wait_for_catalog(&config, commit_lsn).await
+    };
+    let served_lsn = tokio::time::timeout(timeout, fold_and_serve).await.map_err(|_| {
+        anyhow!("the catalog did not reach LSN {commit_lsn} within {timeout:?}; run `waterline status` for the cause")
+    })??;
+    if arguments.evict {
+        evict_caches(&config, &transport, served_lsn, timeout).await?;
+    }
+    println!("watermark_lsn {served_lsn}");
+    Ok(())
+}
+
+async fn request_fold(config: &ClusterConfig, transport: &Transport, commit_lsn: Lsn) -> Result<()> {
+    let transcoder = SingletonClient::<TranscoderRequest>::new(config, transport, Role::Transcoder);
+    let mut has_warned = false;
+    loop {
+        match transcoder.call_active(&FoldThrough(commit_lsn)).await {
+            Err(error) if error.kind == ErrorKind::Unavailable => {
+                if !std::mem::replace(&mut has_warned, true) {
+                    eprintln!("waiting: {error}");
+                }
+            }
+            result => return Ok(result.map(drop)?),
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns the lowest watermark that the reachable catalogs serve, once that is at least `commit_lsn`.
+async fn wait_for_catalog(config: &ClusterConfig, commit_lsn: Lsn) -> Result<Lsn> {
+    let client = StatusClient::new(config)?;
+    loop {
+        let reports = client.fetch_reports(config.iter_nodes(Role::Metadata)).await;
+        let served_lsn = reports.iter().flatten().map(|report| report.status.served_lsn).min().flatten();
+        if let Some(served_lsn) = served_lsn.filter(|&served_lsn| served_lsn >= commit_lsn) {
+            return Ok(served_lsn);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn evict_caches(config: &ClusterConfig, transport: &Transport, lsn: Lsn, timeout: Duration) -> Result<()> {
+    let nodes: Vec<_> = config.iter_nodes(Role::Pageserver).collect();
+    let reports = StatusClient::new(config)?.fetch_reports(nodes.iter().copied()).await;
+    let evictions = nodes.iter().zip(reports).map(|(node, report)| async move {
+        if report.is_none() {
+            eprintln!("warning: {} does not answer, so its rows were not evicted", node.name);
+            return Ok(());
+        }
+        let peer = Peer::<PageRequest>::new(transport, &node.address);
+        peer.call_with_timeout(&Evict { lsn }, timeout).await.with_context(|| format!("cannot evict on {}", node.name))
+    });
+    try_join_all(evictions).await.map(drop)
+}
