@@ -1,0 +1,215 @@
+"""A local cluster, controlled through the `waterline` command."""
+
+import json
+import os
+import shutil
+import subprocess
+import tomllib
+import urllib.request
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, Self
+
+import duckdb
+import psycopg
+
+from harness import engines
+from harness.engines import Engine, Row
+from harness.paths import POSTGRES_BIN_DIRECTORY, WATERLINE_BINARY
+from harness.ports import reserve_ports
+
+COMMAND_TIMEOUT_SECONDS = 3600
+# Ignores the proxy variables of the environment: every request goes to loopback.
+HTTP_CLIENT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+class CommandError(Exception):
+    """A command exited with a nonzero status. The message has its standard error."""
+
+
+def run_process(*arguments: object, environment: Mapping[str, str] | None = None) -> str:
+    """Returns the standard output of a command."""
+    command = [str(argument) for argument in arguments]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS, env=environment)
+    if result.returncode != 0:
+        raise CommandError(f"{' '.join(command)} exited with status {result.returncode}:\n{result.stderr}")
+    return result.stdout
+
+
+class Cluster:
+    def __init__(self, directory: Path, config_path: Path | None = None) -> None:
+        """Refers to the local cluster in `directory`, or to the deployed cluster that `config_path` describes."""
+        self.directory = directory
+        self.config_path = config_path or directory / "cluster.toml"
+
+    @classmethod
+    @contextmanager
+    def create(cls, directory: Path, settings: Mapping[str, object] | None = None, **options: int) -> Iterator[Self]:
+        """Starts a cluster on free ports and stops it on exit. The parameters are those of `start`."""
+        cluster = cls(directory)
+        with reserve_ports() as base_port:
+            try:
+                cluster.start(settings, base_port=base_port, **options)
+                yield cluster
+            finally:
+                if cluster.config_path.exists():
+                    cluster.stop()
+
+    # Processes
+
+    def start(self, settings: Mapping[str, object] | None = None, **options: int) -> None:
+        """Runs `waterline local start`.
+
+        `options` are its flags, such as `log_nodes=5`. `settings` are its `--set` values, such as
+        `{"settings.fold_interval_ms": 200, "pageserver.disk_budget": "64MiB", "log-0.zone": "a"}`.
+        """
+        flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+        self.run_local(
+            "start", *flags, *(f"--set={key}={json.dumps(value)}" for key, value in (settings or {}).items())
+        )
+
+    def run_local(self, action: str, *arguments: object) -> str:
+        return run_process(WATERLINE_BINARY, "local", action, "--dir", self.directory, *arguments)
+
+    def run_command(self, command: str, *arguments: object) -> str:
+        """Runs `waterline COMMAND` against this cluster and returns its standard output."""
+        is_local = self.config_path == self.directory / "cluster.toml"
+        target = ("--dir", self.directory) if is_local else ("--config", self.config_path)
+        return run_process(WATERLINE_BINARY, *command.split(), *target, *arguments)
+
+    def stop(self) -> None:
+        self.run_local("stop")
+
+    def kill_node(self, *node_names: str) -> None:
+        self.run_local("kill", *node_names)
+
+    def pause_node(self, *node_names: str) -> None:
+        self.run_local("pause", *node_names)
+
+    def resume_node(self, *node_names: str) -> None:
+        self.run_local("resume", *node_names)
+
+    def restart_node(self, *node_names: str, is_waiting: bool = True) -> None:
+        self.run_local("restart", *node_names, *([] if is_waiting else ["--no-wait"]))
+
+    def delete_node_data(self, node_name: str) -> None:
+        shutil.rmtree(self.directory / node_name)
+
+    def tier(self, evict: bool = False) -> None:
+        self.run_command("tier", *(["--evict"] if evict else []))
+
+    # Inspection
+
+    def get_config(self) -> dict[str, Any]:
+        return tomllib.loads(self.config_path.read_text())
+
+    def get_node_config(self, node_name: str) -> dict[str, Any]:
+        return next(node for node in self.get_config()["node"] if node["name"] == node_name)
+
+    def get_node_names(self, *roles: str) -> list[str]:
+        return [node["name"] for node in self.get_config()["node"] if not roles or node["role"] in roles]
+
+    def get_status(self) -> dict[str, Any]:
+        status: dict[str, Any] = json.loads(self.run_command("status", "--json"))
+        return status
+
+    def get_leader(self, role: str = "log") -> str | None:
+        nodes = self.get_status()["nodes"]
+        return next((node["name"] for node in nodes if node["role"] == role and node["leader"]), None)
+
+    def get_metrics(self, node_name: str) -> dict[str, float]:
+        """Returns the node's Prometheus samples by name, labels included."""
+        text = self.send_request(self.get_node_config(node_name)["admin_address"], "/metrics")
+        samples = (line.rsplit(" ", 1) for line in text.splitlines() if line and not line.startswith("#"))
+        return {name: float(value) for name, value in samples}
+
+    def read_log(self, node_name: str) -> str:
+        path = self.directory / "logs" / f"{node_name}.log"
+        return path.read_text(errors="replace") if path.exists() else ""
+
+    def send_request(self, address: str, path: str, token: str = "", body: object = None) -> str:
+        """Sends a GET, or a PUT if `body` is given."""
+        request = urllib.request.Request(f"http://{address}{path}", headers={"Authorization": f"Bearer {token}"})
+        if body is not None:
+            request.method, request.data = "PUT", json.dumps(body).encode()
+        with HTTP_CLIENT.open(request, timeout=30) as response:
+            return str(response.read().decode())
+
+    # The local object store
+
+    def list_objects(self, pattern: str = "*") -> list[Path]:
+        return sorted(path for path in (self.directory / "object-store/objects").rglob(pattern) if path.is_file())
+
+    def set_object_store_faults(self, faults: Mapping[str, object]) -> None:
+        """Replaces the injected faults, for example with `{"rules": [{"action": "fail"}]}`. `{}` clears them."""
+        self.send_object_store_request("/_faults", faults)
+
+    def get_object_store_statistics(self) -> Any:
+        return json.loads(self.send_object_store_request("/_statistics"))
+
+    def send_object_store_request(self, path: str, body: object = None) -> str:
+        secret = self.get_config()["object_store"]["read_write"]["secret_access_key"]
+        return self.send_request(self.get_node_config("object-store")["address"], path, secret, body)
+
+    # Clients
+
+    def get_postgres_environment(self, compute_index: int = 0, database: str = "postgres") -> dict[str, str]:
+        """Returns the libpq variables that select a compute node."""
+        address = self.get_node_config(self.get_node_names("compute")[compute_index])["address"]
+        host, port = address.rsplit(":", 1)
+        password = self.get_config()["credentials"]["postgres_password"]
+        return {"PGHOST": host, "PGPORT": port, "PGUSER": "postgres", "PGPASSWORD": password, "PGDATABASE": database}
+
+    def get_postgres_url(self, compute_index: int = 0, database: str = "postgres") -> str:
+        variables = self.get_postgres_environment(compute_index, database)
+        return "postgresql://{PGUSER}:{PGPASSWORD}@{PGHOST}:{PGPORT}/{PGDATABASE}".format(**variables)
+
+    def connect_postgres(
+        self, compute_index: int = 0, database: str = "postgres", **parameters: Any
+    ) -> psycopg.Connection[Row]:
+        """Returns a connection in autocommit mode and UTC, unless `parameters` say otherwise."""
+        parameters = {"autocommit": True, "options": "-c timezone=UTC", "connect_timeout": 60, **parameters}
+        return psycopg.connect(self.get_postgres_url(compute_index, database), **parameters)
+
+    def run_postgres_client(
+        self, program: str, *arguments: object, compute_index: int = 0, database: str = "postgres"
+    ) -> str:
+        """Runs a stock client, such as `pgbench` or `pg_dump`, and returns its standard output."""
+        environment = os.environ | self.get_postgres_environment(compute_index, database)
+        return run_process(POSTGRES_BIN_DIRECTORY / program, *arguments, environment=environment)
+
+    def run_psql(self, *arguments: object, compute_index: int = 0, database: str = "postgres") -> str:
+        return self.run_postgres_client(
+            "psql", "-XqAt", "-vON_ERROR_STOP=1", *arguments, compute_index=compute_index, database=database
+        )
+
+    def connect_query_server(self, database: str = "postgres", at_lsn: int | None = None) -> Any:
+        """Returns an ADBC connection."""
+        address = self.get_node_config(self.get_node_names("query")[0])["address"]
+        headers = {"database": database} | ({} if at_lsn is None else {"at-lsn": str(at_lsn)})
+        token = self.get_config()["credentials"]["analytics_token"]
+        return engines.connect_flight_sql(f"grpc://{address}", token, headers)
+
+    def get_catalog_uri(self, metadata_index: int = 0) -> str:
+        return "http://" + str(self.get_node_config(self.get_node_names("metadata")[metadata_index])["catalog_address"])
+
+    def connect_duckdb(self, database: str = "postgres", metadata_index: int = 0) -> duckdb.DuckDBPyConnection:
+        """Returns stock DuckDB, attached to the catalog at its newest watermark."""
+        connection = engines.create_duckdb()
+        token = self.get_config()["credentials"]["analytics_token"]
+        engines.attach_catalog(connection, self.get_catalog_uri(metadata_index), database, token)
+        return connection
+
+    def query(self, sql: str, engine: Engine = "postgres", compute_index: int = 0) -> list[Row]:
+        """Runs `sql` on a new connection and returns its rows, if it has any."""
+        if engine == "duckdb":
+            with self.connect_duckdb() as duckdb_connection:
+                return engines.normalize_rows(duckdb_connection.execute(sql).fetchall())
+        connection = self.connect_postgres(compute_index) if engine == "postgres" else self.connect_query_server()
+        with connection, connection.cursor() as cursor:
+            cursor.execute(sql)
+            return engines.normalize_rows(cursor.fetchall()) if cursor.description else []
+
+    def get_current_lsn(self) -> int:
+        return int(self.query("SELECT waterline.current_lsn()")[0][0])

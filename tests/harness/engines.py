@@ -1,0 +1,54 @@
+"""Stock clients of the three engines: psycopg, ADBC Flight SQL and DuckDB."""
+
+import datetime
+import importlib.resources
+from typing import Any, Literal
+
+import adbc_driver_flightsql.dbapi
+import duckdb
+
+Engine = Literal["postgres", "query-server", "duckdb"]
+ENGINES: tuple[Engine, ...] = ("postgres", "query-server", "duckdb")
+Row = tuple[Any, ...]
+
+
+def quote_literal(text: str) -> str:
+    return "'" + text.replace("'", "''") + "'"
+
+
+def create_duckdb(thread_count: int = 4) -> duckdb.DuckDBPyConnection:
+    """Returns an in-memory DuckDB with the Iceberg extension, loaded from the installed wheels."""
+    connection = duckdb.connect(
+        config={"autoinstall_known_extensions": False, "allow_community_extensions": False, "threads": thread_count}
+    )
+    for name in ("httpfs", "avro", "iceberg"):
+        package = importlib.resources.files(f"duckdb_extension_{name}")
+        path = package / "extensions" / f"v{duckdb.__version__}" / f"{name}.duckdb_extension"
+        connection.execute(f"LOAD {quote_literal(str(path))}")
+    connection.execute("SET TimeZone = 'UTC'; SET enable_progress_bar = false")
+    return connection
+
+
+def attach_catalog(connection: duckdb.DuckDBPyConnection, uri: str, warehouse: str, token: str) -> None:
+    """Attaches the catalog as `waterline`, which pins a log position."""
+    connection.execute(
+        f"ATTACH {quote_literal(warehouse)} AS waterline "
+        f"(TYPE iceberg, ENDPOINT {quote_literal(uri)}, TOKEN {quote_literal(token)})"
+    )
+    connection.execute("USE waterline.public")
+
+
+def connect_flight_sql(uri: str, token: str, headers: dict[str, str]) -> Any:
+    options = {f"adbc.flight.sql.rpc.call_header.{name}": value for name, value in headers.items()}
+    options["adbc.flight.sql.authorization_header"] = f"Bearer {token}"
+    return adbc_driver_flightsql.dbapi.connect(uri, db_kwargs=options, autocommit=True)
+
+
+def normalize_rows(rows: list[Row]) -> list[Row]:
+    """Converts time-zone-aware timestamps to `datetime.UTC`, since each driver has its own time-zone class."""
+
+    def normalize_value(value: Any) -> Any:
+        is_aware = isinstance(value, datetime.datetime) and value.tzinfo is not None
+        return value.astimezone(datetime.UTC) if is_aware else value
+
+    return [tuple(map(normalize_value, row)) for row in rows]

@@ -1,0 +1,10 @@
+"""Locations in the checkout."""
+
+import os
+from pathlib import Path
+
+REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
+TOOLS_DIRECTORY = REPOSITORY_DIRECTORY / ".tools"
+POSTGRES_BIN_DIRECTORY = TOOLS_DIRECTORY / "postgres/bin"
+WORKLOAD_DIRECTORY = REPOSITORY_DIRECTORY / "workload"
+WATERLINE_BINARY = Path(os.environ.get("WATERLINE_BINARY", REPOSITORY_DIRECTORY / "target/debug/waterline"))

@@ -1,0 +1,153 @@
+"""The reference workload: loading, pgbench runs, invariants and reports."""
+
+import os
+import subprocess
+import tempfile
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from types import TracebackType
+from typing import Self
+
+import pyarrow
+import pyarrow.csv
+
+from harness.cluster import Cluster, CommandError
+from harness.engines import ENGINES, Engine, Row
+from harness.paths import POSTGRES_BIN_DIRECTORY, WORKLOAD_DIRECTORY
+
+FORMS = ("function", "interactive")
+# Script weights by mix.
+MIXES = {
+    "standard": {"place_order": 70, "update_status": 25, "refund": 5},
+    "returns": {"place_order": 65, "update_status": 25, "old_refund": 10},
+    "flash-sale": {"flash_sale": 1},
+}
+LOG_COLUMNS = ["client", "number", "latency_us", "script_index", "end_seconds", "end_microseconds"]
+
+
+def read_statements(file_name: str) -> list[str]:
+    lines = (WORKLOAD_DIRECTORY / file_name).read_text().splitlines()
+    text = "\n".join(line for line in lines if not line.startswith("--"))
+    return [statement.strip() for statement in text.split(";") if statement.strip()]
+
+
+INVARIANTS = read_statements("invariants.sql")
+REPORTS = read_statements("reports.sql")
+
+
+def get_load_arguments(order_count: int) -> list[str]:
+    """Returns the psql arguments that create the schema and load the history."""
+    files = (WORKLOAD_DIRECTORY / name for name in ("schema.sql", "load.sql", "functions.sql"))
+    return [f"--variable=order_count={order_count}", *(f"--file={path}" for path in files)]
+
+
+def load_history(cluster: Cluster, order_count: int) -> None:
+    cluster.run_psql(*get_load_arguments(order_count))
+
+
+def check_invariants(cluster: Cluster, engine: Engine, compute_index: int = 0) -> None:
+    for statement in INVARIANTS:
+        rows = cluster.query(statement, engine, compute_index)
+        if rows != [(0,)]:
+            raise AssertionError(f"{engine} returned {rows}, expected 0, for:\n{statement}")
+
+
+def compare_reports(cluster: Cluster) -> list[list[Row]]:
+    """Returns the reports of an idle, tiered cluster, after checking that all engines agree on them."""
+    reports = []
+    for statement in REPORTS:
+        expected_rows = cluster.query(statement)
+        if not expected_rows:
+            raise AssertionError(f"postgres returned no rows for:\n{statement}")
+        for engine in ENGINES[1:]:
+            rows = cluster.query(statement, engine)
+            if rows != expected_rows:
+                difference = sorted(set(rows) ^ set(expected_rows), key=repr)[:6]
+                raise AssertionError(f"{engine} and postgres differ in {difference} for:\n{statement}")
+        reports.append(expected_rows)
+    return reports
+
+
+@dataclass(frozen=True)
+class LoadOptions:
+    order_count: int
+    duration_seconds: int
+    mix: str = "standard"
+    form: str = "function"
+    # Totals over all endpoints. A run is open-loop if it has a rate.
+    client_count: int = 16
+    rate: int | None = None
+    extra_arguments: Sequence[str] = field(default_factory=tuple)
+
+
+class PgbenchRun:
+    """One stock pgbench process per endpoint, each logging every transaction."""
+
+    def __init__(self, endpoints: Sequence[Mapping[str, str]], options: LoadOptions) -> None:
+        """`endpoints` are sets of libpq variables."""
+        self.log_directory = tempfile.TemporaryDirectory(prefix="pgbench-")
+        client_count = max(1, options.client_count // len(endpoints))
+        scripts = WORKLOAD_DIRECTORY / options.form
+        command = [
+            str(POSTGRES_BIN_DIRECTORY / "pgbench"),
+            *("--no-vacuum", "--protocol=prepared", "--log", "--random-seed=rand", "--define=placed_count=0"),
+            f"--client={client_count}",
+            f"--jobs={min(8, (client_count + 31) // 32)}",
+            f"--time={options.duration_seconds}",
+            f"--define=order_count={options.order_count}",
+            *([f"--rate={options.rate / len(endpoints)}"] if options.rate else []),
+            *(f"--file={scripts / name}.sql@{weight}" for name, weight in MIXES[options.mix].items()),
+            *options.extra_arguments,
+        ]
+        self.processes = []
+        for index, endpoint in enumerate(endpoints):
+            with self.get_output_path(index).open("w") as output:
+                self.processes.append(
+                    subprocess.Popen(
+                        command,
+                        cwd=self.log_directory.name,
+                        env={**os.environ, **endpoint},
+                        stdout=output,
+                        stderr=output,
+                    )
+                )
+
+    @classmethod
+    def start(cls, cluster: Cluster, options: LoadOptions) -> Self:
+        """Starts the load on every compute node."""
+        compute_count = len(cluster.get_node_names("compute"))
+        return cls([cluster.get_postgres_environment(index) for index in range(compute_count)], options)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, kind: type | None, error: BaseException | None, traceback: TracebackType | None) -> None:
+        for process in self.processes:
+            process.kill()
+            process.wait()
+        self.log_directory.cleanup()
+
+    def get_output_path(self, endpoint_index: int) -> Path:
+        return Path(self.log_directory.name) / f"output-{endpoint_index}"
+
+    def is_running(self) -> bool:
+        return any(process.poll() is None for process in self.processes)
+
+    def wait_for_transactions(self) -> pyarrow.Table:
+        """Returns one row of `LOG_COLUMNS` per transaction. Fails if any client aborted or any transaction failed."""
+        for index, process in enumerate(self.processes):
+            exit_status = process.wait()
+            output = self.get_output_path(index).read_text()
+            if exit_status != 0 or "\nnumber of failed transactions: 0 " not in output:
+                raise CommandError(f"pgbench {index} exited with status {exit_status}:\n{output[:4000]}")
+        tables = [
+            pyarrow.csv.read_csv(
+                path,
+                pyarrow.csv.ReadOptions(autogenerate_column_names=True),
+                pyarrow.csv.ParseOptions(delimiter=" "),
+            )
+            for path in Path(self.log_directory.name).glob("pgbench_log.*")
+            if path.stat().st_size > 0
+        ]
+        return pyarrow.concat_tables(tables).select(range(len(LOG_COLUMNS))).rename_columns(LOG_COLUMNS)
