@@ -1,0 +1,176 @@
+//! Collects the log records of the next fold.
+//!
+//! Invariant (F2): intents are only staged. They join a fold with their commit record, at its LSN, and an abort or a
+//! session fence discards them, so they never reach a column file otherwise.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use waterline_columnar::manifest::{CatalogEdit, FoldEdit, Manifest, NewFiles};
+use waterline_types::record::{CatalogChange, LeaseHolder};
+use waterline_types::{
+    Commit, ControlState, Intent, Lsn, Record, Result, TableDescriptor, TableId, TransactionId, WriteBatch, error,
+};
+
+use super::plan::ENTRY_BYTES;
+use super::staging::StagedIntents;
+
+/// Records that need no fold are folded once there are this many, so that the log can be truncated.
+const MAX_UNFOLDED_RECORD_COUNT: u64 = 100_000;
+/// The memory that a commit takes besides its writes.
+const COMMIT_OVERHEAD_BYTES: usize = 80;
+
+/// Everything that one fold is made from.
+#[derive(Default)]
+pub struct FoldInput {
+    /// Has no files yet.
+    pub edit: FoldEdit,
+    pub(super) commits: Vec<(Lsn, WriteBatch)>,
+    /// The intents of committed transactions, with their commit LSNs.
+    pub(super) staged_commits: Vec<(Lsn, StagedIntents)>,
+    /// The last descriptor of every table that existed at some point of the fold.
+    pub(super) descriptors: BTreeMap<TableId, Arc<TableDescriptor>>,
+    memory_bytes: usize,
+}
+
+impl FoldInput {
+    pub fn get_commit_count(&self) -> usize {
+        self.commits.len() + self.staged_commits.len()
+    }
+
+    pub fn to_edit(&self, files: NewFiles) -> FoldEdit {
+        FoldEdit { files, ..self.edit.clone() }
+    }
+}
+
+pub struct Accumulator {
+    control: ControlState,
+    input: FoldInput,
+    open_intents: BTreeMap<TransactionId, StagedIntents>,
+    staging_directory: PathBuf,
+    has_changes: bool,
+}
+
+impl Accumulator {
+    /// Continues from `manifest`. The caller then supplies every record above its restart position.
+    pub fn new(manifest: &Manifest, staging_directory: PathBuf) -> Self {
+        let control = ControlState::clone(&manifest.control);
+        let input =
+            FoldInput { edit: FoldEdit { base_watermark: control.lsn, ..Default::default() }, ..Default::default() };
+        Self { control, input, open_intents: BTreeMap::new(), staging_directory, has_changes: false }
+    }
+
+    /// Returns the watermark that the next fold would have.
+    pub fn get_lsn(&self) -> Lsn {
+        self.control.lsn
+    }
+
+    /// Returns the watermark of the last fold that was taken.
+    pub fn get_base_watermark(&self) -> Lsn {
+        self.input.edit.base_watermark
+    }
+
+    /// Returns whether a fold would publish more than the consequences of the last one.
+    pub fn has_changes(&self) -> bool {
+        self.has_changes || self.get_lsn().0 - self.get_base_watermark().0 > MAX_UNFOLDED_RECORD_COUNT
+    }
+
+    /// Returns the memory that the next fold takes once it is sorted.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.input.memory_bytes
+    }
+
+    pub fn get_staged_bytes(&self) -> u64 {
+        let committed_intents = self.input.staged_commits.iter().map(|(_, intents)| intents);
+        self.open_intents.values().chain(committed_intents).map(StagedIntents::get_size_bytes).sum()
+    }
+
+    pub fn apply_record(&mut self, lsn: Lsn, record: &Record) -> Result<()> {
+        if lsn <= self.control.lsn {
+            // Below the watermark, only the intents that were undecided at the watermark are still needed.
+            return match record {
+                Record::Intent(intent) if self.control.open_intents.contains_key(&intent.transaction) => {
+                    self.stage_intent(intent)
+                }
+                _ => Ok(()),
+            };
+        }
+        if lsn != self.control.lsn.next() {
+            return Err(error!(Internal, "the log feed skipped from LSN {} to {lsn}", self.control.lsn));
+        }
+        self.has_changes |= needs_fold(&self.control, record);
+        match record {
+            Record::Commit(commit) => self.add_commit(lsn, commit)?,
+            Record::Intent(intent) => self.stage_intent(intent)?,
+            Record::Abort { transaction, .. } => drop(self.open_intents.remove(transaction)),
+            Record::FenceSession(session) => self.open_intents.retain(|transaction, _| transaction.session != *session),
+            _ => {}
+        }
+        self.control.apply(lsn, record);
+        Ok(())
+    }
+
+    fn stage_intent(&mut self, intent: &Intent) -> Result<()> {
+        let staged = match self.open_intents.entry(intent.transaction) {
+            std::collections::btree_map::Entry::Occupied(entry) => entry.into_mut(),
+            std::collections::btree_map::Entry::Vacant(entry) => {
+                entry.insert(StagedIntents::create(&self.staging_directory)?)
+            }
+        };
+        staged.append_batch(&intent.writes)
+    }
+
+    fn add_commit(&mut self, lsn: Lsn, commit: &Commit) -> Result<()> {
+        for change in &commit.catalog_changes {
+            let (table, descriptor) = match change {
+                CatalogChange::PutTable(table) => {
+                    (table.id, Some(Arc::new(TableDescriptor { version: lsn, ..table.clone() })))
+                }
+                CatalogChange::DropTable(table) => (*table, None),
+                _ => continue,
+            };
+            let known_descriptor = self.input.descriptors.get(&table).or(self.control.tables.get(&table));
+            if let Some(last_descriptor) = descriptor.as_ref().or(known_descriptor).cloned() {
+                self.input.descriptors.insert(table, last_descriptor);
+            }
+            self.input.edit.catalog_edits.push(CatalogEdit { lsn, table, descriptor });
+        }
+        let staged = self.open_intents.remove(&commit.transaction);
+        let staged_count = staged.as_ref().map_or(0, StagedIntents::get_batch_count);
+        if staged_count != commit.intent_count {
+            let expected_count = commit.intent_count;
+            return Err(error!(Internal, "commit {lsn} has {expected_count} intents, but {staged_count} are staged"));
+        }
+        self.input.staged_commits.extend(staged.map(|intents| (lsn, intents)));
+        if !commit.writes.is_empty() {
+            let entry_bytes = commit.writes.iter().count() * ENTRY_BYTES;
+            self.input.memory_bytes += COMMIT_OVERHEAD_BYTES + commit.writes.as_bytes().len() + entry_bytes;
+            self.input.commits.push((lsn, commit.writes.clone()));
+        }
+        Ok(())
+    }
+
+    /// Returns the records since the last fold, and starts the next one after them.
+    pub fn take_fold(&mut self) -> FoldInput {
+        let mut input = std::mem::take(&mut self.input);
+        input.edit.control = self.control.clone();
+        input.descriptors.append(&mut input.edit.control.tables);
+        self.input.edit.base_watermark = self.control.lsn;
+        self.has_changes = false;
+        input
+    }
+}
+
+/// A fold's own announcement, and the leases and collections that follow it, must not cause another fold. The
+/// announcement of a compaction does: the files that it replaced are collected only once the watermark has moved on.
+fn needs_fold(control: &ControlState, record: &Record) -> bool {
+    match record {
+        Record::Watermark(watermark) => {
+            watermark.lsn == control.watermark.lsn || watermark.manifest_number > control.watermark.manifest_number + 1
+        }
+        Record::SetLease { holder, .. } | Record::ReleaseLease(holder) => matches!(holder, LeaseHolder::Pin(_)),
+        Record::RaiseRetentionFloor { .. } => false,
+        _ => true,
+    }
+}

@@ -1,0 +1,154 @@
+//! Turns partitions into files, in two independent passes. Row files depend only on the log. Position deletes depend
+//! on the manifest, so only that pass is repeated if a compaction moves rows before the fold is published.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join3;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use waterline_columnar::manifest::Manifest;
+use waterline_columnar::{DataFile, DataFileWriter, DeleteFile, FileId, PositionDelete, View, WriterOptions};
+use waterline_types::{Lsn, Replaced, Result, TableDescriptor, TableId};
+
+use super::FoldPlan;
+use super::plan::{Entry, Partition, split_by_key};
+use crate::TargetStore;
+
+/// Threads mostly wait for the object store when a fold touches many small tables.
+const MAX_THREAD_COUNT: usize = 64;
+/// The unit in which partitions reserve memory.
+const PERMIT_BYTES: usize = 256 * 1024;
+
+impl FoldPlan<'_> {
+    /// Writes the data files and history files. Blocks the calling thread.
+    pub fn write_row_files(&self, target: &TargetStore, runtime: &Handle) -> Result<Vec<Arc<DataFile>>> {
+        let write_partition =
+            async |table: &TableDescriptor, entries: &[Entry<'_>]| write_rows(target, table, entries).await;
+        self.process_partitions(self.list_partitions(), runtime, write_partition)
+    }
+
+    /// Writes the deletes of the versions in `manifest` that the fold replaces. Blocks the calling thread.
+    pub fn write_delete_files(
+        &self,
+        target: &TargetStore,
+        manifest: &Arc<Manifest>,
+        runtime: &Handle,
+    ) -> Result<Vec<Arc<DeleteFile>>> {
+        let view = target.open_view(manifest);
+        let mut partitions = self.list_partitions();
+        partitions.retain(Partition::has_replacements);
+        self.process_partitions(partitions, runtime, async |table: &TableDescriptor, entries: &[Entry<'_>]| {
+            let deletes = locate_replaced_rows(&view, table.id, entries).await?;
+            Ok(target.write_deletes(table.id, &deletes).await?.into_iter().collect())
+        })
+    }
+
+    /// Runs `process` for each partition, on threads of its own so that encoding never delays the runtime's tasks.
+    fn process_partitions<T: Send>(
+        &self,
+        mut partitions: Vec<Partition<'_>>,
+        runtime: &Handle,
+        process: impl AsyncFn(&TableDescriptor, &[Entry<'_>]) -> Result<Vec<T>> + Sync,
+    ) -> Result<Vec<T>> {
+        let permit_count =
+            (self.options.partition_bytes * self.options.concurrent_partition_count).div_ceil(PERMIT_BYTES);
+        let memory = Semaphore::new(permit_count);
+        let process_partition = async |partition: Partition<'_>| {
+            let _permits =
+                memory.acquire_many(partition.memory_bytes.div_ceil(PERMIT_BYTES).min(permit_count) as u32).await;
+            let staged_batches = partition.read_staged_batches()?;
+            process(partition.descriptor, &partition.merge_entries(&staged_batches)).await
+        };
+        let thread_count = partitions.len().min(MAX_THREAD_COUNT);
+        partitions.sort_by_key(|partition| partition.memory_bytes);
+        let queue = Mutex::new(partitions);
+        let take_partition = || queue.lock().pop();
+        let run_worker = || {
+            let mut outputs = Vec::new();
+            while let Some(partition) = take_partition() {
+                outputs.extend(runtime.block_on(process_partition(partition)).inspect_err(|_| queue.lock().clear())?);
+            }
+            Ok(outputs)
+        };
+        std::thread::scope(|scope| {
+            let workers: Vec<_> = (0..thread_count).map(|_| scope.spawn(run_worker)).collect();
+            let results = workers
+                .into_iter()
+                .map(|worker| worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+            Ok(results.collect::<Result<Vec<Vec<T>>>>()?.into_iter().flatten().collect())
+        })
+    }
+}
+
+/// Rewrites get a file apart from new keys, or one update of an old row would stretch the new keys' bounds.
+async fn write_rows(
+    target: &TargetStore,
+    table: &TableDescriptor,
+    entries: &[Entry<'_>],
+) -> Result<Vec<Arc<DataFile>>> {
+    let options = WriterOptions::default();
+    let create_writer = || DataFileWriter::new(target.store.clone(), table, FileId::generate(), options);
+    let (mut new_key_writer, mut rewrite_writer) = (create_writer(), create_writer());
+    let mut history_writer = DataFileWriter::new_history(target.store.clone(), table, FileId::generate(), options);
+    for writes in split_by_key(entries) {
+        for [write, next_write] in writes.array_windows() {
+            if let Some(row) = write.row {
+                history_writer.append_history(write.key, write.lsn, next_write.lsn, row).await?;
+            }
+        }
+        let last_write = &writes[writes.len() - 1];
+        if let Some(row) = last_write.row {
+            let is_rewrite = matches!(writes[0].replaced, Replaced::Version(_));
+            let writer = if is_rewrite { &mut rewrite_writer } else { &mut new_key_writer };
+            writer.append(last_write.key, last_write.lsn, row).await?;
+        }
+    }
+    let (new_key_file, rewrite_file, history_file) =
+        try_join3(new_key_writer.finish(), rewrite_writer.finish(), history_writer.finish()).await?;
+    let rewrite_file = rewrite_file.map(|file| DataFile { is_rewrite: true, ..file });
+    Ok([new_key_file, rewrite_file, history_file].into_iter().flatten().map(Arc::new).collect())
+}
+
+/// Returns, sorted, a delete for each version in `view` that a key's first write in the fold replaces.
+async fn locate_replaced_rows(view: &View, table: TableId, entries: &[Entry<'_>]) -> Result<Vec<PositionDelete>> {
+    let first_writes = split_by_key(entries).map(|writes| &writes[0]);
+    let mut writes: Vec<&Entry> = first_writes.filter(|write| write.replaced != Replaced::Nothing).collect();
+    let get_replaced_lsn = |write: &Entry| match write.replaced {
+        Replaced::Version(lsn) => Some(lsn),
+        _ => None,
+    };
+    let mut deletes = Vec::with_capacity(writes.len());
+    writes = locate_writes(view, table, writes, get_replaced_lsn, &mut deletes).await?;
+    // The log's meaning is that a write replaces whichever version is live, so a wrong LSN must not leave a duplicate.
+    writes.retain(|write| get_replaced_lsn(write).is_some());
+    if let Some(write) = writes.first() {
+        let (lsn, count, replaced) = (write.lsn, writes.len(), write.replaced);
+        tracing::warn!(%table, %lsn, count, ?replaced, "writes name replaced versions that no column file holds");
+        metrics::counter!("waterline_fold_unmatched_versions_total").increment(count as u64);
+        locate_writes(view, table, writes, |_| None, &mut deletes).await?;
+    }
+    deletes.sort_unstable();
+    Ok(deletes)
+}
+
+/// Appends a delete for each of `writes` whose replaced row is found, and returns the others.
+async fn locate_writes<'b, 'a>(
+    view: &View,
+    table: TableId,
+    writes: Vec<&'b Entry<'a>>,
+    get_replaced_lsn: impl Fn(&Entry) -> Option<Lsn>,
+    deletes: &mut Vec<PositionDelete>,
+) -> Result<Vec<&'b Entry<'a>>> {
+    let mut keys = Bytes::from(writes.iter().flat_map(|write| write.key).copied().collect::<Vec<u8>>());
+    let probes: Vec<_> = writes.iter().map(|write| (keys.split_to(write.key.len()), get_replaced_lsn(write))).collect();
+    let mut unmatched_writes = Vec::new();
+    for (write, location) in writes.into_iter().zip(view.locate_rows(table, &probes).await?) {
+        match location {
+            Some(location) => deletes.push(PositionDelete { location, lsn: write.lsn }),
+            None => unmatched_writes.push(write),
+        }
+    }
+    Ok(unmatched_writes)
+}

@@ -1,0 +1,153 @@
+//! The transcoder process: while it is active, it reads the log and starts a fold whenever one is due.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+use waterline_columnar::manifest::rpc::{FoldThrough, TranscoderRequest};
+use waterline_protocol::log::{FeedFilter, RecordBatch};
+use waterline_protocol::singleton::{Assignment, SingletonClient, send_heartbeats};
+use waterline_protocol::transport::{Listener, Responder, Transport};
+use waterline_protocol::{LogClient, LogFeed, NodeContext, Role};
+use waterline_types::record::{SingletonRole, Watermark};
+use waterline_types::{Lsn, Result, error};
+
+use super::publish::{Publisher, TaskGuard};
+use super::{Accumulator, FoldOptions};
+use crate::TargetStore;
+
+const WORKER_THREAD_COUNT: usize = 4;
+const RESTART_INTERVAL: Duration = Duration::from_millis(500);
+const PREFETCHED_BATCH_COUNT: usize = 2;
+const REQUEST_QUEUE_LENGTH: usize = 256;
+/// The memory budget has this many equal shares: the records being collected, those being folded, the partitions being
+/// encoded, the cache of key pages, and slack for the allocator.
+const MEMORY_SHARE_COUNT: u64 = 5;
+
+type FoldRequest = (Lsn, Responder<Watermark>);
+
+/// Runs the transcoder role until the process ends.
+pub fn run(context: NodeContext) -> anyhow::Result<()> {
+    let directory = &context.node.data_directory;
+    std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).enable_all().build()?;
+    runtime.block_on(serve_node(context))
+}
+
+async fn serve_node(context: NodeContext) -> anyhow::Result<()> {
+    let transport = Transport::new(&context.config)?;
+    let listener = Listener::bind(&transport, context.node.get_listen_address()).await?;
+    let log = LogClient::new(&context.config, &transport);
+    let memory_share_bytes = context.node.memory_budget.as_u64() / MEMORY_SHARE_COUNT;
+    let publisher = Arc::new(Publisher {
+        context: context.clone(),
+        target: TargetStore::open(&context.config.object_store, memory_share_bytes)?,
+        metadata: SingletonClient::new(&context.config, &transport, Role::Metadata),
+        options: FoldOptions::for_memory(memory_share_bytes as usize),
+        runtime: tokio::runtime::Handle::current(),
+    });
+    let (assignment_sender, mut assignment) = watch::channel(Assignment::default());
+    tokio::spawn(send_heartbeats(context, log.clone(), SingletonRole::Transcoder, assignment_sender));
+    let (request_sender, requests) = mpsc::channel(REQUEST_QUEUE_LENGTH);
+    let handler_assignment = assignment.clone();
+    tokio::spawn(listener.serve(move |request| {
+        let activity = handler_assignment.borrow().epoch.map(drop);
+        let activity = activity.ok_or_else(|| error!(WrongNode, "the transcoder is a standby"));
+        match (request, activity) {
+            (TranscoderRequest::CheckActive(_, responder), activity) => responder.send(activity),
+            (TranscoderRequest::FoldThrough(_, responder), Err(error)) => responder.send(Err(error)),
+            (TranscoderRequest::FoldThrough(FoldThrough(lsn), responder), Ok(())) => {
+                drop(request_sender.try_send((lsn, responder)));
+            }
+        }
+    }));
+    let max_fold_bytes = memory_share_bytes as usize;
+    let mut transcoder =
+        Transcoder { publisher, log, requests, waiting_requests: Vec::new(), folds: JoinSet::new(), max_fold_bytes };
+    loop {
+        assignment.wait_for(|assignment| assignment.epoch.is_some()).await?;
+        if let Err(error) = transcoder.fold_while_active(&mut assignment).await {
+            transcoder.publisher.report_problem(&error);
+            tokio::time::sleep(RESTART_INTERVAL).await;
+        }
+        // Waiting for the last fold keeps memory within the budget.
+        while transcoder.folds.join_next().await.is_some() {}
+        if assignment.borrow().epoch.is_none() {
+            transcoder.waiting_requests.clear();
+            transcoder.publisher.context.status.lock().problem = None;
+        }
+    }
+}
+
+struct Transcoder {
+    publisher: Arc<Publisher>,
+    log: Arc<LogClient>,
+    requests: mpsc::Receiver<FoldRequest>,
+    waiting_requests: Vec<FoldRequest>,
+    /// Holds the fold that is being written, if there is one.
+    folds: JoinSet<Result<Watermark>>,
+    max_fold_bytes: usize,
+}
+
+impl Transcoder {
+    /// Starts from the newest manifest, and returns when the node is no longer active or something fails.
+    async fn fold_while_active(&mut self, assignment: &mut watch::Receiver<Assignment>) -> Result<()> {
+        let context = self.publisher.context.clone();
+        let manifest = self.publisher.target.manifests.load_latest().await?;
+        let mut published = manifest.to_watermark();
+        let mut accumulator = Accumulator::new(&manifest, context.node.data_directory.clone());
+        let (mut batches, _feed_task) = self.start_feed(published.restart_lsn);
+        let interval = Duration::from_millis(context.config.settings.fold_interval_ms);
+        let mut due_time = Instant::now();
+        drop(manifest);
+        while assignment.borrow().epoch.is_some() {
+            self.answer_requests(published, assignment.borrow().position.watermark_lsn);
+            let is_full = accumulator.get_memory_bytes() >= self.max_fold_bytes;
+            let foldable_range = accumulator.get_base_watermark().next()..=accumulator.get_lsn();
+            let is_requested = self.waiting_requests.iter().any(|(lsn, _)| foldable_range.contains(lsn));
+            let is_due = due_time <= Instant::now();
+            if self.folds.is_empty() && (is_full || is_requested || is_due && accumulator.has_changes()) {
+                due_time = Instant::now() + interval;
+                let (publisher, input) = (self.publisher.clone(), accumulator.take_fold());
+                self.folds.spawn_blocking(move || publisher.publish_fold(&input));
+                continue;
+            }
+            tokio::select! {
+                Some(batch) = batches.recv(), if !is_full => {
+                    let batch = batch?;
+                    batch.records.iter().try_for_each(|(lsn, record)| accumulator.apply_record(*lsn, record))?;
+                    if self.folds.is_empty() && !accumulator.has_changes() && batch.through_lsn >= batch.committed_lsn {
+                        context.status.lock().problem = None;
+                    }
+                }
+                Some(result) = self.folds.join_next() => {
+                    published = result.map_err(|cause| error!(Internal, "the fold panicked: {cause}"))??;
+                }
+                Some(request) = self.requests.recv() => self.waiting_requests.push(request),
+                Ok(()) = assignment.changed() => context.status.lock().disk_used_bytes = accumulator.get_staged_bytes(),
+                () = tokio::time::sleep_until(due_time), if !is_due => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Fetches and decodes the next batches while the current one is applied.
+    fn start_feed(&self, after: Lsn) -> (mpsc::Receiver<Result<RecordBatch>>, TaskGuard) {
+        let (sender, receiver) = mpsc::channel(PREFETCHED_BATCH_COUNT);
+        let mut feed = LogFeed::new(self.log.clone(), after, FeedFilter::All);
+        let task = tokio::spawn(async move { while sender.send(feed.read_batch().await).await.is_ok() {} });
+        (receiver, TaskGuard::new(task))
+    }
+
+    /// A request is answered once the log has announced the watermark, so that its sender finds it on every node.
+    fn answer_requests(&mut self, published: Watermark, announced_lsn: Lsn) {
+        let is_finished = |(lsn, responder): &mut FoldRequest| {
+            *lsn <= published.lsn.min(announced_lsn) || responder.is_disconnected()
+        };
+        self.waiting_requests.extract_if(.., is_finished).for_each(|(_, responder)| responder.send(Ok(published)));
+    }
+}

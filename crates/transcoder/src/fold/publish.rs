@@ -1,0 +1,123 @@
+//! Writes one fold and gets it into the manifest.
+//!
+//! Any fold of the same log range has the same effect, so an unknown outcome is resolved by the watermark alone.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::runtime::Handle;
+use waterline_columnar::FileId;
+use waterline_columnar::manifest::rpc::{BeginFold, MetadataRequest, PublishFold, RENEWAL_INTERVAL};
+use waterline_columnar::manifest::{Manifest, NewFiles};
+use waterline_protocol::NodeContext;
+use waterline_protocol::singleton::SingletonClient;
+use waterline_types::record::Watermark;
+use waterline_types::{Error, ErrorKind, Result, error};
+
+use super::{FoldInput, FoldOptions, FoldPlan};
+use crate::TargetStore;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct Publisher {
+    pub context: NodeContext,
+    pub target: TargetStore,
+    pub metadata: SingletonClient<MetadataRequest>,
+    pub options: FoldOptions,
+    pub runtime: Handle,
+}
+
+/// Aborts a task when it is dropped.
+pub(crate) type TaskGuard = tokio_util::task::AbortOnDropHandle<()>;
+
+impl Publisher {
+    pub fn report_problem(&self, error: &Error) {
+        let problem = Some(format!("the transcoder cannot fold: {error}"));
+        if std::mem::replace(&mut self.context.status.lock().problem, problem.clone()) != problem {
+            tracing::warn!(%error, "cannot fold");
+        }
+    }
+
+    /// Blocks until the manifest's watermark is the fold's. After an error the caller restarts from the manifest.
+    pub fn publish_fold(self: &Arc<Self>, input: &FoldInput) -> Result<Watermark> {
+        let start_time = Instant::now();
+        let begin = BeginFold { min_file_id: FileId::generate() };
+        let plan = FoldPlan::new(input, self.options)?;
+        let sort_duration = start_time.elapsed();
+        let mut renewal = self.renew_turn(begin);
+        let (row_files, deletes) = std::thread::scope(|scope| {
+            let rows = scope.spawn(|| plan.write_row_files(&self.target, &self.runtime));
+            let deletes = self.prepare_deletes(&plan, input, begin);
+            (rows.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)), deletes)
+        });
+        let (row_files, mut deletes) = (row_files?, deletes?);
+        let write_duration = start_time.elapsed() - sort_duration;
+        let watermark = loop {
+            let delete_files = match deletes {
+                Deletes::AlreadyPublished(watermark) => break watermark,
+                Deletes::Written(delete_files) => delete_files,
+            };
+            drop(renewal);
+            let edit = Arc::new(input.to_edit(NewFiles { row_files: row_files.clone(), delete_files }));
+            match self.runtime.block_on(self.metadata.call_active(&PublishFold(edit.clone()))) {
+                Ok(watermark) => {
+                    let written_bytes = edit.files.iter_files().map(|file| file.size_bytes).sum();
+                    metrics::counter!("waterline_fold_written_bytes_total").increment(written_bytes);
+                    break watermark;
+                }
+                Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::SerializationFailure) => {
+                    tracing::info!(%error, "locating the fold's deletes again");
+                    metrics::counter!("waterline_fold_retries_total").increment(1);
+                }
+                Err(error) => return Err(error),
+            }
+            renewal = self.renew_turn(begin);
+            deletes = self.prepare_deletes(&plan, input, begin)?;
+        };
+        let (commit_count, duration) = (input.get_commit_count(), start_time.elapsed());
+        metrics::histogram!("waterline_fold_seconds").record(duration);
+        metrics::counter!("waterline_folded_commits_total").increment(commit_count as u64);
+        tracing::info!(watermark = %watermark.lsn, commit_count, ?duration, ?sort_duration, ?write_duration, "folded");
+        self.context.status.lock().problem = None;
+        Ok(watermark)
+    }
+
+    fn renew_turn(self: &Arc<Self>, begin: BeginFold) -> TaskGuard {
+        let publisher = self.clone();
+        TaskGuard::new(self.runtime.spawn(async move {
+            loop {
+                tokio::time::sleep(RENEWAL_INTERVAL).await;
+                let _ = publisher.metadata.call_active(&begin).await;
+            }
+        }))
+    }
+
+    fn prepare_deletes(&self, plan: &FoldPlan, input: &FoldInput, begin: BeginFold) -> Result<Deletes> {
+        let manifest = self.runtime.block_on(self.wait_for_turn(begin))?;
+        if manifest.watermark == input.edit.control.lsn {
+            Ok(Deletes::AlreadyPublished(manifest.to_watermark()))
+        } else if manifest.watermark == input.edit.base_watermark {
+            plan.write_delete_files(&self.target, &manifest, &self.runtime).map(Deletes::Written)
+        } else {
+            Err(error!(SerializationFailure, "another transcoder has moved the watermark to {}", manifest.watermark))
+        }
+    }
+
+    async fn wait_for_turn(&self, begin: BeginFold) -> Result<Arc<Manifest>> {
+        loop {
+            match self.metadata.call_active(&begin).await {
+                Ok(watermark) => return self.target.manifests.load_at_least(watermark.manifest_number).await,
+                Err(error) if error.kind == ErrorKind::Unavailable && self.context.status.lock().is_leader => {
+                    self.report_problem(&error);
+                    tokio::time::sleep(RETRY_INTERVAL).await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+enum Deletes {
+    Written(Vec<Arc<waterline_columnar::DeleteFile>>),
+    AlreadyPublished(Watermark),
+}
