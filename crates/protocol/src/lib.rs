@@ -1,5 +1,6 @@
 //! Messages, transport and cluster configuration.
 
+pub mod changed_keys;
 pub mod config;
 pub mod log;
 pub mod log_client;
