@@ -48,9 +48,9 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     match context.node.role {
         // Role::ObjectStore => waterline_s3_server::run(context),
         // Role::Log => waterline_log::run(context),
-        // Role::Metadata => waterline_metadata::run(context),
-        // Role::Transcoder => waterline_transcoder::run(context),
-        // Role::Compactor => waterline_transcoder::run_compactor(context),
+        Role::Metadata => waterline_metadata::run(context),
+        Role::Transcoder => waterline_transcoder::run(context),
+        Role::Compactor => waterline_transcoder::run_compactor(context),
         Role::Pageserver => waterline_pageserver::run(context),
         // Role::Query => waterline_query::run(context),
         Role::Compute => waterline_compute::run(context),
