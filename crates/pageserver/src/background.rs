@@ -6,10 +6,8 @@ use std::time::Duration;
 
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::sleep;
-use waterline_protocol::Role;
-use waterline_protocol::page::{GetWaitEdges, PageRequest};
-use waterline_protocol::transport::Peer;
-use waterline_types::Result;
+use waterline_protocol::page::GetWaitEdges;
+use waterline_types::{Lsn, Result};
 
 use crate::locks::DeadlockDetector;
 use crate::node::Node;
@@ -26,8 +24,9 @@ pub fn spawn_tasks(tasks: &mut JoinSet<Result<()>>, node: &Arc<Node>, server: &A
     tasks.spawn(flush_and_evict(Arc::clone(node), Arc::clone(server)));
     tasks.spawn(merge_layers(Arc::clone(server)));
     tasks.spawn(follow_manifests(Arc::clone(node), Arc::clone(server)));
+    tasks.spawn(prefetch_key_filters(Arc::clone(server)));
     tasks.spawn(detect_deadlocks(Arc::clone(node), Arc::clone(server)));
-    tasks.spawn(resident::load_busy_tables(Arc::clone(node), Arc::clone(server)));
+    tasks.spawn(resident::load_resident_tables(Arc::clone(node), Arc::clone(server)));
     let server = Arc::clone(server);
     tasks.spawn(async move {
         loop {
@@ -86,13 +85,21 @@ async fn follow_manifests(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
     }
 }
 
-pub fn connect_to_peers(node: &Node) -> Vec<Peer<PageRequest>> {
-    let peers = node.context.config.iter_nodes(Role::Pageserver).filter(|peer| peer.name != node.context.node.name);
-    peers.map(|peer| Peer::new(&node.transport, &peer.address)).collect()
+async fn prefetch_key_filters(server: Arc<Server>) -> Result<()> {
+    let mut prefetched = (0, Lsn::ZERO);
+    loop {
+        let horizon = server.store.get_view().get_max_horizon();
+        let current = (server.cold.get_newest_view().get_manifest().number, horizon);
+        if horizon > Lsn::ZERO && current != prefetched {
+            server.cold.prefetch_greatest_keys(horizon).await;
+            prefetched = current;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 async fn detect_deadlocks(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
-    let peers = connect_to_peers(&node);
+    let peers = node.connect_to_peers();
     let mut detector = DeadlockDetector::default();
     loop {
         sleep(DEADLOCK_CHECK_INTERVAL).await;

@@ -1,11 +1,11 @@
 //! Reads of keys that the layers do not answer, from the column files.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::{Mutex, RwLock};
+use futures::{StreamExt, stream};
+use parking_lot::RwLock;
 use tokio::sync::Semaphore;
 use waterline_columnar::{ColumnStore, View};
 use waterline_types::{Lsn, Result, RowVersion, TableId, error};
@@ -13,6 +13,7 @@ use waterline_types::{Lsn, Result, RowVersion, TableId, error};
 /// A cold read that takes longer fails, so that an object-store outage does not hold locks and clients.
 const COLD_READ_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_CONCURRENT_READ_COUNT: usize = 2048;
+const MAX_CONCURRENT_PREFETCH_COUNT: usize = 32;
 
 /// Keys of one table that have not changed between `horizon` and `lsn`.
 pub struct ColdRead {
@@ -29,7 +30,6 @@ pub struct ColdReader {
     /// The files at the newest loaded watermark.
     newest_view: RwLock<Arc<View>>,
     permits: Semaphore,
-    read_counts: Mutex<BTreeMap<TableId, u64>>,
 }
 
 impl ColdReader {
@@ -37,7 +37,7 @@ impl ColdReader {
     pub async fn new(column_store: ColumnStore) -> Result<Self> {
         let newest_view = RwLock::new(Arc::new(column_store.view_at(column_store.get_watermark()).await?));
         let permits = Semaphore::new(MAX_CONCURRENT_READ_COUNT);
-        Ok(Self { column_store, newest_view, permits, read_counts: Mutex::default() })
+        Ok(Self { column_store, newest_view, permits })
     }
 
     pub fn get_newest_view(&self) -> Arc<View> {
@@ -76,13 +76,20 @@ impl ColdReader {
         })??;
         metrics::histogram!("pageserver_cold_read_seconds").record(start.elapsed());
         metrics::counter!("pageserver_cold_keys_total").increment(rows.len() as u64);
-        *self.read_counts.lock().entry(read.table).or_default() += rows.iter().flatten().count() as u64;
         Ok(rows)
     }
 
-    /// Returns the number of rows that cold reads have found in each table since the last call.
-    pub fn take_read_counts(&self) -> BTreeMap<TableId, u64> {
-        std::mem::take(&mut self.read_counts.lock())
+    /// Loads the filters for the greatest keys at `horizon` of every table. Clients draw ids from cached ranges, so new
+    /// keys arrive just below those, and their checks then need no object storage.
+    pub async fn prefetch_greatest_keys(&self, horizon: Lsn) {
+        let view = self.get_newest_view().with_max_commit_lsn(horizon);
+        let tables: Vec<TableId> = view.get_manifest().tables.keys().copied().collect();
+        let prefetch = stream::iter(tables).for_each_concurrent(MAX_CONCURRENT_PREFETCH_COUNT, async |table| {
+            if let Err(error) = view.prefetch_greatest_keys(table).await {
+                tracing::debug!(%table, %error, "cannot prefetch key filters");
+            }
+        });
+        let _ = tokio::time::timeout(COLD_READ_TIMEOUT, prefetch).await;
     }
 
     async fn read_column_files(&self, read: &ColdRead) -> Result<Vec<Option<RowVersion>>> {

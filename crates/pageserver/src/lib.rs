@@ -10,5 +10,6 @@ mod replay;
 mod resident;
 mod server;
 pub mod store;
+mod usage;
 
 pub use node::run;

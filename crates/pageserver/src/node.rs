@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use waterline_columnar::{ColumnStore, open_object_store};
 use waterline_protocol::log::{FeedFilter, GetLayout, HEARTBEAT_INTERVAL, NodeHeartbeat, ReadPosition};
 use waterline_protocol::page::PageRequest;
-use waterline_protocol::transport::{Listener, Transport};
+use waterline_protocol::transport::{Listener, Peer, Transport};
 use waterline_protocol::{LogClient, LogFeed, NodeContext, Role};
 use waterline_types::control::Layout;
 use waterline_types::{ErrorKind, Lsn, Result, ShardSet, error};
@@ -59,7 +59,7 @@ pub struct Problems {
 pub struct Node {
     pub context: NodeContext,
     pub budget: Budget,
-    pub transport: Transport,
+    transport: Transport,
     log: Arc<LogClient>,
     server: OnceLock<Arc<Server>>,
     /// The leader's position at the last heartbeat. It brings the watermark even while replay is paused.
@@ -105,6 +105,11 @@ async fn serve_node(context: NodeContext) -> Result<()> {
 }
 
 impl Node {
+    pub fn connect_to_peers(&self) -> Vec<Peer<PageRequest>> {
+        let peers = self.context.config.iter_nodes(Role::Pageserver).filter(|peer| peer.name != self.context.node.name);
+        peers.map(|peer| Peer::new(&self.transport, &peer.address)).collect()
+    }
+
     async fn start_server(&self) -> Result<(Arc<Server>, Replayer)> {
         let store = Store::create(self.budget.store.clone())?;
         let object_store = open_object_store(&self.context.config.object_store)?;

@@ -6,14 +6,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use waterline_protocol::page::{Change, Changes, GetChanges, ValidateReads};
-use waterline_types::{Direction, Error, ErrorKind, Lsn, Result, RowVersion, ShardId, TableId, error};
+use waterline_types::{Direction, Error, ErrorKind, Lsn, Result, RowVersion, TableId, error};
 
 use crate::cold::ColdRead;
 use crate::server::Server;
-use crate::store::{Lookup, ScanBounds, View};
+use crate::store::{DiskAccess, KeyRead, Lookup, ScanBounds, View};
 
 /// A reply to `GetChanges` ends with the row that reaches this size.
 const MAX_CHANGES_BYTES: usize = 4 * 1024 * 1024;
+/// A larger request is executed on another thread, so that it does not delay its connection's other requests.
+const MAX_INLINE_KEY_COUNT: usize = 256;
 
 pub struct PointRead<'a> {
     pub table: TableId,
@@ -26,28 +28,45 @@ type PendingRead = (ColdRead, Vec<(usize, bool)>);
 type Versions = Vec<Option<RowVersion>>;
 
 impl Server {
-    /// Passes the versions at `lsn` to `reply`: at once, or from another task if it needs the column files.
+    /// Passes the versions at `lsn` to `reply`: at once, or from another task if it needs the disk or the column files.
     pub fn read_rows<'a>(
         self: &Arc<Self>,
         view: Arc<View>,
-        reads: impl ExactSizeIterator<Item = PointRead<'a>>,
+        reads: impl ExactSizeIterator<Item = PointRead<'a>> + Clone,
         lsn: Lsn,
         reply: impl FnOnce(Result<Versions>) + Send + 'static,
     ) {
+        self.usage.sample_reads(reads.clone().filter(|read| read.returns_row).map(|read| read.table));
+        if reads.len() <= MAX_INLINE_KEY_COUNT {
+            match self.read_layers(&view, reads.clone(), lsn, DiskAccess::NonBlocking) {
+                Err(error) if error.kind == ErrorKind::Unavailable => {}
+                result => return self.finish_reads(view, result, reply),
+            }
+        }
+        let reads: Vec<_> = reads.map(|read| (read.table, read.key.clone(), read.returns_row)).collect();
+        let server = Arc::clone(self);
+        tokio::task::spawn_blocking(move || {
+            let reads = reads.iter().map(|&(table, ref key, returns_row)| PointRead { table, key, returns_row });
+            let result = server.read_layers(&view, reads, lsn, DiskAccess::Blocking);
+            server.finish_reads(view, result, reply);
+        });
+    }
+
+    fn read_layers<'a>(
+        &self,
+        view: &View,
+        reads: impl ExactSizeIterator<Item = PointRead<'a>>,
+        lsn: Lsn,
+        disk_access: DiskAccess,
+    ) -> Result<(Versions, Vec<PendingRead>)> {
         let mut versions = Vec::with_capacity(reads.len());
         let mut pending_reads = BTreeMap::<(TableId, bool), PendingRead>::new();
         for PointRead { table, key, returns_row } in reads {
-            let shard = ShardId::for_key(key);
-            let lookup =
-                view.read_row(shard, table, key, lsn).and_then(|lookup| Ok((lookup, view.get_shard_horizon(shard)?)));
-            versions.push(match lookup {
-                Err(error) => return reply(Err(convert_layer_error(error))),
-                Ok((Lookup::Found(Some(version)), _)) if !returns_row => {
-                    Some(RowVersion { row: Bytes::new(), ..version })
-                }
-                Ok((Lookup::Found(version), _)) => version,
-                Ok((Lookup::Cold { .. }, horizon)) if self.cold.is_key_absent(table, key, horizon, lsn) => None,
-                Ok((Lookup::Cold { is_newest }, horizon)) => {
+            versions.push(match view.read_row(&KeyRead { table, key, lsn, disk_access })? {
+                Lookup::Found(Some(version)) if !returns_row => Some(RowVersion { row: Bytes::new(), ..version }),
+                Lookup::Found(version) => version,
+                Lookup::Cold { horizon, .. } if self.cold.is_key_absent(table, key, horizon, lsn) => None,
+                Lookup::Cold { horizon, is_newest } => {
                     let read = ColdRead { table, keys: Vec::new(), horizon, lsn, returns_rows: returns_row };
                     let (read, targets) = pending_reads.entry((table, returns_row)).or_insert((read, Vec::new()));
                     read.horizon = read.horizon.max(horizon);
@@ -57,13 +76,23 @@ impl Server {
                 }
             });
         }
-        if pending_reads.is_empty() {
-            return reply(Ok(versions));
+        Ok((versions, pending_reads.into_values().collect()))
+    }
+
+    fn finish_reads(
+        self: &Arc<Self>,
+        view: Arc<View>,
+        layer_result: Result<(Versions, Vec<PendingRead>)>,
+        reply: impl FnOnce(Result<Versions>) + Send + 'static,
+    ) {
+        match layer_result {
+            Err(error) => reply(Err(convert_layer_error(error))),
+            Ok((versions, pending_reads)) if pending_reads.is_empty() => reply(Ok(versions)),
+            Ok((versions, pending_reads)) => {
+                let server = Arc::clone(self);
+                tokio::spawn(async move { reply(server.complete_cold_reads(&view, pending_reads, versions).await) });
+            }
         }
-        let server = Arc::clone(self);
-        tokio::spawn(async move {
-            reply(server.complete_cold_reads(&view, pending_reads.into_values().collect(), versions).await);
-        });
     }
 
     async fn complete_cold_reads(
@@ -74,10 +103,11 @@ impl Server {
     ) -> Result<Versions> {
         let results = futures::future::try_join_all(reads.iter().map(|(read, _)| self.cold.read_rows(read))).await?;
         for ((read, targets), rows) in reads.into_iter().zip(results) {
+            self.usage.record_cold_rows(read.table, rows.iter().flatten().count());
             for ((key, (index, is_newest)), version) in read.keys.iter().zip(targets).zip(rows) {
                 // An existence check is followed by a write or an error, so its result is not worth caching.
                 if is_newest && read.returns_rows {
-                    view.cache_row(ShardId::for_key(key), read.table, key, version.as_ref());
+                    view.cache_row(read.table, key, version.as_ref());
                 }
                 versions[index] = version;
             }

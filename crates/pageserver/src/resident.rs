@@ -1,64 +1,116 @@
-//! Keeps small, busy tables wholly on the page server, so that no read of them goes to object storage.
+//! Keeps declared tables, and small busy ones, wholly on the page server, so that no read of them is cold.
+//!
+//! A shard is reported as ready only after the tables that are busy on the other page servers have been loaded for it.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::TryStreamExt;
 use tokio::task::block_in_place;
 use waterline_columnar::Projection;
-use waterline_types::{Direction, KeyRange, Result, ShardId, ShardSet, TableId};
+use waterline_protocol::page::{GetBusyTables, PageRequest};
+use waterline_protocol::transport::Peer;
+use waterline_types::{Direction, KeyRange, Lsn, Result, ShardId, ShardSet, TableDescriptor, TableId};
 
 use crate::node::Node;
 use crate::server::Server;
 use crate::store::Entry;
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// Cold reads are counted over this interval.
-const COUNT_INTERVAL: Duration = Duration::from_secs(10);
-/// A table is loaded once its cold reads in one interval reach this count, and one for each `ROWS_PER_COLD_READ` rows.
-const MIN_COLD_READ_COUNT: u64 = 32;
-const ROWS_PER_COLD_READ: u64 = 2000;
-const MAX_ROW_COUNT: u64 = 2_000_000;
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+const FAILURE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const PEER_TIMEOUT: Duration = Duration::from_millis(300);
+/// After this long a shard is ready even if it is not warm: cold reads are better than none.
+const WARM_UP_TIMEOUT: Duration = Duration::from_secs(60);
+/// A table is busy if its recent reads reach this count, and one for each `ROWS_PER_READ` rows.
+const MIN_READ_COUNT: u64 = 32;
+const ROWS_PER_READ: u64 = 2000;
 /// The assumed size of row pages relative to column files.
 const ROW_PAGE_EXPANSION: u64 = 4;
 
-pub async fn load_busy_tables(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
-    let mut read_counts = BTreeMap::<TableId, u64>::new();
-    let mut interval_start = Instant::now();
+pub async fn load_resident_tables(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
+    let peers = node.connect_to_peers();
+    let mut declared_tables = (0, Vec::new());
     loop {
+        let manifest = Arc::clone(server.cold.get_newest_view().get_manifest());
+        if declared_tables.0 != manifest.number {
+            let tables = manifest.control.tables.values().filter(|table| is_declared(&node, table));
+            declared_tables = (manifest.number, tables.map(|table| table.id).collect());
+        }
         let shards = server.store.get_view().get_served_shards();
+        let is_warm = shards.is_subset(&node.warm_shards.lock());
+        let usage = server.usage.get_recent_usage().into_iter();
+        let mut read_counts: Vec<_> = usage.map(|(table, usage)| (table, usage.cold_row_count)).collect();
+        if !is_warm {
+            read_counts.extend(server.list_busy_tables());
+            read_counts.extend(fetch_busy_tables(&peers).await);
+        }
+        let busy_tables = read_counts.into_iter().filter(|&(table, count)| is_busy(&node, &server, table, count));
+        let tables: BTreeSet<TableId> = busy_tables.map(|(table, _)| table).collect();
+        let load = load_tables(&node, &server, declared_tables.1.iter().copied().chain(tables), shards);
+        let result = if is_warm { Ok(load.await) } else { tokio::time::timeout(WARM_UP_TIMEOUT, load).await };
         *node.warm_shards.lock() = shards;
+        if let Ok(Err(error)) = result {
+            tracing::warn!(%error, "cannot load a resident table");
+            tokio::time::sleep(FAILURE_RETRY_INTERVAL).await;
+        }
         tokio::time::sleep(CHECK_INTERVAL).await;
-        if interval_start.elapsed() >= COUNT_INTERVAL {
-            (read_counts, interval_start) = (BTreeMap::new(), Instant::now());
-        }
-        for (table, count) in server.cold.take_read_counts() {
-            *read_counts.entry(table).or_default() += count;
-        }
-        let is_busy = |table: &TableId, count: &mut u64| is_worth_loading(&node, &server, *table, *count, &shards);
-        for (table, _) in read_counts.extract_if(.., is_busy).collect::<Vec<_>>() {
-            if let Err(error) = load_table(&server, table, shards).await {
-                tracing::warn!(%table, %error, "cannot load a resident table");
-            }
-        }
     }
 }
 
-fn is_worth_loading(node: &Node, server: &Server, table: TableId, read_count: u64, shards: &ShardSet) -> bool {
-    let view = server.cold.get_newest_view();
-    let Some(files) = view.get_table_files(table) else { return false };
-    let resident_bytes = server.store.get_usage(view.get_lsn()).resident_bytes;
-    read_count >= MIN_COLD_READ_COUNT.max(files.get_live_row_count() / ROWS_PER_COLD_READ)
-        && files.get_live_row_count() <= MAX_ROW_COUNT
-        && resident_bytes + ROW_PAGE_EXPANSION * files.get_data_bytes() <= node.budget.resident_bytes
-        && server.store.get_view().get_resident_lsn(table, shards).is_none()
+impl Server {
+    /// Returns the tables in use, each with its recent reads. A resident table is always busy.
+    pub fn list_busy_tables(&self) -> Vec<(TableId, u64)> {
+        let usage = self.usage.get_recent_usage().into_iter().map(|(table, usage)| (table, usage.read_count));
+        usage.chain(self.store.get_view().list_resident_tables().into_iter().map(|table| (table, u64::MAX))).collect()
+    }
 }
 
-async fn load_table(server: &Server, table: TableId, shards: ShardSet) -> Result<()> {
-    let (start, lsn) = (Instant::now(), server.get_evictable_lsn());
-    let view = server.cold.column_store.view_at(lsn).await?;
-    let mut batches = view.scan_rows(table, KeyRange::ALL, Direction::Forward, Projection::All);
+async fn fetch_busy_tables(peers: &[Peer<PageRequest>]) -> Vec<(TableId, u64)> {
+    let calls = peers.iter().map(|peer| peer.call_with_timeout(&GetBusyTables, PEER_TIMEOUT));
+    futures::future::join_all(calls).await.into_iter().flatten().flatten().collect()
+}
+
+fn is_declared(node: &Node, table: &TableDescriptor) -> bool {
+    let mut names = node.context.config.settings.resident_tables.iter();
+    names.any(|name| *name == table.name || *name == format!("{}.{}", table.namespace, table.name))
+}
+
+fn is_busy(node: &Node, server: &Server, table: TableId, read_count: u64) -> bool {
+    server.cold.get_newest_view().get_table_files(table).is_some_and(|files| {
+        let row_count = files.get_live_row_count();
+        read_count >= MIN_READ_COUNT.max(row_count / ROWS_PER_READ)
+            && row_count <= node.context.config.settings.max_resident_table_rows
+    })
+}
+
+/// Skips the tables that are already local or do not fit the budget.
+async fn load_tables(
+    node: &Node,
+    server: &Server,
+    tables: impl Iterator<Item = TableId>,
+    shards: ShardSet,
+) -> Result<()> {
+    for table in tables {
+        let view = server.store.get_view();
+        if view.get_horizon(&shards)? == Lsn::ZERO || view.get_resident_lsn(table, &shards).is_some() {
+            continue;
+        }
+        drop(view);
+        let lsn = server.get_evictable_lsn();
+        let files = server.cold.column_store.view_at(lsn).await?;
+        let expected_bytes =
+            files.get_table_files(table).map_or(0, |files| ROW_PAGE_EXPANSION * files.get_data_bytes());
+        if server.store.get_usage(lsn).resident_bytes + expected_bytes <= node.budget.resident_bytes {
+            load_table(server, &files, table, shards).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn load_table(server: &Server, files: &waterline_columnar::View, table: TableId, shards: ShardSet) -> Result<()> {
+    let start = Instant::now();
+    let mut batches = files.scan_rows(table, KeyRange::ALL, Direction::Forward, Projection::All);
     let mut writer = server.store.create_layer_writer()?;
     while let Some(rows) = batches.try_next().await? {
         block_in_place(|| {
@@ -68,8 +120,8 @@ async fn load_table(server: &Server, table: TableId, shards: ShardSet) -> Result
             })
         })?;
     }
-    if server.store.add_resident_table(table, writer, lsn, shards)? {
-        tracing::info!(%table, %lsn, elapsed = ?start.elapsed(), "loaded a resident table");
+    if server.store.add_resident_table(table, writer, files.get_lsn(), shards)? {
+        tracing::info!(%table, lsn = %files.get_lsn(), elapsed = ?start.elapsed(), "loaded a resident table");
     }
     Ok(())
 }

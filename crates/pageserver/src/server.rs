@@ -13,6 +13,7 @@ use crate::cold::ColdReader;
 use crate::locks::{Completion, LockTable};
 use crate::reads::{PointRead, check_ranges_unchanged, get_changes};
 use crate::store::Store;
+use crate::usage::UsageTracker;
 
 /// How long a request waits for replay to reach its position before it fails with `Unavailable`.
 const REPLAY_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -30,6 +31,7 @@ struct DeferredRequest {
 pub struct Server {
     pub store: Store,
     pub cold: ColdReader,
+    pub usage: UsageTracker,
     locks: Mutex<Locks>,
     /// Raised while `locks` is held, after the rows are in the store and before their locks are released.
     applied_lsn: AtomicU64,
@@ -43,6 +45,7 @@ impl Server {
         Self {
             store,
             cold,
+            usage: UsageTracker::new(),
             locks: Mutex::new(locks),
             applied_lsn: applied_lsn.0.into(),
             is_caught_up: false.into(),
@@ -138,6 +141,7 @@ impl Server {
                 let server = Arc::clone(self);
                 tokio::spawn(async move { responder.send(server.evict_caches(request.lsn).await) });
             }
+            PageRequest::GetBusyTables(_, responder) => responder.send(Ok(self.list_busy_tables())),
             PageRequest::GetWaitEdges(_, responder) => {
                 responder.send(Ok(self.update_locks(|locks| locks.list_wait_edges())));
             }
@@ -195,9 +199,10 @@ impl Server {
                 self.get_evictable_lsn()
             )
         })?;
+        self.cold.prefetch_greatest_keys(lsn).await;
         tokio::task::block_in_place(|| self.store.evict_through(lsn));
         self.cold.column_store.drop_caches();
-        self.cold.take_read_counts();
+        self.usage.clear_usage();
         Ok(())
     }
 }
@@ -213,7 +218,7 @@ fn get_required_lsn(request: &PageRequest) -> Lsn {
         }
         PageRequest::ValidateReads(request, _) => request.snapshot_lsn.max(Lsn(request.transaction.session.0)),
         PageRequest::Release(request, _) => Lsn(request.transaction.session.0),
-        PageRequest::Evict(..) | PageRequest::GetWaitEdges(..) => Lsn::ZERO,
+        PageRequest::Evict(..) | PageRequest::GetWaitEdges(..) | PageRequest::GetBusyTables(..) => Lsn::ZERO,
     }
 }
 
@@ -225,6 +230,7 @@ pub fn reject_request(request: PageRequest, error: Error) {
         PageRequest::ValidateReads(_, responder) => responder.send(Err(error)),
         PageRequest::Release(_, responder) | PageRequest::Evict(_, responder) => responder.send(Err(error)),
         PageRequest::GetWaitEdges(_, responder) => responder.send(Err(error)),
+        PageRequest::GetBusyTables(_, responder) => responder.send(Err(error)),
     }
 }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
-use waterline_pageserver::store::{Entry, Lookup, ScanBounds, Store, StoreOptions};
+use waterline_pageserver::store::{DiskAccess, Entry, KeyRead, Lookup, ScanBounds, Store, StoreOptions};
 use waterline_types::{
     Direction, ErrorKind, KeyBuilder, KeyRange, Lsn, Replaced, RowVersion, ShardId, ShardSet, SortOrder, TableId, Write,
 };
@@ -20,6 +20,10 @@ type Change = (Bytes, Lsn, Option<Bytes>);
 
 fn build_key(id: i64) -> Bytes {
     KeyBuilder::new().push_int(id, SortOrder::ASCENDING).to_bytes()
+}
+
+fn build_read(table: TableId, key: &[u8], lsn: Lsn) -> KeyRead<'_> {
+    KeyRead { table, key, lsn, disk_access: DiskAccess::Blocking }
 }
 
 struct Fixture {
@@ -89,16 +93,16 @@ impl Fixture {
     /// A cold read is completed only after more commits, as it would be with a slow object store.
     fn check_point_read(&mut self) {
         let (key, lsn, view) = (self.draw_key(), self.draw_readable_lsn(), self.store.get_view());
-        let (shard, expected) = (ShardId::for_key(&key.1), self.get_expected_row(&key, lsn));
-        match view.read_row(shard, key.0, &key.1, lsn).unwrap() {
+        let expected = self.get_expected_row(&key, lsn);
+        match view.read_row(&build_read(key.0, &key.1, lsn)).unwrap() {
             Lookup::Found(version) => assert_eq!(version, expected, "{key:?} at {lsn}"),
-            Lookup::Cold { is_newest } => {
-                assert_eq!(self.get_expected_row(&key, view.get_shard_horizon(shard).unwrap()), expected);
+            Lookup::Cold { horizon, is_newest } => {
+                assert_eq!(self.get_expected_row(&key, horizon), expected);
                 if self.random.random() {
                     self.commit_writes(40, false);
                 }
                 if is_newest {
-                    view.cache_row(shard, key.0, &key.1, expected.as_ref());
+                    view.cache_row(key.0, &key.1, expected.as_ref());
                 }
             }
         }
@@ -191,7 +195,7 @@ fn eviction_keeps_the_disk_budget_and_the_rows_in_use() {
     fixture.lsn = Lsn(1);
     fixture.store.apply_commits(&[(fixture.lsn, &writes.into_iter().collect())], &ShardSet::ALL);
     let read_row =
-        |fixture: &Fixture, key| fixture.store.get_view().read_row(ShardId::for_key(key), table, key, fixture.lsn);
+        |fixture: &Fixture, key: &[u8]| fixture.store.get_view().read_row(&build_read(table, key, fixture.lsn));
     for _ in 0..2000 {
         fixture.commit_writes(8, false);
         fixture.watermark = fixture.lsn;
@@ -201,7 +205,7 @@ fn eviction_keeps_the_disk_budget_and_the_rows_in_use() {
         let files = std::fs::read_dir(fixture.directory.path()).unwrap();
         assert!(files.map(|file| file.unwrap().metadata().unwrap().len()).sum::<u64>() <= disk_budget_bytes);
     }
-    assert_eq!(read_row(&fixture, &unread_key), Ok(Lookup::Cold { is_newest: true }));
+    assert!(matches!(read_row(&fixture, &unread_key), Ok(Lookup::Cold { is_newest: true, .. })));
 }
 
 #[test]
@@ -227,13 +231,13 @@ fn corrupt_page_gives_an_error_until_its_layer_is_evicted() {
     bytes[40] ^= 1;
     std::fs::write(&path, bytes).unwrap();
     let (table, key) = fixture.versions.keys().next().unwrap();
-    let read_row = || fixture.store.get_view().read_row(ShardId::for_key(key), *table, key, fixture.lsn);
+    let read_row = || fixture.store.get_view().read_row(&build_read(*table, key, fixture.lsn));
 
     assert_eq!(read_row().unwrap_err().kind, ErrorKind::Corrupt);
     assert!(fixture.store.needs_eviction());
     assert!(!fixture.store.evict_oldest_layer(Lsn::ZERO));
     assert!(fixture.store.evict_oldest_layer(fixture.lsn));
-    assert_eq!(read_row(), Ok(Lookup::Cold { is_newest: true }));
+    assert!(matches!(read_row(), Ok(Lookup::Cold { is_newest: true, .. })));
 }
 
 #[test]

@@ -17,6 +17,7 @@ define_service! {
         Release -> (),
         Evict -> (),
         GetWaitEdges -> Vec<WaitEdge>,
+        GetBusyTables -> Vec<(TableId, u64)>,
     }
 }
 
@@ -144,6 +145,10 @@ pub struct Release {
 pub struct Evict {
     pub lsn: Lsn,
 }
+
+/// Returns the recent point reads of each table. A new replica loads the busy ones before it takes over.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetBusyTables;
 
 /// Returns the server's part of the wait-for graph. Page servers exchange these to detect deadlocks.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

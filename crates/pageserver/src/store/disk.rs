@@ -3,17 +3,26 @@
 //! Layer files are derived from the log, so they are never synced and do not outlive the process.
 
 use std::fs::{self, File};
+use std::io::IoSliceMut;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use waterline_types::{Error, Result, error};
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
+use waterline_types::{Error, ErrorKind, Result, error};
 
 use super::page::Page;
 
 /// The uncompressed size at which a page is closed.
 pub const PAGE_BYTES: usize = 8 * 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskAccess {
+    Blocking,
+    /// A read of a page that the operating system has not cached fails with `Unavailable`.
+    NonBlocking,
+}
 
 /// The file id and the offset of a page.
 type PageId = (u64, u64);
@@ -86,8 +95,16 @@ impl LayerFile {
         self.file.write_all_at(bytes, offset).map_err(|error| describe_io_error(error, "write", &self.path))
     }
 
-    pub fn read_bytes(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
+    pub fn read_bytes(&self, offset: u64, length: usize, access: DiskAccess) -> Result<Vec<u8>> {
         let mut bytes = vec![0; length];
+        if access == DiskAccess::NonBlocking {
+            match preadv2(&self.file, &mut [IoSliceMut::new(&mut bytes)], offset, ReadWriteFlags::NOWAIT) {
+                Ok(read_length) if read_length == length => return Ok(bytes),
+                Ok(_) | Err(Errno::AGAIN) => return Err(Error::new(ErrorKind::Unavailable, "the read would block")),
+                // The file system does not support the flag, or the read fails again below.
+                Err(_) => {}
+            }
+        }
         self.file.read_exact_at(&mut bytes, offset).map_err(|error| describe_io_error(error, "read", &self.path))?;
         Ok(bytes)
     }

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use waterline_types::{Direction, Lsn, Result, TableId, error};
+use waterline_types::{Direction, ErrorKind, Lsn, Result, TableId, error};
 
 use super::cursor::{PageIterator, ScanBounds};
-use super::disk::LayerFile;
+use super::disk::{DiskAccess, LayerFile};
 use super::filter::{Filter, KeyHash};
 use super::page::{Entry, Page};
-use super::{Probe, Version};
+use super::{KeyRead, Probe, Version};
 
 #[derive(Debug)]
 pub struct PageHandle {
@@ -84,21 +84,23 @@ pub struct Layer {
 }
 
 impl Layer {
-    pub fn probe_key(&self, table: TableId, key: &[u8], hash: KeyHash, lsn: Lsn) -> Result<Probe> {
+    pub fn probe_key(&self, read: &KeyRead<'_>, hash: KeyHash) -> Result<Probe> {
+        let KeyRead { table, key, lsn, .. } = *read;
         let Some(index) = self.tables.get(&table).filter(|index| index.may_contain(key, hash)) else {
             return Ok(Probe::default());
         };
-        Ok(match self.find_version(index, key, Lsn::MAX)? {
+        Ok(match self.find_version(index, read, Lsn::MAX)? {
             Some(newest) if newest.lsn > lsn => {
-                Probe { version: self.find_version(index, key, lsn)?, has_newer_version: true }
+                Probe { version: self.find_version(index, read, lsn)?, has_newer_version: true }
             }
             version => Probe { version, has_newer_version: false },
         })
     }
 
-    fn find_version(&self, index: &TableIndex, key: &[u8], lsn: Lsn) -> Result<Option<Version>> {
+    fn find_version(&self, index: &TableIndex, read: &KeyRead<'_>, lsn: Lsn) -> Result<Option<Version>> {
+        let key = read.key;
         let Some(handle) = index.pages.get(index.seek_page(key, lsn)) else { return Ok(None) };
-        let page = self.get_page(handle, true)?;
+        let page = self.get_page(handle, true, read.disk_access)?;
         let entry = page.get_entry(page.seek_entry(key, lsn));
         Ok((entry.key == key).then(|| Version { lsn: entry.lsn, row: entry.row.map(|row| page.share_bytes(row)) }))
     }
@@ -118,17 +120,17 @@ impl Layer {
                 Direction::Forward => page_indexes.find(is_needed),
                 Direction::Backward => page_indexes.rfind(is_needed),
             }?;
-            Some(layer.get_page(&index.pages[page_index], std::mem::take(&mut should_cache)))
+            Some(layer.get_page(&index.pages[page_index], std::mem::take(&mut should_cache), DiskAccess::Blocking))
         })))
     }
 
-    fn get_page(&self, handle: &PageHandle, should_cache: bool) -> Result<Arc<Page>> {
+    fn get_page(&self, handle: &PageHandle, should_cache: bool, access: DiskAccess) -> Result<Arc<Page>> {
         let (cache, page_id) = (&self.file.disk.page_cache, (self.file.id, handle.offset));
         if should_cache && let Some(page) = cache.get(&page_id) {
             return Ok(page);
         }
-        let page = Arc::new(self.read_page(handle).inspect_err(|error| {
-            if !self.is_damaged.swap(true, Ordering::Relaxed) {
+        let page = Arc::new(self.read_page(handle, access).inspect_err(|error| {
+            if error.kind != ErrorKind::Unavailable && !self.is_damaged.swap(true, Ordering::Relaxed) {
                 tracing::error!(%error, "a layer is damaged and will be evicted");
                 metrics::counter!("pageserver_damaged_layers_total").increment(1);
             }
@@ -139,9 +141,9 @@ impl Layer {
         Ok(page)
     }
 
-    fn read_page(&self, handle: &PageHandle) -> Result<Page> {
+    fn read_page(&self, handle: &PageHandle, access: DiskAccess) -> Result<Page> {
         let (path, offset) = (self.file.path.display(), handle.offset);
-        let stored = self.file.read_bytes(offset, handle.stored_length as usize)?;
+        let stored = self.file.read_bytes(offset, handle.stored_length as usize, access)?;
         if crc32c::crc32c(&stored) != handle.checksum {
             return Err(error!(Corrupt, "checksum mismatch in the page at offset {offset} of {path}"));
         }

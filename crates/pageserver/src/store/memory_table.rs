@@ -17,7 +17,7 @@ use waterline_types::{Direction, Lsn, TableId};
 use super::cursor::{PageIterator, ScanBounds};
 use super::filter::KeyHash;
 use super::page::{Entry, Page};
-use super::{Probe, Version};
+use super::{KeyRead, Probe, Version};
 
 /// No version, or no row.
 const NONE: u32 = u32::MAX;
@@ -174,7 +174,8 @@ impl MemoryTable {
     }
 
     #[inline]
-    pub fn probe_key(&self, table: TableId, key: &[u8], hash: KeyHash, lsn: Lsn) -> Probe {
+    pub fn probe_key(&self, read: &KeyRead<'_>, hash: KeyHash) -> Probe {
+        let KeyRead { table, key, lsn, .. } = *read;
         let contents = self.contents.read();
         let mut probe = Probe::default();
         let Some(key_offset) = contents.find_key(table, key, hash) else { return probe };

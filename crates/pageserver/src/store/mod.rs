@@ -25,6 +25,7 @@ use waterline_types::{Lsn, Result, SHARD_COUNT, ShardSet, TableId, WriteBatch};
 
 pub use self::cursor::ScanBounds;
 use self::disk::Disk;
+pub use self::disk::DiskAccess;
 pub use self::filter::KeyHash;
 pub use self::layer_writer::LayerWriter;
 pub use self::maintenance::StoreUsage;
@@ -42,6 +43,14 @@ pub struct StoreOptions {
     pub page_cache_bytes: u64,
     /// The limit on the indexes and filters of the layer files.
     pub index_budget_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct KeyRead<'a> {
+    pub table: TableId,
+    pub key: &'a [u8],
+    pub lsn: Lsn,
+    pub disk_access: DiskAccess,
 }
 
 /// A version of a key. `row` is `None` for a deletion.

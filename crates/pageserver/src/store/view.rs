@@ -12,7 +12,7 @@ use super::filter::KeyHash;
 use super::layer::Layer;
 use super::memory_table::MemoryTable;
 use super::page::Entry;
-use super::{Probe, Version};
+use super::{KeyRead, Probe, Version};
 
 #[derive(Clone)]
 pub(super) enum Source {
@@ -82,10 +82,10 @@ impl StackedLayer {
         is_same_source && self.shards == other.shards && self.evicted_lsn == other.evicted_lsn
     }
 
-    fn probe_key(&self, table: TableId, key: &[u8], hash: KeyHash, lsn: Lsn) -> Result<Probe> {
+    fn probe_key(&self, read: &KeyRead<'_>, hash: KeyHash) -> Result<Probe> {
         let mut probe = match &self.source {
-            Source::Memory(memory_table) => memory_table.probe_key(table, key, hash, lsn),
-            Source::File(layer) => layer.probe_key(table, key, hash, lsn)?,
+            Source::Memory(memory_table) => memory_table.probe_key(read, hash),
+            Source::File(layer) => layer.probe_key(read, hash)?,
         };
         probe.version.take_if(|version| version.lsn <= self.evicted_lsn);
         Ok(probe)
@@ -129,9 +129,9 @@ pub(super) struct ResidentTable {
 pub enum Lookup {
     /// The row, or `None` if the key does not exist.
     Found(Option<RowVersion>),
-    /// The key has not changed between the horizon and the requested LSN, so the column files have the answer.
+    /// The key has not changed between `horizon` and the requested LSN, so the column files have the answer.
     /// `is_newest` says that it has not changed since either, which permits [`View::cache_row`].
-    Cold { is_newest: bool },
+    Cold { horizon: Lsn, is_newest: bool },
 }
 
 /// It holds every version that was applied before it was taken, and is unaffected by later eviction.
@@ -162,6 +162,14 @@ impl View {
         self.evicted_lsn
     }
 
+    pub fn get_max_horizon(&self) -> Lsn {
+        self.horizons.iter().copied().filter(|&horizon| horizon != Lsn::MAX).max().unwrap_or_default()
+    }
+
+    pub fn list_resident_tables(&self) -> Vec<TableId> {
+        self.resident_tables.keys().copied().collect()
+    }
+
     pub fn get_served_shards(&self) -> ShardSet {
         ShardId::iter_all().filter(|shard| self.horizons[shard.to_index()] != Lsn::MAX).collect()
     }
@@ -185,19 +193,21 @@ impl View {
         shards.is_subset(&resident.layer.shards).then_some(resident.lsn)
     }
 
-    /// Reads `key` at `lsn`, which must have been applied before the view was taken.
-    pub fn read_row(&self, shard: ShardId, table: TableId, key: &[u8], lsn: Lsn) -> Result<Lookup> {
+    /// The position of `read` must have been applied before the view was taken.
+    pub fn read_row(&self, read: &KeyRead<'_>) -> Result<Lookup> {
+        let KeyRead { table, key, lsn, .. } = *read;
+        let shard = ShardId::for_key(key);
         let horizon = self.get_shard_horizon(shard)?;
         if lsn < horizon {
             return Err(error!(BelowHorizon, "LSN {lsn} is below the eviction horizon {horizon}"));
         }
         let hash = KeyHash::new(table, key);
-        let Probe { version, mut has_newer_version } = self.active.probe_key(table, key, hash, lsn);
+        let Probe { version, mut has_newer_version } = self.active.probe_key(read, hash);
         if let Some(version) = version {
             return Ok(version.into());
         }
         for layer in self.layers.iter().filter(|layer| layer.shards.contains(shard)) {
-            let probe = layer.probe_key(table, key, hash, lsn)?;
+            let probe = layer.probe_key(read, hash)?;
             has_newer_version |= probe.has_newer_version;
             if let Some(version) = probe.version {
                 if layer.is_aging && !has_newer_version && !self.resident_tables.contains_key(&table) {
@@ -210,18 +220,18 @@ impl View {
             return Ok(Lookup::Found(None));
         }
         if let Some(resident) = self.resident_tables.get(&table).filter(|table| table.layer.shards.contains(shard)) {
-            match resident.layer.probe_key(table, key, hash, lsn)?.version {
+            match resident.layer.probe_key(read, hash)?.version {
                 Some(version) => return Ok(version.into()),
                 None if lsn >= resident.lsn || !has_newer_version => return Ok(Lookup::Found(None)),
                 None => {}
             }
         }
-        Ok(Lookup::Cold { is_newest: !has_newer_version })
+        Ok(Lookup::Cold { horizon, is_newest: !has_newer_version })
     }
 
-    /// Caches the result of a cold read for which this view returned `Lookup::Cold { is_newest: true }`.
-    pub fn cache_row(&self, shard: ShardId, table: TableId, key: &[u8], version: Option<&RowVersion>) {
-        let lsn = version.map_or(self.horizons[shard.to_index()], |version| version.lsn);
+    /// Caches the result of a cold read for which this view returned `is_newest`.
+    pub fn cache_row(&self, table: TableId, key: &[u8], version: Option<&RowVersion>) {
+        let lsn = version.map_or(self.horizons[ShardId::for_key(key).to_index()], |version| version.lsn);
         self.cache_version(table, Entry { key, lsn, row: version.map(|version| &version.row[..]) });
     }
 

@@ -104,6 +104,10 @@ pub struct Settings {
     pub session_timeout_ms: u64,
     /// How long a client retries an unavailable role before it reports an error.
     pub retry_timeout_ms: u64,
+    /// Tables, as `name` or `schema.name`, that page servers keep wholly local.
+    pub resident_tables: Vec<String>,
+    /// A busy table with at most this many rows becomes resident without being listed.
+    pub max_resident_table_rows: u64,
 }
 
 impl Default for Settings {
@@ -116,6 +120,8 @@ impl Default for Settings {
             target_file_size: ByteSize::mib(512),
             session_timeout_ms: 3000,
             retry_timeout_ms: 30_000,
+            resident_tables: Vec::new(),
+            max_resident_table_rows: 2_000_000,
         }
     }
 }
