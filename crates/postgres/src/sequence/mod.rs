@@ -1,0 +1,3 @@
+//! Sequences that all compute nodes share.
+
+pub unsafe fn initialize() {}
