@@ -1,0 +1,6 @@
+//! Runs the production fold, compaction, manifest writer and collector against a reference model.
+
+mod fixture;
+mod model;
+mod random_histories;
+mod scenarios;
