@@ -8,6 +8,7 @@ use arrow::datatypes::{
 };
 use waterline_types::{Result, RowReader, Value, error};
 
+#[derive(Clone, Copy)]
 enum Values<'a> {
     Null,
     Boolean(&'a BooleanArray),
@@ -22,6 +23,7 @@ enum Values<'a> {
 }
 
 /// An array of one of the types of [`get_arrow_type`](super::schema::get_arrow_type), downcast once.
+#[derive(Clone, Copy)]
 pub(crate) struct ValueReader<'a> {
     values: Values<'a>,
     nulls: Option<&'a NullBuffer>,

@@ -3,7 +3,6 @@
 //! At most one version of a key is visible, so the files whose bounds contain it can be searched in any order. The
 //! small ones go first, because their filters are usually cached; the largest is searched only if they miss.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::AsArray;
@@ -13,7 +12,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use waterline_types::{KeyRange, Lsn, Result, RowVersion, TableId, Value};
 
 use super::View;
-use super::row_group::{DecodedPages, RowGroupReader, find_key};
+use super::row_group::{DecodedPages, PageId, RowGroupReader, find_key};
 use crate::format::arrays_to_rows::{ValueReader, encode_row};
 use crate::format::directory::Directory;
 use crate::format::key_filter::may_contain_key;
@@ -147,10 +146,11 @@ impl Search<'_> {
         Ok(())
     }
 
-    async fn search_file(self, file: &DataFile, probes: Vec<Probe<'_>>) -> Result<Matches> {
+    async fn search_file(self, file: &DataFile, mut probes: Vec<Probe<'_>>) -> Result<Matches> {
         let directory = self.view.get_reader().load_directory(&file.info).await?;
-        let groups = group_probes(probes, |key| directory.find_row_group(key));
-        let searches = groups.into_iter().map(|(index, probes)| self.search_row_group(file, &directory, index, probes));
+        probes.sort_by_key(|probe| probe.key);
+        let searches = split_probes(&probes, &directory.row_groups, |group| &group.min_key)
+            .map(|(index, probes)| self.search_row_group(file, &directory, index, probes));
         collect_matches(searches.collect(), MAX_CONCURRENT_ROW_GROUPS).await
     }
 
@@ -159,10 +159,11 @@ impl Search<'_> {
         file: &DataFile,
         directory: &Arc<Directory>,
         group_index: usize,
-        mut probes: Vec<Probe<'_>>,
+        probes: &[Probe<'_>],
     ) -> Result<Matches> {
-        let reader = self.view.get_reader();
-        if let Some(extent) = directory.row_groups[group_index].key_filter {
+        let (reader, row_group) = (self.view.get_reader(), &directory.row_groups[group_index]);
+        let mut probes = probes[..probes.partition_point(|probe| probe.key <= row_group.max_key)].to_vec();
+        if let Some(extent) = row_group.key_filter.filter(|_| !probes.is_empty()) {
             let filter = match reader.get_cached_extent(&file.info, extent) {
                 None if self.expects_absence => Some(reader.load_key_filter(&file.info, extent).await?),
                 cached_filter => cached_filter,
@@ -173,8 +174,7 @@ impl Search<'_> {
             return Ok(Vec::new());
         }
         let group = RowGroupReader::open(reader, &file.info, directory, group_index).await?;
-        let key_pages: Vec<_> =
-            group_probes(probes, |key| Some(group.page_index.find_key_page(key))).into_iter().collect();
+        let key_pages: Vec<_> = split_probes(&probes, &group.page_index.first_keys, |key| key).collect();
         let mut matches = Vec::new();
         for chunk in key_pages.chunks(MAX_KEY_PAGES_PER_ROUND) {
             matches.append(&mut Box::pin(self.search_key_pages(&group, chunk)).await?);
@@ -185,12 +185,12 @@ impl Search<'_> {
     async fn search_key_pages(
         self,
         group: &RowGroupReader,
-        probes_by_page: &[(usize, Vec<Probe<'_>>)],
+        probes_by_page: &[(usize, &[Probe<'_>])],
     ) -> Result<Matches> {
         let lsn_column = group.directory.get_column_index(HiddenColumn::Lsn);
-        let columns: Vec<_> =
-            if self.purpose == Purpose::Rows { 0..group.directory.columns.len() } else { lsn_column..lsn_column + 1 }
-                .collect();
+        let columns =
+            if self.purpose == Purpose::Rows { 0..group.directory.columns.len() } else { lsn_column..lsn_column + 1 };
+        let columns: Vec<_> = columns.collect();
         let key_pages: Vec<_> = probes_by_page.iter().map(|entry| entry.0).collect();
         let unknown_ranges: Vec<_> = probes_by_page
             .iter()
@@ -204,72 +204,96 @@ impl Search<'_> {
             try_join(group.load_key_pages(&key_pages, &columns), read_deletes().map_ok(Some)).await?
         };
 
-        let first_position = group.get_row_group().first_position;
         let mut hits = Vec::new();
-        for (page, probes) in probes_by_page {
-            let id = (group.get_key_column(), *page);
+        for &(page, probes) in probes_by_page {
+            let id = (group.get_key_column(), page);
             let (keys, first_row) = (pages[&id].as_binary_view(), group.get_page(id).first_row as usize);
             hits.extend(probes.iter().filter_map(|probe| Some((probe, first_row + find_key(keys, probe.key)?))));
         }
-        if hits.is_empty() {
-            return Ok(Vec::new());
-        }
         let deleted_positions = match deleted_positions {
-            Some(positions) => positions,
-            None => read_deletes().await?,
+            None if !hits.is_empty() => read_deletes().await?,
+            positions => positions.unwrap_or_default(),
         };
+        let first_position = group.get_row_group().first_position;
         hits.retain(|&(_, row)| deleted_positions.binary_search(&(first_position + row as u64)).is_err());
-        let needed: Vec<_> = hits.iter().flat_map(|&(_, row)| group.iter_pages(&columns, row..row + 1)).collect();
-        group.load_pages(needed, &mut pages).await?;
 
+        // Hits ascend, so those that share all their pages are adjacent.
+        let mut runs = Vec::new();
+        let mut remaining_hits = &hits[..];
+        while let Some(&(_, row)) = remaining_hits.first() {
+            let ids: Vec<_> = group.iter_pages(&columns, row..row + 1).collect();
+            let end_row = ids.iter().map(|&id| group.get_page(id).get_rows().end).min().expect("LSNs are never null");
+            let hit_count = remaining_hits.partition_point(|&(_, row)| row < end_row);
+            runs.extend(remaining_hits.split_off(..hit_count).map(|run| (ids, run)));
+        }
+        let needed: Vec<_> = runs.iter().flat_map(|(ids, _)| ids).copied().collect();
+        group.load_pages(needed, &mut pages).await?;
         let mut matches = Vec::with_capacity(hits.len());
-        for (probe, row) in hits {
-            let Value::Int(lsn) = get_value(group, &pages, lsn_column, row) else {
+        for (ids, run) in runs {
+            self.append_matches(group, &pages, &ids, run, &mut matches)?;
+        }
+        Ok(matches)
+    }
+
+    /// `hits` are probes with the rows of their keys, all of which lie in the pages `ids`.
+    fn append_matches(
+        self,
+        group: &RowGroupReader,
+        pages: &DecodedPages,
+        ids: &[PageId],
+        hits: &[(&Probe<'_>, usize)],
+        matches: &mut Matches,
+    ) -> Result<()> {
+        let directory = &group.directory;
+        let mut readers = vec![(ValueReader::NULL, 0); directory.columns.len()];
+        for &id in ids {
+            readers[id.0] = (ValueReader::new(&pages[&id]), group.get_page(id).first_row as usize);
+        }
+        let mut buffer = Vec::new();
+        for &(probe, row) in hits {
+            let get_value = |column: usize| readers[column].0.get_value(row - readers[column].1);
+            let Value::Int(lsn) = get_value(directory.get_column_index(HiddenColumn::Lsn)) else {
                 return Err(group.convert_error("a row has no LSN"));
             };
             let lsn = Lsn(lsn as u64);
-            if lsn <= self.view.get_lsn() && probe.known_lsn.is_none_or(|known_lsn| known_lsn == lsn) {
-                let location = RowLocation { file: group.file.name.id, position: first_position + row as u64 };
-                let row = if self.purpose == Purpose::Rows { build_row(group, &pages, row)? } else { Bytes::new() };
-                matches.push((probe.index, Match { lsn, location, row }));
+            if lsn > self.view.get_lsn() || probe.known_lsn.is_some_and(|known_lsn| known_lsn != lsn) {
+                continue;
             }
+            buffer.clear();
+            if self.purpose == Purpose::Rows {
+                buffer.reserve(256);
+                let exceptional = get_value(directory.get_column_index(HiddenColumn::Exceptional));
+                encode_row((0..directory.value_column_count).map(get_value), exceptional, &mut buffer)?;
+            }
+            let location = RowLocation { file: group.file.name.id, position: group.to_positions(&(row..row)).start };
+            matches.push((probe.index, Match { lsn, location, row: Bytes::copy_from_slice(&buffer) }));
         }
-        Ok(matches)
+        Ok(())
     }
 }
 
 async fn collect_matches(searches: Vec<impl Future<Output = Result<Matches>>>, concurrency: usize) -> Result<Matches> {
     if searches.len() <= concurrency {
-        return Ok(try_join_all(searches).await?.concat());
+        let mut results = try_join_all(searches).await?.into_iter();
+        let mut matches = results.next().unwrap_or_default();
+        matches.extend(results.flatten());
+        return Ok(matches);
     }
     stream::iter(searches).buffer_unordered(concurrency).try_concat().await
 }
 
-/// Leaves out the probes for which `get_group` returns `None`.
-fn group_probes<'a>(
-    probes: Vec<Probe<'a>>,
-    get_group: impl Fn(&[u8]) -> Option<usize>,
-) -> BTreeMap<usize, Vec<Probe<'a>>> {
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
-    for probe in probes {
-        if let Some(group) = get_group(probe.key) {
-            groups.entry(group).or_default().push(probe);
-        }
-    }
-    groups
-}
-
-fn get_value<'a>(group: &RowGroupReader, pages: &'a DecodedPages, column: usize, row: usize) -> Value<'a> {
-    group
-        .iter_pages(&[column], row..row + 1)
-        .next()
-        .map_or(Value::Null, |id| ValueReader::new(&pages[&id]).get_value(row - group.get_page(id).first_row as usize))
-}
-
-fn build_row(group: &RowGroupReader, pages: &DecodedPages, row: usize) -> Result<Bytes> {
-    let values = (0..group.directory.value_column_count).map(|column| get_value(group, pages, column, row));
-    let exceptional = get_value(group, pages, group.directory.get_column_index(HiddenColumn::Exceptional), row);
-    let mut bytes = Vec::with_capacity(256);
-    encode_row(values, exceptional, &mut bytes)?;
-    Ok(bytes.into_boxed_slice().into())
+/// Assigns sorted probes to the last of `parts` that starts at or below their key, and returns each part's index with
+/// its probes. No probe may be below the first part.
+fn split_probes<'a, 'key, T>(
+    mut probes: &'a [Probe<'key>],
+    parts: &'a [T],
+    get_first_key: fn(&T) -> &[u8],
+) -> impl Iterator<Item = (usize, &'a [Probe<'key>])> {
+    std::iter::from_fn(move || {
+        let key = probes.first()?.key;
+        let next_index = parts.partition_point(|part| get_first_key(part) <= key);
+        let end_key = parts.get(next_index).map(get_first_key);
+        let probe_count = probes.partition_point(|probe| end_key.is_none_or(|end_key| probe.key < end_key));
+        Some((next_index - 1, probes.split_off(..probe_count)?))
+    })
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, make_view, new_null_array};
 use bytes::Bytes;
 use waterline_types::{Error, KeyRange, Result, error};
 
@@ -201,10 +201,21 @@ impl RowGroupReader {
 
 /// `keys` must ascend.
 pub(super) fn count_keys_below(keys: &BinaryViewArray, bound: &[u8]) -> usize {
-    let (mut low, mut high) = (0, keys.len());
+    const MAX_INLINE_BYTES: usize = 12;
+    // A view holds a short key itself, and two such keys compare as integers.
+    let inline_bound =
+        (bound.len() <= MAX_INLINE_BYTES).then(|| BinaryViewArray::inline_key_fast(make_view(bound, 0, 0)));
+    let views = keys.views();
+    let (mut low, mut high) = (0, views.len());
     while low < high {
         let middle = low.midpoint(high);
-        if keys.value(middle) < bound { low = middle + 1 } else { high = middle }
+        let is_below = match inline_bound {
+            Some(bound) if views[middle] as u32 as usize <= MAX_INLINE_BYTES => {
+                BinaryViewArray::inline_key_fast(views[middle]) < bound
+            }
+            _ => keys.value(middle) < bound,
+        };
+        (low, high) = std::hint::select_unpredictable(is_below, (middle + 1, high), (low, middle));
     }
     low
 }
