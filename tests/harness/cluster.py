@@ -6,7 +6,7 @@ import shutil
 import subprocess
 import tomllib
 import urllib.request
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, Self
@@ -22,6 +22,7 @@ from harness.ports import reserve_ports
 COMMAND_TIMEOUT_SECONDS = 3600
 # Ignores the proxy variables of the environment: every request goes to loopback.
 HTTP_CLIENT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+Settings = Mapping[str, object] | Sequence[str] | None
 
 
 class CommandError(Exception):
@@ -45,7 +46,7 @@ class Cluster:
 
     @classmethod
     @contextmanager
-    def create(cls, directory: Path, settings: Mapping[str, object] | None = None, **options: int) -> Iterator[Self]:
+    def create(cls, directory: Path, settings: Settings = (), **options: int) -> Iterator[Self]:
         """Starts a cluster on free ports and stops it on exit. The parameters are those of `start`."""
         cluster = cls(directory)
         with reserve_ports() as base_port:
@@ -58,16 +59,16 @@ class Cluster:
 
     # Processes
 
-    def start(self, settings: Mapping[str, object] | None = None, **options: int) -> None:
+    def start(self, settings: Settings = (), **options: int) -> None:
         """Runs `waterline local start`.
 
         `options` are its flags, such as `log_nodes=5`. `settings` are its `--set` values, such as
         `{"settings.fold_interval_ms": 200, "pageserver.disk_budget": "64MiB", "log-0.zone": "a"}`.
         """
         flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
-        self.run_local(
-            "start", *flags, *(f"--set={key}={json.dumps(value)}" for key, value in (settings or {}).items())
-        )
+        if isinstance(settings, Mapping):
+            settings = [f"{key}={json.dumps(value)}" for key, value in settings.items()]
+        self.run_local("start", *flags, *(f"--set={assignment}" for assignment in settings or ()))
 
     def run_local(self, action: str, *arguments: object) -> str:
         return run_process(WATERLINE_BINARY, "local", action, "--dir", self.directory, *arguments)
@@ -105,7 +106,7 @@ class Cluster:
         return tomllib.loads(self.config_path.read_text())
 
     def get_node_config(self, node_name: str) -> dict[str, Any]:
-        return next(node for node in self.get_config()["node"] if node["name"] == node_name)
+        return dict(next(node for node in self.get_config()["node"] if node["name"] == node_name))
 
     def get_node_names(self, *roles: str) -> list[str]:
         return [node["name"] for node in self.get_config()["node"] if not roles or node["role"] in roles]

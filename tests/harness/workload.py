@@ -23,6 +23,7 @@ MIXES = {
     "returns": {"place_order": 65, "update_status": 25, "old_refund": 10},
     "flash-sale": {"flash_sale": 1},
 }
+INSERTED_TABLES = {"place_order": "orders", "flash_sale": "orders", "refund": "refunds", "old_refund": "refunds"}
 LOG_COLUMNS = ["client", "number", "latency_us", "script_index", "end_seconds", "end_microseconds"]
 
 
@@ -36,14 +37,9 @@ INVARIANTS = read_statements("invariants.sql")
 REPORTS = read_statements("reports.sql")
 
 
-def get_load_arguments(order_count: int) -> list[str]:
-    """Returns the psql arguments that create the schema and load the history."""
-    files = (WORKLOAD_DIRECTORY / name for name in ("schema.sql", "load.sql", "functions.sql"))
-    return [f"--variable=order_count={order_count}", *(f"--file={path}" for path in files)]
-
-
 def load_history(cluster: Cluster, order_count: int) -> None:
-    cluster.run_psql(*get_load_arguments(order_count))
+    paths = (WORKLOAD_DIRECTORY / name for name in ("schema.sql", "load.sql", "functions.sql"))
+    cluster.run_psql(f"--variable=order_count={order_count}", *(f"--file={path}" for path in paths))
 
 
 def check_invariants(cluster: Cluster, engine: Engine, compute_index: int = 0) -> None:
@@ -53,18 +49,18 @@ def check_invariants(cluster: Cluster, engine: Engine, compute_index: int = 0) -
             raise AssertionError(f"{engine} returned {rows}, expected 0, for:\n{statement}")
 
 
-def compare_reports(cluster: Cluster) -> list[list[Row]]:
+def compare_reports(cluster: Cluster, engines: Sequence[Engine] = ENGINES) -> list[list[Row]]:
     """Returns the reports of an idle, tiered cluster, after checking that all engines agree on them."""
     reports = []
     for statement in REPORTS:
-        expected_rows = cluster.query(statement)
+        expected_rows = cluster.query(statement, engines[0])
         if not expected_rows:
-            raise AssertionError(f"postgres returned no rows for:\n{statement}")
-        for engine in ENGINES[1:]:
+            raise AssertionError(f"{engines[0]} returned no rows for:\n{statement}")
+        for engine in engines[1:]:
             rows = cluster.query(statement, engine)
             if rows != expected_rows:
                 difference = sorted(set(rows) ^ set(expected_rows), key=repr)[:6]
-                raise AssertionError(f"{engine} and postgres differ in {difference} for:\n{statement}")
+                raise AssertionError(f"{engine} and {engines[0]} differ in {difference} for:\n{statement}")
         reports.append(expected_rows)
     return reports
 
@@ -151,3 +147,20 @@ class PgbenchRun:
             if path.stat().st_size > 0
         ]
         return pyarrow.concat_tables(tables).select(range(len(LOG_COLUMNS))).rename_columns(LOG_COLUMNS)
+
+
+def count_rows(cluster: Cluster, engine: Engine = "query-server") -> dict[str, int]:
+    return {table: cluster.query(f"SELECT count(*) FROM {table}", engine)[0][0] for table in ("orders", "refunds")}
+
+
+def check_acknowledged_rows(
+    cluster: Cluster, old_counts: Mapping[str, int], mix: str, transactions: pyarrow.Table
+) -> None:
+    """Checks that the tables grew from `old_counts` by exactly one row per acknowledged order or refund."""
+    expected_counts = dict(old_counts)
+    script_names = list(MIXES[mix])
+    for entry in transactions["script_index"].value_counts().to_pylist():
+        if table := INSERTED_TABLES.get(script_names[entry["values"]]):
+            expected_counts[table] += entry["counts"]
+    if (counts := count_rows(cluster)) != expected_counts:
+        raise AssertionError(f"row counts are {counts}, but the acknowledged transactions give {expected_counts}")

@@ -2,6 +2,7 @@
 
 mod local;
 mod node;
+mod process;
 // mod query;
 mod status;
 mod target;

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use waterline_protocol::{ClusterConfig, NodeConfig, Role};
 
-use super::process::Process;
+use crate::process::Process;
 use crate::status::StatusClient;
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);

@@ -1,7 +1,6 @@
 //! `waterline local`: a whole cluster on this machine, one process per node.
 
 mod cluster;
-mod process;
 mod topology;
 
 use std::fs;

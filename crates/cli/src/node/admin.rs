@@ -19,6 +19,7 @@ use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use waterline_protocol::NodeContext;
 use waterline_protocol::transport::Transport;
 
+use crate::process::Process;
 use crate::status::NodeReport;
 
 /// Histograms buffer their samples until the recorder's upkeep.
@@ -109,10 +110,10 @@ async fn render_metrics(State(state): State<AdminState>) -> String {
     gauge!("waterline_node_disk_used_bytes").set(status.disk_used_bytes as f64);
     gauge!("waterline_node_disk_budget_bytes").set(node.disk_budget.as_u64() as f64);
     gauge!("waterline_node_memory_budget_bytes").set(node.memory_budget.as_u64() as f64);
-    if let Ok(statistics) = procfs::process::Process::myself().and_then(|process| process.stat()) {
-        let cpu_seconds = (statistics.utime + statistics.stime) as f64 / procfs::ticks_per_second() as f64;
-        gauge!("process_cpu_seconds_total").set(cpu_seconds);
-        gauge!("process_resident_memory_bytes").set((statistics.rss * procfs::page_size()) as f64);
+    if let Ok(resource_use) = Process::from_pid(std::process::id()).and_then(|process| process.measure_tree()) {
+        gauge!("process_cpu_seconds_total").set(resource_use.cpu_seconds);
+        gauge!("process_written_bytes_total").set(resource_use.written_bytes as f64);
+        gauge!("process_anonymous_memory_bytes").set(resource_use.anonymous_bytes as f64);
     }
     state.metrics.render()
 }

@@ -1,7 +1,8 @@
-//! Signals to a node's processes.
+//! A node's tree of processes: signals and resource use.
 //!
 //! A process is identified by its id and its start time, so a stale PID file never selects another program.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -14,6 +15,14 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 pub struct Process {
     pub pid: i32,
     start_ticks: u64,
+}
+
+#[derive(Default)]
+pub struct ResourceUse {
+    pub cpu_seconds: f64,
+    /// Bytes sent to block devices.
+    pub written_bytes: u64,
+    pub anonymous_bytes: u64,
 }
 
 impl From<&Stat> for Process {
@@ -48,23 +57,40 @@ impl Process {
         }
     }
 
-    /// Signals the process and its descendants, parents first, and returns them.
+    /// Visits the process and its descendants, each before its children are listed, and returns them.
     ///
-    /// PostgreSQL's backends start their own sessions, so a process group would miss them. A parent is signalled
-    /// before its children are listed, so with SIGSTOP none escapes.
-    pub fn signal_tree(&self, signal: Signal) -> Result<Vec<Process>> {
+    /// PostgreSQL's backends start their own sessions, so a process group would miss them.
+    fn visit_tree(&self, mut visit: impl FnMut(&Process) -> Result<()>) -> Result<Vec<Process>> {
         let (mut tree, mut generation) = (Vec::new(), vec![*self]);
         while !generation.is_empty() {
-            generation.iter().try_for_each(|process| process.send_signal(signal))?;
+            generation.iter().try_for_each(&mut visit)?;
+            let parent_pids: HashSet<_> = generation.iter().map(|parent| parent.pid).collect();
             tree.append(&mut generation);
-            for statistics in procfs::process::all_processes()?.filter_map(|process| process.ok()?.stat().ok()) {
-                let process = Process::from(&statistics);
-                if tree.iter().any(|parent| parent.pid == statistics.ppid) && !tree.contains(&process) {
-                    generation.push(process);
-                }
-            }
+            let statistics = procfs::process::all_processes()?.filter_map(|process| process.ok()?.stat().ok());
+            generation
+                .extend(statistics.filter(|child| parent_pids.contains(&child.ppid)).map(|child| Self::from(&child)));
         }
         Ok(tree)
+    }
+
+    pub fn signal_tree(&self, signal: Signal) -> Result<Vec<Process>> {
+        self.visit_tree(|process| process.send_signal(signal))
+    }
+
+    /// Sums over the tree. A parent's CPU time and written bytes include its children that have exited.
+    pub fn measure_tree(&self) -> Result<ResourceUse> {
+        let mut total = ResourceUse::default();
+        self.visit_tree(|member| {
+            let Ok(process) = procfs::process::Process::new(member.pid) else { return Ok(()) };
+            if let Ok(Stat { utime, stime, cutime, cstime, .. }) = process.stat() {
+                total.cpu_seconds +=
+                    ((utime + stime) as f64 + (cutime + cstime) as f64) / procfs::ticks_per_second() as f64;
+            }
+            total.written_bytes += process.io().map_or(0, |counters| counters.write_bytes);
+            total.anonymous_bytes += process.status().ok().and_then(|status| status.rssanon).unwrap_or(0) * 1024;
+            Ok(())
+        })?;
+        Ok(total)
     }
 
     /// Kills the process and its descendants at one instant, as a machine's crash would.

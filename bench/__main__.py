@@ -1,0 +1,118 @@
+"""Runs a mix of the reference workload and checks the result. The last line has transactions per second and p99."""
+
+import argparse
+import dataclasses
+import statistics
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from bench.measurement import Measurement, measure_cluster
+from bench.peer import Peer, start_peer
+from bench.plots import plot_measurements
+from harness import Cluster, workload
+from harness.command import run_main
+from harness.workload import LoadOptions
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        "cargo xtask bench", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    load = parser.add_argument_group("load")
+    load.add_argument("--mix", choices=workload.MIXES, default="standard", help="the transactions to run")
+    load.add_argument("--form", choices=workload.FORMS, default="function", help="one call, or separate statements")
+    load.add_argument("--orders", type=int, default=1_000_000, help="orders in the history")
+    load.add_argument("--history", choices=["warm", "cold"], default="warm", help="cold evicts it before each run")
+    load.add_argument("--clients", type=int, default=128, help="connections, over all compute nodes")
+    load.add_argument("--rate", type=int, help="transactions per second to offer, open-loop; closed-loop if absent")
+    load.add_argument("--duration", type=int, default=30, help="seconds per run")
+    load.add_argument("--warmup", type=int, default=5, help="seconds of load before the first run")
+    load.add_argument("--runs", type=int, default=1, help="the last line has their medians")
+    load.add_argument("--analysts", type=int, default=0, help="clients that run reports and invariants meanwhile")
+    existing = parser.add_argument_group("an existing cluster, which is loaded unless it has an orders table")
+    existing.add_argument("--dir", type=Path, help="the directory of a local cluster")
+    existing.add_argument("--config", type=Path, help="the configuration file of a cluster")
+    temporary = parser.add_argument_group("a temporary cluster, in TMPDIR")
+    temporary.add_argument("--computes", type=int, default=2, help="compute nodes")
+    temporary.add_argument("--page-servers", type=int, default=3, help="page servers")
+    temporary.add_argument("--log-nodes", type=int, default=3, help="log nodes")
+    temporary.add_argument("--object-store-latency-ms", type=int, default=30, help="added to every request")
+    temporary.add_argument("--set", action="append", default=[], help="as for `waterline local start`")
+    parser.add_argument("--peer", action="store_true", help="alternate with runs on workload/postgres-cdc.sh's servers")
+    parser.add_argument("--plot", type=Path, metavar="FILE", help="write a PNG or SVG of rate, latency and lag")
+    return parser.parse_args()
+
+
+def open_cluster(arguments: argparse.Namespace, stack: ExitStack, work_directory: Path) -> Cluster:
+    if arguments.dir or arguments.config:
+        return Cluster(arguments.dir or work_directory, arguments.config)
+    names = ("computes", "page_servers", "log_nodes", "object_store_latency_ms")
+    options = {name: getattr(arguments, name) for name in names}
+    return stack.enter_context(Cluster.create(work_directory / "cluster", arguments.set, **options))
+
+
+def load_history_if_absent(cluster: Cluster, order_count: int) -> None:
+    if cluster.query("SELECT to_regclass('orders')") == [(None,)]:
+        start_time = time.monotonic()
+        workload.load_history(cluster, order_count)
+        print(f"Loaded {order_count:,} orders in {time.monotonic() - start_time:.0f} s", flush=True)
+
+
+def run_alternately(arguments: argparse.Namespace, cluster: Cluster, peer: Peer | None) -> list[Measurement]:
+    options = LoadOptions(
+        arguments.orders, arguments.duration, arguments.mix, arguments.form, arguments.clients, arguments.rate
+    )
+    warmup_options = dataclasses.replace(options, duration_seconds=arguments.warmup)
+    measurements = []
+
+    def record_measurement(measurement: Measurement) -> None:
+        print(f"{measurement.system}: {format_result([measurement])}\n{measurement.format_details()}", flush=True)
+        measurements.append(measurement)
+
+    for run_index in range(arguments.runs):
+        is_cold = arguments.history == "cold"
+        cluster.tier(evict=is_cold)
+        if arguments.warmup and (run_index == 0 or is_cold):
+            print("Warming up", flush=True)
+            measure_cluster(cluster, warmup_options, analyst_count=0)
+        print(f"Run {run_index + 1} of {arguments.runs}", flush=True)
+        record_measurement(measure_cluster(cluster, options, arguments.analysts))
+        if peer:
+            if arguments.warmup and run_index == 0:
+                peer.measure(warmup_options)
+            record_measurement(peer.measure(options))
+    return measurements
+
+
+def format_result(measurements: list[Measurement]) -> str:
+    rate = statistics.median(measurement.compute_rate() for measurement in measurements)
+    p99_ms = statistics.median(measurement.compute_p99_ms() for measurement in measurements)
+    return f"{rate:.0f} transactions/s, p99 {p99_ms:.2f} ms"
+
+
+def run_benchmark() -> None:
+    arguments = parse_arguments()
+    with ExitStack() as stack:
+        work_directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="waterline-bench-")))
+        # When root runs the peer, its servers run as another user.
+        work_directory.chmod(0o711)
+        cluster = open_cluster(arguments, stack, work_directory)
+        load_history_if_absent(cluster, arguments.orders)
+        peer = stack.enter_context(start_peer(work_directory, arguments.orders)) if arguments.peer else None
+        measurements = run_alternately(arguments, cluster, peer)
+        cluster.tier()
+        workload.check_invariants(cluster, "duckdb")
+        workload.compare_reports(cluster, ("query-server", "duckdb"))
+    print("Checked: acknowledged rows, invariants, and equal reports from the query server and DuckDB")
+    if arguments.plot:
+        plot_measurements(measurements, arguments.plot)
+    own_runs, peer_runs = ([run for run in measurements if run.system == name] for name in ("waterline", "peer"))
+    if peer_runs:
+        ratios = (own.compute_rate() / other.compute_rate() for own, other in zip(own_runs, peer_runs, strict=True))
+        print(f"Peer: {format_result(peer_runs)}. Ratio by run: {', '.join(f'{ratio:.2f}' for ratio in ratios)}")
+    print(format_result(own_runs))
+
+
+run_main(run_benchmark)

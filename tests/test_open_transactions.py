@@ -1,0 +1,149 @@
+"""Transactions that stay open across folds (F2), checked by reading the Parquet files."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+import pyarrow
+import pyarrow.compute
+import pyarrow.parquet
+import pytest
+
+from harness import ENGINES
+
+SCHEMA = """
+    CREATE TABLE items (id bigint PRIMARY KEY, label text NOT NULL, padding text NOT NULL);
+    CREATE INDEX ON items (label);
+    CREATE TABLE ticks (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY);
+    INSERT INTO items VALUES (-1, 'old', ''), (-2, 'old', '')"""
+LABEL_QUERY = "SELECT label, count(*) FROM items GROUP BY label ORDER BY label"
+# The large size is several times the memory that a transaction may use before it spills and streams intents.
+ROW_COUNTS = {"small": 10, "large": 400_000}
+MIB = 1 << 20
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    # Without a compactor, every file that a fold wrote stays as it is.
+    cluster = start_cluster(compactors=0)
+    cluster.query(SCHEMA)
+    return cluster
+
+
+def count_values_in_files(cluster, marker):
+    """Counts the values that contain `marker` in every column of every Parquet file, hidden ones included."""
+    paths = cluster.list_objects("*.parquet")
+    assert paths
+    count = 0
+    for path in paths:
+        for column in pyarrow.parquet.ParquetFile(path).read().columns:
+            if column.type in (pyarrow.string(), pyarrow.binary(), pyarrow.string_view(), pyarrow.binary_view()):
+                matches = pyarrow.compute.match_substring(column.cast(pyarrow.binary()), marker)
+                count += pyarrow.compute.sum(matches, min_count=0).as_py()
+    return count
+
+
+def advance_watermark(cluster):
+    old_watermark = cluster.get_status()["watermark_lsn"]
+    cluster.query("INSERT INTO ticks DEFAULT VALUES", compute_index=1)
+    cluster.tier()
+    assert cluster.get_status()["watermark_lsn"] > old_watermark
+
+
+def write_across_folds(cluster, connection, label, row_count):
+    connection.execute("BEGIN")
+    connection.execute("UPDATE items SET label = %s WHERE id = -1", [label])
+    connection.execute("DELETE FROM items WHERE id = -2")
+    for remainder in range(3):
+        connection.execute(
+            "INSERT INTO items SELECT id, %s, repeat(md5(id::text), 8) FROM generate_series(%s::int, %s::int, 3) AS id",
+            [label, remainder, row_count - 1],
+        )
+        advance_watermark(cluster)
+        check_absence(cluster, label)
+
+
+def check_absence(cluster, label):
+    assert count_values_in_files(cluster, label) == 0
+    for engine in ENGINES:
+        assert cluster.query(LABEL_QUERY, engine) == [("old", 2)]
+
+
+@pytest.mark.parametrize("size", ROW_COUNTS)
+def test_open_transaction_appears_whole_at_its_commit(cluster, size):
+    row_count = ROW_COUNTS[size]
+    expected_rows = [("committed-marker", row_count + 1)]
+    with cluster.connect_postgres() as connection, ThreadPoolExecutor() as executor:
+        write_across_folds(cluster, connection, "committed-marker", row_count)
+        old_lsn = cluster.get_current_lsn()
+        commit = executor.submit(connection.execute, "COMMIT")
+        while not commit.done():
+            advance_watermark(cluster)
+            for engine in ENGINES:
+                assert cluster.query(LABEL_QUERY, engine, compute_index=1) in ([("old", 2)], expected_rows)
+        commit.result()
+
+    for is_evicted in (False, True):
+        cluster.tier(evict=is_evicted)
+        for engine in ENGINES:
+            assert cluster.query(LABEL_QUERY, engine) == expected_rows
+    assert count_values_in_files(cluster, "committed-marker") > row_count
+    csv_text = cluster.run_command("query", "--format=csv", f"--at-lsn={old_lsn}", "SELECT count(*) AS n FROM items")
+    assert csv_text == "n\n2\n"
+
+
+@pytest.mark.parametrize("size", ROW_COUNTS)
+def test_aborted_transaction_leaves_no_byte_in_any_file(cluster, size):
+    with cluster.connect_postgres() as connection:
+        write_across_folds(cluster, connection, "aborted-marker", ROW_COUNTS[size])
+        connection.execute("ROLLBACK")
+    advance_watermark(cluster)
+    cluster.tier(evict=True)
+    check_absence(cluster, "aborted-marker")
+
+
+def get_anonymous_bytes(process):
+    try:
+        memory = process.memory_info()
+    except psutil.NoSuchProcess:
+        return 0
+    return memory.rss - memory.shared
+
+
+def sample_peak_memory(cluster, stop_event):
+    """Returns each node's highest anonymous memory, its child processes included."""
+    processes = {node["name"]: psutil.Process(node["pid"]) for node in cluster.get_status()["nodes"]}
+    peak_bytes = dict.fromkeys(processes, 0)
+    while not stop_event.wait(0.1):
+        for name, process in processes.items():
+            used_bytes = sum(map(get_anonymous_bytes, [process, *process.children(recursive=True)]))
+            peak_bytes[name] = max(peak_bytes[name], used_bytes)
+    return peak_bytes
+
+
+def test_large_transaction_commits_in_bounded_memory(start_cluster, is_full_size):
+    budget_bytes = 512 * MIB
+    row_count, repeat_count = (10_000_000, 6) if is_full_size else (1_000_000, 20)
+    assert row_count * repeat_count * 32 > budget_bytes
+    roles = ("compute", "log", "pageserver", "transcoder", "compactor", "metadata", "object-store")
+    cluster = start_cluster({f"{role}.memory_budget": budget_bytes for role in roles})
+    cluster.query("CREATE TABLE items (id bigint PRIMARY KEY, padding text NOT NULL)")
+
+    stop_event = threading.Event()
+    with ThreadPoolExecutor() as executor:
+        sampler = executor.submit(sample_peak_memory, cluster, stop_event)
+        try:
+            cluster.query(
+                f"INSERT INTO items SELECT id, repeat(md5(id::text), {repeat_count}) "
+                f"FROM generate_series(1, {row_count}) AS id"
+            )
+            cluster.tier()
+        finally:
+            stop_event.set()
+    peak_bytes = sampler.result()
+    print({name: f"{byte_count // MIB} MiB" for name, byte_count in peak_bytes.items()})
+
+    assert {name: byte_count // MIB for name, byte_count in peak_bytes.items() if byte_count > budget_bytes} == {}
+    for engine in ENGINES:
+        expected_row = (row_count, row_count * (row_count + 1) // 2)
+        assert cluster.query("SELECT count(*), sum(id) FROM items", engine) == [expected_row]
