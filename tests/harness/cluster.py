@@ -202,13 +202,20 @@ class Cluster:
         engines.attach_catalog(connection, self.get_catalog_uri(metadata_index), database, token)
         return connection
 
-    def query(self, sql: str, engine: Engine = "postgres", compute_index: int = 0) -> list[Row]:
+    def query(
+        self, sql: str, engine: Engine = "postgres", compute_index: int = 0, at_lsn: int | None = None
+    ) -> list[Row]:
         """Runs `sql` on a new connection and returns its rows, if it has any."""
         if engine == "duckdb":
+            assert at_lsn is None, "the catalog chooses the position"
             with self.connect_duckdb() as duckdb_connection:
                 return engines.normalize_rows(duckdb_connection.execute(sql).fetchall())
-        connection = self.connect_postgres(compute_index) if engine == "postgres" else self.connect_query_server()
+        connection = (
+            self.connect_postgres(compute_index) if engine == "postgres" else self.connect_query_server(at_lsn=at_lsn)
+        )
         with connection, connection.cursor() as cursor:
+            if engine == "postgres" and at_lsn is not None:
+                cursor.execute(f"SET waterline.read_lsn = {at_lsn}")
             cursor.execute(sql)
             return engines.normalize_rows(cursor.fetchall()) if cursor.description else []
 

@@ -1,0 +1,59 @@
+"""Kills, pauses, cuts off and restarts nodes under load, and checks what clients saw against the promises."""
+
+import argparse
+import random
+import shutil
+import tempfile
+import time
+from pathlib import Path
+
+from faults.history import History
+from faults.injector import KINDS, ROLES
+from faults.recorder import record_history
+from faults.runner import CLUSTER_OPTIONS, CLUSTER_SETTINGS, Schedule, run_schedule, summarize_history
+from harness import Cluster
+from harness.command import run_main
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        "cargo xtask fault-test", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="of the faults and the transfers")
+    parser.add_argument("--log-nodes", type=int, nargs="+", default=[3, 5], help="one run for each count")
+    parser.add_argument("--roles", nargs="*", choices=ROLES, default=ROLES, help="to fail one at a time")
+    parser.add_argument("--kinds", nargs="*", choices=KINDS, default=KINDS, help="to inject one at a time")
+    parser.add_argument("--combinations", type=int, default=20, help="rounds of several random faults at once")
+    external = parser.add_argument_group("recording on an empty, deployed cluster while you inject the faults")
+    external.add_argument("--config", type=Path, help="the configuration file of the cluster")
+    external.add_argument("--duration", type=int, default=120, help="seconds until the faults are repaired")
+    return parser.parse_args()
+
+
+def record_deployed_cluster(arguments: argparse.Namespace, directory: Path) -> History:
+    with record_history(Cluster(directory, arguments.config), arguments.seed) as recorder:
+        print(f"Recording for {arguments.duration} s", flush=True)
+        time.sleep(arguments.duration)
+    return recorder.history
+
+
+def run_on_local_cluster(arguments: argparse.Namespace, directory: Path, log_node_count: int) -> History:
+    with Cluster.create(directory, CLUSTER_SETTINGS, log_nodes=log_node_count, **CLUSTER_OPTIONS) as cluster:
+        return run_schedule(cluster, Schedule(arguments.seed, arguments.roles, arguments.kinds, arguments.combinations))
+
+
+def run_fault_test() -> None:
+    arguments = parse_arguments()
+    for log_node_count in [0] if arguments.config else arguments.log_nodes:
+        directory = Path(tempfile.mkdtemp(prefix="waterline-faults-"))
+        print(f"Seed {arguments.seed}. After a failure, the history and the logs stay in {directory}", flush=True)
+        if arguments.config:
+            history = record_deployed_cluster(arguments, directory)
+        else:
+            print(f"{log_node_count} log nodes", flush=True)
+            history = run_on_local_cluster(arguments, directory, log_node_count)
+        print(f"{summarize_history(history)}\nNo promise was broken.\n")
+        shutil.rmtree(directory)
+
+
+run_main(run_fault_test)

@@ -1,0 +1,115 @@
+"""The record of a run. Times are seconds on the recording process's monotonic clock.
+
+The database has accounts and transfers. A transfer moves an amount between two accounts, increments the version of
+each, and inserts its own row. The versions that it returns fix its place among the transfers on those accounts.
+"""
+
+import dataclasses
+import json
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+from harness import Engine
+
+ACCOUNT_COUNT = 300
+# A bulk transfer draws on this account, which no other transfer uses, and also rewrites every row of `bulk_rows`.
+BULK_ACCOUNT = 0
+BULK_ROW_COUNT = 1500
+
+Outcome = Literal["committed", "failed", "unknown"]
+
+
+class AccountState(NamedTuple):
+    account: int
+    version: int
+    balance: int
+
+
+class TransferKey(NamedTuple):
+    # A session runs one transfer at a time, and ends at the first one whose outcome is unknown.
+    session: int
+    sequence: int
+
+
+@dataclass
+class Transfer:
+    key: TransferKey
+    compute_index: int
+    form: str
+    source: int
+    target: int
+    amount: int
+    start_time: float
+    end_time: float = float("inf")
+    outcome: Outcome = "unknown"
+    # The accounts after its updates, as far as the client received them.
+    written_states: list[AccountState] = field(default_factory=list)
+
+
+class TransferRow(NamedTuple):
+    key: TransferKey
+    source: int
+    target: int
+    amount: int
+    source_version: int
+    target_version: int
+    # From a sequence.
+    ticket: int
+
+
+class SessionSummary(NamedTuple):
+    row_count: int
+    max_sequence: int
+    sequence_sum: int
+    amount_sum: int
+
+
+@dataclass
+class Snapshot:
+    """The result of one statement that reads all three tables."""
+
+    engine: Engine
+    start_time: float
+    end_time: float
+    sessions: dict[int, SessionSummary]
+    accounts: list[AccountState]
+    # (version of BULK_ACCOUNT that wrote them, row count) for each group of `bulk_rows`.
+    bulk_groups: list[tuple[int, int]]
+    # Set if the client chose the position. The times are then those of the request that returned the position.
+    lsn: int | None = None
+
+
+@dataclass
+class PointRead:
+    start_time: float
+    end_time: float
+    state: AccountState
+    # The number of transfers from the account, counted through a secondary index in the same statement.
+    outgoing_count: int
+
+
+@dataclass
+class ClientError:
+    time: float
+    client: str
+    sqlstate: str | None
+    message: str
+
+
+@dataclass
+class History:
+    max_staleness_seconds: float
+    transfers: list[Transfer] = field(default_factory=list)
+    snapshots: list[Snapshot] = field(default_factory=list)
+    point_reads: list[PointRead] = field(default_factory=list)
+    errors: list[ClientError] = field(default_factory=list)
+    # (time, description) of each fault and repair.
+    events: list[tuple[float, str]] = field(default_factory=list)
+    # Read after the clients have stopped.
+    final_rows: dict[Engine, list[TransferRow]] = field(default_factory=dict)
+    # The keys of the transfers that have left a value in any Parquet file.
+    keys_in_files: list[TransferKey] = field(default_factory=list)
+
+    def write_json(self, path: Path) -> None:
+        path.write_text(json.dumps(vars(self), default=dataclasses.asdict))

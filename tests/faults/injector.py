@@ -1,0 +1,141 @@
+"""Faults, their repairs, and the schedules that combine them."""
+
+import random
+import shutil
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from faults.recorder import Recorder
+from harness.cluster import run_process
+from harness.network import Network
+
+ROLES = ("log", "pageserver", "compute", "transcoder", "metadata", "compactor", "query", "object-store")
+PARTITIONS = {"cut-off": (True, True), "cut-inbound": (True, False), "cut-outbound": (False, True)}
+DISK_LOSSES = ("empty-disk", "old-disk")
+KINDS = ("kill", "pause", *PARTITIONS, *DISK_LOSSES)
+# How long commits may take to resume while one redundant node is down. This is a liveness check, not a target.
+FAILOVER_TIMEOUT_SECONDS = 60
+OLD_DISK_AGE_SECONDS = 1.5
+
+
+@dataclass(frozen=True)
+class Fault:
+    kind: str
+    node_name: str
+
+    def __str__(self) -> str:
+        return f"{self.kind} {self.node_name}"
+
+
+def is_tolerated(role: str, kind: str) -> bool:
+    """The bucket is the only copy of the cold tier, so no promise covers the loss of its disk."""
+    return role != "object-store" or kind not in DISK_LOSSES
+
+
+class Injector:
+    def __init__(self, recorder: Recorder, network: Network, seed: int) -> None:
+        self.recorder, self.cluster, self.network = recorder, recorder.cluster, network
+        self.generator = random.Random(seed)
+
+    def choose_node(self, role: str, leader_probability: float) -> str:
+        leader = self.cluster.get_leader(role)
+        other_names = [name for name in self.cluster.get_node_names(role) if name != leader]
+        is_leader_chosen = self.generator.random() < leader_probability
+        return leader if leader and (is_leader_chosen or not other_names) else self.generator.choice(other_names)
+
+    def generate_single_faults(self, roles: list[str], kinds: list[str]) -> Iterator[list[Fault]]:
+        """Yields each kind on each role: on its leader if it has one, and for the log also on a follower."""
+        for role in roles:
+            for kind in (kind for kind in kinds if is_tolerated(role, kind)):
+                for leader_probability in (1, 0) if role == "log" else (1,):
+                    yield [Fault(kind, self.choose_node(role, leader_probability))]
+
+    def generate_combinations(self, round_count: int) -> Iterator[list[Fault]]:
+        """Yields random sets of faults. Any number of log nodes may be down, and a minority may lose their disks."""
+        log_names = self.cluster.get_node_names("log")
+        weights = [{"log": 2 * len(log_names), "pageserver": 4, "compute": 2}.get(role, 1) for role in ROLES]
+        for _ in range(round_count):
+            faults: dict[str, Fault] = {}
+            for role in self.generator.choices(ROLES, weights, k=self.generator.randint(2, 5)):
+                fault = Fault(self.generator.choice(KINDS), self.choose_node(role, 0.5))
+                loss_count = sum(item.kind in DISK_LOSSES and item.node_name in log_names for item in faults.values())
+                is_majority_loss = role == "log" and fault.kind in DISK_LOSSES and loss_count == len(log_names) // 2
+                is_allowed = is_tolerated(role, fault.kind) and not is_majority_loss
+                faults[fault.node_name] = fault if is_allowed else Fault("kill", fault.node_name)
+            yield list(faults.values())
+
+    def list_total_crash(self) -> list[Fault]:
+        return [Fault("kill", name) for name in self.cluster.get_node_names()]
+
+    def run_round(self, faults: list[Fault]) -> None:
+        """Injects `faults` in order, holds them, repairs them in another order, and waits for full service."""
+        self.copy_old_disks([fault.node_name for fault in faults if fault.kind == "old-disk"])
+        active_faults: list[Fault] = []
+        if faults == self.list_total_crash():
+            self.recorder.record_event("kill every node")
+            self.cluster.kill_node(*(fault.node_name for fault in faults))
+            active_faults += faults
+        for fault in faults[len(active_faults) :]:
+            active_faults.append(fault)
+            self.inject_fault(fault, active_faults)
+            time.sleep(self.generator.choice((0, 0.1, 1)))
+        if len(faults) == 1:
+            self.wait_for_failover(faults[0])
+        # Some rounds end before any timeout, and some after all of them.
+        time.sleep(self.generator.choice((0, 0.5, 2, 4, 7)))
+        for fault in self.generator.sample(faults, len(faults)):
+            active_faults.remove(fault)
+            self.repair_fault(fault, active_faults)
+            time.sleep(self.generator.choice((0, 0.1, 0.5)))
+        self.recorder.wait_for_full_service()
+
+    def copy_old_disks(self, node_names: list[str]) -> None:
+        for name in node_names:
+            self.cluster.pause_node(name)
+            run_process(
+                "cp", "-a", "--sparse=always", self.cluster.directory / name, self.cluster.directory / f"{name}.old"
+            )
+            self.cluster.resume_node(name)
+        if node_names:
+            self.recorder.wait_for_full_service()
+            time.sleep(OLD_DISK_AGE_SECONDS)
+
+    def update_partitions(self, active_faults: list[Fault]) -> None:
+        partitions = (fault for fault in active_faults if fault.kind in PARTITIONS)
+        self.network.set_blocked_links(
+            link for fault in partitions for link in self.network.list_links(fault.node_name, *PARTITIONS[fault.kind])
+        )
+
+    def inject_fault(self, fault: Fault, active_faults: list[Fault]) -> None:
+        self.recorder.record_event(str(fault))
+        if fault.kind in PARTITIONS:
+            self.update_partitions(active_faults)
+        elif fault.kind == "pause":
+            self.cluster.pause_node(fault.node_name)
+        else:
+            self.cluster.kill_node(fault.node_name)
+        if fault.kind in DISK_LOSSES:
+            self.cluster.delete_node_data(fault.node_name)
+        if fault.kind == "old-disk":
+            shutil.move(self.cluster.directory / f"{fault.node_name}.old", self.cluster.directory / fault.node_name)
+
+    def repair_fault(self, fault: Fault, active_faults: list[Fault]) -> None:
+        self.recorder.record_event(f"repair {fault.node_name}")
+        if fault.kind in PARTITIONS:
+            self.update_partitions(active_faults)
+        elif fault.kind == "pause":
+            self.cluster.resume_node(fault.node_name)
+        else:
+            self.cluster.restart_node(fault.node_name, is_waiting=False)
+
+    def wait_for_failover(self, fault: Fault) -> None:
+        """While one node is down, the others must commit and fold."""
+        role = self.cluster.get_node_config(fault.node_name)["role"]
+        if role == "object-store":
+            # The clients read evicted rows.
+            return
+        compute_names = self.cluster.get_node_names("compute")
+        indexes = {index for index, name in enumerate(compute_names) if name != fault.node_name}
+        self.recorder.wait_for_commits(indexes, FAILOVER_TIMEOUT_SECONDS)
+        self.recorder.wait_for_fold(FAILOVER_TIMEOUT_SECONDS)

@@ -1,0 +1,65 @@
+"""One run of the fault test on a new cluster."""
+
+import itertools
+import time
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from faults.history import History
+from faults.injector import KINDS, ROLES, Injector
+from faults.recorder import record_history
+from harness import Cluster
+from harness.network import create_network
+
+# The durations are scaled down, so that a fault of seconds reaches unknown outcomes, refusals and collected files.
+CLUSTER_SETTINGS = {
+    "settings.fold_interval_ms": 500,
+    "settings.max_staleness_seconds": 6,
+    "settings.retention_seconds": 20,
+    "settings.max_scan_seconds": 20,
+    "settings.retry_timeout_ms": 5000,
+}
+CLUSTER_OPTIONS = {"transcoders": 2, "metadata_services": 2, "object_store_latency_ms": 2}
+
+
+@dataclass(frozen=True)
+class Schedule:
+    seed: int
+    # Each kind is injected alone into each role.
+    roles: Sequence[str] = ROLES
+    kinds: Sequence[str] = KINDS
+    # The number of random combinations. If there are any, a crash of every node follows them.
+    combination_count: int = 0
+
+
+def run_schedule(cluster: Cluster, schedule: Schedule) -> History:
+    """Fails with `AssertionError` if a promise is broken, and with `TimeoutError` if service does not return."""
+    with create_network(cluster) as network, record_history(cluster, schedule.seed) as recorder:
+        injector = Injector(recorder, network, schedule.seed)
+        for faults in itertools.chain(
+            injector.generate_single_faults(list(schedule.roles), list(schedule.kinds)),
+            injector.generate_combinations(schedule.combination_count),
+            [injector.list_total_crash()] if schedule.combination_count else [],
+        ):
+            start_time = time.monotonic()
+            print(f"{start_time:.1f} {', '.join(map(str, faults))}: ", end="", flush=True)
+            injector.run_round(faults)
+            print(f"longest pause in commits {measure_longest_pause(recorder.history, start_time):.1f} s", flush=True)
+    return recorder.history
+
+
+def measure_longest_pause(history: History, start_time: float) -> float:
+    commits = (item for item in history.transfers if item.outcome == "committed" and item.end_time > start_time)
+    times = sorted([start_time, *(item.end_time for item in commits if item.end_time < float("inf"))])
+    return max(later - earlier for earlier, later in itertools.pairwise(times))
+
+
+def summarize_history(history: History) -> str:
+    outcomes = Counter(transfer.outcome for transfer in history.transfers)
+    snapshots = Counter(snapshot.engine for snapshot in history.snapshots)
+    errors = Counter(error.sqlstate or f"{error.client} without SQLSTATE" for error in history.errors)
+    return (
+        f"transfers: {dict(outcomes)}\nsnapshots: {dict(snapshots)}\npoint reads: {len(history.point_reads)}\n"
+        f"transfers found in Parquet files: {len(set(history.keys_in_files))}\nerrors: {dict(errors)}"
+    )

@@ -1,0 +1,43 @@
+-- The tables of the fault test. history.py describes them.
+CREATE TABLE accounts (account integer PRIMARY KEY, version bigint NOT NULL, balance bigint NOT NULL);
+INSERT INTO accounts SELECT account, 0, 0 FROM generate_series(0, :account_count - 1) AS account;
+
+-- `marker` names the writing transfer, so that its values can be found in Parquet files.
+CREATE TABLE transfers (
+    session        integer,
+    sequence       integer,
+    source         integer NOT NULL,
+    target         integer NOT NULL,
+    amount         integer NOT NULL,
+    source_version bigint NOT NULL,
+    target_version bigint NOT NULL,
+    marker         text NOT NULL,
+    ticket         bigint GENERATED ALWAYS AS IDENTITY,
+    PRIMARY KEY (sequence, session)
+);
+CREATE INDEX ON transfers (source);
+
+CREATE TABLE bulk_rows (row_index integer PRIMARY KEY, version bigint NOT NULL, marker text NOT NULL, padding text NOT NULL);
+INSERT INTO bulk_rows
+SELECT row_index, 0, '', repeat(md5(row_index::text), 50) FROM generate_series(1, :bulk_row_count) AS row_index;
+
+-- Locks the lower account first, so that transfers cannot deadlock.
+CREATE FUNCTION transfer(p_session integer, p_sequence integer, p_source integer, p_target integer, p_amount integer,
+                         p_marker text) RETURNS SETOF accounts
+LANGUAGE plpgsql AS $$
+DECLARE
+    v_account integer;
+    v_state   accounts;
+    v_source_version bigint;
+    v_target_version bigint;
+BEGIN
+    FOREACH v_account IN ARRAY ARRAY[least(p_source, p_target), greatest(p_source, p_target)] LOOP
+        UPDATE accounts
+        SET version = version + 1, balance = balance + CASE account WHEN p_source THEN -p_amount ELSE p_amount END
+        WHERE account = v_account RETURNING * INTO STRICT v_state;
+        IF v_account = p_source THEN v_source_version := v_state.version; ELSE v_target_version := v_state.version; END IF;
+        RETURN NEXT v_state;
+    END LOOP;
+    INSERT INTO transfers
+    VALUES (p_session, p_sequence, p_source, p_target, p_amount, v_source_version, v_target_version, p_marker);
+END $$;
