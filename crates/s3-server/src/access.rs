@@ -2,27 +2,47 @@
 
 use std::sync::Arc;
 
+use hyper::http::Extensions;
+use hyper::{HeaderMap, Method, Uri};
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::{S3Auth, SecretKey};
-use s3s::{S3Result, s3_error};
+use s3s::route::S3Route;
+use s3s::{Body, S3Request, S3Response, S3Result, s3_error};
 
-use crate::ServerOptions;
+use crate::sessions::{SESSION_KEY_PREFIX, SessionAuthority};
+use crate::{AccessKey, ServerOptions};
 
-const READ_OPERATIONS: [&str; 5] = ["GetObject", "HeadObject", "HeadBucket", "GetBucketLocation", "ListObjectsV2"];
+const OBJECT_READ_OPERATIONS: [&str; 2] = ["GetObject", "HeadObject"];
+const BUCKET_READ_OPERATIONS: [&str; 3] = ["HeadBucket", "GetBucketLocation", "ListObjectsV2"];
+const MAX_STS_BODY_BYTES: usize = 1 << 20;
 
 #[derive(Clone)]
 pub struct AccessControl {
-    pub options: Arc<ServerOptions>,
+    options: Arc<ServerOptions>,
+    sessions: Arc<SessionAuthority>,
+}
+
+impl AccessControl {
+    pub fn new(options: Arc<ServerOptions>) -> Self {
+        let (bucket, signing_secret) = (options.bucket.clone(), options.read_write_key.secret.clone());
+        Self { options, sessions: Arc::new(SessionAuthority { bucket, signing_secret }) }
+    }
+
+    fn find_permanent_key(&self, access_key_id: &str) -> Option<&AccessKey> {
+        [&self.options.read_write_key, &self.options.read_only_key].into_iter().find(|key| key.id == access_key_id)
+    }
 }
 
 #[async_trait::async_trait]
 impl S3Auth for AccessControl {
     async fn get_secret_key(&self, access_key_id: &str) -> S3Result<SecretKey> {
-        [&self.options.read_write_key, &self.options.read_only_key]
-            .into_iter()
-            .find(|key| key.id == access_key_id)
-            .map(|key| SecretKey::from(key.secret.as_str()))
-            .ok_or_else(|| s3_error!(InvalidAccessKeyId))
+        match self.find_permanent_key(access_key_id) {
+            Some(key) => Ok(key.secret.as_str().into()),
+            None if access_key_id.starts_with(SESSION_KEY_PREFIX) => {
+                Ok(self.sessions.derive_secret_key(access_key_id).into())
+            }
+            None => Err(s3_error!(InvalidAccessKeyId)),
+        }
     }
 }
 
@@ -33,10 +53,33 @@ impl S3Access for AccessControl {
         if context.s3_path().get_bucket_name().is_some_and(|bucket| bucket != self.options.bucket) {
             return Err(s3_error!(NoSuchBucket));
         }
-        let operation = context.s3_op().name();
-        if credentials.access_key != self.options.read_write_key.id && !READ_OPERATIONS.contains(&operation) {
-            return Err(s3_error!(AccessDenied, "{operation} is not allowed with read-only credentials"));
+        let (access_key_id, operation) = (&credentials.access_key, context.s3_op().name());
+        let is_object_read = OBJECT_READ_OPERATIONS.contains(&operation);
+        match (self.find_permanent_key(access_key_id), context.s3_path().get_object_key()) {
+            (Some(key), _) if key.id == self.options.read_write_key.id => Ok(()),
+            (Some(_), _) if is_object_read || BUCKET_READ_OPERATIONS.contains(&operation) => Ok(()),
+            (None, Some(object_key)) if is_object_read => {
+                let token = context.headers().get("x-amz-security-token").and_then(|token| token.to_str().ok());
+                self.sessions.authorize_read(access_key_id, token.unwrap_or_default(), object_key)
+            }
+            _ => Err(s3_error!(AccessDenied, "{operation} is not allowed with these credentials")),
         }
-        Ok(())
+    }
+}
+
+/// The STS endpoint, which shares the S3 endpoint as it does in MinIO.
+#[async_trait::async_trait]
+impl S3Route for AccessControl {
+    fn is_match(&self, method: &Method, uri: &Uri, _: &HeaderMap, _: &mut Extensions) -> bool {
+        method == Method::POST && uri.path() == "/"
+    }
+
+    async fn call(&self, mut request: S3Request<Body>) -> S3Result<S3Response<Body>> {
+        if request.credentials.is_none_or(|credentials| self.find_permanent_key(&credentials.access_key).is_none()) {
+            return Err(s3_error!(AccessDenied, "AssumeRole requires a permanent access key"));
+        }
+        let form = request.input.store_all_limited(MAX_STS_BODY_BYTES).await;
+        let form = form.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
+        Ok(S3Response::new(self.sessions.assume_role(&form)?.into()))
     }
 }

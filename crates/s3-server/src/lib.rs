@@ -7,9 +7,13 @@ mod faults;
 mod multipart;
 mod operations;
 mod server;
+mod sessions;
 mod storage;
 
 use std::path::PathBuf;
+
+use waterline_protocol::NodeContext;
+use waterline_protocol::transport::StreamListener;
 
 pub use faults::{FaultAction, FaultRule, Faults, Latency};
 pub use server::Server;
@@ -28,4 +32,27 @@ pub struct ServerOptions {
     pub read_only_key: AccessKey,
     /// Added to every request; see [`Latency::with_default_tail`].
     pub latency_ms: u64,
+}
+
+/// Serves the bucket of the cluster's configuration, with TLS if its endpoint is an `https` URL.
+pub fn run(context: NodeContext) -> anyhow::Result<()> {
+    let store = &context.config.object_store;
+    let convert_key = |key: &waterline_protocol::config::AccessKey| AccessKey {
+        id: key.access_key_id.clone(),
+        secret: key.secret_access_key.0.clone(),
+    };
+    let server = Server::open(ServerOptions {
+        data_directory: context.node.data_directory.clone(),
+        bucket: store.bucket.clone(),
+        read_write_key: convert_key(&store.read_write),
+        read_only_key: convert_key(&store.read_only),
+        latency_ms: context.node.injected_latency_ms,
+    })?;
+    let tls = context.config.tls.as_ref().filter(|_| store.endpoint.starts_with("https://"));
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let listener = StreamListener::bind(context.node.get_listen_address(), tls, "http/1.1").await?;
+        context.status.lock().is_ready = true;
+        server.serve_streams(listener).await;
+        Ok(())
+    })
 }

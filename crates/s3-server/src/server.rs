@@ -18,6 +18,7 @@ use subtle::ConstantTimeEq;
 use tokio::net::TcpListener;
 use tokio::sync::Notify;
 use tokio::time::sleep;
+use waterline_protocol::transport::StreamListener;
 
 use crate::ServerOptions;
 use crate::access::AccessControl;
@@ -53,7 +54,8 @@ impl Server {
             .with_context(|| format!("cannot open the object store in {}", options.data_directory.display()))?;
         let uploads = Arc::new(Uploads::default());
         let mut builder = S3ServiceBuilder::new(Operations { storage: Arc::new(storage), uploads: uploads.clone() });
-        let access_control = AccessControl { options: options.clone() };
+        let access_control = AccessControl::new(options.clone());
+        builder.set_route(access_control.clone());
         builder.set_auth(access_control.clone());
         builder.set_access(access_control);
         Ok(Arc::new(Self {
@@ -71,22 +73,18 @@ impl Server {
         self.faults_replaced.notify_waiters();
     }
 
-    /// Serves connections until the future is dropped.
+    /// Serves plain connections until the future is dropped.
     pub async fn serve_connections(self: Arc<Self>, listener: TcpListener) {
+        self.serve_streams(listener.into()).await;
+    }
+
+    pub async fn serve_streams(self: Arc<Self>, mut listener: StreamListener) {
         let mut cleanup_interval = tokio::time::interval(Duration::from_secs(60));
         loop {
-            let accepted = tokio::select! {
-                accepted = listener.accept() => accepted,
+            let (socket, _) = tokio::select! {
+                accepted = listener.accept_stream() => accepted,
                 _ = cleanup_interval.tick() => {
                     self.uploads.remove_idle_uploads();
-                    continue;
-                }
-            };
-            let socket = match accepted.and_then(|(socket, _)| socket.set_nodelay(true).map(|()| socket)) {
-                Ok(socket) => socket,
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    sleep(Duration::from_millis(50)).await;
                     continue;
                 }
             };

@@ -18,6 +18,8 @@ pub struct ClusterConfig {
     pub object_store: ObjectStoreConfig,
     #[serde(default)]
     pub settings: Settings,
+    #[serde(default)]
+    pub analytics: crate::analytics::AnalyticsConfig,
     #[serde(rename = "node")]
     pub nodes: Vec<NodeConfig>,
 }
@@ -77,7 +79,7 @@ pub struct ObjectStoreConfig {
     #[serde(default)]
     pub prefix: String,
     pub read_write: AccessKey,
-    /// The key that the catalog gives to analytics engines.
+    /// The key from which the catalog derives the temporary credentials of analytics engines.
     pub read_only: AccessKey,
 }
 

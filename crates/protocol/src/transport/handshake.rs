@@ -111,7 +111,7 @@ fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
     CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(convert_pem_error(path))
 }
 
-fn load_tls(config: &TlsConfig) -> Result<(TlsConnector, TlsAcceptor)> {
+pub(super) fn load_tls(config: &TlsConfig) -> Result<(TlsConnector, TlsAcceptor)> {
     let convert_error = |cause: rustls::Error| error!(InvalidInput, "invalid [tls] section: {cause}");
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let mut roots = rustls::RootCertStore::empty();

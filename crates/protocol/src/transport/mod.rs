@@ -8,13 +8,15 @@ mod frame;
 mod handshake;
 mod peer;
 mod server;
+mod stream_listener;
 
 pub use frame::MAX_FRAME_BYTES;
 pub use handshake::{PROTOCOL_VERSION, Transport};
 pub use peer::Peer;
-#[doc(hidden)]
 pub use server::UntypedResponder;
 pub use server::{Listener, Responder};
+#[doc(hidden)]
+pub use stream_listener::{AcceptedStream, StreamListener};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -1,0 +1,131 @@
+//! Which tables an analytics client sees. The catalog and the query server share these rules.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use waterline_types::{TableDescriptor, TableId};
+
+use crate::ClusterConfig;
+use crate::config::Secret;
+
+pub const DEFAULT_DATABASE: &str = "postgres";
+
+pub type Tables = BTreeMap<TableId, Arc<TableDescriptor>>;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct AnalyticsConfig {
+    /// Tokens that read only the granted tables. `credentials.analytics_token` reads every table that is not hidden.
+    #[serde(rename = "user", skip_serializing_if = "Vec::is_empty")]
+    pub users: Vec<AnalyticsUser>,
+    pub credential_vending: CredentialVending,
+    /// Where `AssumeRole` is sent. Defaults to the object store's endpoint.
+    pub sts_endpoint: Option<String>,
+    /// The role that `AssumeRole` names. AWS requires it.
+    pub role_arn: Option<String>,
+}
+
+/// What the catalog gives an engine to read a table's files with.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum CredentialVending {
+    /// Temporary credentials for that table's objects alone.
+    #[default]
+    Sts,
+    /// Nothing: engines bring their own credentials. For an object store without STS; grants then bind only the
+    /// catalog and the query server. See `journal/analytics-credentials.md`.
+    None,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AnalyticsUser {
+    pub name: String,
+    pub token: Secret,
+    pub grants: Vec<Grant>,
+}
+
+/// An absent `schema` or `table` matches all.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Grant {
+    pub database: String,
+    pub schema: Option<String>,
+    pub table: Option<String>,
+}
+
+/// An authenticated analytics client.
+#[derive(Clone, Debug)]
+pub struct Principal {
+    /// `None` grants every table that is not hidden.
+    grants: Option<Arc<[Grant]>>,
+}
+
+impl Principal {
+    pub fn authenticate_token(config: &ClusterConfig, token: &str) -> Option<Self> {
+        if token.is_empty() {
+            return None;
+        }
+        if config.credentials.analytics_token.matches(token) {
+            return Some(Self { grants: None });
+        }
+        let user = config.analytics.users.iter().find(|user| user.token.matches(token))?;
+        Some(Self { grants: Some(user.grants.as_slice().into()) })
+    }
+
+    pub fn can_read_table(&self, table: &TableDescriptor) -> bool {
+        let covers_table = |grant: &Grant| {
+            grant.database == table.database
+                && grant.schema.as_ref().is_none_or(|schema| *schema == table.namespace)
+                && grant.table.as_ref().is_none_or(|name| *name == table.name)
+        };
+        !table.is_hidden && self.grants.as_ref().is_none_or(|grants| grants.iter().any(covers_table))
+    }
+
+    pub fn iter_readable_tables<'a>(&self, tables: &'a Tables) -> impl Iterator<Item = &'a Arc<TableDescriptor>> {
+        tables.values().filter(|table| self.can_read_table(table))
+    }
+}
+
+/// Returns the tables whose rows make up `root`: itself, followed by its partitions at every depth.
+pub fn collect_partitions<'a>(tables: &'a Tables, root: &'a Arc<TableDescriptor>) -> Vec<&'a Arc<TableDescriptor>> {
+    let descends_from_root = |table: &&Arc<TableDescriptor>| {
+        let ancestors = std::iter::successors(table.parent, |id| tables.get(id)?.parent);
+        table.id != root.id && ancestors.take(tables.len()).any(|id| id == root.id)
+    };
+    std::iter::once(root).chain(tables.values().filter(descends_from_root)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_table(id: u32, name: &str, parent: Option<u32>) -> TableDescriptor {
+        let (database, namespace) = ("shop".to_owned(), "public".to_owned());
+        let (id, name, parent) = (TableId(id), name.to_owned(), parent.map(TableId));
+        TableDescriptor { id, database, namespace, name, parent, ..Default::default() }
+    }
+
+    #[test]
+    fn grants_match_by_database_schema_and_table_and_never_reveal_hidden_tables() {
+        let can_read = |grant: &str, table: &TableDescriptor| {
+            Principal { grants: Some([toml::from_str(grant).unwrap()].into()) }.can_read_table(table)
+        };
+        let orders = build_table(1, "orders", None);
+        assert!(can_read("database = 'shop'", &orders));
+        assert!(can_read("database = 'shop'\nschema = 'public'\ntable = 'orders'", &orders));
+        assert!(!can_read("database = 'other'", &orders));
+        assert!(!can_read("database = 'shop'\nschema = 'other'", &orders));
+        assert!(!can_read("database = 'shop'\ntable = 'refunds'", &orders));
+        assert!(!Principal { grants: None }.can_read_table(&TableDescriptor { is_hidden: true, ..orders }));
+    }
+
+    #[test]
+    fn partitions_are_collected_at_every_depth() {
+        let tables = [(1, Some(3)), (2, None), (3, Some(2)), (4, None), (5, Some(4))];
+        let tables = Tables::from(tables.map(|(id, parent)| (TableId(id), build_table(id, "t", parent).into())));
+        let ids: Vec<_> = collect_partitions(&tables, &tables[&TableId(2)]).iter().map(|table| table.id.0).collect();
+        assert_eq!(ids, [2, 1, 3]);
+    }
+}
