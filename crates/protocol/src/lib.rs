@@ -1,7 +1,7 @@
 //! Messages, transport and cluster configuration.
 
-pub mod changed_keys;
 pub mod analytics;
+pub mod changed_keys;
 pub mod config;
 pub mod log;
 pub mod log_client;

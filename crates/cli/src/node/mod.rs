@@ -46,7 +46,7 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     admin::start_listener(&context)?;
     tracing::info!(node = %context.node.name, version = env!("CARGO_PKG_VERSION"), "starting");
     match context.node.role {
-        // Role::ObjectStore => waterline_s3_server::run(context),
+        Role::ObjectStore => waterline_s3_server::run(context),
         // Role::Log => waterline_log::run(context),
         Role::Metadata => waterline_metadata::run(context),
         Role::Transcoder => waterline_transcoder::run(context),
