@@ -1,0 +1,165 @@
+//! The manifest writer and reader against the S3 service, with puts that fail, lose their reply or land late.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use object_store::aws::AmazonS3Builder;
+use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use serde_json::json;
+use waterline_columnar::FileId;
+use waterline_columnar::manifest::format::{CheckpointName, get_delta_path, list_deltas};
+use waterline_columnar::manifest::{Edit, FoldEdit, Manifest, ManifestReader};
+use waterline_metadata::collector::Collector;
+use waterline_metadata::writer::{ManifestWriter, write_checkpoint};
+use waterline_s3_server::{AccessKey, Server, ServerOptions};
+use waterline_types::{ControlState, Epoch, ErrorKind, Lsn, Result};
+
+struct Fixture {
+    server: Arc<Server>,
+    store: Arc<dyn ObjectStore>,
+    error_count: Arc<AtomicUsize>,
+    _directory: tempfile::TempDir,
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let build_key = |id: &str| AccessKey { id: id.to_owned(), secret: "secret".to_owned() };
+        let server = Server::open(ServerOptions {
+            data_directory: directory.path().to_owned(),
+            bucket: "bucket".to_owned(),
+            read_write_key: build_key("writer"),
+            read_only_key: build_key("reader"),
+            latency_ms: 0,
+        });
+        let (server, listener) = (server.unwrap(), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let client = AmazonS3Builder::new()
+            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_allow_http(true)
+            .with_bucket_name("bucket")
+            .with_access_key_id("writer")
+            .with_secret_access_key("secret")
+            .with_retry(RetryConfig { max_retries: 0, ..Default::default() });
+        tokio::spawn(server.clone().serve_connections(listener));
+        Self { server, store: Arc::new(client.build().unwrap()), error_count: Arc::default(), _directory: directory }
+    }
+
+    fn create_reader(&self) -> Arc<ManifestReader> {
+        Arc::new(ManifestReader::new(self.store.clone()))
+    }
+
+    async fn take_over(&self, epoch: u64) -> Result<ManifestWriter> {
+        let error_count = self.error_count.clone();
+        let count_error = Box::new(move |_: &_| _ = error_count.fetch_add(1, Ordering::Relaxed));
+        ManifestWriter::take_over(self.store.clone(), self.create_reader(), Epoch(epoch), count_error).await
+    }
+
+    async fn collect_below(&self, oldest: &Arc<Manifest>) {
+        Collector::new(self.store.clone(), self.create_reader()).collect_below(oldest).await.unwrap();
+    }
+}
+
+/// Advances the watermark by 10.
+async fn commit_fold(writer: &mut ManifestWriter) -> Result<Arc<Manifest>> {
+    let base_watermark = writer.get_head().watermark;
+    let control = ControlState { lsn: Lsn(base_watermark.0 + 10), ..Default::default() };
+    let edit = Edit::Fold(Arc::new(FoldEdit { base_watermark, control, ..Default::default() }));
+    writer.commit_edit(edit, FileId::default()).await
+}
+
+async fn commit_folds(writer: &mut ManifestWriter, count: usize) -> Arc<Manifest> {
+    for _ in 0..count {
+        commit_fold(writer).await.unwrap();
+    }
+    writer.get_head().clone()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn put_with_an_unknown_outcome_commits_exactly_once() {
+    let fixture = Fixture::start().await;
+    let mut writer = fixture.take_over(1).await.unwrap();
+    for (action, delay_ms) in [("fail", 0), ("drop_reply", 0), ("apply_late", 20), ("apply_late", 300)] {
+        let rules = json!([
+            { "action": action, "methods": ["PUT"], "count": 2, "delay_ms": delay_ms },
+            { "action": "fail", "methods": ["GET"], "count": 2 },
+        ]);
+        fixture.server.set_faults(serde_json::from_value(json!({ "rules": rules })).unwrap());
+        commit_fold(&mut writer).await.unwrap();
+        assert!(fixture.error_count.swap(0, Ordering::Relaxed) >= 3, "{action}");
+    }
+    fixture.server.set_faults(Default::default());
+    assert_eq!(list_deltas(&*fixture.store, 0).await.unwrap(), [1, 2, 3, 4, 5]);
+    assert_eq!(&fixture.create_reader().load_latest().await.unwrap(), writer.get_head());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn takeover_fences_every_earlier_epoch() {
+    let fixture = Fixture::start().await;
+    let mut old_writer = fixture.take_over(1).await.unwrap();
+    commit_fold(&mut old_writer).await.unwrap();
+    let mut new_writer = fixture.take_over(3).await.unwrap();
+    assert_eq!(commit_fold(&mut old_writer).await.unwrap_err().kind, ErrorKind::WrongNode);
+    assert_eq!(fixture.take_over(2).await.err().unwrap().kind, ErrorKind::WrongNode);
+    assert_eq!(commit_fold(&mut new_writer).await.unwrap().watermark, Lsn(20));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn paused_writer_cannot_win_a_collected_number() {
+    let fixture = Fixture::start().await;
+    let mut paused_writer = fixture.take_over(1).await.unwrap();
+    let paused_reader = fixture.create_reader();
+    paused_reader.load_latest().await.unwrap();
+    let mut writer = fixture.take_over(2).await.unwrap();
+    let oldest = commit_folds(&mut writer, 3).await;
+    fixture.collect_below(&oldest).await;
+
+    assert_eq!(commit_fold(&mut paused_writer).await.unwrap_err().kind, ErrorKind::WrongNode);
+    assert_eq!(list_deltas(&*fixture.store, 0).await.unwrap(), [2, 5]);
+    assert_eq!(paused_reader.load_latest().await.unwrap(), oldest);
+    let head = commit_folds(&mut writer, 1).await;
+    let collector = Collector::new(fixture.store.clone(), fixture.create_reader());
+    assert_eq!(collector.find_oldest_needed(oldest.watermark, u64::MAX, Lsn::MAX).await.unwrap(), head);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reader_finds_the_first_manifest_for_every_retained_position() {
+    let fixture = Fixture::start().await;
+    let mut writer = fixture.take_over(1).await.unwrap();
+    let oldest = commit_folds(&mut writer, 5).await;
+    for _ in 0..3 {
+        commit_folds(&mut writer, 20).await;
+        let fence = writer.commit_edit(Edit::Fence, FileId::default()).await.unwrap();
+        write_checkpoint(&*fixture.store, fence).await.unwrap();
+    }
+    fixture.collect_below(&oldest).await;
+    let shared_reader = fixture.create_reader();
+    for lsn in (5..=650).step_by(5).map(Lsn) {
+        for reader in [&shared_reader, &fixture.create_reader()] {
+            match reader.load_for_lsn(lsn).await {
+                Ok(manifest) => assert!(lsn.0 > 40 && manifest.covers_lsn(lsn), "LSN {lsn}"),
+                Err(error) => assert!(lsn.0 <= 40 && error.kind == ErrorKind::SnapshotTooOld, "LSN {lsn}: {error}"),
+            }
+        }
+    }
+    assert_eq!(shared_reader.load_by_number(7).await.unwrap().watermark, Lsn(60));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_checkpoint_is_skipped_and_damaged_delta_is_an_error() {
+    let fixture = Fixture::start().await;
+    let mut writer = fixture.take_over(1).await.unwrap();
+    let checkpointed = commit_folds(&mut writer, 40).await;
+    write_checkpoint(&*fixture.store, checkpointed.clone()).await.unwrap();
+    let head = commit_folds(&mut writer, 2).await;
+    let flip_last_bit = async |path| {
+        let mut bytes = fixture.store.get(&path).await.unwrap().bytes().await.unwrap().to_vec();
+        *bytes.last_mut().unwrap() ^= 1;
+        fixture.store.put(&path, bytes.into()).await.unwrap();
+    };
+    flip_last_bit(CheckpointName::for_manifest(&checkpointed).to_path()).await;
+    assert_eq!(fixture.create_reader().load_latest().await.unwrap(), head);
+    flip_last_bit(get_delta_path(42)).await;
+    assert_eq!(fixture.create_reader().load_latest().await.unwrap_err().kind, ErrorKind::Corrupt);
+    fixture.store.delete(&get_delta_path(42)).await.unwrap();
+    assert_eq!(fixture.create_reader().load_latest().await.unwrap_err().kind, ErrorKind::Corrupt);
+}
