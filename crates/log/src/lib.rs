@@ -1,1 +1,12 @@
-//! The quorum log.
+//! The quorum log: the one write path, and the coordinator of the other roles.
+//!
+//! [`node::LogNode`] is the whole protocol as a state machine. [`run`] connects it to sockets, a disk and a timer.
+
+pub mod consensus;
+mod coordinator;
+pub mod entry;
+pub mod node;
+mod server;
+pub mod storage;
+
+pub use server::run;

@@ -1,23 +1,31 @@
-//! Requests that log nodes serve. All but `Fetch` go to the leader; other nodes reply `WrongNode`.
+//! Requests that log nodes serve. Unless stated otherwise they go to the leader; other nodes reply `WrongNode`.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waterline_types::control::Layout;
 use waterline_types::record::SequenceRange;
-use waterline_types::{ControlState, Lsn, ProcessId, Record, SessionId, ShardSet};
+use waterline_types::{ControlState, Lsn, NodeName, ProcessId, Record, SessionId, ShardSet};
 
+use crate::changed_keys::{ChangedKeys, GetReadPositionWithChanges};
 use crate::{Role, define_service};
 
 define_service! {
     pub enum LogRequest {
         Submit -> Receipt,
         GetReadPosition -> ReadPosition,
+        GetReadPositionWithChanges -> PositionWithChanges,
         GetLayout -> Layout,
         GetControlState -> ControlState,
         SessionHeartbeat -> ReadPosition,
         NodeHeartbeat -> ReadPosition,
         Fetch -> RecordBatch,
+        Replicate -> (),
+        GetLogStatus -> LogStatus,
+        HandOver -> (),
+        ChangeMembership -> (),
+        AcceptDataLossRisk -> (),
     }
 }
 
@@ -39,6 +47,8 @@ pub struct Receipt {
 /// Read index: the reply covers every record that was acknowledged before the request was sent.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetReadPosition;
+
+pub type PositionWithChanges = (ReadPosition, Option<ChangedKeys>);
 
 /// A committed log position, with the last records of each kind at or below it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,7 +105,7 @@ pub struct NodeHeartbeat {
 /// The longest time for which a node holds a `Fetch` that has nothing to return.
 pub const MAX_FETCH_WAIT: std::time::Duration = std::time::Duration::from_millis(500);
 
-/// Returns committed records above `after`, as soon as the node's committed position is above it.
+/// Any node returns the committed records above `after`, as soon as its committed position is above it.
 ///
 /// A node that is not in contact with a leader replies `Unavailable`, and one that has truncated those records
 /// replies `LogTruncated`.
@@ -124,3 +134,40 @@ pub struct RecordBatch {
     /// The committed position of the node that replied.
     pub committed_lsn: Lsn,
 }
+
+/// A consensus message from another log node, in the log's own encoding.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Replicate(pub Bytes);
+
+/// Any node returns its own view of the log.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetLogStatus;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogStatus {
+    pub term: u64,
+    pub leader: Option<NodeName>,
+    /// Whether the node has caught up since it started, so that it counts toward a majority.
+    pub is_confirmed: bool,
+    pub members: Vec<NodeName>,
+    pub committed_lsn: Lsn,
+    /// The node holds the records above this position.
+    pub truncated_lsn: Lsn,
+}
+
+/// Prepares a node for a restart: moves the leadership, lock ownership or active role that its current process has
+/// to another node. Fails with `Unavailable` until that is done, so a retrying call returns on completion.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HandOver(pub NodeName);
+
+/// Adds a running log node or removes one. Fails with `Unavailable` until the change is committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ChangeMembership {
+    Add(NodeName),
+    Remove(NodeName),
+}
+
+/// The operator's override, sent to each running log node when no leader can be elected: the node vouches for its
+/// own disk. If that disk is old, acknowledged commits can be lost. A node that knows a leader refuses.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AcceptDataLossRisk;

@@ -31,6 +31,8 @@ pub struct ControlState {
     /// Undecided transactions that have intents in the log.
     pub open_intents: BTreeMap<TransactionId, OpenIntents>,
     pub sequences: BTreeMap<SequenceId, SequenceState>,
+    /// The position at which each sequence was last set. Ranges that were allocated below it are invalid.
+    pub sequence_resets: BTreeMap<SequenceId, Lsn>,
     pub watermark: Watermark,
     pub leases: BTreeMap<LeaseHolder, Lease>,
     /// Positions below this one are not readable.
@@ -109,6 +111,12 @@ impl ControlState {
             Record::SetLease { lease, .. } if lease.lsn < self.retention_floor => reject(error!(
                 SnapshotTooOld,
                 "snapshot too old: LSN {} is below the retention floor {}", lease.lsn, self.retention_floor
+            )),
+            Record::Watermark(watermark) if watermark.lsn > self.lsn => reject(error!(
+                InvalidInput,
+                "watermark {} is beyond the end of the log at {}: the bucket belongs to another log",
+                watermark.lsn,
+                self.lsn
             )),
             _ => Verdict::Append,
         }
@@ -212,10 +220,7 @@ impl ControlState {
                 self.sequences.insert(*sequence, SequenceState { last_value, is_called: true });
                 return Some(range);
             }
-            Record::SetSequence { sequence, state } => {
-                self.schema_lsn = lsn;
-                self.sequences.insert(*sequence, *state);
-            }
+            Record::SetSequence { sequence, state } => self.set_sequence(*sequence, *state),
             Record::Watermark(watermark) if watermark.manifest_number > self.watermark.manifest_number => {
                 self.watermark = *watermark;
             }
@@ -241,10 +246,20 @@ impl ControlState {
                     self.tables.insert(table.id, Arc::new(TableDescriptor { version: self.lsn, ..table.clone() }));
                 }
                 CatalogChange::DropTable(table) => drop(self.tables.remove(table)),
-                CatalogChange::DropSequence(sequence) => drop(self.sequences.remove(sequence)),
+                CatalogChange::DropSequence(sequence) => {
+                    self.sequences.remove(sequence);
+                    self.sequence_resets.remove(sequence);
+                }
+                CatalogChange::SetSequence(sequence, state) => self.set_sequence(*sequence, *state),
                 CatalogChange::Touch => {}
             }
         }
+    }
+
+    fn set_sequence(&mut self, sequence: SequenceId, state: SequenceState) {
+        self.schema_lsn = self.lsn;
+        self.sequences.insert(sequence, state);
+        self.sequence_resets.insert(sequence, self.lsn);
     }
 
     fn decide_transaction(&mut self, transaction: TransactionId, result: Result<Lsn>) {

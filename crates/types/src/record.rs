@@ -60,6 +60,16 @@ pub enum Record {
     },
 }
 
+impl Record {
+    /// Returns the writes of a commit or intent.
+    pub fn get_writes(&self) -> Option<&WriteBatch> {
+        match self {
+            Self::Commit(Commit { writes, .. }) | Self::Intent(Intent { writes, .. }) => Some(writes),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {
     pub transaction: TransactionId,
@@ -95,6 +105,8 @@ pub enum CatalogChange {
     DropSequence(SequenceId),
     /// Advances the schema position for a change that only compute nodes interpret, such as CREATE FUNCTION.
     Touch,
+    /// Has the effect of [`Record::SetSequence`], at the commit.
+    SetSequence(SequenceId, SequenceState),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

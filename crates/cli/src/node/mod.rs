@@ -47,7 +47,7 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     tracing::info!(node = %context.node.name, version = env!("CARGO_PKG_VERSION"), "starting");
     match context.node.role {
         Role::ObjectStore => waterline_s3_server::run(context),
-        // Role::Log => waterline_log::run(context),
+        Role::Log => waterline_log::run(context),
         Role::Metadata => waterline_metadata::run(context),
         Role::Transcoder => waterline_transcoder::run(context),
         Role::Compactor => waterline_transcoder::run_compactor(context),

@@ -1,0 +1,404 @@
+//! Raft on the core of `raft-rs`, made safe against disks that return old or empty.
+//!
+//! Each process start draws an incarnation and is *unconfirmed*: it may have forgotten entries and votes. The leader
+//! logs the incarnation in a membership entry, which commits without the node's help. The node is confirmed when it
+//! applies that entry. Until then its acknowledgements do not count, and its vote counts only in a unanimous election.
+//!
+//! A forgotten vote cannot complete a quorum: any majority contains a node that stored the membership entry, and that
+//! node votes only for candidates that had the entry, and so started their campaign after the old incarnation ended.
+//! `docs/log.md` has the full argument.
+//!
+//! This is a state machine without I/O or clocks. The caller delivers ticks and messages, performs the disk writes in
+//! order, and reports them with [`Consensus::confirm_writes`].
+
+mod election;
+mod entry_log;
+mod membership;
+mod message;
+mod receive;
+mod status;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use raft::Raft;
+use raft::eraftpb::{self, Message, MessageType};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use serde::{Deserialize, Serialize};
+use waterline_types::{NodeName, Result};
+
+use self::election::Ballot;
+pub use self::election::is_election_won;
+use self::entry_log::EntryLog;
+pub use self::entry_log::EntrySource;
+use self::membership::{Peer, get_voter_id};
+pub use self::message::{EntryId, Envelope, PeerMessage};
+pub use self::status::MemberStatus;
+use crate::entry::{Checkpoint, Entry, Incarnation, Membership, Payload};
+
+/// The interval at which the caller ticks.
+pub const TICK_MS: u64 = 20;
+const HEARTBEAT_TICKS: usize = 3;
+/// A follower campaigns after 1 to 1.5 times this silence, and a leader steps down after as long without a quorum.
+pub const ELECTION_TICKS: usize = 40;
+const MAX_APPEND_BYTES: u64 = 1 << 20;
+const MAX_INFLIGHT_APPENDS: usize = 64;
+/// A node accepts no more entries while this much is waiting for its disk.
+const MAX_UNSYNCED_BYTES: usize = 64 << 20;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HardState {
+    pub term: u64,
+    pub vote: u64,
+}
+
+/// What a node found on its disk.
+#[derive(Clone, Debug, Default)]
+pub struct RecoveredLog {
+    pub hard_state: HardState,
+    pub checkpoint: Checkpoint,
+    /// The first entry of each term above the checkpoint.
+    pub term_starts: Vec<EntryId>,
+    pub last_index: u64,
+    pub commit_index: u64,
+}
+
+#[derive(Clone, Debug)]
+pub enum DiskWrite {
+    SetHardState(HardState),
+    /// Replaces the entries after `previous`.
+    Append {
+        previous: EntryId,
+        entries: Vec<Entry>,
+        commit_index: u64,
+    },
+    /// Replaces the whole log.
+    InstallCheckpoint(Checkpoint),
+    /// Drops the entries that the checkpoint covers.
+    Truncate(Checkpoint),
+}
+
+#[derive(Debug, Default)]
+pub struct ConsensusOutput {
+    pub messages: Vec<(NodeName, Envelope)>,
+    pub writes: Vec<DiskWrite>,
+}
+
+/// The next step of the committed log.
+#[derive(Debug)]
+pub enum Committed {
+    Checkpoint(Checkpoint),
+    Entries(Vec<Entry>),
+}
+
+pub struct ConsensusOptions {
+    pub name: NodeName,
+    /// Also seeds the election timeouts.
+    pub incarnation: Incarnation,
+    /// The members of a new cluster. The log overrides them.
+    pub initial_members: Vec<NodeName>,
+    pub cache_bytes: usize,
+}
+
+/// A write that the caller has not confirmed yet.
+#[derive(Debug, Default)]
+struct PendingWrite {
+    last_entry: Option<EntryId>,
+    byte_count: usize,
+    /// Sent once this write is durable.
+    messages: Vec<(NodeName, Envelope)>,
+}
+
+pub struct Consensus {
+    name: NodeName,
+    incarnation: Incarnation,
+    is_confirmed: bool,
+    is_disk_full: bool,
+    raft: Raft<EntryLog>,
+    /// As of `applied_index`.
+    membership: Membership,
+    peers: Vec<Peer>,
+    /// The last entry that was handed to the caller as committed.
+    applied_index: u64,
+    /// On the leader: the last membership entry that it proposed.
+    last_membership_index: u64,
+    ballot: Ballot,
+    random: SmallRng,
+    /// The current timeouts in ticks: without a live leader, and with one.
+    election_timeouts: (usize, usize),
+    is_leader_presumed_dead: bool,
+    /// A leadership transfer that waits until this node can campaign.
+    deferred_timeout: Option<Message>,
+    /// The last read round that this node started.
+    read_round: u64,
+    written_hard_state: HardState,
+    pending_writes: VecDeque<PendingWrite>,
+    unsynced_bytes: usize,
+    cache_bytes: usize,
+    output: ConsensusOutput,
+}
+
+impl Consensus {
+    pub fn new(options: ConsensusOptions, mut recovered: RecoveredLog, source: Arc<dyn EntrySource>) -> Self {
+        if recovered.checkpoint.index == 0 {
+            recovered.checkpoint.membership = options.initial_members.into_iter().map(|name| (name, None)).collect();
+        }
+        let last_term = recovered.term_starts.last().map_or(recovered.checkpoint.term, |start| start.term);
+        if recovered.hard_state.term < last_term {
+            recovered.hard_state = HardState { term: last_term, vote: get_voter_id(&options.name) };
+        }
+        let config = raft::Config {
+            election_tick: ELECTION_TICKS,
+            heartbeat_tick: HEARTBEAT_TICKS,
+            max_size_per_msg: MAX_APPEND_BYTES,
+            max_inflight_msgs: MAX_INFLIGHT_APPENDS,
+            check_quorum: true,
+            pre_vote: true,
+            ..raft::Config::new(get_voter_id(&options.name))
+        };
+        let (hard_state, commit_index) = (recovered.hard_state, recovered.commit_index);
+        let membership = recovered.checkpoint.membership.clone();
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let mut raft = Raft::new(&config, EntryLog::new(recovered, source), &logger).expect("the constants are valid");
+        raft.raft_log.commit_to(commit_index);
+        let mut consensus = Self {
+            name: options.name,
+            incarnation: options.incarnation,
+            is_confirmed: false,
+            is_disk_full: false,
+            raft,
+            membership,
+            peers: Vec::new(),
+            applied_index: 0,
+            last_membership_index: 0,
+            ballot: Ballot::default(),
+            random: SmallRng::seed_from_u64(options.incarnation),
+            election_timeouts: (0, 0),
+            is_leader_presumed_dead: true,
+            deferred_timeout: None,
+            read_round: 0,
+            written_hard_state: hard_state,
+            pending_writes: VecDeque::new(),
+            unsynced_bytes: 0,
+            cache_bytes: options.cache_bytes,
+            output: ConsensusOutput::default(),
+        };
+        consensus.draw_election_timeouts();
+        consensus.register_members();
+        (0..consensus.peers.len()).for_each(|peer_index| consensus.send(peer_index, PeerMessage::Hello));
+        consensus.collect_raft_output();
+        consensus
+    }
+
+    pub fn tick(&mut self) {
+        self.raft.mut_store().reset_disk_read_budget();
+        self.peers.iter_mut().for_each(|peer| peer.silent_ticks = peer.silent_ticks.saturating_add(1));
+        if !self.is_leader() {
+            return self.tick_election();
+        }
+        self.raft.tick();
+        self.collect_raft_output();
+        self.propose_confirmations();
+        if self.is_leader() && (self.is_disk_full || self.is_disk_stalled()) {
+            // Without a healthy follower, this node remains the best leader.
+            let _ = self.transfer_leadership();
+        }
+        if self.is_leader() && self.get_confirmed_read_round() < self.read_round {
+            self.broadcast_read_probe();
+        }
+    }
+
+    /// Appends an entry and returns its index. Requires [`Self::can_propose`].
+    pub fn propose(&mut self, payload: Bytes) -> u64 {
+        assert!(self.is_leader(), "only a leader proposes");
+        let is_appended = self.raft.append_entry(&mut [eraftpb::Entry { data: payload, ..Default::default() }]);
+        assert!(is_appended, "the library has no limit on uncommitted entries");
+        self.raft.bcast_append();
+        self.collect_raft_output();
+        self.get_last_index()
+    }
+
+    /// Reports that the oldest `write_count` unconfirmed writes are durable.
+    pub fn confirm_writes(&mut self, write_count: usize) {
+        for write in self.pending_writes.drain(..write_count) {
+            self.unsynced_bytes -= write.byte_count;
+            self.output.messages.extend(write.messages);
+            if let Some(entry) = write.last_entry {
+                self.raft.on_persist_entries(entry.index, entry.term);
+            }
+        }
+        self.collect_raft_output();
+    }
+
+    pub fn has_committed_entries(&self) -> bool {
+        self.applied_index < self.raft.raft_log.committed
+    }
+
+    /// Returns the next part of the committed log, of about `max_bytes` at most. The caller must apply it.
+    pub fn take_committed(&mut self, max_bytes: usize) -> Result<Option<Committed>> {
+        if !self.has_committed_entries() {
+            return Ok(None);
+        }
+        let log = self.raft.store();
+        if self.applied_index < log.get_checkpoint().index {
+            self.applied_index = log.get_checkpoint().index;
+            return Ok(Some(Committed::Checkpoint(log.get_checkpoint().clone())));
+        }
+        let entries = log.read_entries(self.applied_index + 1, self.raft.raft_log.committed + 1, max_bytes)?;
+        for entry in &entries {
+            self.applied_index = entry.index;
+            if let Some(membership) = Payload::decode_membership(&entry.payload)? {
+                self.apply_membership(membership);
+            }
+        }
+        self.collect_raft_output();
+        Ok(Some(Committed::Entries(entries)))
+    }
+
+    /// Returns a checkpoint of `state`, which must reflect every entry taken so far.
+    pub fn build_checkpoint(&self, state: Bytes) -> Checkpoint {
+        let (index, term) = (self.applied_index, self.get_entry_term(self.applied_index));
+        Checkpoint { index, term, membership: self.membership.clone(), state }
+    }
+
+    /// Drops the entries that `checkpoint` covers. Returns false if a later one was installed in the meantime.
+    pub fn truncate_log(&mut self, checkpoint: &Checkpoint) -> bool {
+        let is_newer = checkpoint.index > self.raft.store().get_checkpoint().index;
+        if is_newer {
+            self.raft.mut_store().truncate(checkpoint.clone());
+            self.push_write(DiskWrite::Truncate(checkpoint.clone()), PendingWrite::default());
+        }
+        is_newer
+    }
+
+    pub fn set_disk_full(&mut self, is_disk_full: bool) {
+        self.is_disk_full = is_disk_full;
+    }
+
+    /// Returns the messages to send and the writes to perform. Fails if the disk could not be read.
+    pub fn take_output(&mut self) -> Result<ConsensusOutput> {
+        if self.can_campaign()
+            && let Some(message) = self.deferred_timeout.take()
+        {
+            self.step_raft(message);
+        }
+        let (evictable_index, cache_bytes) = (self.applied_index.min(self.raft.raft_log.persisted), self.cache_bytes);
+        self.raft.mut_store().evict_cache(evictable_index, cache_bytes);
+        self.raft.mut_store().take_read_error().map_or_else(|| Ok(std::mem::take(&mut self.output)), Err)
+    }
+
+    /// Starts a round that proves this node was still the leader at some time after this call.
+    pub fn start_read_round(&mut self) -> u64 {
+        self.read_round += 1;
+        self.broadcast_read_probe();
+        self.read_round
+    }
+
+    /// Returns the last read round that a majority has acknowledged.
+    pub fn get_confirmed_read_round(&self) -> u64 {
+        let counted_peers = self.peers.iter().filter(|peer| peer.is_counted);
+        let rounds = counted_peers.map(|peer| peer.acknowledged_read_round).chain([self.read_round]);
+        let majority = raft::majority(self.membership.len());
+        let is_confirmed = |&round: &u64| rounds.clone().filter(|&other| other >= round).count() >= majority;
+        rounds.clone().filter(is_confirmed).max().unwrap_or(0)
+    }
+
+    fn broadcast_read_probe(&mut self) {
+        for peer_index in 0..self.peers.len() {
+            if self.peers[peer_index].is_counted {
+                self.send(peer_index, PeerMessage::ReadProbe { round: self.read_round });
+            }
+        }
+    }
+
+    fn step_raft(&mut self, message: Message) {
+        // The library returns errors only for proposals, which do not pass through here.
+        self.raft.step(message).expect("the message is not a proposal");
+        self.collect_raft_output();
+    }
+
+    /// Turns the library's new state into disk writes and its messages into envelopes.
+    fn collect_raft_output(&mut self) {
+        self.write_hard_state();
+        // The library scans unapplied entries for configuration changes. `can_campaign` covers that.
+        self.raft.raft_log.applied = self.raft.raft_log.committed;
+        self.write_new_entries();
+        for message in std::mem::take(&mut self.raft.msgs) {
+            self.send_raft_message(message);
+        }
+    }
+
+    fn write_hard_state(&mut self) {
+        // Following a leader uses up the vote, which an earlier incarnation may have given in this term.
+        if self.raft.vote == raft::INVALID_ID {
+            self.raft.vote = self.raft.leader_id;
+        }
+        let hard_state = HardState { term: self.raft.term, vote: self.raft.vote };
+        if hard_state != self.written_hard_state {
+            self.written_hard_state = hard_state;
+            self.push_write(DiskWrite::SetHardState(hard_state), PendingWrite::default());
+            self.is_leader_presumed_dead &= hard_state.vote == raft::INVALID_ID;
+        }
+    }
+
+    fn write_new_entries(&mut self) {
+        let unstable_entries = self.raft.raft_log.unstable_entries().iter().cloned();
+        let entries: Vec<Entry> = unstable_entries.map(message::convert_from_raft_entry).collect();
+        let (Some(first), Some(last)) = (entries.first(), entries.last()) else { return };
+        let previous = EntryId { index: first.index - 1, term: self.get_entry_term(first.index - 1) };
+        self.raft.raft_log.stable_entries(last.index, last.term);
+        let pending_write = PendingWrite {
+            last_entry: Some(EntryId { index: last.index, term: last.term }),
+            byte_count: entries.iter().map(|entry| entry.payload.len()).sum(),
+            messages: Vec::new(),
+        };
+        entries.iter().for_each(|entry| self.raft.mut_store().append(entry.clone()));
+        let commit_index = self.raft.raft_log.committed;
+        self.push_write(DiskWrite::Append { previous, entries, commit_index }, pending_write);
+    }
+
+    fn push_write(&mut self, write: DiskWrite, pending_write: PendingWrite) {
+        self.unsynced_bytes += pending_write.byte_count;
+        self.output.writes.push(write);
+        self.pending_writes.push_back(pending_write);
+    }
+
+    fn send_raft_message(&mut self, message: Message) {
+        let (kind, to, term) = (message.get_msg_type(), message.to, message.term);
+        let is_replication =
+            matches!(kind, MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgSnapshot);
+        let is_receiver = |peer: &Peer| to == if is_replication { peer.get_replication_id() } else { peer.voter_id };
+        let Some(peer_index) = self.peers.iter().position(is_receiver) else { return };
+        if let Some(message) = PeerMessage::from_raft(message, self.raft.store().get_checkpoint()) {
+            self.send_in_term(peer_index, term, message);
+        }
+        if kind == MessageType::MsgSnapshot {
+            // Probing resumes at the next heartbeat, and sends the checkpoint again if it was lost.
+            self.step_raft(Message { msg_type: MessageType::MsgSnapStatus, from: to, ..Default::default() });
+        }
+    }
+
+    fn send(&mut self, peer_index: usize, message: PeerMessage) {
+        self.send_in_term(peer_index, self.raft.term, message);
+    }
+
+    fn send_in_term(&mut self, peer_index: usize, term: u64, message: PeerMessage) {
+        let peer = &self.peers[peer_index];
+        let queue = match self.pending_writes.back_mut() {
+            Some(write) if message.needs_sync() => &mut write.messages,
+            _ => &mut self.output.messages,
+        };
+        let envelope = Envelope {
+            from: self.name.clone(),
+            from_incarnation: self.incarnation,
+            to_incarnation: peer.incarnation,
+            is_confirmed: self.is_confirmed,
+            is_disk_full: self.is_disk_full,
+            term,
+            message,
+        };
+        queue.push((peer.name.clone(), envelope));
+    }
+}

@@ -1,0 +1,130 @@
+//! Filters incoming messages before the library sees them.
+
+use raft::StateRole;
+use waterline_types::{Result, error};
+
+use super::entry_log::build_snapshot;
+use super::{Consensus, DiskWrite, EntryId, Envelope, PeerMessage, PendingWrite};
+use crate::entry::{Checkpoint, Entry};
+
+impl Consensus {
+    /// Fails only if the leader's log contradicts this node's committed entries, which an override can cause.
+    pub fn receive(&mut self, envelope: Envelope) -> Result<()> {
+        if envelope.from == self.name {
+            return Ok(());
+        }
+        let peer_index = self.register_peer(&envelope.from);
+        if self.peers[peer_index].incarnation != envelope.from_incarnation {
+            self.forget_leader(peer_index);
+            self.replace_incarnation(peer_index, envelope.from_incarnation);
+        }
+        let peer = &mut self.peers[peer_index];
+        (peer.silent_ticks, peer.reports_confirmed) = (0, envelope.is_confirmed);
+        peer.is_disk_full = envelope.is_disk_full;
+        if envelope.to_incarnation == self.incarnation {
+            self.dispatch_message(peer_index, envelope)?;
+        } else {
+            self.send(peer_index, PeerMessage::Hello);
+        }
+        self.collect_raft_output();
+        Ok(())
+    }
+
+    fn dispatch_message(&mut self, peer_index: usize, envelope: Envelope) -> Result<()> {
+        let is_current_term = envelope.term == self.raft.term;
+        let mut from = self.peers[peer_index].voter_id;
+        match envelope.message {
+            PeerMessage::VoteRequest { is_pre_vote, committed, .. } => {
+                self.learn_commit(committed);
+                // The library would repeat a vote for the same node, which may now be another incarnation.
+                if !is_pre_vote && is_current_term && self.raft.vote != raft::INVALID_ID {
+                    return Ok(());
+                }
+            }
+            PeerMessage::VoteResponse { is_pre_vote, is_granted: true, .. } => {
+                self.record_vote(peer_index, &envelope, is_pre_vote);
+                return Ok(());
+            }
+            PeerMessage::VoteResponse { committed, .. } => self.learn_commit(committed),
+            PeerMessage::Append { ref entries, .. } if self.is_disk_stalled() && !entries.is_empty() => return Ok(()),
+            PeerMessage::Append { previous, ref entries, .. } if envelope.term >= self.raft.term => {
+                self.check_committed_prefix(previous, entries)?;
+            }
+            PeerMessage::InstallCheckpoint(checkpoint) => {
+                self.receive_checkpoint(from, envelope.term, checkpoint);
+                return Ok(());
+            }
+            PeerMessage::AppendAccepted { .. }
+            | PeerMessage::AppendRejected { .. }
+            | PeerMessage::HeartbeatResponse => {
+                from = self.peers[peer_index].get_replication_id();
+            }
+            PeerMessage::TimeoutNow => {
+                self.deferred_timeout = envelope.message.into_raft(from, envelope.term);
+                return Ok(());
+            }
+            PeerMessage::ReadProbe { round } if is_current_term => {
+                self.send(peer_index, PeerMessage::ReadProbeResponse { round });
+            }
+            PeerMessage::ReadProbeResponse { round } if is_current_term => {
+                let peer = &mut self.peers[peer_index];
+                peer.acknowledged_read_round = peer.acknowledged_read_round.max(round);
+            }
+            _ => {}
+        }
+        if let Some(message) = envelope.message.into_raft(from, envelope.term) {
+            self.step_raft(message);
+        }
+        Ok(())
+    }
+
+    /// Lets a node become confirmed even if the leader died before it announced the commit.
+    fn learn_commit(&mut self, committed: EntryId) {
+        if committed.term != 0 && self.raft.state != StateRole::Leader {
+            self.raft.raft_log.maybe_commit(committed.index, committed.term);
+        }
+    }
+
+    /// The library assumes that committed entries match the leader's, and would acknowledge them unchecked.
+    fn check_committed_prefix(&self, previous: EntryId, entries: &[Entry]) -> Result<()> {
+        let committed_range = self.raft.store().get_checkpoint().index..=self.raft.raft_log.committed;
+        let entry_ids = entries.iter().map(|entry| EntryId { index: entry.index, term: entry.term });
+        let is_conflict = |id: &EntryId| {
+            id.term != 0 && committed_range.contains(&id.index) && self.get_entry_term(id.index) != id.term
+        };
+        match std::iter::once(previous).chain(entry_ids).find(is_conflict) {
+            None => Ok(()),
+            Some(id) => Err(error!(
+                Internal,
+                "committed entry {} differs from the leader's: the cluster continued without this node's commits \
+                 after an override; move its data directory aside and start it again",
+                id.index
+            )),
+        }
+    }
+
+    fn receive_checkpoint(&mut self, from: u64, term: u64, checkpoint: Checkpoint) {
+        let mut snapshot = build_snapshot(&checkpoint);
+        if !checkpoint.membership.contains_key(&self.name) {
+            // This node joined after the checkpoint, and the library refuses a configuration that omits it.
+            snapshot.mut_metadata().mut_conf_state().learners.push(self.raft.id);
+        }
+        let mut message = PeerMessage::InstallCheckpoint(Checkpoint::default())
+            .into_raft(from, term)
+            .expect("a checkpoint is a Raft message");
+        message.set_snapshot(snapshot);
+        self.raft.step(message).expect("the message is not a proposal");
+        if self.raft.snap().is_some() {
+            self.raft.raft_log.stable_snap(checkpoint.index);
+            self.raft.mut_store().install_checkpoint(checkpoint.clone());
+            self.membership = checkpoint.membership.clone();
+            self.register_members();
+            self.write_hard_state();
+            let last_entry = Some(EntryId { index: checkpoint.index, term: checkpoint.term });
+            self.push_write(
+                DiskWrite::InstallCheckpoint(checkpoint),
+                PendingWrite { last_entry, ..Default::default() },
+            );
+        }
+    }
+}

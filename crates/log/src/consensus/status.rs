@@ -1,0 +1,112 @@
+//! Queries of the consensus state.
+
+use raft::StateRole;
+use waterline_types::{NodeName, Result, error};
+
+use super::membership::Peer;
+use super::{Consensus, ELECTION_TICKS, HEARTBEAT_TICKS, MAX_UNSYNCED_BYTES};
+use crate::entry::Membership;
+
+/// A member as this node sees it.
+#[derive(Clone, Debug)]
+pub struct MemberStatus {
+    pub name: NodeName,
+    pub is_reachable: bool,
+    pub is_confirmed: bool,
+}
+
+impl Consensus {
+    pub fn is_leader(&self) -> bool {
+        self.raft.state == StateRole::Leader
+    }
+
+    /// Whether this node leads and has applied every entry of earlier terms.
+    pub fn is_established_leader(&self) -> bool {
+        self.is_leader() && self.get_entry_term(self.applied_index) == self.raft.term
+    }
+
+    pub fn can_propose(&self) -> bool {
+        self.is_established_leader() && self.raft.lead_transferee.is_none() && !self.is_disk_stalled()
+    }
+
+    pub fn is_disk_stalled(&self) -> bool {
+        self.unsynced_bytes >= MAX_UNSYNCED_BYTES
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed
+    }
+
+    pub fn get_name(&self) -> &NodeName {
+        &self.name
+    }
+
+    pub fn get_term(&self) -> u64 {
+        self.raft.term
+    }
+
+    pub fn get_leader(&self) -> Option<&NodeName> {
+        let leader = self.peers.iter().find(|peer| peer.voter_id == self.raft.leader_id);
+        if self.is_leader() { Some(&self.name) } else { leader.map(|peer| &peer.name) }
+    }
+
+    pub fn get_membership(&self) -> &Membership {
+        &self.membership
+    }
+
+    /// A follower hears only from the leader, so its view of the other members is partial.
+    pub fn list_members(&self) -> Vec<MemberStatus> {
+        let describe = |name: &NodeName| match self.peers.iter().find(|peer| peer.name == *name) {
+            Some(peer) => MemberStatus {
+                name: name.clone(),
+                is_reachable: self.is_reachable(peer),
+                is_confirmed: peer.reports_confirmed,
+            },
+            None => MemberStatus { name: name.clone(), is_reachable: true, is_confirmed: self.is_confirmed },
+        };
+        self.membership.keys().map(describe).collect()
+    }
+
+    /// Returns the leader if it has missed a heartbeat.
+    pub fn get_suspected_leader(&self) -> Option<&NodeName> {
+        let leader = self.peers.iter().find(|peer| peer.voter_id == self.raft.leader_id)?;
+        (leader.silent_ticks > HEARTBEAT_TICKS as u64 + 1).then_some(&leader.name)
+    }
+
+    /// On the leader: returns a node with a full disk, if the log cannot continue without it.
+    pub fn find_blocking_full_disk(&self) -> Option<&NodeName> {
+        if self.is_disk_full {
+            return self.iter_healthy_peers().next().is_none().then_some(&self.name);
+        }
+        let full_peer = self.peers.iter().find(|peer| peer.is_disk_full && peer.is_counted)?;
+        (1 + self.iter_healthy_peers().count() < raft::majority(self.membership.len())).then_some(&full_peer.name)
+    }
+
+    /// On the leader: fails if stopping `name` would stop the log.
+    pub fn check_majority_without(&self, name: &NodeName) -> Result<()> {
+        let healthy_count = 1 + self.iter_healthy_peers().filter(|peer| peer.name != *name).count();
+        if healthy_count < raft::majority(self.membership.len()) {
+            return Err(error!(Unavailable, "only {healthy_count} log nodes other than {name} are healthy"));
+        }
+        Ok(())
+    }
+
+    /// On the leader: the followers that can acknowledge entries and win an election.
+    pub(super) fn iter_healthy_peers(&self) -> impl Iterator<Item = &Peer> {
+        let confirmed_peers = self.peers.iter().filter(|peer| peer.is_counted && peer.reports_confirmed);
+        confirmed_peers.filter(|peer| self.is_reachable(peer) && !peer.is_disk_full)
+    }
+
+    pub(super) fn is_reachable(&self, peer: &Peer) -> bool {
+        peer.silent_ticks < ELECTION_TICKS as u64
+    }
+
+    pub(super) fn get_last_index(&self) -> u64 {
+        self.raft.raft_log.last_index()
+    }
+
+    /// Returns 0 for an index outside the log.
+    pub(super) fn get_entry_term(&self, index: u64) -> u64 {
+        self.raft.raft_log.term(index).unwrap_or(0)
+    }
+}

@@ -1,0 +1,207 @@
+//! Failure detection and failover, run by the log leader.
+//!
+//! Its decisions affect only availability: each is a log record, and the log rejects the work of whoever it replaced.
+//! It keeps nothing across terms. Time is counted in ticks that the leader has processed, so a leader that stalls does
+//! not blame the others for the heartbeats that it missed.
+
+mod placement;
+mod shards;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use waterline_protocol::Role;
+use waterline_protocol::log::{HEARTBEAT_INTERVAL, NodeHeartbeat};
+use waterline_types::record::SingletonRole;
+use waterline_types::{ControlState, NodeName, ProcessId, Record, Result, SessionId, error};
+
+pub use self::placement::PageServerSite;
+use crate::consensus::TICK_MS;
+use crate::node::DiskUsage;
+
+/// The silence after which a node is replaced. One whose port refuses connections is replaced at once.
+const NODE_TIMEOUT_TICKS: u64 = 1800 / TICK_MS;
+/// The silence after which a node's port is probed.
+const SUSPICION_TICKS: u64 = HEARTBEAT_INTERVAL.as_millis() as u64 * 5 / 4 / TICK_MS;
+/// The time that others get to find a new leader.
+const DISCOVERY_TICKS: u64 = 1000 / TICK_MS;
+/// How long a process that timed out and returned must stay alive before it gets its shards back.
+const PROBATION_TICKS: u64 = 10_000 / TICK_MS;
+/// How long a hand-over keeps duties from a process that does not restart after all.
+const DRAIN_TICKS: u64 = 60_000 / TICK_MS;
+/// The part of a page server's disk budget at which writes are refused.
+const PAGE_SERVER_LIMIT_PERCENT: u64 = 80;
+
+#[derive(Clone, Debug)]
+pub struct CoordinatorOptions {
+    pub page_servers: Vec<PageServerSite>,
+    pub session_timeout_ms: u64,
+}
+
+struct NodeRecord {
+    heartbeat: NodeHeartbeat,
+    heard_tick: u64,
+    is_refusing_connections: bool,
+    /// Until this tick the process takes duties only from dead ones.
+    probation_end_tick: u64,
+    /// Until this tick the process gives up its duties.
+    drain_end_tick: u64,
+}
+
+pub(crate) struct Coordinator {
+    pub options: CoordinatorOptions,
+    tick_count: u64,
+    nodes: BTreeMap<NodeName, NodeRecord>,
+    session_heard_ticks: BTreeMap<SessionId, u64>,
+    /// The servers that `ideal_replicas` was computed for.
+    placed_servers: Vec<PageServerSite>,
+    ideal_replicas: Vec<Vec<NodeName>>,
+}
+
+impl Coordinator {
+    pub fn new(options: CoordinatorOptions) -> Self {
+        Self {
+            options,
+            tick_count: 0,
+            nodes: BTreeMap::new(),
+            session_heard_ticks: BTreeMap::new(),
+            placed_servers: Vec::new(),
+            ideal_replicas: Vec::new(),
+        }
+    }
+
+    pub fn renew_session(&mut self, session: SessionId) {
+        self.session_heard_ticks.insert(session, self.tick_count);
+    }
+
+    pub fn record_heartbeat(&mut self, heartbeat: NodeHeartbeat) {
+        let name = heartbeat.process.node.clone();
+        let (probation_end_tick, drain_end_tick) = match self.get_record(&heartbeat.process) {
+            Some(record) if self.is_alive(&name) => (record.probation_end_tick, record.drain_end_tick),
+            Some(record) => (self.tick_count + PROBATION_TICKS, record.drain_end_tick),
+            None => (0, 0),
+        };
+        let heard_tick = self.tick_count;
+        let record =
+            NodeRecord { heartbeat, heard_tick, is_refusing_connections: false, probation_end_tick, drain_end_tick };
+        self.nodes.insert(name, record);
+    }
+
+    pub fn report_dead_node(&mut self, node: &NodeName) {
+        let is_suspected = self.get_silent_ticks(node) >= SUSPICION_TICKS;
+        if let Some(record) = self.nodes.get_mut(node) {
+            record.is_refusing_connections = is_suspected;
+        }
+    }
+
+    pub fn list_suspected_page_servers(&self) -> Vec<NodeName> {
+        let names = self.iter_live_nodes(Role::Pageserver).map(|record| &record.heartbeat.process.node);
+        names.filter(|name| self.get_silent_ticks(name) >= SUSPICION_TICKS).cloned().collect()
+    }
+
+    /// Succeeds once `state` gives `node` no duty.
+    pub fn drain_node(&mut self, node: &NodeName, state: &ControlState) -> Result<()> {
+        if let Some(record) = self.nodes.get_mut(node) {
+            record.drain_end_tick = self.tick_count + DRAIN_TICKS;
+        }
+        let owners = state.layout.shards.iter().filter_map(|placement| placement.owner.as_ref());
+        let mut processes = owners.chain(state.layout.singletons.values().map(|(process, _)| process));
+        if processes.any(|process| process.node == *node) {
+            return Err(error!(Unavailable, "no other node has taken over from {node} yet"));
+        }
+        Ok(())
+    }
+
+    /// Returns the records to append. `state` must include those of earlier ticks.
+    pub fn tick(&mut self, state: &ControlState) -> Vec<Record> {
+        self.tick_count += 1;
+        let mut records = self.fence_silent_sessions(state);
+        records.extend(self.assign_shards(&state.layout));
+        records.extend(self.activate_singleton(state, SingletonRole::Transcoder, Role::Transcoder));
+        records.extend(self.activate_singleton(state, SingletonRole::Metadata, Role::Metadata));
+        records
+    }
+
+    fn fence_silent_sessions(&mut self, state: &ControlState) -> Vec<Record> {
+        self.session_heard_ticks.retain(|session, _| state.sessions.contains_key(session));
+        let mut records = Vec::new();
+        for (&session, details) in &state.sessions {
+            let heard_tick = *self.session_heard_ticks.entry(session).or_insert(self.tick_count + DISCOVERY_TICKS);
+            if self.tick_count.saturating_sub(heard_tick) * TICK_MS > self.options.session_timeout_ms {
+                tracing::info!(%session, client = details.client_name, "fencing a silent session");
+                records.push(Record::FenceSession(session));
+            }
+        }
+        records
+    }
+
+    fn activate_singleton(&self, state: &ControlState, singleton: SingletonRole, role: Role) -> Option<Record> {
+        let current = state.layout.singletons.get(&singleton).map(|(process, _)| process);
+        if current.is_some_and(|process| self.can_keep_duty(process)) {
+            return None;
+        }
+        let candidates = self.iter_live_nodes(role).filter(|record| !self.is_draining(record));
+        let process = candidates.min_by_key(|record| record.heartbeat.problem.is_some())?.heartbeat.process.clone();
+        tracing::info!(?singleton, node = %process.node, "activating");
+        Some(Record::Activate { role: singleton, process })
+    }
+
+    pub fn list_page_server_disks(&self) -> Vec<DiskUsage> {
+        let describe = |NodeRecord { heartbeat, .. }: &NodeRecord| DiskUsage {
+            node: heartbeat.process.node.clone(),
+            untiered_bytes: heartbeat.untiered_bytes,
+            limit_bytes: heartbeat.disk_budget_bytes / 100 * PAGE_SERVER_LIMIT_PERCENT,
+        };
+        let disks = self.iter_live_nodes(Role::Pageserver).map(describe);
+        disks.filter(|disk| disk.limit_bytes > 0).collect()
+    }
+
+    /// Returns the likeliest reason why data is not being tiered.
+    pub fn describe_tiering_delay(&self, state: &ControlState) -> String {
+        for (role, role_name) in [(Role::Transcoder, "transcoder"), (Role::Metadata, "metadata service")] {
+            if self.iter_live_nodes(role).next().is_none() {
+                return format!("no {role_name} is running");
+            }
+        }
+        let roles = [Role::Transcoder, Role::Metadata, Role::Pageserver];
+        for NodeRecord { heartbeat, .. } in roles.into_iter().flat_map(|role| self.iter_live_nodes(role)) {
+            if let Some(problem) = &heartbeat.problem {
+                return format!("{} reports: {problem}", heartbeat.process.node);
+            }
+        }
+        if state.get_restart_lsn() <= state.watermark.lsn && !state.open_intents.is_empty() {
+            return "a large transaction is still being written".to_owned();
+        }
+        "the transcoder is slower than the writes".to_owned()
+    }
+
+    fn iter_live_nodes(&self, role: Role) -> impl Iterator<Item = &NodeRecord> {
+        let live_nodes = self.nodes.iter().filter(|(name, _)| self.is_alive(name));
+        live_nodes.map(|(_, record)| record).filter(move |record| record.heartbeat.role == role)
+    }
+
+    /// Returns the record of the node only if `process` is its latest run.
+    fn get_record(&self, process: &ProcessId) -> Option<&NodeRecord> {
+        self.nodes.get(&process.node).filter(|record| record.heartbeat.process == *process)
+    }
+
+    fn get_silent_ticks(&self, node: &NodeName) -> u64 {
+        self.tick_count.saturating_sub(self.nodes.get(node).map_or(DISCOVERY_TICKS, |record| record.heard_tick))
+    }
+
+    /// A node that a new leader has not heard from yet is presumed alive.
+    fn is_alive(&self, node: &NodeName) -> bool {
+        self.get_silent_ticks(node) <= NODE_TIMEOUT_TICKS
+            && self.nodes.get(node).is_none_or(|record| !record.is_refusing_connections)
+    }
+
+    fn is_draining(&self, record: &NodeRecord) -> bool {
+        self.tick_count < record.drain_end_tick
+    }
+
+    fn can_keep_duty(&self, process: &ProcessId) -> bool {
+        let is_current = |record: &NodeRecord| record.heartbeat.process == *process && !self.is_draining(record);
+        self.is_alive(&process.node) && self.nodes.get(&process.node).is_none_or(is_current)
+    }
+}

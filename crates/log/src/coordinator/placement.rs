@@ -1,0 +1,37 @@
+//! The ideal placement of shards on a set of page servers.
+
+use waterline_types::{NodeName, SHARD_COUNT, ShardId};
+
+const REPLICA_COUNT: usize = 2;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PageServerSite {
+    pub name: NodeName,
+    pub zone: String,
+}
+
+/// Returns the replicas of each shard, the preferred lock owner first.
+///
+/// This is rendezvous hashing with bounded load: it depends only on the set of servers, so every leader computes the
+/// same result, and adding or removing a server moves few other shards. A second zone outranks an even load.
+pub(super) fn place_shards(servers: &[PageServerSite]) -> Vec<Vec<NodeName>> {
+    let mut placements: Vec<Vec<usize>> = vec![Vec::new(); SHARD_COUNT];
+    let mut loads = vec![0; servers.len()];
+    for rank in 1..=REPLICA_COUNT.min(servers.len()) {
+        let max_load = (SHARD_COUNT * rank).div_ceil(servers.len());
+        for (shard, chosen) in ShardId::iter_all().zip(&mut placements) {
+            let rank_server = |&index: &usize| {
+                let shares_zone = chosen.iter().any(|&other| servers[other].zone == servers[index].zone);
+                let excess_load = (loads[index] + 1usize).saturating_sub(max_load);
+                let score = xxhash_rust::xxh3::xxh3_64_with_seed(servers[index].name.as_bytes(), shard.0.into());
+                (shares_zone, excess_load, score)
+            };
+            let candidates = (0..servers.len()).filter(|index| !chosen.contains(index));
+            let best = candidates.min_by_key(rank_server).expect("there are at least `rank` servers");
+            loads[best] += 1;
+            chosen.push(best);
+        }
+    }
+    let to_names = |chosen: Vec<usize>| chosen.into_iter().map(|index| servers[index].name.clone()).collect();
+    placements.into_iter().map(to_names).collect()
+}

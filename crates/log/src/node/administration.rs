@@ -1,0 +1,123 @@
+//! Status, operators' requests, and what the process observes about its surroundings.
+
+use waterline_protocol::log::{ChangeMembership, LogStatus};
+use waterline_types::{NodeName, Result, error};
+
+use super::{CoordinatorOptions, LogNode};
+
+impl<S, R> LogNode<S, R> {
+    pub fn get_status(&self) -> LogStatus {
+        LogStatus {
+            term: self.consensus.get_term(),
+            leader: self.consensus.get_leader().cloned(),
+            is_confirmed: self.consensus.is_confirmed(),
+            members: self.consensus.get_membership().keys().cloned().collect(),
+            committed_lsn: self.state.lsn,
+            truncated_lsn: self.retention.truncated_lsn,
+        }
+    }
+
+    pub fn get_log_bytes(&self) -> u64 {
+        self.retention.get_log_bytes()
+    }
+
+    /// Returns what keeps this node, or the log that it leads, from working normally.
+    pub fn describe_problem(&self) -> Option<String> {
+        let name = self.consensus.get_name();
+        if !self.consensus.get_membership().contains_key(name) {
+            return Some(format!("{name} is not a member of the log; add it with `waterline log add`, or stop it"));
+        }
+        if let Some(leadership) = &self.leadership {
+            return leadership.sequencer.admission.describe_problem();
+        }
+        match self.consensus.get_leader() {
+            Some(_) if self.consensus.is_confirmed() => None,
+            Some(leader) => Some(format!("catching up with the leader {leader}")),
+            None => Some(self.describe_missing_leader()),
+        }
+    }
+
+    fn describe_missing_leader(&self) -> String {
+        let members = self.consensus.list_members();
+        let unreachable_names: Vec<&str> =
+            members.iter().filter(|member| !member.is_reachable).map(|member| &*member.name).collect();
+        let reachable_count = members.len() - unreachable_names.len();
+        let confirmed_count = members.iter().filter(|member| member.is_reachable && member.is_confirmed).count();
+        let (majority, unreachable_list) = (raft::majority(members.len()), unreachable_names.join(", "));
+        if unreachable_names.is_empty() || confirmed_count >= majority {
+            "electing a leader".to_owned()
+        } else if reachable_count < majority {
+            format!("writes wait: a majority of log nodes is unreachable; start or reconnect {unreachable_list}")
+        } else {
+            format!(
+                "writes wait: only {confirmed_count} of the reachable log nodes have caught up since they started, so \
+                 they cannot prove that their disks are current; start {unreachable_list} (an empty disk will do), or \
+                 run `waterline log accept-data-loss-risk`"
+            )
+        }
+    }
+
+    /// Succeeds once the current process of `node` has no duty that another could take.
+    pub fn hand_over(&mut self, node: &NodeName) -> Result<()> {
+        self.get_leadership()?;
+        if node == self.consensus.get_name() {
+            self.consensus.transfer_leadership()?;
+            return Err(error!(Unavailable, "{node} is handing over its leadership"));
+        }
+        if self.consensus.get_membership().contains_key(node) {
+            return self.consensus.check_majority_without(node);
+        }
+        let coordinator = &mut self.leadership.as_mut().expect("checked above").coordinator;
+        coordinator.drain_node(node, &self.state)
+    }
+
+    /// Succeeds once the change is committed.
+    pub fn change_membership(&mut self, change: &ChangeMembership) -> Result<()> {
+        self.get_leadership()?;
+        let membership = self.consensus.get_membership();
+        match change {
+            ChangeMembership::Add(node) if !membership.contains_key(node) => self.consensus.propose_addition(node)?,
+            ChangeMembership::Remove(node) if membership.contains_key(node) => self.consensus.propose_removal(node)?,
+            _ => return Ok(()),
+        }
+        Err(error!(Unavailable, "the membership change is not committed yet"))
+    }
+
+    pub fn accept_data_loss_risk(&mut self) -> Result<()> {
+        if let Some(leader) = self.consensus.get_leader() {
+            return Err(error!(InvalidInput, "no override is needed: {leader} is the leader"));
+        }
+        tracing::warn!("the operator has accepted the risk that this node's disk lacks acknowledged commits");
+        self.consensus.accept_data_loss_risk();
+        Ok(())
+    }
+
+    /// Reports that connections to `node` are refused, which saves waiting for a timeout.
+    pub fn report_dead_node(&mut self, node: &NodeName) {
+        if self.consensus.get_membership().contains_key(node) {
+            self.consensus.report_dead_peer(node);
+        } else if let Some(leadership) = &mut self.leadership {
+            leadership.coordinator.report_dead_node(node);
+        }
+    }
+
+    /// Returns the nodes that have just missed a heartbeat, and whose death would call for a failover.
+    pub fn list_suspected_nodes(&self) -> Vec<NodeName> {
+        match &self.leadership {
+            Some(leadership) => leadership.coordinator.list_suspected_page_servers(),
+            None => self.consensus.get_suspected_leader().cloned().into_iter().collect(),
+        }
+    }
+
+    /// Reports whether the file system lacks the space for another segment.
+    pub fn set_disk_full(&mut self, is_disk_full: bool) {
+        self.consensus.set_disk_full(is_disk_full);
+    }
+
+    pub fn set_coordinator_options(&mut self, options: CoordinatorOptions) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.coordinator.options = options.clone();
+        }
+        self.coordinator_options = options;
+    }
+}

@@ -1,0 +1,291 @@
+//! One log node as a state machine: consensus, the control state, and the leader's duties.
+//!
+//! The caller delivers requests, peer messages, ticks and completed disk writes, then calls [`LogNode::take_output`].
+//! A request comes with a token of the caller's type, which returns with the reply.
+
+mod administration;
+mod admission;
+mod budget;
+mod read_index;
+mod retention;
+mod sequencer;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use waterline_protocol::log::{NodeHeartbeat, ReadPosition, Receipt};
+use waterline_types::{ControlState, Error, Lsn, NodeName, Record, Result, SessionId, error};
+
+pub(crate) use self::admission::DiskUsage;
+pub use self::budget::DiskBudget;
+use self::read_index::ReadIndex;
+use self::retention::Retention;
+use self::sequencer::Sequencer;
+pub(crate) use self::sequencer::estimate_memory_size;
+use crate::consensus::{Committed, Consensus, ConsensusOptions, DiskWrite, EntrySource, Envelope, RecoveredLog};
+use crate::coordinator::Coordinator;
+pub use crate::coordinator::{CoordinatorOptions, PageServerSite};
+use crate::entry::{Checkpoint, Entry, Payload, append_encoded};
+
+/// Bounds the time for which replay keeps a node from its messages.
+const MAX_APPLY_BYTES: usize = 1 << 20;
+
+pub struct NodeOptions {
+    pub consensus: ConsensusOptions,
+    /// The smallest budget of any log node.
+    pub disk_budget: DiskBudget,
+    pub coordinator: CoordinatorOptions,
+}
+
+/// The records of one committed entry.
+#[derive(Debug)]
+pub struct CommittedBatch {
+    pub entry_index: u64,
+    pub first_lsn: Lsn,
+    pub records: Vec<Record>,
+    /// The entry's payload, which encodes `records`.
+    pub payload: Bytes,
+}
+
+#[derive(Debug)]
+pub enum FeedEvent {
+    Append(CommittedBatch),
+    /// The log now starts after this entry and position.
+    Truncate {
+        entry_index: u64,
+        lsn: Lsn,
+    },
+}
+
+pub struct NodeOutput<S, R> {
+    pub messages: Vec<(NodeName, Envelope)>,
+    pub writes: Vec<DiskWrite>,
+    pub feed_events: Vec<FeedEvent>,
+    pub receipts: Vec<(S, Result<Receipt>)>,
+    /// Read requests that [`LogNode::get_state`] may now answer.
+    pub confirmed_reads: Vec<R>,
+    pub failed_reads: Vec<(R, Error)>,
+}
+
+impl<S, R> Default for NodeOutput<S, R> {
+    fn default() -> Self {
+        Self {
+            messages: Vec::new(),
+            writes: Vec::new(),
+            feed_events: Vec::new(),
+            receipts: Vec::new(),
+            confirmed_reads: Vec::new(),
+            failed_reads: Vec::new(),
+        }
+    }
+}
+
+/// What a node keeps for one term as the leader.
+struct Leadership<S, R> {
+    term: u64,
+    sequencer: Sequencer<S>,
+    reads: ReadIndex<R>,
+    coordinator: Coordinator,
+}
+
+/// `S` is the token of a submission and `R` that of a read.
+pub struct LogNode<S, R> {
+    consensus: Consensus,
+    /// As of the last applied entry.
+    state: ControlState,
+    leadership: Option<Leadership<S, R>>,
+    retention: Retention,
+    disk_budget: DiskBudget,
+    coordinator_options: CoordinatorOptions,
+    output: NodeOutput<S, R>,
+}
+
+impl<S, R> LogNode<S, R> {
+    pub fn new(options: NodeOptions, recovered: RecoveredLog, source: Arc<dyn EntrySource>) -> Self {
+        Self {
+            consensus: Consensus::new(options.consensus, recovered, source),
+            state: ControlState::default(),
+            leadership: None,
+            retention: Retention::new(options.disk_budget, Lsn::ZERO),
+            disk_budget: options.disk_budget,
+            coordinator_options: options.coordinator,
+            output: NodeOutput::default(),
+        }
+    }
+
+    pub fn get_state(&self) -> &ControlState {
+        &self.state
+    }
+
+    pub fn get_consensus(&self) -> &Consensus {
+        &self.consensus
+    }
+
+    pub fn receive(&mut self, envelope: Envelope) -> Result<()> {
+        self.consensus.receive(envelope)
+    }
+
+    /// Reports that the oldest `write_count` unconfirmed writes are durable.
+    pub fn confirm_writes(&mut self, write_count: usize) {
+        self.consensus.confirm_writes(write_count);
+    }
+
+    /// `reader_lsn` is the position of the slowest recent reader of this node's feed.
+    pub fn tick(&mut self, reader_lsn: Lsn) {
+        self.consensus.tick();
+        if let Some(checkpoint) = self.retention.advance_base(self.state.watermark.restart_lsn, reader_lsn)
+            && self.consensus.truncate_log(&checkpoint)
+        {
+            let (entry_index, lsn) = (checkpoint.index, self.retention.truncated_lsn);
+            self.output.feed_events.push(FeedEvent::Truncate { entry_index, lsn });
+        }
+        self.update_leadership();
+        self.update_admission();
+        let Some(Leadership { sequencer, coordinator, .. }) = &mut self.leadership else { return };
+        sequencer.tick();
+        for record in coordinator.tick(&sequencer.state) {
+            sequencer.append(record).expect("the coordinator makes no abort records");
+        }
+    }
+
+    pub fn submit(&mut self, token: S, record: Record) {
+        let sequencer = self.get_leadership().map(|leadership| &mut leadership.sequencer);
+        match sequencer.and_then(|sequencer| sequencer.check_capacity(&record).map(|()| sequencer)) {
+            Ok(sequencer) => sequencer.submit(token, record),
+            Err(error) => self.output.receipts.push((token, Err(error))),
+        }
+        if let Some(leadership) = self.leadership.as_mut().filter(|leadership| leadership.sequencer.is_batch_full()) {
+            leadership.sequencer.propose_batch(&mut self.consensus);
+        }
+    }
+
+    pub fn request_read(&mut self, token: R) {
+        match self.get_leadership() {
+            Ok(leadership) => leadership.reads.add_request(token),
+            Err(error) => self.output.failed_reads.push((token, error)),
+        }
+    }
+
+    pub fn renew_session(&mut self, session: SessionId) -> Result<ReadPosition> {
+        self.get_leadership()?.coordinator.renew_session(session);
+        if session.0 > self.state.lsn.0 {
+            return Err(error!(WrongNode, "{} has not seen session {session} open", self.consensus.get_name()));
+        }
+        if !self.state.sessions.contains_key(&session) {
+            return Err(error!(SessionFenced, "session {session} is fenced"));
+        }
+        Ok((&self.state).into())
+    }
+
+    pub fn record_heartbeat(&mut self, heartbeat: NodeHeartbeat) -> Result<ReadPosition> {
+        self.get_leadership()?.coordinator.record_heartbeat(heartbeat);
+        Ok((&self.state).into())
+    }
+
+    /// Whether [`Self::take_output`] has more to apply without further input.
+    pub fn has_backlog(&self) -> bool {
+        self.consensus.has_committed_entries()
+    }
+
+    /// Applies what is committed and proposes what is waiting. After an error the node must restart.
+    pub fn take_output(&mut self) -> Result<NodeOutput<S, R>> {
+        self.update_leadership();
+        self.apply_committed()?;
+        self.update_leadership();
+        if let Some(leadership) = &mut self.leadership {
+            leadership.sequencer.propose_batch(&mut self.consensus);
+            // Followers may already serve what is committed, so a read position must cover all of it.
+            if !self.consensus.has_committed_entries() {
+                leadership.reads.advance(&mut self.consensus, &mut self.output.confirmed_reads);
+            }
+        }
+        let consensus_output = self.consensus.take_output()?;
+        (self.output.messages, self.output.writes) = (consensus_output.messages, consensus_output.writes);
+        Ok(std::mem::take(&mut self.output))
+    }
+
+    fn get_leadership(&mut self) -> Result<&mut Leadership<S, R>> {
+        let consensus = &self.consensus;
+        self.leadership.as_mut().ok_or_else(|| match consensus.get_leader() {
+            Some(leader) => error!(WrongNode, "{} refers to the leader {leader}", consensus.get_name()),
+            None => error!(WrongNode, "{} knows no leader", consensus.get_name()),
+        })
+    }
+
+    fn update_leadership(&mut self) {
+        let term = self.consensus.get_term();
+        if let Some(ended) = self.leadership.take_if(|current| current.term != term || !self.consensus.is_leader()) {
+            tracing::info!(term = ended.term, "lost the leadership");
+            let error = error!(Unavailable, "{} lost the leadership", self.consensus.get_name());
+            self.output.receipts.extend(ended.sequencer.fail_submissions(&error));
+            self.output.failed_reads.extend(ended.reads.into_requests().map(|token| (token, error.clone())));
+        }
+        if self.leadership.is_none() && self.consensus.is_established_leader() {
+            tracing::info!(term, lsn = %self.state.lsn, "became the leader");
+            let sequencer = Sequencer::new(self.state.clone());
+            let coordinator = Coordinator::new(self.coordinator_options.clone());
+            self.leadership = Some(Leadership { term, sequencer, reads: ReadIndex::new(), coordinator });
+            self.update_admission();
+        }
+    }
+
+    fn update_admission(&mut self) {
+        let Some(Leadership { sequencer, coordinator, .. }) = &mut self.leadership else { return };
+        let mut disks = coordinator.list_page_server_disks();
+        disks.push(DiskUsage {
+            node: self.consensus.get_name().clone(),
+            untiered_bytes: self.retention.get_log_bytes() + sequencer.get_uncommitted_bytes() as u64,
+            limit_bytes: self.disk_budget.get_max_log_bytes(),
+        });
+        sequencer.admission.update(&disks, || coordinator.describe_tiering_delay(&sequencer.state));
+        if let Some(node) = self.consensus.find_blocking_full_disk() {
+            sequencer.admission.refuse_all(error!(DiskFull, "the file system of {node} has no space for the log"));
+        }
+    }
+
+    fn apply_committed(&mut self) -> Result<()> {
+        match self.consensus.take_committed(MAX_APPLY_BYTES)? {
+            None => {}
+            Some(Committed::Checkpoint(Checkpoint { index, state, .. })) => {
+                self.state = postcard::from_bytes(&state)?;
+                self.retention = Retention::new(self.disk_budget, self.state.lsn);
+                self.output.feed_events.push(FeedEvent::Truncate { entry_index: index, lsn: self.state.lsn });
+            }
+            Some(Committed::Entries(entries)) => {
+                entries.into_iter().try_for_each(|entry| self.apply_entry(entry))?;
+                if self.retention.needs_candidate() {
+                    let checkpoint = self.consensus.build_checkpoint(append_encoded(&self.state, Vec::new()).into());
+                    self.retention.add_candidate(checkpoint, self.state.lsn);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_entry(&mut self, entry: Entry) -> Result<()> {
+        self.retention.add_entry(crate::storage::get_frame_size(&entry));
+        let first_lsn = self.state.lsn.next();
+        let sequencer = self.leadership.as_mut().map(|leadership| &mut leadership.sequencer);
+        let records = match sequencer.and_then(|sequencer| sequencer.take_committed_batch(entry.index)) {
+            Some(batch) => {
+                self.output.receipts.extend(batch.receipts);
+                batch.records
+            }
+            None => match Payload::decode(&entry.payload)? {
+                Payload::Records { first_lsn: logged_lsn, records } if logged_lsn == first_lsn => records,
+                Payload::Records { first_lsn: logged_lsn, .. } => {
+                    return Err(error!(Internal, "entry {} starts at LSN {logged_lsn}, not {first_lsn}", entry.index));
+                }
+                Payload::Empty | Payload::Membership(_) => Vec::new(),
+            },
+        };
+        for record in &records {
+            self.state.apply(self.state.lsn.next(), record);
+        }
+        if !records.is_empty() {
+            let batch = CommittedBatch { entry_index: entry.index, first_lsn, records, payload: entry.payload };
+            self.output.feed_events.push(FeedEvent::Append(batch));
+        }
+        Ok(())
+    }
+}

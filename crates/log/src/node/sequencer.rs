@@ -1,0 +1,184 @@
+//! The leader's half of the log: validates records, gives them LSNs and groups them into entries.
+//!
+//! It validates against a speculative state that includes its uncommitted records. That is sound because a record
+//! commits only if everything before it does. Every reply waits for its batch to commit, even one that appends
+//! nothing, so no client learns anything that a deposed leader derived.
+
+use std::collections::VecDeque;
+
+use waterline_protocol::log::Receipt;
+use waterline_types::control::Verdict;
+use waterline_types::{ControlState, Error, Lsn, Record, Result, error};
+
+use super::admission::{Admission, Decision, is_metered};
+use crate::consensus::{Consensus, TICK_MS};
+use crate::entry::BatchEncoder;
+
+/// Records that arrive while this many entries are uncommitted wait and share the next one.
+const MAX_PIPELINED_ENTRIES: usize = 2;
+/// A batch of this size is proposed without waiting.
+const MAX_BATCH_BYTES: usize = 512 << 10;
+/// Submissions fail while this many bytes are uncommitted, or this many are delayed.
+const MAX_BUFFERED_BYTES: usize = 64 << 20;
+/// A write that backpressure has delayed for this long is refused.
+const MAX_DELAY_TICKS: u64 = 5000 / TICK_MS;
+
+pub(super) struct Batch<S> {
+    pub records: Vec<Record>,
+    pub receipts: Vec<(S, Result<Receipt>)>,
+    byte_count: usize,
+}
+
+impl<S> Default for Batch<S> {
+    fn default() -> Self {
+        Self { records: Vec::new(), receipts: Vec::new(), byte_count: 0 }
+    }
+}
+
+struct DelayedWrite<S> {
+    token: S,
+    record: Record,
+    deadline_tick: u64,
+}
+
+pub(super) struct Sequencer<S> {
+    /// Includes the records that are not committed yet.
+    pub state: ControlState,
+    pub admission: Admission,
+    encoder: BatchEncoder,
+    open_batch: Batch<S>,
+    /// With their entry indexes.
+    proposed_batches: VecDeque<(u64, Batch<S>)>,
+    uncommitted_bytes: usize,
+    delayed_writes: VecDeque<DelayedWrite<S>>,
+    delayed_bytes: usize,
+    tick_count: u64,
+}
+
+impl<S> Sequencer<S> {
+    pub fn new(state: ControlState) -> Self {
+        Self {
+            state,
+            admission: Admission::default(),
+            encoder: BatchEncoder::default(),
+            open_batch: Batch::default(),
+            proposed_batches: VecDeque::new(),
+            uncommitted_bytes: 0,
+            delayed_writes: VecDeque::new(),
+            delayed_bytes: 0,
+            tick_count: 0,
+        }
+    }
+
+    pub fn get_uncommitted_bytes(&self) -> usize {
+        self.uncommitted_bytes
+    }
+
+    pub fn check_capacity(&self, record: &Record) -> Result<()> {
+        if is_metered(record) && self.uncommitted_bytes.max(self.delayed_bytes) >= MAX_BUFFERED_BYTES {
+            return Err(error!(Unavailable, "the log leader has {MAX_BUFFERED_BYTES} bytes of writes waiting"));
+        }
+        Ok(())
+    }
+
+    pub fn submit(&mut self, token: S, record: Record) {
+        let verdict = self.state.validate(&record);
+        if verdict != Verdict::Append || !is_metered(&record) {
+            return self.execute_verdict(token, record, verdict);
+        }
+        match self.admission.decide() {
+            Decision::Admit if self.delayed_writes.is_empty() => self.execute_verdict(token, record, verdict),
+            Decision::Refuse => self.refuse_write(token, record),
+            Decision::Admit | Decision::Delay => {
+                self.delayed_bytes += estimate_memory_size(&record);
+                let deadline_tick = self.tick_count + MAX_DELAY_TICKS;
+                self.delayed_writes.push_back(DelayedWrite { token, record, deadline_tick });
+            }
+        }
+    }
+
+    /// Admits or refuses the delayed writes that need wait no longer.
+    pub fn tick(&mut self) {
+        self.tick_count += 1;
+        loop {
+            let decision = self.admission.decide();
+            let is_due =
+                |write: &mut DelayedWrite<S>| decision != Decision::Delay || write.deadline_tick <= self.tick_count;
+            let Some(DelayedWrite { token, record, .. }) = self.delayed_writes.pop_front_if(is_due) else { return };
+            self.delayed_bytes -= estimate_memory_size(&record);
+            match self.state.validate(&record) {
+                Verdict::Append if decision != Decision::Admit && self.admission.refusal.is_some() => {
+                    self.refuse_write(token, record);
+                }
+                verdict => self.execute_verdict(token, record, verdict),
+            }
+        }
+    }
+
+    fn refuse_write(&mut self, token: S, record: Record) {
+        let transaction = match &record {
+            Record::Commit(commit) => commit.transaction,
+            Record::Intent(intent) => intent.transaction,
+            _ => unreachable!("only commits and intents are metered"),
+        };
+        let refusal = self.admission.refusal.clone().expect("writes are refused only with a cause");
+        metrics::counter!("waterline_log_refused_writes_total").increment(1);
+        self.execute_verdict(token, record, Verdict::Abort(transaction, refusal));
+    }
+
+    fn execute_verdict(&mut self, token: S, record: Record, verdict: Verdict) {
+        let result = match verdict {
+            Verdict::Append => self.append(record),
+            Verdict::Abort(transaction, reason) => self.append(Record::Abort { transaction, reason }),
+            Verdict::Reply(result) => result.map(|lsn| Receipt { lsn, sequence_range: None }),
+        };
+        self.open_batch.receipts.push((token, result));
+    }
+
+    /// Appends a valid record, and returns the reply that is due once it commits.
+    pub fn append(&mut self, record: Record) -> Result<Receipt> {
+        let lsn = self.state.lsn.next();
+        let receipt = Receipt { lsn, sequence_range: self.state.apply(lsn, &record) };
+        let byte_count = self.encoder.push(&record);
+        self.admission.charge(byte_count);
+        self.uncommitted_bytes += byte_count;
+        self.open_batch.byte_count += byte_count;
+        let result = if let Record::Abort { reason, .. } = &record { Err(reason.clone()) } else { Ok(receipt) };
+        self.open_batch.records.push(record);
+        result
+    }
+
+    pub fn is_batch_full(&self) -> bool {
+        self.open_batch.byte_count >= MAX_BATCH_BYTES
+    }
+
+    /// Proposes the open batch unless it should grow further.
+    pub fn propose_batch(&mut self, consensus: &mut Consensus) {
+        let is_empty = self.open_batch.records.is_empty() && self.open_batch.receipts.is_empty();
+        let is_due = self.proposed_batches.len() < MAX_PIPELINED_ENTRIES || self.is_batch_full();
+        if !is_empty && is_due && consensus.can_propose() {
+            let batch = std::mem::take(&mut self.open_batch);
+            let first_lsn = Lsn(self.state.lsn.0 + 1 - batch.records.len() as u64);
+            self.proposed_batches.push_back((consensus.propose(self.encoder.finish(first_lsn)), batch));
+        }
+    }
+
+    /// Returns the batch in the committed entry `index`, if this sequencer proposed it.
+    pub fn take_committed_batch(&mut self, index: u64) -> Option<Batch<S>> {
+        let (_, batch) = self.proposed_batches.pop_front_if(|(batch_index, _)| *batch_index == index)?;
+        self.uncommitted_bytes -= batch.byte_count;
+        Some(batch)
+    }
+
+    /// Ends the leadership: every waiting submission gets `error`.
+    pub fn fail_submissions(self, error: &Error) -> impl Iterator<Item = (S, Result<Receipt>)> {
+        let batches = self.proposed_batches.into_iter().map(|(_, batch)| batch).chain([self.open_batch]);
+        let batched_tokens = batches.flat_map(|batch| batch.receipts).map(|(token, _)| token);
+        let tokens = batched_tokens.chain(self.delayed_writes.into_iter().map(|write| write.token));
+        tokens.map(|token| (token, Err(error.clone())))
+    }
+}
+
+pub(crate) fn estimate_memory_size(record: &Record) -> usize {
+    size_of::<Record>() + record.get_writes().map_or(0, |writes| writes.as_bytes().len())
+}

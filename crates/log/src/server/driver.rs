@@ -1,0 +1,180 @@
+//! The task that owns the state machine: it feeds it events and carries out its output.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::MissedTickBehavior;
+use waterline_protocol::NodeContext;
+use waterline_protocol::changed_keys::RecentChanges;
+use waterline_protocol::log::{LogRequest, PositionWithChanges, ReadPosition, Receipt};
+use waterline_protocol::transport::Responder;
+use waterline_types::control::Layout;
+use waterline_types::{ControlState, Lsn, Result};
+
+use super::Event;
+use super::feed::Feed;
+use super::peers::Peers;
+use crate::consensus::{DiskWrite, TICK_MS};
+use crate::node::{CommittedBatch, FeedEvent, LogNode};
+use crate::storage::SparePool;
+
+const MAX_EVENTS_PER_STEP: usize = 4096;
+/// A reader holds back truncation for between one and two of these periods after its last request.
+const READER_PERIOD_TICKS: u64 = 3000 / TICK_MS;
+
+/// A request that is answered from the state once the leadership is confirmed.
+pub(super) enum Read {
+    Position(Responder<ReadPosition>),
+    PositionWithChanges(Lsn, Responder<PositionWithChanges>),
+    Layout(Responder<Layout>),
+    ControlState(Responder<ControlState>),
+}
+
+impl Read {
+    fn reply(self, state: Result<&ControlState>, changes: &RecentChanges) {
+        match self {
+            Self::PositionWithChanges(after, responder) => {
+                responder.send(state.map(|state| (state.into(), changes.get_changes(after, state.lsn))));
+            }
+            Self::Position(responder) => responder.send(state.map(ReadPosition::from)),
+            Self::Layout(responder) => responder.send(state.map(|state| state.layout.clone())),
+            Self::ControlState(responder) => responder.send(state.cloned()),
+        }
+    }
+}
+
+pub(super) struct Driver {
+    pub context: NodeContext,
+    pub node: LogNode<Responder<Receipt>, Read>,
+    pub feed: Arc<Feed>,
+    pub peers: Peers,
+    pub disk: mpsc::Sender<Vec<DiskWrite>>,
+    pub spares: Arc<SparePool>,
+    /// The lowest position that was fetched in the previous and in the current period.
+    pub reader_lsns: [Lsn; 2],
+    /// Filled only while this node leads.
+    pub recent_changes: RecentChanges,
+    pub tick_count: u64,
+}
+
+impl Driver {
+    /// Returns only on an error.
+    pub async fn run(&mut self, mut receiver: UnboundedReceiver<Event>) -> Result<()> {
+        let mut timer = tokio::time::interval(Duration::from_millis(TICK_MS));
+        // Time in which this process did not run is not counted against the others.
+        timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut events = Vec::new();
+        loop {
+            self.process_output()?;
+            tokio::select! {
+                biased;
+                _ = timer.tick() => self.tick()?,
+                _ = receiver.recv_many(&mut events, MAX_EVENTS_PER_STEP) => {}
+                () = tokio::task::yield_now(), if self.node.has_backlog() => {}
+            }
+            events.drain(..).try_for_each(|event| self.handle_event(event))?;
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) -> Result<()> {
+        match event {
+            Event::Request(request) => self.handle_request(request)?,
+            Event::WritesSynced(write_count) => self.node.confirm_writes(write_count?),
+            Event::DeadNode(name) => self.node.report_dead_node(&name),
+        }
+        Ok(())
+    }
+
+    fn handle_request(&mut self, request: LogRequest) -> Result<()> {
+        let node = &mut self.node;
+        match request {
+            LogRequest::Submit(submit, responder) => node.submit(responder, submit.0),
+            LogRequest::Replicate(message, _) => match postcard::from_bytes(&message.0) {
+                Ok(envelope) => node.receive(envelope)?,
+                Err(error) => tracing::warn!(%error, "dropped a malformed consensus message"),
+            },
+            LogRequest::GetReadPosition(_, responder) => node.request_read(Read::Position(responder)),
+            LogRequest::GetReadPositionWithChanges(request, responder) => {
+                node.request_read(Read::PositionWithChanges(request.after, responder));
+            }
+            LogRequest::GetLayout(_, responder) => node.request_read(Read::Layout(responder)),
+            LogRequest::GetControlState(_, responder) => node.request_read(Read::ControlState(responder)),
+            LogRequest::SessionHeartbeat(heartbeat, responder) => responder.send(node.renew_session(heartbeat.0)),
+            LogRequest::NodeHeartbeat(heartbeat, responder) => responder.send(node.record_heartbeat(heartbeat)),
+            LogRequest::GetLogStatus(_, responder) => responder.send(Ok(node.get_status())),
+            LogRequest::HandOver(request, responder) => responder.send(node.hand_over(&request.0)),
+            LogRequest::ChangeMembership(change, responder) => responder.send(node.change_membership(&change)),
+            LogRequest::AcceptDataLossRisk(_, responder) => responder.send(node.accept_data_loss_risk()),
+            LogRequest::Fetch(..) => unreachable!("the listener passes fetches to the feed"),
+        }
+        Ok(())
+    }
+
+    fn process_output(&mut self) -> Result<()> {
+        let output = self.node.take_output()?;
+        if !output.writes.is_empty() {
+            // If the writer has failed, its error is already in the event queue.
+            let _ = self.disk.send(output.writes);
+        }
+        for (to, envelope) in &output.messages {
+            self.peers.send(to, envelope);
+        }
+        for (responder, result) in output.receipts {
+            responder.send(result);
+        }
+        for event in &output.feed_events {
+            if let FeedEvent::Append(batch) = event {
+                self.observe_batch(batch);
+            }
+        }
+        self.feed.publish(output.feed_events);
+        let (state, changes) = (self.node.get_state(), &self.recent_changes);
+        output.confirmed_reads.into_iter().for_each(|read| read.reply(Ok(state), changes));
+        output.failed_reads.into_iter().for_each(|(read, error)| read.reply(Err(error), changes));
+        Ok(())
+    }
+
+    fn observe_batch(&mut self, batch: &CommittedBatch) {
+        if self.node.get_consensus().is_leader() {
+            for (lsn, record) in (batch.first_lsn.0..).zip(&batch.records) {
+                self.recent_changes.push_record(Lsn(lsn), record);
+            }
+        }
+        metrics::counter!("waterline_log_entries_total").increment(1);
+        metrics::counter!("waterline_log_records_total").increment(batch.records.len() as u64);
+        metrics::counter!("waterline_log_payload_bytes_total").increment(batch.payload.len() as u64);
+    }
+
+    fn tick(&mut self) -> Result<()> {
+        self.feed.check_disk()?;
+        self.tick_count += 1;
+        if self.tick_count.is_multiple_of(READER_PERIOD_TICKS) {
+            self.reader_lsns = [self.reader_lsns[1], Lsn::MAX];
+        }
+        self.reader_lsns[1] = self.reader_lsns[1].min(self.feed.take_reader_lsn());
+        let allocation_error = self.spares.get_allocation_error();
+        self.node.set_disk_full(allocation_error.is_some());
+        self.node.tick(self.reader_lsns[0].min(self.reader_lsns[1]));
+        for name in self.node.list_suspected_nodes() {
+            self.peers.probe_node(name);
+        }
+        self.publish_status(allocation_error);
+        Ok(())
+    }
+
+    fn publish_status(&self, allocation_error: Option<String>) {
+        let consensus = self.node.get_consensus();
+        let has_leader = consensus.get_leader().is_some();
+        self.feed.set_availability(consensus.is_confirmed(), has_leader);
+        let disk_problem = allocation_error.map(|cause| format!("cannot allocate a log segment: {cause}"));
+        let mut status = self.context.status.lock();
+        status.is_ready = consensus.is_confirmed() && has_leader;
+        status.is_leader = consensus.is_established_leader();
+        status.problem = disk_problem.or_else(|| self.node.describe_problem());
+        status.disk_used_bytes = self.node.get_log_bytes();
+        metrics::gauge!("waterline_log_committed_lsn").set(self.node.get_state().lsn.0 as f64);
+        metrics::gauge!("waterline_log_term").set(consensus.get_term() as f64);
+        metrics::gauge!("waterline_log_retained_bytes").set(status.disk_used_bytes as f64);
+    }
+}

@@ -1,0 +1,216 @@
+//! A log node's disk: segments of entries, the checkpoint that precedes them, and the term and vote.
+//!
+//! Frames are never overwritten. A restart or a conflicting suffix starts a new segment, whose header names the entry
+//! that it follows. After a crash the log is the checkpoint plus the longest intact chain of segments.
+
+mod catalog;
+mod recovery;
+mod segment;
+mod spare;
+mod state_file;
+#[cfg(test)]
+mod tests;
+
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use self::catalog::Segment;
+pub use self::catalog::SegmentCatalog;
+pub use self::segment::get_frame_size;
+use self::segment::{FramePosition, HEADER_BYTES, SegmentHeader};
+pub use self::spare::SparePool;
+use self::state_file::StateFile;
+use crate::consensus::{DiskWrite, EntryId, RecoveredLog};
+use crate::entry::Entry;
+
+const SEGMENT_EXTENSION: &str = "segment";
+
+#[derive(Clone, Copy, Debug)]
+pub struct StorageOptions {
+    pub segment_bytes: u64,
+    pub max_spare_count: usize,
+    /// Whether to open a log that is damaged before its end. True if other nodes have copies.
+    pub can_drop_damaged_entries: bool,
+}
+
+struct ActiveSegment {
+    file: File,
+    header: SegmentHeader,
+    /// Just after the last buffered frame.
+    end: FramePosition,
+}
+
+/// Performs a node's disk writes. After an error it must be dropped, and the directory opened again.
+pub struct LogWriter {
+    directory_path: PathBuf,
+    /// Holds the lock that keeps other processes out.
+    directory: File,
+    segment_bytes: u64,
+    hard_state_file: StateFile,
+    checkpoint_file: StateFile,
+    catalog: Arc<SegmentCatalog>,
+    spares: Arc<SparePool>,
+    allocator_thread: Option<JoinHandle<()>>,
+    last_sequence: u64,
+    active: Option<ActiveSegment>,
+    /// Frames of the active segment that are not written yet.
+    buffer: Vec<u8>,
+}
+
+impl LogWriter {
+    pub fn open(path: &Path, options: StorageOptions) -> io::Result<(Self, RecoveredLog)> {
+        fs::create_dir_all(path)?;
+        let directory = File::open(path)?;
+        directory.try_lock().map_err(|cause| io::Error::other(format!("the directory is in use: {cause}")))?;
+        let (hard_state_file, hard_state) = StateFile::open(path, "vote")?;
+        let (checkpoint_file, checkpoint) = StateFile::open(path, "checkpoint")?;
+        let (hard_state, checkpoint) = (hard_state.unwrap_or_default(), checkpoint.unwrap_or_default());
+        let mut log = RecoveredLog { hard_state, checkpoint, ..Default::default() };
+        let recovered = recovery::recover_segments(path, &mut log)?;
+        if recovered.has_gap {
+            let message = format!("the log is damaged after entry {}", log.last_index);
+            if !options.can_drop_damaged_entries {
+                return Err(io::Error::other(format!("{message}, and no other log node has a copy")));
+            }
+            tracing::warn!("{message}; the rest will be copied from the leader");
+        }
+        recovered.obsolete_paths.iter().try_for_each(fs::remove_file)?;
+        if let Some(last) = recovered.segments.last() {
+            release_unused_space(last)?;
+        }
+        directory.sync_all()?;
+        if let Some(parent) = path.canonicalize()?.parent() {
+            File::open(parent)?.sync_all()?;
+        }
+        let (spares, allocator_thread) = SparePool::open(path, options.segment_bytes, options.max_spare_count)?;
+        let writer = Self {
+            directory_path: path.to_owned(),
+            directory,
+            segment_bytes: options.segment_bytes,
+            hard_state_file,
+            checkpoint_file,
+            catalog: Arc::new(SegmentCatalog { segments: recovered.segments.into() }),
+            spares,
+            allocator_thread: Some(allocator_thread),
+            last_sequence: recovered.last_sequence,
+            active: None,
+            buffer: Vec::new(),
+        };
+        Ok((writer, log))
+    }
+
+    pub fn get_catalog(&self) -> Arc<SegmentCatalog> {
+        self.catalog.clone()
+    }
+
+    pub fn get_spare_pool(&self) -> Arc<SparePool> {
+        self.spares.clone()
+    }
+
+    /// Performs `writes` in order. They are durable when it returns. Consecutive appends share one sync.
+    pub fn write_all(&mut self, writes: &[DiskWrite]) -> io::Result<()> {
+        for write in writes {
+            if !matches!(write, DiskWrite::Append { .. }) {
+                self.sync_buffer()?;
+            }
+            match write {
+                DiskWrite::Append { previous, entries, commit_index } => {
+                    self.append(*previous, entries, *commit_index)?;
+                }
+                DiskWrite::SetHardState(hard_state) => self.hard_state_file.write(hard_state)?,
+                DiskWrite::InstallCheckpoint(checkpoint) => {
+                    self.checkpoint_file.write(checkpoint)?;
+                    self.active = None;
+                    self.remove_segments(|segments| 0..segments.len())?;
+                }
+                DiskWrite::Truncate(checkpoint) => {
+                    self.checkpoint_file.write(checkpoint)?;
+                    let is_reached = |segment: &Segment| segment.header.previous.index <= checkpoint.index;
+                    self.remove_segments(|segments| 0..segments.partition_point(is_reached).saturating_sub(1))?;
+                }
+            }
+        }
+        self.sync_buffer()
+    }
+
+    fn append(&mut self, mut previous: EntryId, entries: &[Entry], commit_index: u64) -> io::Result<()> {
+        for entry in entries {
+            let frame_end = |active: &ActiveSegment| active.end.offset + get_frame_size(entry);
+            // An entry larger than a segment extends an empty one.
+            let has_room = |active| frame_end(active) <= self.segment_bytes || active.end.offset == HEADER_BYTES;
+            if !self.active.as_ref().is_some_and(|active| active.end.index == entry.index && has_room(active)) {
+                self.start_segment(previous)?;
+            }
+            let active = self.active.as_mut().expect("a segment was started");
+            active.header.encode_frame(entry, commit_index, &mut self.buffer);
+            active.end = FramePosition { index: entry.index + 1, offset: frame_end(active) };
+            previous = EntryId { index: entry.index, term: entry.term };
+        }
+        Ok(())
+    }
+
+    fn sync_buffer(&mut self) -> io::Result<()> {
+        let Some(active) = self.active.as_ref().filter(|_| !self.buffer.is_empty()) else { return Ok(()) };
+        active.file.write_all_at(&self.buffer, active.end.offset - self.buffer.len() as u64)?;
+        active.file.sync_data()?;
+        self.buffer.clear();
+        self.catalog.segments.write().last_mut().expect("the active segment is listed").extend_to(active.end);
+        Ok(())
+    }
+
+    fn start_segment(&mut self, previous: EntryId) -> io::Result<()> {
+        self.sync_buffer()?;
+        let is_conflict = self.active.take().is_some_and(|active| active.end.index != previous.index + 1);
+        self.last_sequence += 1;
+        let header = SegmentHeader { sequence: self.last_sequence, previous, salt: rand::random() };
+        let path = self.directory_path.join(format!("{:016x}.{SEGMENT_EXTENSION}", header.sequence));
+        let spare_path = self.spares.take_spare();
+        let file =
+            OpenOptions::new().write(true).create(true).truncate(false).open(spare_path.as_ref().unwrap_or(&path))?;
+        file.write_all_at(&header.encode(), 0)?;
+        // A reused file must not appear as a segment with its old header.
+        file.sync_data()?;
+        if let Some(spare_path) = spare_path {
+            fs::rename(spare_path, &path)?;
+        }
+        self.directory.sync_all()?;
+        let is_kept = |segment: &Segment| segment.header.previous.index < previous.index;
+        self.remove_segments(|segments| segments.partition_point(is_kept)..segments.len())?;
+        let mut segments = self.catalog.segments.write();
+        if let Some(last) = segments.last().filter(|_| is_conflict) {
+            release_unused_space(last)?;
+        }
+        let segment = Segment::new(header, path);
+        self.active = Some(ActiveSegment { file, header, end: segment.end });
+        segments.push(segment);
+        Ok(())
+    }
+
+    fn remove_segments(&mut self, select: impl FnOnce(&[Segment]) -> std::ops::Range<usize>) -> io::Result<()> {
+        let mut segments = self.catalog.segments.write();
+        let range = select(&segments);
+        let paths: Vec<PathBuf> = segments.drain(range).map(|segment| segment.path).collect();
+        drop(segments);
+        paths.iter().try_for_each(|path| self.spares.recycle(path))
+    }
+}
+
+/// Shortens a segment that ended early, so that restarts and conflicts do not use up the disk budget.
+fn release_unused_space(segment: &Segment) -> io::Result<()> {
+    OpenOptions::new().write(true).open(&segment.path)?.set_len(segment.end.offset)
+}
+
+impl Drop for LogWriter {
+    fn drop(&mut self) {
+        self.spares.close();
+        if let Some(thread) = self.allocator_thread.take()
+            && thread.join().is_err()
+        {
+            tracing::error!("the segment allocator panicked");
+        }
+    }
+}

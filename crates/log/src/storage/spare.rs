@@ -1,0 +1,124 @@
+//! Preallocated files for the next segments.
+//!
+//! Overwriting written blocks syncs no file metadata, which makes `fdatasync` several times faster than appending.
+//! Truncated segments are reused, so zeros are written only while the log grows.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use parking_lot::{Condvar, Mutex};
+
+const SPARE_EXTENSION: &str = "spare";
+const ZERO_CHUNK_BYTES: u64 = 1 << 20;
+const RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_millis(500);
+
+#[derive(Default)]
+struct PoolState {
+    paths: Vec<PathBuf>,
+    next_number: u64,
+    /// Why the last allocation failed, until a spare is available again.
+    allocation_error: Option<String>,
+    is_closed: bool,
+}
+
+pub struct SparePool {
+    directory: PathBuf,
+    segment_bytes: u64,
+    max_spare_count: usize,
+    state: Mutex<PoolState>,
+    changed: Condvar,
+}
+
+impl SparePool {
+    /// Also starts the thread that keeps one spare ready. It ends after [`Self::close`].
+    pub(super) fn open(
+        directory: &Path,
+        segment_bytes: u64,
+        max_spare_count: usize,
+    ) -> io::Result<(Arc<Self>, JoinHandle<()>)> {
+        for directory_entry in fs::read_dir(directory)? {
+            let path = directory_entry?.path();
+            if path.extension().is_some_and(|extension| extension == SPARE_EXTENSION) {
+                fs::remove_file(path)?;
+            }
+        }
+        let (directory, state, changed) = (directory.to_owned(), Mutex::default(), Condvar::new());
+        let pool = Arc::new(Self { directory, segment_bytes, max_spare_count, state, changed });
+        let allocator = pool.clone();
+        let thread = std::thread::Builder::new().name("log-allocate".into()).spawn(move || allocator.keep_filled())?;
+        Ok((pool, thread))
+    }
+
+    pub(super) fn close(&self) {
+        self.state.lock().is_closed = true;
+        self.changed.notify_all();
+    }
+
+    /// Returns why no next segment can be allocated, if that is so.
+    pub fn get_allocation_error(&self) -> Option<String> {
+        self.state.lock().allocation_error.clone()
+    }
+
+    pub(super) fn take_spare(&self) -> Option<PathBuf> {
+        let path = self.state.lock().paths.pop();
+        self.changed.notify_all();
+        path
+    }
+
+    /// Keeps the obsolete segment at `path` as a spare, or deletes it.
+    pub(super) fn recycle(&self, path: &Path) -> io::Result<()> {
+        let is_full_size = fs::metadata(path)?.len() == self.segment_bytes;
+        let mut state = self.state.lock();
+        if !is_full_size || state.paths.len() >= self.max_spare_count {
+            drop(state);
+            return fs::remove_file(path);
+        }
+        let spare_path = self.choose_path(&mut state);
+        fs::rename(path, &spare_path)?;
+        state.paths.push(spare_path);
+        state.allocation_error = None;
+        Ok(())
+    }
+
+    fn choose_path(&self, state: &mut PoolState) -> PathBuf {
+        state.next_number += 1;
+        self.directory.join(format!("{}.{SPARE_EXTENSION}", state.next_number))
+    }
+
+    fn keep_filled(&self) {
+        let mut state = self.state.lock();
+        while !state.is_closed {
+            if !state.paths.is_empty() {
+                self.changed.wait(&mut state);
+                continue;
+            }
+            let path = self.choose_path(&mut state);
+            match parking_lot::MutexGuard::unlocked(&mut state, || self.write_zeros(&path)) {
+                Ok(()) => {
+                    state.paths.push(path);
+                    state.allocation_error = None;
+                }
+                Err(error) => {
+                    // The file does not exist if creating it was what failed.
+                    let _ = fs::remove_file(&path);
+                    state.allocation_error = state.paths.is_empty().then(|| error.to_string());
+                    self.changed.wait_for(&mut state, RETRY_INTERVAL);
+                }
+            }
+        }
+    }
+
+    fn write_zeros(&self, path: &Path) -> io::Result<()> {
+        let mut file = File::create(path)?;
+        let zeros = vec![0; ZERO_CHUNK_BYTES.min(self.segment_bytes) as usize];
+        for offset in (0..self.segment_bytes).step_by(zeros.len()) {
+            file.write_all(&zeros[..zeros.len().min((self.segment_bytes - offset) as usize)])?;
+            // Small syncs keep the commit path's own from queuing behind a large one.
+            file.sync_data()?;
+        }
+        Ok(())
+    }
+}
