@@ -82,7 +82,14 @@ fn measure_locks() {
     let build_request = |index: usize| {
         let key = build_key(&[index as i64]);
         let targets = vec![LockTarget { table: ORDERS, key, mode: LockMode::Update, returns_row: true }];
-        Lock { transaction: get_transaction(index), request_number: 1, targets, is_waiting: true, min_lsn: Lsn::ZERO }
+        Lock {
+            transaction: get_transaction(index),
+            request_number: 1,
+            targets,
+            is_waiting: true,
+            accepts_hand_over: false,
+            min_lsn: Lsn::ZERO,
+        }
     };
     let requests: Vec<Lock> = (0..PROBE_COUNT).map(build_request).collect();
     measure("lock and release, 500 transactions open", PROBE_COUNT, || {

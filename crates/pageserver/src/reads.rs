@@ -17,6 +17,7 @@ const MAX_CHANGES_BYTES: usize = 4 * 1024 * 1024;
 /// A larger request is executed on another thread, so that it does not delay its connection's other requests.
 const MAX_INLINE_KEY_COUNT: usize = 256;
 
+#[derive(Clone, Copy)]
 pub struct PointRead<'a> {
     pub table: TableId,
     pub key: &'a Bytes,

@@ -5,12 +5,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use waterline_protocol::page::{GetChanges, Lock, LockReply, PageRequest, ShardEpochs, ValidateReads};
+use tokio::sync::Notify;
+use waterline_protocol::page::{ConfirmHandOver, GetChanges, LockReply, PageRequest, ShardEpochs, ValidateReads};
 use waterline_protocol::transport::Responder;
-use waterline_types::{Error, Lsn, Result, error};
+use waterline_types::{Error, Lsn, Result, RowVersion, error};
 
 use crate::cold::ColdReader;
-use crate::locks::{Completion, LockTable};
+use crate::locks::{Completion, Grant, LockTable, Predecessor};
 use crate::reads::{PointRead, check_ranges_unchanged, get_changes};
 use crate::store::Store;
 use crate::usage::UsageTracker;
@@ -37,6 +38,7 @@ pub struct Server {
     applied_lsn: AtomicU64,
     /// Whether replay has reached the end of the log since the process started.
     pub is_caught_up: AtomicBool,
+    replay_progress: Notify,
     deferred_requests: Mutex<Vec<DeferredRequest>>,
 }
 
@@ -49,6 +51,7 @@ impl Server {
             locks: Mutex::new(locks),
             applied_lsn: applied_lsn.0.into(),
             is_caught_up: false.into(),
+            replay_progress: Notify::new(),
             deferred_requests: Mutex::default(),
         }
     }
@@ -78,6 +81,7 @@ impl Server {
             self.applied_lsn.fetch_max(lsn.0, Ordering::SeqCst);
             release_locks(locks);
         });
+        self.replay_progress.notify_waiters();
         let ready: Vec<_> = self.deferred_requests.lock().extract_if(.., |deferred| deferred.lsn <= lsn).collect();
         if !ready.is_empty() {
             let server = Arc::clone(self);
@@ -137,6 +141,13 @@ impl Server {
                 self.update_locks(|locks| locks.release_locks(&request));
                 responder.send(Ok(()));
             }
+            PageRequest::HandOver(request, responder) => {
+                self.update_locks(|locks| locks.hand_over_row(request));
+                responder.send(Ok(()));
+            }
+            PageRequest::ConfirmHandOver(request, responder) => {
+                tokio::spawn(Arc::clone(self).confirm_hand_over(request, responder));
+            }
             PageRequest::Evict(request, responder) => {
                 let server = Arc::clone(self);
                 tokio::spawn(async move { responder.send(server.evict_caches(request.lsn).await) });
@@ -150,22 +161,62 @@ impl Server {
 
     /// Answers a lock request. The position is taken after the grant, so it covers the previous holders' commits.
     fn complete_lock(self: &Arc<Self>, completion: Completion<Responder<LockReply>>) {
-        let Completion { token: responder, request: Lock { targets, .. }, result } = completion;
-        let epochs = match result {
-            Ok(epochs) => epochs,
-            Err(error) => return responder.send(Err(error)),
-        };
+        let Completion { token: responder, request, result } = completion;
+        match result {
+            Ok(Grant { epochs, is_contended, predecessor: Some(Predecessor { transaction, row }) }) => {
+                let (applied_lsn, versions) = (self.get_applied_lsn(), vec![Some(RowVersion { lsn: Lsn::MAX, row })]);
+                responder.send(Ok(LockReply {
+                    epochs,
+                    applied_lsn,
+                    versions,
+                    is_contended,
+                    predecessor: Some(transaction),
+                }));
+            }
+            Ok(grant) => {
+                let reads = request.targets.iter().map(|target| PointRead {
+                    table: target.table,
+                    key: &target.key,
+                    returns_row: target.returns_row,
+                });
+                self.send_newest_rows(reads, grant, responder);
+            }
+            Err(error) => responder.send(Err(error)),
+        }
+    }
+
+    fn send_newest_rows<'a>(
+        self: &Arc<Self>,
+        reads: impl ExactSizeIterator<Item = PointRead<'a>> + Clone,
+        Grant { epochs, is_contended, .. }: Grant,
+        responder: Responder<LockReply>,
+    ) {
         let (applied_lsn, view) = (self.get_applied_lsn(), self.store.get_view());
         // Replay and eviction may have advanced between the two loads.
         let applied_lsn = applied_lsn.max(view.get_evicted_lsn());
-        let reads = targets.iter().map(|target| PointRead {
-            table: target.table,
-            key: &target.key,
-            returns_row: target.returns_row,
-        });
         self.read_rows(view, reads, applied_lsn, move |versions| {
-            responder.send(versions.map(|versions| LockReply { epochs, applied_lsn, versions }));
+            responder.send(versions.map(|versions| LockReply {
+                epochs,
+                applied_lsn,
+                versions,
+                is_contended,
+                predecessor: None,
+            }));
         });
+    }
+
+    async fn confirm_hand_over(self: Arc<Self>, request: ConfirmHandOver, responder: Responder<LockReply>) {
+        while !responder.is_disconnected() {
+            let replay_progress = self.replay_progress.notified();
+            match self.update_locks(|locks| locks.poll_confirmation(&request)) {
+                Ok(None) => replay_progress.await,
+                Ok(Some(epochs)) => {
+                    let read = PointRead { table: request.table, key: &request.key, returns_row: true };
+                    return self.send_newest_rows([read].into_iter(), Grant { epochs, ..Grant::default() }, responder);
+                }
+                Err(error) => return responder.send(Err(error)),
+            }
+        }
     }
 
     fn validate_reads(self: &Arc<Self>, request: ValidateReads, responder: Responder<ShardEpochs>) {
@@ -218,7 +269,7 @@ fn get_required_lsn(request: &PageRequest) -> Lsn {
         }
         PageRequest::ValidateReads(request, _) => request.snapshot_lsn.max(Lsn(request.transaction.session.0)),
         PageRequest::Release(request, _) => Lsn(request.transaction.session.0),
-        PageRequest::Evict(..) | PageRequest::GetWaitEdges(..) | PageRequest::GetBusyTables(..) => Lsn::ZERO,
+        _ => Lsn::ZERO,
     }
 }
 
@@ -226,9 +277,11 @@ pub fn reject_request(request: PageRequest, error: Error) {
     match request {
         PageRequest::Read(_, responder) => responder.send(Err(error)),
         PageRequest::GetChanges(_, responder) => responder.send(Err(error)),
-        PageRequest::Lock(_, responder) => responder.send(Err(error)),
+        PageRequest::Lock(_, responder) | PageRequest::ConfirmHandOver(_, responder) => responder.send(Err(error)),
         PageRequest::ValidateReads(_, responder) => responder.send(Err(error)),
-        PageRequest::Release(_, responder) | PageRequest::Evict(_, responder) => responder.send(Err(error)),
+        PageRequest::Release(_, responder) | PageRequest::HandOver(_, responder) | PageRequest::Evict(_, responder) => {
+            responder.send(Err(error))
+        }
         PageRequest::GetWaitEdges(_, responder) => responder.send(Err(error)),
         PageRequest::GetBusyTables(_, responder) => responder.send(Err(error)),
     }

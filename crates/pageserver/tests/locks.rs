@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use waterline_pageserver::locks::{DeadlockDetector, LockLimits, LockTable};
 use waterline_protocol::page::LockMode::{self, KeyShare, NoKeyUpdate, Share, Update};
-use waterline_protocol::page::{Lock, LockTarget, Release, ValidateReads};
+use waterline_protocol::page::{ConfirmHandOver, HandOver, Lock, LockTarget, Release, ValidateReads};
 use waterline_types::{
     Epoch, ErrorKind, KeyBuilder, KeyRange, Lsn, SHARD_COUNT, SessionId, ShardId, ShardSet, SortOrder, TableId,
     TransactionId,
@@ -32,7 +32,14 @@ fn get_transaction(slot: u32) -> TransactionId {
 fn build_request(slot: u32, request_number: u32, ids: impl IntoIterator<Item = i64>, mode: LockMode) -> Lock {
     let targets = ids.into_iter().map(|id| LockTarget { table: TABLE, key: build_key(id), mode, returns_row: true });
     let transaction = get_transaction(slot);
-    Lock { transaction, request_number, targets: targets.collect(), is_waiting: true, min_lsn: Lsn::ZERO }
+    Lock {
+        transaction,
+        request_number,
+        targets: targets.collect(),
+        is_waiting: true,
+        accepts_hand_over: false,
+        min_lsn: Lsn::ZERO,
+    }
 }
 
 fn build_range_request(slot: u32, start: i64, end: i64) -> ValidateReads {
@@ -210,6 +217,68 @@ fn deadlock_across_servers_has_one_victim_after_two_collections() {
         second.0.fail_deadlock_victim(&victim);
     }
     assert_eq!((first.take_outcomes(), second.take_outcomes()), (vec![(2, Err(ErrorKind::Deadlock))], vec![]));
+}
+
+impl Owner {
+    fn request_hot_row(&mut self, slot: u32) -> Option<Option<u32>> {
+        let request = Lock { accepts_hand_over: true, ..build_request(slot, 1, [5], NoKeyUpdate) };
+        Some(self.0.acquire_locks(request, ())?.result.unwrap().predecessor.map(|link| link.transaction.slot))
+    }
+
+    /// Returns the slot and the row of the grant that results.
+    fn hand_over_hot_row(&mut self, slot: u32, row: &'static str) -> Option<(u32, Bytes)> {
+        let transaction = get_transaction(slot);
+        self.0.hand_over_row(HandOver { transaction, table: TABLE, key: build_key(5), row: row.into() });
+        let completion = self.0.take_completions().pop()?;
+        Some((completion.request.transaction.slot, completion.result.unwrap().predecessor.unwrap().row))
+    }
+
+    fn is_confirmed(&mut self, slot: u32) -> bool {
+        let request = ConfirmHandOver { transaction: get_transaction(slot), table: TABLE, key: build_key(5) };
+        self.0.poll_confirmation(&request).unwrap().is_some()
+    }
+}
+
+#[test]
+fn hand_over_passes_the_last_submitted_row_and_survives_a_rollback() {
+    let mut owner = Owner::new();
+    assert_eq!([1, 2, 3].map(|slot| owner.request_hot_row(slot)), [Some(None), None, None]);
+    assert_eq!(owner.hand_over_hot_row(3, "not the holder"), None);
+    assert_eq!(owner.hand_over_hot_row(1, "first"), Some((2, "first".into())));
+    assert_eq!(owner.request_hot_row(2), Some(Some(1)), "a retry is still dependent");
+    assert_eq!(owner.release_requests(2, 1, 1), [(3, Ok(()))]);
+    assert_eq!(owner.request_hot_row(3), Some(Some(1)));
+    assert!(!owner.is_confirmed(3));
+    owner.commit_transaction(1);
+    assert!(owner.is_confirmed(3));
+}
+
+#[test]
+fn chain_drains_for_a_waiter_that_needs_a_committed_row() {
+    let mut owner = Owner::new();
+    owner.request_hot_row(1);
+    owner.request_hot_row(2);
+    owner.lock_row(3, 1, 5, Share);
+    owner.request_hot_row(4);
+    assert!(owner.hand_over_hot_row(1, "first").is_some());
+    assert_eq!(owner.hand_over_hot_row(2, "second"), None);
+    assert_eq!(owner.commit_transaction(1), []);
+    assert_eq!(owner.commit_transaction(2), [(3, Ok(()))]);
+}
+
+#[test]
+fn chain_drains_after_the_log_refuses_a_link() {
+    let mut owner = Owner::new();
+    owner.request_hot_row(1);
+    owner.hand_over_hot_row(1, "first");
+    assert_eq!(owner.request_hot_row(2), Some(Some(1)));
+    owner.hand_over_hot_row(2, "second");
+    assert!(!owner.is_confirmed(2));
+    assert_eq!(owner.request_hot_row(3), None);
+    assert_eq!(owner.commit_transaction(1), []);
+    assert!(owner.is_confirmed(2));
+    assert_eq!(owner.commit_transaction(2), [(3, Ok(()))]);
+    assert_eq!(owner.request_hot_row(3), Some(None));
 }
 
 #[derive(Default)]

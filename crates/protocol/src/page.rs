@@ -15,6 +15,8 @@ define_service! {
         Lock -> LockReply,
         ValidateReads -> ShardEpochs,
         Release -> (),
+        HandOver -> (),
+        ConfirmHandOver -> LockReply,
         Evict -> (),
         GetWaitEdges -> Vec<WaitEdge>,
         GetBusyTables -> Vec<(TableId, u64)>,
@@ -101,6 +103,8 @@ pub struct Lock {
     pub request_number: u32,
     pub targets: Vec<LockTarget>,
     pub is_waiting: bool,
+    /// The reply may have a predecessor. Applies only to a single target of mode `NoKeyUpdate` or `Update`.
+    pub accepts_hand_over: bool,
     /// The owner applies this position first. It must cover any commit that wrote a target without locking it and,
     /// if the request does not wait, any commit whose locks the caller expects to be gone.
     pub min_lsn: Lsn,
@@ -114,6 +118,29 @@ pub struct LockReply {
     pub applied_lsn: Lsn,
     /// One per target.
     pub versions: Vec<Option<RowVersion>>,
+    /// Other transactions compete for a target, so a [`HandOver`] is worth sending.
+    pub is_contended: bool,
+    /// If set, the version is the uncommitted row of this transaction and has the LSN `Lsn::MAX`. Nothing derived from
+    /// it may reach a client before a commit that names the predecessor, or a [`ConfirmHandOver`], has succeeded.
+    pub predecessor: Option<TransactionId>,
+}
+
+/// Offers a locked row to its next waiter. It is sent once the commit that writes `row` has been submitted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HandOver {
+    pub transaction: TransactionId,
+    pub table: TableId,
+    pub key: Bytes,
+    pub row: Bytes,
+}
+
+/// Waits until the transactions that handed over a row have been decided, and returns its committed version.
+/// The requester may continue if that equals the row that it was given.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConfirmHandOver {
+    pub transaction: TransactionId,
+    pub table: TableId,
+    pub key: Bytes,
 }
 
 /// For SERIALIZABLE: takes shared locks on the parts of `ranges` in `shards`, then fails with `SerializationFailure`

@@ -43,6 +43,7 @@ impl LockCall<'_> {
             request_number: self.request_number,
             targets: select_indexes(*group).map(|index| targets[index].clone()).collect(),
             is_waiting: wait_policy != WaitPolicy::NoWait,
+            accepts_hand_over: false,
             min_lsn: self.min_lsn.max(self.router.get_schema_lsn()),
         };
         let accept_reply = |group: &ShardSet, reply: LockReply| {

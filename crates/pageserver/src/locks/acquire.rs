@@ -1,10 +1,10 @@
 //! Granting, queueing and escalating locks.
 
-use waterline_protocol::page::{Lock, ShardEpochs};
+use waterline_protocol::page::{Lock, LockMode, ShardEpochs};
 use waterline_types::{Result, ShardId, ShardSet, TransactionId, error};
 
 use super::range_lock::RangeLock;
-use super::{Completion, Holder, LockTable, RowLock, Waiter, WaiterId, get_target_lock};
+use super::{Completion, Grant, Holder, LockTable, RowLock, Waiter, WaiterId, get_target_lock};
 
 /// What blocks a request.
 pub(super) enum Conflict {
@@ -14,7 +14,8 @@ pub(super) enum Conflict {
 
 impl<T> LockTable<T> {
     /// Returns the request's completion, or `None` if it waits.
-    pub fn acquire_locks(&mut self, request: Lock, mut token: T) -> Option<Completion<T>> {
+    pub fn acquire_locks(&mut self, mut request: Lock, mut token: T) -> Option<Completion<T>> {
+        request.accepts_hand_over &= matches!(&request.targets[..], [target] if target.mode >= LockMode::NoKeyUpdate);
         let shards = request.targets.iter().map(|target| ShardId::for_key(&target.key)).collect::<ShardSet>();
         let waiter_id = match self.admit_request(request.transaction, request.request_number, &shards) {
             Ok(waiter_id) => waiter_id,
@@ -26,7 +27,7 @@ impl<T> LockTable<T> {
             let error = error!(Unavailable, "request {} was sent again", request.request_number);
             return Some(Completion { token, request, result: Err(error) });
         }
-        self.advance_request(Waiter { token, request, target_index: 0 })
+        self.advance_request(Waiter { token, request, target_index: 0, has_waited: false })
     }
 
     /// Checks that a request may take locks. Returns its id if it is already waiting.
@@ -54,7 +55,7 @@ impl<T> LockTable<T> {
             waiter.target_index += usize::from(conflict.is_none());
         }
         let result = match conflict {
-            None => self.list_epochs(waiter.request.targets.iter().map(|target| ShardId::for_key(&target.key))),
+            None => self.build_grant(&waiter),
             Some(_) if !waiter.request.is_waiting => {
                 let table = waiter.request.targets[waiter.target_index].table;
                 Err(error!(LockNotAvailable, "could not obtain lock on row in table {table}"))
@@ -67,12 +68,19 @@ impl<T> LockTable<T> {
                     Conflict::Range => self.range_queue.push(waiter_id),
                 }
                 self.transactions.entry(id).or_default().waiter_ids.push(waiter_id);
-                self.waiters.insert(waiter_id, waiter);
+                self.waiters.insert(waiter_id, Waiter { has_waited: true, ..waiter });
                 return None;
             }
         };
         self.escalate_rows(id);
         Some(Completion { token: waiter.token, request: waiter.request, result })
+    }
+
+    fn build_grant(&self, Waiter { request, has_waited, .. }: &Waiter<T>) -> Result<Grant> {
+        let epochs = self.list_epochs(request.targets.iter().map(|target| ShardId::for_key(&target.key)))?;
+        let may_have_predecessor = request.accepts_hand_over && !self.chains.is_empty();
+        let predecessor = may_have_predecessor.then(|| self.get_predecessor(&get_target_lock(request, 0))).flatten();
+        Ok(Grant { epochs, is_contended: *has_waited || predecessor.is_some(), predecessor })
     }
 
     pub(super) fn list_epochs(&self, shards: impl Iterator<Item = ShardId>) -> Result<ShardEpochs> {

@@ -8,6 +8,7 @@
 
 mod acquire;
 mod deadlock;
+mod hand_over;
 mod range_lock;
 mod read_ranges;
 mod release;
@@ -21,6 +22,8 @@ use waterline_protocol::page::{Lock, LockMode, ShardEpochs, WaitEdge};
 use waterline_types::{Epoch, Result, SHARD_COUNT, SessionId, ShardId, TableId, TransactionId, error};
 
 pub use self::deadlock::DeadlockDetector;
+use self::hand_over::Chain;
+pub use self::hand_over::Predecessor;
 use self::range_lock::RangeLock;
 use crate::store::KeyHash;
 
@@ -37,7 +40,15 @@ pub struct LockLimits {
 pub struct Completion<T> {
     pub token: T,
     pub request: Lock,
-    pub result: Result<ShardEpochs>,
+    pub result: Result<Grant>,
+}
+
+#[derive(Debug, Default)]
+pub struct Grant {
+    pub epochs: ShardEpochs,
+    pub is_contended: bool,
+    /// The source of the row, if the lock was handed over.
+    pub predecessor: Option<Predecessor>,
 }
 
 /// A lock on one row, held or requested.
@@ -48,12 +59,13 @@ struct RowLock {
     key: SmallVec<[u8; 16]>,
     mode: LockMode,
     request_number: u32,
+    accepts_hand_over: bool,
 }
 
 impl RowLock {
     fn new(table: TableId, key: &[u8], mode: LockMode, request_number: u32) -> Self {
         let (key_hash, shard) = (KeyHash::new(table, key).0, ShardId::for_key(key));
-        Self { key_hash, table, shard, key: SmallVec::from_slice(key), mode, request_number }
+        Self { key_hash, table, shard, key: SmallVec::from_slice(key), mode, request_number, accepts_hand_over: false }
     }
 }
 
@@ -72,6 +84,7 @@ struct Waiter<T> {
     request: Lock,
     /// The targets before this index are held.
     target_index: usize,
+    has_waited: bool,
 }
 
 #[derive(Default)]
@@ -98,6 +111,8 @@ pub struct LockTable<T> {
     transactions: HashMap<TransactionId, Transaction>,
     /// By key hash. A transaction that strengthened its lock is listed once for each mode.
     holders: HashMap<u64, SmallVec<[Holder; 1]>>,
+    /// By key hash, the holders that have handed the row over.
+    chains: HashMap<u64, Chain>,
     range_locks: BTreeMap<TableId, Vec<RangeLock>>,
     waiters: BTreeMap<WaiterId, Waiter<T>>,
     last_waiter_id: WaiterId,
@@ -116,6 +131,7 @@ impl<T> LockTable<T> {
             sessions: HashMap::default(),
             transactions: HashMap::default(),
             holders: HashMap::default(),
+            chains: HashMap::default(),
             range_locks: BTreeMap::new(),
             waiters: BTreeMap::new(),
             last_waiter_id: WaiterId(0),
@@ -179,7 +195,9 @@ impl<T> LockTable<T> {
     fn iter_row_conflicts(&self, requester: TransactionId, row: &RowLock) -> impl Iterator<Item = TransactionId> {
         let holders = self.holders.get(&row.key_hash).into_iter().flatten();
         let conflicts = holders.filter(|holder| holder.mode.conflicts_with(row.mode));
-        conflicts.map(|holder| holder.transaction).filter(move |&holder| holder != requester)
+        conflicts
+            .map(|holder| holder.transaction)
+            .filter(move |&holder| holder != requester && !self.is_handed_over(holder, row))
     }
 
     fn iter_range_conflicts(&self, requester: TransactionId, row: &RowLock) -> impl Iterator<Item = TransactionId> {
@@ -193,5 +211,6 @@ impl<T> LockTable<T> {
 
 fn get_target_lock(request: &Lock, target_index: usize) -> RowLock {
     let target = &request.targets[target_index];
-    RowLock::new(target.table, &target.key, target.mode, request.request_number)
+    let row = RowLock::new(target.table, &target.key, target.mode, request.request_number);
+    RowLock { accepts_hand_over: request.accepts_hand_over, ..row }
 }

@@ -109,6 +109,7 @@ impl<T> LockTable<T> {
     }
 
     pub(super) fn remove_holder(&mut self, transaction: TransactionId, row: &RowLock) {
+        self.remove_link(transaction, row.key_hash);
         if let std::collections::hash_map::Entry::Occupied(mut holders) = self.holders.entry(row.key_hash) {
             let released = Holder { transaction, request_number: row.request_number, mode: row.mode };
             holders.get_mut().retain(|holder| *holder != released);
@@ -119,7 +120,7 @@ impl<T> LockTable<T> {
     }
 
     /// Resumes, in arrival order, the waiters that `released` blocked and no holder blocks now.
-    fn resume_row_queue(&mut self, released: &RowLock) {
+    pub(super) fn resume_row_queue(&mut self, released: &RowLock) {
         let mut index = 0;
         while let Some(&waiter_id) = self.row_queues.get(&released.key_hash).and_then(|queue| queue.get(index)) {
             let Waiter { request, target_index, .. } = &self.waiters[&waiter_id];
