@@ -57,7 +57,7 @@ def test_eviction_keeps_the_disk_budget(start_cluster):
         insert_items(cluster, range(start, start + 3000))
         assert get_layer_bytes(cluster, "pageserver-0") <= 16 * MIB
 
-    assert min(get_metric(cluster, "pageserver_evicted_lsn")) > 0
+    assert min(get_metric(cluster, "waterline_pageserver_evicted_lsn")) > 0
     check_items(cluster, range(0, 150_000, 499))
     assert cluster.query("SELECT count(*) FROM items") == [(150_000,)]
 
@@ -98,7 +98,7 @@ def test_corrupt_pages_on_both_replicas_are_repaired(start_cluster):
                 file.write(b"corrupt")
 
     check_items(cluster, range(0, 20_000, 97))
-    assert min(get_metric(cluster, "pageserver_damaged_layers_total")) > 0
+    assert min(get_metric(cluster, "waterline_pageserver_damaged_layers_total")) > 0
 
 
 def test_object_store_outage_fails_only_cold_reads(start_cluster):
@@ -217,7 +217,9 @@ def test_resident_table_is_read_without_the_object_store(start_cluster, is_decla
     cluster.tier(evict=True)
     if not is_declared:
         check_items(cluster, range(0, 20_000, 100))
-    wait_until(lambda: min(get_metric(cluster, "pageserver_resident_bytes")) > 5_000_000, "the resident table")
+    wait_until(
+        lambda: min(get_metric(cluster, "waterline_pageserver_resident_bytes")) > 5_000_000, "the resident table"
+    )
 
     # The new replica warms up before it is ready.
     cluster.restart_node("pageserver-0")

@@ -119,16 +119,16 @@ pub fn record_gauges(server: &Arc<Server>, usage: &StoreUsage) {
     let (row_lock_count, waiter_count) =
         server.update_locks(|locks| (locks.get_row_lock_count(), locks.get_waiter_count()));
     for (name, value) in [
-        ("pageserver_applied_lsn", server.get_applied_lsn().0),
-        ("pageserver_evicted_lsn", usage.evicted_lsn.0),
-        ("pageserver_disk_bytes", usage.disk_bytes),
-        ("pageserver_untiered_bytes", usage.untiered_bytes),
-        ("pageserver_resident_bytes", usage.resident_bytes),
-        ("pageserver_index_bytes", usage.index_bytes),
-        ("pageserver_unflushed_bytes", usage.unflushed_bytes),
-        ("pageserver_layers", usage.layer_count as u64),
-        ("pageserver_row_locks", row_lock_count as u64),
-        ("pageserver_lock_waiters", waiter_count as u64),
+        ("waterline_pageserver_applied_lsn", server.get_applied_lsn().0),
+        ("waterline_pageserver_evicted_lsn", usage.evicted_lsn.0),
+        ("waterline_pageserver_disk_bytes", usage.disk_bytes),
+        ("waterline_pageserver_untiered_bytes", usage.untiered_bytes),
+        ("waterline_pageserver_resident_bytes", usage.resident_bytes),
+        ("waterline_pageserver_index_bytes", usage.index_bytes),
+        ("waterline_pageserver_unflushed_bytes", usage.unflushed_bytes),
+        ("waterline_pageserver_layers", usage.layer_count as u64),
+        ("waterline_pageserver_row_locks", row_lock_count as u64),
+        ("waterline_pageserver_lock_waiters", waiter_count as u64),
     ] {
         metrics::gauge!(name).set(value as f64);
     }

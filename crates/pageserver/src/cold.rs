@@ -74,8 +74,8 @@ impl ColdReader {
                 "the object store did not answer a read of table {} within {COLD_READ_TIMEOUT:?}", read.table
             )
         })??;
-        metrics::histogram!("pageserver_cold_read_seconds").record(start.elapsed());
-        metrics::counter!("pageserver_cold_keys_total").increment(rows.len() as u64);
+        metrics::histogram!("waterline_pageserver_cold_read_seconds").record(start.elapsed());
+        metrics::counter!("waterline_pageserver_cold_keys_total").increment(rows.len() as u64);
         Ok(rows)
     }
 

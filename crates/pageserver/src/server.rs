@@ -141,7 +141,7 @@ impl Server {
                 self.update_locks(|locks| locks.release_locks(&request));
                 responder.send(Ok(()));
             }
-            PageRequest::HandOver(request, responder) => {
+            PageRequest::HandOverRow(request, responder) => {
                 self.update_locks(|locks| locks.hand_over_row(request));
                 responder.send(Ok(()));
             }
@@ -279,9 +279,9 @@ pub fn reject_request(request: PageRequest, error: Error) {
         PageRequest::GetChanges(_, responder) => responder.send(Err(error)),
         PageRequest::Lock(_, responder) | PageRequest::ConfirmHandOver(_, responder) => responder.send(Err(error)),
         PageRequest::ValidateReads(_, responder) => responder.send(Err(error)),
-        PageRequest::Release(_, responder) | PageRequest::HandOver(_, responder) | PageRequest::Evict(_, responder) => {
-            responder.send(Err(error))
-        }
+        PageRequest::Release(_, responder)
+        | PageRequest::HandOverRow(_, responder)
+        | PageRequest::Evict(_, responder) => responder.send(Err(error)),
         PageRequest::GetWaitEdges(_, responder) => responder.send(Err(error)),
         PageRequest::GetBusyTables(_, responder) => responder.send(Err(error)),
     }

@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use waterline_pageserver::locks::{DeadlockDetector, LockLimits, LockTable};
 use waterline_protocol::page::LockMode::{self, KeyShare, NoKeyUpdate, Share, Update};
-use waterline_protocol::page::{ConfirmHandOver, HandOver, Lock, LockTarget, Release, ValidateReads};
+use waterline_protocol::page::{ConfirmHandOver, HandOverRow, Lock, LockTarget, Release, ValidateReads};
 use waterline_types::{
     Epoch, ErrorKind, KeyBuilder, KeyRange, Lsn, SHARD_COUNT, SessionId, ShardId, ShardSet, SortOrder, TableId,
     TransactionId,
@@ -228,7 +228,7 @@ impl Owner {
     /// Returns the slot and the row of the grant that results.
     fn hand_over_hot_row(&mut self, slot: u32, row: &'static str) -> Option<(u32, Bytes)> {
         let transaction = get_transaction(slot);
-        self.0.hand_over_row(HandOver { transaction, table: TABLE, key: build_key(5), row: row.into() });
+        self.0.hand_over_row(HandOverRow { transaction, table: TABLE, key: build_key(5), row: row.into() });
         let completion = self.0.take_completions().pop()?;
         Some((completion.request.transaction.slot, completion.result.unwrap().predecessor.unwrap().row))
     }

@@ -15,7 +15,7 @@ define_service! {
         Lock -> LockReply,
         ValidateReads -> ShardEpochs,
         Release -> (),
-        HandOver -> (),
+        HandOverRow -> (),
         ConfirmHandOver -> LockReply,
         Evict -> (),
         GetWaitEdges -> Vec<WaitEdge>,
@@ -118,7 +118,7 @@ pub struct LockReply {
     pub applied_lsn: Lsn,
     /// One per target.
     pub versions: Vec<Option<RowVersion>>,
-    /// Other transactions compete for a target, so a [`HandOver`] is worth sending.
+    /// Other transactions compete for a target, so a [`HandOverRow`] is worth sending.
     pub is_contended: bool,
     /// If set, the version is the uncommitted row of this transaction and has the LSN `Lsn::MAX`. Nothing derived from
     /// it may reach a client before a commit that names the predecessor, or a [`ConfirmHandOver`], has succeeded.
@@ -127,7 +127,7 @@ pub struct LockReply {
 
 /// Offers a locked row to its next waiter. It is sent once the commit that writes `row` has been submitted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HandOver {
+pub struct HandOverRow {
     pub transaction: TransactionId,
     pub table: TableId,
     pub key: Bytes,

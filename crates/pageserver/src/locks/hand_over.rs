@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use waterline_protocol::page::{ConfirmHandOver, HandOver, LockMode, ShardEpochs};
+use waterline_protocol::page::{ConfirmHandOver, HandOverRow, LockMode, ShardEpochs};
 use waterline_types::{Result, TableId, TransactionId};
 
 use super::{LockTable, RowLock};
@@ -42,8 +42,8 @@ impl Chain {
 
 impl<T> LockTable<T> {
     /// Does nothing unless the transaction holds the row exclusively. Ignoring a hand-over is always safe.
-    pub fn hand_over_row(&mut self, request: HandOver) {
-        let HandOver { transaction, table, key, row } = request;
+    pub fn hand_over_row(&mut self, request: HandOverRow) {
+        let HandOverRow { transaction, table, key, row } = request;
         let lock = RowLock::new(table, &key, LockMode::NoKeyUpdate, 0);
         let mut holders = self.holders.get(&lock.key_hash).into_iter().flatten();
         let is_holder = holders.any(|holder| holder.transaction == transaction && holder.mode >= lock.mode);

@@ -132,7 +132,7 @@ impl Layer {
         let page = Arc::new(self.read_page(handle, access).inspect_err(|error| {
             if error.kind != ErrorKind::Unavailable && !self.is_damaged.swap(true, Ordering::Relaxed) {
                 tracing::error!(%error, "a layer is damaged and will be evicted");
-                metrics::counter!("pageserver_damaged_layers_total").increment(1);
+                metrics::counter!("waterline_pageserver_damaged_layers_total").increment(1);
             }
         })?);
         if should_cache {

@@ -87,7 +87,7 @@ impl LayerWriter {
             }
             max_lsn = max_lsn.max(page.max_lsn);
         }
-        metrics::counter!("pageserver_layer_written_bytes_total").increment(self.file.byte_count);
+        metrics::counter!("waterline_pageserver_layer_written_bytes_total").increment(self.file.byte_count);
         let memory_bytes = self.tables.values().map(TableIndex::get_memory_bytes).sum();
         let Self { file, tables, .. } = self;
         Ok(Layer { file, tables, max_lsn, lsn_offset, memory_bytes, is_damaged: false.into() })

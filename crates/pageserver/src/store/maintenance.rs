@@ -156,7 +156,7 @@ impl Store {
                 view.raise_horizons(horizon);
             }
         });
-        metrics::counter!("pageserver_evicted_layers_total").increment(1);
+        metrics::counter!("waterline_pageserver_evicted_layers_total").increment(1);
         true
     }
 
