@@ -6,8 +6,24 @@
 #![allow(unsafe_op_in_unsafe_fn, clippy::missing_safety_doc)]
 
 pub mod builtin;
+pub mod codec;
+pub mod ddl;
 pub mod error;
+mod executor;
+pub mod ffi;
+mod functions;
+mod handle;
+mod index;
 pub mod local;
+mod planner;
+pub mod relation;
+mod scan;
+pub mod sequence;
+mod settings;
+mod slot;
+pub mod snapshot;
+mod table;
+pub mod transaction;
 
 use pgrx::{pg_guard, pg_sys};
 
@@ -18,4 +34,14 @@ pub unsafe extern "C-unwind" fn _PG_init() {
     if !pg_sys::process_shared_preload_libraries_in_progress {
         error::Report::new("55000", "waterline must be listed in shared_preload_libraries").raise();
     }
+    settings::define_settings();
+    slot::initialize_operations();
+    table::initialize_routine();
+    index::install_hooks();
+    relation::install_hooks();
+    transaction::install_hooks();
+    planner::install_hooks();
+    executor::install_hooks();
+    ddl::initialize();
+    sequence::initialize();
 }

@@ -1,0 +1,11 @@
+//! Converts between PostgreSQL's values and the row and key encodings of storage.
+
+pub mod key;
+mod numeric;
+pub mod row;
+mod text_form;
+mod value;
+
+pub use key::KeyCodec;
+pub use row::RowCodec;
+pub use value::{ValueCodec, ValueMemory};

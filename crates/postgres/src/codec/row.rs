@@ -1,0 +1,79 @@
+//! Converts whole tuples. A value's position in a row is its attribute number minus one.
+
+use pgrx::pg_sys::{self, Datum};
+use waterline_types::{Column, ColumnType, RowReader, Value};
+
+use super::{ValueCodec, ValueMemory};
+use crate::error::OrRaise;
+use crate::ffi::{self, Datums};
+
+pub struct RowCodec {
+    /// `None` for a dropped column.
+    columns: Vec<Option<ValueCodec>>,
+}
+
+/// Returns the value of a column in the rows that were written before it was added.
+unsafe fn get_missing_value(descriptor: pg_sys::TupleDesc, position: usize) -> Option<Datum> {
+    let mut is_null = false;
+    let value = pg_sys::getmissingattr(descriptor, position as i32 + 1, &mut is_null);
+    (!is_null).then_some(value)
+}
+
+impl RowCodec {
+    pub unsafe fn new(descriptor: pg_sys::TupleDesc) -> Self {
+        let columns = ffi::get_attributes(descriptor).iter().map(|attribute| {
+            (!attribute.attisdropped).then(|| ValueCodec::for_type(attribute.atttypid, attribute.atttypmod))
+        });
+        Self { columns: columns.collect() }
+    }
+
+    /// Describes the columns for storage. A virtual generated column has no stored value, so it counts as dropped.
+    pub unsafe fn describe_columns(descriptor: pg_sys::TupleDesc) -> Vec<Column> {
+        let attributes = ffi::get_attributes(descriptor);
+        let describe_column = |(position, codec): (usize, &Option<ValueCodec>)| {
+            let attribute = &attributes[position];
+            let name = pgrx::name_data_to_str(&attribute.attname);
+            let mut column = Column::new(name, codec.map_or(ColumnType::Binary, |codec| codec.get_column_type()));
+            column.is_dropped = codec.is_none() || attribute.attgenerated as u8 == pg_sys::ATTRIBUTE_GENERATED_VIRTUAL;
+            if let Some((codec, datum)) = codec.zip(get_missing_value(descriptor, position)) {
+                let mut encoding = Vec::new();
+                codec.encode(datum, &mut encoding);
+                column.missing_value = encoding.into();
+            }
+            column
+        };
+        Self::new(descriptor).columns.iter().enumerate().map(describe_column).collect()
+    }
+
+    #[inline]
+    pub unsafe fn encode(&self, datums: Datums, row: &mut Vec<u8>) {
+        for (position, codec) in self.columns.iter().enumerate() {
+            match (codec, datums.get(position)) {
+                (Some(codec), Some(datum)) => codec.encode(datum, row),
+                _ => Value::Null.encode(row),
+            }
+        }
+    }
+
+    /// Returns the size of the `ValueMemory` that decoding `row` needs.
+    #[inline]
+    pub fn get_decoded_size(&self, row: &[u8]) -> usize {
+        row.len() + self.columns.len() * ValueCodec::MAX_EXPANSION_BYTES
+    }
+
+    /// Fills the values of `slot`, whose descriptor is the one that this codec was built from.
+    #[inline]
+    pub unsafe fn decode(&self, row: &[u8], slot: *mut pg_sys::TupleTableSlot, memory: &mut ValueMemory<'_>) {
+        let mut values = RowReader::new(row);
+        let (datums, null_flags) = ((*slot).tts_values, (*slot).tts_isnull);
+        for (position, codec) in self.columns.iter().enumerate() {
+            let datum = match (values.next(), codec) {
+                (_, None) => None,
+                (Some(value), Some(codec)) => codec.decode(value.or_raise(), memory),
+                (None, Some(_)) => get_missing_value((*slot).tts_tupleDescriptor, position),
+            };
+            *datums.add(position) = datum.unwrap_or(Datum::null());
+            *null_flags.add(position) = datum.is_none();
+        }
+    }
+}

@@ -1,0 +1,277 @@
+//! Executor hooks. They number snapshots, tell scans what their plan needs, and check buffered inserts before anything
+//! could show that a duplicate was accepted.
+
+use std::cell::Cell;
+use std::ffi::{c_char, c_int, c_void};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
+use pgrx::pg_guard;
+use pgrx::pg_sys::panic::CaughtError;
+use pgrx::pg_sys::{self, NodeTag, PlanState, QueryDesc};
+use waterline_client::LockMode;
+
+use crate::local::BackendLocal;
+use crate::slot::{self, ScanHints};
+use crate::{ffi, handle, snapshot, transaction};
+
+/// A scan that is expected to return more rows than this is treated as reading its whole range.
+const MAX_EXPECTED_ROWS: f64 = 10_000.0;
+
+static NEXT_START_HOOK: BackendLocal<Cell<pg_sys::ExecutorStart_hook_type>> = BackendLocal::new(Cell::new(None));
+static NEXT_RUN_HOOK: BackendLocal<Cell<pg_sys::ExecutorRun_hook_type>> = BackendLocal::new(Cell::new(None));
+static NEXT_FINISH_HOOK: BackendLocal<Cell<pg_sys::ExecutorFinish_hook_type>> = BackendLocal::new(Cell::new(None));
+static NEXT_UTILITY_HOOK: BackendLocal<Cell<pg_sys::ProcessUtility_hook_type>> = BackendLocal::new(Cell::new(None));
+
+/// The number of queries that are running inside one another.
+static QUERY_DEPTH: BackendLocal<Cell<u32>> = BackendLocal::new(Cell::new(0));
+static IS_OUTSIDE_QUERY: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(true));
+
+pub unsafe fn install_hooks() {
+    NEXT_START_HOOK.set((&raw mut pg_sys::ExecutorStart_hook).replace(Some(start_query)));
+    NEXT_RUN_HOOK.set((&raw mut pg_sys::ExecutorRun_hook).replace(Some(run_query)));
+    NEXT_FINISH_HOOK.set((&raw mut pg_sys::ExecutorFinish_hook).replace(Some(finish_query)));
+    NEXT_UTILITY_HOOK.set((&raw mut pg_sys::ProcessUtility_hook).replace(Some(run_utility)));
+}
+
+/// Returns whether the innermost running statement is a utility statement, or there is none.
+pub fn is_outside_query() -> bool {
+    IS_OUTSIDE_QUERY.get()
+}
+
+/// Marks a statement as the innermost one until it is dropped.
+struct StatementScope {
+    was_outside_query: bool,
+}
+
+impl StatementScope {
+    fn enter(is_query: bool) -> Self {
+        QUERY_DEPTH.set(QUERY_DEPTH.get() + u32::from(is_query));
+        Self { was_outside_query: IS_OUTSIDE_QUERY.replace(!is_query) }
+    }
+}
+
+impl Drop for StatementScope {
+    fn drop(&mut self) {
+        let is_query = !IS_OUTSIDE_QUERY.replace(self.was_outside_query);
+        QUERY_DEPTH.set(QUERY_DEPTH.get() - u32::from(is_query));
+    }
+}
+
+/// Runs a step of a statement, and checks its inserts unless a later check is indistinguishable.
+///
+/// Inside a function the outer statement checks them, unless an exception handler could catch the error in between.
+/// A lone statement of the simple protocol leaves them to its commit, which precedes its reply.
+unsafe fn run_statement_step(is_query: bool, step: impl FnOnce()) {
+    let scope = StatementScope::enter(is_query);
+    let result = catch_unwind(AssertUnwindSafe(step));
+    drop(scope);
+    if let Err(panic) = result {
+        // A heap would have reported an earlier duplicate instead of this error.
+        if panic.downcast_ref().is_some_and(is_data_error) {
+            transaction::check_inserts();
+        }
+        resume_unwind(panic);
+    }
+    if transaction::is_in_subtransaction() || QUERY_DEPTH.get() == 0 && !(is_query && is_commit_next()) {
+        transaction::check_inserts();
+    }
+}
+
+/// Only the portal of the simple protocol is hidden from `pg_cursors`.
+unsafe fn is_commit_next() -> bool {
+    pg_sys::ActivePortal.as_ref().is_some_and(|portal| {
+        !portal.visible
+            && portal.commandTag != pg_sys::CommandTag::CMDTAG_DO
+            && portal.commandTag != pg_sys::CommandTag::CMDTAG_CALL
+    }) && !pg_sys::IsTransactionBlock()
+}
+
+/// Returns whether `error` was caused by values, and so left the catalog readable.
+fn is_data_error(error: &CaughtError) -> bool {
+    let CaughtError::PostgresError(report) = error else { return false };
+    let code = report.sql_error_code() as isize;
+    let class = [0, 6].map(|shift| (code >> shift & 0x3f) as u8 + b'0');
+    matches!(&class, b"21" | b"22" | b"23" | b"44" | b"P0")
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
+    let scope = StatementScope::enter(true);
+    match NEXT_START_HOOK.get() {
+        Some(hook) => ffi::call_guarded!(hook(query, flags)),
+        None => pg_sys::standard_ExecutorStart(query, flags),
+    }
+    drop(scope);
+    if flags as u32 & pg_sys::EXEC_FLAG_EXPLAIN_ONLY != 0 {
+        return;
+    }
+    let is_cursor = pg_sys::ActivePortal
+        .as_ref()
+        .is_some_and(|portal| portal.status == pg_sys::PortalStatus::PORTAL_DEFINED && *portal.name != 0);
+    snapshot::register_query((*query).snapshot, is_cursor);
+    let context = HintContext {
+        needs_handles: handle::are_identifiers_exposed() && reads_identifiers((*query).plannedstmt),
+        is_cursor_position: is_cursor,
+        can_reverse: flags as u32 & pg_sys::EXEC_FLAG_BACKWARD != 0,
+        row_limit: f64::INFINITY,
+    };
+    set_hints((*query).planstate, context);
+    for subplan in ffi::iter_pointers((*(*query).estate).es_subplanstates) {
+        set_hints(subplan, HintContext { is_cursor_position: false, ..context });
+    }
+    if !is_cursor && !snapshot::uses_transaction_snapshot() && (*(*query).plannedstmt).subplans.is_null() {
+        set_lock_hint((*query).planstate);
+    }
+}
+
+unsafe fn reads_identifiers(statement: *mut pg_sys::PlannedStmt) -> bool {
+    ffi::iter_pointers::<pg_sys::RTEPermissionInfo>((*statement).permInfos).any(|permissions| {
+        ffi::iter_attribute_numbers((*permissions).selectedCols)
+            .any(|number| number == pg_sys::SelfItemPointerAttributeNumber)
+    })
+}
+
+#[derive(Clone, Copy)]
+struct HintContext {
+    needs_handles: bool,
+    /// The node's current row can be the target of WHERE CURRENT OF.
+    is_cursor_position: bool,
+    can_reverse: bool,
+    row_limit: f64,
+}
+
+/// The planner adds `ctid` to the output of a scan whose rows are changed, locked or rechecked.
+unsafe fn outputs_identifier(plan: *mut pg_sys::Plan) -> bool {
+    ffi::iter_pointers::<pg_sys::TargetEntry>((*plan).targetlist).map(|entry| (*entry).expr).any(|expression| {
+        (*expression).type_ == NodeTag::T_Var
+            && i32::from((*expression.cast::<pg_sys::Var>()).varattno) == pg_sys::SelfItemPointerAttributeNumber
+    })
+}
+
+unsafe fn set_hints(node: *mut PlanState, mut context: HintContext) {
+    let Some(state) = node.as_ref() else { return };
+    match state.type_ {
+        NodeTag::T_SeqScanState | NodeTag::T_IndexScanState => {
+            let Some(slot) = slot::as_row_slot((*node.cast::<pg_sys::ScanState>()).ss_ScanTupleSlot) else { return };
+            let skips_handles =
+                !context.needs_handles && !context.is_cursor_position && !outputs_identifier(state.plan);
+            // A filter hides how many rows the scan reads for those that it returns.
+            let is_bounded =
+                state.type_ == NodeTag::T_IndexScanState || context.row_limit.is_finite() && state.qual.is_null();
+            let row_count = (*state.plan).plan_rows.min(context.row_limit);
+            slot.hints = ScanHints {
+                skips_handles,
+                read_only_node: if skips_handles { state.plan.cast() } else { std::ptr::null_mut() },
+                can_reverse: context.can_reverse,
+                expected_row_count: (is_bounded && row_count <= MAX_EXPECTED_ROWS).then_some(row_count as u32),
+                lock_mode: None,
+            };
+            return;
+        }
+        NodeTag::T_AppendState
+        | NodeTag::T_MergeAppendState
+        | NodeTag::T_SubqueryScanState
+        | NodeTag::T_CustomScanState => {
+            pg_sys::planstate_tree_walker(node, Some(set_child_hints), (&raw mut context).cast());
+            return;
+        }
+        NodeTag::T_LimitState => context.row_limit = (*state.plan).plan_rows,
+        NodeTag::T_ResultState => {}
+        NodeTag::T_LockRowsState | NodeTag::T_NestLoopState => context.is_cursor_position = false,
+        _ => (context.is_cursor_position, context.row_limit) = (false, f64::INFINITY),
+    }
+    set_hints(state.lefttree, context);
+    set_hints(state.righttree, context);
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn set_child_hints(node: *mut PlanState, context: *mut c_void) -> bool {
+    set_hints(node, *context.cast());
+    false
+}
+
+/// Lets an index scan take the row lock itself if its parent would lock every row that the index finds.
+unsafe fn set_lock_hint(root: *mut PlanState) {
+    let Some(scan) =
+        (*root).lefttree.as_mut().filter(|scan| scan.type_ == NodeTag::T_IndexScanState && scan.qual.is_null())
+    else {
+        return;
+    };
+    let mode = match (*root).type_ {
+        NodeTag::T_ModifyTableState => match (*root.cast::<pg_sys::ModifyTableState>()).operation {
+            pg_sys::CmdType::CMD_UPDATE => LockMode::NoKeyUpdate,
+            pg_sys::CmdType::CMD_DELETE => LockMode::Update,
+            _ => return,
+        },
+        NodeTag::T_LockRowsState => {
+            let marks = (*(*root).plan.cast::<pg_sys::LockRows>()).rowMarks;
+            let Some(mark) = ffi::iter_pointers::<pg_sys::PlanRowMark>(marks).next().map(|mark| &*mark) else { return };
+            match mark.markType {
+                _ if mark.waitPolicy != pg_sys::LockWaitPolicy::LockWaitBlock || (*marks).length > 1 => return,
+                pg_sys::RowMarkType::ROW_MARK_EXCLUSIVE => LockMode::Update,
+                pg_sys::RowMarkType::ROW_MARK_NOKEYEXCLUSIVE => LockMode::NoKeyUpdate,
+                pg_sys::RowMarkType::ROW_MARK_SHARE => LockMode::Share,
+                pg_sys::RowMarkType::ROW_MARK_KEYSHARE => LockMode::KeyShare,
+                _ => return,
+            }
+        }
+        _ => return,
+    };
+    if let Some(slot) = slot::as_row_slot((*std::ptr::from_mut(scan).cast::<pg_sys::ScanState>()).ss_ScanTupleSlot) {
+        slot.hints.lock_mode = (!slot.hints.skips_handles).then_some(mode);
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn run_query(query: *mut QueryDesc, direction: pg_sys::ScanDirection::Type, row_count: u64) {
+    run_statement_step(true, || match NEXT_RUN_HOOK.get() {
+        Some(hook) => ffi::call_guarded!(hook(query, direction, row_count)),
+        None => pg_sys::standard_ExecutorRun(query, direction, row_count),
+    });
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn finish_query(query: *mut QueryDesc) {
+    run_statement_step(true, || match NEXT_FINISH_HOOK.get() {
+        Some(hook) => ffi::call_guarded!(hook(query)),
+        None => pg_sys::standard_ExecutorFinish(query),
+    });
+}
+
+#[pg_guard]
+#[allow(clippy::too_many_arguments)]
+unsafe extern "C-unwind" fn run_utility(
+    statement: *mut pg_sys::PlannedStmt,
+    text: *const c_char,
+    is_read_only_tree: bool,
+    context: pg_sys::ProcessUtilityContext::Type,
+    parameters: pg_sys::ParamListInfo,
+    environment: *mut pg_sys::QueryEnvironment,
+    destination: *mut pg_sys::DestReceiver,
+    completion: *mut pg_sys::QueryCompletion,
+) {
+    run_statement_step(false, || match NEXT_UTILITY_HOOK.get() {
+        Some(hook) => {
+            ffi::call_guarded!(hook(
+                statement,
+                text,
+                is_read_only_tree,
+                context,
+                parameters,
+                environment,
+                destination,
+                completion
+            ))
+        }
+        None => pg_sys::standard_ProcessUtility(
+            statement,
+            text,
+            is_read_only_tree,
+            context,
+            parameters,
+            environment,
+            destination,
+            completion,
+        ),
+    });
+}

@@ -1,0 +1,23 @@
+//! The C symbols behind the SQL functions in the `waterline` schema.
+
+use pgrx::pg_sys::{Datum, FunctionCallInfo};
+
+use crate::{snapshot, table};
+
+/// Exports `$name` as a version-1 function, with the record `$info_name` that PostgreSQL looks for.
+macro_rules! export_function {
+    ($name:ident, $info_name:ident, $body:expr) => {
+        #[unsafe(no_mangle)]
+        pub extern "C" fn $info_name() -> &'static pgrx::pg_sys::Pg_finfo_record {
+            &pgrx::pg_sys::Pg_finfo_record { api_version: 1 }
+        }
+
+        #[unsafe(no_mangle)]
+        pub unsafe extern "C-unwind" fn $name(_call: FunctionCallInfo) -> Datum {
+            pgrx::pgrx_extern_c_guard(|| $body)
+        }
+    };
+}
+
+export_function!(waterline_table_handler, pg_finfo_waterline_table_handler, table::get_routine().into());
+export_function!(waterline_current_lsn, pg_finfo_waterline_current_lsn, snapshot::fetch_newest_lsn().0.into());

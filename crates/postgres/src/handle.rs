@@ -1,0 +1,194 @@
+//! Row handles: what a tuple identifier (`ctid`) stands for.
+//!
+//! The executor names a row version by 48 bits, and can come back to it until the transaction ends, as deferred
+//! triggers do. So a handle is a copy of the version in an append-only buffer that spills to a temporary file, and
+//! the identifier is its position. Positions keep growing across transactions, so that a stale one is recognized.
+
+use std::cell::RefCell;
+use std::fs::File;
+use std::hash::BuildHasher;
+use std::os::unix::fs::FileExt;
+
+use bytes::{Buf, BufMut, Bytes};
+use foldhash::HashMap;
+use pgrx::pg_sys::{self, ItemPointerData};
+use waterline_client::{Origin, RowRef};
+use waterline_types::{Lsn, Result, TableId};
+
+use crate::error::{OrRaise, raise_unsupported};
+use crate::local::BackendLocal;
+use crate::transaction::SPILL_DIRECTORY;
+
+const MAX_BUFFERED_BYTES: usize = 8 * 1024 * 1024;
+const MAX_RETAINED_BYTES: usize = 64 * 1024;
+/// A check word, the table, the origin's kind and value, and the lengths of the key and the row.
+const HEADER_BYTES: usize = 4 + 4 + 1 + 8 + 4 + 4;
+const OFFSET_NUMBER_BITS: u32 = 12;
+/// Identifiers below this position name no handle. Scans number their rows with them.
+const MIN_POSITION: u64 = 1 << 40;
+/// A transaction starts in `MIN_POSITION..MAX_START_POSITION`, which leaves it 8 TB of identifiers.
+const MAX_START_POSITION: u64 = 1 << 43;
+
+pub struct Handle {
+    pub table: TableId,
+    pub origin: Origin,
+    pub key: Bytes,
+    pub row: Bytes,
+}
+
+impl Handle {
+    pub fn as_row(&self) -> RowRef<'_> {
+        RowRef { key: &self.key, origin: self.origin, row: &self.row }
+    }
+}
+
+struct HandleStore {
+    start_position: u64,
+    file: Option<File>,
+    file_length: u64,
+    buffer: Vec<u8>,
+    /// Present once the session has used `ctid` in SQL, where one version must have one identifier.
+    positions_by_version: Option<HashMap<(TableId, Origin, Bytes), u64>>,
+}
+
+static STORE: BackendLocal<RefCell<HandleStore>> = BackendLocal::new(RefCell::new(HandleStore {
+    start_position: 0,
+    file: None,
+    file_length: 0,
+    buffer: Vec::new(),
+    positions_by_version: None,
+}));
+
+fn get_check_word(position: u64) -> u32 {
+    (position.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32
+}
+
+impl HandleStore {
+    fn get_end_position(&self) -> u64 {
+        self.start_position + self.file_length + self.buffer.len() as u64
+    }
+
+    fn append(&mut self, table: TableId, row: RowRef<'_>) -> Result<u64> {
+        if self.start_position == 0 {
+            let random_number = std::hash::RandomState::new().hash_one(std::process::id());
+            self.start_position = MIN_POSITION + random_number % (MAX_START_POSITION - MIN_POSITION);
+        }
+        if self.buffer.len() >= MAX_BUFFERED_BYTES {
+            let file = match &self.file {
+                Some(file) => file,
+                None => self.file.insert(tempfile::tempfile_in(SPILL_DIRECTORY)?),
+            };
+            file.write_all_at(&self.buffer, self.file_length)?;
+            self.file_length += self.buffer.len() as u64;
+            self.buffer.clear();
+        }
+        let position = self.get_end_position();
+        if let Some(positions) = &mut self.positions_by_version {
+            let known_position =
+                *positions.entry((table, row.origin, Bytes::copy_from_slice(row.key))).or_insert(position);
+            if known_position != position {
+                return Ok(known_position);
+            }
+        }
+        let (is_own, origin_value) = match row.origin {
+            Origin::Committed(lsn) => (false, lsn.0),
+            Origin::Own(command) => (true, command.into()),
+        };
+        self.buffer.put_u32_ne(get_check_word(position));
+        self.buffer.put_u32_ne(table.0);
+        self.buffer.put_u8(is_own.into());
+        self.buffer.put_u64_ne(origin_value);
+        self.buffer.put_u32_ne(row.key.len() as u32);
+        self.buffer.put_u32_ne(row.row.len() as u32);
+        self.buffer.extend_from_slice(row.key);
+        self.buffer.extend_from_slice(row.row);
+        Ok(position)
+    }
+
+    /// Returns false if the bytes are not all in the file or all in the buffer, as those of a handle are.
+    fn read_bytes(&self, position: u64, output: &mut [u8]) -> Result<bool> {
+        let Some(offset) = position.checked_sub(self.start_position) else { return Ok(false) };
+        if let Some(file) = self.file.as_ref().filter(|_| offset + output.len() as u64 <= self.file_length) {
+            file.read_exact_at(output, offset)?;
+            return Ok(true);
+        }
+        let bytes = offset
+            .checked_sub(self.file_length)
+            .and_then(|start| self.buffer.get(start as usize..)?.get(..output.len()));
+        Ok(bytes.map(|bytes| output.copy_from_slice(bytes)).is_some())
+    }
+
+    fn read_handle(&self, position: u64) -> Result<Option<Handle>> {
+        let mut header_bytes = [0; HEADER_BYTES];
+        let is_in_range = self.read_bytes(position, &mut header_bytes)?;
+        let mut header = &header_bytes[..];
+        if !is_in_range || header.get_u32_ne() != get_check_word(position) {
+            return Ok(None);
+        }
+        let table = TableId(header.get_u32_ne());
+        let origin = match (header.get_u8(), header.get_u64_ne()) {
+            (0, lsn) => Origin::Committed(Lsn(lsn)),
+            (_, command) => Origin::Own(command as u32),
+        };
+        let (key_length, row_length) = (header.get_u32_ne() as usize, header.get_u32_ne() as usize);
+        let mut payload = vec![0; key_length + row_length];
+        if !self.read_bytes(position + HEADER_BYTES as u64, &mut payload)? {
+            return Ok(None);
+        }
+        let mut row = Bytes::from(payload);
+        Ok(Some(Handle { table, origin, key: row.split_to(key_length), row }))
+    }
+}
+
+#[inline]
+fn to_identifier(position: u64) -> ItemPointerData {
+    let block = (position >> OFFSET_NUMBER_BITS) as u32;
+    ItemPointerData {
+        ip_blkid: pg_sys::BlockIdData { bi_hi: (block >> 16) as u16, bi_lo: block as u16 },
+        ip_posid: (position % (1 << OFFSET_NUMBER_BITS)) as u16 + 1,
+    }
+}
+
+/// Returns a number that is equal for equal identifiers.
+pub fn get_position(identifier: ItemPointerData) -> u64 {
+    let block = u64::from(identifier.ip_blkid.bi_hi) << 16 | u64::from(identifier.ip_blkid.bi_lo);
+    (block << OFFSET_NUMBER_BITS) + u64::from(identifier.ip_posid.wrapping_sub(1))
+}
+
+/// Returns an identifier for a row that the executor will not come back to.
+#[inline]
+pub fn get_placeholder(row_number: u64) -> ItemPointerData {
+    to_identifier(row_number % MIN_POSITION)
+}
+
+pub fn create_handle(table: TableId, row: RowRef<'_>) -> ItemPointerData {
+    let position = STORE.borrow_mut().append(table, row);
+    to_identifier(position.or_raise())
+}
+
+pub fn get_handle(identifier: ItemPointerData) -> Handle {
+    let handle = STORE.borrow().read_handle(get_position(identifier));
+    handle.or_raise().unwrap_or_else(|| {
+        raise_unsupported("a ctid that the current transaction did not read", "Identify rows by their primary key.")
+    })
+}
+
+/// From now on, gives each row version one identifier per transaction. That costs memory for every handle.
+pub fn expose_identifiers() {
+    STORE.borrow_mut().positions_by_version.get_or_insert_default();
+}
+
+pub fn are_identifiers_exposed() -> bool {
+    STORE.borrow().positions_by_version.is_some()
+}
+
+pub fn clear_handles() {
+    let mut store = STORE.borrow_mut();
+    store.start_position = Some(store.get_end_position()).filter(|&end| end < MAX_START_POSITION).unwrap_or(0);
+    (store.file, store.file_length) = (None, 0);
+    store.buffer.clear();
+    store.buffer.shrink_to(MAX_RETAINED_BYTES);
+    if let Some(positions) = &mut store.positions_by_version {
+        *positions = HashMap::default();
+    }
+}

@@ -1,0 +1,112 @@
+//! Builds indexes. The entries are ordinary writes of the transaction, to storage that it has just created.
+
+use bytes::Bytes;
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, Relation};
+use waterline_client::gateway::block_on;
+use waterline_client::{CommandId, RowRef, Snapshot};
+use waterline_types::{ErrorKind, TableId};
+
+use super::layout::{Evaluator, IndexKind, IndexLayout};
+use super::{violation, write};
+use crate::ffi::{self, Datums};
+use crate::scan::RowReader;
+use crate::{handle, relation, slot, snapshot, table, transaction};
+
+/// Returns the command whose successors see the built rows and entries.
+unsafe fn get_build_command() -> CommandId {
+    pg_sys::GetCurrentCommandId(true)
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn build_index(
+    table: Relation,
+    index: Relation,
+    _info: *mut pg_sys::IndexInfo,
+) -> *mut pg_sys::IndexBuildResult {
+    snapshot::check_writable();
+    let result = ffi::allocate_zeroed::<pg_sys::IndexBuildResult>();
+    let layout = IndexLayout::new(index);
+    table::declare_new_storage(layout.id);
+    let snapshot = snapshot::resolve_for_scan(table, std::ptr::null_mut());
+    let (row_count, entry_count) = match layout.kind {
+        IndexKind::RowKey => rekey_table(table, index, &layout, snapshot),
+        _ => write_entries(table, index, &layout, snapshot),
+    };
+    ((*result).heap_tuples, (*result).index_tuples) = (row_count as f64, entry_count as f64);
+    result
+}
+
+/// Calls `visit` for each row in `source` that `index` covers. Returns the counts of all rows and of visited rows.
+unsafe fn visit_rows(
+    table: Relation,
+    index: Relation,
+    mut source: RowReader,
+    mut visit: impl FnMut(RowRef<'_>, Datums),
+) -> (u64, u64) {
+    let codec = relation::get_layout(table).codec.clone();
+    let (mut row_count, mut visit_count) = (0, 0);
+    slot::with_slot(table, |slot| {
+        Evaluator::with(index, |evaluator| {
+            while let Some((_, row)) = source.next_row() {
+                slot::store_row(slot, &codec, row, handle::get_placeholder(row_count));
+                row_count += 1;
+                visit_count += u64::from(evaluator.with_values(slot, |values| visit(row, values)).is_some());
+            }
+        });
+    });
+    (row_count, visit_count)
+}
+
+unsafe fn insert_distinct(
+    index: Relation,
+    values: Datums,
+    target: TableId,
+    (key, row): (Bytes, Bytes),
+    command: CommandId,
+) {
+    match transaction::try_with(|transaction| block_on(transaction.insert(target, key, row, command))) {
+        Ok(()) => {}
+        Err(error) if error.kind == ErrorKind::UniqueViolation => violation::raise_duplicate_in_build(index, values),
+        Err(error) => transaction::raise_storage_error(error),
+    }
+}
+
+unsafe fn write_entries(table: Relation, index: Relation, layout: &IndexLayout, snapshot: Snapshot) -> (u64, u64) {
+    let command = get_build_command();
+    visit_rows(table, index, RowReader::for_table(relation::get_storage_id(table), snapshot), |row, values| {
+        let key = layout.encode_values(values);
+        let entry = layout.build_entry(&key, row.key);
+        if layout.kind == IndexKind::Unique && key.is_constrained {
+            return insert_distinct(index, values, layout.id, entry, command);
+        }
+        write::write_unconstrained_entry(layout, entry, command);
+        if key.is_constrained && write::has_duplicates(layout, &key, snapshot) {
+            violation::raise_duplicate_in_build(index, values);
+        }
+    })
+}
+
+/// Moves the rows to new storage that is keyed by `index`, and rebuilds the indexes that refer to their old keys.
+unsafe fn rekey_table(table: Relation, index: Relation, layout: &IndexLayout, snapshot: Snapshot) -> (u64, u64) {
+    let old_id = relation::get_storage_id(table);
+    if table::is_new_storage(old_id) && RowReader::for_table(old_id, snapshot).next_row().is_none() {
+        return (0, 0);
+    }
+    // REINDEX has only locked out writers.
+    pg_sys::LockRelationOid((*table).rd_id, pg_sys::AccessExclusiveLock as pg_sys::LOCKMODE);
+    let new_id = table::renew_storage(table);
+    let command = get_build_command();
+    let counts = visit_rows(table, index, RowReader::for_table(old_id, snapshot), |row, values| {
+        let key = layout.encode_values(values).values.to_bytes();
+        insert_distinct(index, values, new_id, (key, Bytes::copy_from_slice(row.row)), command);
+    });
+    for other in &relation::get_layout(table).secondary_indexes {
+        if !pg_sys::ReindexIsProcessingIndex(other.oid) {
+            let other = relation::open_relation(other.oid);
+            table::declare_new_storage(table::renew_storage(other.as_ptr()));
+            write_entries(table, other.as_ptr(), &IndexLayout::new(other.as_ptr()), snapshot);
+        }
+    }
+    counts
+}

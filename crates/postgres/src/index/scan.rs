@@ -1,0 +1,159 @@
+//! Index scans.
+//!
+//! The executor asks the index for an identifier and then the table for that row, but only the second call has the
+//! slot, which says what is needed of the row. So the first call only passes the scan along, and the second advances it.
+
+use std::ffi::c_int;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, IndexScanDesc, Relation, ScanDirection, TupleTableSlot};
+use waterline_client::{LockMode, Origin, Row, RowRef};
+
+use super::bounds;
+use super::layout::{IndexKind, IndexLayout};
+use crate::relation::{self, TableLayout};
+use crate::scan::{SlotScan, StateBox};
+use crate::{ffi, handle, slot, table};
+
+/// The table's side of an index scan.
+#[repr(C)]
+pub struct FetchDescriptor {
+    pub base: pg_sys::IndexFetchTableData,
+    /// Null if the caller has no index scan, and passes real identifiers.
+    pub scan: IndexScanDesc,
+}
+
+struct IndexScan {
+    layout: Rc<TableLayout>,
+    index: Rc<IndexLayout>,
+    rows: SlotScan,
+    /// The only key that can match, until the first fetch.
+    unique_key: Option<Bytes>,
+    direction: ScanDirection::Type,
+    /// The last fetch found no row. The next `advance_scan` reports it.
+    has_reached_end: bool,
+    /// The scan was answered by a lock request, so `rows` is not used.
+    is_answered: bool,
+}
+
+type ScanState = StateBox<Option<IndexScan>>;
+
+unsafe fn get_state<'a>(descriptor: IndexScanDesc) -> &'a mut Option<IndexScan> {
+    (*(*descriptor).opaque.cast::<ScanState>()).get()
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn begin_scan(index: Relation, key_count: c_int, order_by_count: c_int) -> IndexScanDesc {
+    let descriptor = pg_sys::RelationGetIndexScan(index, key_count, order_by_count);
+    let state = ffi::allocate_zeroed::<ScanState>();
+    state.write(StateBox::new(None));
+    (*descriptor).opaque = state.cast();
+    descriptor
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn restart_scan(
+    descriptor: IndexScanDesc,
+    keys: pg_sys::ScanKey,
+    key_count: c_int,
+    _order_by_keys: pg_sys::ScanKey,
+    _order_by_count: c_int,
+) {
+    if !keys.is_null() && key_count > 0 {
+        (*descriptor).keyData.copy_from(keys, key_count as usize);
+    }
+    *get_state(descriptor) = None;
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn end_scan(descriptor: IndexScanDesc) {
+    (*descriptor).opaque.cast::<ScanState>().read().free();
+    pg_sys::pfree((*descriptor).opaque);
+}
+
+unsafe fn start_scan(descriptor: &mut pg_sys::IndexScanDescData) -> IndexScan {
+    let layout = relation::get_layout(descriptor.heapRelation);
+    let index = layout.get_index((*descriptor.indexRelation).rd_id).clone();
+    let conditions = match descriptor.numberOfKeys {
+        0 => &[],
+        count => std::slice::from_raw_parts(descriptor.keyData, count as usize),
+    };
+    let bounds::Bounds { keys, needs_recheck } = bounds::compute_bounds(descriptor.indexRelation, &index, conditions);
+    descriptor.xs_recheck = needs_recheck;
+    if let Some(instrumentation) = descriptor.instrument.as_mut() {
+        instrumentation.nsearches += 1;
+    }
+    let unique_key =
+        (keys.are_points && keys.ranges.len() == 1 && !needs_recheck).then(|| keys.ranges[0].start.clone());
+    let rows = SlotScan::new(layout.clone(), (index.kind != IndexKind::RowKey).then(|| index.clone()), keys);
+    let direction = ScanDirection::ForwardScanDirection;
+    IndexScan { layout, index, rows, unique_key, direction, has_reached_end: false, is_answered: false }
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn advance_scan(descriptor: IndexScanDesc, direction: ScanDirection::Type) -> bool {
+    let scan = get_state(descriptor).get_or_insert_with(|| start_scan(&mut *descriptor));
+    scan.direction = direction;
+    (*(*descriptor).xs_heapfetch.cast::<FetchDescriptor>()).scan = descriptor;
+    (*descriptor).xs_heaptid = handle::get_placeholder(0);
+    !std::mem::take(&mut scan.has_reached_end) && !scan.is_answered
+}
+
+impl IndexScan {
+    /// ON CONFLICT looks for a duplicate with a dirty snapshot. Locking the key, present or absent, waits for its
+    /// other writers and keeps the answer true.
+    unsafe fn find_conflict(&self, key: Bytes) -> Option<(Bytes, Row)> {
+        if self.index.kind == IndexKind::RowKey {
+            let row = table::lock_key(self.layout.id, &key, LockMode::NoKeyUpdate, false)?;
+            return Some((key, row));
+        }
+        let entry = table::lock_key(self.index.id, &key, LockMode::NoKeyUpdate, false)?;
+        let row_key = self.index.get_row_key(&key, &entry.row);
+        let row = table::lock_key(self.layout.id, &row_key, LockMode::NoKeyUpdate, false)?;
+        Some((row_key, row))
+    }
+
+    /// Answers a scan for one key with a lock request, if the executor would lock the row anyway. In READ COMMITTED
+    /// it would then move on to the newest version, which is the one that the lock returns.
+    ///
+    /// Returns `None` if the scan has to read at its snapshot.
+    unsafe fn lock_unique_row(&mut self, snapshot: pg_sys::Snapshot, slot: *mut TupleTableSlot) -> Option<bool> {
+        let key = self.unique_key.take()?;
+        let mut lock_mode = None;
+        let locked_row = if (*snapshot).snapshot_type == pg_sys::SnapshotType::SNAPSHOT_DIRTY {
+            let no_transaction = pg_sys::InvalidTransactionId;
+            ((*snapshot).xmin, (*snapshot).xmax, (*snapshot).speculativeToken) = (no_transaction, no_transaction, 0);
+            self.find_conflict(key)
+        } else {
+            lock_mode = slot::as_row_slot(slot)?.hints.lock_mode.filter(|_| self.index.kind == IndexKind::RowKey);
+            if lock_mode.is_some() && table::has_own_write_since(self.layout.id, &key, (*snapshot).curcid) {
+                return None;
+            }
+            table::lock_key(self.layout.id, &key, lock_mode?, true).map(|row| (key, row))
+        };
+        self.is_answered = true;
+        let Some((key, row)) = locked_row else { return Some(false) };
+        let row = RowRef { key: &key, origin: row.origin, row: &row.row };
+        let identifier = handle::create_handle(self.layout.id, row);
+        slot::store_row(slot, &self.layout.get_slot_codec(slot), row, identifier);
+        if let (Some(mode), Origin::Committed(_)) = (lock_mode, row.origin) {
+            table::remember_lock(identifier, mode);
+        }
+        Some(true)
+    }
+}
+
+/// Stores the next row of the index scan in `slot`.
+#[inline]
+pub unsafe fn fetch_row(descriptor: IndexScanDesc, slot: *mut TupleTableSlot) -> bool {
+    let scan = get_state(descriptor).as_mut().expect("a fetch follows `advance_scan`");
+    let (table, snapshot) = ((*descriptor).heapRelation, (*descriptor).xs_snapshot);
+    let has_row = scan
+        .lock_unique_row(snapshot, slot)
+        .unwrap_or_else(|| scan.rows.store_next_row(table, snapshot, scan.direction, slot));
+    (*slot).tts_tableOid = (*table).rd_id;
+    scan.has_reached_end = !has_row;
+    has_row
+}

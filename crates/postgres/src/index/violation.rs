@@ -1,0 +1,102 @@
+//! Reports duplicate keys as PostgreSQL's btree does. Storage may find one long after the insert, so the indexed
+//! values are computed again from the buffered row.
+
+use std::ffi::CStr;
+
+use bytes::Bytes;
+use pgrx::pg_sys::{self, Oid, Relation};
+use waterline_client::gateway::block_on;
+use waterline_client::{CommandId, Origin, RowRef, Violation};
+use waterline_types::{ErrorKind, TableId};
+
+use super::layout::Evaluator;
+use crate::error::{Report, raise_error};
+use crate::ffi::{self, Datums};
+use crate::{handle, relation, slot, transaction};
+
+unsafe extern "C-unwind" {
+    fn RelidByRelfilenumber(tablespace: Oid, relfilenumber: Oid) -> Oid;
+}
+
+/// Returns `(columns)=(values)`, or `None` if the user may not see the values.
+pub unsafe fn describe_values(index: Relation, values: Datums) -> Option<String> {
+    let text = pg_sys::BuildIndexValueDescription(index, values.values, values.null_flags);
+    (!text.is_null()).then(|| CStr::from_ptr(text).to_string_lossy().into_owned())
+}
+
+unsafe fn raise_for_index(index: Relation, message: &str, detail: Option<String>) -> ! {
+    let table = relation::open_relation((*(*index).rd_index).indrelid);
+    let index_name = ffi::get_relation_name(index);
+    let report = Report::new("23505", format!("{message} \"{}\"", index_name.to_string_lossy()))
+        .with_field(pg_sys::PG_DIAG_SCHEMA_NAME, CStr::from_ptr(pg_sys::get_namespace_name(table.namespace_oid())))
+        .with_field(pg_sys::PG_DIAG_TABLE_NAME, ffi::get_relation_name(table.as_ptr()))
+        .with_field(pg_sys::PG_DIAG_CONSTRAINT_NAME, index_name);
+    detail.into_iter().fold(report, Report::with_detail).raise()
+}
+
+pub unsafe fn raise_duplicate(index: Relation, description: Option<String>) -> ! {
+    let detail = description.map(|key| format!("Key {key} already exists."));
+    raise_for_index(index, "duplicate key value violates unique constraint", detail)
+}
+
+pub unsafe fn raise_duplicate_in_build(index: Relation, values: Datums) -> ! {
+    let detail = describe_values(index, values)
+        .map_or("Duplicate keys exist.".into(), |key| format!("Key {key} is duplicated."));
+    raise_for_index(index, "could not create unique index", Some(detail))
+}
+
+fn get_own_row(table: TableId, key: &[u8]) -> Option<Bytes> {
+    transaction::with_active(|transaction| transaction.get_own_write(table, key).ok()??.1).flatten()
+}
+
+/// `inserted_row` is the table row or the index entry that was inserted under the violation's key.
+unsafe fn raise_violation(violation: &Violation, inserted_row: Option<Bytes>) {
+    let oid = ffi::call_guarded!(RelidByRelfilenumber(Oid::INVALID, violation.table.0.into()));
+    if oid == Oid::INVALID {
+        return;
+    }
+    let violated = relation::open_relation(oid);
+    let table = relation::open_relation(violated.rd_index.as_ref().map_or(oid, |index| index.indrelid));
+    let layout = relation::get_layout(table.as_ptr());
+    let (index_layout, row) = if violated.rd_index.is_null() {
+        let Some(primary_key) = &layout.primary_key else { return };
+        (primary_key, inserted_row)
+    } else {
+        let index = layout.get_index(oid);
+        (index, inserted_row.and_then(|entry| get_own_row(layout.id, &index.get_row_key(&violation.key, &entry))))
+    };
+    let index = relation::open_relation(index_layout.oid);
+    let description = row.and_then(|row| {
+        slot::with_slot(table.as_ptr(), |slot| {
+            let row = RowRef { key: &[], origin: Origin::Own(0), row: &row };
+            slot::store_row(slot, &layout.codec, row, handle::get_placeholder(0));
+            Evaluator::with(index.as_ptr(), |evaluator| {
+                evaluator.with_values(slot, |values| describe_values(index.as_ptr(), values))?
+            })
+        })
+    });
+    raise_duplicate(index.as_ptr(), description)
+}
+
+/// Returns only if the violation is not in a table or an index of this database.
+pub unsafe fn raise_deferred_violation(violation: Violation) {
+    raise_violation(&violation, get_own_row(violation.table, &violation.key));
+}
+
+/// Inserts a table row or a unique index entry. A duplicate raises an error now or at the next check.
+#[inline]
+pub unsafe fn insert_unique_key(table: TableId, key: &Bytes, row: &Bytes, command: CommandId) {
+    let result =
+        transaction::try_with(|transaction| block_on(transaction.insert(table, key.clone(), row.clone(), command)));
+    let Err(error) = result else { return };
+    if error.kind == ErrorKind::UniqueViolation
+        && let Some(violation) = transaction::with_active(|transaction| transaction.take_violation()).flatten()
+    {
+        if violation.table == table && violation.key == key {
+            raise_violation(&violation, Some(row.clone()));
+        } else {
+            raise_deferred_violation(violation);
+        }
+    }
+    raise_error(error)
+}

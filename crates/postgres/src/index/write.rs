@@ -1,0 +1,125 @@
+//! Keeps secondary indexes in step with their table. An index holds exactly the entries of the live rows.
+
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, Datum, IndexUniqueCheck, ItemPointerData, Oid, Relation};
+use waterline_client::{CommandId, LockMode, Origin, ScanOptions, Snapshot};
+use waterline_types::{KeyRange, Replaced, error};
+
+use super::layout::{IndexKey, IndexKind, IndexLayout};
+use super::violation;
+use crate::error::raise_error;
+use crate::ffi::Datums;
+use crate::handle::{self, Handle};
+use crate::local::BackendLocal;
+use crate::relation::{self, TableLayout};
+use crate::scan::{KeySet, RowReader};
+use crate::table::lock_key;
+use crate::{slot, snapshot, transaction};
+
+/// The last updated row, and the indexes that already have its entry. PostgreSQL inserts into all indexes or none.
+static SKIPPED_INSERTIONS: BackendLocal<RefCell<(u64, Vec<Oid>)>> = BackendLocal::new(RefCell::new((0, Vec::new())));
+
+pub fn skip_insertions(identifier: ItemPointerData, indexes: impl Iterator<Item = Oid>) {
+    *SKIPPED_INSERTIONS.borrow_mut() = (handle::get_position(identifier), indexes.collect());
+}
+
+fn is_skipped(identifier: ItemPointerData, index: Oid) -> bool {
+    let (position, indexes) = &*SKIPPED_INSERTIONS.borrow();
+    *position == handle::get_position(identifier) && indexes.contains(&index)
+}
+
+/// Deletes the entries of the locked `row` from `indexes`.
+pub unsafe fn delete_entries<'a>(
+    table: Relation,
+    layout: &TableLayout,
+    indexes: impl Iterator<Item = &'a IndexLayout>,
+    row: &Handle,
+    command: CommandId,
+) {
+    let mut indexes = indexes.peekable();
+    if indexes.peek().is_none() {
+        return;
+    }
+    slot::with_slot(table, |slot| {
+        slot::store_row(slot, &layout.codec, row.as_row(), handle::get_placeholder(0));
+        for index in indexes {
+            if let Some(key) = index.compute_key(slot) {
+                delete_entry(index, &key, &row.key, command);
+            }
+        }
+    });
+}
+
+unsafe fn delete_entry(index: &IndexLayout, key: &IndexKey, row_key: &[u8], command: CommandId) {
+    let (entry_key, _) = index.build_entry(key, row_key);
+    let locked_entry = key.is_constrained.then(|| lock_key(index.id, &key.values.to_bytes(), LockMode::Update, false));
+    transaction::with(|transaction| match (index.kind, locked_entry) {
+        (IndexKind::Unique, Some(entry)) => {
+            let entry = entry.ok_or_else(|| error!(Corrupt, "index {} lacks the entry {entry_key:?}", index.id))?;
+            transaction.update(index.id, entry_key, entry.origin, None, command)
+        }
+        _ => transaction.write(index.id, entry_key, Replaced::Unknown, None, command),
+    });
+}
+
+pub fn write_unconstrained_entry(index: &IndexLayout, entry: (Bytes, Bytes), command: CommandId) {
+    transaction::with(|transaction| transaction.write(index.id, entry.0, Replaced::Nothing, Some(entry.1), command));
+}
+
+/// Returns whether several entries of a `Deferrable` index have the values `key`, at the position `snapshot`.
+pub fn has_duplicates(index: &IndexLayout, key: &IndexKey, snapshot: Snapshot) -> bool {
+    let keys = KeySet::from_ranges([KeyRange::for_prefix(key.values.as_bytes())]);
+    let options = ScanOptions { row_count_hint: Some(2), ..ScanOptions::default() };
+    let mut entries = RowReader::new(index.id, None, keys, snapshot, options);
+    entries.next_row().is_some() && entries.next_row().is_some()
+}
+
+/// Returns false if the entry may be a duplicate, which makes PostgreSQL check it again when the constraint is due.
+#[pg_guard]
+#[allow(clippy::too_many_arguments)]
+pub unsafe extern "C-unwind" fn insert_tuple(
+    index_relation: Relation,
+    values: *mut Datum,
+    null_flags: *mut bool,
+    identifier: pg_sys::ItemPointer,
+    table: Relation,
+    check: IndexUniqueCheck::Type,
+    _is_unchanged: bool,
+    _info: *mut pg_sys::IndexInfo,
+) -> bool {
+    let definition = &*(*index_relation).rd_index;
+    let is_recheck = check == IndexUniqueCheck::UNIQUE_CHECK_EXISTING;
+    if definition.indisprimary && definition.indimmediate
+        || !is_recheck && is_skipped(*identifier, definition.indexrelid)
+    {
+        return true;
+    }
+    let layout = relation::get_layout(table);
+    let index = layout.get_index(definition.indexrelid);
+    let values = Datums { values, null_flags };
+    let key = index.encode_values(values);
+    let is_deferred = index.kind == IndexKind::Deferrable && key.is_constrained;
+    if is_deferred {
+        lock_key(index.id, &key.values.to_bytes(), LockMode::Update, false);
+    }
+    if is_recheck {
+        if is_deferred && has_duplicates(index, &key, Snapshot::at(snapshot::get_current_lsn())) {
+            violation::raise_duplicate(index_relation, violation::describe_values(index_relation, values));
+        }
+        return true;
+    }
+    let row = handle::get_handle(*identifier);
+    let Origin::Own(command) = row.origin else {
+        raise_error(error!(Internal, "index {} got an entry for a row that the transaction did not write", index.id))
+    };
+    let entry = index.build_entry(&key, &row.key);
+    if index.kind == IndexKind::Unique && key.is_constrained {
+        violation::insert_unique_key(index.id, &entry.0, &entry.1, command);
+    } else {
+        write_unconstrained_entry(index, entry, command);
+    }
+    !is_deferred
+}

@@ -1,0 +1,152 @@
+//! How a table and its indexes are laid out in storage, derived from the catalog and cached until it changes.
+//!
+//! A relation's storage id is its relfilenumber. A table with a primary key that is not deferrable is keyed by it.
+//! Any other table keeps the keys that its rows already have, and gives new rows generated ones.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use foldhash::HashMap;
+use pgrx::pg_sys::{self, Datum, Oid, Relation};
+use pgrx::{PgRelation, pg_guard};
+use waterline_types::{Column, ColumnType, TableDescriptor, TableId};
+
+use crate::codec::RowCodec;
+use crate::index::{IndexKind, IndexLayout};
+use crate::local::BackendLocal;
+use crate::{ffi, table};
+
+pub struct TableLayout {
+    pub id: TableId,
+    descriptor: pg_sys::TupleDesc,
+    pub codec: Rc<RowCodec>,
+    pub primary_key: Option<Rc<IndexLayout>>,
+    pub secondary_indexes: Vec<Rc<IndexLayout>>,
+    /// The positions of the columns that a foreign key can refer to. Changing one takes the strongest row lock.
+    pub key_columns: Vec<usize>,
+    pub has_user_triggers: bool,
+}
+
+#[derive(Default)]
+struct LayoutCache {
+    layouts: HashMap<Oid, Rc<TableLayout>>,
+    tables_by_index: HashMap<Oid, Oid>,
+}
+
+static CACHE: BackendLocal<RefCell<Option<LayoutCache>>> = BackendLocal::new(RefCell::new(None));
+static INVALIDATION_COUNT: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0));
+
+pub unsafe fn install_hooks() {
+    pg_sys::CacheRegisterRelcacheCallback(Some(invalidate_layout), Datum::null());
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn invalidate_layout(_argument: Datum, relation_oid: Oid) {
+    INVALIDATION_COUNT.set(INVALIDATION_COUNT.get() + 1);
+    let mut cache = CACHE.borrow_mut();
+    match &mut *cache {
+        Some(LayoutCache { layouts, tables_by_index }) if relation_oid != Oid::INVALID => {
+            layouts.remove(&tables_by_index.remove(&relation_oid).unwrap_or(relation_oid));
+        }
+        _ => *cache = None,
+    }
+}
+
+/// Opens a relation that is already protected by a lock on it or on its table.
+pub unsafe fn open_relation(oid: Oid) -> PgRelation {
+    PgRelation::open(oid)
+}
+
+#[inline]
+pub unsafe fn get_storage_id(relation: Relation) -> TableId {
+    TableId((*relation).rd_locator.relNumber.to_u32())
+}
+
+/// Returns whether `relation` is a table in Waterline or an index on one.
+#[inline]
+pub unsafe fn is_stored(relation: Relation) -> bool {
+    match (*relation).rd_index.as_ref() {
+        None => (*relation).rd_tableam == table::get_routine(),
+        Some(index) if index.indrelid.to_u32() < pg_sys::FirstNormalObjectId => false,
+        Some(index) => is_stored(open_relation(index.indrelid).as_ptr()),
+    }
+}
+
+/// Describes a table, partitioned table or index for storage. The caller fills in the names and the parent.
+pub unsafe fn describe_relation(relation: Relation) -> TableDescriptor {
+    let is_index = !(*relation).rd_index.is_null();
+    let is_partitioned = (*(*relation).rd_rel).relkind as u8 == pg_sys::RELKIND_PARTITIONED_TABLE;
+    TableDescriptor {
+        id: if is_partitioned { TableId((*relation).rd_id.to_u32()) } else { get_storage_id(relation) },
+        columns: if is_index {
+            vec![Column::new("row_key", ColumnType::Binary)]
+        } else {
+            RowCodec::describe_columns((*relation).rd_att)
+        },
+        is_hidden: is_index,
+        ..TableDescriptor::default()
+    }
+}
+
+#[inline]
+pub unsafe fn get_layout(table: Relation) -> Rc<TableLayout> {
+    let cached_layout = CACHE.borrow().as_ref().and_then(|cache| cache.layouts.get(&(*table).rd_id).cloned());
+    cached_layout.unwrap_or_else(|| cache_layout(table))
+}
+
+#[cold]
+unsafe fn cache_layout(table: Relation) -> Rc<TableLayout> {
+    loop {
+        let invalidation_count = INVALIDATION_COUNT.get();
+        let layout = Rc::new(ffi::with_temporary_context(|| TableLayout::new(table)));
+        if invalidation_count == INVALIDATION_COUNT.get() {
+            let mut cache = CACHE.borrow_mut();
+            let cache = cache.get_or_insert_default();
+            cache.tables_by_index.extend(layout.iter_indexes().map(|index| (index.oid, (*table).rd_id)));
+            cache.layouts.insert((*table).rd_id, layout.clone());
+            return layout;
+        }
+    }
+}
+
+impl TableLayout {
+    unsafe fn new(table: Relation) -> Self {
+        let indexes = ffi::iter_oids(pg_sys::RelationGetIndexList(table))
+            .map(|oid| open_relation(oid))
+            .filter(|index| (*index.rd_rel).relam == pg_sys::BTREE_AM_OID)
+            .map(|index| Rc::new(IndexLayout::new(index.as_ptr())));
+        let (mut primary_keys, secondary_indexes): (Vec<_>, Vec<_>) =
+            indexes.partition(|index| index.kind == IndexKind::RowKey);
+        let key_attributes =
+            pg_sys::RelationGetIndexAttrBitmap(table, pg_sys::IndexAttrBitmapKind::INDEX_ATTR_BITMAP_KEY);
+        let has_user_triggers = (*table).trigdesc.as_ref().is_some_and(|triggers| {
+            std::slice::from_raw_parts(triggers.triggers, triggers.numtriggers as usize)
+                .iter()
+                .any(|trigger| !trigger.tgisinternal)
+        });
+        Self {
+            id: get_storage_id(table),
+            descriptor: (*table).rd_att,
+            codec: Rc::new(RowCodec::new((*table).rd_att)),
+            primary_key: primary_keys.pop(),
+            secondary_indexes,
+            key_columns: ffi::iter_attribute_numbers(key_attributes).map(|number| number as usize - 1).collect(),
+            has_user_triggers,
+        }
+    }
+
+    fn iter_indexes(&self) -> impl Iterator<Item = &Rc<IndexLayout>> {
+        self.primary_key.iter().chain(&self.secondary_indexes)
+    }
+
+    pub fn get_index(&self, oid: Oid) -> &Rc<IndexLayout> {
+        self.iter_indexes().find(|index| index.oid == oid).expect("a table's layout lists all its indexes")
+    }
+
+    /// ALTER TABLE reads the old rows into a slot that has the old descriptor, after it has changed the relation's.
+    #[inline]
+    pub unsafe fn get_slot_codec(&self, slot: *mut pg_sys::TupleTableSlot) -> Rc<RowCodec> {
+        let descriptor = (*slot).tts_tupleDescriptor;
+        if descriptor == self.descriptor { self.codec.clone() } else { Rc::new(RowCodec::new(descriptor)) }
+    }
+}

@@ -1,0 +1,132 @@
+//! The scan that table scans and index scans share: it reads key ranges into slots, in either direction.
+
+mod reader;
+mod state;
+
+use std::rc::Rc;
+
+use pgrx::pg_sys::{self, Relation, ScanDirection, TupleTableSlot};
+use waterline_client::ScanOptions;
+use waterline_types::{Direction, KeyRange};
+
+pub use self::reader::{KeySet, RowReader};
+pub use self::state::{StateBox, free_all_states};
+use crate::codec::RowCodec;
+use crate::index::IndexLayout;
+use crate::relation::{self, TableLayout};
+use crate::slot::{self, ScanHints};
+use crate::{ffi, handle, snapshot};
+
+/// A scan that is expected to return no more rows than this reads whole rows, and skips finding its columns.
+const MAX_UNPROJECTED_ROWS: u32 = 16;
+
+pub struct SlotScan {
+    layout: Rc<TableLayout>,
+    /// The secondary index whose keys `keys` are. Without one they are row keys.
+    index: Option<Rc<IndexLayout>>,
+    keys: KeySet,
+    pass: Option<Pass>,
+    row_count: u64,
+}
+
+/// The part of a scan that runs in one direction.
+struct Pass {
+    reader: RowReader,
+    codec: Rc<RowCodec>,
+    hints: ScanHints,
+    /// The key of the row that the scan is on. Kept only if it can reverse.
+    current_key: Option<Vec<u8>>,
+}
+
+/// Returns the positions of the columns that `node` refers to, or `None` for all.
+unsafe fn get_needed_columns(node: *mut pg_sys::Scan) -> Option<Vec<u16>> {
+    let index_conditions = match (*node).plan.type_ {
+        pg_sys::NodeTag::T_IndexScan => (*node.cast::<pg_sys::IndexScan>()).indexqualorig,
+        _ => std::ptr::null_mut(),
+    };
+    ffi::with_temporary_context(|| {
+        let mut attributes = std::ptr::null_mut();
+        for expressions in [(*node).plan.targetlist, (*node).plan.qual, index_conditions] {
+            pg_sys::pull_varattnos(expressions.cast(), (*node).scanrelid, &mut attributes);
+        }
+        // Attribute 0 is the whole row.
+        let numbers = ffi::iter_attribute_numbers(attributes).filter(|&number| number >= 0);
+        numbers.map(|number| (number as u16).checked_sub(1)).collect()
+    })
+}
+
+impl SlotScan {
+    pub fn new(layout: Rc<TableLayout>, index: Option<Rc<IndexLayout>>, keys: KeySet) -> Self {
+        Self { layout, index, keys, pass: None, row_count: 0 }
+    }
+
+    pub unsafe fn for_table(table: Relation) -> Self {
+        Self::new(relation::get_layout(table), None, KeySet::from_ranges([KeyRange::ALL]))
+    }
+
+    unsafe fn start_pass(
+        &mut self,
+        table: Relation,
+        snapshot: pg_sys::Snapshot,
+        direction: Direction,
+        slot: *mut TupleTableSlot,
+    ) -> Pass {
+        let hints = slot::as_row_slot(slot).map_or_else(ScanHints::default, |slot| slot.hints);
+        let mut keys = if hints.can_reverse { self.keys.clone() } else { std::mem::take(&mut self.keys) };
+        let storage_snapshot = match self.pass.take() {
+            None => snapshot::resolve_for_scan(table, snapshot),
+            Some(previous_pass) => {
+                assert!(hints.can_reverse, "the executor reverses only the scans that it declared reversible");
+                previous_pass.current_key.iter().for_each(|key| keys.advance_past(key, direction));
+                previous_pass.reader.get_snapshot()
+            }
+        };
+        if let Some(index) = &self.index {
+            snapshot::check_existence(relation::open_relation(index.oid).as_ptr(), storage_snapshot.lsn);
+        }
+        let is_projected = !hints.read_only_node.is_null()
+            && !keys.are_points
+            && hints.expected_row_count.is_none_or(|count| count > MAX_UNPROJECTED_ROWS);
+        let columns = if is_projected { get_needed_columns(hints.read_only_node) } else { None };
+        let options = ScanOptions { direction, columns, row_count_hint: hints.expected_row_count };
+        let reader = RowReader::new(self.layout.id, self.index.clone(), keys, storage_snapshot, options);
+        Pass { reader, codec: self.layout.get_slot_codec(slot), hints, current_key: None }
+    }
+
+    /// Stores the next row in `slot`, or clears it and returns false at the end.
+    #[inline]
+    pub unsafe fn store_next_row(
+        &mut self,
+        table: Relation,
+        snapshot: pg_sys::Snapshot,
+        direction: ScanDirection::Type,
+        slot: *mut TupleTableSlot,
+    ) -> bool {
+        let is_backward = direction == ScanDirection::BackwardScanDirection;
+        let direction = if is_backward { Direction::Backward } else { Direction::Forward };
+        let pass = match &mut self.pass {
+            Some(pass) if pass.reader.get_direction() == direction => pass,
+            _ => {
+                let pass = self.start_pass(table, snapshot, direction, slot);
+                self.pass.insert(pass)
+            }
+        };
+        let next_row = pass.reader.next_row();
+        if pass.hints.can_reverse {
+            pass.current_key = next_row.map(|(scan_key, _)| scan_key.to_vec());
+        }
+        let Some((_, row)) = next_row else {
+            slot::clear_slot(slot);
+            return false;
+        };
+        self.row_count += 1;
+        let identifier = if pass.hints.skips_handles {
+            handle::get_placeholder(self.row_count)
+        } else {
+            handle::create_handle(self.layout.id, row)
+        };
+        slot::store_row(slot, &pass.codec, row, identifier);
+        (*slot).tts_tableOid = (*table).rd_id;
+        true
+    }
+}

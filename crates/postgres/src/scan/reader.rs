@@ -1,0 +1,205 @@
+//! Reads the rows in a set of keys of a table or of one of its secondary indexes, in batches.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use waterline_client::gateway::block_on;
+use waterline_client::{Row, RowBatch, RowRef, Scan, ScanOptions, Snapshot};
+use waterline_types::{Direction, KeyRange, TableId, error};
+
+use crate::error::raise_error;
+use crate::index::IndexLayout;
+use crate::transaction;
+
+/// Point reads start with the expected number of rows and double up to this, so a LIMIT wastes little.
+const MAX_KEYS_PER_READ: usize = 1024;
+const MIN_KEYS_PER_READ: usize = 32;
+
+/// Ascending, disjoint key ranges.
+#[derive(Clone, Default)]
+pub struct KeySet {
+    pub ranges: SmallVec<[KeyRange; 1]>,
+    /// Each range holds only the key that it starts with.
+    pub are_points: bool,
+}
+
+impl KeySet {
+    pub fn from_ranges(ranges: impl IntoIterator<Item = KeyRange>) -> Self {
+        Self { ranges: ranges.into_iter().filter(|range| !range.is_empty()).collect(), are_points: false }
+    }
+
+    /// Removes `key` and the keys that a scan in `direction` visits before it.
+    pub fn advance_past(&mut self, key: &[u8], direction: Direction) {
+        self.ranges.retain(|range| {
+            if range.contains(key) {
+                range.advance_past(key, direction);
+                return !range.is_empty();
+            }
+            direction.compare_keys(&range.start, key).is_gt()
+        });
+    }
+}
+
+struct FetchedRow {
+    scan_key: Bytes,
+    key: Bytes,
+    row: Row,
+}
+
+pub struct RowReader {
+    table: TableId,
+    index: Option<Rc<IndexLayout>>,
+    snapshot: Snapshot,
+    options: ScanOptions,
+    /// The ranges that have not been started, the next one last.
+    keys: KeySet,
+    scan: Option<Scan>,
+    /// Rows or index entries from `scan`.
+    batch: RowBatch,
+    keys_per_read: usize,
+    fetched_rows: VecDeque<FetchedRow>,
+    current_row: Option<FetchedRow>,
+}
+
+impl RowReader {
+    pub fn new(
+        table: TableId,
+        index: Option<Rc<IndexLayout>>,
+        mut keys: KeySet,
+        snapshot: Snapshot,
+        mut options: ScanOptions,
+    ) -> Self {
+        if options.direction == Direction::Forward {
+            keys.ranges.reverse();
+        }
+        if index.is_some() {
+            options.columns = None;
+        }
+        let expected_row_count = options.row_count_hint.map_or(MAX_KEYS_PER_READ, |count| count as usize);
+        Self {
+            table,
+            index,
+            snapshot,
+            options,
+            keys,
+            scan: None,
+            batch: RowBatch::default(),
+            keys_per_read: expected_row_count.clamp(MIN_KEYS_PER_READ, MAX_KEYS_PER_READ),
+            fetched_rows: VecDeque::new(),
+            current_row: None,
+        }
+    }
+
+    /// Reads all rows of `table`.
+    pub fn for_table(table: TableId, snapshot: Snapshot) -> Self {
+        Self::new(table, None, KeySet::from_ranges([KeyRange::ALL]), snapshot, ScanOptions::default())
+    }
+
+    pub fn get_direction(&self) -> Direction {
+        self.options.direction
+    }
+
+    pub fn get_snapshot(&self) -> Snapshot {
+        self.snapshot
+    }
+
+    /// Returns the next row, and its key in the table or index that is scanned.
+    #[inline]
+    pub fn next_row(&mut self) -> Option<(&[u8], RowRef<'_>)> {
+        if self.index.is_none() && !self.keys.are_points {
+            return self.fill_batch().then(|| self.batch.next_row()).flatten().map(|row| (row.key, row));
+        }
+        while self.fetched_rows.is_empty() && self.fetch_rows() {}
+        self.current_row = self.fetched_rows.pop_front();
+        let FetchedRow { scan_key, key, row } = self.current_row.as_ref()?;
+        Some((scan_key, RowRef { key, origin: row.origin, row: &row.row }))
+    }
+
+    fn get_scanned_table(&self) -> TableId {
+        self.index.as_ref().map_or(self.table, |index| index.id)
+    }
+
+    /// Returns false at the end of the last range.
+    #[inline]
+    fn fill_batch(&mut self) -> bool {
+        while self.batch.is_empty() {
+            pgrx::check_for_interrupts!();
+            if let Some(scan) = &mut self.scan {
+                match transaction::with(|transaction| block_on(transaction.next_batch(scan))) {
+                    Some(batch) => self.batch = batch,
+                    None => self.scan = None,
+                }
+            } else {
+                let Some(range) = self.keys.ranges.pop() else { return false };
+                let (table, options) = (self.get_scanned_table(), self.options.clone());
+                self.scan = Some(transaction::with(|transaction| {
+                    Ok(transaction.open_scan(table, range, self.snapshot, options))
+                }));
+            }
+        }
+        true
+    }
+
+    fn read_keys(&self, table: TableId, keys: &[Bytes]) -> Vec<Option<Row>> {
+        transaction::with(|transaction| block_on(transaction.get_many(table, keys, self.snapshot)))
+    }
+
+    /// Reads the next points or index entries into `fetched_rows`. Returns false if none were left.
+    fn fetch_rows(&mut self) -> bool {
+        let key_count = self.keys_per_read;
+        self.keys_per_read = (2 * key_count).min(MAX_KEYS_PER_READ);
+        if self.keys.are_points {
+            let ranges = std::iter::from_fn(|| self.keys.ranges.pop()).take(key_count);
+            let keys: SmallVec<[Bytes; 1]> = ranges.map(|range| range.start).collect();
+            if keys.is_empty() {
+                return false;
+            }
+            let rows = self.read_keys(self.get_scanned_table(), &keys);
+            let found_rows = keys.into_iter().zip(rows).filter_map(|(key, row)| Some((key, row?)));
+            self.fetched_rows.extend(found_rows.map(|(key, row)| FetchedRow { scan_key: key.clone(), key, row }));
+        } else if self.fill_batch() {
+            let buffer = self.batch.as_bytes().clone();
+            while self.fetched_rows.len() < key_count
+                && let Some(entry) = self.batch.next_row()
+            {
+                let row = Row { origin: entry.origin, row: buffer.slice_ref(entry.row) };
+                self.fetched_rows.push_back(FetchedRow {
+                    scan_key: buffer.slice_ref(entry.key),
+                    key: Bytes::new(),
+                    row,
+                });
+            }
+        } else {
+            return false;
+        }
+        self.replace_entries_with_rows();
+        true
+    }
+
+    fn replace_entries_with_rows(&mut self) {
+        let Some(index) = &self.index else { return };
+        let mut entries = std::mem::take(&mut self.fetched_rows);
+        let keys: Vec<Bytes> = entries.iter().map(|entry| index.get_row_key(&entry.scan_key, &entry.row.row)).collect();
+        let rows = self.read_keys(self.table, &keys);
+        for ((entry, key), row) in entries.iter_mut().zip(keys).zip(rows) {
+            entry.row = row.unwrap_or_else(|| {
+                raise_error(error!(
+                    Corrupt,
+                    "index {} refers to the missing row {key:?} at LSN {}", index.id, self.snapshot.lsn
+                ))
+            });
+            entry.key = key;
+        }
+        self.fetched_rows = entries;
+    }
+}
+
+impl Drop for RowReader {
+    fn drop(&mut self) {
+        if let Some(scan) = self.scan.take() {
+            transaction::with_active(|transaction| transaction.close_scan(scan));
+        }
+    }
+}

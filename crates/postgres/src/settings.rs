@@ -1,0 +1,89 @@
+//! The extension's configuration parameters.
+
+use std::cell::Cell;
+use std::ffi::{CStr, CString, OsStr, c_char, c_void};
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+
+use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard, pg_sys};
+use waterline_types::Lsn;
+
+use crate::local::BackendLocal;
+
+static GATEWAY_SOCKET: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(Some(c"gateway.sock"));
+static TRANSACTION_MEMORY_KIB: GucSetting<i32> = GucSetting::<i32>::new(64 * 1024);
+static READ_LSN_TEXT: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(Some(c""));
+static READ_LSN: BackendLocal<Cell<Option<Lsn>>> = BackendLocal::new(Cell::new(None));
+
+pub unsafe fn define_settings() {
+    GucRegistry::define_string_guc(
+        c"waterline.gateway_socket",
+        c"Path of the Unix socket of this compute node's gateway.",
+        c"A relative path starts at the data directory.",
+        &GATEWAY_SOCKET,
+        GucContext::Postmaster,
+        GucFlags::default(),
+    );
+    GucRegistry::define_int_guc(
+        c"waterline.transaction_memory",
+        c"Memory for the writes of one transaction.",
+        c"Writes beyond it go to temporary files until the commit.",
+        &TRANSACTION_MEMORY_KIB,
+        64,
+        i32::MAX,
+        GucContext::Userset,
+        GucFlags::UNIT_KB,
+    );
+    GucRegistry::define_string_guc_with_hooks(
+        c"waterline.read_lsn",
+        c"Log position that queries read at.",
+        c"While it is set, writes and row locks are refused. Empty means the newest position.",
+        &READ_LSN_TEXT,
+        GucContext::Userset,
+        GucFlags::default(),
+        Some(check_read_lsn),
+        Some(assign_read_lsn),
+        None,
+    );
+}
+
+/// Returns `None` if `text` is invalid.
+unsafe fn parse_read_lsn(text: *const c_char) -> Option<Option<Lsn>> {
+    let text = if text.is_null() { "" } else { CStr::from_ptr(text).to_str().ok()?.trim() };
+    if text.is_empty() { Some(None) } else { text.parse().ok().map(|lsn| Some(Lsn(lsn))) }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn check_read_lsn(
+    text: *mut *mut c_char,
+    _extra: *mut *mut c_void,
+    _source: pg_sys::GucSource::Type,
+) -> bool {
+    let is_valid = parse_read_lsn(*text).is_some();
+    if !is_valid {
+        pg_sys::GUC_check_errdetail_string =
+            pg_sys::pstrdup(c"The value must be a non-negative integer, or empty.".as_ptr());
+    }
+    is_valid
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn assign_read_lsn(text: *const c_char, _extra: *mut c_void) {
+    let lsn = parse_read_lsn(text).flatten();
+    if READ_LSN.replace(lsn) != lsn {
+        // Which indexes a plan may use depends on the position.
+        pg_sys::ResetPlanCache();
+    }
+}
+
+pub fn get_read_lsn() -> Option<Lsn> {
+    READ_LSN.get()
+}
+
+pub fn get_gateway_socket() -> PathBuf {
+    OsStr::from_bytes(GATEWAY_SOCKET.get().unwrap_or_default().as_bytes()).into()
+}
+
+pub fn get_transaction_memory_bytes() -> usize {
+    TRANSACTION_MEMORY_KIB.get() as usize * 1024
+}

@@ -1,0 +1,203 @@
+//! Gives PostgreSQL's snapshots their log positions.
+//!
+//! PostgreSQL has no snapshot hook, so a snapshot is numbered in `speculativeToken`, a field that MVCC snapshots leave
+//! unused and that copies preserve. It gets its position at its first read, so a statement that only inserts or only
+//! locks makes no request for one. Invariant: a position never moves, and a later snapshot never has an earlier one.
+
+use std::cell::RefCell;
+use std::time::{Duration, Instant};
+
+use pgrx::pg_sys;
+use waterline_client::Snapshot;
+use waterline_client::gateway::block_on;
+use waterline_types::Lsn;
+
+use crate::error::Report;
+use crate::local::BackendLocal;
+use crate::{ddl, ffi, settings, transaction};
+
+const UNNUMBERED: u32 = 0;
+/// Marks `GetLatestSnapshot`'s static, and so its copies until they are numbered.
+const LATEST: u32 = 1;
+const FIRST_NUMBER: u32 = 2;
+
+/// The snapshots of one client message share a read position, since no commit that the client has heard of can be
+/// missing from it. A message that runs longer than this asks again, so that a polling loop sees new commits.
+const POSITION_REUSE_TIME: Duration = Duration::from_millis(50);
+
+struct Positions {
+    next_number: u32,
+    /// Each position, with the first snapshot number that is not covered by it or by an earlier entry.
+    assigned: Vec<(u32, Lsn)>,
+    /// The position of a REPEATABLE READ or SERIALIZABLE transaction.
+    transaction_lsn: Option<Lsn>,
+    leased_history_lsn: Option<Lsn>,
+    /// The start of the client message in which the log was last asked, and when that was.
+    last_request: Option<(pg_sys::TimestampTz, Instant)>,
+    is_latest_marked: bool,
+}
+
+static POSITIONS: BackendLocal<RefCell<Positions>> = BackendLocal::new(RefCell::new(Positions {
+    next_number: FIRST_NUMBER,
+    assigned: Vec::new(),
+    transaction_lsn: None,
+    leased_history_lsn: None,
+    last_request: None,
+    is_latest_marked: false,
+}));
+
+pub fn end_transaction() {
+    let mut positions = POSITIONS.borrow_mut();
+    positions.assigned.clear();
+    positions.next_number = FIRST_NUMBER;
+    (positions.transaction_lsn, positions.leased_history_lsn, positions.last_request) = (None, None, None);
+}
+
+/// Makes the next snapshot ask the log for its position, as is needed after waiting for a table or advisory lock.
+pub fn discard_position() {
+    POSITIONS.borrow_mut().last_request = None;
+}
+
+pub unsafe fn uses_transaction_snapshot() -> bool {
+    pg_sys::XactIsoLevel >= pg_sys::XACT_REPEATABLE_READ as i32
+}
+
+/// Returns a position that covers every commit acknowledged before the call.
+pub unsafe fn fetch_newest_lsn() -> Lsn {
+    let request = (pg_sys::GetCurrentStatementStartTimestamp(), Instant::now());
+    let position = transaction::with(|transaction| block_on(transaction.fetch_read_position()));
+    ddl::wait_for_schema(position.schema_lsn);
+    POSITIONS.borrow_mut().last_request = Some(request);
+    position.lsn
+}
+
+/// Returns a position that covers every commit acknowledged before the client's message, and every commit that the
+/// transaction has waited for.
+pub unsafe fn get_current_lsn() -> Lsn {
+    let message_start = pg_sys::GetCurrentStatementStartTimestamp();
+    let last_request = POSITIONS.borrow().last_request;
+    if !last_request.is_some_and(|(start, time)| start == message_start && time.elapsed() < POSITION_REUSE_TIME) {
+        fetch_newest_lsn();
+    }
+    transaction::with(|transaction| Ok(transaction.get_newest_known_lsn())).max(ddl::get_schema_lsn())
+}
+
+unsafe fn get_transaction_lsn() -> Lsn {
+    if let Some(lsn) = POSITIONS.borrow().transaction_lsn {
+        return lsn;
+    }
+    let lsn = get_current_lsn();
+    POSITIONS.borrow_mut().transaction_lsn = Some(lsn);
+    if pg_sys::XactIsoLevel == pg_sys::XACT_SERIALIZABLE as i32 {
+        transaction::with_active(|transaction| transaction.set_serializable(lsn));
+    }
+    lsn
+}
+
+fn get_history_lsn() -> Option<Lsn> {
+    let lsn = settings::get_read_lsn()?;
+    if POSITIONS.borrow().leased_history_lsn != Some(lsn) {
+        transaction::with(|transaction| block_on(transaction.lease_history(lsn)));
+        POSITIONS.borrow_mut().leased_history_lsn = Some(lsn);
+    }
+    Some(lsn)
+}
+
+/// Returns the snapshot's number, or `None` if it is the snapshot of the whole transaction.
+unsafe fn assign_number(snapshot: pg_sys::Snapshot) -> Option<u32> {
+    let token = (*snapshot).speculativeToken;
+    if token >= FIRST_NUMBER {
+        return Some(token);
+    }
+    if token == UNNUMBERED && uses_transaction_snapshot() {
+        return None;
+    }
+    let mut positions = POSITIONS.borrow_mut();
+    let number = positions.next_number;
+    positions.next_number = number.checked_add(1).expect("a transaction takes fewer than 2^32 snapshots");
+    if (*snapshot).copied {
+        (*snapshot).speculativeToken = number;
+    }
+    Some(number)
+}
+
+unsafe fn get_snapshot_lsn(snapshot: pg_sys::Snapshot) -> Lsn {
+    if let Some(lsn) = get_history_lsn() {
+        return lsn;
+    }
+    if (*snapshot).snapshot_type != pg_sys::SnapshotType::SNAPSHOT_MVCC {
+        return get_current_lsn();
+    }
+    let Some(number) = assign_number(snapshot) else { return get_transaction_lsn() };
+    {
+        let assigned = &POSITIONS.borrow().assigned;
+        if let Some(&(_, lsn)) = assigned.get(assigned.partition_point(|&(end_number, _)| end_number <= number)) {
+            return lsn;
+        }
+    }
+    let lsn = get_current_lsn();
+    let mut positions = POSITIONS.borrow_mut();
+    let end_number = positions.next_number;
+    positions.assigned.pop_if(|(_, last_lsn)| *last_lsn == lsn);
+    positions.assigned.push((end_number, lsn));
+    lsn
+}
+
+/// Numbers the snapshot of a query that is starting. A cursor's or a transaction's snapshot outlives the client's
+/// message, so it gets its position at once.
+pub unsafe fn register_query(snapshot: pg_sys::Snapshot, is_cursor: bool) {
+    if snapshot.is_null() || (*snapshot).snapshot_type != pg_sys::SnapshotType::SNAPSHOT_MVCC {
+        return;
+    }
+    let is_transaction_snapshot = assign_number(snapshot).is_none();
+    if is_transaction_snapshot && !POSITIONS.borrow().is_latest_marked {
+        (*pg_sys::GetLatestSnapshot()).speculativeToken = LATEST;
+        POSITIONS.borrow_mut().is_latest_marked = true;
+    }
+    if is_cursor || is_transaction_snapshot {
+        get_snapshot_lsn(snapshot);
+    }
+}
+
+/// Returns the storage snapshot that stands for `snapshot`.
+pub unsafe fn resolve(snapshot: pg_sys::Snapshot) -> Snapshot {
+    let lsn = get_snapshot_lsn(snapshot);
+    match (*snapshot).snapshot_type {
+        pg_sys::SnapshotType::SNAPSHOT_MVCC => Snapshot { lsn, command: (*snapshot).curcid },
+        _ => Snapshot::at(lsn),
+    }
+}
+
+/// Like `resolve`, for a scan of `table`. A null `snapshot` sees everything committed and every own write.
+///
+/// DDL that validates or copies rows must see every commit, so it first stops the table's writers on all nodes.
+pub unsafe fn resolve_for_scan(table: pg_sys::Relation, snapshot: pg_sys::Snapshot) -> Snapshot {
+    let snapshot = if snapshot.is_null() { &raw mut pg_sys::SnapshotSelfData } else { snapshot };
+    if ddl::fence_writers(table) {
+        let lsn = fetch_newest_lsn();
+        return Snapshot { lsn, ..resolve(snapshot) };
+    }
+    let resolved = resolve(snapshot);
+    check_existence(table, resolved.lsn);
+    resolved
+}
+
+/// Raises an error if the table or index was created, truncated or rewritten above `lsn`.
+pub unsafe fn check_existence(relation: pg_sys::Relation, lsn: Lsn) {
+    if !ddl::exists_at(relation, lsn) {
+        let name = ffi::get_relation_name(relation).to_string_lossy();
+        let sqlstate = if settings::get_read_lsn().is_some() { "72000" } else { "40001" };
+        Report::new(sqlstate, format!("relation \"{name}\" was created or rewritten after the snapshot at LSN {lsn}"))
+            .raise();
+    }
+}
+
+/// Raises an error if the session reads at a past position.
+#[inline]
+pub fn check_writable() {
+    if let Some(lsn) = settings::get_read_lsn() {
+        Report::new("25006", format!("cannot write or lock rows while waterline.read_lsn is set to {lsn}"))
+            .with_hint("Run RESET waterline.read_lsn.")
+            .raise();
+    }
+}

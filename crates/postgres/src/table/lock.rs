@@ -1,0 +1,206 @@
+//! Row locks, and the outcomes that drive PostgreSQL's rechecks and serialization failures.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, ItemPointerData, LockTupleMode, LockWaitPolicy, Relation, TM_FailureData, TM_Result};
+use waterline_client::gateway::block_on;
+use waterline_client::{CommandId, LockMode, Origin, Row, Snapshot, WaitPolicy};
+use waterline_types::{ErrorKind, TableId};
+
+use super::modify::ChangedColumns;
+use super::moves::{self, Destination, Move};
+use crate::error::Report;
+use crate::handle::{self, Handle};
+use crate::local::BackendLocal;
+use crate::relation::{self, TableLayout};
+use crate::{ffi, snapshot, transaction};
+
+/// The last version that a scan locked as it read it. The executor's own request for that lock comes next.
+static LOCKED_BY_SCAN: BackendLocal<Cell<Option<(u64, LockMode)>>> = BackendLocal::new(Cell::new(None));
+/// The last version that the executor locked without changing it.
+static LOCKED_BY_EXECUTOR: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0));
+
+pub fn remember_lock(identifier: ItemPointerData, mode: LockMode) {
+    LOCKED_BY_SCAN.set(Some((handle::get_position(identifier), mode)));
+}
+
+pub fn was_locked_explicitly(identifier: ItemPointerData) -> bool {
+    LOCKED_BY_EXECUTOR.get() == handle::get_position(identifier)
+}
+
+pub fn has_own_write_since(table: TableId, key: &[u8], command: CommandId) -> bool {
+    let own_write = transaction::with(|transaction| transaction.get_own_write(table, key));
+    own_write.is_some_and(|(write_command, _)| write_command >= command)
+}
+
+/// Returns `None` if the key is locked by another transaction and `is_waiting` is false.
+unsafe fn request_lock(
+    table: TableId,
+    key: &Bytes,
+    mode: LockMode,
+    is_waiting: bool,
+    requires_row: bool,
+) -> Option<Option<Row>> {
+    snapshot::check_writable();
+    let policy = match pg_sys::LockTimeout {
+        _ if !is_waiting => WaitPolicy::NoWait,
+        0 => WaitPolicy::Block,
+        milliseconds => WaitPolicy::Timeout(Duration::from_millis(milliseconds as u64)),
+    };
+    match transaction::try_with(|transaction| block_on(transaction.lock(table, key, mode, policy, requires_row))) {
+        Ok(row) => Some(row),
+        Err(error) if error.kind != ErrorKind::LockNotAvailable => transaction::raise_storage_error(error),
+        Err(_) if is_waiting => Report::new("55P03", "canceling statement due to lock timeout").raise(),
+        Err(_) => None,
+    }
+}
+
+/// Locks a key and returns its newest version. An absent key stays locked unless `requires_row` is set.
+pub unsafe fn lock_key(table: TableId, key: &Bytes, mode: LockMode, requires_row: bool) -> Option<Row> {
+    request_lock(table, key, mode, true, requires_row).flatten()
+}
+
+/// What became of a row version, as seen under its lock.
+pub enum Outcome {
+    Current,
+    /// The version is an own write that the requesting command cannot see.
+    Invisible,
+    ChangedBySelf(CommandId),
+    Updated(Handle),
+    /// The row has a new key, which is not locked yet.
+    Moved(Move),
+    Deleted,
+    WouldBlock,
+}
+
+/// Locks the key of `row` and compares its newest version with `row`'s.
+pub unsafe fn lock_version(
+    layout: &TableLayout,
+    row: &Handle,
+    mode: LockMode,
+    is_waiting: bool,
+    command: CommandId,
+) -> Outcome {
+    let Some(newest) = request_lock(layout.id, &row.key, mode, is_waiting, true) else { return Outcome::WouldBlock };
+    if newest.as_ref().is_some_and(|newest| newest.origin == row.origin) {
+        let is_invisible = matches!(row.origin, Origin::Own(write_command) if write_command >= command);
+        return if is_invisible { Outcome::Invisible } else { Outcome::Current };
+    }
+    if let Some((write_command, _)) = transaction::with(|transaction| transaction.get_own_write(layout.id, &row.key)) {
+        return Outcome::ChangedBySelf(write_command);
+    }
+    let granted_lsn = transaction::with(|transaction| Ok(transaction.get_newest_known_lsn()));
+    match (moves::find_move(layout, &row.key, row.origin, Snapshot::at(granted_lsn)), newest) {
+        (Some(row_move), _) => Outcome::Moved(row_move),
+        (None, Some(Row { origin, row: new_row })) => {
+            Outcome::Updated(Handle { table: layout.id, origin, key: row.key.clone(), row: new_row })
+        }
+        (None, None) => Outcome::Deleted,
+    }
+}
+
+impl Outcome {
+    /// Fills `failure` and returns the executor's code for this outcome.
+    pub unsafe fn report(&self, identifier: ItemPointerData, failure: *mut TM_FailureData) -> TM_Result::Type {
+        let failure = &mut *failure;
+        (failure.ctid, failure.xmax, failure.cmax) = (identifier, pg_sys::InvalidTransactionId, CommandId::MAX);
+        match self {
+            Self::Current => TM_Result::TM_Ok,
+            Self::Invisible => TM_Result::TM_Invisible,
+            Self::ChangedBySelf(command) => {
+                (failure.xmax, failure.cmax) = (pg_sys::GetCurrentTransactionId(), *command);
+                TM_Result::TM_SelfModified
+            }
+            Self::Updated(_) | Self::Moved(_) => TM_Result::TM_Updated,
+            Self::Deleted => TM_Result::TM_Deleted,
+            Self::WouldBlock => TM_Result::TM_WouldBlock,
+        }
+    }
+}
+
+pub fn convert_mode(mode: LockTupleMode::Type) -> LockMode {
+    match mode {
+        LockTupleMode::LockTupleKeyShare => LockMode::KeyShare,
+        LockTupleMode::LockTupleShare => LockMode::Share,
+        LockTupleMode::LockTupleNoKeyExclusive => LockMode::NoKeyUpdate,
+        _ => LockMode::Update,
+    }
+}
+
+/// Locks the newest version of `row`, which may have another key, and replaces `row` with it. Returns whether it did
+/// so, with the outcome.
+unsafe fn lock_newest_version(
+    layout: &TableLayout,
+    row: &mut Handle,
+    mut outcome: Outcome,
+    lock: impl Fn(&Handle) -> Outcome,
+) -> (bool, Outcome) {
+    let mut has_moved = false;
+    loop {
+        match outcome {
+            Outcome::Updated(newest) => {
+                *row = newest;
+                return (true, Outcome::Current);
+            }
+            Outcome::Moved(Move { destination: Destination::OtherPartition, .. }) => Report::new(
+                "40001",
+                "tuple to be locked was already moved to another partition due to concurrent update",
+            )
+            .raise(),
+            Outcome::Moved(Move { origin, destination: Destination::Key(key) }) => {
+                (has_moved, row.origin, row.key) = (true, origin, key);
+                outcome = lock(row);
+                if let Outcome::Current = outcome {
+                    row.row = lock_key(layout.id, &row.key, LockMode::KeyShare, true).expect("the row is locked").row;
+                }
+            }
+            _ => return (has_moved, outcome),
+        }
+    }
+}
+
+#[pg_guard]
+#[allow(clippy::too_many_arguments)]
+pub unsafe extern "C-unwind" fn lock_row(
+    table: Relation,
+    identifier: pg_sys::ItemPointer,
+    _snapshot: pg_sys::Snapshot,
+    slot: *mut pg_sys::TupleTableSlot,
+    command: CommandId,
+    mode: LockTupleMode::Type,
+    wait_policy: LockWaitPolicy::Type,
+    flags: u8,
+    failure: *mut TM_FailureData,
+) -> TM_Result::Type {
+    let (layout, mode) = (relation::get_layout(table), convert_mode(mode));
+    let mut row = handle::get_handle(*identifier);
+    let lock = |row: &Handle| lock_version(&layout, row, mode, wait_policy == LockWaitPolicy::LockWaitBlock, command);
+    let is_locked = LOCKED_BY_SCAN.take() == Some((handle::get_position(*identifier), mode))
+        && !has_own_write_since(layout.id, &row.key, 0);
+    let mut outcome = if is_locked { Outcome::Current } else { lock(&row) };
+    // An update that keeps the key columns does not conflict with FOR KEY SHARE, even in REPEATABLE READ.
+    if let (Outcome::Updated(newest), LockMode::KeyShare) = (&outcome, mode)
+        && !ChangedColumns::compare(&row.row, &newest.row).contains_any(&layout.key_columns)
+    {
+        outcome = Outcome::Current;
+    }
+    (*failure).traversed = false;
+    if u32::from(flags) & pg_sys::TUPLE_LOCK_FLAG_FIND_LAST_VERSION != 0 {
+        ((*failure).traversed, outcome) = lock_newest_version(&layout, &mut row, outcome, lock);
+    }
+    if let (Outcome::WouldBlock, LockWaitPolicy::LockWaitError) = (&outcome, wait_policy) {
+        let name = ffi::get_relation_name(table).to_string_lossy();
+        Report::new("55P03", format!("could not obtain lock on row in relation \"{name}\"")).raise();
+    }
+    if (*failure).traversed {
+        *identifier = handle::create_handle(layout.id, row.as_row());
+    }
+    // `identifier` may point into `slot`, which is cleared first.
+    let locked_identifier = *identifier;
+    super::fetch::store_version(table, row.as_row(), locked_identifier, slot);
+    LOCKED_BY_EXECUTOR.set(handle::get_position(locked_identifier));
+    outcome.report(locked_identifier, failure)
+}

@@ -1,0 +1,256 @@
+//! INSERT, UPDATE and DELETE.
+
+use std::cell::{Cell, RefCell};
+use std::ffi::c_int;
+
+use bytes::Bytes;
+use pgrx::pg_guard;
+use pgrx::pg_sys::{
+    self, BulkInsertStateData, ItemPointer, LockTupleMode, Relation, TM_FailureData, TM_Result, TU_UpdateIndexes,
+    TupleTableSlot,
+};
+use smallvec::SmallVec;
+use waterline_client::{CommandId, LockMode, Origin, RowRef};
+use waterline_types::{Replaced, RowReader};
+
+use super::lock::{self, Outcome};
+use super::moves::{self, Destination};
+use super::{fetch, row_id};
+use crate::ffi::{self, Datums};
+use crate::handle::{self, Handle};
+use crate::index::{self, IndexLayout};
+use crate::local::BackendLocal;
+use crate::relation::{self, TableLayout};
+use crate::{slot, snapshot, transaction};
+
+const MAX_RETAINED_ROW_BYTES: usize = 64 * 1024;
+
+static ROW_BUFFER: BackendLocal<RefCell<Vec<u8>>> = BackendLocal::new(RefCell::new(Vec::new()));
+/// Holds the values that were expanded from TOAST while one row is encoded.
+static ENCODING_CONTEXT: BackendLocal<Cell<pg_sys::MemoryContext>> = BackendLocal::new(Cell::new(std::ptr::null_mut()));
+
+/// The columns whose stored values differ between two versions of a row. One that either version lacks counts too.
+pub struct ChangedColumns(SmallVec<[bool; 32]>);
+
+impl ChangedColumns {
+    pub fn compare(old_row: &[u8], new_row: &[u8]) -> Self {
+        Self(RowReader::new(old_row).zip(RowReader::new(new_row)).map(|(old, new)| old != new).collect())
+    }
+
+    pub fn contains_any(&self, positions: &[usize]) -> bool {
+        positions.iter().any(|&position| self.0.get(position) != Some(&false))
+    }
+
+    fn affects_index(&self, index: &IndexLayout) -> bool {
+        index.referenced_columns.as_ref().is_none_or(|positions| self.contains_any(positions))
+    }
+}
+
+/// Returns the row in `slot`, and its key if the table has a primary key.
+unsafe fn encode_slot(layout: &TableLayout, slot: *mut TupleTableSlot) -> (Option<Bytes>, Bytes) {
+    let datums = Datums::from_slot(slot);
+    if ENCODING_CONTEXT.get().is_null() {
+        ENCODING_CONTEXT.set(ffi::create_context(pg_sys::TopMemoryContext, c"Waterline row encoding"));
+    }
+    let switch = ffi::ContextSwitch::new(ENCODING_CONTEXT.get());
+    let mut buffer = ROW_BUFFER.take();
+    layout.codec.encode(datums, &mut buffer);
+    let key = layout.primary_key.as_ref().map(|index| index.encode_row(datums).values.to_bytes());
+    let row = Bytes::copy_from_slice(&buffer);
+    buffer.clear();
+    buffer.shrink_to(MAX_RETAINED_ROW_BYTES);
+    ROW_BUFFER.replace(buffer);
+    drop(switch);
+    if !(*ENCODING_CONTEXT.get()).isReset {
+        pg_sys::MemoryContextReset(ENCODING_CONTEXT.get());
+    }
+    (key, row)
+}
+
+/// Gives the version that was written from `slot` its identifier.
+unsafe fn identify_written_row(table: Relation, layout: &TableLayout, mut row: RowRef<'_>, slot: *mut TupleTableSlot) {
+    // Only triggers and SQL that uses `ctid` read the row back. Index insertion needs just the key.
+    let is_read_back =
+        !(*table).trigdesc.is_null() || handle::are_identifiers_exposed() || (*(*table).rd_rel).relispartition;
+    if !is_read_back {
+        row.row = &[];
+    }
+    let needs_handle = is_read_back || !layout.secondary_indexes.is_empty();
+    (*slot).tts_tid = if needs_handle { handle::create_handle(layout.id, row) } else { handle::get_placeholder(0) };
+    (*slot).tts_tableOid = (*table).rd_id;
+    if let Some(slot) = slot::as_row_slot(slot) {
+        (slot.is_own_write, slot.inherits_lock) = (true, false);
+    }
+}
+
+pub unsafe fn insert_encoded_row(layout: &TableLayout, key: Option<Bytes>, row: &Bytes, command: CommandId) -> Bytes {
+    snapshot::check_writable();
+    if let Some(key) = key {
+        index::insert_unique_key(layout.id, &key, row, command);
+        return key;
+    }
+    let key = row_id::generate_key();
+    transaction::with(|transaction| {
+        transaction.write(layout.id, key.clone(), Replaced::Nothing, Some(row.clone()), command)
+    });
+    key
+}
+
+unsafe fn insert_slots(table: Relation, slots: &[*mut TupleTableSlot], command: CommandId) {
+    let layout = relation::get_layout(table);
+    for &slot in slots {
+        let (key, row) = encode_slot(&layout, slot);
+        let key = insert_encoded_row(&layout, key, &row, command);
+        identify_written_row(table, &layout, RowRef { key: &key, origin: Origin::Own(command), row: &row }, slot);
+    }
+    pg_sys::pgstat_count_heap_insert(table, slots.len() as i64);
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn insert_row(
+    table: Relation,
+    slot: *mut TupleTableSlot,
+    command: CommandId,
+    _options: c_int,
+    _bulk_state: *mut BulkInsertStateData,
+) {
+    insert_slots(table, &[slot], command);
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn insert_rows(
+    table: Relation,
+    slots: *mut *mut TupleTableSlot,
+    slot_count: c_int,
+    command: CommandId,
+    _options: c_int,
+    _bulk_state: *mut BulkInsertStateData,
+) {
+    insert_slots(table, std::slice::from_raw_parts(slots, slot_count as usize), command);
+}
+
+/// The search for a conflict has locked the absent keys, so the insertion cannot lose a race.
+#[pg_guard]
+pub unsafe extern "C-unwind" fn insert_row_speculatively(
+    table: Relation,
+    slot: *mut TupleTableSlot,
+    command: CommandId,
+    _options: c_int,
+    _bulk_state: *mut BulkInsertStateData,
+    _token: u32,
+) {
+    insert_slots(table, &[slot], command);
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn complete_speculation(
+    _table: Relation,
+    _slot: *mut TupleTableSlot,
+    _token: u32,
+    has_succeeded: bool,
+) {
+    assert!(has_succeeded, "a speculative insertion holds the locks on its keys");
+}
+
+/// `crosscheck` is the transaction's snapshot when a foreign key action runs at the newest position. It must not
+/// change a row that the transaction cannot see.
+unsafe fn lock_for_write(
+    layout: &TableLayout,
+    row: &Handle,
+    mode: LockMode,
+    command: CommandId,
+    crosscheck: pg_sys::Snapshot,
+) -> Outcome {
+    match lock::lock_version(layout, row, mode, true, command) {
+        Outcome::Current if !crosscheck.is_null() && !fetch::is_visible(row, crosscheck) => Outcome::Updated(Handle {
+            table: row.table,
+            origin: row.origin,
+            key: row.key.clone(),
+            row: row.row.clone(),
+        }),
+        outcome => outcome,
+    }
+}
+
+fn replace_version(old: &Handle, new_row: Option<Bytes>, command: CommandId) {
+    transaction::with(|transaction| transaction.update(old.table, old.key.clone(), old.origin, new_row, command));
+}
+
+#[pg_guard]
+#[allow(clippy::too_many_arguments)]
+pub unsafe extern "C-unwind" fn delete_row(
+    table: Relation,
+    identifier: ItemPointer,
+    command: CommandId,
+    _snapshot: pg_sys::Snapshot,
+    crosscheck: pg_sys::Snapshot,
+    _is_waiting: bool,
+    failure: *mut TM_FailureData,
+    is_changing_partition: bool,
+) -> TM_Result::Type {
+    let (layout, old) = (relation::get_layout(table), handle::get_handle(*identifier));
+    let outcome = lock_for_write(&layout, &old, LockMode::Update, command, crosscheck);
+    if !matches!(outcome, Outcome::Current) {
+        return outcome.report(*identifier, failure);
+    }
+    index::delete_entries(table, &layout, layout.secondary_indexes.iter().map(|index| &**index), &old, command);
+    replace_version(&old, None, command);
+    if is_changing_partition {
+        moves::record_move(&layout, &old.key, Destination::OtherPartition, command);
+    }
+    pg_sys::pgstat_count_heap_delete(table);
+    TM_Result::TM_Ok
+}
+
+#[pg_guard]
+#[allow(clippy::too_many_arguments)]
+pub unsafe extern "C-unwind" fn update_row(
+    table: Relation,
+    identifier: ItemPointer,
+    slot: *mut TupleTableSlot,
+    command: CommandId,
+    _snapshot: pg_sys::Snapshot,
+    crosscheck: pg_sys::Snapshot,
+    _is_waiting: bool,
+    failure: *mut TM_FailureData,
+    lock_mode: *mut LockTupleMode::Type,
+    index_updates: *mut TU_UpdateIndexes::Type,
+) -> TM_Result::Type {
+    let old_identifier = *identifier;
+    let (layout, old) = (relation::get_layout(table), handle::get_handle(old_identifier));
+    let (key, row) = encode_slot(&layout, slot);
+    let new_key = key.filter(|key| *key != old.key);
+    let changes = ChangedColumns::compare(&old.row, &row);
+    let is_key_update = changes.contains_any(&layout.key_columns);
+    *lock_mode = if is_key_update { LockTupleMode::LockTupleExclusive } else { LockTupleMode::LockTupleNoKeyExclusive };
+    *index_updates = TU_UpdateIndexes::TU_None;
+    let outcome = lock_for_write(&layout, &old, lock::convert_mode(*lock_mode), command, crosscheck);
+    if !matches!(outcome, Outcome::Current) {
+        return outcome.report(old_identifier, failure);
+    }
+
+    let (changed_indexes, unchanged_indexes): (SmallVec<[_; 4]>, SmallVec<[_; 4]>) = layout
+        .secondary_indexes
+        .iter()
+        .map(|index| &**index)
+        .partition(|index| new_key.is_some() || changes.affects_index(index));
+    index::delete_entries(table, &layout, changed_indexes.iter().copied(), &old, command);
+    if let Some(new_key) = &new_key {
+        replace_version(&old, None, command);
+        moves::record_move(&layout, &old.key, Destination::Key(new_key.clone()), command);
+        index::insert_unique_key(layout.id, new_key, &row, command);
+    } else {
+        replace_version(&old, Some(row.clone()), command);
+    }
+    let written_row = RowRef { key: new_key.as_ref().unwrap_or(&old.key), origin: Origin::Own(command), row: &row };
+    identify_written_row(table, &layout, written_row, slot);
+    if let Some(slot) = slot::as_row_slot(slot) {
+        slot.inherits_lock = lock::was_locked_explicitly(old_identifier);
+    }
+    if !changed_indexes.is_empty() {
+        index::skip_insertions((*slot).tts_tid, unchanged_indexes.iter().map(|index| index.oid));
+        *index_updates = TU_UpdateIndexes::TU_All;
+    }
+    pg_sys::pgstat_count_heap_update(table, changed_indexes.is_empty(), false);
+    TM_Result::TM_Ok
+}

@@ -1,0 +1,148 @@
+//! The life cycle of a table's storage.
+
+use std::cell::RefCell;
+use std::ffi::{c_char, c_void};
+
+use bytes::Bytes;
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, BlockNumber, MultiXactId, Relation, TransactionId};
+use waterline_types::TableId;
+
+use crate::error::raise_unsupported;
+use crate::local::BackendLocal;
+use crate::scan::RowReader;
+use crate::{ffi, relation, snapshot, transaction};
+
+/// The tables and indexes whose storage the current transaction has created, in that order.
+static NEW_STORAGE: BackendLocal<RefCell<Vec<TableId>>> = BackendLocal::new(RefCell::new(Vec::new()));
+
+pub fn declare_new_storage(id: TableId) {
+    transaction::with(|transaction| {
+        transaction.declare_new_table(id);
+        Ok(())
+    });
+    NEW_STORAGE.borrow_mut().push(id);
+}
+
+pub fn is_new_storage(id: TableId) -> bool {
+    NEW_STORAGE.borrow().iter().rev().any(|&new_id| new_id == id)
+}
+
+pub fn forget_new_storage() {
+    NEW_STORAGE.borrow_mut().clear();
+}
+
+/// Gives a table or an index new, empty storage.
+pub unsafe fn renew_storage(relation: Relation) -> TableId {
+    pg_sys::RelationSetNewRelfilenumber(relation, (*(*relation).rd_rel).relpersistence);
+    relation::get_storage_id(relation)
+}
+
+/// Also creates an empty local file, because commands such as DROP TABLE and CREATE DATABASE expect one.
+#[pg_guard]
+pub unsafe extern "C-unwind" fn create_storage(
+    _table: Relation,
+    locator: *const pg_sys::RelFileLocator,
+    persistence: c_char,
+    frozen_xid: *mut TransactionId,
+    min_multixact: *mut MultiXactId,
+) {
+    (*frozen_xid, *min_multixact) = (pg_sys::InvalidTransactionId, pg_sys::InvalidTransactionId);
+    pg_sys::smgrclose(pg_sys::RelationCreateStorage(*locator, persistence, true));
+    declare_new_storage(TableId((*locator).relNumber.to_u32()));
+}
+
+/// PostgreSQL empties a table in place if the current subtransaction created it, and then builds its indexes again.
+#[pg_guard]
+pub unsafe extern "C-unwind" fn truncate_new_table(table: Relation) {
+    renew_storage(table);
+    for index_oid in ffi::iter_oids(pg_sys::RelationGetIndexList(table)) {
+        renew_storage(relation::open_relation(index_oid).as_ptr());
+    }
+}
+
+/// Copies the rows for VACUUM FULL and CLUSTER. A stored table is always in key order, so `_order_index` is ignored.
+#[pg_guard]
+#[allow(clippy::too_many_arguments)]
+pub unsafe extern "C-unwind" fn copy_rows(
+    old_table: Relation,
+    new_table: Relation,
+    _order_index: Relation,
+    _uses_sort: bool,
+    _oldest_xmin: TransactionId,
+    frozen_xid: *mut TransactionId,
+    min_multixact: *mut MultiXactId,
+    row_count: *mut f64,
+    _removed_row_count: *mut f64,
+    _dead_row_count: *mut f64,
+) {
+    (*frozen_xid, *min_multixact) = (pg_sys::InvalidTransactionId, pg_sys::InvalidTransactionId);
+    let snapshot = snapshot::resolve_for_scan(old_table, std::ptr::null_mut());
+    let (old_layout, new_layout) = (relation::get_layout(old_table), relation::get_layout(new_table));
+    let command = pg_sys::GetCurrentCommandId(true);
+    let mut rows = RowReader::for_table(old_layout.id, snapshot);
+    crate::slot::with_slot(old_table, |slot| {
+        while let Some((_, row)) = rows.next_row() {
+            // Decoding fills in the missing values, which the rewritten table forgets.
+            crate::slot::store_row(slot, &old_layout.codec, row, crate::handle::get_placeholder(0));
+            let mut new_row = Vec::new();
+            old_layout.codec.encode(ffi::Datums::from_slot(slot), &mut new_row);
+            super::modify::insert_encoded_row(&new_layout, None, &Bytes::from(new_row), command);
+            *row_count += 1.0;
+        }
+    });
+}
+
+/// Compaction removes old versions.
+pub unsafe extern "C-unwind" fn skip_vacuum(
+    _table: Relation,
+    _parameters: *mut pg_sys::VacuumParams,
+    _strategy: pg_sys::BufferAccessStrategy,
+) {
+}
+
+/// ANALYZE samples blocks, so the table claims to have one.
+pub unsafe extern "C-unwind" fn get_size(_table: Relation, fork: pg_sys::ForkNumber::Type) -> u64 {
+    let is_main_fork = matches!(fork, pg_sys::ForkNumber::MAIN_FORKNUM | pg_sys::ForkNumber::InvalidForkNumber);
+    if is_main_fork { pg_sys::BLCKSZ.into() } else { 0 }
+}
+
+pub unsafe extern "C-unwind" fn needs_toast_table(_table: Relation) -> bool {
+    false
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn refuse_tablespace_change(_table: Relation, _locator: *const pg_sys::RelFileLocator) {
+    raise_unsupported("moving a table to another tablespace", "Tables are not stored on a compute node's disks.")
+}
+
+/// Only index types that keep local pages scan the table through this entry point.
+#[pg_guard]
+#[allow(clippy::too_many_arguments)]
+pub unsafe extern "C-unwind" fn refuse_index_type(
+    _table: Relation,
+    index: Relation,
+    _info: *mut pg_sys::IndexInfo,
+    _allows_synchronization: bool,
+    _includes_any_visible: bool,
+    _reports_progress: bool,
+    _start_block: BlockNumber,
+    _block_count: BlockNumber,
+    _callback: pg_sys::IndexBuildCallback,
+    _callback_state: *mut c_void,
+    _scan: pg_sys::TableScanDesc,
+) -> f64 {
+    let method = std::ffi::CStr::from_ptr(pg_sys::get_am_name((*(*index).rd_rel).relam)).to_string_lossy();
+    raise_unsupported(format_args!("an index of type {method}"), "Use a btree index.")
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn refuse_concurrent_build(
+    _table: Relation,
+    _index: Relation,
+    _info: *mut pg_sys::IndexInfo,
+    _snapshot: pg_sys::Snapshot,
+    _state: *mut pg_sys::ValidateIndexState,
+) {
+    raise_unsupported("building an index in several transactions", "Omit CONCURRENTLY.")
+}

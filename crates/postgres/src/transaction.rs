@@ -1,0 +1,187 @@
+//! Ties the backend's storage transaction to PostgreSQL's transaction and subtransactions.
+//!
+//! The storage transaction begins at its first use, and so does each savepoint. Its commit is PostgreSQL's commit
+//! point: the local commit that follows only records catalog changes that the log already holds.
+
+use std::cell::{Cell, RefCell};
+use std::ffi::c_void;
+
+use pgrx::{pg_guard, pg_sys};
+use waterline_client::gateway::{Connection, block_on};
+use waterline_client::{Savepoint, Transaction};
+use waterline_types::{Error, ErrorKind, Result};
+
+use crate::error::{raise_error, raise_unsupported};
+use crate::local::BackendLocal;
+use crate::{ddl, handle, index, scan, settings, snapshot, table};
+
+/// Relative to the data directory, which is a backend's working directory.
+pub const SPILL_DIRECTORY: &str = "base";
+const TOP_NESTING_LEVEL: i32 = 1;
+
+pub type StorageTransaction = Transaction<Connection>;
+
+struct Session {
+    transaction: StorageTransaction,
+    is_active: bool,
+    /// The connection may be closed, so it is replaced after the transaction.
+    has_connection_error: bool,
+    /// The state at the start of each subtransaction that has used storage, with its nesting level.
+    savepoints: Vec<(i32, Savepoint)>,
+}
+
+static SESSION: BackendLocal<RefCell<Option<Session>>> = BackendLocal::new(RefCell::new(None));
+static NESTING_LEVEL: BackendLocal<Cell<i32>> = BackendLocal::new(Cell::new(TOP_NESTING_LEVEL));
+
+pub unsafe fn install_hooks() {
+    pg_sys::RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut());
+    pg_sys::RegisterSubXactCallback(Some(handle_subtransaction_event), std::ptr::null_mut());
+}
+
+fn is_interrupted() -> bool {
+    // SAFETY: signal handlers set these flags, so they are read as volatile.
+    unsafe {
+        let flags = [
+            &raw const pg_sys::QueryCancelPending,
+            &raw const pg_sys::ProcDiePending,
+            &raw const pg_sys::TransactionTimeoutPending,
+        ];
+        (&raw const pg_sys::InterruptHoldoffCount).read_volatile() == 0
+            && flags.into_iter().any(|flag| flag.read_volatile() != 0)
+    }
+}
+
+impl Session {
+    fn connect() -> Result<Self> {
+        let transaction = Transaction::new(Connection::connect(&settings::get_gateway_socket(), is_interrupted)?);
+        Ok(Self { transaction, is_active: false, has_connection_error: false, savepoints: Vec::new() })
+    }
+
+    fn get_savepoint_level(&self) -> i32 {
+        self.savepoints.last().map_or(TOP_NESTING_LEVEL, |&(level, _)| level)
+    }
+
+    #[inline]
+    fn begin_use(&mut self) -> Result<()> {
+        if !self.is_active {
+            self.is_active = true;
+            self.transaction.configure_spilling(SPILL_DIRECTORY.into(), settings::get_transaction_memory_bytes());
+        }
+        if self.get_savepoint_level() < NESTING_LEVEL.get() {
+            self.savepoints.push((NESTING_LEVEL.get(), block_on(self.transaction.create_savepoint())?));
+        }
+        Ok(())
+    }
+}
+
+/// Runs `function` on the storage transaction. `function` must not call PostgreSQL.
+#[inline]
+pub fn try_with<T>(function: impl FnOnce(&mut StorageTransaction) -> Result<T>) -> Result<T> {
+    let mut session = SESSION.borrow_mut();
+    let session = match &mut *session {
+        Some(session) => session,
+        None => session.insert(Session::connect()?),
+    };
+    session.begin_use().and_then(|()| function(&mut session.transaction)).inspect_err(|error| {
+        session.has_connection_error |= matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown);
+    })
+}
+
+/// Like `try_with`, but raises an error as PostgreSQL would report it.
+#[inline]
+pub fn with<T>(function: impl FnOnce(&mut StorageTransaction) -> Result<T>) -> T {
+    try_with(function).unwrap_or_else(|error| raise_storage_error(error))
+}
+
+/// Runs `function` if the storage transaction has begun. Starts no savepoint, so `function` must not write or lock.
+pub fn with_active<T>(function: impl FnOnce(&mut StorageTransaction) -> T) -> Option<T> {
+    SESSION.borrow_mut().as_mut().filter(|session| session.is_active).map(|session| function(&mut session.transaction))
+}
+
+#[cold]
+pub fn raise_storage_error(error: Error) -> ! {
+    if error.kind == ErrorKind::UniqueViolation
+        && let Some(violation) = with_active(Transaction::take_violation).flatten()
+    {
+        // SAFETY: storage is used only inside a transaction, where the catalog is readable.
+        unsafe { index::raise_deferred_violation(violation) };
+    }
+    raise_error(error)
+}
+
+/// Verifies the keys that were inserted without waiting, and raises the first duplicate.
+pub fn check_inserts() {
+    if with_active(|transaction| transaction.has_pending_checks()) == Some(true) {
+        with(|transaction| block_on(transaction.check_inserts()));
+    }
+}
+
+pub fn is_in_subtransaction() -> bool {
+    NESTING_LEVEL.get() > TOP_NESTING_LEVEL
+}
+
+unsafe fn commit() {
+    ddl::prepare_commit();
+    if with_active(|_| ()).is_some() {
+        let schema_lsn = ddl::get_schema_lsn();
+        let commit_lsn = with(|transaction| block_on(transaction.commit(schema_lsn)));
+        SESSION.borrow_mut().iter_mut().for_each(|session| session.is_active = false);
+        if let Some(lsn) = commit_lsn {
+            ddl::record_commit(lsn);
+        }
+    }
+}
+
+/// Rolls back whatever was not committed. Never raises: closing the connection rolls back too.
+fn end_transaction() {
+    scan::free_all_states();
+    handle::clear_handles();
+    table::forget_new_storage();
+    snapshot::end_transaction();
+    NESTING_LEVEL.set(TOP_NESTING_LEVEL);
+    let Ok(mut current) = SESSION.try_borrow_mut() else { return };
+    let Some(session) = &mut *current else { return };
+    session.savepoints.clear();
+    let has_failed = std::mem::take(&mut session.is_active) && block_on(session.transaction.rollback()).is_err();
+    if has_failed || session.has_connection_error {
+        *current = None;
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn handle_transaction_event(event: pg_sys::XactEvent::Type, _argument: *mut c_void) {
+    use pg_sys::XactEvent::{XACT_EVENT_ABORT, XACT_EVENT_COMMIT, XACT_EVENT_PRE_COMMIT, XACT_EVENT_PRE_PREPARE};
+    match event {
+        XACT_EVENT_PRE_COMMIT => commit(),
+        XACT_EVENT_PRE_PREPARE => raise_unsupported("PREPARE TRANSACTION", "Use COMMIT."),
+        XACT_EVENT_COMMIT | XACT_EVENT_ABORT => end_transaction(),
+        _ => {}
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn handle_subtransaction_event(
+    event: pg_sys::SubXactEvent::Type,
+    _id: pg_sys::SubTransactionId,
+    _parent_id: pg_sys::SubTransactionId,
+    _argument: *mut c_void,
+) {
+    use pg_sys::SubXactEvent::{SUBXACT_EVENT_ABORT_SUB, SUBXACT_EVENT_COMMIT_SUB, SUBXACT_EVENT_START_SUB};
+    let level = pg_sys::GetCurrentTransactionNestLevel();
+    match event {
+        SUBXACT_EVENT_START_SUB => return NESTING_LEVEL.set(level),
+        SUBXACT_EVENT_COMMIT_SUB | SUBXACT_EVENT_ABORT_SUB => NESTING_LEVEL.set(level - 1),
+        _ => return,
+    }
+    let mut session = SESSION.borrow_mut();
+    let Some(session) = &mut *session else { return };
+    let Some((_, savepoint)) = session.savepoints.pop_if(|(savepoint_level, _)| *savepoint_level == level) else {
+        return;
+    };
+    if event == SUBXACT_EVENT_ABORT_SUB {
+        // If releasing the locks fails, they are held until the transaction ends, which is safe.
+        let _ = block_on(session.transaction.rollback_to(savepoint));
+    } else if session.get_savepoint_level() < level - 1 {
+        session.savepoints.push((level - 1, savepoint));
+    }
+}
