@@ -109,6 +109,19 @@ pub unsafe fn with_temporary_context<T>(function: impl FnOnce() -> T) -> T {
     result
 }
 
+/// `ExecQual` on the row in `slot`, after resetting the context's per-tuple memory. A null `filter` passes every row.
+pub unsafe fn evaluate_filter(
+    filter: *mut pg_sys::ExprState,
+    context: *mut pg_sys::ExprContext,
+    slot: *mut pg_sys::TupleTableSlot,
+) -> bool {
+    pg_sys::MemoryContextReset((*context).ecxt_per_tuple_memory);
+    (*context).ecxt_scantuple = slot;
+    let _switch = ContextSwitch::new((*context).ecxt_per_tuple_memory);
+    let evaluate = filter.as_ref().and_then(|filter| filter.evalfunc);
+    evaluate.is_none_or(|evaluate| call_guarded!(evaluate(filter, context, &mut false)).value() != 0)
+}
+
 /// Allocates a zeroed `T` in the current memory context.
 pub unsafe fn allocate_zeroed<T>() -> *mut T {
     pg_sys::palloc0(size_of::<T>()).cast()

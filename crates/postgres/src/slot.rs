@@ -14,7 +14,7 @@ use crate::local::BackendLocal;
 use crate::{executor, ffi};
 
 /// What the executor will do with the rows that a scan stores in a slot. The default assumes nothing.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct ScanHints {
     /// The executor does not come back to the rows.
     pub skips_handles: bool,
@@ -22,20 +22,11 @@ pub struct ScanHints {
     pub read_only_node: *mut pg_sys::Scan,
     pub can_reverse: bool,
     pub expected_row_count: Option<u32>,
-    /// The lock that the executor is certain to take on every row.
+    /// The lock that the executor is certain to take on the row that a scan for one key finds, if it may read that
+    /// row's newest version.
     pub lock_mode: Option<LockMode>,
-}
-
-impl Default for ScanHints {
-    fn default() -> Self {
-        Self {
-            skips_handles: false,
-            read_only_node: std::ptr::null_mut(),
-            can_reverse: false,
-            expected_row_count: None,
-            lock_mode: None,
-        }
-    }
+    /// The plan node, if the executor changes every row that passes its filter, and the lock that it takes to do so.
+    pub modified_node: Option<(*mut pg_sys::ScanState, LockMode)>,
 }
 
 #[repr(C)]

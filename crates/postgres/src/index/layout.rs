@@ -182,14 +182,10 @@ impl Evaluator {
     /// Calls `visit` with the index's values for the row in `slot`, unless the predicate rejects the row.
     pub unsafe fn with_values<T>(&self, slot: *mut TupleTableSlot, visit: impl FnOnce(Datums) -> T) -> Option<T> {
         let context = (*self.executor_state).es_per_tuple_exprcontext;
-        pg_sys::MemoryContextReset((*context).ecxt_per_tuple_memory);
-        let _switch = ffi::ContextSwitch::new((*context).ecxt_per_tuple_memory);
-        (*context).ecxt_scantuple = slot;
-        if let Some(evaluate) = self.predicate.as_ref().and_then(|predicate| predicate.evalfunc)
-            && ffi::call_guarded!(evaluate(self.predicate, context, &mut false)).value() == 0
-        {
+        if !ffi::evaluate_filter(self.predicate, context, slot) {
             return None;
         }
+        let _switch = ffi::ContextSwitch::new((*context).ecxt_per_tuple_memory);
         let (mut values, mut null_flags) = ([Datum::null(); MAX_COLUMNS], [false; MAX_COLUMNS]);
         pg_sys::FormIndexDatum(self.info, slot, self.executor_state, values.as_mut_ptr(), null_flags.as_mut_ptr());
         Some(visit(Datums { values: values.as_ptr(), null_flags: null_flags.as_ptr() }))

@@ -1,5 +1,6 @@
 //! The scan that table scans and index scans share: it reads key ranges into slots, in either direction.
 
+mod lookahead;
 mod reader;
 mod state;
 
@@ -9,6 +10,7 @@ use pgrx::pg_sys::{self, Relation, ScanDirection, TupleTableSlot};
 use waterline_client::ScanOptions;
 use waterline_types::{Direction, KeyRange};
 
+use self::lookahead::Lookahead;
 pub use self::reader::{KeySet, RowReader};
 pub use self::state::{StateBox, free_all_states};
 use crate::codec::RowCodec;
@@ -25,6 +27,8 @@ pub struct SlotScan {
     /// The secondary index whose keys `keys` are. Without one they are row keys.
     index: Option<Rc<IndexLayout>>,
     keys: KeySet,
+    /// Every row in `keys` satisfies the index conditions.
+    is_exact: bool,
     pass: Option<Pass>,
     row_count: u64,
 }
@@ -34,6 +38,7 @@ struct Pass {
     reader: RowReader,
     codec: Rc<RowCodec>,
     hints: ScanHints,
+    lookahead: Option<Lookahead>,
     /// The key of the row that the scan is on. Kept only if it can reverse.
     current_key: Option<Vec<u8>>,
 }
@@ -56,12 +61,12 @@ unsafe fn get_needed_columns(node: *mut pg_sys::Scan) -> Option<Vec<u16>> {
 }
 
 impl SlotScan {
-    pub fn new(layout: Rc<TableLayout>, index: Option<Rc<IndexLayout>>, keys: KeySet) -> Self {
-        Self { layout, index, keys, pass: None, row_count: 0 }
+    pub fn new(layout: Rc<TableLayout>, index: Option<Rc<IndexLayout>>, keys: KeySet, is_exact: bool) -> Self {
+        Self { layout, index, keys, is_exact, pass: None, row_count: 0 }
     }
 
     pub unsafe fn for_table(table: Relation) -> Self {
-        Self::new(relation::get_layout(table), None, KeySet::from_ranges([KeyRange::ALL]))
+        Self::new(relation::get_layout(table), None, KeySet::from_ranges([KeyRange::ALL]), true)
     }
 
     unsafe fn start_pass(
@@ -89,8 +94,10 @@ impl SlotScan {
             && hints.expected_row_count.is_none_or(|count| count > MAX_UNPROJECTED_ROWS);
         let columns = if is_projected { get_needed_columns(hints.read_only_node) } else { None };
         let options = ScanOptions { direction, columns, row_count_hint: hints.expected_row_count };
+        let is_bulk = self.is_exact && !(keys.are_points && keys.ranges.len() <= 1);
+        let lookahead = hints.modified_node.filter(|_| is_bulk).and_then(|(node, mode)| Lookahead::new(node, mode));
         let reader = RowReader::new(self.layout.id, self.index.clone(), keys, storage_snapshot, options);
-        Pass { reader, codec: self.layout.get_slot_codec(slot), hints, current_key: None }
+        Pass { reader, codec: self.layout.get_slot_codec(slot), hints, lookahead, current_key: None }
     }
 
     /// Stores the next row in `slot`, or clears it and returns false at the end.
@@ -111,6 +118,17 @@ impl SlotScan {
                 self.pass.insert(pass)
             }
         };
+        (*slot).tts_tableOid = (*table).rd_id;
+        if let Some(lookahead) = &mut pass.lookahead {
+            let identifier = lookahead.next_row(self.layout.id, &mut pass.reader, &pass.codec);
+            match identifier {
+                Some(identifier) => {
+                    slot::store_row(slot, &pass.codec, handle::get_handle(identifier).as_row(), identifier)
+                }
+                None => slot::clear_slot(slot),
+            }
+            return identifier.is_some();
+        }
         let next_row = pass.reader.next_row();
         if pass.hints.can_reverse {
             pass.current_key = next_row.map(|(scan_key, _)| scan_key.to_vec());
@@ -126,7 +144,6 @@ impl SlotScan {
             handle::create_handle(self.layout.id, row)
         };
         slot::store_row(slot, &pass.codec, row, identifier);
-        (*slot).tts_tableOid = (*table).rd_id;
         true
     }
 }

@@ -1,21 +1,18 @@
 //! Executor hooks. They number snapshots, tell scans what their plan needs, and check buffered inserts before anything
 //! could show that a duplicate was accepted.
 
+mod hints;
+
 use std::cell::Cell;
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{c_char, c_int};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use pgrx::pg_guard;
 use pgrx::pg_sys::panic::CaughtError;
-use pgrx::pg_sys::{self, NodeTag, PlanState, QueryDesc};
-use waterline_client::LockMode;
+use pgrx::pg_sys::{self, QueryDesc};
 
 use crate::local::BackendLocal;
-use crate::slot::{self, ScanHints};
-use crate::{ffi, handle, snapshot, transaction};
-
-/// A scan that is expected to return more rows than this is treated as reading its whole range.
-const MAX_EXPECTED_ROWS: f64 = 10_000.0;
+use crate::{ffi, snapshot, transaction};
 
 static NEXT_START_HOOK: BackendLocal<Cell<pg_sys::ExecutorStart_hook_type>> = BackendLocal::new(Cell::new(None));
 static NEXT_RUN_HOOK: BackendLocal<Cell<pg_sys::ExecutorRun_hook_type>> = BackendLocal::new(Cell::new(None));
@@ -109,117 +106,7 @@ unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
         .as_ref()
         .is_some_and(|portal| portal.status == pg_sys::PortalStatus::PORTAL_DEFINED && *portal.name != 0);
     snapshot::register_query((*query).snapshot, is_cursor);
-    let context = HintContext {
-        needs_handles: handle::are_identifiers_exposed() && reads_identifiers((*query).plannedstmt),
-        is_cursor_position: is_cursor,
-        can_reverse: flags as u32 & pg_sys::EXEC_FLAG_BACKWARD != 0,
-        row_limit: f64::INFINITY,
-    };
-    set_hints((*query).planstate, context);
-    for subplan in ffi::iter_pointers((*(*query).estate).es_subplanstates) {
-        set_hints(subplan, HintContext { is_cursor_position: false, ..context });
-    }
-    if !is_cursor && !snapshot::uses_transaction_snapshot() && (*(*query).plannedstmt).subplans.is_null() {
-        set_lock_hint((*query).planstate);
-    }
-}
-
-unsafe fn reads_identifiers(statement: *mut pg_sys::PlannedStmt) -> bool {
-    ffi::iter_pointers::<pg_sys::RTEPermissionInfo>((*statement).permInfos).any(|permissions| {
-        ffi::iter_attribute_numbers((*permissions).selectedCols)
-            .any(|number| number == pg_sys::SelfItemPointerAttributeNumber)
-    })
-}
-
-#[derive(Clone, Copy)]
-struct HintContext {
-    needs_handles: bool,
-    /// The node's current row can be the target of WHERE CURRENT OF.
-    is_cursor_position: bool,
-    can_reverse: bool,
-    row_limit: f64,
-}
-
-/// The planner adds `ctid` to the output of a scan whose rows are changed, locked or rechecked.
-unsafe fn outputs_identifier(plan: *mut pg_sys::Plan) -> bool {
-    ffi::iter_pointers::<pg_sys::TargetEntry>((*plan).targetlist).map(|entry| (*entry).expr).any(|expression| {
-        (*expression).type_ == NodeTag::T_Var
-            && i32::from((*expression.cast::<pg_sys::Var>()).varattno) == pg_sys::SelfItemPointerAttributeNumber
-    })
-}
-
-unsafe fn set_hints(node: *mut PlanState, mut context: HintContext) {
-    let Some(state) = node.as_ref() else { return };
-    match state.type_ {
-        NodeTag::T_SeqScanState | NodeTag::T_IndexScanState => {
-            let Some(slot) = slot::as_row_slot((*node.cast::<pg_sys::ScanState>()).ss_ScanTupleSlot) else { return };
-            let skips_handles =
-                !context.needs_handles && !context.is_cursor_position && !outputs_identifier(state.plan);
-            // A filter hides how many rows the scan reads for those that it returns.
-            let is_bounded =
-                state.type_ == NodeTag::T_IndexScanState || context.row_limit.is_finite() && state.qual.is_null();
-            let row_count = (*state.plan).plan_rows.min(context.row_limit);
-            slot.hints = ScanHints {
-                skips_handles,
-                read_only_node: if skips_handles { state.plan.cast() } else { std::ptr::null_mut() },
-                can_reverse: context.can_reverse,
-                expected_row_count: (is_bounded && row_count <= MAX_EXPECTED_ROWS).then_some(row_count as u32),
-                lock_mode: None,
-            };
-            return;
-        }
-        NodeTag::T_AppendState
-        | NodeTag::T_MergeAppendState
-        | NodeTag::T_SubqueryScanState
-        | NodeTag::T_CustomScanState => {
-            pg_sys::planstate_tree_walker(node, Some(set_child_hints), (&raw mut context).cast());
-            return;
-        }
-        NodeTag::T_LimitState => context.row_limit = (*state.plan).plan_rows,
-        NodeTag::T_ResultState => {}
-        NodeTag::T_LockRowsState | NodeTag::T_NestLoopState => context.is_cursor_position = false,
-        _ => (context.is_cursor_position, context.row_limit) = (false, f64::INFINITY),
-    }
-    set_hints(state.lefttree, context);
-    set_hints(state.righttree, context);
-}
-
-#[pg_guard]
-unsafe extern "C-unwind" fn set_child_hints(node: *mut PlanState, context: *mut c_void) -> bool {
-    set_hints(node, *context.cast());
-    false
-}
-
-/// Lets an index scan take the row lock itself if its parent would lock every row that the index finds.
-unsafe fn set_lock_hint(root: *mut PlanState) {
-    let Some(scan) =
-        (*root).lefttree.as_mut().filter(|scan| scan.type_ == NodeTag::T_IndexScanState && scan.qual.is_null())
-    else {
-        return;
-    };
-    let mode = match (*root).type_ {
-        NodeTag::T_ModifyTableState => match (*root.cast::<pg_sys::ModifyTableState>()).operation {
-            pg_sys::CmdType::CMD_UPDATE => LockMode::NoKeyUpdate,
-            pg_sys::CmdType::CMD_DELETE => LockMode::Update,
-            _ => return,
-        },
-        NodeTag::T_LockRowsState => {
-            let marks = (*(*root).plan.cast::<pg_sys::LockRows>()).rowMarks;
-            let Some(mark) = ffi::iter_pointers::<pg_sys::PlanRowMark>(marks).next().map(|mark| &*mark) else { return };
-            match mark.markType {
-                _ if mark.waitPolicy != pg_sys::LockWaitPolicy::LockWaitBlock || (*marks).length > 1 => return,
-                pg_sys::RowMarkType::ROW_MARK_EXCLUSIVE => LockMode::Update,
-                pg_sys::RowMarkType::ROW_MARK_NOKEYEXCLUSIVE => LockMode::NoKeyUpdate,
-                pg_sys::RowMarkType::ROW_MARK_SHARE => LockMode::Share,
-                pg_sys::RowMarkType::ROW_MARK_KEYSHARE => LockMode::KeyShare,
-                _ => return,
-            }
-        }
-        _ => return,
-    };
-    if let Some(slot) = slot::as_row_slot((*std::ptr::from_mut(scan).cast::<pg_sys::ScanState>()).ss_ScanTupleSlot) {
-        slot.hints.lock_mode = (!slot.hints.skips_handles).then_some(mode);
-    }
+    hints::annotate_plan(query, flags, is_cursor);
 }
 
 #[pg_guard]

@@ -1,0 +1,129 @@
+//! Tells each scan, through its slot, what the plan will do with its rows. The access method interface does not.
+
+use std::ffi::{c_int, c_void};
+
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, NodeTag, PlanState, QueryDesc};
+use waterline_client::LockMode;
+
+use crate::slot::{self, ScanHints};
+use crate::{ffi, handle, snapshot};
+
+/// A scan that is expected to return more rows than this is treated as reading its whole range.
+const MAX_EXPECTED_ROWS: f64 = 10_000.0;
+
+pub unsafe fn annotate_plan(query: *mut QueryDesc, flags: c_int, is_cursor: bool) {
+    let context = HintContext {
+        needs_handles: handle::are_identifiers_exposed() && reads_identifiers((*query).plannedstmt),
+        is_cursor_position: is_cursor,
+        can_reverse: flags as u32 & pg_sys::EXEC_FLAG_BACKWARD != 0,
+        row_limit: f64::INFINITY,
+    };
+    set_hints((*query).planstate, context);
+    for subplan in ffi::iter_pointers((*(*query).estate).es_subplanstates) {
+        set_hints(subplan, HintContext { is_cursor_position: false, ..context });
+    }
+    if !is_cursor && (*(*query).plannedstmt).subplans.is_null() {
+        set_lock_hints((*query).planstate);
+    }
+}
+
+unsafe fn reads_identifiers(statement: *mut pg_sys::PlannedStmt) -> bool {
+    ffi::iter_pointers::<pg_sys::RTEPermissionInfo>((*statement).permInfos).any(|permissions| {
+        ffi::iter_attribute_numbers((*permissions).selectedCols)
+            .any(|number| number == pg_sys::SelfItemPointerAttributeNumber)
+    })
+}
+
+#[derive(Clone, Copy)]
+struct HintContext {
+    needs_handles: bool,
+    /// The node's current row can be the target of WHERE CURRENT OF.
+    is_cursor_position: bool,
+    can_reverse: bool,
+    row_limit: f64,
+}
+
+/// The planner adds `ctid` to the output of a scan whose rows are changed, locked or rechecked.
+unsafe fn outputs_identifier(plan: *mut pg_sys::Plan) -> bool {
+    ffi::iter_pointers::<pg_sys::TargetEntry>((*plan).targetlist).map(|entry| (*entry).expr).any(|expression| {
+        (*expression).type_ == NodeTag::T_Var
+            && i32::from((*expression.cast::<pg_sys::Var>()).varattno) == pg_sys::SelfItemPointerAttributeNumber
+    })
+}
+
+unsafe fn set_hints(node: *mut PlanState, mut context: HintContext) {
+    let Some(state) = node.as_ref() else { return };
+    match state.type_ {
+        NodeTag::T_SeqScanState | NodeTag::T_IndexScanState => {
+            let Some(slot) = slot::as_row_slot((*node.cast::<pg_sys::ScanState>()).ss_ScanTupleSlot) else { return };
+            let skips_handles =
+                !context.needs_handles && !context.is_cursor_position && !outputs_identifier(state.plan);
+            // A filter hides how many rows the scan reads for those that it returns.
+            let is_bounded =
+                state.type_ == NodeTag::T_IndexScanState || context.row_limit.is_finite() && state.qual.is_null();
+            let row_count = (*state.plan).plan_rows.min(context.row_limit);
+            slot.hints = ScanHints {
+                skips_handles,
+                read_only_node: if skips_handles { state.plan.cast() } else { std::ptr::null_mut() },
+                can_reverse: context.can_reverse,
+                expected_row_count: (is_bounded && row_count <= MAX_EXPECTED_ROWS).then_some(row_count as u32),
+                ..ScanHints::default()
+            };
+            return;
+        }
+        NodeTag::T_AppendState
+        | NodeTag::T_MergeAppendState
+        | NodeTag::T_SubqueryScanState
+        | NodeTag::T_CustomScanState => {
+            pg_sys::planstate_tree_walker(node, Some(set_child_hints), (&raw mut context).cast());
+            return;
+        }
+        NodeTag::T_LimitState => context.row_limit = (*state.plan).plan_rows,
+        NodeTag::T_ResultState => {}
+        NodeTag::T_LockRowsState | NodeTag::T_NestLoopState => context.is_cursor_position = false,
+        _ => (context.is_cursor_position, context.row_limit) = (false, f64::INFINITY),
+    }
+    set_hints(state.lefttree, context);
+    set_hints(state.righttree, context);
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn set_child_hints(node: *mut PlanState, context: *mut c_void) -> bool {
+    set_hints(node, *context.cast());
+    false
+}
+
+/// Lets a scan take row locks itself if its parent would lock every row that it returns.
+unsafe fn set_lock_hints(root: *mut PlanState) {
+    let node = (*root).lefttree.cast::<pg_sys::ScanState>();
+    let is_scan =
+        node.as_ref().is_some_and(|node| matches!(node.ps.type_, NodeTag::T_IndexScanState | NodeTag::T_SeqScanState));
+    let Some(slot) = is_scan.then(|| slot::as_row_slot((*node).ss_ScanTupleSlot)).flatten() else { return };
+    let Some(mode) = get_lock_mode(root).filter(|_| !slot.hints.skips_handles) else { return };
+    slot.hints.lock_mode = ((*node).ps.qual.is_null() && !snapshot::uses_transaction_snapshot()).then_some(mode);
+    // The caller of a locking query may fetch only some of its rows.
+    slot.hints.modified_node = ((*root).type_ == NodeTag::T_ModifyTableState).then_some((node, mode));
+}
+
+/// Returns the lock that `node` waits for on each row of its one input table.
+unsafe fn get_lock_mode(node: *mut PlanState) -> Option<LockMode> {
+    if (*node).type_ == NodeTag::T_ModifyTableState {
+        return match (*node.cast::<pg_sys::ModifyTableState>()).operation {
+            pg_sys::CmdType::CMD_UPDATE => Some(LockMode::NoKeyUpdate),
+            pg_sys::CmdType::CMD_DELETE => Some(LockMode::Update),
+            _ => None,
+        };
+    }
+    let marks =
+        ((*node).type_ == NodeTag::T_LockRowsState).then(|| (*(*node).plan.cast::<pg_sys::LockRows>()).rowMarks)?;
+    let mark = &*ffi::iter_pointers::<pg_sys::PlanRowMark>(marks).next()?;
+    match mark.markType {
+        _ if mark.waitPolicy != pg_sys::LockWaitPolicy::LockWaitBlock || (*marks).length > 1 => None,
+        pg_sys::RowMarkType::ROW_MARK_EXCLUSIVE => Some(LockMode::Update),
+        pg_sys::RowMarkType::ROW_MARK_NOKEYEXCLUSIVE => Some(LockMode::NoKeyUpdate),
+        pg_sys::RowMarkType::ROW_MARK_SHARE => Some(LockMode::Share),
+        pg_sys::RowMarkType::ROW_MARK_KEYSHARE => Some(LockMode::KeyShare),
+        _ => None,
+    }
+}

@@ -1,0 +1,232 @@
+"""Concurrent transactions on different compute nodes wait, recheck and fail as they do in one PostgreSQL server."""
+
+import uuid
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import ExitStack
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.oracle import Outcome, run_statement
+
+# A statement that is expected to block has not finished after this long. A slow machine cannot fail the check.
+BLOCKING_CHECK_SECONDS = 0.3
+STATEMENT_TIMEOUT_SECONDS = 60
+LOCK_MODES = ["KEY SHARE", "SHARE", "NO KEY UPDATE", "UPDATE"]
+
+
+class Session:
+    def __init__(self, stack: ExitStack, cluster: Cluster, compute_index: int, schema: str) -> None:
+        self.executor = stack.enter_context(ThreadPoolExecutor(1))
+        self.connection = cluster.connect_postgres(compute_index)
+        stack.callback(self.connection.close)
+        stack.callback(self.connection.cancel_safe)
+        self.connection.execute(f"SET search_path = {schema}".encode())
+
+    def start(self, sql: str) -> Future[Outcome]:
+        return self.executor.submit(run_statement, self.connection, sql)
+
+    def start_blocked(self, sql: str) -> Future[Outcome]:
+        future = self.start(sql)
+        assert not wait([future], BLOCKING_CHECK_SECONDS).done, future.result()
+        return future
+
+    def run(self, sql: str) -> str:
+        return get_summary(self.start(sql))
+
+    def run_checked(self, sql: str) -> None:
+        outcome = self.start(sql).result(STATEMENT_TIMEOUT_SECONDS)
+        assert outcome.sqlstate is None, outcome
+
+
+def get_summary(future: Future[Outcome]) -> str:
+    """Returns the SQLSTATE, or the rows as `1,a 2,b`, or the command tag if there are none."""
+    outcome = future.result(STATEMENT_TIMEOUT_SECONDS)
+    rows = " ".join(",".join((value or b"").decode() for value in row) for row in outcome.rows)
+    return outcome.sqlstate or rows or str(outcome.status)
+
+
+Sessions = tuple[Session, Session]
+
+
+@pytest.fixture
+def sessions(shared_cluster: Cluster) -> Iterator[Sessions]:
+    schema = f"schema_{uuid.uuid4().hex}"
+    with ExitStack() as stack:
+        first, second = (Session(stack, shared_cluster, compute_index, schema) for compute_index in range(2))
+        first.run_checked(f"""
+            CREATE SCHEMA {schema};
+            CREATE TABLE accounts (id int PRIMARY KEY, name text UNIQUE, balance int);
+            CREATE TABLE payments (id int PRIMARY KEY, account_id int REFERENCES accounts);
+            INSERT INTO accounts VALUES (1, 'a', 100), (2, 'b', 100)""")
+        yield first, second
+
+
+@pytest.mark.parametrize(
+    ("first_change", "condition", "expected"),
+    [
+        ("UPDATE accounts SET balance = 150", "id = 1", "1,151"),
+        ("UPDATE accounts SET balance = 150", "name = 'a'", "1,151"),
+        ("UPDATE accounts SET balance = 150", "id = 1 AND balance = 100", "UPDATE 0"),
+        ("UPDATE accounts SET id = 7", "name = 'a'", "7,101"),
+        ("UPDATE accounts SET id = 7", "id = 1", "UPDATE 0"),
+        ("DELETE FROM accounts", "name = 'a'", "UPDATE 0"),
+        ("DELETE FROM accounts", "id = 1", "UPDATE 0"),
+    ],
+)
+def test_read_committed_waits_and_rechecks(
+    sessions: Sessions, first_change: str, condition: str, expected: str
+) -> None:
+    first, second = sessions
+    first.run_checked(f"BEGIN; {first_change} WHERE id = 1")
+    update = second.start_blocked(f"UPDATE accounts SET balance = balance + 1 WHERE {condition} RETURNING id, balance")
+    first.run_checked("COMMIT")
+    assert get_summary(update) == expected
+
+
+@pytest.mark.parametrize(("ending", "expected"), [("COMMIT", "40001"), ("ROLLBACK", "UPDATE 1")])
+def test_repeatable_read_fails_on_concurrent_update(sessions: Sessions, ending: str, expected: str) -> None:
+    first, second = sessions
+    first.run_checked("BEGIN; UPDATE accounts SET balance = 0 WHERE id = 1")
+    second.run_checked("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    update = second.start_blocked("UPDATE accounts SET balance = 1 WHERE id = 1")
+    first.run_checked(ending)
+    assert get_summary(update) == expected
+
+
+def test_snapshots_are_fixed_when_they_are_taken(sessions: Sessions) -> None:
+    first, second = sessions
+    first.run_checked("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    second.run_checked("UPDATE accounts SET balance = 0")
+    assert first.run("SELECT sum(balance) FROM accounts") == "200"
+    first.run_checked("COMMIT; BEGIN; DECLARE totals CURSOR FOR SELECT sum(balance) FROM accounts")
+    second.run_checked("UPDATE accounts SET balance = 1")
+    assert first.run("SELECT sum(balance) FROM accounts") == "2"
+    assert first.run("FETCH totals") == "0"
+
+
+@pytest.mark.parametrize(("level", "expected"), [("REPEATABLE READ", "COMMIT"), ("SERIALIZABLE", "40001")])
+@pytest.mark.parametrize(
+    "change", ["UPDATE accounts SET balance = -50 WHERE id = {}", "INSERT INTO accounts VALUES (1{})"]
+)
+def test_only_serializable_prevents_write_skew(sessions: Sessions, change: str, level: str, expected: str) -> None:
+    for account_id, session in enumerate(sessions, start=1):
+        session.run_checked(f"BEGIN ISOLATION LEVEL {level}; SELECT count(*), sum(balance) FROM accounts")
+        session.run_checked(change.format(account_id))
+    assert sorted(session.run("COMMIT") for session in sessions) == sorted(["COMMIT", expected])
+
+
+def test_lock_modes_conflict_as_in_postgres(sessions: Sessions) -> None:
+    first, second = sessions
+    for held_strength, held_mode in enumerate(LOCK_MODES):
+        first.run_checked(f"BEGIN; SELECT FROM accounts WHERE id = 1 FOR {held_mode}")
+        for requested_strength, requested_mode in enumerate(LOCK_MODES):
+            expected = "55P03" if held_strength + requested_strength >= 3 else "1"
+            actual = second.run(f"SELECT id FROM accounts WHERE id = 1 FOR {requested_mode} NOWAIT")
+            assert actual == expected, (held_mode, requested_mode)
+        first.run_checked("COMMIT")
+
+
+def test_skip_locked_and_savepoint_release(sessions: Sessions) -> None:
+    first, second = sessions
+    first.run_checked("BEGIN; SAVEPOINT point; UPDATE accounts SET balance = 0 WHERE id = 1")
+    assert second.run("SELECT id FROM accounts FOR UPDATE SKIP LOCKED") == "2"
+    first.run_checked("ROLLBACK TO point")
+    assert second.run("SELECT id FROM accounts FOR UPDATE SKIP LOCKED") == "1 2"
+
+
+def test_waits_end_on_timeout_and_cancellation(sessions: Sessions) -> None:
+    first, second = sessions
+    update = "UPDATE accounts SET balance = 0 WHERE id = 1"
+    first.run_checked(f"BEGIN; {update}")
+    assert second.run(f"SET LOCAL lock_timeout = 50; {update}") == "55P03"
+    assert second.run(f"SET LOCAL statement_timeout = 50; {update}") == "57014"
+    blocked_update = second.start_blocked(update)
+    second.connection.cancel_safe()
+    assert get_summary(blocked_update) == "57014"
+    first.run_checked("COMMIT")
+    assert second.run(update) == "UPDATE 1"
+
+
+def test_deadlock_has_one_victim(sessions: Sessions) -> None:
+    first, second = sessions
+    first.run_checked("BEGIN; UPDATE accounts SET balance = 0 WHERE id = 1")
+    second.run_checked("BEGIN; UPDATE accounts SET balance = 0 WHERE id = 2")
+    updates = [session.start("UPDATE accounts SET balance = 1") for session in sessions]
+    assert sorted(map(get_summary, updates)) == ["40P01", "UPDATE 2"]
+
+
+@pytest.mark.parametrize(
+    ("second_row", "ending", "expected"),
+    [
+        ("(3, 'x', 1)", "COMMIT", "23505"),
+        ("(4, 'c', 1)", "COMMIT", "23505"),
+        ("(3, 'c', 1)", "ROLLBACK", "1"),
+        ("(4, 'c', 1) ON CONFLICT DO NOTHING", "COMMIT", "INSERT 0 0"),
+        ("(3, 'x', 1) ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1", "COMMIT", "11"),
+        ("(4, 'c', 1) ON CONFLICT (name) DO UPDATE SET balance = accounts.balance + 1", "COMMIT", "11"),
+    ],
+)
+def test_insert_waits_for_uncommitted_duplicate(
+    sessions: Sessions, second_row: str, ending: str, expected: str
+) -> None:
+    first, second = sessions
+    first.run_checked("BEGIN; INSERT INTO accounts VALUES (3, 'c', 10)")
+    insert = second.start_blocked(f"INSERT INTO accounts VALUES {second_row} RETURNING balance")
+    first.run_checked(ending)
+    assert get_summary(insert) == expected
+
+
+@pytest.mark.parametrize("level", ["READ COMMITTED", "REPEATABLE READ"])
+def test_foreign_key_protects_parent_from_concurrent_delete(sessions: Sessions, level: str) -> None:
+    first, second = sessions
+    first.run_checked("BEGIN; INSERT INTO payments VALUES (1, 1)")
+    assert second.run("UPDATE accounts SET balance = 5 WHERE id = 1") == "UPDATE 1"
+    delete = second.start_blocked(f"BEGIN ISOLATION LEVEL {level}; DELETE FROM accounts WHERE id = 1")
+    first.run_checked("COMMIT")
+    assert get_summary(delete) == "23503"
+
+
+def test_foreign_key_rejects_child_of_concurrently_deleted_parent(sessions: Sessions) -> None:
+    first, second = sessions
+    first.run_checked("BEGIN; DELETE FROM accounts WHERE id = 1")
+    insert = second.start_blocked("INSERT INTO payments VALUES (1, 1)")
+    first.run_checked("COMMIT")
+    assert get_summary(insert) == "23503"
+
+
+def test_concurrent_increments_are_not_lost(sessions: Sessions) -> None:
+    statements = [
+        "UPDATE accounts SET balance = balance + 1 WHERE id = 1",
+        "UPDATE accounts SET balance = balance + 1 WHERE name = 'a'",
+        "INSERT INTO accounts VALUES (1) ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1",
+    ]
+    futures = [session.start(statement) for statement in statements * 100 for session in sessions]
+    assert {get_summary(future) for future in futures} == {"UPDATE 1", "INSERT 0 1"}
+    assert sessions[0].run("SELECT balance FROM accounts WHERE id = 1") == "700"
+
+
+def test_read_lsn_reads_history_and_refuses_writes(sessions: Sessions) -> None:
+    first, second = sessions
+    lsn = first.run("SELECT waterline.current_lsn()")
+    first.run_checked("UPDATE accounts SET balance = 7; CREATE INDEX ON accounts (balance)")
+    second.run_checked(f"SET waterline.read_lsn = {lsn}; SET enable_seqscan = off")
+    assert second.run("SELECT id FROM accounts WHERE balance = 100") == "1 2"
+    assert second.run("DELETE FROM accounts WHERE id = 1") == "25006"
+    second.run_checked("RESET waterline.read_lsn")
+    assert second.run("SELECT id FROM accounts WHERE balance = 7") == "1 2"
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT xmin FROM accounts",
+        "SELECT * FROM accounts WHERE ctid = '(0,1)'",
+        "SELECT * FROM accounts TABLESAMPLE SYSTEM (10)",
+        "CREATE INDEX ON accounts USING hash (name)",
+        "ALTER TABLE accounts ADD EXCLUDE USING btree (id WITH =)",
+    ],
+)
+def test_unsupported_sql_is_refused(sessions: Sessions, sql: str) -> None:
+    assert sessions[0].run(sql) == "0A000"
