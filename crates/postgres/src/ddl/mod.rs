@@ -1,24 +1,148 @@
 //! Replicates PostgreSQL's catalog through storage.
+//!
+//! A DDL statement runs once, on the node that received it. Its catalog rows are committed to system tables together
+//! with its data, and every other node writes the same rows into its own catalog. OIDs are leased from the log, so
+//! they are equal on all nodes, and a relation's id in storage is its relfilenumber.
+//!
+//! Invariants:
+//! - A node applies history entries in order, each under the locks that its transaction held.
+//! - No statement reads at a position whose schema changes the node has not applied (`wait_for_schema`).
+//! - The log rejects a write to a table that changed above the node's `get_schema_lsn`.
+//!
+//! The local catalog is disposable. After a crash or any doubt, the supervisor rebuilds it from storage.
 
-use pgrx::pg_sys;
+mod advisory;
+mod apply;
+mod capture;
+pub mod catalog;
+mod databases;
+mod descriptors;
+mod fence;
+mod launcher;
+mod libpq;
+mod local_objects;
+pub mod locks;
+mod nodes;
+mod object_ids;
+mod peer_session;
+pub mod peers;
+mod progress;
+mod publish;
+mod refusals;
+pub mod shared;
+mod statements;
+pub mod store;
+mod utility;
+
+use std::ffi::{c_char, c_int, c_void};
+use std::ptr::null_mut;
+use std::sync::atomic::Ordering;
+
+use pgrx::{pg_guard, pg_sys};
 use waterline_types::Lsn;
 
-pub unsafe fn initialize() {}
+pub use self::fence::{exists_at, fence_writers};
+pub use self::progress::wait_for_schema;
+pub use self::publish::{prepare_commit, record_commit};
+use crate::ffi::call_guarded;
 
-pub unsafe fn prepare_commit() {}
+type AuthenticationHook = Option<unsafe extern "C-unwind" fn(*mut c_void, c_int)>;
 
-pub fn record_commit(_lsn: Lsn) {}
+unsafe extern "C" {
+    static mut ClientAuthentication_hook: AuthenticationHook;
+}
 
+static mut NEXT_AUTHENTICATION_HOOK: AuthenticationHook = None;
+static mut NODE_ADDRESS: *mut c_char = null_mut();
+
+pub unsafe fn initialize() {
+    define_settings();
+    shared::install_hooks();
+    // The bootstrap script runs in single-user mode, and its objects are not replicated.
+    if !pg_sys::IsPostmasterEnvironment {
+        return;
+    }
+    utility::install_hooks();
+    refusals::install_hooks();
+    advisory::install_hooks();
+    launcher::register();
+    pg_sys::RegisterXactCallback(Some(observe_transaction), null_mut());
+    pg_sys::RegisterSubXactCallback(Some(observe_subtransaction), null_mut());
+    NEXT_AUTHENTICATION_HOOK = ClientAuthentication_hook;
+    ClientAuthentication_hook = Some(check_catalog_is_loaded);
+}
+
+/// Returns the position up to which the local catalog includes every change.
+#[inline]
 pub fn get_schema_lsn() -> Lsn {
-    Lsn::MAX
+    Lsn(shared::get_state().schema_lsn.load(Ordering::Acquire))
 }
 
-pub unsafe fn wait_for_schema(_schema_lsn: Lsn) {}
-
-pub unsafe fn fence_writers(_relation: pg_sys::Relation) -> bool {
-    false
+unsafe fn define_settings() {
+    pg_sys::DefineCustomStringVariable(
+        c"waterline.node_address".as_ptr(),
+        c"The host and port at which other compute nodes reach this one.".as_ptr(),
+        std::ptr::null(),
+        &raw mut NODE_ADDRESS,
+        c"".as_ptr(),
+        pg_sys::GucContext::PGC_POSTMASTER,
+        0,
+        None,
+        None,
+        None,
+    );
+    pg_sys::DefineCustomIntVariable(
+        c"waterline.peer_lock_timeout".as_ptr(),
+        c"How long DDL and LOCK TABLE wait for a lock on another compute node. 0 is no limit.".as_ptr(),
+        std::ptr::null(),
+        &raw mut peers::PEER_LOCK_TIMEOUT_MS,
+        peers::PEER_LOCK_TIMEOUT_MS,
+        0,
+        i32::MAX,
+        pg_sys::GucContext::PGC_USERSET,
+        pg_sys::GUC_UNIT_MS as i32,
+        None,
+        None,
+        None,
+    );
 }
 
-pub unsafe fn exists_at(_relation: pg_sys::Relation, _lsn: Lsn) -> bool {
-    true
+#[pg_guard]
+unsafe extern "C-unwind" fn observe_transaction(event: pg_sys::XactEvent::Type, _argument: *mut c_void) {
+    let is_committed = match event {
+        pg_sys::XactEvent::XACT_EVENT_COMMIT => true,
+        pg_sys::XactEvent::XACT_EVENT_ABORT => false,
+        _ => return,
+    };
+    progress::end_transaction(is_committed);
+    publish::end_transaction();
+    peers::end_transaction();
+    peer_session::end_transaction();
+    locks::end_transaction();
+    fence::forget_fences();
+    local_objects::end_transaction(is_committed);
+    databases::end_transaction(is_committed);
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn observe_subtransaction(
+    event: pg_sys::SubXactEvent::Type,
+    _subtransaction: pg_sys::SubTransactionId,
+    _parent: pg_sys::SubTransactionId,
+    _argument: *mut c_void,
+) {
+    if event == pg_sys::SubXactEvent::SUBXACT_EVENT_ABORT_SUB {
+        fence::forget_fences();
+    }
+}
+
+/// A node without its catalog would accept passwords that have since been changed.
+#[pg_guard]
+unsafe extern "C-unwind" fn check_catalog_is_loaded(port: *mut c_void, status: c_int) {
+    if let Some(next_hook) = NEXT_AUTHENTICATION_HOOK {
+        call_guarded!(next_hook(port, status));
+    }
+    if !shared::get_state().has_catalog.load(Ordering::SeqCst) {
+        crate::error::Report::new("57P03", "the compute node is loading its catalog from storage").raise();
+    }
 }

@@ -1,3 +1,244 @@
 //! Sequences that all compute nodes share.
+//!
+//! The log holds the state of each sequence, under its relfilenumber, and grants durable ranges of values to nodes.
+//! PostgreSQL has no hook for sequences, so this module replaces the built-in functions. A temporary sequence, and one
+//! whose storage the current transaction created, is visible to one session only and stays with PostgreSQL's own code.
 
-pub unsafe fn initialize() {}
+mod identity;
+mod page;
+mod ranges;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ffi::CStr;
+
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, Datum, FunctionCallInfo, Oid};
+use waterline_client::gateway::block_on;
+use waterline_types::record::{SequenceDefinition, SequenceState};
+use waterline_types::{ErrorKind, Record, SequenceId};
+
+pub use self::identity::run_copy;
+pub use self::page::{create_page, forget_cluster_state, read_page, refresh_page};
+pub use self::ranges::RangeCache;
+use crate::builtin::{BuiltinFunction, replace_function};
+use crate::ddl::catalog::{OpenRelation, get_form, has_new_storage};
+use crate::ddl::locks::HeldLock;
+use crate::ddl::peers::{self, PeerRequest};
+use crate::ddl::shared::get_state;
+use crate::ddl::store;
+use crate::error::{OrRaise, Report, raise_error};
+use crate::ffi::{call_guarded, get_relation_name, iter_pointers};
+use crate::local::BackendLocal;
+
+const REFILL_LOCK_PURPOSE: u32 = 1;
+/// Growth does not take a range beyond this fraction of a sequence's values.
+const MAX_RANGE_DIVISOR: i128 = 4096;
+
+unsafe extern "C-unwind" {
+    fn nextval_internal(sequence: Oid, checks_permissions: bool) -> i64;
+}
+
+/// `FormData_pg_sequence`.
+#[repr(C)]
+struct SequenceRow {
+    oid: Oid,
+    type_oid: Oid,
+    start: i64,
+    increment: i64,
+    max_value: i64,
+    min_value: i64,
+    cache_size: i64,
+    is_cyclic: bool,
+}
+
+/// The result of `currval`, by sequence.
+static SESSION_VALUES: BackendLocal<RefCell<BTreeMap<u32, i64>>> = BackendLocal::new(RefCell::new(BTreeMap::new()));
+static LAST_USED_SEQUENCE: BackendLocal<Cell<Oid>> = BackendLocal::new(Cell::new(Oid::INVALID));
+static ORIGINALS: BackendLocal<RefCell<BTreeMap<u32, BuiltinFunction>>> = BackendLocal::new(RefCell::new(BTreeMap::new()));
+static mut NEXT_PERMISSION_HOOK: pg_sys::ExecutorCheckPerms_hook_type = None;
+
+pub unsafe fn initialize() {
+    let replacements: [(u32, &CStr, BuiltinFunction); 7] = [
+        (pg_sys::F_NEXTVAL, c"nextval_oid", get_next_value),
+        (pg_sys::F_CURRVAL, c"currval_oid", get_current_value),
+        (pg_sys::F_LASTVAL, c"lastval", get_last_value),
+        (pg_sys::F_SETVAL_REGCLASS_INT8, c"setval_oid", set_value),
+        (pg_sys::F_SETVAL_REGCLASS_INT8_BOOL, c"setval3_oid", set_value),
+        (pg_sys::F_PG_SEQUENCE_LAST_VALUE, c"pg_sequence_last_value", inspect_state),
+        (pg_sys::F_PG_GET_SEQUENCE_DATA, c"pg_get_sequence_data", inspect_state),
+    ];
+    for (oid, name, replacement) in replacements {
+        ORIGINALS.borrow_mut().insert(oid, replace_function(oid, name, replacement).or_raise());
+    }
+    identity::install_hooks();
+    NEXT_PERMISSION_HOOK = pg_sys::ExecutorCheckPerms_hook;
+    pg_sys::ExecutorCheckPerms_hook = Some(refresh_scanned_sequences);
+}
+
+pub fn discard_session_values() {
+    SESSION_VALUES.take();
+    LAST_USED_SEQUENCE.set(Oid::INVALID);
+}
+
+unsafe fn is_shared(relation: pg_sys::Relation) -> bool {
+    let class = &*(*relation).rd_rel;
+    class.relkind as u8 == pg_sys::RELKIND_SEQUENCE
+        && class.relpersistence as u8 != pg_sys::RELPERSISTENCE_TEMP
+        && !has_new_storage(relation)
+}
+
+unsafe fn get_sequence_id(sequence: pg_sys::Relation) -> SequenceId {
+    SequenceId((*sequence).rd_locator.relNumber.into())
+}
+
+unsafe fn raise_dropped(sequence: pg_sys::Relation) -> ! {
+    let name = get_relation_name(sequence);
+    Report::new("40001", format!("sequence {name:?} was altered or dropped on another compute node")).raise()
+}
+
+unsafe fn get_argument(call: FunctionCallInfo, index: usize) -> usize {
+    (*call).args.as_slice((*call).nargs as usize)[index].value.value()
+}
+
+unsafe fn open_argument(call: FunctionCallInfo) -> OpenRelation {
+    OpenRelation::open((get_argument(call, 0) as u32).into(), pg_sys::RowExclusiveLock)
+}
+
+unsafe fn call_original(function_oid: u32, call: FunctionCallInfo) -> Datum {
+    let original = ORIGINALS.borrow()[&function_oid];
+    call_guarded!(original(call))
+}
+
+unsafe fn check_privilege(sequence: pg_sys::Relation, privileges: u32) {
+    if pg_sys::pg_class_aclcheck((*sequence).rd_id, pg_sys::GetUserId(), privileges.into()) != pg_sys::AclResult::ACLCHECK_OK {
+        let name = get_relation_name(sequence).to_string_lossy();
+        Report::new("42501", format!("permission denied for sequence {name}")).raise();
+    }
+}
+
+/// Returns the definition and the CACHE size.
+unsafe fn get_definition(sequence: pg_sys::Relation) -> (SequenceDefinition, u32) {
+    let tuple = pg_sys::SearchSysCache1(pg_sys::SysCacheIdentifier::SEQRELID as i32, (*sequence).rd_id.into());
+    assert!(!tuple.is_null(), "a sequence has a row in pg_sequence");
+    let SequenceRow { start, increment, max_value, min_value, cache_size, is_cyclic, .. } = *get_form(tuple);
+    pg_sys::ReleaseSysCache(tuple);
+    (SequenceDefinition { start, increment, min_value, max_value, is_cyclic }, cache_size.try_into().unwrap_or(u32::MAX))
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
+    let (sequence, checks_permissions) = (open_argument(call), !identity::is_identity_call(call));
+    let oid = (*sequence.0).rd_id;
+    let value = if is_shared(sequence.0) {
+        if checks_permissions {
+            check_privilege(sequence.0, pg_sys::ACL_USAGE | pg_sys::ACL_UPDATE);
+        }
+        if pg_sys::XactReadOnly {
+            pg_sys::PreventCommandIfReadOnly(c"nextval()".as_ptr());
+        }
+        forget_cluster_state();
+        get_state().sequence_ranges.take_value(get_sequence_id(sequence.0)).unwrap_or_else(|| refill_range(sequence.0))
+    } else {
+        call_guarded!(nextval_internal(oid, checks_permissions))
+    };
+    SESSION_VALUES.borrow_mut().insert(oid.into(), value);
+    LAST_USED_SEQUENCE.set(oid);
+    value.into()
+}
+
+/// One backend at a time asks the log, so that the node's values ascend. Returns the next value.
+#[cold]
+unsafe fn refill_range(relation: pg_sys::Relation) -> i64 {
+    let (sequence, ranges) = (get_sequence_id(relation), &get_state().sequence_ranges);
+    let (definition, cache_size) = get_definition(relation);
+    let span = i128::from(definition.max_value) - i128::from(definition.min_value);
+    let max_count = (span / i128::from(definition.increment).abs() / MAX_RANGE_DIVISOR).try_into().unwrap_or(u32::MAX);
+    let lock = HeldLock::for_local_purpose(REFILL_LOCK_PURPOSE, sequence.0);
+    lock.acquire();
+    loop {
+        if let Some(value) = ranges.take_value(sequence) {
+            lock.release();
+            return value;
+        }
+        let now = pg_sys::GetCurrentTimestamp();
+        let count = ranges.choose_count(sequence, cache_size, max_count, now);
+        let record = Record::AllocateSequence { sequence, definition, count };
+        match store::try_run_separately(|storage| block_on(storage.submit_record(record))) {
+            Ok(receipt) => {
+                let range = receipt.sequence_range.expect("the receipt of an allocation has a range");
+                ranges.store_range(sequence, range, definition.increment, receipt.lsn, now);
+            }
+            Err(error) if error.kind == ErrorKind::SequenceExhausted => raise_exhausted(relation, &definition),
+            Err(error) => raise_error(error),
+        }
+    }
+}
+
+unsafe fn raise_exhausted(sequence: pg_sys::Relation, definition: &SequenceDefinition) -> ! {
+    let (bound, limit) = if definition.increment > 0 { ("maximum", definition.max_value) } else { ("minimum", definition.min_value) };
+    let name = get_relation_name(sequence).to_string_lossy();
+    Report::new("2200H", format!("nextval: reached {bound} value of sequence \"{name}\" ({limit})")).raise()
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn get_current_value(call: FunctionCallInfo) -> Datum {
+    let sequence = open_argument(call);
+    let value = SESSION_VALUES.borrow().get(&(*sequence.0).rd_id.to_u32()).copied();
+    // Without a value, the original raises the error.
+    let Some(value) = value else { return call_original(pg_sys::F_CURRVAL, call) };
+    check_privilege(sequence.0, pg_sys::ACL_SELECT | pg_sys::ACL_USAGE);
+    value.into()
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn get_last_value(_call: FunctionCallInfo) -> Datum {
+    let oid = LAST_USED_SEQUENCE.get();
+    let Some(sequence) = OpenRelation::try_open(oid, pg_sys::RowExclusiveLock) else {
+        Report::new("55000", "lastval is not yet defined in this session").raise()
+    };
+    check_privilege(sequence.0, pg_sys::ACL_SELECT | pg_sys::ACL_USAGE);
+    SESSION_VALUES.borrow()[&oid.to_u32()].into()
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn set_value(call: FunctionCallInfo) -> Datum {
+    let (relation, has_flag) = (open_argument(call), (*call).nargs == 3);
+    let state = SequenceState { last_value: get_argument(call, 1) as i64, is_called: !has_flag || get_argument(call, 2) != 0 };
+    // The original checks privileges and bounds, and writes only the local page.
+    call_original(if has_flag { pg_sys::F_SETVAL_REGCLASS_INT8_BOOL } else { pg_sys::F_SETVAL_REGCLASS_INT8 }, call);
+    if is_shared(relation.0) {
+        let sequence = get_sequence_id(relation.0);
+        let lsn = store::run_separately(|storage| block_on(storage.submit_record(Record::SetSequence { sequence, state }))).lsn;
+        get_state().sequence_ranges.discard_range(sequence, lsn);
+        forget_cluster_state();
+        peers::broadcast(&PeerRequest::DiscardSequenceRange { sequence, lsn });
+    }
+    if state.is_called {
+        SESSION_VALUES.borrow_mut().insert((*relation.0).rd_id.into(), state.last_value);
+    }
+    state.last_value.into()
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn inspect_state(call: FunctionCallInfo) -> Datum {
+    if let Some(sequence) = OpenRelation::try_open((get_argument(call, 0) as u32).into(), pg_sys::AccessShareLock) {
+        refresh_page(sequence.0);
+    }
+    call_original((*(*call).flinfo).fn_oid.into(), call)
+}
+
+/// Serves `SELECT * FROM sequence`.
+#[pg_guard]
+unsafe extern "C-unwind" fn refresh_scanned_sequences(
+    range_table: *mut pg_sys::List,
+    permissions: *mut pg_sys::List,
+    raises_error: bool,
+) -> bool {
+    for entry in iter_pointers::<pg_sys::RangeTblEntry>(range_table) {
+        if (*entry).relkind as u8 == pg_sys::RELKIND_SEQUENCE {
+            refresh_page(OpenRelation::open((*entry).relid, pg_sys::AccessShareLock).0);
+        }
+    }
+    NEXT_PERMISSION_HOOK.is_none_or(|next_hook| call_guarded!(next_hook(range_table, permissions, raises_error)))
+}

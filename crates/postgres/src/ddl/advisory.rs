@@ -1,0 +1,176 @@
+//! Advisory locks that exclude the sessions of all nodes.
+//!
+//! A session takes PostgreSQL's own lock, which counts repeated calls, follows savepoints and appears in `pg_locks`,
+//! and then the same lock in storage. It releases the second when it no longer holds the first. All its storage locks
+//! belong to one long transaction that never commits.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ffi::CStr;
+use std::ops::RangeInclusive;
+
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
+use waterline_client::gateway::block_on;
+use waterline_client::{LockMode, WaitPolicy};
+use waterline_types::{ErrorKind, Result};
+
+use super::fence::{LockKind, get_wait_policy};
+use super::store::{self, LOCKS, Storage};
+use crate::builtin::{BuiltinFunction, replace_function};
+use crate::error::{OrRaise, raise_error};
+use crate::ffi::call_guarded;
+use crate::local::BackendLocal;
+
+/// The OID and the C symbol of each function. The symbol says what the function does.
+const FUNCTIONS: [(u32, &CStr); 21] = [
+    (2880, c"pg_advisory_lock_int8"),
+    (2881, c"pg_advisory_lock_shared_int8"),
+    (2882, c"pg_try_advisory_lock_int8"),
+    (2883, c"pg_try_advisory_lock_shared_int8"),
+    (2884, c"pg_advisory_unlock_int8"),
+    (2885, c"pg_advisory_unlock_shared_int8"),
+    (2886, c"pg_advisory_lock_int4"),
+    (2887, c"pg_advisory_lock_shared_int4"),
+    (2888, c"pg_try_advisory_lock_int4"),
+    (2889, c"pg_try_advisory_lock_shared_int4"),
+    (2890, c"pg_advisory_unlock_int4"),
+    (2891, c"pg_advisory_unlock_shared_int4"),
+    (2892, c"pg_advisory_unlock_all"),
+    (3089, c"pg_advisory_xact_lock_int8"),
+    (3090, c"pg_advisory_xact_lock_shared_int8"),
+    (3091, c"pg_try_advisory_xact_lock_int8"),
+    (3092, c"pg_try_advisory_xact_lock_shared_int8"),
+    (3093, c"pg_advisory_xact_lock_int4"),
+    (3094, c"pg_advisory_xact_lock_shared_int4"),
+    (3095, c"pg_try_advisory_xact_lock_int4"),
+    (3096, c"pg_try_advisory_xact_lock_shared_int4"),
+];
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct AdvisoryLock {
+    /// As in PostgreSQL's lock tag: two halves of the key, and the number of arguments.
+    fields: (u32, u32, u16),
+    is_shared: bool,
+}
+
+struct Session {
+    storage: Storage,
+    /// The numbers of the requests that took each lock.
+    locks: BTreeMap<AdvisoryLock, RangeInclusive<u32>>,
+}
+
+static ORIGINALS: BackendLocal<RefCell<Vec<BuiltinFunction>>> = BackendLocal::new(RefCell::new(Vec::new()));
+static SESSION: BackendLocal<RefCell<Option<Session>>> = BackendLocal::new(RefCell::new(None));
+
+pub fn install_hooks() {
+    ORIGINALS.replace(FUNCTIONS.map(|(oid, name)| replace_function(oid, name, call_function).or_raise()).into());
+}
+
+impl AdvisoryLock {
+    unsafe fn to_tag(self) -> pg_sys::LOCKTAG {
+        pg_sys::LOCKTAG {
+            locktag_field1: pg_sys::MyDatabaseId.into(),
+            locktag_field2: self.fields.0,
+            locktag_field3: self.fields.1,
+            locktag_field4: self.fields.2,
+            locktag_type: pg_sys::LockTagType::LOCKTAG_ADVISORY as u8,
+            locktag_lockmethodid: pg_sys::USER_LOCKMETHOD as u8,
+        }
+    }
+
+    fn get_local_mode(self) -> i32 {
+        (if self.is_shared { pg_sys::ShareLock } else { pg_sys::ExclusiveLock }) as i32
+    }
+
+    unsafe fn acquire_in_storage(self, wait_policy: WaitPolicy) -> Result<()> {
+        let mut session = SESSION.borrow_mut();
+        let session = match &mut *session {
+            Some(session) => session,
+            None => session.insert(Session { storage: store::connect()?, locks: BTreeMap::new() }),
+        };
+        if session.locks.contains_key(&self) {
+            return Ok(());
+        }
+        // The key is the first component, so that locks spread over the shards.
+        let hash_component = i64::from(self.fields.0) << 32 | i64::from(self.fields.1);
+        let database = pg_sys::MyDatabaseId.to_u32().into();
+        let key = store::encode_key(&[hash_component, LockKind::Advisory as i64, database, self.fields.2.into()]);
+        let mode = if self.is_shared { LockMode::Share } else { LockMode::Update };
+        let first_number = session.storage.get_request_number() + 1;
+        let result = block_on(session.storage.lock(LOCKS, &key, mode, wait_policy, false));
+        let request_numbers = first_number..=session.storage.get_request_number();
+        match result {
+            Ok(_) => _ = session.locks.insert(self, request_numbers),
+            Err(_) => block_on(session.storage.release_locks(request_numbers))?,
+        }
+        result.map(drop)
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn call_function(call: FunctionCallInfo) -> Datum {
+    let function_oid = (*(*call).flinfo).fn_oid.to_u32();
+    let index = FUNCTIONS.iter().position(|&(oid, _)| oid == function_oid).expect("the function is an advisory one");
+    let (original, name) = (ORIGINALS.borrow()[index], FUNCTIONS[index].1.to_string_lossy());
+    let result = call_guarded!(original(call));
+    let is_try = name.contains("_try_");
+    if name.contains("_unlock") {
+        release_unheld_locks();
+        return result;
+    } else if is_try && result.value() == 0 {
+        return result;
+    }
+    let fields = match (*call).args.as_slice((*call).nargs as usize) {
+        [key] => ((key.value.value() >> 32) as u32, key.value.value() as u32, 1),
+        keys => (keys[0].value.value() as u32, keys[1].value.value() as u32, 2),
+    };
+    let lock = AdvisoryLock { fields, is_shared: name.contains("_shared_") };
+    if let Err(error) = lock.acquire_in_storage(if is_try { WaitPolicy::NoWait } else { get_wait_policy() }) {
+        pg_sys::LockRelease(&lock.to_tag(), lock.get_local_mode(), !name.contains("_xact_"));
+        release_unheld_locks();
+        return if is_try && error.kind == ErrorKind::LockNotAvailable { false.into() } else { raise_error(error) };
+    }
+    // The next statement must see what the previous holder committed.
+    crate::snapshot::discard_position();
+    register_release_callback();
+    result
+}
+
+unsafe fn register_release_callback() {
+    static mut IS_REGISTERED: bool = false;
+    if !IS_REGISTERED {
+        IS_REGISTERED = true;
+        pg_sys::RegisterResourceReleaseCallback(Some(release_after_transaction), std::ptr::null_mut());
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn release_after_transaction(
+    phase: pg_sys::ResourceReleasePhase::Type,
+    is_commit: bool,
+    is_top_level: bool,
+    _argument: *mut std::ffi::c_void,
+) {
+    if phase == pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_AFTER_LOCKS && (is_top_level || !is_commit) {
+        release_unheld_locks();
+    }
+}
+
+/// Releases the storage locks whose local lock the session no longer holds.
+pub unsafe fn release_unheld_locks() {
+    let Ok(mut slot) = SESSION.try_borrow_mut() else { return };
+    let Some(Session { storage, locks }) = &mut *slot else { return };
+    let is_held = |lock: &AdvisoryLock| pg_sys::LockHeldByMe(&lock.to_tag(), lock.get_local_mode(), false);
+    // One request may have satisfied both modes of a key, so they are released together.
+    let is_needed = |lock: &AdvisoryLock| is_held(lock) || is_held(&AdvisoryLock { is_shared: !lock.is_shared, ..*lock });
+    let released: Vec<_> = locks.extract_if(.., |lock, _| !is_needed(lock)).map(|(_, numbers)| numbers).collect();
+    let result = if locks.is_empty() {
+        block_on(storage.rollback())
+    } else {
+        released.into_iter().try_for_each(|numbers| block_on(storage.release_locks(numbers)))
+    };
+    if result.is_err() && locks.is_empty() {
+        *slot = None;
+    }
+}

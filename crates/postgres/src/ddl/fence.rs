@@ -1,0 +1,100 @@
+//! Orders DDL against the writers and the DDL of other nodes.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use pgrx::pg_sys::{self, Oid};
+use waterline_client::gateway::block_on;
+use waterline_client::{LockMode, WaitPolicy};
+use waterline_types::{Lsn, TableId};
+
+use super::catalog::{self, get_form, has_new_storage};
+use super::store::{self, CATALOG_ROWS, LOCKS, StoredRow};
+use super::{locks, peers, progress, utility};
+use crate::local::BackendLocal;
+use crate::transaction;
+
+/// Marks a backend that waits in `lock_relation`.
+pub const RELATION_WAIT_EVENT: u32 = pg_sys::WaitEventIPC::WAIT_EVENT_MESSAGE_QUEUE_SEND;
+
+/// The first component of a key in `LOCKS`.
+pub enum LockKind {
+    Relation,
+    Statistics,
+    Advisory,
+}
+
+/// The tables whose writers the current transaction has excluded.
+static FENCED_TABLES: BackendLocal<RefCell<BTreeSet<TableId>>> = BackendLocal::new(RefCell::new(BTreeSet::new()));
+
+/// Must run when a transaction or subtransaction releases its locks.
+pub fn forget_fences() {
+    FENCED_TABLES.borrow_mut().clear();
+}
+
+pub unsafe fn get_wait_policy() -> WaitPolicy {
+    match pg_sys::LockTimeout {
+        0 => WaitPolicy::Block,
+        timeout_ms => WaitPolicy::Timeout(Duration::from_millis(timeout_ms as u64)),
+    }
+}
+
+unsafe fn lock_key(kind: LockKind, oid: Oid, wait_policy: WaitPolicy) {
+    let key = store::encode_key(&[kind as i64, oid.to_u32().into()]);
+    transaction::with(|storage| {
+        *pg_sys::my_wait_event_info = RELATION_WAIT_EVENT;
+        let result = block_on(storage.lock(LOCKS, &key, LockMode::Update, wait_policy, false));
+        *pg_sys::my_wait_event_info = 0;
+        result
+    });
+}
+
+/// Queues the statements of all nodes that take a self-conflicting lock on one relation, before any holds it locally.
+pub unsafe fn lock_relation(oid: Oid, wait_policy: WaitPolicy) {
+    lock_key(LockKind::Relation, oid, wait_policy);
+}
+
+/// Must run before `relation` is scanned. If the scan is part of DDL that excludes writers, excludes them on all
+/// nodes and returns true; the caller must then read at a new position.
+#[inline]
+pub unsafe fn fence_writers(relation: pg_sys::Relation) -> bool {
+    (utility::is_running_ddl() || utility::is_maintenance()) && fence_relation(relation)
+}
+
+#[cold]
+pub unsafe fn fence_relation(relation: pg_sys::Relation) -> bool {
+    let is_locked = |mode: u32| pg_sys::CheckRelationLockedByMe(relation, mode as i32, true);
+    let table = TableId((*relation).rd_locator.relNumber.into());
+    if has_new_storage(relation) || !(*relation).rd_index.is_null() || FENCED_TABLES.borrow().contains(&table) {
+        return false;
+    }
+    if is_locked(pg_sys::ShareLock) {
+        peers::acquire_locks(&locks::list_cluster_locks());
+        // This also stops the writers of a node that did not answer.
+        transaction::with(|storage| block_on(storage.lock_table(table)));
+    } else if utility::is_maintenance() && is_locked(pg_sys::ShareUpdateExclusiveLock) {
+        // Two nodes that analyze one table would update the same rows of `pg_statistic`.
+        lock_key(LockKind::Statistics, (*relation).rd_id, get_wait_policy());
+        progress::wait_for_schema(store::run_separately(|storage| block_on(storage.fetch_read_position())).schema_lsn);
+        pg_sys::AcceptInvalidationMessages();
+    } else {
+        return false;
+    }
+    FENCED_TABLES.borrow_mut().insert(table)
+}
+
+/// Returns whether the current storage of `relation` holds its contents as of `lsn`. An index that was built later
+/// does not.
+#[inline]
+pub unsafe fn exists_at(relation: pg_sys::Relation, lsn: Lsn) -> bool {
+    if lsn >= super::get_schema_lsn() || has_new_storage(relation) {
+        return true;
+    }
+    let components = [pg_sys::MyDatabaseId.to_u32(), catalog::CLASS, (*relation).rd_id.to_u32()];
+    let key = store::encode_key(&components.map(i64::from));
+    let row: Option<StoredRow> = store::run_separately(|storage| store::get_value(storage, CATALOG_ROWS, &key, lsn));
+    row.is_some_and(|row| {
+        get_form::<pg_sys::FormData_pg_class>(row.change.to_tuple()).relfilenode == (*relation).rd_locator.relNumber
+    })
+}

@@ -1,0 +1,247 @@
+//! The background process that keeps the local catalog current, and its workers.
+//!
+//! A process can open only one database, so the launcher starts a short-lived worker for each run of history entries
+//! of one database. Usually it finds nothing to do: the committing node has already applied its entry here.
+
+use std::ffi::{CStr, c_char};
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use pgrx::pg_sys::{self, Datum, Oid};
+use pgrx::pg_guard;
+use waterline_client::gateway::block_on;
+use waterline_types::{Lsn, Result, error};
+
+use super::databases::TEMPLATE0_OID;
+use super::shared::{get_state, request_rebuild};
+use super::store::{self, HistoryEntry, try_run_separately};
+use super::{apply, locks, nodes, object_ids, progress};
+
+/// The supervisor reads these two files in the data directory.
+const READY_FILE: &str = "waterline.ready";
+const PROBLEM_FILE: &str = "waterline.problem";
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Sessions that block a committed schema change for longer are terminated.
+const MAX_APPLY_DELAY: Duration = Duration::from_secs(3);
+const TEMPLATE1_OID: u32 = 1;
+
+#[derive(Clone, Copy)]
+#[repr(C)]
+struct Task {
+    /// For a load, 0 stands for the shared catalogs.
+    database: u32,
+    /// Loads all stored rows of the database, instead of applying history.
+    is_load: bool,
+    lsn: Lsn,
+    /// The head at `lsn`.
+    version: u64,
+}
+
+fn describe_process(name: &CStr, function: &CStr) -> pg_sys::BackgroundWorker {
+    let copy_name = |target: &mut [c_char], name: &CStr| {
+        target.iter_mut().zip(name.to_bytes()).for_each(|(target, &byte)| *target = byte as c_char);
+    };
+    let mut process = pg_sys::BackgroundWorker {
+        bgw_flags: (pg_sys::BGWORKER_SHMEM_ACCESS | pg_sys::BGWORKER_BACKEND_DATABASE_CONNECTION) as i32,
+        bgw_start_time: pg_sys::BgWorkerStartTime::BgWorkerStart_RecoveryFinished,
+        bgw_restart_time: pg_sys::BGW_NEVER_RESTART,
+        ..Default::default()
+    };
+    copy_name(&mut process.bgw_name, name);
+    copy_name(&mut process.bgw_library_name, c"libwaterline");
+    copy_name(&mut process.bgw_function_name, function);
+    process
+}
+
+pub unsafe fn register() {
+    let mut launcher = describe_process(c"waterline catalog launcher", c"waterline_run_catalog_launcher");
+    launcher.bgw_restart_time = 1;
+    pg_sys::RegisterBackgroundWorker(&mut launcher);
+}
+
+unsafe fn wait_for_latch(timeout: Duration) {
+    let events = pg_sys::WL_LATCH_SET | pg_sys::WL_TIMEOUT | pg_sys::WL_EXIT_ON_PM_DEATH;
+    pg_sys::WaitLatch(pg_sys::MyLatch, events as i32, timeout.as_millis() as i64, pg_sys::PG_WAIT_EXTENSION);
+    pg_sys::ResetLatch(pg_sys::MyLatch);
+    pgrx::check_for_interrupts!();
+}
+
+struct Launcher {
+    last_builtin_oid: u32,
+    /// The schema position up to which sequence resets have been processed.
+    sequences_lsn: Lsn,
+    last_membership_check: Instant,
+}
+
+#[pg_guard]
+#[unsafe(no_mangle)]
+pub unsafe extern "C-unwind" fn waterline_run_catalog_launcher(_argument: Datum) {
+    pg_sys::BackgroundWorkerUnblockSignals();
+    pg_sys::BackgroundWorkerInitializeConnectionByOid(Oid::INVALID, Oid::INVALID, 0);
+    get_state().launcher_latch.store(pg_sys::MyLatch, Ordering::SeqCst);
+    pg_sys::StartTransactionCommand();
+    let last_builtin_oid = pg_sys::get_role_oid(super::peers::PEER_ROLE.as_ptr(), false).into();
+    pg_sys::AbortCurrentTransaction();
+    let mut launcher = Launcher { last_builtin_oid, sequences_lsn: Lsn::ZERO, last_membership_check: Instant::now() };
+    let mut last_result = None;
+    loop {
+        let result = launcher.synchronize();
+        if last_result.as_ref() != Some(&result) {
+            let written = match &result {
+                Ok(()) => std::fs::write(READY_FILE, "").map(|()| _ = std::fs::remove_file(PROBLEM_FILE)),
+                Err(error) => {
+                    pgrx::log!("the catalog cannot catch up: {error}");
+                    std::fs::write(PROBLEM_FILE, format!("the catalog cannot catch up: {error}"))
+                }
+            };
+            last_result = written.is_ok().then(|| result.clone());
+        }
+        if result.is_err() {
+            // Waiting backends set the latch, which must not turn retries into a busy loop.
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        wait_for_latch(POLL_INTERVAL);
+    }
+}
+
+impl Launcher {
+    unsafe fn synchronize(&mut self) -> Result<()> {
+        let state = get_state();
+        if !state.has_catalog.load(Ordering::SeqCst) {
+            self.load_catalog()?;
+        }
+        let position = try_run_separately(|storage| block_on(storage.fetch_read_position()))?;
+        if position.schema_lsn.0 > state.visible_schema_lsn.load(Ordering::SeqCst) {
+            let version = try_run_separately(|storage| store::read_head(storage, position.lsn))?.version;
+            while state.get_applied_version() < version {
+                self.apply_history(version, position.lsn)?;
+            }
+            state.advance(version, position.schema_lsn);
+            state.announce_progress(position.schema_lsn);
+        }
+        if position.schema_lsn > self.sequences_lsn && !state.sequence_ranges.is_unused() {
+            let control = try_run_separately(|storage| block_on(storage.fetch_control_state()))?;
+            control.sequence_resets.iter().for_each(|(&id, &lsn)| state.sequence_ranges.discard_range(id, lsn));
+            self.sequences_lsn = control.schema_lsn;
+        }
+        self.check_membership()
+    }
+
+    unsafe fn check_membership(&mut self) -> Result<()> {
+        if self.last_membership_check.elapsed() < MEMBERSHIP_CHECK_INTERVAL {
+            return Ok(());
+        }
+        self.last_membership_check = Instant::now();
+        nodes::terminate_orphaned_sessions()?;
+        nodes::register_node()
+    }
+
+    unsafe fn load_catalog(&mut self) -> Result<()> {
+        try_run_separately(|storage| store::create_tables(storage, self.last_builtin_oid))?;
+        object_ids::renew_lease()?;
+        nodes::register_node()?;
+        let (lsn, head, databases) = try_run_separately(|storage| {
+            let lsn = block_on(storage.fetch_read_position())?.lsn;
+            Ok((lsn, store::read_head(storage, lsn)?, store::list_databases(storage, lsn)?))
+        })?;
+        if head.last_builtin_oid != self.last_builtin_oid {
+            return Err(error!(
+                Unsupported,
+                "the built-in objects of this PostgreSQL end at OID {}, and those of the cluster at {}; use the build \
+                 of PostgreSQL and ICU that the cluster was created with",
+                self.last_builtin_oid,
+                head.last_builtin_oid
+            ));
+        }
+        for database in databases {
+            get_state().applied_version.store(0, Ordering::SeqCst);
+            self.run_worker(Task { database, is_load: true, lsn, version: head.version })?;
+            if get_state().get_applied_version() != head.version {
+                // A retry at a later position would miss the rows that were deleted in between.
+                request_rebuild(&format!("the catalog of database {database} was not loaded"));
+                return Err(error!(Unavailable, "the catalog of database {database} was not loaded"));
+            }
+        }
+        get_state().advance(head.version, Lsn::ZERO);
+        get_state().has_catalog.store(true, Ordering::SeqCst);
+        Ok(())
+    }
+
+    unsafe fn apply_history(&mut self, version: u64, lsn: Lsn) -> Result<()> {
+        let next_version = get_state().get_applied_version() + 1;
+        let entry = try_run_separately(|storage| store::read_entry(storage, next_version, lsn))?;
+        if get_state().get_applied_version() < next_version {
+            // A worker that finds no entry requests the rebuild.
+            let database = entry.map_or(TEMPLATE1_OID, |entry| entry.database);
+            self.run_worker(Task { database, is_load: false, lsn, version })?;
+        }
+        if get_state().get_applied_version() < next_version {
+            return Err(error!(Unavailable, "history entry {next_version} was not applied; the log has the cause"));
+        }
+        Ok(())
+    }
+
+    unsafe fn run_worker(&mut self, task: Task) -> Result<()> {
+        let mut worker = describe_process(c"waterline catalog worker", c"waterline_run_catalog_worker");
+        worker.bgw_extra.as_mut_ptr().cast::<Task>().write_unaligned(task);
+        worker.bgw_notify_pid = pg_sys::MyProcPid;
+        let mut handle = std::ptr::null_mut();
+        if !pg_sys::RegisterDynamicBackgroundWorker(&mut worker, &mut handle) {
+            return Err(error!(Unavailable, "all background worker slots are in use"));
+        }
+        let (mut pid, mut last_progress) = (0, (get_state().get_applied_version(), Instant::now()));
+        while pg_sys::GetBackgroundWorkerPid(handle, &mut pid) != pg_sys::BgwHandleStatus::BGWH_STOPPED {
+            get_state().applier_pid.store(pid, Ordering::SeqCst);
+            wait_for_latch(POLL_INTERVAL);
+            if last_progress.0 != get_state().get_applied_version() {
+                last_progress = (get_state().get_applied_version(), Instant::now());
+            } else if last_progress.1.elapsed() > MAX_APPLY_DELAY && pid != 0 {
+                for blocking_pid in locks::get_blocking_pids(pid).into_iter().filter(|&blocking_pid| blocking_pid > 0) {
+                    pgrx::log!("terminating process {blocking_pid}, which blocks a committed schema change");
+                    libc::kill(blocking_pid, libc::SIGTERM);
+                }
+                last_progress.1 = Instant::now();
+            }
+        }
+        get_state().applier_pid.store(0, Ordering::SeqCst);
+        pg_sys::pfree(handle.cast());
+        Ok(())
+    }
+}
+
+#[pg_guard]
+#[unsafe(no_mangle)]
+pub unsafe extern "C-unwind" fn waterline_run_catalog_worker(_argument: Datum) {
+    let task = (*pg_sys::MyBgworkerEntry).bgw_extra.as_ptr().cast::<Task>().read_unaligned();
+    pg_sys::BackgroundWorkerUnblockSignals();
+    let database = if task.database == 0 { TEMPLATE0_OID } else { task.database };
+    pg_sys::BackgroundWorkerInitializeConnectionByOid(database.into(), Oid::INVALID, pg_sys::BGWORKER_BYPASS_ALLOWCONN);
+    for name in [c"lock_timeout", c"statement_timeout", c"transaction_timeout", c"default_transaction_read_only"] {
+        let (context, source) = (pg_sys::GucContext::PGC_SUSET, pg_sys::GucSource::PGC_S_OVERRIDE);
+        pg_sys::SetConfigOption(name.as_ptr(), c"0".as_ptr(), context, source);
+    }
+    if task.is_load {
+        return run_in_transaction(|| {
+            let rows = store::run_separately(|storage| store::scan_database(storage, task.database, task.lsn));
+            let changes = rows.into_iter().map(|(_, row)| row.change).collect();
+            apply::apply_changes(&HistoryEntry { changes, ..HistoryEntry::default() });
+            progress::advance_at_commit(task.version, Lsn::ZERO);
+        });
+    }
+    for version in get_state().get_applied_version() + 1..=task.version {
+        if !run_in_transaction(|| apply::apply_entry(version, task.lsn, version == task.version)) {
+            return;
+        }
+    }
+}
+
+unsafe fn run_in_transaction<T>(operation: impl FnOnce() -> T) -> T {
+    pg_sys::SetCurrentStatementStartTimestamp();
+    pg_sys::StartTransactionCommand();
+    pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
+    let result = operation();
+    pg_sys::PopActiveSnapshot();
+    pg_sys::CommitTransactionCommand();
+    result
+}

@@ -1,0 +1,227 @@
+//! Runs the cluster-wide part of DDL: a session on each other node takes the same locks, and applies the history entry
+//! before the client sees the commit.
+//!
+//! No promise depends on this module. A node that does not answer is skipped: the log rejects its writes under the
+//! old schema, and its next read position makes it catch up. With the module, its transactions wait instead of failing.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::ffi::CStr;
+use std::time::{Duration, Instant};
+
+use pgrx::pg_sys;
+use serde::{Deserialize, Serialize};
+use waterline_types::{Lsn, SequenceId};
+
+use super::catalog::to_string;
+use super::libpq::{Failure, PeerConnection};
+use super::locks::HeldLock;
+use super::nodes::{self, Node};
+use crate::error::{OrRaise, Report};
+use crate::local::BackendLocal;
+
+pub const PEER_ROLE: &CStr = c"pg_waterline_peer";
+/// Marks a backend that waits for another node.
+pub const PEER_WAIT_EVENT: u32 = pg_sys::WaitEventIPC::WAIT_EVENT_MESSAGE_QUEUE_RECEIVE;
+/// The supervisor writes these two files to the data directory.
+const PASSWORD_FILE: &str = "waterline.peer_password";
+const CA_CERTIFICATE_FILE: &str = "ca.crt";
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A lock request that waits longer leaves the queue and is sent again, which breaks most deadlocks between nodes.
+const FIRST_LOCK_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_LOCK_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
+/// Overrides what `ALTER DATABASE` and `ALTER ROLE ALL` have set.
+const SESSION_OPTIONS: &str = "-c idle_session_timeout=10s -c deadlock_timeout=200ms -c statement_timeout=0 \
+    -c lock_timeout=0 -c transaction_timeout=0 -c idle_in_transaction_session_timeout=0 -c event_triggers=off \
+    -c default_transaction_read_only=off -c default_transaction_isolation=read\\ committed -c log_statement=none \
+    -c log_min_messages=log -c role=none -c client_connection_check_interval=200ms";
+
+pub static mut PEER_LOCK_TIMEOUT_MS: i32 = 60_000;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum PeerRequest {
+    Begin { node_name: String },
+    Lock { locks: Vec<HeldLock>, is_retry: bool },
+    /// Applies the entries before `version`, and keeps the launcher from applying `version`.
+    Prepare { version: u64 },
+    Apply { version: u64, lsn: Lsn },
+    DiscardSequenceRange { sequence: SequenceId, lsn: Lsn },
+}
+
+struct Peer {
+    node: Node,
+    connection: PeerConnection,
+}
+
+#[derive(Default)]
+struct Peers {
+    /// The sessions that have begun a transaction for the current one, or `None` before the first request.
+    active: Option<Vec<Peer>>,
+    idle: Vec<Peer>,
+    granted_locks: BTreeSet<HeldLock>,
+}
+
+static PEERS: BackendLocal<RefCell<Peers>> =
+    BackendLocal::new(RefCell::new(Peers { active: None, idle: Vec::new(), granted_locks: BTreeSet::new() }));
+
+fn build_query(request: &PeerRequest) -> String {
+    let payload = postcard::to_stdvec(request).expect("a request is serializable");
+    let digits: String = payload.iter().map(|byte| format!("{byte:02x}")).collect();
+    format!("SELECT waterline.serve_peer(pg_catalog.decode('{digits}', 'hex'))")
+}
+
+unsafe fn connect(node: &Node) -> Result<PeerConnection, Failure> {
+    let (host, port) = node.address.rsplit_once(':').unwrap_or((&node.address, ""));
+    let password = std::fs::read_to_string(PASSWORD_FILE).unwrap_or_default();
+    let has_tls = std::fs::exists(CA_CERTIFICATE_FILE).unwrap_or(false);
+    let parameters = [
+        (c"host", host.trim_matches(['[', ']'])),
+        (c"port", port),
+        (c"dbname", &to_string(pg_sys::get_database_name(pg_sys::MyDatabaseId))),
+        (c"user", &PEER_ROLE.to_string_lossy()),
+        (c"password", &password),
+        (c"require_auth", "scram-sha-256"),
+        (c"sslmode", if has_tls { "verify-ca" } else { "disable" }),
+        (c"sslrootcert", CA_CERTIFICATE_FILE),
+        (c"sslcertmode", "disable"),
+        (c"gssencmode", "disable"),
+        (c"application_name", &nodes::get_own_name()),
+        (c"options", SESSION_OPTIONS),
+    ];
+    PeerConnection::connect(&parameters, Instant::now() + RESPONSE_TIMEOUT)
+}
+
+impl Peer {
+    unsafe fn begin(node: Node, idle_connection: Option<PeerConnection>) -> Option<Self> {
+        let query = format!("BEGIN; {}", build_query(&PeerRequest::Begin { node_name: nodes::get_own_name() }));
+        let try_begin = |mut connection: PeerConnection| {
+            let deadline = Instant::now() + RESPONSE_TIMEOUT;
+            connection.finish_query(deadline)?;
+            connection.send_query(&query)?;
+            connection.finish_query(deadline).map(|()| connection)
+        };
+        let result = match idle_connection.map(try_begin) {
+            None | Some(Err(Failure::Disconnected(_) | Failure::Statement { .. })) => connect(&node).and_then(try_begin),
+            Some(result) => result,
+        };
+        result.inspect_err(|failure| report_skipped(&node, failure)).ok().map(|connection| Self { node, connection })
+    }
+
+    unsafe fn run_query(&mut self, query: &str, timeout: Duration) -> Result<(), Failure> {
+        self.connection.send_query(query)?;
+        self.connection.finish_query(Instant::now() + timeout)
+    }
+
+    /// Returns `Failure::Statement` if the locks were refused, and any other failure if the node is lost.
+    unsafe fn acquire_locks(&mut self, locks: &[HeldLock], deadline: Option<Instant>) -> Result<(), Failure> {
+        let (mut attempt_timeout, mut is_retry) = (FIRST_LOCK_ATTEMPT_TIMEOUT, false);
+        loop {
+            let remaining = deadline.map_or(Duration::MAX, |deadline| deadline.saturating_duration_since(Instant::now()));
+            let timeout_ms = attempt_timeout.min(remaining).as_millis().max(1);
+            let request = build_query(&PeerRequest::Lock { locks: locks.to_vec(), is_retry });
+            let query = format!("SAVEPOINT locks; SET LOCAL lock_timeout = {timeout_ms}; {request}; RELEASE locks");
+            let (sqlstate, message) = match self.run_query(&query, attempt_timeout + RESPONSE_TIMEOUT) {
+                Err(Failure::Statement { sqlstate, message }) => (sqlstate, message),
+                result => return result,
+            };
+            self.run_query("ROLLBACK TO locks; RELEASE locks", RESPONSE_TIMEOUT)?;
+            if sqlstate != "55P03" || remaining <= attempt_timeout {
+                return Err(Failure::Statement { sqlstate, message });
+            }
+            (attempt_timeout, is_retry) = ((2 * attempt_timeout).min(MAX_LOCK_ATTEMPT_TIMEOUT), true);
+        }
+    }
+}
+
+unsafe fn report_skipped(node: &Node, failure: &Failure) {
+    let cause = match failure {
+        Failure::Interrupted => return,
+        Failure::Timeout => "no response",
+        Failure::Disconnected(message) | Failure::Statement { message, .. } => message,
+    };
+    let (error_level, message) = (pgrx::PgLogLevel::LOG_SERVER_ONLY, format!("skipping {}: {cause}", node.name));
+    pgrx::ereport!(error_level, pgrx::PgSqlErrorCode::ERRCODE_CONNECTION_FAILURE, message);
+    // If this fails, the next transaction tries again.
+    let _ = nodes::remove_if_fenced(&node.name);
+}
+
+/// Takes the active sessions out of the backend's state, so that an error closes them.
+unsafe fn take_active_peers() -> Vec<Peer> {
+    if let Some(peers) = PEERS.borrow_mut().active.replace(Vec::new()) {
+        return peers;
+    }
+    let mut idle_peers = std::mem::take(&mut PEERS.borrow_mut().idle);
+    let begin_on_node = |node: Node| {
+        let index = idle_peers.iter().position(|peer| peer.node == node);
+        Peer::begin(node, index.map(|index| idle_peers.swap_remove(index).connection))
+    };
+    nodes::list_other_nodes().or_raise().into_iter().filter_map(begin_on_node).collect()
+}
+
+/// Makes every reachable node hold `locks` until the transaction ends. Returns whether any of them was new.
+pub unsafe fn acquire_locks(locks: &[HeldLock]) -> bool {
+    let timeouts = [pg_sys::LockTimeout, PEER_LOCK_TIMEOUT_MS].into_iter().filter(|&timeout_ms| timeout_ms > 0);
+    acquire_locks_within(locks, timeouts.min().map(|timeout_ms| Duration::from_millis(timeout_ms as u64)))
+}
+
+pub unsafe fn acquire_locks_within(locks: &[HeldLock], timeout: Option<Duration>) -> bool {
+    let locks: Vec<_> = locks.iter().copied().filter(|lock| !PEERS.borrow().granted_locks.contains(lock)).collect();
+    if locks.is_empty() {
+        return false;
+    }
+    let (mut peers, mut refusal) = (take_active_peers(), None);
+    let deadline = timeout.map(|timeout| Instant::now() + timeout);
+    peers.retain_mut(|peer| match refusal.is_none().then(|| peer.acquire_locks(&locks, deadline)) {
+        None | Some(Ok(())) => true,
+        Some(Err(Failure::Statement { sqlstate, message })) => {
+            let sqlstate = if sqlstate == "40P01" { "40P01" } else { "55P03" };
+            refusal = Some(Report::new(sqlstate, message).with_detail(format!("The lock is held on {}.", peer.node.name)));
+            true
+        }
+        Some(Err(failure)) => {
+            report_skipped(&peer.node, &failure);
+            false
+        }
+    });
+    PEERS.borrow_mut().active = Some(peers);
+    pgrx::check_for_interrupts!();
+    if let Some(refusal) = refusal {
+        refusal.raise();
+    }
+    PEERS.borrow_mut().granted_locks.extend(locks);
+    true
+}
+
+unsafe fn run_on_all(peers: &mut Vec<Peer>, query: &str, timeout: Duration) {
+    let deadline = Instant::now() + timeout;
+    peers.retain_mut(|peer| peer.connection.send_query(query).is_ok());
+    peers.retain_mut(|peer| peer.connection.finish_query(deadline).inspect_err(|failure| report_skipped(&peer.node, failure)).is_ok());
+}
+
+pub unsafe fn broadcast(request: &PeerRequest) {
+    let mut peers = take_active_peers();
+    run_on_all(&mut peers, &build_query(request), RESPONSE_TIMEOUT);
+    PEERS.borrow_mut().active = Some(peers);
+}
+
+/// Runs `request` on the active sessions and commits them. Raises no error, as the storage commit is final.
+pub unsafe fn broadcast_after_commit(request: &PeerRequest) {
+    let mut peers = PEERS.borrow_mut().active.take().unwrap_or_default();
+    pg_sys::InterruptHoldoffCount += 1;
+    run_on_all(&mut peers, &format!("SET LOCAL lock_timeout = 0; {}; COMMIT", build_query(request)), 2 * RESPONSE_TIMEOUT);
+    pg_sys::InterruptHoldoffCount -= 1;
+    PEERS.borrow_mut().idle = peers;
+}
+
+/// Releases the locks on other nodes.
+pub unsafe fn end_transaction() {
+    let Ok(mut state) = PEERS.try_borrow_mut() else { return };
+    state.granted_locks.clear();
+    if let Some(mut peers) = state.active.take() {
+        let deadline = Instant::now() + RESPONSE_TIMEOUT;
+        peers.retain_mut(|peer| peer.connection.send_query("ROLLBACK").is_ok());
+        // A backend that is exiting has no latch to wait on, and closing the connections has the same effect.
+        peers.retain_mut(|peer| !pg_sys::proc_exit_inprogress && peer.connection.finish_query(deadline).is_ok());
+        state.idle = peers;
+    }
+}

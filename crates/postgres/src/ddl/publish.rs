@@ -1,0 +1,151 @@
+//! Adds a transaction's catalog changes to its storage commit.
+//!
+//! The transaction locks the head of the history and waits until this node has applied all earlier entries. An entry
+//! that conflicts with it blocks on its locks or rows, which fails it with 40001. So the local PostgreSQL validates
+//! concurrent DDL of different nodes as it validates that of its own sessions.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use pgrx::pg_sys;
+use waterline_client::gateway::block_on;
+use waterline_types::{Lsn, error};
+
+use super::capture::{self, CapturedCatalog, RowState};
+use super::catalog::{self, Catalog, FIRST_USER_OID, RowChange, get_form};
+use super::locks::{self, APPLY_LOCK, HeldLock};
+use super::peers::{self, PeerRequest};
+use super::store::{self, CATALOG_ROWS, HistoryEntry, StoredRow};
+use super::{databases, descriptors, local_objects, object_ids, progress, refusals};
+use crate::ffi::with_temporary_context;
+use crate::local::BackendLocal;
+use crate::transaction;
+
+/// The history entry that the current transaction appends.
+static PENDING_VERSION: BackendLocal<Cell<Option<u64>>> = BackendLocal::new(Cell::new(None));
+
+struct KeyedChange {
+    database: u32,
+    change: RowChange,
+    /// A new node has the row, so its deletion must be stored.
+    is_builtin: bool,
+}
+
+type ChangesByKey = BTreeMap<Bytes, KeyedChange>;
+
+/// Must run at the pre-commit event of every transaction, before its storage commit.
+#[inline]
+pub unsafe fn prepare_commit() {
+    if capture::may_have_changes() && pg_sys::IsUnderPostmaster && !progress::is_advancing() {
+        with_temporary_context(|| publish_changes());
+    }
+}
+
+/// Must run once the storage commit has succeeded.
+#[inline]
+pub fn record_commit(lsn: Lsn) {
+    if let Some(version) = PENDING_VERSION.take() {
+        progress::advance_at_commit(version, lsn);
+        // SAFETY: the backend is in its pre-commit callback.
+        unsafe { peers::broadcast_after_commit(&PeerRequest::Apply { version, lsn }) };
+    }
+}
+
+pub fn end_transaction() {
+    PENDING_VERSION.set(None);
+}
+
+#[cold]
+unsafe fn publish_changes() {
+    let mut captured = capture::capture_rows();
+    object_ids::check_leased(&list_new_oids(&captured));
+    local_objects::remove_local_rows(&mut captured);
+    if captured.is_empty() {
+        return;
+    }
+    captured.iter().for_each(|each| refusals::check_catalog(each.catalog.oid));
+    let mut changes = encode_changes(&captured);
+    let (ddl_locks, cluster_locks) = (locks::list_ddl_locks(), locks::list_cluster_locks());
+    let invalidated_relations = capture::get_invalidated_relations();
+    let writer_locks = ddl_locks.iter().filter(|lock| lock.mode >= pg_sys::ShareLock);
+    let altered_relations = writer_locks.filter_map(HeldLock::get_relation_oid);
+    let altered_relations = altered_relations.filter(|oid| invalidated_relations.binary_search(oid).is_ok()).collect();
+    peers::acquire_locks(&cluster_locks);
+
+    let head = transaction::with(|storage| store::lock_head(storage)?.ok_or_else(|| error!(Corrupt, "the catalog has no head")));
+    progress::wait_for_version(head.version);
+    APPLY_LOCK.acquire();
+    add_updates_in_place(&ddl_locks, &mut changes);
+    let storage_changes = descriptors::derive_changes(&captured, altered_relations);
+    let template_name = captured.iter().find(|each| each.catalog.oid == catalog::DATABASE).and_then(|databases| {
+        let position = store::run_separately(|storage| block_on(storage.fetch_read_position()));
+        databases::publish_changes(databases, position.lsn)
+    });
+    let entry = HistoryEntry {
+        database: pg_sys::MyDatabaseId.into(),
+        locks: cluster_locks,
+        invalidated_relations,
+        changes: changes.values().map(|keyed| keyed.change.clone()).collect(),
+        template_name,
+    };
+    transaction::with(|storage| {
+        storage_changes.into_iter().for_each(|change| storage.add_catalog_change(change));
+        for (key, KeyedChange { database, change, is_builtin }) in changes {
+            if change.is_deleted && !is_builtin {
+                store::delete_value(storage, CATALOG_ROWS, key)?;
+            } else {
+                store::put_value(storage, CATALOG_ROWS, key, &StoredRow { database, change })?;
+            }
+        }
+        store::append_entry(storage, head, &entry)
+    });
+    peers::broadcast(&PeerRequest::Prepare { version: head.version + 1 });
+    PENDING_VERSION.set(Some(head.version + 1));
+}
+
+/// Returns the OIDs and relfilenumbers that the transaction assigned.
+unsafe fn list_new_oids(captured: &[CapturedCatalog]) -> Vec<u32> {
+    let (mut new_oids, mut old_oids) = (BTreeSet::new(), BTreeSet::new());
+    for CapturedCatalog { catalog, rows } in captured.iter().filter(|each| each.catalog.has_oid_column()) {
+        for row in rows {
+            let oids = if row.state == RowState::Deleted { &mut old_oids } else { &mut new_oids };
+            oids.insert(catalog.get_object_oid(row.tuple));
+            if catalog.oid == catalog::CLASS {
+                oids.insert(get_form::<pg_sys::FormData_pg_class>(row.tuple).relfilenode.into());
+            }
+        }
+    }
+    new_oids.difference(&old_oids).copied().collect()
+}
+
+unsafe fn encode_change(catalog: &Catalog, tuple: pg_sys::HeapTuple, is_deleted: bool) -> (Bytes, KeyedChange) {
+    let change = catalog.encode_change(tuple, is_deleted);
+    let is_builtin = catalog.get_object_oid(tuple) < FIRST_USER_OID;
+    (catalog.encode_key(tuple), KeyedChange { database: catalog.get_database(), change, is_builtin })
+}
+
+unsafe fn encode_changes(captured: &[CapturedCatalog]) -> ChangesByKey {
+    let mut changes = BTreeMap::new();
+    for state in [RowState::Deleted, RowState::Inserted] {
+        for CapturedCatalog { catalog, rows } in captured {
+            let rows = rows.iter().filter(|row| row.state == state);
+            changes.extend(rows.map(|row| encode_change(catalog, row.tuple, state == RowState::Deleted)));
+        }
+    }
+    changes
+}
+
+/// Adds the `pg_class` rows of the locked relations. CREATE INDEX and ANALYZE overwrite those in place, which leaves
+/// no transaction id.
+unsafe fn add_updates_in_place(ddl_locks: &[HeldLock], changes: &mut ChangesByKey) {
+    let catalog = Catalog::open(catalog::CLASS, pg_sys::AccessShareLock);
+    for oid in ddl_locks.iter().filter_map(HeldLock::get_relation_oid).filter(|&oid| oid >= FIRST_USER_OID) {
+        let zero = pg_sys::Datum::null();
+        let tuple = pg_sys::SearchSysCacheCopy(pg_sys::SysCacheIdentifier::RELOID as i32, oid.into(), zero, zero, zero);
+        if !tuple.is_null() && local_objects::is_permanent_user_relation(tuple) {
+            let (key, change) = encode_change(&catalog, tuple, false);
+            changes.entry(key).or_insert(change);
+        }
+    }
+}

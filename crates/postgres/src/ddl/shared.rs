@@ -1,0 +1,119 @@
+//! The state of catalog replication that the processes of one node share.
+
+use std::cell::Cell;
+use std::ffi::CStr;
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, AtomicU32, AtomicU64, Ordering};
+
+use pgrx::{pg_guard, pg_sys};
+use waterline_types::Lsn;
+
+use super::object_ids::ObjectIdLease;
+use crate::ffi::call_guarded;
+use crate::local::BackendLocal;
+use crate::sequence::RangeCache;
+
+const MAX_PEER_TRANSACTIONS: usize = 256;
+
+/// All zeros is the initial state.
+pub struct SharedState {
+    /// The number of history entries that the local catalog includes.
+    pub applied_version: AtomicU64,
+    /// The local catalog includes every change at or below this position. It advances before the applying
+    /// transaction releases its locks, so a writer that waited for them commits under the new schema.
+    pub schema_lsn: AtomicU64,
+    /// Follows `schema_lsn` once cache invalidations have been sent.
+    pub visible_schema_lsn: AtomicU64,
+    pub has_catalog: AtomicBool,
+    /// The process that is applying history, or 0.
+    pub applier_pid: AtomicI32,
+    pub launcher_latch: AtomicPtr<pg_sys::Latch>,
+    pub progress: pg_sys::ConditionVariable,
+    pub object_ids: ObjectIdLease,
+    pub sequence_ranges: RangeCache,
+    pub peer_transactions: [PeerTransaction; MAX_PEER_TRANSACTIONS],
+}
+
+/// A local session that holds locks for a transaction of another node.
+pub struct PeerTransaction {
+    /// 0 if the entry is free.
+    pub pid: AtomicI32,
+    pub node_name_hash: AtomicU32,
+}
+
+static STATE: BackendLocal<Cell<*mut SharedState>> = BackendLocal::new(Cell::new(std::ptr::null_mut()));
+static mut NEXT_REQUEST_HOOK: pg_sys::shmem_request_hook_type = None;
+static mut NEXT_STARTUP_HOOK: pg_sys::shmem_startup_hook_type = None;
+
+pub unsafe fn install_hooks() {
+    NEXT_REQUEST_HOOK = pg_sys::shmem_request_hook;
+    pg_sys::shmem_request_hook = Some(request_memory);
+    NEXT_STARTUP_HOOK = pg_sys::shmem_startup_hook;
+    pg_sys::shmem_startup_hook = Some(attach_memory);
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn request_memory() {
+    if let Some(next_hook) = NEXT_REQUEST_HOOK {
+        call_guarded!(next_hook());
+    }
+    pg_sys::RequestAddinShmemSpace(size_of::<SharedState>());
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn attach_memory() {
+    if let Some(next_hook) = NEXT_STARTUP_HOOK {
+        call_guarded!(next_hook());
+    }
+    let mut is_found = false;
+    let name = c"waterline catalog";
+    let state = pg_sys::ShmemInitStruct(name.as_ptr(), size_of::<SharedState>(), &mut is_found).cast::<SharedState>();
+    state.write_bytes(0, 1);
+    pg_sys::ConditionVariableInit(&raw mut (*state).progress);
+    STATE.set(state);
+}
+
+#[inline]
+pub fn get_state() -> &'static SharedState {
+    // SAFETY: the postmaster sets the pointer before it starts any process, and the memory is never unmapped.
+    unsafe { &*STATE.get() }
+}
+
+pub fn get_progress_variable() -> *mut pg_sys::ConditionVariable {
+    // SAFETY: as in `get_state`.
+    unsafe { &raw mut (*STATE.get()).progress }
+}
+
+impl SharedState {
+    pub fn get_applied_version(&self) -> u64 {
+        self.applied_version.load(Ordering::SeqCst)
+    }
+
+    /// Records that the committed local catalog includes `version`, and every change at or below `lsn`.
+    pub fn advance(&self, version: u64, lsn: Lsn) {
+        self.applied_version.fetch_max(version, Ordering::SeqCst);
+        self.schema_lsn.fetch_max(lsn.0, Ordering::SeqCst);
+    }
+
+    pub unsafe fn announce_progress(&self, lsn: Lsn) {
+        self.visible_schema_lsn.fetch_max(lsn.0, Ordering::SeqCst);
+        pg_sys::ConditionVariableBroadcast(get_progress_variable());
+    }
+
+    pub unsafe fn wake_launcher(&self) {
+        let latch = self.launcher_latch.load(Ordering::SeqCst);
+        if !latch.is_null() {
+            pg_sys::SetLatch(latch);
+        }
+    }
+}
+
+pub unsafe fn get_setting(name: &CStr) -> String {
+    let value = pg_sys::GetConfigOption(name.as_ptr(), true, false);
+    if value.is_null() { String::new() } else { CStr::from_ptr(value).to_string_lossy().into_owned() }
+}
+
+/// Stops the server, so that the supervisor rebuilds the catalog from storage.
+pub unsafe fn request_rebuild(reason: &str) {
+    pgrx::log!("rebuilding the catalog of this compute node: {reason}");
+    libc::kill(pg_sys::PostmasterPid, libc::SIGQUIT);
+}

@@ -1,0 +1,134 @@
+//! The hooks around utility statements.
+
+use std::cell::Cell;
+use std::ffi::{c_char, c_int, c_void};
+
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, NodeTag, Oid};
+
+use super::{locks, object_ids, refusals, statements};
+use crate::error::OrRaise;
+use crate::ffi::call_guarded;
+use crate::local::BackendLocal;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum StatementKind {
+    /// Runs queries or changes session state. Nested DDL passes through the hook again.
+    Other,
+    Definition,
+    /// VACUUM or ANALYZE.
+    Maintenance,
+}
+
+/// The kind of the outermost running statement that is not `Other`.
+static RUNNING_KIND: BackendLocal<Cell<StatementKind>> = BackendLocal::new(Cell::new(StatementKind::Other));
+static mut NEXT_UTILITY_HOOK: pg_sys::ProcessUtility_hook_type = None;
+static mut NEXT_ACCESS_HOOK: pg_sys::object_access_hook_type = None;
+
+pub unsafe fn install_hooks() {
+    NEXT_UTILITY_HOOK = pg_sys::ProcessUtility_hook;
+    pg_sys::ProcessUtility_hook = Some(process_utility);
+    NEXT_ACCESS_HOOK = pg_sys::object_access_hook;
+    pg_sys::object_access_hook = Some(observe_object_access);
+}
+
+#[inline]
+pub fn is_running_ddl() -> bool {
+    RUNNING_KIND.get() == StatementKind::Definition
+}
+
+#[inline]
+pub unsafe fn is_maintenance() -> bool {
+    RUNNING_KIND.get() == StatementKind::Maintenance || pg_sys::MyBackendType == pg_sys::BackendType::B_AUTOVAC_WORKER
+}
+
+fn classify_statement(tag: NodeTag) -> StatementKind {
+    use NodeTag::*;
+    match tag {
+        T_TransactionStmt | T_VariableSetStmt | T_VariableShowStmt | T_PrepareStmt | T_ExecuteStmt
+        | T_DeallocateStmt | T_DeclareCursorStmt | T_FetchStmt | T_ClosePortalStmt | T_CopyStmt | T_DoStmt
+        | T_CallStmt | T_ConstraintsSetStmt | T_DiscardStmt | T_UnlistenStmt | T_CheckPointStmt | T_LoadStmt => {
+            StatementKind::Other
+        }
+        T_VacuumStmt => StatementKind::Maintenance,
+        _ => StatementKind::Definition,
+    }
+}
+
+struct RunningStatement(StatementKind);
+
+impl Drop for RunningStatement {
+    fn drop(&mut self) {
+        RUNNING_KIND.set(self.0);
+    }
+}
+
+#[pg_guard]
+#[allow(clippy::too_many_arguments)]
+unsafe extern "C-unwind" fn process_utility(
+    mut plan: *mut pg_sys::PlannedStmt,
+    source: *const c_char,
+    is_read_only_tree: bool,
+    context: pg_sys::ProcessUtilityContext::Type,
+    parameters: pg_sys::ParamListInfo,
+    environment: *mut pg_sys::QueryEnvironment,
+    destination: *mut pg_sys::DestReceiver,
+    completion: *mut pg_sys::QueryCompletion,
+) {
+    let run_statement = |plan, is_read_only| match NEXT_UTILITY_HOOK {
+        Some(next_hook) => call_guarded!(next_hook(plan, source, is_read_only, context, parameters, environment, destination, completion)),
+        None => pg_sys::standard_ProcessUtility(plan, source, is_read_only, context, parameters, environment, destination, completion),
+    };
+    let tag = (*(*plan).utilityStmt).type_;
+    let kind = classify_statement(tag);
+    if kind == StatementKind::Other {
+        let is_handled = tag == NodeTag::T_CopyStmt && crate::sequence::run_copy(plan, source, environment, completion);
+        if !is_handled {
+            run_statement(plan, is_read_only_tree);
+        }
+        if tag == NodeTag::T_DiscardStmt {
+            discard_session_state(&*(*plan).utilityStmt.cast());
+        }
+        return;
+    }
+    refusals::check_statement(tag);
+    object_ids::renew_lease().or_raise();
+    // PostgreSQL modifies the tree that it runs, and `finish_statement` needs the original.
+    plan = pg_sys::copyObjectImpl(plan.cast()).cast();
+    statements::prepare_statement((*plan).utilityStmt);
+    let running_statement = RunningStatement(RUNNING_KIND.get());
+    if running_statement.0 == StatementKind::Other {
+        RUNNING_KIND.set(kind);
+    }
+    run_statement(plan, true);
+    if kind == StatementKind::Definition && context != pg_sys::ProcessUtilityContext::PROCESS_UTILITY_SUBCOMMAND {
+        statements::finish_statement((*plan).utilityStmt);
+    }
+}
+
+unsafe fn discard_session_state(statement: &pg_sys::DiscardStmt) {
+    if matches!(statement.target, pg_sys::DiscardMode::DISCARD_ALL | pg_sys::DiscardMode::DISCARD_SEQUENCES) {
+        crate::sequence::discard_session_values();
+    }
+    if statement.target == pg_sys::DiscardMode::DISCARD_ALL {
+        super::advisory::release_unheld_locks();
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn observe_object_access(
+    access: pg_sys::ObjectAccessType::Type,
+    catalog: Oid,
+    object: Oid,
+    column: c_int,
+    argument: *mut c_void,
+) {
+    if access == pg_sys::ObjectAccessType::OAT_POST_CREATE && column == 0 {
+        refusals::check_catalog(catalog.into());
+        locks::record_created_object(object.into());
+        object_ids::renew_lease().or_raise();
+    }
+    if let Some(next_hook) = NEXT_ACCESS_HOOK {
+        call_guarded!(next_hook(access, catalog, object, column, argument));
+    }
+}

@@ -1,0 +1,90 @@
+//! The local page of a sequence.
+//!
+//! It is the sequence's state while the transaction that created or rewrote the sequence is open. Otherwise it is a
+//! copy of the log's state, refreshed before PostgreSQL reads it.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use pgrx::pg_sys::{self, Datum};
+use waterline_client::gateway::block_on;
+use waterline_types::SequenceId;
+use waterline_types::record::SequenceState;
+
+use super::{get_sequence_id, is_shared};
+use crate::ddl::shared::get_state;
+use crate::ddl::store;
+use crate::local::BackendLocal;
+
+/// `SEQ_MAGIC` in `sequence.c`.
+const PAGE_MAGIC: u32 = 0x1717;
+
+/// `FormData_pg_sequence_data`.
+#[repr(C)]
+struct SequenceData {
+    last_value: i64,
+    log_count: i64,
+    is_called: bool,
+}
+
+struct ClusterState {
+    statement_start: pg_sys::TimestampTz,
+    sequences: BTreeMap<SequenceId, SequenceState>,
+}
+
+/// Lets a query of `pg_sequences` read all sequences with one request.
+static CLUSTER_STATE: BackendLocal<RefCell<Option<ClusterState>>> = BackendLocal::new(RefCell::new(None));
+
+pub fn forget_cluster_state() {
+    CLUSTER_STATE.take();
+}
+
+/// Gives the empty file of `sequence` its page.
+pub unsafe fn create_page(sequence: pg_sys::Relation) {
+    let tuple = pg_sys::heap_form_tuple((*sequence).rd_att, [Datum::from(0); 3].as_ptr(), [false; 3].as_ptr());
+    let header = &mut *(*tuple).t_data;
+    header.t_choice.t_heap = pg_sys::HeapTupleFields { t_xmin: pg_sys::FrozenTransactionId, ..Default::default() };
+    header.t_infomask |= (pg_sys::HEAP_XMIN_FROZEN | pg_sys::HEAP_XMAX_INVALID) as u16;
+    pgrx::itemptr::item_pointer_set_all(&mut header.t_ctid, 0, 1);
+    let relation = pg_sys::BufferManagerRelation { rel: sequence, ..Default::default() };
+    let flags = pg_sys::ExtendBufferedFlags::EB_LOCK_FIRST;
+    let buffer = pg_sys::ExtendBufferedRel(relation, pg_sys::ForkNumber::MAIN_FORKNUM, std::ptr::null_mut(), flags);
+    let page = pg_sys::BufferGetPage(buffer);
+    pg_sys::PageInit(page, pg_sys::BLCKSZ as usize, size_of_val(&PAGE_MAGIC));
+    pg_sys::PageGetSpecialPointer(page).cast::<u32>().write(PAGE_MAGIC);
+    pg_sys::PageAddItemExtended(page, (*tuple).t_data.cast(), (*tuple).t_len as usize, 0, 0);
+    pg_sys::MarkBufferDirty(buffer);
+    pg_sys::UnlockReleaseBuffer(buffer);
+}
+
+/// Changes need no local WAL, because the node never recovers its data directory.
+unsafe fn with_page<T>(sequence: pg_sys::Relation, operation: impl FnOnce(&mut SequenceData) -> T) -> T {
+    let buffer = pg_sys::ReadBuffer(sequence, 0);
+    pg_sys::LockBuffer(buffer, pg_sys::BUFFER_LOCK_EXCLUSIVE as i32);
+    let page = pg_sys::BufferGetPage(buffer);
+    let header: pg_sys::HeapTupleHeader = pg_sys::PageGetItem(page, pg_sys::PageGetItemId(page, 1)).cast();
+    let result = operation(&mut *header.byte_add((*header).t_hoff.into()).cast());
+    pg_sys::MarkBufferDirty(buffer);
+    pg_sys::UnlockReleaseBuffer(buffer);
+    result
+}
+
+pub unsafe fn read_page(sequence: pg_sys::Relation) -> SequenceState {
+    with_page(sequence, |data| SequenceState { last_value: data.last_value, is_called: data.is_called })
+}
+
+pub unsafe fn refresh_page(sequence: pg_sys::Relation) {
+    if !is_shared(sequence) {
+        return;
+    }
+    let (id, statement_start) = (get_sequence_id(sequence), pg_sys::GetCurrentStatementStartTimestamp());
+    let is_current = |state: &ClusterState| state.statement_start == statement_start && state.sequences.contains_key(&id);
+    let cluster_state = CLUSTER_STATE.take().filter(is_current).unwrap_or_else(|| {
+        let sequences = store::run_separately(|storage| block_on(storage.fetch_control_state())).sequences;
+        ClusterState { statement_start, sequences }
+    });
+    let Some(&state) = cluster_state.sequences.get(&id) else { super::raise_dropped(sequence) };
+    CLUSTER_STATE.replace(Some(cluster_state));
+    let SequenceState { last_value, is_called } = get_state().sequence_ranges.subtract_unused(id, state);
+    with_page(sequence, |data| *data = SequenceData { last_value, log_count: 0, is_called });
+}

@@ -1,0 +1,122 @@
+//! The ranges of sequence values that the log has granted to this node, in shared memory.
+//!
+//! A range starts at the sequence's CACHE size and doubles while ranges are used up quickly. So a sequence that is
+//! used slowly gives ordered, dense values across nodes, and a busy one rarely waits for the log.
+
+use std::cell::UnsafeCell;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use waterline_types::record::{SequenceRange, SequenceState};
+use waterline_types::{Lsn, SequenceId};
+
+/// Sequences that share a slot evict each other's ranges, which leaves gaps.
+const SLOT_COUNT: usize = 16381;
+const MAX_GROWN_COUNT: u32 = 1 << 16;
+/// A range that lasted less than this is followed by a larger one.
+const TARGET_DURATION_MICROSECONDS: i64 = 250_000;
+
+#[derive(Clone, Copy, Default)]
+struct Entry {
+    sequence: SequenceId,
+    next_value: i64,
+    increment: i64,
+    remaining_count: u32,
+    granted_count: u32,
+    granted_at_microseconds: i64,
+    /// The position of the grant, or of the reset that discarded it.
+    lsn: Lsn,
+}
+
+#[repr(align(64))]
+struct Slot {
+    is_locked: AtomicBool,
+    entry: UnsafeCell<Entry>,
+}
+
+/// All zeros is the empty cache.
+pub struct RangeCache {
+    is_used: AtomicBool,
+    slots: [Slot; SLOT_COUNT],
+}
+
+impl RangeCache {
+    fn with_slot<T>(&self, sequence: SequenceId, operation: impl FnOnce(&mut Entry) -> T) -> T {
+        let slot = &self.slots[sequence.0 as usize % SLOT_COUNT];
+        while slot.is_locked.swap(true, Ordering::Acquire) {
+            std::thread::yield_now();
+        }
+        // SAFETY: the spin lock makes the access exclusive.
+        let result = operation(unsafe { &mut *slot.entry.get() });
+        slot.is_locked.store(false, Ordering::Release);
+        result
+    }
+
+    fn get_entry(&self, sequence: SequenceId) -> Option<Entry> {
+        Some(self.with_slot(sequence, |entry| *entry)).filter(|entry| entry.sequence == sequence)
+    }
+
+    pub fn is_unused(&self) -> bool {
+        !self.is_used.load(Ordering::SeqCst)
+    }
+
+    #[inline]
+    pub fn take_value(&self, sequence: SequenceId) -> Option<i64> {
+        self.with_slot(sequence, |entry| {
+            (entry.sequence == sequence && entry.remaining_count > 0).then(|| {
+                entry.remaining_count -= 1;
+                let following_value = entry.next_value.wrapping_add(entry.increment);
+                std::mem::replace(&mut entry.next_value, following_value)
+            })
+        })
+    }
+
+    /// Returns the size of the next range, which growth does not take beyond `max_count`.
+    pub fn choose_count(&self, sequence: SequenceId, min_count: u32, max_count: u32, now_microseconds: i64) -> u32 {
+        let count = self.get_entry(sequence).map_or(0, |entry| {
+            match (now_microseconds - entry.granted_at_microseconds) / TARGET_DURATION_MICROSECONDS {
+                0 => entry.granted_count.saturating_mul(2),
+                periods => (i64::from(entry.granted_count) / periods.max(1)) as u32,
+            }
+        });
+        count.min(max_count).min(MAX_GROWN_COUNT).max(min_count)
+    }
+
+    /// Stores the range that the record at `lsn` granted, unless the sequence has been reset since.
+    pub fn store_range(&self, sequence: SequenceId, range: SequenceRange, increment: i64, lsn: Lsn, now_microseconds: i64) {
+        self.is_used.store(true, Ordering::SeqCst);
+        self.with_slot(sequence, |entry| {
+            if entry.sequence != sequence || entry.lsn < lsn {
+                *entry = Entry {
+                    sequence,
+                    next_value: range.first,
+                    increment,
+                    remaining_count: range.count,
+                    granted_count: range.count,
+                    granted_at_microseconds: now_microseconds,
+                    lsn,
+                };
+            }
+        });
+    }
+
+    /// Discards the values that were granted before the reset at `lsn`.
+    pub fn discard_range(&self, sequence: SequenceId, lsn: Lsn) {
+        self.with_slot(sequence, |entry| {
+            if entry.lsn < lsn && (entry.sequence == sequence || entry.remaining_count == 0) {
+                *entry = Entry { sequence, lsn, ..Entry::default() };
+            }
+        });
+    }
+
+    /// Returns `state`, less the values at its end that this node holds and has not used.
+    pub fn subtract_unused(&self, sequence: SequenceId, state: SequenceState) -> SequenceState {
+        let Some(entry) = self.get_entry(sequence).filter(|entry| entry.remaining_count > 0) else { return state };
+        let last_used_value = entry.next_value.wrapping_sub(entry.increment);
+        let range_end = last_used_value.wrapping_add(entry.increment.wrapping_mul(entry.remaining_count.into()));
+        if state.is_called && state.last_value == range_end && entry.remaining_count < entry.granted_count {
+            SequenceState { last_value: last_used_value, is_called: true }
+        } else {
+            state
+        }
+    }
+}
