@@ -2,10 +2,12 @@
 
 mod postgres;
 
+use std::os::unix::net::UnixListener;
 use std::time::Duration;
 
 use anyhow::Context;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
 use waterline_protocol::NodeContext;
 
 pub use postgres::Installation;
@@ -14,17 +16,19 @@ const RESTART_DELAY: Duration = Duration::from_millis(500);
 
 /// Runs the compute role until SIGTERM or SIGINT.
 pub fn run(context: NodeContext) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     // The kernel sends the parent-death signal when the spawning thread ends, so PostgreSQL is spawned from this
     // thread and never from a runtime worker.
     runtime.block_on(async {
         let instance = postgres::Instance::new(&context)?;
+        let mut gateway_failure = start_gateway(&context, instance.bind_gateway_socket()?)?;
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         loop {
             let mut server = instance.start_server().await.context("cannot start PostgreSQL")?;
             tokio::select! {
                 exit_status = server.supervise() => tracing::warn!("PostgreSQL exited with {}; rebuilding it", exit_status?),
+                result = &mut gateway_failure => return result?.context("the gateway failed"),
                 _ = terminate.recv() => return server.stop().await,
                 _ = interrupt.recv() => return server.stop().await,
             }
@@ -32,4 +36,16 @@ pub fn run(context: NodeContext) -> anyhow::Result<()> {
             tokio::time::sleep(RESTART_DELAY).await;
         }
     })
+}
+
+/// Returns a channel that receives the gateway's result if it ends.
+fn start_gateway(
+    context: &NodeContext,
+    listener: UnixListener,
+) -> anyhow::Result<oneshot::Receiver<waterline_types::Result<()>>> {
+    let (context, (sender, receiver)) = (context.clone(), oneshot::channel());
+    std::thread::Builder::new()
+        .name("gateway".into())
+        .spawn(move || sender.send(waterline_client::gateway::run(&context, listener)))?;
+    Ok(receiver)
 }

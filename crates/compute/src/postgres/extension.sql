@@ -9,6 +9,6 @@ CREATE ACCESS METHOD waterline TYPE TABLE HANDLER waterline.table_handler;
 CREATE FUNCTION waterline.current_lsn() RETURNS bigint
 LANGUAGE c AS 'libwaterline', 'waterline_current_lsn';
 
-CREATE FUNCTION waterline.serve_peer(request text) RETURNS void
+CREATE FUNCTION waterline.serve_peer(request bytea) RETURNS void
 LANGUAGE c STRICT AS 'libwaterline', 'waterline_serve_peer';
 REVOKE ALL ON FUNCTION waterline.serve_peer FROM PUBLIC;

@@ -7,6 +7,7 @@ mod account;
 mod installation;
 mod settings;
 
+use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
@@ -57,7 +58,13 @@ impl Instance {
         Ok(Self { context: context.clone(), installation, account, data_directory, socket_directory })
     }
 
-    pub fn get_gateway_socket(&self) -> PathBuf {
+    pub fn bind_gateway_socket(&self) -> anyhow::Result<UnixListener> {
+        let listener = UnixListener::bind(self.get_gateway_socket())?;
+        self.account.take_ownership(&self.get_gateway_socket())?;
+        Ok(listener)
+    }
+
+    fn get_gateway_socket(&self) -> PathBuf {
         self.socket_directory.path().join("gateway.sock")
     }
 
@@ -149,11 +156,17 @@ impl Server<'_> {
     /// Reports the server's state until it exits.
     pub async fn supervise(&mut self) -> anyhow::Result<ExitStatus> {
         let Instance { context, data_directory, .. } = self.instance;
+        let mut last_problem = None;
         loop {
             let exit_status = tokio::time::timeout(STATUS_POLL_INTERVAL, self.postmaster.wait()).await.ok();
             let mut status = context.status.lock();
             status.is_ready = exit_status.is_none() && data_directory.join(READY_FILE).exists();
-            status.problem = std::fs::read_to_string(data_directory.join(PROBLEM_FILE)).ok();
+            // The gateway reports its own problems in the same field.
+            let problem = std::fs::read_to_string(data_directory.join(PROBLEM_FILE)).ok();
+            if status.problem.is_none() || status.problem == last_problem {
+                status.problem.clone_from(&problem);
+            }
+            last_problem = problem;
             if let Some(exit_status) = exit_status {
                 return Ok(exit_status?);
             }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::Context;
-use waterline_protocol::{NodeContext, Role};
+use waterline_protocol::NodeContext;
 
 use super::Installation;
 
@@ -12,7 +12,8 @@ pub const PRIVATE_KEY_FILE: &str = "server.key";
 pub const CA_CERTIFICATE_FILE: &str = "ca.crt";
 
 const FIXED_SETTINGS: &[(&str, &str)] = &[
-    ("shared_preload_libraries", "libwaterline"),
+    // The first library loads libpq, which the extension uses to reach other compute nodes.
+    ("shared_preload_libraries", "libpqwalreceiver,libwaterline"),
     ("unix_socket_directories", ""),
     ("max_connections", "1000"),
     // Sessions of other compute nodes use these connections.
@@ -57,8 +58,6 @@ pub fn render_settings(
     let (host, port) = split_address(context.node.get_listen_address())?;
     let library_directory = installation.extension_library.parent().context("the library has no directory")?;
     let work_memory_kib = (context.node.memory_budget.as_u64() / 1024 / 128).clamp(4 * 1024, 256 * 1024);
-    let peers = context.config.iter_nodes(Role::Compute).filter(|node| node.name != context.node.name);
-    let peers: Vec<_> = peers.map(|node| node.address.as_str()).collect();
     let mut settings = vec![
         ("listen_addresses", host.to_owned()),
         ("port", port.to_owned()),
@@ -67,7 +66,6 @@ pub fn render_settings(
         ("dynamic_library_path", format!("$libdir:{}", library_directory.display())),
         ("waterline.gateway_socket", gateway_socket.display().to_string()),
         ("waterline.node_address", context.node.address.clone()),
-        ("waterline.peer_addresses", peers.join(",")),
     ];
     if context.config.tls.is_some() {
         settings.push(("ssl", "on".to_owned()));
