@@ -8,7 +8,7 @@ use std::cell::Cell;
 
 use pgrx::pg_sys;
 
-use super::catalog::{Catalog, OpenRelation, get_catalog_oids};
+use super::catalog::{Catalog, OpenRelation, get_catalog_oids, iter_page_tuples};
 use crate::local::BackendLocal;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,18 +63,8 @@ pub unsafe fn capture_rows() -> Vec<CapturedCatalog> {
 }
 
 unsafe fn capture_page(catalog_oid: u32, buffer: pg_sys::Buffer, block: u32, rows: &mut Vec<CapturedRow>) {
-    let page = pg_sys::BufferGetPage(buffer);
-    for offset in 1..=pg_sys::PageGetMaxOffsetNumber(page) {
-        let item = pg_sys::PageGetItemId(page, offset);
-        if (*item).lp_flags() != pg_sys::LP_NORMAL {
-            continue;
-        }
-        let mut tuple = pg_sys::HeapTupleData {
-            t_len: (*item).lp_len(),
-            t_self: Default::default(),
-            t_tableOid: catalog_oid.into(),
-            t_data: pg_sys::PageGetItem(page, item).cast(),
-        };
+    for (offset, t_data, t_len) in iter_page_tuples(buffer) {
+        let mut tuple = pg_sys::HeapTupleData { t_len, t_self: Default::default(), t_tableOid: catalog_oid.into(), t_data };
         let is_own_insert = is_current_transaction(pg_sys::HeapTupleHeaderGetXmin(tuple.t_data));
         if !is_own_insert && !is_current_transaction(get_deleting_transaction(tuple.t_data)) {
             continue;

@@ -94,6 +94,6 @@ unsafe fn get_put_change(relation: &OpenRelation) -> Option<CatalogChange> {
         namespace: to_string(pg_sys::get_namespace_name(class.relnamespace)),
         name: to_string(class.relname.data.as_ptr()),
         parent: has_parent.then(|| TableId(call_guarded!(get_partition_parent(class.oid, true)).into())),
-        ..describe_relation(relation.0)?
+        ..describe_relation(relation.0)
     }))
 }

@@ -66,8 +66,11 @@ pub unsafe fn fence_writers(relation: pg_sys::Relation) -> bool {
 pub unsafe fn fence_relation(relation: pg_sys::Relation) -> bool {
     let is_locked = |mode: u32| pg_sys::CheckRelationLockedByMe(relation, mode as i32, true);
     let table = TableId((*relation).rd_locator.relNumber.into());
-    if has_new_storage(relation) || !(*relation).rd_index.is_null() || FENCED_TABLES.borrow().contains(&table) {
+    if has_new_storage(relation) || !(*relation).rd_index.is_null() {
         return false;
+    }
+    if FENCED_TABLES.borrow().contains(&table) {
+        return is_locked(pg_sys::ShareLock);
     }
     if is_locked(pg_sys::ShareLock) {
         peers::acquire_locks(&locks::list_cluster_locks());
@@ -78,6 +81,7 @@ pub unsafe fn fence_relation(relation: pg_sys::Relation) -> bool {
         lock_key(LockKind::Statistics, (*relation).rd_id, get_wait_policy());
         progress::wait_for_schema(store::run_separately(|storage| block_on(storage.fetch_read_position())).schema_lsn);
         pg_sys::AcceptInvalidationMessages();
+        return false;
     } else {
         return false;
     }

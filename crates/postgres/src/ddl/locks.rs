@@ -109,9 +109,7 @@ pub unsafe fn list_ddl_locks() -> Vec<HeldLock> {
 /// Returns the locks that other nodes must hold for the current transaction.
 pub unsafe fn list_cluster_locks() -> Vec<HeldLock> {
     let mut locks = list_ddl_locks();
-    // ANALYZE excludes only itself on other nodes, through a lock in storage.
-    let min_mode = if super::utility::is_maintenance() { pg_sys::ShareLock } else { pg_sys::ShareUpdateExclusiveLock };
-    locks.retain(|lock| lock.mode >= min_mode && lock.is_visible_to_peers());
+    locks.retain(|lock| lock.is_visible_to_peers());
     locks
 }
 

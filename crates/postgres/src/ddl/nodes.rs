@@ -1,5 +1,6 @@
 //! The registry of compute nodes. A node adds itself, and any node removes one whose session the log has fenced.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
@@ -74,8 +75,7 @@ pub unsafe fn remove_if_fenced(name: &str) -> Result<bool> {
 }
 
 fn hash_name(name: &str) -> u32 {
-    // SAFETY: the function reads `name.len()` bytes.
-    unsafe { pg_sys::hash_bytes(name.as_ptr(), name.len() as i32) }
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(name) as u32
 }
 
 /// Records that the current transaction holds locks for the node `name`.

@@ -31,7 +31,7 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 const FIRST_LOCK_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_LOCK_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
 /// Overrides what `ALTER DATABASE` and `ALTER ROLE ALL` have set.
-const SESSION_OPTIONS: &str = "-c idle_session_timeout=10s -c deadlock_timeout=200ms -c statement_timeout=0 \
+const SESSION_OPTIONS: &str = "-c idle_session_timeout=3s -c deadlock_timeout=200ms -c statement_timeout=0 \
     -c lock_timeout=0 -c transaction_timeout=0 -c idle_in_transaction_session_timeout=0 -c event_triggers=off \
     -c default_transaction_read_only=off -c default_transaction_isolation=read\\ committed -c log_statement=none \
     -c log_min_messages=log -c role=none -c client_connection_check_interval=200ms";
@@ -158,6 +158,10 @@ unsafe fn take_active_peers() -> Vec<Peer> {
     nodes::list_other_nodes().or_raise().into_iter().filter_map(begin_on_node).collect()
 }
 
+pub fn is_granted(lock: &HeldLock) -> bool {
+    PEERS.borrow().granted_locks.contains(lock)
+}
+
 /// Makes every reachable node hold `locks` until the transaction ends. Returns whether any of them was new.
 pub unsafe fn acquire_locks(locks: &[HeldLock]) -> bool {
     let timeouts = [pg_sys::LockTimeout, PEER_LOCK_TIMEOUT_MS].into_iter().filter(|&timeout_ms| timeout_ms > 0);
@@ -165,7 +169,7 @@ pub unsafe fn acquire_locks(locks: &[HeldLock]) -> bool {
 }
 
 pub unsafe fn acquire_locks_within(locks: &[HeldLock], timeout: Option<Duration>) -> bool {
-    let locks: Vec<_> = locks.iter().copied().filter(|lock| !PEERS.borrow().granted_locks.contains(lock)).collect();
+    let locks: Vec<_> = locks.iter().copied().filter(|lock| !is_granted(lock)).collect();
     if locks.is_empty() {
         return false;
     }

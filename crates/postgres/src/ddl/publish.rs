@@ -66,7 +66,9 @@ unsafe fn publish_changes() {
     }
     captured.iter().for_each(|each| refusals::check_catalog(each.catalog.oid));
     let mut changes = encode_changes(&captured);
-    let (ddl_locks, cluster_locks) = (locks::list_ddl_locks(), locks::list_cluster_locks());
+    let (ddl_locks, mut cluster_locks) = (locks::list_ddl_locks(), locks::list_cluster_locks());
+    // A weaker lock that no statement has requested from the other nodes is ANALYZE's, which has a lock in storage.
+    cluster_locks.retain(|lock| lock.mode >= pg_sys::ShareLock || peers::is_granted(lock));
     let invalidated_relations = capture::get_invalidated_relations();
     let writer_locks = ddl_locks.iter().filter(|lock| lock.mode >= pg_sys::ShareLock);
     let altered_relations = writer_locks.filter_map(HeldLock::get_relation_oid);

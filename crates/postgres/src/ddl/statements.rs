@@ -9,7 +9,7 @@ use waterline_client::WaitPolicy;
 
 use super::catalog::{FIRST_USER_OID, OpenRelation, has_new_storage, to_string};
 use super::{databases, fence, locks, peers};
-use crate::codec::get_column_type;
+use crate::codec::ValueCodec;
 use crate::ffi::{allocate_zeroed, iter_oids, iter_pointers};
 use crate::relation::is_stored;
 use crate::sequence;
@@ -39,6 +39,7 @@ pub unsafe fn prepare_statement(statement: *mut Node) {
             index.concurrent = false;
             queue_for_relation(index.relation, fence::get_wait_policy());
         }
+        NodeTag::T_DropStmt => (*statement.cast::<pg_sys::DropStmt>()).concurrent = false,
         NodeTag::T_ReindexStmt => {
             let reindex = &mut *statement.cast::<pg_sys::ReindexStmt>();
             if let Some(option) = find_option(reindex.params, c"concurrently") {
@@ -166,6 +167,7 @@ unsafe fn force_rewrite(table: Oid, command: &pg_sys::AlterTableCmd) {
     }
     pg_sys::get_atttypetypmodcoll(table, column_number, &mut old_type, &mut old_modifier, &mut collation);
     pg_sys::typenameTypeIdAndMod(null_mut(), definition.typeName, &mut new_type, &mut new_modifier);
+    let get_column_type = |oid, modifier| ValueCodec::for_type(oid, modifier).get_column_type();
     let is_text = |oid| matches!(pg_sys::getBaseType(oid), pg_sys::TEXTOID | pg_sys::VARCHAROID);
     let has_same_form = get_column_type(old_type, old_modifier) == get_column_type(new_type, new_modifier)
         && (pg_sys::getBaseType(old_type) == pg_sys::getBaseType(new_type) || is_text(old_type) && is_text(new_type));

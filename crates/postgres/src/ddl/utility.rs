@@ -66,7 +66,7 @@ impl Drop for RunningStatement {
 #[pg_guard]
 #[allow(clippy::too_many_arguments)]
 unsafe extern "C-unwind" fn process_utility(
-    mut plan: *mut pg_sys::PlannedStmt,
+    plan: *mut pg_sys::PlannedStmt,
     source: *const c_char,
     is_read_only_tree: bool,
     context: pg_sys::ProcessUtilityContext::Type,
@@ -94,7 +94,7 @@ unsafe extern "C-unwind" fn process_utility(
     refusals::check_statement(tag);
     object_ids::renew_lease().or_raise();
     // PostgreSQL modifies the tree that it runs, and `finish_statement` needs the original.
-    plan = pg_sys::copyObjectImpl(plan.cast()).cast();
+    let plan = pg_sys::copyObjectImpl(plan.cast()).cast::<pg_sys::PlannedStmt>();
     statements::prepare_statement((*plan).utilityStmt);
     let running_statement = RunningStatement(RUNNING_KIND.get());
     if running_statement.0 == StatementKind::Other {

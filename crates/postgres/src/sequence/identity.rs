@@ -17,6 +17,10 @@ use crate::ffi::{call_guarded, get_attributes, iter_pointers};
 /// produce this form for `nextval`.
 const IDENTITY_CALL_FORM: CoercionForm::Type = CoercionForm::COERCE_SQL_SYNTAX;
 
+unsafe extern "C" {
+    fn waterline_get_copy_defaults(state: pg_sys::CopyFromState) -> *mut *mut pg_sys::ExprState;
+}
+
 static mut NEXT_PLANNER_HOOK: pg_sys::planner_hook_type = None;
 
 pub unsafe fn install_hooks() {
@@ -67,15 +71,14 @@ unsafe extern "C-unwind" fn has_next_value(node: *mut Node, context: *mut c_void
 
 #[pg_guard]
 unsafe extern "C-unwind" fn plan_query(
-    mut query: *mut pg_sys::Query,
+    query: *mut pg_sys::Query,
     source: *const c_char,
     options: c_int,
     parameters: pg_sys::ParamListInfo,
 ) -> *mut pg_sys::PlannedStmt {
     let may_write = (*query).commandType != pg_sys::CmdType::CMD_SELECT || (*query).hasModifyingCTE;
-    if may_write && has_next_value(query.cast(), null_mut()) {
-        query = replace_next_value(query.cast(), null_mut()).cast();
-    }
+    let has_identity = may_write && has_next_value(query.cast(), null_mut());
+    let query = if has_identity { replace_next_value(query.cast(), null_mut()).cast() } else { query };
     match NEXT_PLANNER_HOOK {
         Some(next_hook) => call_guarded!(next_hook(query, source, options, parameters)),
         None => pg_sys::standard_planner(query, source, options, parameters),
@@ -118,7 +121,7 @@ pub unsafe fn run_copy(
     let pg_sys::CopyStmt { filename, is_program, attlist, options, .. } = *statement;
     let copy = pg_sys::BeginCopyFrom(parser, table.0, filter, filename, is_program, None, attlist, options);
     for position in 0..(*(*table.0).rd_att).natts as usize {
-        let default = &mut *(*copy).defexprs.add(position);
+        let default = &mut *waterline_get_copy_defaults(copy).add(position);
         if !default.is_null() && has_next_value((**default).expr.cast(), null_mut()) {
             *default = pg_sys::ExecInitExpr(replace_next_value((**default).expr.cast(), null_mut()).cast(), null_mut());
         }

@@ -12,6 +12,7 @@ use waterline_types::SequenceId;
 use waterline_types::record::SequenceState;
 
 use super::{get_sequence_id, is_shared};
+use crate::ddl::catalog::iter_page_tuples;
 use crate::ddl::shared::get_state;
 use crate::ddl::store;
 use crate::local::BackendLocal;
@@ -61,8 +62,7 @@ pub unsafe fn create_page(sequence: pg_sys::Relation) {
 unsafe fn with_page<T>(sequence: pg_sys::Relation, operation: impl FnOnce(&mut SequenceData) -> T) -> T {
     let buffer = pg_sys::ReadBuffer(sequence, 0);
     pg_sys::LockBuffer(buffer, pg_sys::BUFFER_LOCK_EXCLUSIVE as i32);
-    let page = pg_sys::BufferGetPage(buffer);
-    let header: pg_sys::HeapTupleHeader = pg_sys::PageGetItem(page, pg_sys::PageGetItemId(page, 1)).cast();
+    let (_, header, _) = iter_page_tuples(buffer).next().expect("a sequence page has one tuple");
     let result = operation(&mut *header.byte_add((*header).t_hoff.into()).cast());
     pg_sys::MarkBufferDirty(buffer);
     pg_sys::UnlockReleaseBuffer(buffer);
