@@ -6,8 +6,14 @@ const SOURCE_FILE: &str = "src/sequence/copy_state.c";
 
 fn main() {
     let pg_config = std::env::var("PGRX_PG_CONFIG_PATH").expect("PGRX_PG_CONFIG_PATH is set");
-    let output = Command::new(pg_config).args(["--includedir-server", "--includedir"]).output().expect("pg_config runs");
+    let output =
+        Command::new(pg_config).args(["--includedir-server", "--includedir"]).output().expect("pg_config runs");
     let include_directories = String::from_utf8(output.stdout).expect("pg_config prints UTF-8");
-    cc::Build::new().file(SOURCE_FILE).include("include").includes(include_directories.lines()).warnings(false).compile("copy_state");
+    cc::Build::new()
+        .file(SOURCE_FILE)
+        .include("include")
+        .includes(include_directories.lines())
+        .warnings(false)
+        .compile("copy_state");
     println!("cargo::rerun-if-changed={SOURCE_FILE}");
 }

@@ -163,7 +163,8 @@ pub unsafe fn release_unheld_locks() {
     let Some(Session { storage, locks }) = &mut *slot else { return };
     let is_held = |lock: &AdvisoryLock| pg_sys::LockHeldByMe(&lock.to_tag(), lock.get_local_mode(), false);
     // One request may have satisfied both modes of a key, so they are released together.
-    let is_needed = |lock: &AdvisoryLock| is_held(lock) || is_held(&AdvisoryLock { is_shared: !lock.is_shared, ..*lock });
+    let is_needed =
+        |lock: &AdvisoryLock| is_held(lock) || is_held(&AdvisoryLock { is_shared: !lock.is_shared, ..*lock });
     let released: Vec<_> = locks.extract_if(.., |lock, _| !is_needed(lock)).map(|(_, numbers)| numbers).collect();
     let result = if locks.is_empty() {
         block_on(storage.rollback())

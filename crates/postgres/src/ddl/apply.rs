@@ -73,7 +73,8 @@ unsafe fn apply_to_catalog(changes: &[RowChange], new_sequences: &mut Vec<Oid>) 
                 apply_to_relation(old_class, new_class, new_sequences);
             }
             catalog::DATABASE if let (Some(old_tuple), Some(new_tuple)) = (old_tuple, new_tuple) => {
-                let (old, new) = (get_form::<FormData_pg_database>(old_tuple), get_form::<FormData_pg_database>(new_tuple));
+                let (old, new) =
+                    (get_form::<FormData_pg_database>(old_tuple), get_form::<FormData_pg_database>(new_tuple));
                 (new.datfrozenxid, new.datminmxid) = (old.datfrozenxid, old.datminmxid);
             }
             _ => {}
@@ -101,7 +102,8 @@ unsafe fn apply_to_relation(
         }
         (_, new) => new.map(|new| &*new),
     };
-    let get_file = |class: Option<&FormData_pg_class>| class.map(|class| class.relfilenode).filter(|&n| n != Oid::INVALID);
+    let get_file =
+        |class: Option<&FormData_pg_class>| class.map(|class| class.relfilenode).filter(|&n| n != Oid::INVALID);
     if get_file(old) == get_file(new) {
         return;
     }

@@ -64,7 +64,8 @@ pub unsafe fn capture_rows() -> Vec<CapturedCatalog> {
 
 unsafe fn capture_page(catalog_oid: u32, buffer: pg_sys::Buffer, block: u32, rows: &mut Vec<CapturedRow>) {
     for (offset, t_data, t_len) in iter_page_tuples(buffer) {
-        let mut tuple = pg_sys::HeapTupleData { t_len, t_self: Default::default(), t_tableOid: catalog_oid.into(), t_data };
+        let mut tuple =
+            pg_sys::HeapTupleData { t_len, t_self: Default::default(), t_tableOid: catalog_oid.into(), t_data };
         let is_own_insert = is_current_transaction(pg_sys::HeapTupleHeaderGetXmin(tuple.t_data));
         if !is_own_insert && !is_current_transaction(get_deleting_transaction(tuple.t_data)) {
             continue;

@@ -232,7 +232,8 @@ impl Catalog {
 /// Iterates over the offset number, header and length of each tuple in the locked heap page `buffer`.
 pub unsafe fn iter_page_tuples(buffer: pg_sys::Buffer) -> impl Iterator<Item = (u16, pg_sys::HeapTupleHeader, u32)> {
     let page = pg_sys::BufferGetPage(buffer).cast::<pg_sys::PageHeaderData>();
-    let item_bytes = usize::from((*page).pd_lower).saturating_sub(std::mem::offset_of!(pg_sys::PageHeaderData, pd_linp));
+    let item_bytes =
+        usize::from((*page).pd_lower).saturating_sub(std::mem::offset_of!(pg_sys::PageHeaderData, pd_linp));
     let items = (1..).zip((*page).pd_linp.as_slice(item_bytes / size_of::<pg_sys::ItemIdData>()));
     let used_items = items.filter(|(_, item)| item.lp_flags() == pg_sys::LP_NORMAL);
     used_items.map(move |(offset, item)| (offset, page.byte_add(item.lp_off() as usize).cast(), item.lp_len()))

@@ -50,7 +50,9 @@ pub unsafe fn publish_changes(captured: &CapturedCatalog, lsn: Lsn) -> Option<St
     for (old, _) in get_databases(RowState::Deleted) {
         match get_databases(RowState::Inserted).find(|(new, _)| new.oid == old.oid) {
             None => publish_drop(old.oid.into(), lsn),
-            Some((new, _)) => publish_rename(&to_string(old.datname.data.as_ptr()), &to_string(new.datname.data.as_ptr())),
+            Some((new, _)) => {
+                publish_rename(&to_string(old.datname.data.as_ptr()), &to_string(new.datname.data.as_ptr()))
+            }
         }
     }
     let is_created = |oid| !get_databases(RowState::Deleted).any(|(old, _)| old.oid == oid);
@@ -66,7 +68,9 @@ unsafe fn check_locale(catalog: &Catalog, database: &FormData_pg_database, tuple
     let collation = catalog.get_value(tuple, pg_sys::Anum_pg_database_datcollate as usize - 1);
     let sorts_as_bytes = match database.datlocprovider as u8 {
         pg_sys::COLLPROVIDER_BUILTIN => true,
-        pg_sys::COLLPROVIDER_LIBC => collation.is_some_and(|name| matches!(crate::ffi::get_varlena_bytes(name), b"C" | b"POSIX")),
+        pg_sys::COLLPROVIDER_LIBC => {
+            collation.is_some_and(|name| matches!(crate::ffi::get_varlena_bytes(name), b"C" | b"POSIX"))
+        }
         _ => false,
     };
     if database.encoding != pg_sys::pg_enc::PG_UTF8 as i32 || !sorts_as_bytes {
@@ -95,7 +99,8 @@ unsafe fn publish_rename(old_name: &str, new_name: &str) {
         return;
     }
     transaction::with(|storage| {
-        for table in block_on(storage.fetch_control_state())?.tables.values().filter(|table| table.database == old_name) {
+        for table in block_on(storage.fetch_control_state())?.tables.values().filter(|table| table.database == old_name)
+        {
             let renamed = TableDescriptor { database: new_name.to_owned(), ..(**table).clone() };
             storage.add_catalog_change(CatalogChange::PutTable(renamed));
         }
@@ -150,7 +155,8 @@ unsafe fn create_database(oid: u32, template_name: Option<&str>) {
     // The final name may still belong to a database that the same batch of changes renames.
     statement.dbname = copy_string(&format!("waterline_new_{oid}"));
     for (name, value) in options {
-        statement.options = pg_sys::lappend(statement.options, pg_sys::makeDefElem(name.as_ptr().cast_mut(), value, -1).cast());
+        statement.options =
+            pg_sys::lappend(statement.options, pg_sys::makeDefElem(name.as_ptr().cast_mut(), value, -1).cast());
     }
     pg_sys::createdb(pg_sys::make_parsestate(std::ptr::null_mut()), &statement);
 }

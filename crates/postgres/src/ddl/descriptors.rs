@@ -56,7 +56,9 @@ pub unsafe fn derive_changes(captured: &[CapturedCatalog], mut altered_relations
         }
     }
     altered_relations.extend(list_relations_of_renamed_namespaces(&get_rows(catalog::NAMESPACE).collect::<Vec<_>>()));
-    let puts = altered_relations.into_iter().filter_map(|oid| get_put_change(&OpenRelation::try_open(oid.into(), pg_sys::AccessShareLock)?));
+    let puts = altered_relations
+        .into_iter()
+        .filter_map(|oid| get_put_change(&OpenRelation::try_open(oid.into(), pg_sys::AccessShareLock)?));
     dropped.into_values().chain(puts).collect()
 }
 
@@ -71,7 +73,8 @@ unsafe fn list_relations_of_renamed_namespaces(rows: &[&CapturedRow]) -> Vec<u32
         return Vec::new();
     }
     let relation = OpenRelation::open(catalog::CLASS.into(), pg_sys::AccessShareLock);
-    let classes = scan_catalog(&relation, Oid::INVALID, &mut []).into_iter().map(|tuple| get_form::<FormData_pg_class>(tuple));
+    let classes =
+        scan_catalog(&relation, Oid::INVALID, &mut []).into_iter().map(|tuple| get_form::<FormData_pg_class>(tuple));
     classes.filter(|class| namespaces.contains(&class.relnamespace)).map(|class| class.oid.into()).collect()
 }
 

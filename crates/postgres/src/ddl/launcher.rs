@@ -7,8 +7,8 @@ use std::ffi::{CStr, c_char};
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use pgrx::pg_sys::{self, Datum, Oid};
 use pgrx::pg_guard;
+use pgrx::pg_sys::{self, Datum, Oid};
 use waterline_client::gateway::block_on;
 use waterline_types::{Lsn, Result, error};
 

@@ -44,7 +44,10 @@ pub enum Failure {
     /// The local statement was canceled.
     Interrupted,
     Disconnected(String),
-    Statement { sqlstate: String, message: String },
+    Statement {
+        sqlstate: String,
+        message: String,
+    },
 }
 
 pub struct PeerConnection {
@@ -88,7 +91,8 @@ impl PeerConnection {
             }
             let timeout_ms = deadline.checked_duration_since(Instant::now()).ok_or(Failure::Timeout)?.as_millis();
             let (socket, wait_event) = (PQsocket(self.handle), super::peers::PEER_WAIT_EVENT);
-            let ready_events = pg_sys::WaitLatchOrSocket(pg_sys::MyLatch, events as i32, socket, timeout_ms as i64 + 1, wait_event);
+            let ready_events =
+                pg_sys::WaitLatchOrSocket(pg_sys::MyLatch, events as i32, socket, timeout_ms as i64 + 1, wait_event);
             pg_sys::ResetLatch(pg_sys::MyLatch);
             if ready_events as u32 & socket_events != 0 {
                 return Ok(());
@@ -113,7 +117,9 @@ impl PeerConnection {
                 if result.is_null() {
                     return self.failure.take().map_or(Ok(()), Err);
                 }
-                let get_field = |field| Some(PQresultErrorField(result, field)).filter(|text| !text.is_null()).map(|text| to_string(text));
+                let get_field = |field| {
+                    Some(PQresultErrorField(result, field)).filter(|text| !text.is_null()).map(|text| to_string(text))
+                };
                 if let Some(sqlstate) = get_field(FIELD_SQLSTATE) {
                     let message = get_field(FIELD_MESSAGE).unwrap_or_default();
                     self.failure.get_or_insert(match get_field(FIELD_SEVERITY).as_deref() {

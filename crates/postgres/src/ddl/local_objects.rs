@@ -40,14 +40,17 @@ pub fn end_transaction(is_committed: bool) {
 pub unsafe fn remove_local_rows(captured: &mut Vec<CapturedCatalog>) {
     while find_local_objects(captured) {}
     for CapturedCatalog { catalog, rows } in captured.iter_mut() {
-        let get_oids = |state| rows.iter().filter(move |row| row.state == state).map(|row| catalog.get_oid(row.tuple, 0));
+        let get_oids =
+            |state| rows.iter().filter(move |row| row.state == state).map(|row| catalog.get_oid(row.tuple, 0));
         if catalog.has_oid_column() {
             let mut dropped_oids = DROPPED_OIDS.borrow_mut();
             dropped_oids.extend(get_oids(RowState::Deleted).chain(get_oids(RowState::Transient)));
             get_oids(RowState::Inserted).for_each(|oid| _ = dropped_oids.remove(&oid));
         }
         if catalog.oid == catalog::DEPEND {
-            rows.iter().filter(|row| row.state == RowState::Inserted).for_each(|row| check_dependency(catalog, row.tuple));
+            rows.iter()
+                .filter(|row| row.state == RowState::Inserted)
+                .for_each(|row| check_dependency(catalog, row.tuple));
         }
         let regranted_relations = if catalog.oid == catalog::CLASS { find_regranted(catalog, rows) } else { vec![] };
         let columns = OidColumns::find(catalog);
@@ -128,7 +131,8 @@ unsafe fn find_regranted(catalog: &Catalog, rows: &[super::capture::CapturedRow]
         (catalog.get_oid(row.tuple, 0), privileges.map(|datum| get_varlena_bytes(datum)))
     };
     let system_rows = || rows.iter().filter(|row| catalog.get_oid(row.tuple, 0) < FIRST_USER_OID);
-    let old_privileges: Vec<_> = system_rows().filter(|row| row.state == RowState::Deleted).map(get_privileges).collect();
+    let old_privileges: Vec<_> =
+        system_rows().filter(|row| row.state == RowState::Deleted).map(get_privileges).collect();
     let new_privileges = system_rows().filter(|row| row.state == RowState::Inserted).map(get_privileges);
     new_privileges.filter(|privileges| !old_privileges.contains(privileges)).map(|(oid, _)| oid).collect()
 }

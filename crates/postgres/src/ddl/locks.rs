@@ -65,7 +65,8 @@ impl HeldLock {
     }
 
     pub unsafe fn try_acquire(self) -> bool {
-        pg_sys::LockAcquire(&self.to_tag(), self.mode as i32, false, true) != pg_sys::LockAcquireResult::LOCKACQUIRE_NOT_AVAIL
+        pg_sys::LockAcquire(&self.to_tag(), self.mode as i32, false, true)
+            != pg_sys::LockAcquireResult::LOCKACQUIRE_NOT_AVAIL
     }
 
     pub unsafe fn release(self) {

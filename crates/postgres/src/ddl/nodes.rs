@@ -89,7 +89,9 @@ pub unsafe fn begin_peer_transaction(name: &str) {
 }
 
 pub unsafe fn end_peer_transaction() {
-    for entry in get_state().peer_transactions.iter().filter(|entry| entry.pid.load(Ordering::SeqCst) == pg_sys::MyProcPid) {
+    for entry in
+        get_state().peer_transactions.iter().filter(|entry| entry.pid.load(Ordering::SeqCst) == pg_sys::MyProcPid)
+    {
         entry.node_name_hash.store(0, Ordering::SeqCst);
         entry.pid.store(0, Ordering::SeqCst);
     }
@@ -99,7 +101,8 @@ pub unsafe fn end_peer_transaction() {
 pub unsafe fn terminate_orphaned_sessions() -> Result<()> {
     let list_transactions = || {
         let entries = get_state().peer_transactions.iter();
-        let pairs = entries.map(|entry| (entry.pid.load(Ordering::SeqCst), entry.node_name_hash.load(Ordering::SeqCst)));
+        let pairs =
+            entries.map(|entry| (entry.pid.load(Ordering::SeqCst), entry.node_name_hash.load(Ordering::SeqCst)));
         pairs.filter(|&(pid, hash)| pid != 0 && hash != 0).collect::<Vec<_>>()
     };
     let transactions = list_transactions();

@@ -50,7 +50,8 @@ fn has_headroom(counter: &pg_sys::TransamVariablesData, lease: &ObjectIdLease) -
 
 pub unsafe fn renew_lease() -> Result<()> {
     while !with_counter(|counter, lease| has_headroom(counter, lease)) {
-        let record = Record::AllocateSequence { sequence: SequenceId::OBJECT_IDS, definition: DEFINITION, count: LEASE_SIZE };
+        let record =
+            Record::AllocateSequence { sequence: SequenceId::OBJECT_IDS, definition: DEFINITION, count: LEASE_SIZE };
         let receipt = try_run_separately(|storage| block_on(storage.submit_record(record)))?;
         let range = receipt.sequence_range.ok_or_else(|| error!(Internal, "the log granted no OIDs"))?;
         with_counter(|counter, lease| {

@@ -40,12 +40,25 @@ pub static mut PEER_LOCK_TIMEOUT_MS: i32 = 60_000;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum PeerRequest {
-    Begin { node_name: String },
-    Lock { locks: Vec<HeldLock>, is_retry: bool },
+    Begin {
+        node_name: String,
+    },
+    Lock {
+        locks: Vec<HeldLock>,
+        is_retry: bool,
+    },
     /// Applies the entries before `version`, and keeps the launcher from applying `version`.
-    Prepare { version: u64 },
-    Apply { version: u64, lsn: Lsn },
-    DiscardSequenceRange { sequence: SequenceId, lsn: Lsn },
+    Prepare {
+        version: u64,
+    },
+    Apply {
+        version: u64,
+        lsn: Lsn,
+    },
+    DiscardSequenceRange {
+        sequence: SequenceId,
+        lsn: Lsn,
+    },
 }
 
 struct Peer {
@@ -101,7 +114,9 @@ impl Peer {
             connection.finish_query(deadline).map(|()| connection)
         };
         let result = match idle_connection.map(try_begin) {
-            None | Some(Err(Failure::Disconnected(_) | Failure::Statement { .. })) => connect(&node).and_then(try_begin),
+            None | Some(Err(Failure::Disconnected(_) | Failure::Statement { .. })) => {
+                connect(&node).and_then(try_begin)
+            }
             Some(result) => result,
         };
         result.inspect_err(|failure| report_skipped(&node, failure)).ok().map(|connection| Self { node, connection })
@@ -116,7 +131,8 @@ impl Peer {
     unsafe fn acquire_locks(&mut self, locks: &[HeldLock], deadline: Option<Instant>) -> Result<(), Failure> {
         let (mut attempt_timeout, mut is_retry) = (FIRST_LOCK_ATTEMPT_TIMEOUT, false);
         loop {
-            let remaining = deadline.map_or(Duration::MAX, |deadline| deadline.saturating_duration_since(Instant::now()));
+            let remaining =
+                deadline.map_or(Duration::MAX, |deadline| deadline.saturating_duration_since(Instant::now()));
             let timeout_ms = attempt_timeout.min(remaining).as_millis().max(1);
             let request = build_query(&PeerRequest::Lock { locks: locks.to_vec(), is_retry });
             let query = format!("SAVEPOINT locks; SET LOCAL lock_timeout = {timeout_ms}; {request}; RELEASE locks");
@@ -179,7 +195,8 @@ pub unsafe fn acquire_locks_within(locks: &[HeldLock], timeout: Option<Duration>
         None | Some(Ok(())) => true,
         Some(Err(Failure::Statement { sqlstate, message })) => {
             let sqlstate = if sqlstate == "40P01" { "40P01" } else { "55P03" };
-            refusal = Some(Report::new(sqlstate, message).with_detail(format!("The lock is held on {}.", peer.node.name)));
+            refusal =
+                Some(Report::new(sqlstate, message).with_detail(format!("The lock is held on {}.", peer.node.name)));
             true
         }
         Some(Err(failure)) => {
@@ -199,7 +216,9 @@ pub unsafe fn acquire_locks_within(locks: &[HeldLock], timeout: Option<Duration>
 unsafe fn run_on_all(peers: &mut Vec<Peer>, query: &str, timeout: Duration) {
     let deadline = Instant::now() + timeout;
     peers.retain_mut(|peer| peer.connection.send_query(query).is_ok());
-    peers.retain_mut(|peer| peer.connection.finish_query(deadline).inspect_err(|failure| report_skipped(&peer.node, failure)).is_ok());
+    peers.retain_mut(|peer| {
+        peer.connection.finish_query(deadline).inspect_err(|failure| report_skipped(&peer.node, failure)).is_ok()
+    });
 }
 
 pub unsafe fn broadcast(request: &PeerRequest) {
@@ -212,7 +231,11 @@ pub unsafe fn broadcast(request: &PeerRequest) {
 pub unsafe fn broadcast_after_commit(request: &PeerRequest) {
     let mut peers = PEERS.borrow_mut().active.take().unwrap_or_default();
     pg_sys::InterruptHoldoffCount += 1;
-    run_on_all(&mut peers, &format!("SET LOCAL lock_timeout = 0; {}; COMMIT", build_query(request)), 2 * RESPONSE_TIMEOUT);
+    run_on_all(
+        &mut peers,
+        &format!("SET LOCAL lock_timeout = 0; {}; COMMIT", build_query(request)),
+        2 * RESPONSE_TIMEOUT,
+    );
     pg_sys::InterruptHoldoffCount -= 1;
     PEERS.borrow_mut().idle = peers;
 }

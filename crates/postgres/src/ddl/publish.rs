@@ -75,7 +75,9 @@ unsafe fn publish_changes() {
     let altered_relations = altered_relations.filter(|oid| invalidated_relations.binary_search(oid).is_ok()).collect();
     peers::acquire_locks(&cluster_locks);
 
-    let head = transaction::with(|storage| store::lock_head(storage)?.ok_or_else(|| error!(Corrupt, "the catalog has no head")));
+    let head = transaction::with(|storage| {
+        store::lock_head(storage)?.ok_or_else(|| error!(Corrupt, "the catalog has no head"))
+    });
     progress::wait_for_version(head.version);
     APPLY_LOCK.acquire();
     add_updates_in_place(&ddl_locks, &mut changes);

@@ -61,7 +61,9 @@ pub unsafe fn prepare_statement(statement: *mut Node) {
         NodeTag::T_CreatedbStmt => {
             let template = find_option((*statement.cast::<pg_sys::CreatedbStmt>()).options, c"template");
             let template = template.filter(|&option| !(*option).arg.is_null());
-            databases::record_template(template.map_or("template1".into(), |option| to_string(pg_sys::defGetString(option))));
+            databases::record_template(
+                template.map_or("template1".into(), |option| to_string(pg_sys::defGetString(option))),
+            );
         }
         _ => {}
     }
@@ -158,10 +160,12 @@ unsafe fn check_enum_rename(statement: &pg_sys::AlterEnumStmt) {
 /// PostgreSQL skips the rewrite between binary-compatible types, such as `numeric(10,2)` and `numeric`, whose stored
 /// forms differ. Wrapping the conversion in COALESCE hides that compatibility.
 unsafe fn force_rewrite(table: Oid, command: &pg_sys::AlterTableCmd) {
-    let (column_number, definition) = (pg_sys::get_attnum(table, command.name), &mut *command.def.cast::<pg_sys::ColumnDef>());
+    let (column_number, definition) =
+        (pg_sys::get_attnum(table, command.name), &mut *command.def.cast::<pg_sys::ColumnDef>());
     let (mut old_type, mut old_modifier, mut collation) = (Oid::INVALID, 0, Oid::INVALID);
     let (mut new_type, mut new_modifier) = (Oid::INVALID, 0);
-    let is_table = matches!(pg_sys::get_rel_relkind(table) as u8, pg_sys::RELKIND_RELATION | pg_sys::RELKIND_PARTITIONED_TABLE);
+    let is_table =
+        matches!(pg_sys::get_rel_relkind(table) as u8, pg_sys::RELKIND_RELATION | pg_sys::RELKIND_PARTITIONED_TABLE);
     if column_number <= 0 || !is_table {
         return;
     }
@@ -176,7 +180,8 @@ unsafe fn force_rewrite(table: Oid, command: &pg_sys::AlterTableCmd) {
         return;
     }
     if conversion.is_null() {
-        let is_assignable = pg_sys::can_coerce_type(1, &old_type, &new_type, pg_sys::CoercionContext::COERCION_ASSIGNMENT);
+        let is_assignable =
+            pg_sys::can_coerce_type(1, &old_type, &new_type, pg_sys::CoercionContext::COERCION_ASSIGNMENT);
         if !is_assignable || pg_sys::get_attgenerated(table, column_number) != 0 {
             return;
         }
@@ -202,7 +207,8 @@ unsafe fn rebuild_promoted_index(statement: &pg_sys::AlterTableStmt) {
     if promotes_index && let Some(table_oid) = find_shared_relation(statement.relation) {
         pg_sys::CommandCounterIncrement();
         let table = OpenRelation::open(table_oid, pg_sys::NoLock);
-        let (index, persistence) = (pg_sys::RelationGetPrimaryKeyIndex(table.0, true), table.get_class().relpersistence);
+        let (index, persistence) =
+            (pg_sys::RelationGetPrimaryKeyIndex(table.0, true), table.get_class().relpersistence);
         drop(table);
         pg_sys::reindex_index(std::ptr::null(), index, false, persistence, &pg_sys::ReindexParams::default());
     }

@@ -142,7 +142,8 @@ pub fn list_databases(storage: &mut Storage, lsn: Lsn) -> Result<Vec<u32>> {
 }
 
 pub fn read_head(storage: &mut Storage, lsn: Lsn) -> Result<Head> {
-    get_value(storage, HISTORY, &get_head_key(), lsn)?.ok_or_else(|| error!(Corrupt, "the catalog has no head at {lsn}"))
+    get_value(storage, HISTORY, &get_head_key(), lsn)?
+        .ok_or_else(|| error!(Corrupt, "the catalog has no head at {lsn}"))
 }
 
 /// Excludes other writers of the catalog until the transaction ends.

@@ -76,8 +76,26 @@ unsafe extern "C-unwind" fn process_utility(
     completion: *mut pg_sys::QueryCompletion,
 ) {
     let run_statement = |plan, is_read_only| match NEXT_UTILITY_HOOK {
-        Some(next_hook) => call_guarded!(next_hook(plan, source, is_read_only, context, parameters, environment, destination, completion)),
-        None => pg_sys::standard_ProcessUtility(plan, source, is_read_only, context, parameters, environment, destination, completion),
+        Some(next_hook) => call_guarded!(next_hook(
+            plan,
+            source,
+            is_read_only,
+            context,
+            parameters,
+            environment,
+            destination,
+            completion
+        )),
+        None => pg_sys::standard_ProcessUtility(
+            plan,
+            source,
+            is_read_only,
+            context,
+            parameters,
+            environment,
+            destination,
+            completion,
+        ),
     };
     let tag = (*(*plan).utilityStmt).type_;
     let kind = classify_statement(tag);

@@ -30,7 +30,8 @@ pub unsafe fn install_hooks() {
 
 pub unsafe fn is_identity_call(call: pg_sys::FunctionCallInfo) -> bool {
     let expression = (*(*call).flinfo).fn_expr;
-    pgrx::is_a(expression, NodeTag::T_FuncExpr) && (*expression.cast::<pg_sys::FuncExpr>()).funcformat == IDENTITY_CALL_FORM
+    pgrx::is_a(expression, NodeTag::T_FuncExpr)
+        && (*expression.cast::<pg_sys::FuncExpr>()).funcformat == IDENTITY_CALL_FORM
 }
 
 unsafe fn build_call(function: u32, result_type: Oid, argument: *mut c_void, form: CoercionForm::Type) -> *mut Node {
@@ -50,8 +51,12 @@ unsafe extern "C-unwind" fn replace_next_value(node: *mut Node, context: *mut c_
             let sequence = pg_sys::makeConst(pg_sys::REGCLASSOID, -1, Oid::INVALID, 4, seqid.into(), false, true);
             let call = build_call(pg_sys::F_NEXTVAL, pg_sys::INT8OID, sequence.cast(), IDENTITY_CALL_FORM);
             match typeId {
-                pg_sys::INT2OID => build_call(pg_sys::F_INT2_INT8, typeId, call.cast(), CoercionForm::COERCE_IMPLICIT_CAST),
-                pg_sys::INT4OID => build_call(pg_sys::F_INT4_INT8, typeId, call.cast(), CoercionForm::COERCE_IMPLICIT_CAST),
+                pg_sys::INT2OID => {
+                    build_call(pg_sys::F_INT2_INT8, typeId, call.cast(), CoercionForm::COERCE_IMPLICIT_CAST)
+                }
+                pg_sys::INT4OID => {
+                    build_call(pg_sys::F_INT4_INT8, typeId, call.cast(), CoercionForm::COERCE_IMPLICIT_CAST)
+                }
                 _ => call,
             }
         }
@@ -108,7 +113,14 @@ pub unsafe fn run_copy(
     check_file_privilege(statement);
     let parser = pg_sys::make_parsestate(null_mut());
     ((*parser).p_sourcetext, (*parser).p_queryEnv) = (source, environment);
-    let item = pg_sys::addRangeTableEntryForRelation(parser, table.0, pg_sys::RowExclusiveLock as i32, null_mut(), false, false);
+    let item = pg_sys::addRangeTableEntryForRelation(
+        parser,
+        table.0,
+        pg_sys::RowExclusiveLock as i32,
+        null_mut(),
+        false,
+        false,
+    );
     let permissions = &mut *(*item).p_perminfo;
     permissions.requiredPerms = pg_sys::ACL_INSERT.into();
     let columns = pg_sys::CopyGetAttnums((*table.0).rd_att, table.0, statement.attlist);

@@ -55,7 +55,8 @@ struct SequenceRow {
 /// The result of `currval`, by sequence.
 static SESSION_VALUES: BackendLocal<RefCell<BTreeMap<u32, i64>>> = BackendLocal::new(RefCell::new(BTreeMap::new()));
 static LAST_USED_SEQUENCE: BackendLocal<Cell<Oid>> = BackendLocal::new(Cell::new(Oid::INVALID));
-static ORIGINALS: BackendLocal<RefCell<BTreeMap<u32, BuiltinFunction>>> = BackendLocal::new(RefCell::new(BTreeMap::new()));
+static ORIGINALS: BackendLocal<RefCell<BTreeMap<u32, BuiltinFunction>>> =
+    BackendLocal::new(RefCell::new(BTreeMap::new()));
 static mut NEXT_PERMISSION_HOOK: pg_sys::ExecutorCheckPerms_hook_type = None;
 
 pub unsafe fn initialize() {
@@ -111,7 +112,9 @@ unsafe fn call_original(function_oid: u32, call: FunctionCallInfo) -> Datum {
 }
 
 unsafe fn check_privilege(sequence: pg_sys::Relation, privileges: u32) {
-    if pg_sys::pg_class_aclcheck((*sequence).rd_id, pg_sys::GetUserId(), privileges.into()) != pg_sys::AclResult::ACLCHECK_OK {
+    if pg_sys::pg_class_aclcheck((*sequence).rd_id, pg_sys::GetUserId(), privileges.into())
+        != pg_sys::AclResult::ACLCHECK_OK
+    {
         let name = get_relation_name(sequence).to_string_lossy();
         Report::new("42501", format!("permission denied for sequence {name}")).raise();
     }
@@ -123,7 +126,10 @@ unsafe fn get_definition(sequence: pg_sys::Relation) -> (SequenceDefinition, u32
     assert!(!tuple.is_null(), "a sequence has a row in pg_sequence");
     let SequenceRow { start, increment, max_value, min_value, cache_size, is_cyclic, .. } = *get_form(tuple);
     pg_sys::ReleaseSysCache(tuple);
-    (SequenceDefinition { start, increment, min_value, max_value, is_cyclic }, cache_size.try_into().unwrap_or(u32::MAX))
+    (
+        SequenceDefinition { start, increment, min_value, max_value, is_cyclic },
+        cache_size.try_into().unwrap_or(u32::MAX),
+    )
 }
 
 #[pg_guard]
@@ -176,7 +182,8 @@ unsafe fn refill_range(relation: pg_sys::Relation) -> i64 {
 }
 
 unsafe fn raise_exhausted(sequence: pg_sys::Relation, definition: &SequenceDefinition) -> ! {
-    let (bound, limit) = if definition.increment > 0 { ("maximum", definition.max_value) } else { ("minimum", definition.min_value) };
+    let (bound, limit) =
+        if definition.increment > 0 { ("maximum", definition.max_value) } else { ("minimum", definition.min_value) };
     let name = get_relation_name(sequence).to_string_lossy();
     Report::new("2200H", format!("nextval: reached {bound} value of sequence \"{name}\" ({limit})")).raise()
 }
@@ -204,12 +211,15 @@ unsafe extern "C-unwind" fn get_last_value(_call: FunctionCallInfo) -> Datum {
 #[pg_guard]
 unsafe extern "C-unwind" fn set_value(call: FunctionCallInfo) -> Datum {
     let (relation, has_flag) = (open_argument(call), (*call).nargs == 3);
-    let state = SequenceState { last_value: get_argument(call, 1) as i64, is_called: !has_flag || get_argument(call, 2) != 0 };
+    let state =
+        SequenceState { last_value: get_argument(call, 1) as i64, is_called: !has_flag || get_argument(call, 2) != 0 };
     // The original checks privileges and bounds, and writes only the local page.
     call_original(if has_flag { pg_sys::F_SETVAL_REGCLASS_INT8_BOOL } else { pg_sys::F_SETVAL_REGCLASS_INT8 }, call);
     if is_shared(relation.0) {
         let sequence = get_sequence_id(relation.0);
-        let lsn = store::run_separately(|storage| block_on(storage.submit_record(Record::SetSequence { sequence, state }))).lsn;
+        let lsn =
+            store::run_separately(|storage| block_on(storage.submit_record(Record::SetSequence { sequence, state })))
+                .lsn;
         get_state().sequence_ranges.discard_range(sequence, lsn);
         forget_cluster_state();
         peers::broadcast(&PeerRequest::DiscardSequenceRange { sequence, lsn });

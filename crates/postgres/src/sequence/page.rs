@@ -78,7 +78,8 @@ pub unsafe fn refresh_page(sequence: pg_sys::Relation) {
         return;
     }
     let (id, statement_start) = (get_sequence_id(sequence), pg_sys::GetCurrentStatementStartTimestamp());
-    let is_current = |state: &ClusterState| state.statement_start == statement_start && state.sequences.contains_key(&id);
+    let is_current =
+        |state: &ClusterState| state.statement_start == statement_start && state.sequences.contains_key(&id);
     let cluster_state = CLUSTER_STATE.take().filter(is_current).unwrap_or_else(|| {
         let sequences = store::run_separately(|storage| block_on(storage.fetch_control_state())).sequences;
         ClusterState { statement_start, sequences }

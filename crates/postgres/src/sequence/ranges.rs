@@ -82,7 +82,14 @@ impl RangeCache {
     }
 
     /// Stores the range that the record at `lsn` granted, unless the sequence has been reset since.
-    pub fn store_range(&self, sequence: SequenceId, range: SequenceRange, increment: i64, lsn: Lsn, now_microseconds: i64) {
+    pub fn store_range(
+        &self,
+        sequence: SequenceId,
+        range: SequenceRange,
+        increment: i64,
+        lsn: Lsn,
+        now_microseconds: i64,
+    ) {
         self.is_used.store(true, Ordering::SeqCst);
         self.with_slot(sequence, |entry| {
             if entry.sequence != sequence || entry.lsn < lsn {
