@@ -141,6 +141,7 @@ fn main() -> Result<()> {
         base_lsn: Lsn::ZERO,
         lsn,
         retained_lsn: lsn,
+        disk_access: DiskAccess::Blocking,
     };
     let scan = || store.get_view().scan_versions(&bounds, |_| Ok(ControlFlow::Continue(())));
     ensure!(measure("scan of interleaved layers, per row", order_count as usize, scan)?.is_continue());

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use waterline_protocol::page::{Change, Changes, GetChanges, ValidateReads};
+use waterline_protocol::transport::Responder;
 use waterline_types::{Direction, Error, ErrorKind, Lsn, Result, RowVersion, TableId, error};
 
 use crate::cold::ColdRead;
@@ -16,6 +17,7 @@ use crate::store::{DiskAccess, KeyRead, Lookup, ScanBounds, View};
 const MAX_CHANGES_BYTES: usize = 4 * 1024 * 1024;
 /// A larger request is executed on another thread, so that it does not delay its connection's other requests.
 const MAX_INLINE_KEY_COUNT: usize = 256;
+const MAX_INLINE_CHANGE_COUNT: u32 = 1024;
 
 #[derive(Clone, Copy)]
 pub struct PointRead<'a> {
@@ -117,7 +119,18 @@ impl Server {
     }
 }
 
-pub fn get_changes(view: &View, request: &GetChanges) -> Result<Changes> {
+/// A short scan within one first key component, such as the lines of one order, costs less than a change of thread.
+pub fn send_changes(view: Arc<View>, request: GetChanges, responder: Responder<Changes>) {
+    if request.max_count <= MAX_INLINE_CHANGE_COUNT && request.range.get_single_shard().is_some() {
+        match get_changes(&view, &request, DiskAccess::NonBlocking) {
+            Err(error) if error.kind == ErrorKind::Unavailable => {}
+            result => return responder.send(result),
+        }
+    }
+    tokio::task::spawn_blocking(move || responder.send(get_changes(&view, &request, DiskAccess::Blocking)));
+}
+
+fn get_changes(view: &View, request: &GetChanges, disk_access: DiskAccess) -> Result<Changes> {
     let GetChanges { table, shards, lsn, direction, .. } = *request;
     let horizon = view.get_horizon(&shards)?;
     let base_lsn = request.base_lsn.unwrap_or(horizon);
@@ -128,8 +141,16 @@ pub fn get_changes(view: &View, request: &GetChanges) -> Result<Changes> {
     if request.range.is_empty() {
         return Ok(Changes { base_lsn, changes, is_complete: true });
     }
-    let bounds =
-        ScanBounds { table, range: request.range.clone(), direction, shards, base_lsn, lsn, retained_lsn: lsn };
+    let bounds = ScanBounds {
+        table,
+        range: request.range.clone(),
+        direction,
+        shards,
+        base_lsn,
+        lsn,
+        retained_lsn: lsn,
+        disk_access,
+    };
     let mut byte_count = 0;
     let flow = view.scan_versions(&bounds, |entry| {
         if changes.len() >= request.max_count.max(1) as usize || byte_count >= MAX_CHANGES_BYTES {
@@ -153,8 +174,8 @@ pub fn check_ranges_unchanged(view: &View, request: &ValidateReads) -> Result<()
         ));
     }
     for (table, range) in request.ranges.iter().filter(|(_, range)| !range.is_empty()).cloned() {
-        let (direction, lsn) = (Direction::Forward, Lsn::MAX);
-        let bounds = ScanBounds { table, range, direction, shards, base_lsn, lsn, retained_lsn: lsn };
+        let (direction, lsn, disk_access) = (Direction::Forward, Lsn::MAX, DiskAccess::Blocking);
+        let bounds = ScanBounds { table, range, direction, shards, base_lsn, lsn, retained_lsn: lsn, disk_access };
         if view.scan_versions(&bounds, |_| Ok(ControlFlow::Break(()))).map_err(convert_layer_error)?.is_break() {
             return Err(error!(
                 SerializationFailure,

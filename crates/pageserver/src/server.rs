@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use waterline_protocol::page::{ConfirmHandOver, GetChanges, LockReply, PageRequest, ShardEpochs, ValidateReads};
+use waterline_protocol::page::{ConfirmHandOver, LockReply, PageRequest, ShardEpochs, ValidateReads};
 use waterline_protocol::transport::Responder;
 use waterline_types::{Error, Lsn, Result, RowVersion, error};
 
 use crate::cold::ColdReader;
 use crate::locks::{Completion, Grant, LockTable, Predecessor};
-use crate::reads::{PointRead, check_ranges_unchanged, get_changes};
+use crate::reads::{PointRead, check_ranges_unchanged, send_changes};
 use crate::store::Store;
 use crate::usage::UsageTracker;
 
@@ -122,12 +122,7 @@ impl Server {
                 let reads = read.keys.iter().map(|key| PointRead { table: read.table, key, returns_row: true });
                 self.read_rows(self.store.get_view(), reads, read.lsn, |versions| responder.send(versions));
             }
-            PageRequest::GetChanges(request, responder) => {
-                let view = self.store.get_view();
-                let is_short = is_short_scan(&request);
-                let reply = move || responder.send(get_changes(&view, &request));
-                if is_short { reply() } else { drop(tokio::task::spawn_blocking(reply)) }
-            }
+            PageRequest::GetChanges(request, responder) => send_changes(self.store.get_view(), request, responder),
             PageRequest::Lock(request, responder) => {
                 if let Some(completion) = self.update_locks(|locks| locks.acquire_locks(request, responder)) {
                     self.complete_lock(completion);
@@ -285,9 +280,4 @@ pub fn reject_request(request: PageRequest, error: Error) {
         PageRequest::GetWaitEdges(_, responder) => responder.send(Err(error)),
         PageRequest::GetBusyTables(_, responder) => responder.send(Err(error)),
     }
-}
-
-/// A scan within one first key component, such as the lines of one order, costs less than a change of thread.
-fn is_short_scan(request: &GetChanges) -> bool {
-    request.max_count <= 1024 && request.range.get_single_shard().is_some()
 }

@@ -123,7 +123,16 @@ impl Fixture {
             expected.extend(newest.map(|(lsn, row)| (key.clone(), *lsn, row.clone())));
         }
         expected.sort_by(|left, right| direction.compare_keys(&left.0, &right.0));
-        let bounds = ScanBounds { table, range, direction, shards, base_lsn, lsn, retained_lsn: lsn };
+        let bounds = ScanBounds {
+            table,
+            range,
+            direction,
+            shards,
+            base_lsn,
+            lsn,
+            retained_lsn: lsn,
+            disk_access: DiskAccess::Blocking,
+        };
         let mut actual: Vec<Change> = Vec::new();
         let result = self.store.get_view().scan_versions(&bounds, |entry| {
             actual.push((Bytes::copy_from_slice(entry.key), entry.lsn, entry.row.map(Bytes::copy_from_slice)));

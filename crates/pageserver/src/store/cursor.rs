@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use waterline_types::{Direction, KeyRange, Lsn, Result, SHARD_COUNT, ShardId, ShardSet, TableId};
 
+use super::DiskAccess;
 use super::page::{Entry, Page};
 
 pub type PageIterator = Box<dyn Iterator<Item = Result<Arc<Page>>> + Send>;
@@ -22,6 +23,7 @@ pub struct ScanBounds {
     /// Of a key's versions at or below this LSN, only the newest is selected. It is at most `lsn`, and a backward
     /// scan requires that they are equal.
     pub retained_lsn: Lsn,
+    pub disk_access: DiskAccess,
 }
 
 /// A position in one layer. It is always on a selected version.

@@ -20,7 +20,7 @@ pub const PAGE_BYTES: usize = 8 * 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskAccess {
     Blocking,
-    /// A read of a page that the operating system has not cached fails with `Unavailable`.
+    /// A read fails with `Unavailable` if it needs a page that the operating system has not cached, or a long sort.
     NonBlocking,
 }
 

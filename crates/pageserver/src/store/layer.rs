@@ -120,7 +120,7 @@ impl Layer {
                 Direction::Forward => page_indexes.find(is_needed),
                 Direction::Backward => page_indexes.rfind(is_needed),
             }?;
-            Some(layer.get_page(&index.pages[page_index], std::mem::take(&mut should_cache), DiskAccess::Blocking))
+            Some(layer.get_page(&index.pages[page_index], std::mem::take(&mut should_cache), bounds.disk_access))
         })))
     }
 

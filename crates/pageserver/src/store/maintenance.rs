@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use waterline_types::{Direction, KeyRange, Lsn, Result, ShardSet, TableId};
 
 use super::view::{Source, StackedLayer, View, scan_layers};
-use super::{ScanBounds, Store};
+use super::{DiskAccess, ScanBounds, Store};
 
 /// The number of layers of similar size that one merge combines.
 const MERGE_FAN_IN: usize = 6;
@@ -67,7 +67,7 @@ impl Store {
     /// Writes the oldest frozen memory table to a file. Returns false if there is none.
     pub fn flush_memory_table(&self) -> Result<bool> {
         // Cached rows fill the memory table even when nothing is replayed.
-        if self.is_memory_table_full() {
+        if self.get_unflushed_bytes() == 0 && self.is_memory_table_full() {
             self.freeze_memory_table();
         }
         let view = self.get_view();
@@ -197,7 +197,16 @@ impl Store {
 
 fn get_table_bounds(table: TableId, shards: ShardSet, lsn: Lsn, retained_lsn: Lsn) -> ScanBounds {
     let (range, direction) = (KeyRange::ALL, Direction::Forward);
-    ScanBounds { table, range, direction, shards, base_lsn: Lsn::ZERO, lsn, retained_lsn }
+    ScanBounds {
+        table,
+        range,
+        direction,
+        shards,
+        base_lsn: Lsn::ZERO,
+        lsn,
+        retained_lsn,
+        disk_access: DiskAccess::Blocking,
+    }
 }
 
 /// Returns the smallest run of intact files in which no file is most of the bytes, which keeps the number of times

@@ -1,22 +1,17 @@
 //! The mutable layer: an arena of versions with a hash index.
-//!
-//! Replay and point reads never pay for key order. The ordered index of a table is built when the table is first
-//! scanned or flushed, and later scans add the keys that arrived since.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry as HashEntry;
 use parking_lot::{Mutex, RwLock};
-use smallvec::SmallVec;
-use waterline_types::{Direction, Lsn, TableId};
+use waterline_types::{Lsn, TableId};
 
-use super::cursor::{PageIterator, ScanBounds};
 use super::filter::KeyHash;
-use super::page::{Entry, Page};
+use super::memory_scan::OrderedIndex;
+use super::page::Entry;
 use super::{KeyRead, Probe, Version};
 
 /// No version, or no row.
@@ -27,11 +22,6 @@ const KEY_HEADER_BYTES: usize = 12;
 const VERSION_HEADER_BYTES: usize = 16;
 /// The memory of a key in the hash index and the ordered index.
 const INDEX_BYTES_PER_KEY: usize = 64;
-/// Scans hold the table's lock for this many keys at a time, so that they do not delay replay.
-const SCAN_BATCH_KEY_COUNT: usize = 512;
-const SCAN_BATCH_BYTES: usize = 256 * 1024;
-
-type OrderedKey = SmallVec<[u8; 16]>;
 
 #[derive(Clone, Copy)]
 struct Slot {
@@ -47,7 +37,7 @@ impl Slot {
 }
 
 #[derive(Default)]
-struct Arena(Vec<u8>);
+pub struct Arena(Vec<u8>);
 
 impl Arena {
     #[inline]
@@ -56,7 +46,7 @@ impl Arena {
     }
 
     #[inline]
-    fn get_key(&self, key_offset: u32) -> &[u8] {
+    pub fn get_key(&self, key_offset: u32) -> &[u8] {
         let offset = key_offset as usize;
         &self.0[offset + KEY_HEADER_BYTES..][..self.read_u32(offset + 8) as usize]
     }
@@ -68,7 +58,7 @@ impl Arena {
 
     /// Returns the versions of a key, newest first.
     #[inline]
-    fn iter_versions(&self, key_offset: u32) -> impl Iterator<Item = Entry<'_>> {
+    pub fn iter_versions(&self, key_offset: u32) -> impl Iterator<Item = Entry<'_>> {
         let key = self.get_key(key_offset);
         let mut next_offset = self.read_u32(key_offset as usize);
         std::iter::from_fn(move || {
@@ -107,10 +97,10 @@ impl Arena {
 
 #[derive(Default)]
 pub struct Contents {
-    arena: Arena,
+    pub arena: Arena,
     slots: HashTable<Slot>,
     /// The key records of each table, in insertion order.
-    key_offsets: BTreeMap<TableId, Vec<u32>>,
+    pub key_offsets: BTreeMap<TableId, Vec<u32>>,
     pub max_lsn: Lsn,
     /// A frozen table takes no more versions.
     pub is_frozen: bool,
@@ -161,8 +151,9 @@ impl Contents {
 
 pub struct MemoryTable {
     pub contents: RwLock<Contents>,
-    /// Locked before `contents`.
-    ordered_indexes: Mutex<BTreeMap<TableId, BTreeMap<OrderedKey, u32>>>,
+    /// An index is locked before `contents`.
+    pub ordered_indexes: Mutex<BTreeMap<TableId, Arc<RwLock<OrderedIndex>>>>,
+    capacity_bytes: usize,
 }
 
 impl MemoryTable {
@@ -170,7 +161,11 @@ impl MemoryTable {
     pub fn with_capacity(byte_count: usize, key_count: usize) -> Self {
         let (arena, slots) = (Arena(Vec::with_capacity(byte_count)), HashTable::with_capacity(key_count));
         let contents = Contents { arena, slots, ..Contents::default() };
-        Self { contents: RwLock::new(contents), ordered_indexes: Mutex::default() }
+        Self { contents: RwLock::new(contents), ordered_indexes: Mutex::default(), capacity_bytes: byte_count }
+    }
+
+    pub fn is_full(&self, contents: &Contents) -> bool {
+        contents.get_memory_bytes() >= self.capacity_bytes
     }
 
     #[inline]
@@ -187,86 +182,5 @@ impl MemoryTable {
             probe.has_newer_version = true;
         }
         probe
-    }
-
-    /// Returns the versions that a scan within `bounds` needs, as pages in scan order.
-    pub fn scan_pages(self: &Arc<Self>, bounds: &Arc<ScanBounds>) -> Option<PageIterator> {
-        self.update_ordered_index(bounds.table)?;
-        let (memory_table, bounds) = (Arc::clone(self), Arc::clone(bounds));
-        let mut last_key = None;
-        // Most scans stop after a few keys, so batches start small.
-        let mut key_count = 8;
-        Some(Box::new(std::iter::from_fn(move || {
-            key_count = SCAN_BATCH_KEY_COUNT.min(2 * key_count);
-            let bytes = memory_table.encode_batch(&bounds, &mut last_key, key_count)?;
-            Some(Page::decode(bytes.into(), Lsn::ZERO).map(Arc::new))
-        })))
-    }
-
-    /// Returns `None` if `table` has no keys.
-    fn update_ordered_index(&self, table: TableId) -> Option<()> {
-        let key_count = self.contents.read().key_offsets.get(&table)?.len();
-        let mut indexes = self.ordered_indexes.lock();
-        let index = indexes.entry(table).or_default();
-        let mut new_keys = Vec::with_capacity(key_count.saturating_sub(index.len()));
-        for start in (index.len()..key_count).step_by(SCAN_BATCH_KEY_COUNT) {
-            let contents = self.contents.read();
-            let offsets = &contents.key_offsets[&table][start..key_count.min(start + SCAN_BATCH_KEY_COUNT)];
-            new_keys
-                .extend(offsets.iter().map(|&offset| (SmallVec::from_slice(contents.arena.get_key(offset)), offset)));
-        }
-        // `append` rebuilds the tree from sorted input, which beats insertion unless the new keys are few.
-        if new_keys.len() > index.len() / 8 {
-            index.append(&mut new_keys.into_iter().collect());
-        } else {
-            index.extend(new_keys);
-        }
-        Some(())
-    }
-
-    /// Encodes the versions of up to `key_count` keys that follow `last_key` in scan order, and advances `last_key`.
-    fn encode_batch(
-        &self,
-        bounds: &ScanBounds,
-        last_key: &mut Option<OrderedKey>,
-        key_count: usize,
-    ) -> Option<Vec<u8>> {
-        let (mut start, mut end) = (Bound::Included(&bounds.range.start[..]), Bound::Excluded(&bounds.range.end[..]));
-        if let Some(key) = last_key.as_deref() {
-            *(if bounds.direction == Direction::Forward { &mut start } else { &mut end }) = Bound::Excluded(key);
-        }
-        let indexes = self.ordered_indexes.lock();
-        let mut keys = indexes[&bounds.table].range::<[u8], _>((start, end));
-        let contents = self.contents.read();
-        let mut entries = Vec::with_capacity(key_count);
-        let (mut visited_key, mut byte_count) = (None, 0);
-        for _ in 0..key_count {
-            let next = if bounds.direction == Direction::Forward { keys.next() } else { keys.next_back() };
-            let Some((key, &key_offset)) = next else { break };
-            visited_key = Some(key);
-            let first_index = entries.len();
-            for entry in contents.arena.iter_versions(key_offset).take_while(|entry| entry.lsn > bounds.base_lsn) {
-                if entry.lsn <= bounds.lsn {
-                    byte_count += entry.key.len() + entry.row.map_or(0, <[u8]>::len) + 8;
-                    entries.push(entry);
-                }
-                if entry.lsn <= bounds.retained_lsn {
-                    break;
-                }
-            }
-            if bounds.direction == Direction::Backward {
-                entries[first_index..].reverse();
-            }
-            if byte_count >= SCAN_BATCH_BYTES {
-                break;
-            }
-        }
-        *last_key = Some(visited_key?.clone());
-        if bounds.direction == Direction::Backward {
-            entries.reverse();
-        }
-        let mut bytes = Vec::with_capacity(byte_count);
-        entries.iter().for_each(|entry| entry.encode(&mut bytes));
-        Some(bytes)
     }
 }

@@ -11,6 +11,7 @@ mod filter;
 mod layer;
 mod layer_writer;
 mod maintenance;
+mod memory_scan;
 mod memory_table;
 mod page;
 mod view;
@@ -100,7 +101,7 @@ impl Store {
                 contents.insert_version(write.table, Entry { key: write.key, lsn, row: write.row });
             }
         }
-        let is_full = contents.get_memory_bytes() as u64 >= self.options.memory_table_bytes;
+        let is_full = view.active.is_full(&contents);
         drop(contents);
         drop(view);
         if is_full {
@@ -109,7 +110,8 @@ impl Store {
     }
 
     fn is_memory_table_full(&self) -> bool {
-        self.get_view().active.contents.read().get_memory_bytes() as u64 >= self.options.memory_table_bytes
+        let active = &self.get_view().active;
+        active.is_full(&active.contents.read())
     }
 
     pub fn freeze_memory_table(&self) {

@@ -101,7 +101,7 @@ impl StackedLayer {
         }
         let bounds = Arc::new(ScanBounds { shards, base_lsn: bounds.base_lsn.max(self.evicted_lsn), ..bounds.clone() });
         let pages = match &self.source {
-            Source::Memory(memory_table) => memory_table.scan_pages(&bounds),
+            Source::Memory(memory_table) => memory_table.scan_pages(&bounds)?,
             Source::File(layer) => layer.scan_pages(&bounds),
         };
         pages.map_or(Ok(None), |pages| Cursor::open(pages, bounds))
@@ -239,7 +239,8 @@ impl View {
     /// table, or that table has been frozen; in both cases nothing is cached.
     fn cache_version(&self, table: TableId, entry: Entry<'_>) {
         let mut contents = self.active.contents.write();
-        if !contents.is_frozen && contents.find_key(table, entry.key, KeyHash::new(table, entry.key)).is_none() {
+        let has_room = !contents.is_frozen && !self.active.is_full(&contents);
+        if has_room && contents.find_key(table, entry.key, KeyHash::new(table, entry.key)).is_none() {
             contents.insert_version(table, entry);
         }
     }
