@@ -3,7 +3,7 @@
 mod local;
 mod node;
 mod process;
-// mod query;
+mod query;
 mod status;
 mod target;
 mod tier;
@@ -25,6 +25,8 @@ enum Command {
     Local(local::LocalCommand),
     /// Run one node in the foreground
     Node(node::NodeArguments),
+    /// Run SQL on the query server
+    Query(query::QueryArguments),
     /// Show the state of the cluster, what is wrong, and how to connect
     Status(status::StatusArguments),
     /// Fold up to the newest commit and wait until the catalog serves it
@@ -47,6 +49,7 @@ fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Local(command) => block_on(local::run_command(command)),
         Command::Node(arguments) => node::run_node(&arguments),
+        Command::Query(arguments) => block_on(query::run_query(arguments)),
         Command::Status(arguments) => block_on(status::print_status(&arguments)),
         Command::Tier(arguments) => block_on(tier::tier_commits(&arguments)),
     }

@@ -14,6 +14,7 @@ use waterline_protocol::{LogClient, NodeContext};
 use waterline_types::record::SingletonRole;
 use waterline_types::{Epoch, error};
 
+use crate::catalog::serve_catalog;
 use crate::service::{Node, serve_epoch};
 
 const WORKER_THREAD_COUNT: usize = 4;
@@ -47,7 +48,9 @@ async fn serve_node(context: NodeContext) -> anyhow::Result<()> {
         (request, Some(_)) => drop(request_sender.try_send(request)),
         (_, None) => {}
     }));
-    run_assignments(node, assignment, requests).await
+    let catalog =
+        serve_catalog(context, node.store.clone(), node.reader.clone(), node.log.clone(), node.latest.subscribe());
+    tokio::try_join!(catalog, run_assignments(node, assignment, requests)).map(drop)
 }
 
 async fn run_assignments(

@@ -1,1 +1,91 @@
-//! The DataFusion query server.
+//! The query server: DataFusion behind Arrow Flight SQL, over the column files and the page servers' changes.
+//!
+//! A statement reads all tables at one position, the newest or any retained one. The server keeps no state.
+
+mod catalog;
+pub mod client;
+mod connection;
+mod engine;
+mod pruning;
+mod scan;
+mod service;
+mod snapshot;
+mod statement;
+mod status;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow_flight::flight_service_server::FlightServiceServer;
+use datafusion::execution::memory_pool::FairSpillPool;
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::Semaphore;
+use waterline_client::Client;
+use waterline_protocol::NodeContext;
+use waterline_protocol::transport::StreamListener;
+
+use self::engine::{Engine, MAX_RUNNING_STATEMENT_COUNT};
+use self::service::QueryService;
+use self::snapshot::SnapshotSource;
+
+/// In a request, the position to read at; in a reply, the position that was read.
+pub const LSN_HEADER: &str = "at-lsn";
+/// The percent-encoded database of unqualified table names.
+pub const DATABASE_HEADER: &str = "database";
+
+const CONNECTION_THREAD_COUNT: usize = 4;
+/// Planning recurses over the depth of an expression.
+const THREAD_STACK_BYTES: usize = 16 << 20;
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+const RECONNECT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Runs the query role until the process ends.
+pub fn run(context: NodeContext) -> anyhow::Result<()> {
+    let build_runtime = |builder: &mut Builder| builder.thread_stack_size(THREAD_STACK_BYTES).enable_all().build();
+    let compute_runtime = build_runtime(Builder::new_multi_thread().thread_name("query-compute"))?;
+    let runtime = build_runtime(Builder::new_multi_thread().worker_threads(CONNECTION_THREAD_COUNT))?;
+    runtime.block_on(serve_node(context, compute_runtime.handle().clone()))
+}
+
+async fn serve_node(context: NodeContext, compute_runtime: Handle) -> anyhow::Result<()> {
+    let (config, node) = (&context.config, &context.node);
+    let listener = StreamListener::bind(node.get_listen_address(), config.tls.as_ref(), "h2").await?;
+    let spill_directory = node.data_directory.join("spill");
+    if spill_directory.exists() {
+        std::fs::remove_dir_all(&spill_directory)?;
+    }
+    // The remaining quarter holds the pages that scans fetch ahead, which DataFusion does not count.
+    let (cache_bytes, pool_bytes) = (node.memory_budget.0 / 4, node.memory_budget.0 / 2);
+    let environment = RuntimeEnvBuilder::new()
+        .with_memory_pool(Arc::new(FairSpillPool::new(pool_bytes as usize)))
+        .with_temp_file_path(spill_directory)
+        .with_max_temp_directory_size(node.disk_budget.0)
+        .build_arc()?;
+    let client = loop {
+        match Client::connect(config, &node.name, cache_bytes).await {
+            Ok(client) => break client,
+            Err(error) => context.status.lock().problem = Some(format!("cannot open a session: {error}")),
+        }
+        tokio::time::sleep(RECONNECT_INTERVAL).await;
+    };
+    let engine = Engine {
+        config: config.clone(),
+        snapshots: SnapshotSource::new(client),
+        environment,
+        compute_runtime,
+        admission: Semaphore::new(MAX_RUNNING_STATEMENT_COUNT as usize),
+    };
+    {
+        let mut status = context.status.lock();
+        (status.is_ready, status.problem) = (true, None);
+    }
+    let connections = futures::stream::unfold(listener, async |mut listener| {
+        let (stream, _) = listener.accept_stream().await;
+        Some((Ok::<_, std::io::Error>(connection::Connection(stream)), listener))
+    });
+    // Keep-alives end the statements of a client that has vanished.
+    let mut server = tonic::transport::Server::builder().http2_keepalive_interval(Some(KEEPALIVE_INTERVAL));
+    let service = FlightServiceServer::new(QueryService::new(Arc::new(engine)));
+    Ok(server.add_service(service).serve_with_incoming(connections).await?)
+}

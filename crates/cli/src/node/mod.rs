@@ -52,9 +52,8 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
         Role::Transcoder => waterline_transcoder::run(context),
         Role::Compactor => waterline_transcoder::run_compactor(context),
         Role::Pageserver => waterline_pageserver::run(context),
-        // Role::Query => waterline_query::run(context),
+        Role::Query => waterline_query::run(context),
         Role::Compute => waterline_compute::run(context),
-        role => anyhow::bail!("the role {role} is not implemented"),
     }
 }
 

@@ -1,0 +1,63 @@
+//! The read-only Iceberg REST catalog. `docs/analytics.md` describes it for users.
+//!
+//! It keeps only caches: a position is part of each request's path, so any metadata node can answer any request.
+//!
+//! - A query sees all tables at one watermark, because the position is fixed before the first table is loaded.
+//! - A table is returned only after its position is leased, and only if the position is fresh at that moment.
+
+mod avro;
+mod credentials;
+mod freshness;
+mod names;
+mod positions;
+mod publisher;
+mod rest;
+mod schema;
+mod table;
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use object_store::ObjectStore;
+use tokio::sync::watch;
+use waterline_columnar::get_root_uri;
+use waterline_columnar::manifest::{Manifest, ManifestReader};
+use waterline_protocol::transport::StreamListener;
+use waterline_protocol::{ClusterConfig, LogClient, NodeContext};
+
+use self::credentials::CredentialVendor;
+use self::positions::Positions;
+pub use self::publisher::Publisher;
+pub use self::table::{PublishedTable, TableSource};
+
+struct Catalog {
+    config: Arc<ClusterConfig>,
+    positions: Positions,
+    publisher: Publisher,
+    credentials: CredentialVendor,
+}
+
+/// Serves the catalog until the process ends. `latest` must hold only committed manifests.
+pub async fn serve_catalog(
+    context: NodeContext,
+    store: Arc<dyn ObjectStore>,
+    reader: Arc<ManifestReader>,
+    log: Arc<LogClient>,
+    latest: watch::Receiver<Option<Arc<Manifest>>>,
+) -> anyhow::Result<()> {
+    let config = context.config.clone();
+    let address = context.node.catalog_address.as_deref().context("a metadata node needs a catalog_address")?;
+    let listener = StreamListener::bind(address, config.tls.as_ref(), "http/1.1").await?;
+    let max_scan_duration = std::time::Duration::from_secs(config.settings.max_scan_seconds);
+    let catalog = Arc::new(Catalog {
+        positions: Positions::new(&config.settings, reader, log, latest),
+        publisher: Publisher::new(store, get_root_uri(&config.object_store), max_scan_duration),
+        credentials: CredentialVendor::new(config.clone())?,
+        config,
+    });
+    tokio::select! {
+        result = rest::serve_requests(listener, catalog.clone()) => Ok(result?),
+        never = catalog.positions.track_freshness(&context) => match never {},
+        never = catalog.publisher.collect_garbage_periodically() => match never {},
+    }
+}

@@ -1,0 +1,162 @@
+//! From a position to its manifest: freshness (P4), pins, and the leases that keep served files (F3).
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use waterline_columnar::manifest::{Manifest, ManifestReader};
+use waterline_protocol::config::Settings;
+use waterline_protocol::log::{GetControlState, GetReadPosition, Submit};
+use waterline_protocol::{LogClient, NodeContext};
+use waterline_types::record::{Lease, LeaseHolder};
+use waterline_types::{Lsn, Record, Result, error};
+
+use super::freshness::FreshnessTracker;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Covers an election, and is short enough that a client hears the cause before its own timeout.
+const LOG_TIMEOUT: Duration = Duration::from_secs(4);
+
+struct HeldLease {
+    lsn: Lsn,
+    /// Until then, the lease still outlasts the longest scan.
+    reusable_until: Instant,
+}
+
+pub struct Positions {
+    reader: Arc<ManifestReader>,
+    log: Arc<LogClient>,
+    latest: watch::Receiver<Option<Arc<Manifest>>>,
+    freshness: Mutex<FreshnessTracker>,
+    leases: tokio::sync::Mutex<Vec<HeldLease>>,
+    max_staleness: Duration,
+    max_scan_duration: Duration,
+}
+
+impl Positions {
+    pub fn new(
+        settings: &Settings,
+        reader: Arc<ManifestReader>,
+        log: Arc<LogClient>,
+        latest: watch::Receiver<Option<Arc<Manifest>>>,
+    ) -> Self {
+        Self {
+            reader,
+            log,
+            latest,
+            freshness: Mutex::default(),
+            leases: tokio::sync::Mutex::default(),
+            max_staleness: Duration::from_secs(settings.max_staleness_seconds),
+            max_scan_duration: Duration::from_secs(settings.max_scan_seconds),
+        }
+    }
+
+    pub async fn track_freshness(&self, context: &NodeContext) -> Infallible {
+        let mut latest = self.latest.clone();
+        loop {
+            let requested_at = Instant::now();
+            if let Ok(position) = self.log.call_leader_with_timeout(&GetReadPosition, LOG_TIMEOUT / 4).await {
+                self.freshness.lock().record_read_position(position.commit_lsn, requested_at);
+            }
+            let served_lsn = latest.borrow_and_update().as_ref().map(|manifest| manifest.watermark);
+            let lag_seconds = served_lsn.and_then(|lsn| self.get_lag(lsn)).map(|lag| lag.as_secs_f64());
+            metrics::gauge!("waterline_analytics_lag_seconds").set(lag_seconds.unwrap_or(f64::INFINITY));
+            {
+                let mut status = context.status.lock();
+                (status.served_lsn, status.analytics_lag_seconds) = (served_lsn, lag_seconds);
+            }
+            drop(tokio::time::timeout(POLL_INTERVAL, latest.changed()).await);
+        }
+    }
+
+    pub fn get_latest(&self) -> Result<Arc<Manifest>> {
+        let latest = self.latest.borrow().clone();
+        latest.ok_or_else(|| error!(Unavailable, "the catalog has not loaded a manifest from the object store yet"))
+    }
+
+    /// A process that has just started knows no old read position, so it can vouch only for the next fold.
+    pub async fn wait_for_known_lag(&self) {
+        let deadline = Instant::now() + 2 * LOG_TIMEOUT;
+        let is_known = || self.get_latest().is_ok_and(|latest| self.get_lag(latest.watermark).is_some());
+        while !is_known() && Instant::now() < deadline {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Fails with `Stale` if a newer position would be served, and with `Unavailable` if none would.
+    pub fn check_freshness(&self, lsn: Lsn) -> Result<()> {
+        let is_fresh = |lsn| self.get_lag(lsn).is_some_and(|lag| lag < self.max_staleness);
+        if is_fresh(lsn) {
+            return Ok(());
+        }
+        let (latest_lsn, limit) = (self.get_latest()?.watermark, self.max_staleness);
+        Err(if is_fresh(latest_lsn) {
+            error!(Stale, "position {lsn} is stale (limit {limit:?}); attach the catalog again to read {latest_lsn}")
+        } else {
+            error!(
+                Unavailable,
+                "the newest position {latest_lsn} is stale (limit {limit:?}): tiering is behind or the log is \
+                 unreachable; see `waterline status`"
+            )
+        })
+    }
+
+    fn get_lag(&self, lsn: Lsn) -> Option<Duration> {
+        self.freshness.lock().get_lag(lsn, Instant::now())
+    }
+
+    /// Returns a manifest whose data and delete files hold exactly the state at `lsn`.
+    pub async fn load_manifest(&self, lsn: Lsn) -> Result<Arc<Manifest>> {
+        let mut manifest = self.get_latest()?;
+        if !(manifest.control.commit_lsn..=manifest.watermark).contains(&lsn) {
+            manifest = self.reader.load_for_lsn(lsn).await?;
+        }
+        let watermark = manifest.watermark;
+        if lsn > watermark {
+            return Err(error!(InvalidInput, "LSN {lsn} is above the watermark {watermark}; use the query server"));
+        }
+        if lsn < manifest.control.commit_lsn {
+            return Err(error!(
+                InvalidInput,
+                "LSN {lsn} is not a watermark; the next one is {watermark}, and the query server reads any LSN"
+            ));
+        }
+        Ok(manifest)
+    }
+
+    pub async fn fetch_pins(&self) -> Result<Vec<(String, Lsn)>> {
+        let state = self.log.call_leader_with_timeout(&GetControlState, LOG_TIMEOUT).await?;
+        let select_pin = |(holder, lease): (LeaseHolder, Lease)| match holder {
+            LeaseHolder::Pin(name) => Some((name, lease.lsn)),
+            _ => None,
+        };
+        Ok(state.leases.into_iter().filter_map(select_pin).collect())
+    }
+
+    /// Returns once the log keeps `watermark` readable for the longest allowed scan. A lease also covers every later
+    /// position, so most requests write nothing to the log.
+    pub async fn lease_position(&self, watermark: Lsn) -> Result<()> {
+        let acquire_lease = async {
+            let mut leases = self.leases.lock().await;
+            let now = Instant::now();
+            leases.retain(|lease| lease.reusable_until > now);
+            if leases.iter().any(|lease| lease.lsn <= watermark) {
+                return Ok(());
+            }
+            let reuse_period = self.max_scan_duration / 32;
+            // Twice the period, so that another node's renewal cannot shorten the lease even if its clock is behind.
+            let expiry = SystemTime::now() + self.max_scan_duration + 2 * reuse_period;
+            let expiry_unix_ms = Some(expiry.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64);
+            let lease = Lease { lsn: watermark, expiry_unix_ms };
+            let record = Record::SetLease { holder: LeaseHolder::Catalog(watermark), lease };
+            self.log.call_leader_with_timeout(&Submit(record), LOG_TIMEOUT).await?;
+            leases.push(HeldLease { lsn: watermark, reusable_until: now + reuse_period });
+            Ok(())
+        };
+        tokio::time::timeout(2 * LOG_TIMEOUT, acquire_lease)
+            .await
+            .unwrap_or_else(|_| Err(error!(Unavailable, "the log did not grant a lease on position {watermark}")))
+    }
+}

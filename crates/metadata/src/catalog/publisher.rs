@@ -1,0 +1,157 @@
+//! Writes Iceberg metadata to the object store when a client asks for it, and deletes it by age.
+//!
+//! The objects are a cache that nothing else refers to. Each has a random name and is handed out for at most the
+//! reuse period after it was written, so any node may delete it one reuse period plus one scan later.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use futures::{StreamExt, TryStreamExt, future, stream};
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use quick_cache::sync::Cache;
+use waterline_columnar::convert_store_error;
+use waterline_types::{Lsn, Result, TableDescriptor, TableId, error};
+
+use super::avro::{ManifestEntry, encode_manifest, encode_manifest_list};
+use super::schema::build_schema;
+use super::table::{FileGroup, PublishedTable, TableSource};
+
+pub const METADATA_PREFIX: &str = "iceberg";
+const CACHED_TABLE_COUNT: usize = 1024;
+const CACHED_MANIFEST_COUNT: usize = 32 * 1024;
+const CONCURRENT_WRITE_COUNT: usize = 32;
+/// Allows for a difference between this machine's clock and the object store's.
+const CLOCK_SKEW_ALLOWANCE: Duration = Duration::from_secs(60);
+
+#[derive(Clone)]
+struct Expiring<T> {
+    value: T,
+    expires_at: Instant,
+}
+
+#[derive(Clone)]
+struct PublishedManifest {
+    entry: ManifestEntry,
+    stored_column_count: usize,
+}
+
+pub struct Publisher {
+    store: Arc<dyn ObjectStore>,
+    root_uri: Arc<str>,
+    max_scan_duration: Duration,
+    /// By table and manifest number.
+    tables: Cache<(TableId, u64), Expiring<Arc<PublishedTable>>>,
+    /// By table, descriptor version and the digest of the files.
+    manifests: Cache<(TableId, Lsn, u128), Expiring<PublishedManifest>>,
+}
+
+/// Concurrent callers share one call of `create`.
+async fn get_or_create<K: Clone + Eq + std::hash::Hash, T: Clone>(
+    cache: &Cache<K, Expiring<T>>,
+    key: K,
+    create: impl Future<Output = Result<Expiring<T>>>,
+) -> Result<Expiring<T>> {
+    cache.remove_if(&key, |entry| entry.expires_at <= Instant::now());
+    cache.get_or_insert_async(&key, create).await
+}
+
+impl Publisher {
+    pub fn new(store: Arc<dyn ObjectStore>, root_uri: String, max_scan_duration: Duration) -> Self {
+        let (tables, manifests) = (Cache::new(CACHED_TABLE_COUNT), Cache::new(CACHED_MANIFEST_COUNT));
+        Self { store, root_uri: root_uri.into(), max_scan_duration, tables, manifests }
+    }
+
+    fn get_reuse_period(&self) -> Duration {
+        self.max_scan_duration / 4
+    }
+
+    /// The expiry is spread, so that no single request rewrites the manifests of the whole history.
+    fn draw_expiry(&self) -> Instant {
+        Instant::now() + self.get_reuse_period().mul_f64(rand::random_range(0.5..1.0))
+    }
+
+    pub async fn publish_table(&self, source: &TableSource, manifest_number: u64) -> Result<Arc<PublishedTable>> {
+        let key = (source.descriptor.id, manifest_number);
+        Ok(get_or_create(&self.tables, key, self.write_table(source)).await?.value)
+    }
+
+    async fn write_table(&self, source: &TableSource) -> Result<Expiring<Arc<PublishedTable>>> {
+        let table = &source.descriptor;
+        let publish_group = |group: FileGroup| {
+            let key = (table.id, table.version, group.compute_digest());
+            get_or_create(&self.manifests, key, self.write_manifest(table.clone(), group))
+        };
+        let writes: Vec<_> = source.group_files().into_iter().map(publish_group).collect();
+        let manifests: Vec<_> = stream::iter(writes).buffer_unordered(CONCURRENT_WRITE_COUNT).try_collect().await?;
+        let expires_at = manifests.iter().map(|manifest| manifest.expires_at).fold(self.draw_expiry(), Instant::min);
+        let stored_column_count = manifests.iter().map(|manifest| manifest.value.stored_column_count).min();
+        let entries: Vec<_> = manifests.into_iter().map(|manifest| manifest.value.entry).collect();
+
+        let list_path = generate_path(table.id, "snap", "avro");
+        // ClickHouse parses a version number from the start of the name.
+        let metadata_path = generate_path(table.id, "00001", "metadata.json");
+        let list_uri = format!("{}/{list_path}", self.root_uri);
+        let metadata = source.build_metadata(&self.root_uri, &list_uri, stored_column_count.unwrap_or(usize::MAX))?;
+        tokio::try_join!(
+            self.write_object(&list_path, encode_manifest_list(source.get_snapshot_id(), &entries)?),
+            self.write_object(&metadata_path, metadata.to_string().into_bytes()),
+        )?;
+        let metadata_location = format!("{}/{metadata_path}", self.root_uri);
+        Ok(Expiring { value: Arc::new(PublishedTable { metadata_location, metadata }), expires_at })
+    }
+
+    async fn write_manifest(
+        &self,
+        table: Arc<TableDescriptor>,
+        group: FileGroup,
+    ) -> Result<Expiring<PublishedManifest>> {
+        let expires_at = self.draw_expiry();
+        let (path, root_uri) = (generate_path(table.id, "manifest", "avro"), self.root_uri.clone());
+        let uri = format!("{root_uri}/{path}");
+        let encode = move || {
+            let (content, files) = (group.get_content(), group.build_entries(&table, &root_uri));
+            let (file_count, row_count) = (files.len(), files.iter().map(|file| file.row_count).sum());
+            let bytes = encode_manifest(content, &build_schema(&table, usize::MAX)?, files)?;
+            let entry = ManifestEntry { uri, content, size_bytes: bytes.len() as u64, file_count, row_count };
+            Ok::<_, waterline_types::Error>((
+                bytes,
+                PublishedManifest { entry, stored_column_count: group.count_stored_columns() },
+            ))
+        };
+        let encoded = tokio::task::spawn_blocking(encode).await;
+        let (bytes, value) = encoded.map_err(|cause| error!(Internal, "encoding a manifest failed: {cause}"))??;
+        self.write_object(&path, bytes).await?;
+        Ok(Expiring { value, expires_at })
+    }
+
+    async fn write_object(&self, path: &Path, bytes: Vec<u8>) -> Result<()> {
+        metrics::counter!("waterline_catalog_metadata_bytes_total").increment(bytes.len() as u64);
+        let result = self.store.put(path, bytes.into()).await;
+        result.map(drop).map_err(|cause| convert_store_error("writing Iceberg metadata", &cause))
+    }
+
+    pub(super) async fn collect_garbage_periodically(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(self.get_reuse_period().max(Duration::from_secs(1))).await;
+            if let Err(error) = self.collect_garbage(SystemTime::now()).await {
+                tracing::warn!(%error, "cannot collect Iceberg metadata");
+            }
+        }
+    }
+
+    /// Deletes the objects that no scan can need at `now`.
+    pub async fn collect_garbage(&self, now: SystemTime) -> Result<()> {
+        let cutoff = now - (self.get_reuse_period() + self.max_scan_duration + CLOCK_SKEW_ALLOWANCE);
+        let objects = self.store.list(Some(&METADATA_PREFIX.into()));
+        let expired = objects.try_filter(move |object| future::ready(SystemTime::from(object.last_modified) < cutoff));
+        let deleted = self.store.delete_stream(expired.map_ok(|object| object.location).boxed());
+        let result = deleted.try_for_each(|_| future::ok(())).await;
+        result.map_err(|cause| convert_store_error("deleting Iceberg metadata", &cause))
+    }
+}
+
+fn generate_path(table: TableId, stem: &str, extension: &str) -> Path {
+    format!("{METADATA_PREFIX}/{table}/{stem}-{}.{extension}", uuid::Uuid::from_u128(rand::random())).into()
+}

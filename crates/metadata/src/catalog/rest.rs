@@ -1,0 +1,280 @@
+//! The read operations of the Iceberg REST protocol.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::extract::{Path, Query, Request, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Extension, Json, Router};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use waterline_columnar::get_root_uri;
+use waterline_columnar::manifest::Manifest;
+use waterline_protocol::analytics::{DEFAULT_DATABASE, Principal};
+use waterline_protocol::transport::{AcceptedStream, StreamListener};
+use waterline_types::{Error, ErrorKind, Lsn, TableDescriptor, error};
+
+use super::Catalog;
+use super::credentials::list_key_prefixes;
+use super::names::{Position, Warehouse, WarehouseKind};
+use super::table::TableSource;
+
+const ENDPOINTS: [&str; 6] = [
+    "GET /v1/{prefix}/namespaces",
+    "GET /v1/{prefix}/namespaces/{namespace}",
+    "HEAD /v1/{prefix}/namespaces/{namespace}",
+    "GET /v1/{prefix}/namespaces/{namespace}/tables",
+    "GET /v1/{prefix}/namespaces/{namespace}/tables/{table}",
+    "HEAD /v1/{prefix}/namespaces/{namespace}/tables/{table}",
+];
+
+type Reply<T = Json<Value>> = Result<T, RestError>;
+type CatalogState = State<Arc<Catalog>>;
+
+/// The status, the exception type by which clients classify the error, and the message.
+struct RestError(StatusCode, &'static str, String);
+
+impl From<Error> for RestError {
+    /// Engines retry 503, and report 400 and 409 at once with the message.
+    fn from(error: Error) -> Self {
+        let (status, exception) = match error.kind {
+            ErrorKind::Stale | ErrorKind::SnapshotTooOld => (StatusCode::CONFLICT, "StalePositionException"),
+            ErrorKind::InvalidInput | ErrorKind::Unsupported => (StatusCode::BAD_REQUEST, "BadRequestException"),
+            ErrorKind::Internal | ErrorKind::Corrupt => (StatusCode::INTERNAL_SERVER_ERROR, "InternalServerError"),
+            _ => (StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailableException"),
+        };
+        Self(status, exception, error.message)
+    }
+}
+
+impl IntoResponse for RestError {
+    fn into_response(self) -> Response {
+        let Self(status, exception, message) = self;
+        let error = json!({ "message": message, "type": exception, "code": status.as_u16() });
+        (status, Json(json!({ "error": error }))).into_response()
+    }
+}
+
+struct HttpListener(StreamListener);
+
+impl axum::serve::Listener for HttpListener {
+    type Io = AcceptedStream;
+    type Addr = std::net::SocketAddr;
+
+    async fn accept(&mut self) -> (Self::Io, Self::Addr) {
+        self.0.accept_stream().await
+    }
+
+    fn local_addr(&self) -> std::io::Result<Self::Addr> {
+        self.0.get_local_address()
+    }
+}
+
+pub(super) async fn serve_requests(listener: StreamListener, catalog: Arc<Catalog>) -> std::io::Result<()> {
+    let router = Router::new()
+        .route("/v1/config", get(attach_warehouse))
+        .route("/v1/{prefix}/namespaces", get(list_namespaces))
+        .route("/v1/{prefix}/namespaces/{namespace}", get(load_namespace).head(check_namespace))
+        .route("/v1/{prefix}/namespaces/{namespace}/tables", get(list_tables))
+        .route("/v1/{prefix}/namespaces/{namespace}/tables/{table}", get(load_table).head(check_table))
+        .fallback(refuse_operation)
+        .method_not_allowed_fallback(refuse_operation)
+        .layer(from_fn_with_state(catalog.clone(), authenticate_request))
+        .with_state(catalog);
+    axum::serve(HttpListener(listener), router).await
+}
+
+async fn authenticate_request(State(catalog): CatalogState, mut request: Request, next: Next) -> Response {
+    let started_at = Instant::now();
+    let authorization = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let token = authorization
+        .and_then(|value| value.split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+    let Some(principal) = token.and_then(|(_, token)| Principal::authenticate_token(&catalog.config, token)) else {
+        let message = "the analytics token is missing or wrong".to_owned();
+        return RestError(StatusCode::UNAUTHORIZED, "NotAuthorizedException", message).into_response();
+    };
+    request.extensions_mut().insert(principal);
+    let (method, uri) = (request.method().clone(), request.uri().clone());
+    let response = next.run(request).await;
+    let status = response.status().as_u16();
+    tracing::debug!(%method, path = uri.path(), status, "catalog request");
+    metrics::histogram!("waterline_catalog_request_seconds", "status" => status.to_string())
+        .record(started_at.elapsed());
+    response
+}
+
+async fn refuse_operation() -> RestError {
+    let message = "the catalog is read-only and serves only namespaces and tables".to_owned();
+    RestError(StatusCode::NOT_ACCEPTABLE, "UnsupportedOperationException", message)
+}
+
+#[derive(Deserialize)]
+struct Parameters {
+    warehouse: Option<String>,
+    parent: Option<String>,
+}
+
+async fn attach_warehouse(State(catalog): CatalogState, Query(parameters): Query<Parameters>) -> Reply {
+    catalog.positions.wait_for_known_lag().await;
+    let latest = catalog.positions.get_latest()?;
+    let name = parameters.warehouse.as_deref().filter(|name| !name.is_empty()).unwrap_or(DEFAULT_DATABASE);
+    let database_exists = |name: &str| latest.control.tables.values().any(|table| table.database == name);
+    let warehouse = Warehouse::from_name(name, latest.watermark, database_exists);
+    if let WarehouseKind::Attached(lsn) = warehouse.kind {
+        catalog.positions.check_freshness(lsn)?;
+    }
+    let overrides = json!({ "prefix": warehouse.to_prefix() });
+    Ok(Json(json!({ "defaults": {}, "overrides": overrides, "endpoints": ENDPOINTS })))
+}
+
+fn parse_prefix(prefix: &str) -> Reply<Warehouse> {
+    Ok(Warehouse::parse_prefix(prefix)
+        .ok_or_else(|| error!(InvalidInput, "prefix {prefix:?} is not from /v1/config"))?)
+}
+
+async fn fetch_pins(catalog: &Catalog, warehouse: &Warehouse) -> Reply<Vec<(String, Lsn)>> {
+    Ok(if warehouse.kind == WarehouseKind::History { catalog.positions.fetch_pins().await? } else { Vec::new() })
+}
+
+async fn list_namespaces(
+    State(catalog): CatalogState,
+    Extension(principal): Extension<Principal>,
+    Path(prefix): Path<String>,
+    Query(parameters): Query<Parameters>,
+) -> Reply {
+    let warehouse = parse_prefix(&prefix)?;
+    if parameters.parent.is_some_and(|parent| !parent.is_empty()) {
+        return Ok(Json(json!({ "namespaces": [] })));
+    }
+    let current_lsn = match warehouse.kind {
+        WarehouseKind::Attached(lsn) => lsn,
+        _ => catalog.positions.get_latest()?.watermark,
+    };
+    let mut manifests = vec![(Position::Lsn(current_lsn), catalog.positions.load_manifest(current_lsn).await?)];
+    let pins = fetch_pins(&catalog, &warehouse).await?;
+    for (name, lsn) in &pins {
+        match catalog.positions.load_manifest(*lsn).await {
+            // A pin between two watermarks is readable only through the query server.
+            Err(error) if error.kind == ErrorKind::InvalidInput => {}
+            manifest => manifests.push((Position::Pin(name), manifest?)),
+        }
+    }
+    let mut namespaces = BTreeSet::new();
+    for (position, manifest) in &manifests {
+        let tables = principal.iter_readable_tables(&manifest.control.tables);
+        let tables = tables.filter(|table| table.database == warehouse.database);
+        namespaces.extend(tables.map(|table| [warehouse.format_namespace(&table.namespace, *position)]));
+    }
+    Ok(Json(json!({ "namespaces": namespaces })))
+}
+
+/// A schema at a position. To a client that may read none of its tables, it does not exist.
+struct Namespace {
+    manifest: Arc<Manifest>,
+    tables: Vec<Arc<TableDescriptor>>,
+    requires_freshness: bool,
+}
+
+impl Namespace {
+    async fn resolve(catalog: &Catalog, principal: &Principal, prefix: &str, name: &str) -> Reply<Self> {
+        let warehouse = parse_prefix(prefix)?;
+        let report_missing = || {
+            let message = format!("namespace {name:?} does not exist in database {:?}", warehouse.database);
+            RestError(StatusCode::NOT_FOUND, "NoSuchNamespaceException", message)
+        };
+        let pins = fetch_pins(catalog, &warehouse).await?;
+        let (schema, lsn) = warehouse.parse_namespace(name, &pins).ok_or_else(report_missing)?;
+        let manifest = catalog.positions.load_manifest(lsn).await?;
+        let tables = principal.iter_readable_tables(&manifest.control.tables);
+        let tables: Vec<_> =
+            tables.filter(|table| table.database == warehouse.database && table.namespace == schema).cloned().collect();
+        if tables.is_empty() {
+            return Err(report_missing());
+        }
+        Ok(Self { manifest, tables, requires_freshness: warehouse.kind != WarehouseKind::History })
+    }
+
+    fn find_table(&self, name: &str) -> Reply<&Arc<TableDescriptor>> {
+        self.tables.iter().find(|table| table.name == name).ok_or_else(|| {
+            let message = format!("table {name:?} does not exist at position {}", self.manifest.watermark);
+            RestError(StatusCode::NOT_FOUND, "NoSuchTableException", message)
+        })
+    }
+
+    fn check_freshness(&self, catalog: &Catalog) -> Reply<()> {
+        if self.requires_freshness {
+            catalog.positions.check_freshness(self.manifest.watermark)?;
+        }
+        Ok(())
+    }
+}
+
+async fn load_namespace(
+    State(catalog): CatalogState,
+    Extension(principal): Extension<Principal>,
+    Path((prefix, name)): Path<(String, String)>,
+) -> Reply {
+    let namespace = Namespace::resolve(&catalog, &principal, &prefix, &name).await?;
+    let properties = json!({ "waterline.lsn": namespace.manifest.watermark.to_string() });
+    Ok(Json(json!({ "namespace": [name], "properties": properties })))
+}
+
+async fn check_namespace(
+    State(catalog): CatalogState,
+    Extension(principal): Extension<Principal>,
+    Path((prefix, name)): Path<(String, String)>,
+) -> Reply<StatusCode> {
+    Namespace::resolve(&catalog, &principal, &prefix, &name).await.map(|_| StatusCode::NO_CONTENT)
+}
+
+async fn list_tables(
+    State(catalog): CatalogState,
+    Extension(principal): Extension<Principal>,
+    Path((prefix, name)): Path<(String, String)>,
+) -> Reply {
+    let namespace = Namespace::resolve(&catalog, &principal, &prefix, &name).await?;
+    let identifiers = namespace.tables.iter().map(|table| json!({ "namespace": [name], "name": table.name }));
+    Ok(Json(json!({ "identifiers": identifiers.collect::<Vec<_>>() })))
+}
+
+async fn check_table(
+    State(catalog): CatalogState,
+    Extension(principal): Extension<Principal>,
+    Path((prefix, namespace, table)): Path<(String, String, String)>,
+) -> Reply<StatusCode> {
+    Namespace::resolve(&catalog, &principal, &prefix, &namespace).await?.find_table(&table)?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+async fn load_table(
+    State(catalog): CatalogState,
+    Extension(principal): Extension<Principal>,
+    Path((prefix, namespace, table)): Path<(String, String, String)>,
+    headers: HeaderMap,
+) -> Reply {
+    let namespace = Namespace::resolve(&catalog, &principal, &prefix, &namespace).await?;
+    namespace.check_freshness(&catalog)?;
+    let source = TableSource::new(&namespace.manifest, namespace.find_table(&table)?)?;
+    let key_prefixes = list_key_prefixes(&source);
+    let ((), published, properties) = tokio::try_join!(
+        catalog.positions.lease_position(source.watermark),
+        catalog.publisher.publish_table(&source, namespace.manifest.number),
+        catalog.credentials.get_storage_properties(&key_prefixes),
+    )?;
+    // The object store or the log may have taken seconds.
+    namespace.check_freshness(&catalog)?;
+    tracing::debug!(user_agent = ?headers.get(header::USER_AGENT), "loaded a table");
+    let root_uri = get_root_uri(&catalog.config.object_store);
+    let scope_properties = |prefix| json!({ "prefix": format!("{root_uri}/{prefix}"), "config": properties });
+    Ok(Json(json!({
+        "metadata-location": published.metadata_location,
+        "metadata": published.metadata,
+        "config": properties,
+        "storage-credentials": key_prefixes.iter().map(scope_properties).collect::<Vec<_>>(),
+    })))
+}

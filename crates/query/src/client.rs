@@ -1,0 +1,141 @@
+//! The Flight SQL client behind `waterline query`.
+
+use std::io::Write;
+
+use anyhow::{Context, anyhow};
+use arrow::array::RecordBatch;
+use arrow::csv::WriterBuilder;
+use arrow_flight::error::FlightError;
+use arrow_flight::flight_service_client::FlightServiceClient;
+use arrow_flight::sql::client::FlightSqlServiceClient;
+use futures::TryStreamExt;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+use waterline_protocol::{ClusterConfig, Role};
+use waterline_types::Lsn;
+
+use crate::{DATABASE_HEADER, LSN_HEADER};
+
+const CONNECT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum OutputFormat {
+    /// Aligned columns. The whole result is held in memory.
+    #[default]
+    Table,
+    /// Streamed, with a header row.
+    Csv,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct QueryRequest {
+    /// One or more statements. They all read one position.
+    pub sql: String,
+    pub database: Option<String>,
+    /// `None` is the newest position.
+    pub at_lsn: Option<Lsn>,
+    pub format: OutputFormat,
+}
+
+/// Runs `request` on the first query server that accepts a connection, and writes the results to `output`.
+pub async fn run_query(config: &ClusterConfig, request: &QueryRequest, output: &mut dyn Write) -> anyhow::Result<()> {
+    let channel = connect_to_any_server(config).await?;
+    let mut client =
+        FlightSqlServiceClient::new_from_inner(FlightServiceClient::new(channel).max_decoding_message_size(usize::MAX));
+    client.set_token(config.credentials.analytics_token.0.clone());
+    if let Some(database) = &request.database {
+        client.set_header(DATABASE_HEADER, utf8_percent_encode(database, NON_ALPHANUMERIC).to_string());
+    }
+    if let Some(lsn) = request.at_lsn {
+        client.set_header(LSN_HEADER, lsn.to_string());
+    }
+    for sql in split_statements(&request.sql)? {
+        let info = client.execute(sql, None).await.map_err(convert_flight_error)?;
+        let ticket =
+            info.endpoint.first().and_then(|endpoint| endpoint.ticket.clone()).context("no ticket in reply")?;
+        let empty_batch = RecordBatch::new_empty(info.try_decode_schema()?.into());
+        let batches = client.do_get(ticket).await.map_err(convert_flight_error)?;
+        if let Some(lsn) = batches.headers().get(LSN_HEADER) {
+            client.set_header(LSN_HEADER, lsn.to_str()?);
+        }
+        let mut batches = batches.map_err(convert_flight_error);
+        match request.format {
+            OutputFormat::Csv => {
+                let mut writer = WriterBuilder::new().with_header(true).build(&mut *output);
+                writer.write(&empty_batch)?;
+                while let Some(batch) = batches.try_next().await? {
+                    writer.write(&batch)?;
+                }
+            }
+            OutputFormat::Table => {
+                let batches: Vec<_> = batches.try_collect().await?;
+                let table = arrow::util::pretty::pretty_format_batches_with_schema(empty_batch.schema(), &batches)?;
+                writeln!(output, "{table}")?;
+            }
+        }
+    }
+    Ok(output.flush()?)
+}
+
+async fn connect_to_any_server(config: &ClusterConfig) -> anyhow::Result<Channel> {
+    let mut last_error = anyhow!("the cluster has no query node");
+    for node in config.iter_nodes(Role::Query) {
+        let uri = format!("{}://{}", config.get_http_scheme(), node.address);
+        let mut endpoint =
+            Endpoint::from_shared(uri)?.connect_timeout(CONNECT_TIMEOUT).http2_keep_alive_interval(CONNECT_TIMEOUT);
+        if let Some(tls) = &config.tls {
+            let authority = Certificate::from_pem(std::fs::read(&tls.ca_certificate)?);
+            endpoint = endpoint.tls_config(ClientTlsConfig::new().ca_certificate(authority))?;
+        }
+        match endpoint.connect().await {
+            Ok(channel) => return Ok(channel),
+            Err(error) => {
+                last_error = anyhow!(error).context(format!("cannot reach {} at {}", node.name, node.address))
+            }
+        }
+    }
+    Err(last_error)
+}
+
+/// Splits at the semicolons that lie outside quotes and comments.
+fn split_statements(sql: &str) -> anyhow::Result<Vec<String>> {
+    use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+    use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
+
+    let sql = sql.trim_start_matches('\u{feff}');
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location()?;
+    let line_offsets: Vec<_> = [0].into_iter().chain(sql.match_indices('\n').map(|(offset, _)| offset + 1)).collect();
+    let get_offset = |location: datafusion::sql::sqlparser::tokenizer::Location| {
+        let line_offset = line_offsets[location.line as usize - 1];
+        let character = sql[line_offset..].char_indices().nth(location.column as usize - 1);
+        character.map_or(sql.len(), |(offset, _)| line_offset + offset)
+    };
+    let statements = tokens.split(|token| token.token == Token::SemiColon).filter_map(|tokens| {
+        let mut significant = tokens.iter().filter(|token| !matches!(token.token, Token::Whitespace(_)));
+        let first = significant.next()?;
+        let last = significant.next_back().unwrap_or(first);
+        Some(sql[get_offset(first.span.start)..get_offset(last.span.end)].to_owned())
+    });
+    let statements: Vec<_> = statements.collect();
+    anyhow::ensure!(!statements.is_empty(), "the SQL text has no statement");
+    Ok(statements)
+}
+
+fn convert_flight_error(error: FlightError) -> anyhow::Error {
+    match error {
+        FlightError::Tonic(status) => anyhow!("{}", status.message()),
+        other => other.into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::split_statements;
+
+    #[test]
+    fn statements_split_only_at_real_semicolons() {
+        let sql = "\u{feff}-- a; b\r\nSELECT 'é;''' AS \"x;\";;\r\n/* ; */ SELECT\n$$;$$; -- end";
+        assert_eq!(split_statements(sql).unwrap(), ["SELECT 'é;''' AS \"x;\"", "SELECT\n$$;$$"]);
+        assert!(split_statements(" ; -- nothing").is_err());
+    }
+}

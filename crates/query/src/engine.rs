@@ -1,0 +1,205 @@
+//! Plans and runs statements, each on one snapshot, inside the node's memory and disk budgets.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use datafusion::common::runtime::SpawnedTask;
+use datafusion::config::{Dialect, SpillCompression};
+use datafusion::error::{DataFusionError, Result};
+use datafusion::execution::SessionStateBuilder;
+use datafusion::execution::context::SQLOptions;
+use datafusion::execution::runtime_env::RuntimeEnv;
+use datafusion::logical_expr::{ColumnarValue, Volatility, create_udf};
+use datafusion::prelude::{DataFrame, SessionConfig, SessionContext};
+use datafusion::scalar::ScalarValue;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use waterline_protocol::ClusterConfig;
+use waterline_protocol::analytics::{DEFAULT_DATABASE, Principal};
+use waterline_types::Lsn;
+
+use crate::catalog::{TableSummary, build_catalog_list, summarize_tables};
+use crate::snapshot::{Snapshot, SnapshotSource};
+use crate::statement::Statement;
+use crate::status::wrap_storage_error;
+
+/// Further statements wait. They share one memory pool, so more would only make each of them spill.
+pub const MAX_RUNNING_STATEMENT_COUNT: u32 = 8;
+/// Every partition of a sort needs memory for its merge, so a statement that spills uses few.
+const SPILLING_PARTITION_COUNT: usize = 2;
+
+/// Who asks, and for which database and position.
+#[derive(Clone)]
+pub struct QueryScope {
+    pub principal: Principal,
+    pub database: Option<String>,
+    /// `None` is the newest position.
+    pub lsn: Option<Lsn>,
+}
+
+pub struct QueryResult {
+    pub lsn: Lsn,
+    pub schema: SchemaRef,
+    /// Dropping the stream cancels the statement.
+    pub batches: BoxStream<'static, Result<RecordBatch>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Strategy {
+    /// Hash joins on all cores. They are the fastest, but cannot spill.
+    InMemory,
+    /// Sort-merge joins, which spill.
+    Spilling,
+}
+
+/// Counts a statement in a gauge until it ends or is cancelled.
+struct RunningStatement(metrics::Gauge);
+
+impl RunningStatement {
+    fn count_start() -> Self {
+        let gauge = metrics::gauge!("waterline_query_running_statements");
+        gauge.increment(1);
+        Self(gauge)
+    }
+}
+
+impl Drop for RunningStatement {
+    fn drop(&mut self) {
+        self.0.decrement(1);
+    }
+}
+
+pub struct Engine {
+    pub config: Arc<ClusterConfig>,
+    pub snapshots: SnapshotSource,
+    pub environment: Arc<RuntimeEnv>,
+    /// Runs statements, so that they cannot delay the session's heartbeats or the gRPC connections.
+    pub compute_runtime: Handle,
+    pub admission: Semaphore,
+}
+
+impl Engine {
+    pub async fn list_tables(&self, scope: &QueryScope) -> Result<Vec<TableSummary>> {
+        Ok(summarize_tables(&*self.open_snapshot(scope).await?, &scope.principal))
+    }
+
+    pub async fn describe_result(&self, scope: &QueryScope, statement: &Statement) -> Result<SchemaRef> {
+        let snapshot = self.open_snapshot(scope).await?;
+        let frame = self.plan_statement(&snapshot, scope, statement, Strategy::InMemory).await?;
+        Ok(frame.schema().inner().clone())
+    }
+
+    pub async fn execute_statement(self: &Arc<Self>, scope: QueryScope, statement: Statement) -> Result<QueryResult> {
+        let (header_sender, header) = oneshot::channel();
+        let (batch_sender, batch_receiver) = mpsc::channel(2);
+        let engine = self.clone();
+        let task = {
+            let _runtime_guard = self.compute_runtime.enter();
+            SpawnedTask::spawn(async move {
+                let started_at = Instant::now();
+                let result = engine.run_statement(&scope, &statement, header_sender, batch_sender).await;
+                let outcome = if result.is_ok() { "ok" } else { "error" };
+                metrics::histogram!("waterline_query_seconds", "outcome" => outcome).record(started_at.elapsed());
+                result
+            })
+        };
+        // The task's own result ends the stream, so that a panic cannot pass for the end of the rows.
+        let outcome = async { task.join().await.map_err(|error| DataFusionError::ExecutionJoin(error.into()))? };
+        let Ok((lsn, schema)) = header.await else {
+            return Err(outcome.await.expect_err("a statement that succeeds has sent its header"));
+        };
+        let batches =
+            futures::stream::try_unfold((batch_receiver, Box::pin(outcome)), |(mut receiver, outcome)| async {
+                match receiver.recv().await {
+                    Some(batch) => Ok(Some((batch, (receiver, outcome)))),
+                    None => outcome.await.map(|()| None),
+                }
+            });
+        Ok(QueryResult { lsn, schema, batches: batches.boxed() })
+    }
+
+    async fn run_statement(
+        &self,
+        scope: &QueryScope,
+        statement: &Statement,
+        header: oneshot::Sender<(Lsn, SchemaRef)>,
+        output: mpsc::Sender<RecordBatch>,
+    ) -> Result<()> {
+        let _permit = self.admission.acquire().await;
+        let _running = RunningStatement::count_start();
+        let snapshot = self.open_snapshot(scope).await?;
+        let start_statement = async |strategy| {
+            let frame = self.plan_statement(&snapshot, scope, statement, strategy).await?;
+            let schema = frame.schema().inner().clone();
+            let mut batches = frame.execute_stream().await?;
+            Ok::<_, DataFusionError>((schema, batches.try_next().await?, batches))
+        };
+        let (schema, mut next_batch, mut batches) = match start_statement(Strategy::InMemory).await {
+            Err(error) if matches!(error.find_root(), DataFusionError::ResourcesExhausted(_)) => {
+                metrics::counter!("waterline_query_spilling_retries_total").increment(1);
+                start_statement(Strategy::Spilling).await?
+            }
+            started => started?,
+        };
+        // A failed send means that the client has gone, and this task is about to be aborted.
+        drop(header.send((snapshot.lsn, schema)));
+        while let Some(batch) = next_batch
+            && output.send(batch).await.is_ok()
+        {
+            next_batch = batches.try_next().await?;
+        }
+        Ok(())
+    }
+
+    async fn open_snapshot(&self, scope: &QueryScope) -> Result<Arc<Snapshot>> {
+        self.snapshots.open_snapshot(scope.lsn).await.map(Arc::new).map_err(wrap_storage_error)
+    }
+
+    async fn plan_statement(
+        &self,
+        snapshot: &Arc<Snapshot>,
+        scope: &QueryScope,
+        statement: &Statement,
+        strategy: Strategy,
+    ) -> Result<DataFrame> {
+        let state = SessionStateBuilder::new()
+            .with_config(self.build_session_config(scope, strategy))
+            .with_runtime_env(self.environment.clone())
+            .with_catalog_list(build_catalog_list(snapshot, &scope.principal)?)
+            .with_default_features()
+            .build();
+        let context = SessionContext::new_with_state(state);
+        let lsn = ScalarValue::Int64(Some(snapshot.lsn.0 as i64));
+        let (lsn_type, get_lsn) = (lsn.data_type(), move |_: &[ColumnarValue]| Ok(ColumnarValue::Scalar(lsn.clone())));
+        context.register_udf(create_udf("current_lsn", vec![], lsn_type, Volatility::Stable, Arc::new(get_lsn)));
+        // Without these, COPY and CREATE EXTERNAL TABLE would reach this machine's files.
+        let read_only = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
+        let frame = context.sql_with_options(&statement.sql, read_only).await?;
+        match statement.decode_parameters()? {
+            Some(parameters) => frame.with_param_values(parameters),
+            None => Ok(frame),
+        }
+    }
+
+    fn build_session_config(&self, scope: &QueryScope, strategy: Strategy) -> SessionConfig {
+        let mut config = SessionConfig::new()
+            .with_create_default_catalog_and_schema(false)
+            .with_default_catalog_and_schema(scope.database.as_deref().unwrap_or(DEFAULT_DATABASE), "public")
+            .with_information_schema(true)
+            .set_str("datafusion.execution.time_zone", "UTC");
+        let options = config.options_mut();
+        options.sql_parser.dialect = Dialect::PostgreSQL;
+        // As in PostgreSQL, `amount * 0.1` stays exact.
+        options.sql_parser.parse_float_as_decimal = true;
+        options.execution.spill_compression = SpillCompression::Lz4Frame;
+        if strategy == Strategy::Spilling {
+            options.optimizer.prefer_hash_join = false;
+            options.execution.target_partitions = SPILLING_PARTITION_COUNT;
+        }
+        config
+    }
+}

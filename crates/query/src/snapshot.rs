@@ -1,0 +1,106 @@
+//! The tables and column files at one position, held readable while a statement runs.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use waterline_client::{Client, SnapshotGuard};
+use waterline_columnar::View;
+use waterline_protocol::LogFeed;
+use waterline_protocol::analytics::Tables;
+use waterline_protocol::log::FeedFilter;
+use waterline_types::{ControlState, ErrorKind, Lsn, Result, ShardSet};
+
+pub struct Snapshot {
+    pub client: Client,
+    pub lsn: Lsn,
+    pub tables: Arc<Tables>,
+    /// The column files at `lsn`, or at a watermark below it.
+    pub view: View,
+    _guard: SnapshotGuard,
+}
+
+impl std::fmt::Debug for Snapshot {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Snapshot({})", self.lsn)
+    }
+}
+
+pub struct SnapshotSource {
+    client: Client,
+    /// The tables at the schema position that was seen last.
+    cached_tables: Mutex<(Lsn, Arc<Tables>)>,
+}
+
+impl SnapshotSource {
+    pub fn new(client: Client) -> Self {
+        Self { client, cached_tables: Mutex::default() }
+    }
+
+    /// `None` opens a position that covers every commit acknowledged before the call.
+    pub async fn open_snapshot(&self, lsn: Option<Lsn>) -> Result<Snapshot> {
+        let (lsn, tables, view, _history_guard) = match lsn {
+            None => {
+                let (lsn, tables) = self.fetch_newest_tables().await?;
+                (lsn, tables, self.client.get_column_store().view_at(lsn).await?, None)
+            }
+            Some(lsn) => {
+                let guard = self.client.lease_history(lsn).await?;
+                let (tables, view) = self.open_history(lsn).await?;
+                (lsn, Arc::new(tables), view, Some(guard))
+            }
+        };
+        let guard = self.client.hold_snapshot(view.get_lsn());
+        Ok(Snapshot { client: self.client.clone(), lsn, tables, view, _guard: guard })
+    }
+
+    async fn fetch_newest_tables(&self) -> Result<(Lsn, Arc<Tables>)> {
+        let position = self.client.fetch_read_position().await?;
+        let (schema_lsn, tables) = self.cached_tables.lock().clone();
+        // With no commit above the watermark, reading at the watermark spares the page servers.
+        let choose_lsn = |commit_lsn: Lsn, lsn| match self.client.get_column_store().get_watermark() {
+            watermark if (commit_lsn..=lsn).contains(&watermark) => watermark,
+            _ => lsn,
+        };
+        if schema_lsn == position.schema_lsn {
+            return Ok((choose_lsn(position.commit_lsn, position.lsn), tables));
+        }
+        let mut state = self.client.fetch_control_state().await?;
+        // A deposed leader may answer with an older state, which a read position cannot be.
+        while state.lsn < position.lsn {
+            state = self.client.fetch_control_state().await?;
+        }
+        let tables = Arc::new(state.tables);
+        *self.cached_tables.lock() = (state.schema_lsn, tables.clone());
+        Ok((choose_lsn(state.commit_lsn, state.lsn), tables))
+    }
+
+    async fn open_history(&self, lsn: Lsn) -> Result<(Tables, View)> {
+        loop {
+            let view = self.client.open_view(lsn).await?;
+            let manifest = view.get_manifest();
+            if lsn <= manifest.watermark {
+                return Ok((manifest.get_descriptors_at(lsn), view));
+            }
+            let state = self.client.fetch_control_state().await?;
+            if (state.schema_lsn..=state.lsn).contains(&lsn) {
+                return Ok((state.tables, view));
+            }
+            match self.replay_control_state(ControlState::clone(&manifest.control), lsn).await {
+                // The log is truncated only below a published watermark, so the next view is newer.
+                Err(error) if error.kind == ErrorKind::LogTruncated => {}
+                state => return Ok((state?.tables, view)),
+            }
+        }
+    }
+
+    async fn replay_control_state(&self, mut state: ControlState, lsn: Lsn) -> Result<ControlState> {
+        let filter = FeedFilter::Shards(ShardSet::default());
+        let mut feed = LogFeed::new(self.client.get_log().clone(), state.lsn, filter);
+        while feed.get_position() < lsn {
+            for (record_lsn, record) in feed.read_batch().await?.records.iter().filter(|entry| entry.0 <= lsn) {
+                state.apply(*record_lsn, record);
+            }
+        }
+        Ok(state)
+    }
+}
