@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use arrow::array::ArrayRef;
@@ -73,6 +74,8 @@ pub struct FileReader(Arc<Shared>);
 struct Shared {
     store: Arc<dyn ObjectStore>,
     request_permits: Semaphore,
+    request_count: AtomicU64,
+    fetched_bytes: AtomicU64,
     /// Directories, page indexes, filters and key pages. They have their own budget so that pages cannot evict them.
     index_cache: EntryCache,
     /// Decoded pages and small files.
@@ -85,6 +88,8 @@ impl FileReader {
         Self(Arc::new(Shared {
             store,
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
+            request_count: AtomicU64::new(0),
+            fetched_bytes: AtomicU64::new(0),
             index_cache: build_cache(cache_bytes / 3),
             page_cache: build_cache(cache_bytes - cache_bytes / 3),
         }))
@@ -98,13 +103,18 @@ impl FileReader {
         self.0.index_cache.weight() + self.0.page_cache.weight()
     }
 
+    pub(super) fn get_index_cache_capacity(&self) -> u64 {
+        self.0.index_cache.capacity()
+    }
+
+    /// Returns the number of completed requests and the bytes that they fetched.
+    pub fn get_request_totals(&self) -> (u64, u64) {
+        (self.0.request_count.load(Ordering::Relaxed), self.0.fetched_bytes.load(Ordering::Relaxed))
+    }
+
     /// Drops every cached page. Indexes and key filters stay, so inserts still need no request.
     pub fn drop_pages(&self) {
         self.0.page_cache.clear();
-    }
-
-    pub fn drop_indexes(&self) {
-        self.0.index_cache.clear();
     }
 
     pub(super) async fn load_directory(&self, file: &FileInfo) -> Result<Arc<Directory>> {
@@ -238,6 +248,8 @@ impl FileReader {
             }
             _ => convert_store_error(format_args!("reading {name}"), &cause),
         })?;
+        self.0.request_count.fetch_add(1, Ordering::Relaxed);
+        self.0.fetched_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         metrics::histogram!("waterline_column_get_seconds").record(start_time.elapsed());
         metrics::counter!("waterline_column_read_bytes_total").increment(bytes.len() as u64);
         if bytes.len() as u64 != range.end - range.start {

@@ -1,28 +1,32 @@
 //! Batched look-ups by key.
 //!
 //! At most one version of a key is visible, so the files whose bounds contain it can be searched in any order. The
-//! small ones go first, because their filters are usually cached; the largest is searched only if they miss.
+//! small ones go first, because their filters are usually cached. The largest is searched for the keys that they lack,
+//! or alongside them if they need a request.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 
 use arrow::array::AsArray;
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, poll, stream};
 use waterline_types::{KeyRange, Lsn, Result, RowVersion, TableId, Value};
 
 use super::View;
 use super::row_group::{DecodedPages, PageId, RowGroupReader, find_key};
 use crate::format::arrays_to_rows::{ValueReader, encode_row};
 use crate::format::directory::Directory;
-use crate::format::key_filter::may_contain_key;
+use crate::format::key_filter::{get_filter_size, may_contain_key};
 use crate::format::schema::HiddenColumn;
-use crate::{DataFile, FileId, Projection, RowLocation};
+use crate::{DataFile, Extent, FileId, Projection, RowLocation, TableFiles};
 
 const MAX_CONCURRENT_FILES: usize = 128;
 const MAX_CONCURRENT_ROW_GROUPS: usize = 16;
 /// Bounds the decoded pages that the search of one row group holds.
 const MAX_KEY_PAGES_PER_ROUND: usize = 32;
+const MAX_SMALL_FILTER_BYTES: u32 = 128 << 10;
 
 #[derive(Clone, Copy)]
 struct Probe<'a> {
@@ -110,10 +114,20 @@ impl View {
             }
         }
         let search = Search { view: self, purpose, expects_absence: true };
-        search.search_files(smaller_files, &mut matches).await?;
-        Search { expects_absence: purpose == Purpose::Existence, ..search }
-            .search_files(largest_files, &mut matches)
-            .await?;
+        let largest_search = Search { expects_absence: purpose == Purpose::Existence, ..search };
+        let mut smaller_search = pin!(search.search_files(smaller_files));
+        let (smaller_matches, largest_matches) = match poll!(&mut smaller_search) {
+            Poll::Ready(smaller_matches) => {
+                smaller_matches?.into_iter().for_each(|(index, found)| matches[index] = Some(found));
+                largest_files.retain(|_, (_, probes)| {
+                    probes.retain(|probe| matches[probe.index].is_none());
+                    !probes.is_empty()
+                });
+                (Vec::new(), largest_search.search_files(largest_files).await?)
+            }
+            Poll::Pending => try_join(smaller_search, largest_search.search_files(largest_files)).await?,
+        };
+        smaller_matches.into_iter().chain(largest_matches).for_each(|(index, found)| matches[index] = Some(found));
         if self.iter_history_files(table).next().is_some() {
             let unmatched = matches.iter_mut().zip(&keys).filter(|(found, _)| found.is_none());
             let searches: Vec<_> = unmatched.map(|(found, key)| self.search_history(table, key.0, found)).collect();
@@ -133,17 +147,18 @@ impl View {
 }
 
 impl Search<'_> {
-    /// Searches for the probes that have no match yet.
-    async fn search_files(self, mut files: ProbesByFile<'_>, matches: &mut [Option<Match>]) -> Result<()> {
-        files.retain(|_, (_, probes)| {
-            probes.retain(|probe| matches[probe.index].is_none());
-            !probes.is_empty()
-        });
-        let searches: Vec<_> = files.into_values().map(|(file, probes)| self.search_file(file, probes)).collect();
-        for (index, found) in collect_matches(searches, MAX_CONCURRENT_FILES).await? {
-            matches[index] = Some(found);
-        }
-        Ok(())
+    async fn search_files(self, files: ProbesByFile<'_>) -> Result<Matches> {
+        let searches = files.into_values().map(|(file, probes)| self.search_file(file, probes));
+        collect_matches(searches.collect(), MAX_CONCURRENT_FILES).await
+    }
+
+    /// A large filter costs more to fetch than a key page, so it pays off only if it stays in the cache.
+    fn should_fetch_filter(self, file: &DataFile, filter: Extent) -> bool {
+        let table_files = self.view.get_table_files(file.info.name.table);
+        let table_filter_bytes = get_filter_size(table_files.map_or(0, TableFiles::get_live_row_count) as usize);
+        self.expects_absence
+            && (filter.length <= MAX_SMALL_FILTER_BYTES
+                || table_filter_bytes as u64 <= self.view.get_reader().get_index_cache_capacity() / 2)
     }
 
     async fn search_file(self, file: &DataFile, mut probes: Vec<Probe<'_>>) -> Result<Matches> {
@@ -165,7 +180,9 @@ impl Search<'_> {
         let mut probes = probes[..probes.partition_point(|probe| probe.key <= row_group.max_key)].to_vec();
         if let Some(extent) = row_group.key_filter.filter(|_| !probes.is_empty()) {
             let filter = match reader.get_cached_extent(&file.info, extent) {
-                None if self.expects_absence => Some(reader.load_key_filter(&file.info, extent).await?),
+                None if self.should_fetch_filter(file, extent) => {
+                    Some(reader.load_key_filter(&file.info, extent).await?)
+                }
                 cached_filter => cached_filter,
             };
             probes.retain(|probe| filter.as_ref().is_none_or(|filter| may_contain_key(filter, probe.key)));
