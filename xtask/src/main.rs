@@ -27,6 +27,8 @@ enum Command {
     Lint,
     /// Benchmark a release build; see `cargo xtask bench --help`
     Bench(Forwarded),
+    /// Measure the cold tier of a running cluster; see `cargo xtask bench-cold-tier --help`
+    BenchColdTier(Forwarded),
     /// Inject faults under load and check the promises; see `cargo xtask fault-test --help`
     FaultTest(Forwarded),
     /// Install a release build that needs no checkout
@@ -59,6 +61,11 @@ fn main() -> Result<()> {
         Command::Test(forwarded) => run_tests(shell, &forwarded.arguments),
         Command::Lint => run_linters(shell),
         Command::Bench(forwarded) => run_python_module(shell, Profile::Release, "bench", &forwarded.arguments),
+        Command::BenchColdTier(forwarded) => {
+            install_build_tools(shell)?;
+            create_cargo_command(shell).args(["build", "--workspace", "--release", "--example", "cold_tier"]).run()?;
+            run_python_module(shell, Profile::Release, "bench.cold_tier", &forwarded.arguments)
+        }
         Command::FaultTest(forwarded) => run_python_module(shell, Profile::Dev, "faults", &forwarded.arguments),
         Command::Install { prefix } => install::install_release(shell, &std::path::absolute(prefix)?),
     }

@@ -1,0 +1,49 @@
+"""Measures the cold tier of a local cluster that `cargo xtask bench --dir` has loaded. It writes to the bucket."""
+
+import argparse
+from pathlib import Path
+
+from bench.cold_tier.common import run_tool
+from bench.cold_tier.large_manifest import measure_large_manifest
+from bench.cold_tier.layouts import compare_layouts
+from bench.cold_tier.reports import compare_reports
+from harness import Cluster
+from harness.command import run_main
+
+
+def print_storage(cluster: Cluster) -> None:
+    """Prints the size of the files that the newest manifest names, which is what remains after retention."""
+    cluster.tier()
+    tables = [table for table in run_tool(cluster, "describe-tables")["tables"] if table["live_row_count"] > 0]
+    order_count = next(table["live_row_count"] for table in tables if table["name"] == "orders")
+    print(f"{'table':<32}{'live rows':>14}{'deleted':>9}{'data files':>12}{'delete files':>14}{'B/order':>9}")
+    for table in tables:
+        deleted_share = 1 - table["live_row_count"] / table["stored_row_count"]
+        print(
+            f"{table['name'][:31]:<32}{table['live_row_count']:14,}{deleted_share:9.1%}{table['data_file_count']:12}"
+            f"{table['delete_file_count']:14}{(table['data_bytes'] + table['delete_bytes']) / order_count:9.2f}"
+        )
+    total_bytes = sum(table["data_bytes"] + table["delete_bytes"] for table in tables)
+    print(f"{total_bytes:,} bytes for {order_count:,} orders: {total_bytes / order_count:.1f} bytes per order")
+
+
+def run_measurement() -> None:
+    parser = argparse.ArgumentParser("python -m bench.cold_tier", description=__doc__)
+    parser.add_argument("measurement", choices=["storage", "reports", "layouts", "large-manifest"])
+    parser.add_argument("--dir", type=Path, required=True, help="the directory of a running local cluster")
+    parser.add_argument("--orders", type=int, default=1_000_000, help="orders in the loaded history")
+    parser.add_argument("--runs", type=int, default=3, help="figures are the median and range of this many runs")
+    arguments = parser.parse_args()
+    cluster = Cluster(arguments.dir)
+    match arguments.measurement:
+        case "storage":
+            print_storage(cluster)
+        case "reports":
+            compare_reports(cluster, arguments.runs)
+        case "layouts":
+            compare_layouts(cluster, arguments.runs)
+        case "large-manifest":
+            measure_large_manifest(cluster, arguments.orders, arguments.runs)
+
+
+run_main(run_measurement)
