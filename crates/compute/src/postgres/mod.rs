@@ -107,7 +107,7 @@ impl Instance {
     fn write_configuration(&self) -> anyhow::Result<()> {
         let settings = settings::render_settings(&self.context, &self.installation, &self.get_gateway_socket())?;
         self.write_file("postgresql.conf", settings)?;
-        self.write_file("pg_hba.conf", settings::AUTHENTICATION_RULES)?;
+        self.write_file("pg_hba.conf", settings::render_authentication_rules(self.context.config.tls.is_some()))?;
         self.write_file(PEER_PASSWORD_FILE, self.derive_peer_password())?;
         if let Some(tls) = &self.context.config.tls {
             let read_file = |path: &Path| std::fs::read(path).with_context(|| format!("cannot read {path:?}"));

@@ -77,11 +77,10 @@ pub fn render_settings(
 }
 
 /// Every connection needs a password, and one from another machine needs TLS as well.
-pub const AUTHENTICATION_RULES: &str = "\
-host    all all 127.0.0.0/8 scram-sha-256
-host    all all ::1/128     scram-sha-256
-hostssl all all all         scram-sha-256
-";
+pub fn render_authentication_rules(has_tls: bool) -> String {
+    let remote_rule = if has_tls { "hostssl all all all scram-sha-256\n" } else { "" };
+    format!("host all all 127.0.0.0/8 scram-sha-256\nhost all all ::1/128 scram-sha-256\n{remote_rule}")
+}
 
 fn split_address(address: &str) -> anyhow::Result<(&str, &str)> {
     let (host, port) = address.rsplit_once(':').with_context(|| format!("address {address:?} is not host:port"))?;

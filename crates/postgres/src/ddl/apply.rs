@@ -107,10 +107,10 @@ unsafe fn apply_to_relation(
     if get_file(old) == get_file(new) {
         return;
     }
-    let get_locator = |relNumber| pg_sys::RelFileLocator {
+    let get_locator = |file_number| pg_sys::RelFileLocator {
         spcOid: pg_sys::MyDatabaseTableSpace,
         dbOid: pg_sys::MyDatabaseId,
-        relNumber,
+        relNumber: file_number,
     };
     if let Some(file_number) = get_file(old) {
         let mut relation = pg_sys::RelationData { rd_locator: get_locator(file_number), ..Default::default() };

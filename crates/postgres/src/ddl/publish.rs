@@ -38,7 +38,10 @@ type ChangesByKey = BTreeMap<Bytes, KeyedChange>;
 #[inline]
 pub unsafe fn prepare_commit() {
     if capture::may_have_changes() && pg_sys::IsUnderPostmaster && !progress::is_advancing() {
+        // Reading TOAST values requires an active snapshot.
+        pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
         with_temporary_context(|| publish_changes());
+        pg_sys::PopActiveSnapshot();
     }
 }
 
