@@ -19,6 +19,12 @@ OUTAGE = {"rules": [{"action": "fail"}]}
 SPREAD_ID_COUNT = 40
 
 
+@pytest.fixture
+def start_replica_pair(start_cluster):
+    """Starts clusters with two page servers, so that each has every shard."""
+    return lambda settings: start_cluster(settings, page_servers=2)
+
+
 def create_items(cluster: Cluster) -> None:
     cluster.query("CREATE TABLE items (id bigint PRIMARY KEY, quantity integer NOT NULL, payload text NOT NULL)")
 
@@ -50,8 +56,8 @@ def get_layer_bytes(cluster: Cluster, node_name: str) -> int:
     return byte_count
 
 
-def test_eviction_keeps_the_disk_budget(start_cluster):
-    cluster = start_cluster(FAST_FOLDS | {"pageserver.disk_budget": "16MiB"})
+def test_eviction_keeps_the_disk_budget(start_replica_pair):
+    cluster = start_replica_pair(FAST_FOLDS | {"pageserver.disk_budget": "16MiB"})
     create_items(cluster)
     for start in range(0, 150_000, 3000):
         insert_items(cluster, range(start, start + 3000))
@@ -62,8 +68,8 @@ def test_eviction_keeps_the_disk_budget(start_cluster):
     assert cluster.query("SELECT count(*) FROM items") == [(150_000,)]
 
 
-def test_transaction_larger_than_the_disk_budget_commits(start_cluster):
-    cluster = start_cluster(FAST_FOLDS | {"pageserver.disk_budget": "16MiB"})
+def test_transaction_larger_than_the_disk_budget_commits(start_replica_pair):
+    cluster = start_replica_pair(FAST_FOLDS | {"pageserver.disk_budget": "16MiB"})
     create_items(cluster)
     insert_items(cluster, range(100_000))
 
@@ -71,8 +77,8 @@ def test_transaction_larger_than_the_disk_budget_commits(start_cluster):
     assert all("cannot store a large transaction" in cluster.read_log(f"pageserver-{index}") for index in range(2))
 
 
-def test_page_server_without_a_usable_disk_serves_from_memory(start_cluster):
-    cluster = start_cluster(FAST_FOLDS | {"pageserver.memory_budget": "64MiB"})
+def test_page_server_without_a_usable_disk_serves_from_memory(start_replica_pair):
+    cluster = start_replica_pair(FAST_FOLDS | {"pageserver.memory_budget": "64MiB"})
     create_items(cluster)
     layer_directory = cluster.directory / "pageserver-0/layers"
     layer_directory.rmdir()
@@ -86,8 +92,8 @@ def test_page_server_without_a_usable_disk_serves_from_memory(start_cluster):
     assert get_layer_bytes(cluster, "pageserver-0") > 0
 
 
-def test_corrupt_pages_on_both_replicas_are_repaired(start_cluster):
-    cluster = start_cluster(FAST_FOLDS)
+def test_corrupt_pages_on_both_replicas_are_repaired(start_replica_pair):
+    cluster = start_replica_pair(FAST_FOLDS)
     create_items(cluster)
     insert_items(cluster, range(20_000))
     cluster.tier()
@@ -101,8 +107,8 @@ def test_corrupt_pages_on_both_replicas_are_repaired(start_cluster):
     assert min(get_metric(cluster, "waterline_pageserver_damaged_layers_total")) > 0
 
 
-def test_object_store_outage_fails_only_cold_reads(start_cluster):
-    cluster = start_cluster(FAST_FOLDS | NO_AUTOMATIC_RESIDENCY)
+def test_object_store_outage_fails_only_cold_reads(start_replica_pair):
+    cluster = start_replica_pair(FAST_FOLDS | NO_AUTOMATIC_RESIDENCY)
     create_items(cluster)
     # The gap stands for the unused part of a cached id range.
     insert_items(cluster, range(10_000))
@@ -169,8 +175,8 @@ def test_deadlocks_across_page_servers_have_one_victim_each(cluster):
     assert cluster.query("SELECT DISTINCT quantity FROM items") == [(1,)]
 
 
-def test_restarts_with_own_empty_and_old_disks_under_load(start_cluster, tmp_path):
-    cluster = start_cluster(FAST_FOLDS | {"pageserver.disk_budget": "64MiB"})
+def test_restarts_with_own_empty_and_old_disks_under_load(start_replica_pair, tmp_path):
+    cluster = start_replica_pair(FAST_FOLDS | {"pageserver.disk_budget": "64MiB"})
     load_history(cluster, 20_000)
     node_directory = cluster.directory / "pageserver-0"
     cluster.pause_node("pageserver-0")
@@ -194,8 +200,8 @@ def test_restarts_with_own_empty_and_old_disks_under_load(start_cluster, tmp_pat
     assert cluster.query("SELECT count(*) FROM orders") == [(20_000 + placed_count,)]
 
 
-def test_page_server_behind_the_truncated_log_restarts_from_the_manifest(start_cluster):
-    cluster = start_cluster(FAST_FOLDS | {"log.disk_budget": "64MiB"})
+def test_page_server_behind_the_truncated_log_restarts_from_the_manifest(start_replica_pair):
+    cluster = start_replica_pair(FAST_FOLDS | {"log.disk_budget": "64MiB"})
     create_items(cluster)
     cluster.pause_node("pageserver-0")
     for start in range(0, 300_000, 10_000):
@@ -209,9 +215,9 @@ def test_page_server_behind_the_truncated_log_restarts_from_the_manifest(start_c
 
 
 @pytest.mark.parametrize("is_declared", [True, False])
-def test_resident_table_is_read_without_the_object_store(start_cluster, is_declared):
+def test_resident_table_is_read_without_the_object_store(start_replica_pair, is_declared):
     settings = {"settings.resident_tables": ["public.items"]} | NO_AUTOMATIC_RESIDENCY if is_declared else {}
-    cluster = start_cluster(FAST_FOLDS | settings)
+    cluster = start_replica_pair(FAST_FOLDS | settings)
     create_items(cluster)
     insert_items(cluster, range(20_000))
     cluster.tier(evict=True)
