@@ -1,5 +1,6 @@
 //! The `waterline` command: runs nodes, manages a local cluster, and inspects any cluster.
 
+mod connect;
 mod local;
 mod node;
 mod process;
@@ -25,6 +26,8 @@ enum Command {
     Local(local::LocalCommand),
     /// Run one node in the foreground
     Node(node::NodeArguments),
+    /// Print the settings that attach an analytics engine
+    Connect(connect::ConnectArguments),
     /// Run SQL on the query server
     Query(query::QueryArguments),
     /// Show the state of the cluster, what is wrong, and how to connect
@@ -49,6 +52,7 @@ fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Local(command) => block_on(local::run_command(command)),
         Command::Node(arguments) => node::run_node(&arguments),
+        Command::Connect(arguments) => block_on(connect::print_connection_settings(&arguments)),
         Command::Query(arguments) => block_on(query::run_query(arguments)),
         Command::Status(arguments) => block_on(status::print_status(&arguments)),
         Command::Tier(arguments) => block_on(tier::tier_commits(&arguments)),

@@ -72,14 +72,14 @@ enum NodeState {
 #[derive(Serialize)]
 pub struct Endpoints {
     postgres_urls: Vec<String>,
-    flight_sql_uris: Vec<String>,
-    iceberg: Option<IcebergEndpoint>,
+    pub flight_sql_uris: Vec<String>,
+    pub iceberg: Option<IcebergEndpoint>,
     status_page_url: Option<String>,
 }
 
 #[derive(Serialize)]
-struct IcebergEndpoint {
-    uri: String,
+pub struct IcebergEndpoint {
+    pub uri: String,
     warehouse: &'static str,
     token: String,
 }
@@ -95,8 +95,7 @@ struct JsonOutput {
 pub async fn print_status(arguments: &StatusArguments) -> Result<()> {
     let config = arguments.target.load_config()?;
     let status = collect_status(&config, arguments.target.get_local_cluster()?.as_ref()).await?;
-    let is_running = |name: &str| status.nodes.iter().any(|node| &*node.name == name && node.is_running());
-    let endpoints = list_endpoints(&config, is_running);
+    let endpoints = list_endpoints(&config, |name| status.is_node_running(name));
     if arguments.json {
         println!("{}", serde_json::to_string_pretty(&JsonOutput { status, endpoints })?);
     } else {
@@ -157,6 +156,12 @@ async fn summarize_node(node: &NodeConfig, client: &StatusClient, local_cluster:
         disk_used_bytes: status.disk_used_bytes,
         disk_budget_bytes: node.disk_budget.as_u64(),
         status,
+    }
+}
+
+impl ClusterStatus {
+    pub fn is_node_running(&self, name: &str) -> bool {
+        self.nodes.iter().any(|node| &*node.name == name && node.is_running())
     }
 }
 

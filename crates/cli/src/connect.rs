@@ -1,0 +1,176 @@
+//! `waterline connect`: settings that attach an analytics engine, ready to paste or pipe.
+
+use anyhow::{Context, Result, bail};
+use clap::{Args, ValueEnum};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use waterline_protocol::analytics::DEFAULT_DATABASE;
+use waterline_protocol::config::AccessKey;
+
+use crate::status::{collect_status, list_endpoints};
+use crate::target::Target;
+
+#[derive(Args)]
+pub struct ConnectArguments {
+    #[command(flatten)]
+    target: Target,
+    engine: Engine,
+    #[arg(long, default_value = DEFAULT_DATABASE)]
+    database: String,
+    /// Use the token of this [[analytics.user]] instead of the one that reads every table
+    #[arg(long)]
+    user: Option<String>,
+    /// For a Trino that cannot take credentials from the catalog: include the key that reads the whole bucket
+    #[arg(long, conflicts_with = "user")]
+    object_store_key: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Engine {
+    /// SQL
+    Duckdb,
+    /// Python
+    Pyiceberg,
+    /// Python
+    Polars,
+    /// SQL, also for chdb
+    Clickhouse,
+    /// A catalog properties file
+    Trino,
+    /// Python, through the query server
+    Adbc,
+}
+
+struct Connection<'a> {
+    uri: &'a str,
+    database: &'a str,
+    token: &'a str,
+}
+
+pub async fn print_connection_settings(arguments: &ConnectArguments) -> Result<()> {
+    let config = arguments.target.load_config()?;
+    if arguments.object_store_key && arguments.engine != Engine::Trino {
+        bail!("--object-store-key applies only to trino");
+    }
+    let token = match &arguments.user {
+        None => &config.credentials.analytics_token,
+        Some(name) => {
+            let user = config.analytics.users.iter().find(|user| user.name == *name);
+            &user.with_context(|| format!("no [[analytics.user]] is named {name:?}"))?.token
+        }
+    };
+    let status = collect_status(&config, arguments.target.get_local_cluster()?.as_ref()).await?;
+    let endpoints = list_endpoints(&config, |name| status.is_node_running(name));
+    let uri = match arguments.engine {
+        Engine::Adbc => endpoints.flight_sql_uris.first().context("the cluster has no query node")?,
+        _ => &endpoints.iceberg.as_ref().context("the cluster has no metadata node")?.uri,
+    };
+    let connection = Connection { uri, database: &arguments.database, token: &token.0 };
+    let store = &config.object_store;
+    let settings = match arguments.engine {
+        Engine::Duckdb => connection.format_duckdb(),
+        Engine::Pyiceberg => connection.format_pyiceberg(),
+        Engine::Polars => format!("import polars\n{}\n\n{POLARS_FUNCTION}", connection.format_pyiceberg()),
+        Engine::Clickhouse => connection.format_clickhouse(&store.endpoint, &store.bucket),
+        Engine::Trino => connection.format_trino(
+            &store.endpoint,
+            &store.region,
+            arguments.object_store_key.then_some(&store.read_only),
+        ),
+        Engine::Adbc => connection.format_adbc(),
+    };
+    print!("{settings}");
+    Ok(())
+}
+
+const POLARS_FUNCTION: &str = "def scan_table(name):\n    return polars.scan_iceberg(catalog.load_table(name))\n";
+
+impl Connection<'_> {
+    fn format_duckdb(&self) -> String {
+        let [uri, database, token] = [self.uri, self.database, self.token].map(quote_sql);
+        format!(
+            "SET TimeZone = 'UTC';\n\
+             USE memory;\n\
+             DETACH DATABASE IF EXISTS waterline;\n\
+             ATTACH {database} AS waterline (TYPE iceberg, ENDPOINT {uri}, TOKEN {token});\n\
+             USE waterline.public;\n"
+        )
+    }
+
+    fn format_pyiceberg(&self) -> String {
+        let [uri, database, token] = [self.uri, self.database, self.token].map(quote_python);
+        format!(
+            "from pyiceberg.catalog.rest import RestCatalog\n\n\
+             catalog = RestCatalog(\"waterline\", uri={uri}, warehouse={database}, token={token})\n"
+        )
+    }
+
+    fn format_clickhouse(&self, endpoint: &str, bucket: &str) -> String {
+        let values = [
+            format!("{}/v1", self.uri),
+            self.database.to_owned(),
+            format!("Authorization: Bearer {}", self.token),
+            format!("{}/{bucket}", endpoint.trim_end_matches('/')),
+        ];
+        let [uri, database, header, storage] = values.map(|value| quote_sql(&value.replace('\\', "\\\\")));
+        format!(
+            "SET allow_database_iceberg = 1;\n\
+             DROP DATABASE IF EXISTS waterline;\n\
+             CREATE DATABASE waterline ENGINE = DataLakeCatalog({uri})\n\
+             SETTINGS catalog_type = 'rest', warehouse = {database}, auth_header = {header},\n    \
+             storage_endpoint = {storage};\n"
+        )
+    }
+
+    /// Trino attaches once for its lifetime, so it names positions by namespace.
+    fn format_trino(&self, endpoint: &str, region: &str, key: Option<&AccessKey>) -> String {
+        let warehouse = format!("{}.positions", self.database);
+        let mut properties = vec![
+            ("connector.name", "iceberg"),
+            ("iceberg.catalog.type", "rest"),
+            ("iceberg.rest-catalog.uri", self.uri),
+            ("iceberg.rest-catalog.warehouse", &warehouse),
+            ("iceberg.rest-catalog.security", "OAUTH2"),
+            ("iceberg.rest-catalog.oauth2.token", self.token),
+            ("fs.native-s3.enabled", "true"),
+            ("s3.endpoint", endpoint),
+            ("s3.region", region),
+            ("s3.path-style-access", "true"),
+        ];
+        match key {
+            Some(key) => properties
+                .extend([("s3.aws-access-key", &*key.access_key_id), ("s3.aws-secret-key", &key.secret_access_key.0)]),
+            None => properties.push(("iceberg.rest-catalog.vended-credentials-enabled", "true")),
+        }
+        properties.iter().map(|(name, value)| format!("{name}={}\n", escape_property(value))).collect()
+    }
+
+    fn format_adbc(&self) -> String {
+        let database = utf8_percent_encode(self.database, NON_ALPHANUMERIC).to_string();
+        let [uri, database, header] = [self.uri, &database, &format!("Bearer {}", self.token)].map(quote_python);
+        format!(
+            "import adbc_driver_flightsql.dbapi\n\n\
+             options = {{\n    \
+             \"adbc.flight.sql.authorization_header\": {header},\n    \
+             \"adbc.flight.sql.rpc.call_header.database\": {database},\n\
+             }}\n\
+             connection = adbc_driver_flightsql.dbapi.connect({uri}, db_kwargs=options, autocommit=True)\n"
+        )
+    }
+}
+
+fn quote_sql(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+/// A JSON string is also a Python string.
+fn quote_python(text: &str) -> String {
+    serde_json::Value::from(text).to_string()
+}
+
+fn escape_property(text: &str) -> String {
+    let escape_unit = |unit: u16| match char::from_u32(unit.into()) {
+        Some(character) if character.is_ascii_graphic() && character != '\\' => character.to_string(),
+        _ => format!("\\u{unit:04x}"),
+    };
+    text.encode_utf16().map(escape_unit).collect()
+}
