@@ -31,6 +31,8 @@ use crate::status::wrap_storage_error;
 pub const MAX_RUNNING_STATEMENT_COUNT: u32 = 8;
 /// Every partition of a sort needs memory for its merge, so a statement that spills uses few.
 const SPILLING_PARTITION_COUNT: usize = 2;
+/// A merge holds a batch of each sorted run.
+const SPILLING_BATCH_ROW_COUNT: usize = 1024;
 
 /// Who asks, and for which database and position.
 #[derive(Clone)]
@@ -199,6 +201,7 @@ impl Engine {
         if strategy == Strategy::Spilling {
             options.optimizer.prefer_hash_join = false;
             options.execution.target_partitions = SPILLING_PARTITION_COUNT;
+            config = config.with_batch_size(SPILLING_BATCH_ROW_COUNT);
         }
         config
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
+use quick_cache::sync::Cache;
 use tokio::sync::watch;
 use waterline_columnar::manifest::{Manifest, ManifestReader};
 use waterline_protocol::config::Settings;
@@ -15,6 +16,7 @@ use waterline_types::{Lsn, Record, Result, error};
 
 use super::freshness::FreshnessTracker;
 
+const CACHED_MANIFEST_COUNT: usize = 256;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Covers an election, and is short enough that a client hears the cause before its own timeout.
 const LOG_TIMEOUT: Duration = Duration::from_secs(4);
@@ -29,6 +31,8 @@ pub struct Positions {
     reader: Arc<ManifestReader>,
     log: Arc<LogClient>,
     latest: watch::Receiver<Option<Arc<Manifest>>>,
+    /// By position. Versions of the manifest share most of their memory.
+    manifests: Cache<Lsn, Arc<Manifest>>,
     freshness: Mutex<FreshnessTracker>,
     leases: tokio::sync::Mutex<Vec<HeldLease>>,
     max_staleness: Duration,
@@ -46,6 +50,7 @@ impl Positions {
             reader,
             log,
             latest,
+            manifests: Cache::new(CACHED_MANIFEST_COUNT),
             freshness: Mutex::default(),
             leases: tokio::sync::Mutex::default(),
             max_staleness: Duration::from_secs(settings.max_staleness_seconds),
@@ -85,6 +90,13 @@ impl Positions {
         }
     }
 
+    /// Fixes the position of a client that attaches now.
+    pub fn attach_latest(&self) -> Result<Arc<Manifest>> {
+        let latest = self.get_latest()?;
+        self.manifests.insert(latest.watermark, latest.clone());
+        Ok(latest)
+    }
+
     /// Fails with `Stale` if a newer position would be served, and with `Unavailable` if none would.
     pub fn check_freshness(&self, lsn: Lsn) -> Result<()> {
         let is_fresh = |lsn| self.get_lag(lsn).is_some_and(|lag| lag < self.max_staleness);
@@ -109,14 +121,21 @@ impl Positions {
 
     /// Returns a manifest whose data and delete files hold exactly the state at `lsn`.
     pub async fn load_manifest(&self, lsn: Lsn) -> Result<Arc<Manifest>> {
-        let mut manifest = self.get_latest()?;
-        if !(manifest.control.commit_lsn..=manifest.watermark).contains(&lsn) {
-            manifest = self.reader.load_for_lsn(lsn).await?;
+        let mut latest = self.get_latest()?;
+        if lsn > latest.watermark {
+            // Another metadata node may have served the position first.
+            latest = self.reader.load_latest().await?;
         }
-        let watermark = manifest.watermark;
-        if lsn > watermark {
+        if lsn > latest.watermark {
+            let watermark = latest.watermark;
             return Err(error!(InvalidInput, "LSN {lsn} is above the watermark {watermark}; use the query server"));
         }
+        let manifest = if lsn >= latest.control.commit_lsn {
+            latest
+        } else {
+            self.manifests.get_or_insert_async(&lsn, self.reader.load_first_for_lsn(lsn)).await?
+        };
+        let watermark = manifest.watermark;
         if lsn < manifest.control.commit_lsn {
             return Err(error!(
                 InvalidInput,

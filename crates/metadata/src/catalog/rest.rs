@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use axum::extract::{Path, Query, Request, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -121,7 +121,7 @@ struct Parameters {
 
 async fn attach_warehouse(State(catalog): CatalogState, Query(parameters): Query<Parameters>) -> Reply {
     catalog.positions.wait_for_known_lag().await;
-    let latest = catalog.positions.get_latest()?;
+    let latest = catalog.positions.attach_latest()?;
     let name = parameters.warehouse.as_deref().filter(|name| !name.is_empty()).unwrap_or(DEFAULT_DATABASE);
     let database_exists = |name: &str| latest.control.tables.values().any(|table| table.database == name);
     let warehouse = Warehouse::from_name(name, latest.watermark, database_exists);
@@ -153,7 +153,7 @@ async fn list_namespaces(
     }
     let current_lsn = match warehouse.kind {
         WarehouseKind::Attached(lsn) => lsn,
-        _ => catalog.positions.get_latest()?.watermark,
+        _ => catalog.positions.attach_latest()?.watermark,
     };
     let mut manifests = vec![(Position::Lsn(current_lsn), catalog.positions.load_manifest(current_lsn).await?)];
     let pins = fetch_pins(&catalog, &warehouse).await?;
@@ -255,7 +255,6 @@ async fn load_table(
     State(catalog): CatalogState,
     Extension(principal): Extension<Principal>,
     Path((prefix, namespace, table)): Path<(String, String, String)>,
-    headers: HeaderMap,
 ) -> Reply {
     let namespace = Namespace::resolve(&catalog, &principal, &prefix, &namespace).await?;
     namespace.check_freshness(&catalog)?;
@@ -268,7 +267,6 @@ async fn load_table(
     )?;
     // The object store or the log may have taken seconds.
     namespace.check_freshness(&catalog)?;
-    tracing::debug!(user_agent = ?headers.get(header::USER_AGENT), "loaded a table");
     let root_uri = get_root_uri(&catalog.config.object_store);
     let scope_properties = |prefix| json!({ "prefix": format!("{root_uri}/{prefix}"), "config": properties });
     Ok(Json(json!({

@@ -31,12 +31,6 @@ pub struct PublishedTable {
     pub metadata: Json,
 }
 
-impl PublishedTable {
-    pub fn has_initial_defaults(&self) -> bool {
-        self.metadata["format-version"] == 3
-    }
-}
-
 #[derive(Clone)]
 pub(super) enum FileGroup {
     Data(Vec<Arc<DataFile>>),
