@@ -8,6 +8,7 @@ mod cluster;
 pub mod gateway;
 pub mod request;
 mod row_batch;
+mod row_cache;
 mod transaction;
 mod write_set;
 
@@ -15,6 +16,7 @@ pub use channel::Channel;
 pub use cluster::{Client, SnapshotGuard};
 pub use request::{Storage, WaitPolicy};
 pub use row_batch::{CommandId, Origin, Row, RowBatch, RowRef};
+pub use row_cache::RowCache;
 pub use transaction::{Savepoint, Scan, ScanOptions, Snapshot, Transaction, Violation};
 pub use waterline_protocol::log::ReadPosition;
 pub use waterline_protocol::page::LockMode;

@@ -12,7 +12,7 @@ use waterline_protocol::page::LockTarget;
 use waterline_types::record::CatalogChange;
 use waterline_types::{ControlState, Direction, KeyRange, Lsn, Record, Result, RowVersion, TableId, WriteBatch};
 
-use crate::RowBatch;
+use crate::{RowBatch, RowCache};
 
 /// Executes the requests of one transaction at a time.
 pub trait Storage {
@@ -20,6 +20,8 @@ pub trait Storage {
 
     /// Ends a transaction that holds no locks: closes its cursors and releases its snapshots. Does not wait.
     fn end_reads(&mut self);
+
+    fn get_row_cache(&self) -> Option<&RowCache>;
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -38,6 +40,8 @@ pub enum Request {
     },
     ContinueScan(CursorId),
     Lock(LockRequest),
+    /// Validates a speculation together with its insert checks.
+    Validate(Validation, LockRequest),
     /// Takes a shared lock on every key of a table, present or absent.
     LockTable {
         table: TableId,
@@ -68,6 +72,10 @@ pub enum Reply {
     },
     /// The inserted key at this index of the request's checks already exists.
     Violation(usize),
+    Validated {
+        lsn: Lsn,
+        applied_lsn: Lsn,
+    },
     Receipt(Receipt),
     ControlState(Box<ControlState>),
 }
@@ -113,6 +121,7 @@ pub struct LockRequest {
 pub struct CommitRequest {
     /// The remaining insert checks.
     pub locks: LockRequest,
+    pub validation: Option<Validation>,
     pub serializable_reads: Option<ReadSet>,
     pub tables: SmallVec<[TableId; 6]>,
     pub schema_lsn: Lsn,
@@ -125,6 +134,23 @@ pub struct ReadSet {
     pub request_number: u32,
     pub snapshot_lsn: Lsn,
     pub ranges: Vec<(TableId, KeyRange)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Validation {
+    pub schema_lsn: Lsn,
+    pub reads: Vec<SpeculativeRead>,
+    pub has_read_after_lock: bool,
+    /// Each with the version that it must find.
+    pub locks: Vec<(LockTarget, Lsn)>,
+}
+
+/// A row that was live at `valid_lsn`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SpeculativeRead {
+    pub table: TableId,
+    pub key_hash: u32,
+    pub valid_lsn: Lsn,
 }
 
 /// Executes a request and destructures the expected reply.

@@ -30,8 +30,11 @@ impl Channel {
 
     /// Takes the remaining locks. This may wait for other transactions, and can be canceled.
     pub(crate) async fn prepare_commit(&mut self, request: CommitRequest) -> Result<Prepared> {
-        let CommitRequest { locks, serializable_reads, tables, schema_lsn, writes, catalog_changes } = request;
-        if !locks.checks.is_empty()
+        let CommitRequest { locks, validation, serializable_reads, tables, schema_lsn, writes, catalog_changes } =
+            request;
+        if let Some(validation) = validation {
+            self.validate_speculation(validation, locks).await?;
+        } else if !locks.checks.is_empty()
             && let Reply::Violation(index) = self.acquire_locks(locks).await?
         {
             return Ok(Prepared::Violation(index));
@@ -70,12 +73,16 @@ impl Channel {
         let (client, transaction) = self.get_or_begin_transaction();
         transaction.is_submitted = true;
         let changes_schema = !commit.catalog_changes.is_empty();
+        let writes = commit.writes.clone();
         let receipt = client.0.log.submit(Record::Commit(commit)).await.map_err(|cause| match cause.kind {
             ErrorKind::Unavailable | ErrorKind::SessionFenced => {
                 error!(OutcomeUnknown, "the outcome of the commit is unknown: {cause}")
             }
             _ => cause,
         })?;
+        if let Some(cache) = &client.0.row_cache {
+            cache.insert_writes(&writes, receipt.lsn);
+        }
         if changes_schema {
             client.0.router.observe_schema_change(receipt.lsn);
         }

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use bytes::Bytes;
 use smallvec::SmallVec;
 use waterline_protocol::page::{Lock, LockMode, LockReply, LockTarget, Release, ShardEpochs, ValidateReads};
 use waterline_types::{ErrorKind, KeyRange, Lsn, Result, ShardId, ShardSet, TableId, TransactionId, error};
@@ -89,6 +90,10 @@ impl OpenTransaction {
     }
 }
 
+fn build_check_target((table, key): (TableId, Bytes)) -> LockTarget {
+    LockTarget { table, key, mode: LockMode::Update, returns_row: false }
+}
+
 /// Why the insert checks did not pass at the first attempt.
 enum CheckFailure {
     Duplicate(usize),
@@ -101,8 +106,7 @@ impl Channel {
     /// locks are taken again one by one in statement order, which cannot deadlock where PostgreSQL would not.
     pub(super) async fn acquire_locks(&mut self, request: LockRequest) -> Result<Reply> {
         let LockRequest { request_number, checks, targets, wait_policy, requires_row, min_lsn } = request;
-        let to_target = |(table, key)| LockTarget { table, key, mode: LockMode::Update, returns_row: false };
-        let checks: Vec<LockTarget> = checks.into_iter().map(to_target).collect();
+        let checks: Vec<LockTarget> = checks.into_iter().map(build_check_target).collect();
         let (client, transaction) = self.get_or_begin_transaction();
         checks
             .iter()
@@ -156,6 +160,20 @@ impl Channel {
             Box::pin(transaction.release_locks(router, Some(number..=number))).await?;
         }
         Ok(Reply::Locked { versions: reply.versions, applied_lsn: reply.applied_lsn })
+    }
+
+    /// Locks the targets and the checks without waiting. The versions are in that order.
+    pub(super) async fn try_lock_all(&mut self, request: LockRequest) -> Result<LockReply> {
+        let LockRequest { request_number, checks, mut targets, min_lsn, .. } = request;
+        targets.extend(checks.into_iter().map(build_check_target));
+        if targets.is_empty() {
+            return Ok(LockReply::default());
+        }
+        let (client, transaction) = self.get_or_begin_transaction();
+        targets.iter().for_each(|target| transaction.requested_shards.insert(ShardId::for_key(&target.key)));
+        let call = LockCall { router: &client.0.router, transaction: transaction.id, request_number, min_lsn };
+        let reply = call.lock_targets(&targets, WaitPolicy::NoWait).await?;
+        transaction.record_epochs(&reply.epochs).map(|()| reply)
     }
 
     pub(super) async fn validate_reads(&mut self, reads: ReadSet) -> Result<()> {

@@ -3,6 +3,7 @@
 mod commit;
 mod cursors;
 mod locks;
+mod validation;
 
 use waterline_protocol::page::ShardEpochs;
 use waterline_types::{Result, ShardSet, TransactionId};
@@ -10,7 +11,7 @@ use waterline_types::{Result, ShardSet, TransactionId};
 use self::cursors::Cursors;
 use crate::cluster::Slot;
 use crate::request::{Reply, Request};
-use crate::{Client, SnapshotGuard, Storage};
+use crate::{Client, RowCache, SnapshotGuard, Storage};
 
 /// The cluster-side state of one transaction at a time. Dropping it rolls the transaction back.
 ///
@@ -87,6 +88,10 @@ impl Storage for Channel {
             }
             Request::ContinueScan(cursor) => self.cursors.continue_cursor(cursor).await,
             Request::Lock(request) => self.acquire_locks(request).await,
+            Request::Validate(validation, locks) => {
+                let (lsn, applied_lsn) = Box::pin(self.validate_speculation(validation, locks)).await?;
+                Ok(Reply::Validated { lsn, applied_lsn })
+            }
             Request::LockTable { table, request_number } => Box::pin(self.lock_table(table, request_number)).await,
             Request::Release(request_numbers) => Box::pin(self.release_requests(request_numbers)).await,
             Request::WriteIntent(writes) => Box::pin(self.write_intent(writes)).await,
@@ -106,6 +111,10 @@ impl Storage for Channel {
         self.cursors.clear();
         self.history_guards.clear();
         self.snapshot_guard.release();
+    }
+
+    fn get_row_cache(&self) -> Option<&RowCache> {
+        self.client.0.row_cache.as_ref().map(|writer| &writer.cache)
     }
 }
 

@@ -23,6 +23,7 @@ pub(crate) use self::range_scan::RangeScan;
 use self::read_index::ReadIndex;
 pub(crate) use self::router::{Router, Target};
 pub(crate) use self::session::{Session, Slot};
+use crate::row_cache::RowCacheWriter;
 use crate::{Channel, Transaction};
 
 const MANIFEST_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -36,6 +37,7 @@ pub(crate) struct Shared {
     pub router: Arc<Router>,
     pub session: Arc<Session>,
     pub runtime: tokio::runtime::Handle,
+    pub row_cache: Option<Arc<RowCacheWriter>>,
     read_index: Arc<ReadIndex>,
     leases: Arc<Leases>,
     column_store: ColumnStore,
@@ -45,6 +47,19 @@ pub(crate) struct Shared {
 impl Client {
     /// Opens a session called `name`. `cache_bytes` bounds the caches of column files.
     pub async fn connect(config: &ClusterConfig, name: &str, cache_bytes: u64) -> Result<Self> {
+        Self::connect_with_row_cache(config, name, cache_bytes, 0).await
+    }
+
+    /// Also keeps up to `row_cache_bytes` of rows for point reads and speculation. The log then sends the client a few
+    /// bytes for every row that any transaction replaces.
+    pub async fn connect_with_row_cache(
+        config: &ClusterConfig,
+        name: &str,
+        cache_bytes: u64,
+        row_cache_bytes: u64,
+    ) -> Result<Self> {
+        let row_cache =
+            (row_cache_bytes > 0).then(|| RowCacheWriter::create(row_cache_bytes).map(Arc::new)).transpose()?;
         let transport = Transport::new(config)?;
         let log = LogClient::new(config, &transport);
         let column_store = ColumnStore::new(open_object_store(&config.object_store)?, cache_bytes);
@@ -57,7 +72,7 @@ impl Client {
         let mut tasks = JoinSet::new();
         tasks.spawn(session.clone().send_heartbeats(router.clone()));
         tasks.spawn(router.clone().probe_servers());
-        tasks.spawn(read_index.clone().serve_waiters(log.clone(), router.clone()));
+        tasks.spawn(read_index.clone().serve_waiters(log.clone(), router.clone(), row_cache.clone()));
         tasks.spawn(leases.clone().renew_lease(Duration::from_secs(config.settings.retention_seconds)));
         let runtime = tokio::runtime::Handle::current();
         Ok(Self(Arc::new(Shared {
@@ -65,6 +80,7 @@ impl Client {
             router,
             session,
             runtime,
+            row_cache,
             read_index,
             leases,
             column_store,

@@ -13,6 +13,17 @@ pub(super) const MAX_CHANGES_PER_REQUEST: u32 = 8192;
 impl Client {
     /// Returns the live version of each key at `lsn`.
     pub async fn read_rows(&self, table: TableId, keys: &[Bytes], lsn: Lsn) -> Result<Vec<Option<RowVersion>>> {
+        let versions = self.fetch_rows(table, keys, lsn).await?;
+        if let Some(cache) = &self.0.row_cache {
+            for (key, version) in keys.iter().zip(&versions).filter_map(|(key, version)| Some((key, version.as_ref()?)))
+            {
+                cache.insert_read(table, key, version.lsn, &version.row, lsn);
+            }
+        }
+        Ok(versions)
+    }
+
+    async fn fetch_rows(&self, table: TableId, keys: &[Bytes], lsn: Lsn) -> Result<Vec<Option<RowVersion>>> {
         let shards: SmallVec<[ShardId; 8]> = keys.iter().map(|key| ShardId::for_key(key)).collect();
         let select_indexes = |group: ShardSet| {
             let shards = &shards;

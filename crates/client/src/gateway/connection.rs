@@ -1,16 +1,18 @@
 //! The blocking side of a gateway connection. It starts no threads.
 
-use std::io::{ErrorKind as IoErrorKind, Read, Write};
+use std::io::{ErrorKind as IoErrorKind, IoSliceMut, Read, Write};
+use std::mem::MaybeUninit;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures::FutureExt;
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use waterline_types::{Error, ErrorKind, Result, error};
 
 use super::{Message, encode_frame, get_payload};
-use crate::Storage;
 use crate::request::{Reply, Request};
+use crate::{RowCache, Storage};
 
 /// A read with a timeout is also interrupted by any signal, whether or not its handler has `SA_RESTART`.
 const INTERRUPT_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -30,6 +32,8 @@ pub struct Connection {
     output: Vec<u8>,
     input: Vec<u8>,
     has_reads: bool,
+    /// Received ahead of the first reply.
+    row_cache: Option<RowCache>,
 }
 
 impl Connection {
@@ -39,7 +43,15 @@ impl Connection {
             .map_err(|cause| error!(Unavailable, "cannot connect to the gateway at {}: {cause}", path.display()))?;
         socket.set_read_timeout(Some(INTERRUPT_POLL_INTERVAL))?;
         let input = vec![0; BUFFER_BYTES];
-        Ok(Self { socket, path: path.into(), is_interrupted, output: Vec::new(), input, has_reads: false })
+        Ok(Self {
+            socket,
+            path: path.into(),
+            is_interrupted,
+            output: Vec::new(),
+            input,
+            has_reads: false,
+            row_cache: None,
+        })
     }
 
     fn send_message(&mut self, message: &Message) -> Result<()> {
@@ -62,6 +74,9 @@ impl Connection {
             if length == self.input.len() {
                 self.input.resize(2 * length, 0);
             }
+            if self.row_cache.is_none() {
+                self.receive_row_cache()?;
+            }
             match self.socket.read(&mut self.input[length..]) {
                 Ok(0) => return Err(error!(Unavailable, "connection closed")),
                 Ok(byte_count) => length += byte_count,
@@ -74,6 +89,26 @@ impl Connection {
                 Err(cause) => return Err(cause.into()),
             }
         }
+    }
+
+    /// Waits until the gateway has accepted the connection, which it does once it has a session.
+    fn receive_row_cache(&mut self) -> Result<()> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        while let Err(cause) =
+            recvmsg(&self.socket, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::CMSG_CLOEXEC)
+        {
+            if !matches!(cause.kind(), IoErrorKind::Interrupted | IoErrorKind::WouldBlock) || (self.is_interrupted)() {
+                return Err(std::io::Error::from(cause).into());
+            }
+        }
+        let descriptor = match control.drain().next() {
+            Some(RecvAncillaryMessage::ScmRights(mut descriptors)) => descriptors.next(),
+            _ => None,
+        };
+        let file = descriptor.ok_or_else(|| error!(Unavailable, "connection closed"))?.into();
+        self.row_cache = Some(RowCache::map_file(&file)?);
+        Ok(())
     }
 
     fn close_after_error(&self, cause: &Error, kind: ErrorKind) -> Error {
@@ -90,6 +125,10 @@ impl Storage for Connection {
             .map_err(|cause| self.close_after_error(&cause, ErrorKind::Unavailable))?;
         let kind = if is_commit { ErrorKind::OutcomeUnknown } else { ErrorKind::Unavailable };
         self.receive_reply().map_err(|cause| self.close_after_error(&cause, kind))?
+    }
+
+    fn get_row_cache(&self) -> Option<&RowCache> {
+        self.row_cache.as_ref()
     }
 
     fn end_reads(&mut self) {

@@ -2,7 +2,8 @@
 //!
 //! Each process has a blocking [`Connection`] over a Unix socket. The gateway executes its requests, and batches them
 //! with those of all other processes on one TCP connection per server. A frame is a little-endian `u32` length and a
-//! postcard payload. Access is controlled by the permissions of the socket.
+//! postcard payload. The gateway first sends one byte with the file descriptor of its row cache. Access is controlled
+//! by the permissions of the socket.
 
 mod connection;
 mod server;

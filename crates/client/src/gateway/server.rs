@@ -1,6 +1,11 @@
 //! The serving side of the gateway: one task and one [`Channel`] per connection.
 
+use std::io::IoSlice;
+use std::mem::MaybeUninit;
+use std::os::fd::AsFd;
+
 use bytes::{Buf, BytesMut};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::runtime::{Builder, Handle};
@@ -14,8 +19,8 @@ use crate::{Channel, Client, Storage};
 const READ_BYTES: usize = 4096;
 const MAX_RETAINED_BYTES: usize = 64 * 1024;
 const CORES_PER_REQUEST_THREAD: usize = 8;
-/// The share of the node's memory budget for the caches of column files.
-const COLUMN_CACHE_DIVISOR: u64 = 4;
+/// The row cache and the caches of column files each get this share of the node's memory budget.
+const CACHE_DIVISOR: u64 = 4;
 const ACCEPT_RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
 
 /// Serves `listener` on its own threads. Returns only if the configuration is invalid.
@@ -44,9 +49,10 @@ pub fn run(context: &NodeContext, listener: std::os::unix::net::UnixListener) ->
 }
 
 async fn connect_client(context: &NodeContext) -> Result<Client> {
-    let cache_bytes = context.node.memory_budget.as_u64() / COLUMN_CACHE_DIVISOR;
+    let cache_bytes = context.node.memory_budget.as_u64() / CACHE_DIVISOR;
     loop {
-        let result = Client::connect(&context.config, &context.node.name, cache_bytes).await;
+        let result =
+            Client::connect_with_row_cache(&context.config, &context.node.name, cache_bytes, cache_bytes).await;
         context.status.lock().problem = result.as_ref().err().map(ToString::to_string);
         if !result.as_ref().is_err_and(|error| error.kind == waterline_types::ErrorKind::Unavailable) {
             return result;
@@ -79,7 +85,18 @@ impl MessageStream {
     }
 }
 
+/// A new socket has room for one byte, so this does not block.
+fn send_row_cache(client: &Client, socket: &UnixStream) -> Result<()> {
+    let descriptors = [client.0.row_cache.as_ref().expect("the gateway has a row cache").file.as_fd()];
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    control.push(SendAncillaryMessage::ScmRights(&descriptors));
+    sendmsg(socket, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL).map_err(std::io::Error::from)?;
+    Ok(())
+}
+
 async fn serve_connection(client: Client, scan_runtime: Handle, socket: UnixStream) -> Result<()> {
+    send_row_cache(&client, &socket)?;
     let mut channel = Channel::new(client, scan_runtime);
     let mut stream = MessageStream { socket, input: BytesMut::new() };
     let mut output = Vec::new();

@@ -6,7 +6,7 @@ use waterline_types::{
     Direction, KeyRange, Lsn, Replaced, Result, TableId, Write, WriteBatch, WriteBatchBuilder, error,
 };
 
-use super::Transaction;
+use super::{Speculation, Transaction};
 use crate::request::{CommitRequest, Reply, Request, execute};
 use crate::{Storage, WaitPolicy};
 
@@ -20,6 +20,9 @@ impl<S: Storage> Transaction<S> {
     ///
     /// After an error the caller must call `rollback`. Every error but `OutcomeUnknown` means that nothing was committed.
     pub async fn commit(&mut self, schema_lsn: Lsn) -> Result<Option<Lsn>> {
+        if !self.has_writes() {
+            self.validate_speculation().await?;
+        }
         // A transaction that only locked rows commits too: the log confirms that its locks were never lost.
         if !self.has_writes() && self.request_number == 0 {
             self.rollback().await?;
@@ -40,6 +43,7 @@ impl<S: Storage> Transaction<S> {
         self.request_number += 1;
         let request = CommitRequest {
             locks,
+            validation: self.speculation.as_mut().map(Speculation::take_validation).transpose()?,
             serializable_reads: reads.map(|reads| reads.into_read_set(self.request_number)),
             tables,
             schema_lsn,
@@ -104,6 +108,7 @@ impl<S: Storage> Transaction<S> {
         self.new_tables.clear();
         self.catalog_changes.clear();
         self.closed_cursors.clear();
+        (self.speculation, self.min_snapshot_lsn) = (None, Lsn::ZERO);
         (self.violation, self.serializable_reads, self.request_number) = (None, None, 0);
     }
 }

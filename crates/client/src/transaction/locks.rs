@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use waterline_protocol::page::{LockMode, LockTarget};
-use waterline_types::{Direction, Error, KeyRange, Lsn, Replaced, Result, RowVersion, TableId, error};
+use waterline_types::{Direction, Error, KeyRange, Replaced, Result, RowVersion, TableId, error};
 
 use super::Transaction;
 use crate::request::{LockRequest, NUMBERS_PER_LOCK_REQUEST, Reply, Request, execute};
@@ -55,6 +55,9 @@ impl<S: Storage> Transaction<S> {
 
     /// Locks the inserted keys and verifies that they were absent.
     pub async fn check_inserts(&mut self) -> Result<()> {
+        if self.has_pending_checks() {
+            self.validate_speculation().await?;
+        }
         if self.has_pending_checks() {
             self.request_locks(Vec::new(), WaitPolicy::Block, false).await?;
         }
@@ -117,7 +120,14 @@ impl<S: Storage> Transaction<S> {
         if targets.is_empty() {
             return Ok(rows);
         }
-        let versions = self.request_locks(targets, wait_policy, requires_row).await?;
+        let speculative_version = match &targets[..] {
+            [target] if self.is_speculating() => self.lock_speculatively(table, &target.key, mode, wait_policy).await?,
+            _ => None,
+        };
+        let versions = match speculative_version {
+            Some(version) => vec![Some(version)],
+            None => self.request_locks(targets, wait_policy, requires_row).await?,
+        };
         for ((index, is_own_write), version) in row_indexes.into_iter().zip(versions) {
             if version.is_some() || !requires_row {
                 self.cache_lock(table, &keys[index], mode, &version);
@@ -159,6 +169,7 @@ impl<S: Storage> Transaction<S> {
 
     /// Waits for the writers of `table` to end, and blocks later ones until this transaction ends.
     pub async fn lock_table(&mut self, table: TableId) -> Result<()> {
+        self.validate_speculation().await?;
         self.check_inserts().await?;
         self.request_number += 1;
         let request = Request::LockTable { table, request_number: self.request_number };
@@ -181,10 +192,8 @@ impl<S: Storage> Transaction<S> {
         execute!(self.storage, Request::Release(request_numbers), Reply::Done => Ok(()))
     }
 
-    /// Returns the version of a locked row, if it is the one that a snapshot at `lsn` sees.
-    pub(super) fn get_locked_version(&self, table: TableId, key: &Bytes, lsn: Lsn) -> Option<Row> {
-        let version = self.get_held_lock(table, key, LockMode::Share)?.version.as_ref()?;
-        (version.lsn <= lsn).then(|| version.clone().into())
+    pub(super) fn get_locked_version(&self, table: TableId, key: &Bytes) -> Option<&RowVersion> {
+        self.get_held_lock(table, key, LockMode::Share)?.version.as_ref()
     }
 
     fn get_held_lock(&self, table: TableId, key: &Bytes, mode: LockMode) -> Option<&HeldLock> {
@@ -233,6 +242,7 @@ impl<S: Storage> Transaction<S> {
         wait_policy: WaitPolicy,
         requires_row: bool,
     ) -> Result<Vec<Option<RowVersion>>> {
+        self.validate_speculation().await?;
         let request = LockRequest { requires_row, ..self.build_lock_request(targets, wait_policy) };
         match self.storage.execute(Request::Lock(request)).await? {
             Reply::Locked { versions, applied_lsn } => {

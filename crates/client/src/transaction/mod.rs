@@ -6,6 +6,7 @@ mod commit;
 mod locks;
 mod read_set;
 mod scan;
+mod speculation;
 
 use std::path::PathBuf;
 
@@ -15,12 +16,13 @@ use waterline_protocol::log::{ReadPosition, Receipt};
 use waterline_types::key::MAX_KEY_BYTES;
 use waterline_types::record::CatalogChange;
 use waterline_types::row::MAX_ROW_BYTES;
-use waterline_types::{ControlState, KeyRange, Lsn, Record, Replaced, Result, TableId, error};
+use waterline_types::{ControlState, KeyRange, Lsn, Record, Replaced, Result, RowVersion, TableId, error};
 
 use self::locks::HeldLock;
 pub use self::locks::Violation;
 use self::read_set::ReadTracker;
 pub use self::scan::{Scan, ScanOptions};
+use self::speculation::Speculation;
 use crate::request::{CursorId, Reply, Request, execute};
 use crate::write_set::{OwnWrite, WriteSet};
 use crate::{CommandId, Origin, Row, Storage};
@@ -61,6 +63,9 @@ pub struct Transaction<S> {
     serializable_reads: Option<ReadTracker>,
     closed_cursors: Vec<CursorId>,
     newest_known_lsn: Lsn,
+    speculation: Option<Speculation>,
+    /// The position at which a speculation was validated. Snapshots taken during it read here.
+    min_snapshot_lsn: Lsn,
 }
 
 impl OwnWrite {
@@ -83,6 +88,8 @@ impl<S: Storage> Transaction<S> {
             serializable_reads: None,
             closed_cursors: Vec::new(),
             newest_known_lsn: Lsn::ZERO,
+            speculation: None,
+            min_snapshot_lsn: Lsn::ZERO,
         }
     }
 
@@ -93,6 +100,7 @@ impl<S: Storage> Transaction<S> {
 
     /// Returns a position that covers every commit acknowledged before the call.
     pub async fn fetch_read_position(&mut self) -> Result<ReadPosition> {
+        self.validate_speculation().await?;
         let position = execute!(self.storage, Request::GetReadPosition, Reply::Position(position) => position);
         self.observe_lsn(position.lsn);
         Ok(position)
@@ -158,21 +166,33 @@ impl<S: Storage> Transaction<S> {
                 rows[index] = write.into_row();
             } else if !self.new_tables.contains(&table) {
                 self.track_read(table, snapshot.lsn, || KeyRange::for_key(key));
-                match self.get_locked_version(table, key, snapshot.lsn) {
-                    Some(row) => rows[index] = Some(row),
+                match self.get_local_version(table, key, snapshot.lsn).await? {
+                    Some(version) => rows[index] = Some(version.into()),
                     None => remote_indexes.push(index),
                 }
             }
         }
         if !remote_indexes.is_empty() {
             let keys = remote_indexes.iter().map(|&index| keys[index].clone()).collect();
-            let request = Request::Read { table, keys, lsn: snapshot.lsn };
+            let request = Request::Read { table, keys, lsn: snapshot.lsn.max(self.min_snapshot_lsn) };
             let versions = execute!(self.storage, request, Reply::Versions(versions) => versions);
             for (index, version) in remote_indexes.into_iter().zip(versions) {
                 rows[index] = version.map(Row::from);
             }
         }
         Ok(rows)
+    }
+
+    /// Returns the committed version of `key` from a held lock, a speculation or the row cache.
+    async fn get_local_version(&mut self, table: TableId, key: &Bytes, lsn: Lsn) -> Result<Option<RowVersion>> {
+        let max_lsn = if self.is_speculating() { Lsn::MAX } else { lsn.max(self.min_snapshot_lsn) };
+        if let Some(version) = self.get_locked_version(table, key).filter(|version| version.lsn <= max_lsn) {
+            return Ok(Some(version.clone()));
+        }
+        if self.is_speculating() {
+            return self.read_speculatively(table, key).await;
+        }
+        Ok(self.storage.get_row_cache().and_then(|cache| cache.get_version_at(table, key, max_lsn)))
     }
 
     /// Returns the command and the row of the transaction's newest write of `key`. The row of a delete is `None`.
@@ -222,6 +242,7 @@ impl<S: Storage> Transaction<S> {
 
     /// Runs the pending insert checks, so that a violation is raised outside the savepoint.
     pub async fn create_savepoint(&mut self) -> Result<Savepoint> {
+        self.validate_speculation().await?;
         self.check_inserts().await?;
         Ok(Savepoint {
             write_count: self.writes.get_write_count(),
@@ -236,6 +257,9 @@ impl<S: Storage> Transaction<S> {
         self.catalog_changes.truncate(savepoint.catalog_change_count);
         self.pending_checks.clear();
         self.violation = None;
+        if let Some(speculation) = &mut self.speculation {
+            speculation.has_failed = true;
+        }
         self.release_locks(savepoint.request_number + 1..=self.request_number).await
     }
 }

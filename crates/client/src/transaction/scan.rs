@@ -82,7 +82,9 @@ impl<S: Storage> Transaction<S> {
     async fn fetch_committed_rows(&mut self, scan: &mut Scan) -> Result<()> {
         let request = match &scan.source {
             Source::Unopened(spec) => {
-                Request::OpenScan { spec: spec.clone(), closed_cursors: std::mem::take(&mut self.closed_cursors) }
+                self.validate_speculation().await?;
+                let spec = ScanSpec { lsn: spec.lsn.max(self.min_snapshot_lsn), ..spec.clone() };
+                Request::OpenScan { spec, closed_cursors: std::mem::take(&mut self.closed_cursors) }
             }
             Source::Open(cursor) => Request::ContinueScan(*cursor),
             Source::Exhausted => return Ok(()),

@@ -1,0 +1,199 @@
+//! A cache of rows in memory that all processes of a compute node share. The client writes it; readers take no lock.
+//!
+//! **Invariant.** An entry in the index is its key's live version from its own LSN through the cache's position.
+//! The writer removes the keys that changed before it advances the position, and discards a fill that is older than
+//! a change that it has already processed.
+//!
+//! Entries are appended to a ring, so the oldest is overwritten first. A reader copies an entry and then checks that
+//! the ring's head has not passed over it.
+
+mod writer;
+
+use std::fs::File;
+use std::sync::atomic::{AtomicU64, Ordering, fence};
+
+use waterline_types::key::hash_table_key;
+use waterline_types::{Lsn, Result, RowVersion, TableId};
+
+pub(crate) use self::writer::RowCacheWriter;
+
+const WORD_BYTES: usize = size_of::<u64>();
+
+// The header, in words. Values that change often have their own cache line.
+const POSITION_INDEX: usize = 0;
+const SCHEMA_LSN_INDEX: usize = 1;
+const HEAD_INDEX: usize = 8;
+/// Per hash of a table: entries read below this LSN are invalid.
+const TABLE_FLOORS_INDEX: usize = 16;
+const TABLE_FLOOR_COUNT: usize = 1024;
+/// Per hash of a key: the position of the last speculation that lost a race for the key.
+const CONFLICTS_INDEX: usize = TABLE_FLOORS_INDEX + TABLE_FLOOR_COUNT;
+const CONFLICT_COUNT: usize = 16 * 1024;
+const HEADER_WORDS: usize = CONFLICTS_INDEX + CONFLICT_COUNT;
+
+/// A bucket is one cache line: the LSN of the last change to any of its keys, then slots.
+const BUCKET_WORDS: usize = 8;
+/// A slot is the high 16 bits of the key's hash, above the entry's offset. Offsets count words and never wrap.
+const OFFSET_BITS: u32 = 48;
+/// An entry is its table and lengths, its version, the position at which it was read, then the key and the row.
+const ENTRY_HEADER_WORDS: u64 = 3;
+const MAX_ENTRY_BYTES: usize = 8 * 1024;
+/// The ring has this many words per word of the index.
+const RING_TO_INDEX_RATIO: usize = 8;
+/// A key stays contended for this many log records after a conflict.
+const CONTENTION_WINDOW: u64 = 20_000;
+
+pub struct RowCache {
+    mapping: memmap2::MmapRaw,
+    bucket_count: usize,
+}
+
+#[derive(Clone, Copy)]
+struct EntryHeader {
+    table: TableId,
+    key_bytes: usize,
+    row_bytes: usize,
+    version_lsn: Lsn,
+    read_lsn: Lsn,
+}
+
+impl EntryHeader {
+    fn to_words(self) -> [u64; ENTRY_HEADER_WORDS as usize] {
+        let lengths = (self.key_bytes as u64) << 16 | self.row_bytes as u64;
+        [u64::from(self.table.0) << 32 | lengths, self.version_lsn.0, self.read_lsn.0]
+    }
+}
+
+fn get_tag(hash: u32) -> u64 {
+    u64::from(hash >> 16)
+}
+
+fn get_offset(slot: u64) -> u64 {
+    slot & ((1 << OFFSET_BITS) - 1)
+}
+
+impl RowCache {
+    /// Maps a file that `RowCacheWriter` created.
+    pub(crate) fn map_file(file: &File) -> Result<Self> {
+        let mapping = memmap2::MmapRaw::map_raw(file)?;
+        let bucket_count = (mapping.len() / WORD_BYTES - HEADER_WORDS) / (BUCKET_WORDS * (1 + RING_TO_INDEX_RATIO));
+        Ok(Self { mapping, bucket_count })
+    }
+
+    #[allow(unsafe_code)]
+    fn get_words(&self) -> &[AtomicU64] {
+        // SAFETY: the mapping is page-aligned, lives as long as `self` and is never resized, and every process
+        // accesses it through atomics only.
+        unsafe { std::slice::from_raw_parts(self.mapping.as_ptr().cast(), self.mapping.len() / WORD_BYTES) }
+    }
+
+    /// Returns the LSN of the last change in the bucket, and its slots.
+    fn get_bucket(&self, hash: u32) -> (&AtomicU64, &[AtomicU64]) {
+        let start = HEADER_WORDS + (hash as usize & (self.bucket_count - 1)) * BUCKET_WORDS;
+        (&self.get_words()[start], &self.get_words()[start + 1..start + BUCKET_WORDS])
+    }
+
+    fn get_ring(&self) -> &[AtomicU64] {
+        &self.get_words()[HEADER_WORDS + self.bucket_count * BUCKET_WORDS..]
+    }
+
+    fn get_ring_word(&self, offset: u64) -> &AtomicU64 {
+        let ring = self.get_ring();
+        &ring[offset as usize & (ring.len() - 1)]
+    }
+
+    fn get_table_floor(&self, table: TableId) -> &AtomicU64 {
+        &self.get_words()[TABLE_FLOORS_INDEX + table.0 as usize % TABLE_FLOOR_COUNT]
+    }
+
+    fn get_conflict(&self, hash: u32) -> &AtomicU64 {
+        &self.get_words()[CONFLICTS_INDEX + hash as usize % CONFLICT_COUNT]
+    }
+
+    /// Returns the position through which changes have been applied.
+    pub fn get_position(&self) -> Lsn {
+        Lsn(self.get_words()[POSITION_INDEX].load(Ordering::Acquire))
+    }
+
+    /// Returns the last schema change at or below the position, or a later one.
+    pub fn get_schema_lsn(&self) -> Lsn {
+        Lsn(self.get_words()[SCHEMA_LSN_INDEX].load(Ordering::Acquire))
+    }
+
+    /// Returns the version of `key` at `lsn`, if the cache can prove it.
+    pub(crate) fn get_version_at(&self, table: TableId, key: &[u8], lsn: Lsn) -> Option<RowVersion> {
+        let (version, valid_lsn) = self.get_newest_version(table, key)?;
+        (version.lsn <= lsn && lsn <= valid_lsn).then_some(version)
+    }
+
+    /// Returns the cached version of `key` and the newest position at which it is known to be live.
+    pub(crate) fn get_newest_version(&self, table: TableId, key: &[u8]) -> Option<(RowVersion, Lsn)> {
+        // The position is loaded first: every removal at or below it is then visible.
+        let position = self.get_position();
+        let (_, header, offset) = self.find_entry(table, key, hash_table_key(table, key))?;
+        let row_offset = offset + ENTRY_HEADER_WORDS + key.len().div_ceil(WORD_BYTES) as u64;
+        let mut row = vec![0; header.row_bytes];
+        for (chunk, word_offset) in row.chunks_mut(WORD_BYTES).zip(row_offset..) {
+            chunk
+                .copy_from_slice(&self.get_ring_word(word_offset).load(Ordering::Relaxed).to_le_bytes()[..chunk.len()]);
+        }
+        let is_valid =
+            self.is_intact(offset) && header.read_lsn.0 >= self.get_table_floor(table).load(Ordering::Relaxed);
+        is_valid.then(|| (RowVersion { lsn: header.version_lsn, row: row.into() }, position.max(header.read_lsn)))
+    }
+
+    /// Returns whether a speculation on `key` has recently failed.
+    pub(crate) fn is_contended(&self, table: TableId, key: &[u8]) -> bool {
+        let conflict_lsn = self.get_conflict(hash_table_key(table, key)).load(Ordering::Relaxed);
+        conflict_lsn != 0 && self.get_position().0 < conflict_lsn + CONTENTION_WINDOW
+    }
+
+    /// Returns the slot, header and offset of the entry for `key`. They mean nothing unless the entry is intact.
+    fn find_entry(&self, table: TableId, key: &[u8], hash: u32) -> Option<(&AtomicU64, EntryHeader, u64)> {
+        self.iter_tagged_slots(hash).find_map(|(slot, offset)| {
+            let header = self.read_header(offset);
+            let is_match = header.table == table
+                && header.key_bytes == key.len()
+                && iter_padded_words(key)
+                    .zip(offset + ENTRY_HEADER_WORDS..)
+                    .all(|(word, word_offset)| self.get_ring_word(word_offset).load(Ordering::Relaxed) == word);
+            (is_match && self.is_intact(offset)).then_some((slot, header, offset))
+        })
+    }
+
+    fn iter_tagged_slots(&self, hash: u32) -> impl Iterator<Item = (&AtomicU64, u64)> {
+        self.get_bucket(hash).1.iter().filter_map(move |slot| {
+            let value = slot.load(Ordering::Acquire);
+            (value != 0 && value >> OFFSET_BITS == get_tag(hash)).then_some((slot, get_offset(value)))
+        })
+    }
+
+    fn read_header(&self, offset: u64) -> EntryHeader {
+        let [identity, version_lsn, read_lsn] =
+            std::array::from_fn(|index| self.get_ring_word(offset + index as u64).load(Ordering::Relaxed));
+        EntryHeader {
+            table: TableId((identity >> 32) as u32),
+            key_bytes: usize::from((identity >> 16) as u16),
+            row_bytes: usize::from(identity as u16),
+            version_lsn: Lsn(version_lsn),
+            read_lsn: Lsn(read_lsn),
+        }
+    }
+
+    /// Returns whether the words of the entry at `offset` that were loaded before this call were not overwritten.
+    fn is_intact(&self, offset: u64) -> bool {
+        fence(Ordering::Acquire);
+        self.get_words()[HEAD_INDEX].load(Ordering::Relaxed) - offset <= self.get_ring().len() as u64
+    }
+}
+
+fn iter_padded_words(bytes: &[u8]) -> impl Iterator<Item = u64> {
+    bytes.chunks(WORD_BYTES).map(|chunk| {
+        let mut word = [0; WORD_BYTES];
+        word[..chunk.len()].copy_from_slice(chunk);
+        u64::from_le_bytes(word)
+    })
+}
+
+#[cfg(test)]
+mod tests;

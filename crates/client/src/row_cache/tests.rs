@@ -1,0 +1,78 @@
+use std::sync::atomic::AtomicBool;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use waterline_protocol::log::ReadPosition;
+
+use super::*;
+
+const TABLE: TableId = TableId(100);
+const KEY_COUNT: u32 = 300;
+
+fn build_row(key: u32, version_lsn: Lsn) -> Vec<u8> {
+    [key as u8, version_lsn.0 as u8].repeat(1 + version_lsn.0 as usize % 150)
+}
+
+/// The record at each LSN changes one key; all keys exist at LSN 0.
+struct History(Vec<u32>);
+
+impl History {
+    fn get_version_lsn(&self, key: u32, lsn: u64) -> Lsn {
+        Lsn(self.0[..lsn as usize]
+            .iter()
+            .rposition(|&changed_key| changed_key == key)
+            .map_or(0, |index| index as u64 + 1))
+    }
+}
+
+/// Fills arrive late and early, the ring wraps, and readers run on another mapping throughout.
+#[test]
+fn every_hit_is_the_version_at_the_requested_position() {
+    let mut random = StdRng::seed_from_u64(1);
+    let history = History((0..60_000).map(|_| random.random_range(0..KEY_COUNT)).collect());
+    let writer = RowCacheWriter::create(0).unwrap();
+    let check_read = |cache: &RowCache, random: &mut StdRng| {
+        let lsn = (cache.get_position().0 + random.random_range(0..25)).saturating_sub(20);
+        let key = random.random_range(0..KEY_COUNT);
+        let version = cache.get_version_at(TABLE, &key.to_be_bytes(), Lsn(lsn))?;
+        assert_eq!(version.lsn, history.get_version_lsn(key, lsn));
+        assert_eq!(version.row, build_row(key, version.lsn));
+        Some(())
+    };
+    let is_done = AtomicBool::new(false);
+    let mut hit_count = 0;
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let (cache, mut random) = (RowCache::map_file(&writer.file).unwrap(), StdRng::seed_from_u64(2));
+            while !is_done.load(Ordering::Relaxed) {
+                check_read(&cache, &mut random);
+            }
+        });
+        let _stop_reader = StopOnDrop(&is_done);
+        for lsn in (10..59_000).step_by(10) {
+            let position = ReadPosition { lsn: Lsn(lsn), ..ReadPosition::default() };
+            let changes = (lsn - 9..=lsn)
+                .map(|lsn| (Lsn(lsn), hash_table_key(TABLE, &history.0[lsn as usize - 1].to_be_bytes())));
+            match random.random_range(0..200) {
+                0 => writer.reset_to(&position),
+                _ => writer.advance_to(&position, changes, std::iter::empty()),
+            }
+            for _ in 0..20 {
+                let (key, read_lsn) =
+                    (random.random_range(0..KEY_COUNT), (lsn + random.random_range(0..100)).saturating_sub(70));
+                let version_lsn = history.get_version_lsn(key, read_lsn);
+                writer.insert_read(TABLE, &key.to_be_bytes(), version_lsn, &build_row(key, version_lsn), Lsn(read_lsn));
+                hit_count += check_read(&writer.cache, &mut random).iter().count();
+            }
+        }
+    });
+    assert!(hit_count > 10_000, "only {hit_count} reads hit the cache");
+}
+
+struct StopOnDrop<'a>(&'a AtomicBool);
+
+impl Drop for StopOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
