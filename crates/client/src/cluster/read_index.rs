@@ -9,7 +9,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use waterline_protocol::LogClient;
-use waterline_protocol::log::{GetReadPositionWithChanges, ReadPosition};
+use waterline_protocol::changed_keys::GetReadPositionWithChanges;
+use waterline_protocol::log::ReadPosition;
 use waterline_types::{Result, error};
 
 use super::Router;
@@ -58,7 +59,7 @@ async fn fetch_from_leader(log: &LogClient, row_cache: Option<&RowCacheWriter>) 
     let (position, changes) =
         log.call_leader(&GetReadPositionWithChanges { after: writer.cache.get_position() }).await?;
     match changes {
-        Some(changes) => writer.advance_to(&position, changes.iter_keys(), changes.iter_tables()),
+        Some(changes) => writer.advance_to(&position, changes.iter()),
         None => writer.reset_to(&position),
     }
     Ok(position)

@@ -2,6 +2,7 @@ use std::sync::atomic::AtomicBool;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use waterline_protocol::changed_keys::ChangedItem;
 use waterline_protocol::log::ReadPosition;
 
 use super::*;
@@ -55,7 +56,7 @@ fn every_hit_is_the_version_at_the_requested_position() {
                 .map(|lsn| (Lsn(lsn), hash_table_key(TABLE, &history.0[lsn as usize - 1].to_be_bytes())));
             match random.random_range(0..200) {
                 0 => writer.reset_to(&position),
-                _ => writer.advance_to(&position, changes, std::iter::empty()),
+                _ => writer.advance_to(&position, changes.map(|(lsn, hash)| (lsn, ChangedItem::Key(hash)))),
             }
             for _ in 0..20 {
                 let (key, read_lsn) =

@@ -5,6 +5,7 @@ use std::sync::atomic::{Ordering, fence};
 
 use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, memfd_create};
+use waterline_protocol::changed_keys::ChangedItem;
 use waterline_protocol::log::ReadPosition;
 use waterline_types::key::hash_table_key;
 use waterline_types::{Lsn, Result, TableId, WriteBatch};
@@ -92,14 +93,16 @@ impl RowCacheWriter {
     }
 
     /// Applies every change between the cache's position and `position`.
-    pub fn advance_to(
-        &self,
-        position: &ReadPosition,
-        changed_keys: impl Iterator<Item = (Lsn, u32)>,
-        changed_tables: impl Iterator<Item = (Lsn, TableId)>,
-    ) {
+    pub fn advance_to(&self, position: &ReadPosition, changes: impl Iterator<Item = (Lsn, ChangedItem)>) {
         let (_guard, cache) = (self.read_tables.lock(), &self.cache);
-        for (lsn, hash) in changed_keys {
+        for (lsn, item) in changes {
+            let hash = match item {
+                ChangedItem::Key(hash) => hash,
+                ChangedItem::Table(table) => {
+                    cache.get_table_floor(table).fetch_max(lsn.0, Ordering::Relaxed);
+                    continue;
+                }
+            };
             cache.get_bucket(hash).0.fetch_max(lsn.0, Ordering::Relaxed);
             for (slot, offset) in cache.iter_tagged_slots(hash) {
                 if cache.read_header(offset).read_lsn < lsn {
@@ -107,16 +110,13 @@ impl RowCacheWriter {
                 }
             }
         }
-        for (lsn, table) in changed_tables {
-            cache.get_table_floor(table).fetch_max(lsn.0, Ordering::Relaxed);
-        }
         cache.get_words()[SCHEMA_LSN_INDEX].fetch_max(position.schema_lsn.0, Ordering::Release);
         cache.get_words()[POSITION_INDEX].fetch_max(position.lsn.0, Ordering::Release);
     }
 
     /// Advances to `position` when the changes are not known, by invalidating every table.
     pub fn reset_to(&self, position: &ReadPosition) {
-        let all_tables = (0..TABLE_FLOOR_COUNT as u32).map(|index| (position.lsn, TableId(index)));
-        self.advance_to(position, std::iter::empty(), all_tables);
+        let all_tables = (0..TABLE_FLOOR_COUNT as u32).map(|index| (position.lsn, ChangedItem::Table(TableId(index))));
+        self.advance_to(position, all_tables);
     }
 }

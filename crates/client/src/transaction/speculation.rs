@@ -79,7 +79,11 @@ impl<S: Storage> Transaction<S> {
     pub async fn validate_speculation(&mut self) -> Result<()> {
         let Some(speculation) = &mut self.speculation else { return Ok(()) };
         let validation = speculation.take_validation()?;
-        let request = Request::Validate(validation, self.build_lock_request(Vec::new(), WaitPolicy::NoWait));
+        let locks = self.build_lock_request(Vec::new(), WaitPolicy::NoWait);
+        if validation.locks.is_empty() && locks.checks.is_empty() {
+            self.request_number = locks.request_number - 1;
+        }
+        let request = Request::Validate(validation, locks);
         let (lsn, applied_lsn) =
             execute!(self.storage, request, Reply::Validated { lsn, applied_lsn } => (lsn, applied_lsn));
         self.pending_checks.clear();

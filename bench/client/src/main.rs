@@ -1,0 +1,153 @@
+//! Runs the reference workload through the Rust client, on a history that `workload/load.sql` has loaded.
+//! `workload/invariants.sql` holds during and after a run.
+
+mod mix;
+mod transactions;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::Parser;
+use hdrhistogram::Histogram;
+use rand::Rng;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+use waterline_client::Client;
+use waterline_protocol::ClusterConfig;
+use waterline_types::ErrorKind;
+
+use crate::mix::{Kind, Mix, SimulatedClient};
+use crate::transactions::{OrderSystem, Tables};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const CACHE_BYTES: u64 = 64 * 1024 * 1024;
+
+#[derive(Clone, Parser)]
+#[command(about)]
+struct Options {
+    /// The cluster's configuration file.
+    #[arg(long)]
+    config: PathBuf,
+    /// The `order_count` of the loaded history.
+    #[arg(long)]
+    orders: i64,
+    #[arg(long, value_enum, default_value = "standard")]
+    mix: Mix,
+    /// Each thread has its own session.
+    #[arg(long, default_value_t = 4)]
+    threads: u64,
+    /// Concurrent transactions per thread.
+    #[arg(long, default_value_t = 128)]
+    concurrency: u64,
+    /// Transactions per second, with Poisson arrivals. Latency is then measured from the scheduled start.
+    #[arg(long)]
+    rate: Option<f64>,
+    #[arg(long, default_value_t = 30)]
+    seconds: u64,
+    #[arg(long, default_value_t = 3)]
+    warmup_seconds: u64,
+    #[arg(long, default_value_t = rand::random::<u32>().into())]
+    seed: u64,
+}
+
+#[derive(Default)]
+struct Measurements {
+    latencies_us: BTreeMap<Kind, Histogram<u64>>,
+    failure_count: u64,
+}
+
+fn create_histogram() -> Histogram<u64> {
+    Histogram::new(2).expect("2 is a valid precision")
+}
+
+impl Measurements {
+    fn merge_from(&mut self, other: Self) {
+        for (kind, latencies) in other.latencies_us {
+            *self.latencies_us.entry(kind).or_insert_with(create_histogram) += latencies;
+        }
+        self.failure_count += other.failure_count;
+    }
+}
+
+async fn run_client(mut client: SimulatedClient, options: Options, start: Instant) -> anyhow::Result<Measurements> {
+    let measurement_start = start + Duration::from_secs(options.warmup_seconds);
+    let end = measurement_start + Duration::from_secs(options.seconds);
+    let mean_interval = options.rate.map(|rate| (options.threads * options.concurrency) as f64 / rate);
+    let (mut measurements, mut scheduled_start) = (Measurements::default(), Instant::now());
+    loop {
+        if let Some(mean_interval) = mean_interval {
+            scheduled_start +=
+                Duration::from_secs_f64(mean_interval * client.random.sample::<f64, _>(rand_distr::Exp1));
+            tokio::time::sleep_until(scheduled_start.min(end)).await;
+        }
+        let kind = client.choose_kind();
+        let result = client.run_transaction(kind).await;
+        let now = Instant::now();
+        match result {
+            Ok(()) if (measurement_start..end).contains(&now) => {
+                let latency_us = now.saturating_duration_since(scheduled_start).as_micros() as u64;
+                measurements.latencies_us.entry(kind).or_insert_with(create_histogram).record(latency_us)?;
+            }
+            Ok(()) => {}
+            // A failover may abort the transactions that are in progress.
+            Err(error) if error.kind == ErrorKind::SerializationFailure => {
+                measurements.failure_count += 1;
+                client.system.transaction.rollback().await?;
+            }
+            Err(error) => return Err(error.into()),
+        }
+        if now >= end {
+            return Ok(measurements);
+        }
+        if mean_interval.is_none() {
+            scheduled_start = now;
+        }
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn run_thread(options: &Options, thread_index: u64, start: Instant) -> anyhow::Result<Measurements> {
+    let config = ClusterConfig::load(&options.config)?;
+    let client = Client::connect_with_row_cache(&config, "client-bench", CACHE_BYTES, CACHE_BYTES).await?;
+    let tables = Tables::find_in(&client.fetch_control_state().await?)?;
+    let mut tasks = JoinSet::new();
+    for index in 0..options.concurrency {
+        let system = OrderSystem::new(client.open_transaction(), tables);
+        let seed = options.seed << 32 | (thread_index * options.concurrency + index);
+        tasks.spawn(run_client(
+            SimulatedClient::new(system, options.mix, options.orders, seed),
+            options.clone(),
+            start,
+        ));
+    }
+    let mut total = Measurements::default();
+    while let Some(measurements) = tasks.join_next().await {
+        total.merge_from(measurements??);
+    }
+    Ok(total)
+}
+
+fn main() -> anyhow::Result<()> {
+    let (options, start) = (&Options::parse(), Instant::now());
+    let mut total = Measurements::default();
+    std::thread::scope(|scope| {
+        let threads: Vec<_> =
+            (0..options.threads).map(|index| scope.spawn(move || run_thread(options, index, start))).collect();
+        threads.into_iter().try_for_each(|thread| {
+            thread.join().expect("a client thread panicked").map(|measurements| total.merge_from(measurements))
+        })
+    })?;
+    let get_milliseconds = |latencies: &Histogram<u64>, quantile| latencies.value_at_quantile(quantile) as f64 / 1000.0;
+    let mut all_latencies = create_histogram();
+    for (kind, latencies) in &total.latencies_us {
+        let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|quantile| get_milliseconds(latencies, quantile));
+        println!("{kind:?}: count={} p50_ms={p50:.2} p99_ms={p99:.2} p999_ms={p999:.2}", latencies.len());
+        all_latencies += latencies;
+    }
+    println!("serialization_failures={}", total.failure_count);
+    println!("tps={} p99_ms={:.2}", all_latencies.len() / options.seconds, get_milliseconds(&all_latencies, 0.99));
+    Ok(())
+}
