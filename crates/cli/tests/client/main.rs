@@ -1,0 +1,6 @@
+//! The Rust client against a cluster of real processes.
+
+mod cluster;
+mod history;
+mod intents;
+mod speculation;
