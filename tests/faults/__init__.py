@@ -1,1 +1,1 @@
-"""The fault test: records what clients send and get back while nodes fail, and checks the record against the promises."""
+"""The fault test: records what clients send and receive while nodes fail, and checks it against the promises."""

@@ -1,6 +1,8 @@
 //! The `waterline` command: runs nodes, manages a local cluster, and inspects any cluster.
 
+mod config_file;
 mod connect;
+mod deploy;
 mod local;
 mod node;
 mod process;
@@ -24,6 +26,11 @@ enum Command {
     /// Manage a cluster on this machine
     #[command(subcommand)]
     Local(local::LocalCommand),
+    /// Create and check the configuration of a cluster on several machines
+    #[command(subcommand)]
+    Config(deploy::ConfigCommand),
+    /// Run this machine's nodes in the foreground, and restart any that exits
+    Machine(deploy::machine::MachineArguments),
     /// Run one node in the foreground
     Node(node::NodeArguments),
     /// Print the settings that attach an analytics engine
@@ -51,6 +58,8 @@ fn main() -> ExitCode {
 fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Local(command) => block_on(local::run_command(command)),
+        Command::Config(command) => deploy::run_config_command(command),
+        Command::Machine(arguments) => block_on(deploy::machine::run_machine(&arguments)),
         Command::Node(arguments) => node::run_node(&arguments),
         Command::Connect(arguments) => block_on(connect::print_connection_settings(&arguments)),
         Command::Query(arguments) => block_on(query::run_query(arguments)),

@@ -6,9 +6,12 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::try_join_all;
 use procfs::process::Stat;
 use rustix::process::{Pid, Signal, kill_process};
+use waterline_protocol::Role;
 
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -101,17 +104,27 @@ impl Process {
         Ok(())
     }
 
-    /// Asks the process to exit, and kills whatever remains of its tree after `timeout`.
-    pub async fn terminate_tree(&self, timeout: Duration) -> Result<()> {
+    /// Asks the process to exit, and kills whatever remains of its tree after `STOP_TIMEOUT`.
+    async fn terminate_tree(&self) -> Result<()> {
         let tree = self.signal_tree(Signal::CONT)?;
         self.send_signal(Signal::TERM)?;
-        if tokio::time::timeout(timeout, wait_for_exit(&tree)).await.is_err() {
+        if tokio::time::timeout(STOP_TIMEOUT, wait_for_exit(&tree)).await.is_err() {
             for process in tree.iter().filter(|process| process.is_alive()) {
                 process.kill_tree().await?;
             }
         }
         Ok(())
     }
+}
+
+/// Stops the clients of the storage roles first, so that they can end their sessions.
+pub async fn stop_nodes(nodes: Vec<(Role, Process)>) -> Result<()> {
+    let (clients, storage_nodes): (Vec<_>, Vec<_>) =
+        nodes.into_iter().partition(|(role, _)| matches!(role, Role::Compute | Role::Query));
+    for group in [clients, storage_nodes] {
+        try_join_all(group.iter().map(|(_, process)| process.terminate_tree())).await?;
+    }
+    Ok(())
 }
 
 async fn wait_for_exit(processes: &[Process]) {

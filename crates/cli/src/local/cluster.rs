@@ -10,13 +10,11 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::try_join_all;
-use waterline_protocol::{ClusterConfig, NodeConfig, Role};
+use waterline_protocol::{ClusterConfig, NodeConfig};
 
-use crate::process::Process;
+use crate::process::{Process, stop_nodes};
 use crate::status::StatusClient;
 
-const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const LOG_TAIL_LINE_COUNT: usize = 15;
 
@@ -78,15 +76,8 @@ impl LocalCluster {
         Ok(fs::write(self.get_pid_path(node_name), serde_json::to_vec(&Process::from_pid(child.id())?)?)?)
     }
 
-    /// Stops the clients of the storage roles first, so that they can end their sessions.
     pub async fn stop_nodes(&self, nodes: &[NodeConfig]) -> Result<()> {
-        let (clients, storage_nodes): (Vec<_>, Vec<_>) =
-            nodes.iter().partition(|node| matches!(node.role, Role::Compute | Role::Query));
-        for group in [clients, storage_nodes] {
-            let processes: Vec<_> = group.iter().filter_map(|node| self.find_process(&node.name)).collect();
-            try_join_all(processes.iter().map(|process| process.terminate_tree(STOP_TIMEOUT))).await?;
-        }
-        Ok(())
+        stop_nodes(nodes.iter().filter_map(|node| Some((node.role, self.find_process(&node.name)?))).collect()).await
     }
 
     pub async fn wait_until_ready(

@@ -4,9 +4,7 @@ mod cluster;
 mod topology;
 
 use std::fs;
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -17,7 +15,7 @@ use waterline_protocol::{ClusterConfig, NodeConfig};
 
 pub use self::cluster::LocalCluster;
 use self::topology::TopologyOptions;
-use self::topology::create_base_config;
+use crate::config_file::{create_base_config, write_private_file};
 use crate::status::{format_endpoints, list_endpoints};
 
 #[derive(Subcommand)]
@@ -126,8 +124,6 @@ async fn start_cluster(cluster: &LocalCluster, topology: &TopologyOptions, wait:
         let text = toml::to_string(&table)?;
         ClusterConfig::parse(&text, &cluster.directory).context("the options give an invalid configuration")?;
         cluster.stop_nodes(&old_nodes).await?;
-        fs::create_dir_all(&cluster.directory)
-            .with_context(|| format!("cannot create {}", cluster.directory.display()))?;
         write_private_file(&config_path, &text)?;
     }
     let config = cluster.load_config()?;
@@ -157,17 +153,4 @@ async fn start_nodes(
         return Ok(());
     }
     cluster.wait_until_ready(config, nodes, Duration::from_secs(wait.timeout)).await
-}
-
-/// Atomically and durably replaces a file that holds secrets.
-pub fn write_private_file(path: &Path, text: &str) -> Result<()> {
-    let write_file = || {
-        let temporary_path = path.with_extension("tmp");
-        let mut file = fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(&temporary_path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(temporary_path, path)?;
-        fs::File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
-    };
-    write_file().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -7,7 +7,6 @@ use clap::Args;
 use clap::builder::RangedU64ValueParser;
 use toml::{Table, Value, toml};
 use waterline_protocol::Role;
-use waterline_protocol::config::Secret;
 
 const DEFAULT_BASE_PORT: u16 = 6540;
 
@@ -44,25 +43,6 @@ pub struct TopologyOptions {
     /// Set a key of a section, role or node: settings.fold_interval_ms=500, pageserver.disk_budget=1GiB, log-0.zone=a
     #[arg(long = "set", value_name = "SCOPE.KEY=VALUE")]
     assignments: Vec<String>,
-}
-
-/// Returns a configuration with new credentials and no nodes.
-pub fn create_base_config() -> Table {
-    let generate_secret = || Secret::generate().0;
-    toml! {
-        [credentials]
-        cluster_secret = (generate_secret())
-        postgres_password = (generate_secret())
-        analytics_token = (generate_secret())
-        monitoring_token = (generate_secret())
-
-        [object_store]
-        endpoint = ""
-        region = "us-east-1"
-        bucket = "waterline"
-        read_write = { access_key_id = "waterline-read-write", secret_access_key = (generate_secret()) }
-        read_only = { access_key_id = "waterline-read-only", secret_access_key = (generate_secret()) }
-    }
 }
 
 impl TopologyOptions {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
 use waterline_protocol::{NodeContext, Role};
 
@@ -17,13 +17,23 @@ use crate::target::Target;
 pub struct NodeArguments {
     #[command(flatten)]
     target: Target,
-    #[arg(long, value_enum, default_value = "text", env = "WATERLINE_LOG_FORMAT")]
-    log_format: LogFormat,
+    #[command(flatten)]
+    log_options: LogOptions,
+    /// Stop when the parent process exits
+    #[arg(long, hide = true)]
+    exit_with_parent: bool,
     /// The node's name in the configuration
     name: String,
 }
 
-#[derive(Clone, Copy, ValueEnum)]
+#[derive(Args)]
+pub struct LogOptions {
+    /// WATERLINE_LOG selects the levels, as in `warn,waterline_log=debug`
+    #[arg(long, value_enum, default_value = "text", env = "WATERLINE_LOG_FORMAT")]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
 enum LogFormat {
     Text,
     Json,
@@ -32,7 +42,10 @@ enum LogFormat {
 pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     let config = Arc::new(arguments.target.load_config()?);
     let node = config.require_node(&arguments.name)?.clone();
-    initialize_logging(arguments.log_format);
+    arguments.log_options.initialize_logging();
+    if arguments.exit_with_parent {
+        rustix::process::set_parent_process_death_signal(Some(Signal::TERM))?;
+    }
     // A panic in a query fails only that query. In the other roles it would leave a node that looks alive.
     if node.role != Role::Query {
         exit_on_panic();
@@ -57,12 +70,18 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     }
 }
 
-fn initialize_logging(format: LogFormat) {
-    let filter = EnvFilter::try_from_env("WATERLINE_LOG").unwrap_or_else(|_| EnvFilter::new("warn,waterline=info"));
-    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    match format {
-        LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
-        LogFormat::Json => builder.json().flatten_event(true).init(),
+impl LogOptions {
+    pub fn initialize_logging(&self) {
+        let filter = EnvFilter::try_from_env("WATERLINE_LOG").unwrap_or_else(|_| EnvFilter::new("warn,waterline=info"));
+        let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+        match self.log_format {
+            LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
+            LogFormat::Json => builder.json().flatten_event(true).init(),
+        }
+    }
+
+    pub fn to_argument(&self) -> String {
+        format!("--log-format={:?}", self.log_format).to_lowercase()
     }
 }
 

@@ -183,6 +183,12 @@ pub fn get_default_memory_budget() -> ByteSize {
 }
 
 impl NodeConfig {
+    /// Returns the keys and values of the addresses at which others reach this node.
+    pub fn list_addresses(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        let catalog_address = self.catalog_address.as_deref().map(|address| ("catalog_address", address));
+        [("address", &*self.address), ("admin_address", &*self.admin_address)].into_iter().chain(catalog_address)
+    }
+
     pub fn get_host(&self) -> &str {
         split_address(&self.address).map_or(&self.address, |(host, _)| host)
     }

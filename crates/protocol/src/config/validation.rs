@@ -119,9 +119,9 @@ fn check_node(config: &ClusterConfig, node: &NodeConfig, earlier_nodes: &[NodeCo
     }
 
     let mut used_addresses: HashSet<_> =
-        earlier_nodes.iter().flat_map(list_addresses).map(|(_, address)| address).collect();
+        earlier_nodes.iter().flat_map(NodeConfig::list_addresses).map(|(_, address)| address).collect();
     for (key, address) in
-        list_addresses(node).chain(node.listen_address.as_deref().map(|text| ("listen_address", text)))
+        node.list_addresses().chain(node.listen_address.as_deref().map(|text| ("listen_address", text)))
     {
         let Some((host, 1..)) = split_address(address) else {
             return require(false, key, format!("expected host:port, found {address:?}"));
@@ -136,10 +136,4 @@ fn check_node(config: &ClusterConfig, node: &NodeConfig, earlier_nodes: &[NodeCo
         require(is_separate, "data_directory", format!("overlaps the data directory of {}", other.name))?;
     }
     Ok(())
-}
-
-/// Returns the keys and values of the addresses at which others reach `node`.
-fn list_addresses(node: &NodeConfig) -> impl Iterator<Item = (&'static str, &str)> {
-    let catalog_address = node.catalog_address.as_deref().map(|address| ("catalog_address", address));
-    [("address", &*node.address), ("admin_address", &*node.admin_address)].into_iter().chain(catalog_address)
 }

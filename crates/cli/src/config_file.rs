@@ -1,0 +1,44 @@
+//! Writing configuration files.
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use toml::{Table, toml};
+use waterline_protocol::config::Secret;
+
+/// Returns a configuration with new credentials and no nodes.
+pub fn create_base_config() -> Table {
+    let generate_secret = || Secret::generate().0;
+    toml! {
+        [credentials]
+        cluster_secret = (generate_secret())
+        postgres_password = (generate_secret())
+        analytics_token = (generate_secret())
+        monitoring_token = (generate_secret())
+
+        [object_store]
+        endpoint = ""
+        region = "us-east-1"
+        bucket = "waterline"
+        read_write = { access_key_id = "waterline-read-write", secret_access_key = (generate_secret()) }
+        read_only = { access_key_id = "waterline-read-only", secret_access_key = (generate_secret()) }
+    }
+}
+
+/// Atomically and durably replaces a file that holds secrets.
+pub fn write_private_file(path: &Path, text: &str) -> Result<()> {
+    let write_file = || {
+        let directory = std::path::absolute(path)?.with_file_name("");
+        fs::create_dir_all(&directory)?;
+        let temporary_path = path.with_extension("tmp");
+        let mut file = fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(&temporary_path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(temporary_path, path)?;
+        fs::File::open(directory)?.sync_all()
+    };
+    write_file().with_context(|| format!("cannot write {}", path.display()))
+}

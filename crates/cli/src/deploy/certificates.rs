@@ -1,0 +1,78 @@
+//! A private certificate authority and one node certificate for all hosts.
+//!
+//! The nodes already share the cluster secret, so a key per host would not separate them further. The CA's key is
+//! needed only to issue a new node certificate, and does not belong on the nodes.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+};
+use time::{Duration, OffsetDateTime};
+use waterline_protocol::ClusterConfig;
+use waterline_protocol::config::split_address;
+
+use crate::config_file::write_private_file;
+
+const CA_VALIDITY: Duration = Duration::days(3650);
+/// The longest validity that macOS accepts for a server certificate.
+const NODE_VALIDITY: Duration = Duration::days(824);
+const MAX_CLOCK_SKEW: Duration = Duration::days(1);
+
+pub fn write_certificates(config: &ClusterConfig) -> Result<()> {
+    let tls = config.tls.as_ref().context("the configuration has no [tls] section")?;
+    let ca_key_path = tls.ca_certificate.with_extension("key");
+    let issuer = load_or_create_authority(&tls.ca_certificate, &ca_key_path)?;
+
+    let addresses = config.nodes.iter().flat_map(|node| node.list_addresses());
+    let hosts: BTreeSet<_> = addresses.filter_map(|(_, address)| Some(split_address(address)?.0.to_owned())).collect();
+    let hosts = Vec::from_iter(hosts);
+    let mut parameters = create_parameters("Waterline node", hosts.clone(), NODE_VALIDITY)?;
+    parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+    parameters.use_authority_key_identifier_extension = true;
+    let key = KeyPair::generate()?;
+    write_private_file(&tls.private_key, &key.serialize_pem())?;
+    write_certificate(&tls.certificate, &parameters.signed_by(&key, &issuer)?.pem())?;
+    println!(
+        "Wrote {} for {}, valid until {}.",
+        tls.certificate.display(),
+        hosts.join(", "),
+        parameters.not_after.date()
+    );
+    println!("Copy it, its key and {} to every machine.", tls.ca_certificate.display());
+    println!("Keep {} elsewhere: only this command needs it.", ca_key_path.display());
+    Ok(())
+}
+
+fn create_parameters(common_name: &str, hosts: Vec<String>, validity: Duration) -> Result<CertificateParams> {
+    let mut parameters = CertificateParams::new(hosts)?;
+    parameters.distinguished_name.push(DnType::CommonName, common_name);
+    let now = OffsetDateTime::now_utc();
+    (parameters.not_before, parameters.not_after) = (now - MAX_CLOCK_SKEW, now + validity);
+    Ok(parameters)
+}
+
+fn load_or_create_authority(certificate_path: &Path, key_path: &Path) -> Result<Issuer<'static, KeyPair>> {
+    if certificate_path.exists() {
+        let key_pem = fs::read_to_string(key_path).with_context(|| {
+            format!("cannot read {}, the key of the existing CA {}", key_path.display(), certificate_path.display())
+        })?;
+        return Ok(Issuer::from_ca_cert_pem(&fs::read_to_string(certificate_path)?, KeyPair::from_pem(&key_pem)?)?);
+    }
+    let mut parameters = create_parameters("Waterline CA", Vec::new(), CA_VALIDITY)?;
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    let key = KeyPair::generate()?;
+    write_private_file(key_path, &key.serialize_pem())?;
+    write_certificate(certificate_path, &parameters.self_signed(&key)?.pem())?;
+    Ok(Issuer::new(parameters, key))
+}
+
+fn write_certificate(path: &Path, pem: &str) -> Result<()> {
+    fs::create_dir_all(path.with_file_name(""))
+        .and_then(|()| fs::write(path, pem))
+        .with_context(|| format!("cannot write {}", path.display()))
+}

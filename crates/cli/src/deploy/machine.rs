@@ -1,0 +1,108 @@
+//! `waterline machine`: runs this machine's nodes as child processes, and restarts any that exits.
+//!
+//! SIGHUP rereads the configuration, starts the nodes that were added and stops those that were removed.
+
+use std::collections::BTreeMap;
+use std::net::TcpListener;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use tokio::signal::unix::{SignalKind, signal};
+use waterline_protocol::{ClusterConfig, NodeConfig};
+use waterline_types::NodeName;
+
+use crate::node::LogOptions;
+use crate::process::{Process, stop_nodes};
+
+const RESTART_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Args)]
+pub struct MachineArguments {
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Run the nodes whose address has this host [default: those whose host is an address of this machine]
+    #[arg(long)]
+    host: Option<String>,
+    #[command(flatten)]
+    log_options: LogOptions,
+}
+
+struct Supervisor<'a> {
+    arguments: &'a MachineArguments,
+    /// Resolved once, since the path of a running program changes when an upgrade replaces its file.
+    program: PathBuf,
+    children: BTreeMap<NodeName, (NodeConfig, Child)>,
+}
+
+pub async fn run_machine(arguments: &MachineArguments) -> Result<()> {
+    arguments.log_options.initialize_logging();
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut hangup = signal(SignalKind::hangup())?;
+    let mut nodes = select_nodes(arguments)?;
+    let mut supervisor = Supervisor { arguments, program: std::env::current_exe()?, children: BTreeMap::new() };
+    loop {
+        if let Err(error) = supervisor.reconcile(&nodes).await {
+            tracing::error!("{error:#}");
+        }
+        tokio::select! {
+            () = tokio::time::sleep(RESTART_INTERVAL) => {}
+            _ = hangup.recv() => match select_nodes(arguments) {
+                Ok(new_nodes) => nodes = new_nodes,
+                Err(error) => tracing::error!("the running nodes are unchanged: {error:#}"),
+            },
+            _ = terminate.recv() => break,
+            _ = interrupt.recv() => break,
+        }
+    }
+    supervisor.reconcile(&[]).await
+}
+
+fn select_nodes(arguments: &MachineArguments) -> Result<Vec<NodeConfig>> {
+    let mut nodes = ClusterConfig::load(&arguments.config)?.nodes;
+    nodes.retain(|node| match &arguments.host {
+        Some(host) => node.get_host() == host,
+        None => TcpListener::bind((node.get_host(), 0)).is_ok(),
+    });
+    let host = arguments.host.as_deref().unwrap_or("this machine");
+    ensure!(!nodes.is_empty(), "no node in {} has an address on {host}; check --host", arguments.config.display());
+    Ok(nodes)
+}
+
+impl Supervisor<'_> {
+    /// Makes the running children equal to `nodes`.
+    async fn reconcile(&mut self, nodes: &[NodeConfig]) -> Result<()> {
+        let mut removed_nodes = Vec::new();
+        for (node, child) in self.children.values() {
+            if nodes.iter().all(|other| other.name != node.name) {
+                removed_nodes.push((node.role, Process::from_pid(child.id())?));
+            }
+        }
+        stop_nodes(removed_nodes).await?;
+        self.children.retain(|name, (_, child)| match child.try_wait() {
+            Ok(Some(status)) => {
+                tracing::warn!(node = %name, %status, "exited");
+                false
+            }
+            _ => true,
+        });
+        for node in nodes {
+            if !self.children.contains_key(&node.name) {
+                let child = self.spawn_node(node).with_context(|| format!("cannot start {}", node.name))?;
+                self.children.insert(node.name.clone(), (node.clone(), child));
+            }
+        }
+        Ok(())
+    }
+
+    fn spawn_node(&self, node: &NodeConfig) -> std::io::Result<Child> {
+        let mut command = Command::new(&self.program);
+        command.args(["node", &node.name, "--exit-with-parent", "--config"]).arg(&self.arguments.config);
+        // In its own process group, a node gets no SIGINT from the terminal, so the nodes stop in order.
+        command.arg(self.arguments.log_options.to_argument()).process_group(0).spawn()
+    }
+}

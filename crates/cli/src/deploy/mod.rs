@@ -1,0 +1,141 @@
+//! Commands for a cluster on several machines: its configuration, its certificates, and each machine's processes.
+
+mod certificates;
+pub mod machine;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use toml::{Table, toml};
+use waterline_protocol::{ClusterConfig, Role};
+
+use crate::config_file::{create_base_config, write_private_file};
+
+/// The port of each role's main listener. Its admin listener is `ADMIN_PORT_OFFSET` above.
+const ROLE_PORTS: [(Role, u16); 7] = [
+    (Role::Compute, 6540),
+    (Role::Query, 6541),
+    (Role::Metadata, 6542),
+    (Role::Log, 6543),
+    (Role::Pageserver, 6544),
+    (Role::Transcoder, 6545),
+    (Role::Compactor, 6546),
+];
+const CATALOG_PORT: u16 = 6549;
+const ADMIN_PORT_OFFSET: u16 = 10;
+
+#[derive(Subcommand)]
+pub enum ConfigCommand {
+    /// Write a configuration with new credentials, and its certificates
+    Create(CreateArguments),
+    /// Report the first mistake in a configuration, or list its nodes
+    Check(ConfigPath),
+    /// Write the files that the [tls] section names, for every host in the configuration. An existing CA is kept
+    Certificates(ConfigPath),
+}
+
+#[derive(Args)]
+pub struct ConfigPath {
+    #[arg(long = "config", value_name = "FILE")]
+    path: PathBuf,
+}
+
+#[derive(Args)]
+pub struct CreateArguments {
+    #[command(flatten)]
+    config: ConfigPath,
+    /// The machines' names or IP addresses. Each gets a compute node and a page server; the first ones get the rest
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST,...")]
+    hosts: Vec<String>,
+    /// Each node's data is in a subdirectory of this one
+    #[arg(long, value_name = "DIR", default_value = "/var/lib/waterline")]
+    data_directory: String,
+    /// The URL of the S3 service
+    #[arg(long, value_name = "URL")]
+    endpoint: String,
+    #[arg(long, default_value = "us-east-1")]
+    region: String,
+    #[arg(long)]
+    bucket: String,
+}
+
+pub fn run_config_command(command: ConfigCommand) -> Result<()> {
+    match command {
+        ConfigCommand::Create(arguments) => create_config(&arguments),
+        ConfigCommand::Check(config) => {
+            for node in ClusterConfig::load(&config.path)?.nodes {
+                println!(
+                    "{} is a {} node at {}, with {} of disk",
+                    node.name, node.role, node.address, node.disk_budget
+                );
+            }
+            Ok(())
+        }
+        ConfigCommand::Certificates(config) => certificates::write_certificates(&ClusterConfig::load(&config.path)?),
+    }
+}
+
+fn create_config(arguments: &CreateArguments) -> Result<()> {
+    let path = &arguments.config.path;
+    ensure!(!path.exists(), "{} exists; a new one would have other credentials", path.display());
+    let mut table = create_base_config();
+    for (key, value) in
+        [("endpoint", &arguments.endpoint), ("region", &arguments.region), ("bucket", &arguments.bucket)]
+    {
+        table["object_store"][key] = value.as_str().into();
+    }
+    for key in ["read_write", "read_only"] {
+        let placeholder = format!("REPLACE_WITH_{}_KEY", key.to_uppercase());
+        table["object_store"][key] =
+            toml! { access_key_id = (placeholder) secret_access_key = "REPLACE_WITH_SECRET" }.into();
+    }
+    table.extend(toml! {
+        [tls]
+        ca_certificate = "tls/ca.pem"
+        certificate = "tls/node.pem"
+        private_key = "tls/node.key"
+    });
+    table.insert("node".into(), list_nodes(&arguments.hosts, &arguments.data_directory).into());
+
+    let text = toml::to_string(&table)?;
+    let directory = std::path::absolute(path)?.with_file_name("");
+    let config = ClusterConfig::parse(&text, &directory).context("the options give an invalid configuration")?;
+    write_private_file(path, &text)?;
+    println!("Wrote {}. Put the bucket's two access keys into it.", path.display());
+    certificates::write_certificates(&config)
+}
+
+fn list_nodes(hosts: &[String], data_directory: &str) -> Vec<Table> {
+    let mut nodes = Vec::new();
+    for (role, port) in ROLE_PORTS {
+        let node_count = match role {
+            Role::Compute | Role::Pageserver => hosts.len(),
+            // Two log nodes would tolerate no more failures than one.
+            Role::Log => {
+                if hosts.len() < 3 {
+                    1
+                } else {
+                    3
+                }
+            }
+            _ => 2,
+        };
+        for (index, host) in hosts.iter().take(node_count).enumerate() {
+            let bracketed_host = if host.contains(':') { format!("[{host}]") } else { host.clone() };
+            let mut node = toml! {
+                name = (format!("{role}-{index}"))
+                role = (role.to_string())
+                address = (format!("{bracketed_host}:{port}"))
+                admin_address = (format!("{bracketed_host}:{}", port + ADMIN_PORT_OFFSET))
+                data_directory = (format!("{data_directory}/{role}-{index}"))
+                zone = (host.as_str())
+            };
+            if role == Role::Metadata {
+                node.insert("catalog_address".into(), format!("{bracketed_host}:{CATALOG_PORT}").into());
+            }
+            nodes.push(node);
+        }
+    }
+    nodes
+}
