@@ -1,27 +1,27 @@
-//! A node's HTTP listener for status, health and metrics.
+//! A node's HTTP listener for status, health, metrics and the status page.
 //!
 //! It runs on its own thread, so it answers while the role is overloaded. It changes nothing in the node.
 
-use std::net::TcpListener;
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
-use axum::response::{IntoResponse, Response};
+use axum::response::{Html, IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use axum_server::tls_rustls::RustlsConfig;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use metrics::gauge;
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use waterline_protocol::NodeContext;
-use waterline_protocol::transport::Transport;
+use waterline_protocol::transport::{AcceptedStream, StreamListener};
 
 use crate::process::Process;
-use crate::status::NodeReport;
+use crate::status::{ClusterStatus, NodeReport, collect_status};
 
+const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; style-src 'unsafe-inline'; img-src data:";
 /// Histograms buffer their samples until the recorder's upkeep.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -31,16 +31,30 @@ struct AdminState {
     metrics: PrometheusHandle,
 }
 
+struct AdminListener(StreamListener);
+
+impl axum::serve::Listener for AdminListener {
+    type Io = AcceptedStream;
+    type Addr = SocketAddr;
+
+    async fn accept(&mut self) -> (AcceptedStream, SocketAddr) {
+        self.0.accept_stream().await
+    }
+
+    fn local_addr(&self) -> std::io::Result<SocketAddr> {
+        self.0.get_local_address()
+    }
+}
+
 pub fn start_listener(context: &NodeContext) -> Result<()> {
-    let address = &context.node.admin_address;
-    let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
-    listener.set_nonblocking(true)?;
-    Transport::new(&context.config)?.check_address(listener.local_addr()?)?;
-    let state = AdminState { context: context.clone(), metrics: PrometheusBuilder::new().install_recorder()? };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let listener =
+        runtime.block_on(StreamListener::bind(&context.node.admin_address, context.config.tls.as_ref(), "http/1.1"))?;
+    let state = AdminState { context: context.clone(), metrics: PrometheusBuilder::new().install_recorder()? };
+    runtime.spawn(run_upkeep(state.metrics.clone()));
+    let router = create_router(state, listener.get_local_address()?.ip().is_loopback());
     std::thread::Builder::new().name("admin".into()).spawn(move || {
-        runtime.spawn(run_upkeep(state.metrics.clone()));
-        runtime.block_on(serve_requests(listener, state)).expect("the admin listener failed");
+        runtime.block_on(axum::serve(AdminListener(listener), router).into_future()).expect("`serve` never ends");
     })?;
     Ok(())
 }
@@ -52,19 +66,19 @@ async fn run_upkeep(metrics: PrometheusHandle) {
     }
 }
 
-async fn serve_requests(listener: TcpListener, state: AdminState) -> std::io::Result<()> {
-    let mut router = Router::new().route("/status", get(get_report)).route("/metrics", get(render_metrics));
-    if !listener.local_addr()?.ip().is_loopback() {
+fn create_router(state: AdminState, is_loopback: bool) -> Router {
+    let page = ([(header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)], Html(include_str!("status_page.html")));
+    let script = ([(header::CONTENT_TYPE, "text/javascript; charset=utf-8")], include_str!("status_page.js"));
+    let mut router = Router::new()
+        .route("/", get(page))
+        .route("/status_page.js", get(script))
+        .route("/cluster", get(get_cluster_status))
+        .route("/status", get(get_report))
+        .route("/metrics", get(render_metrics));
+    if !is_loopback {
         router = router.route_layer(middleware::from_fn_with_state(state.clone(), authenticate_request));
     }
-    let service = router.route("/health", get(check_health)).with_state(state.clone()).into_make_service();
-    match &state.context.config.tls {
-        Some(tls) => {
-            let tls_config = RustlsConfig::from_pem_file(&tls.certificate, &tls.private_key).await?;
-            axum_server::from_tcp_rustls(listener, tls_config)?.serve(service).await
-        }
-        None => axum_server::from_tcp(listener)?.serve(service).await,
-    }
+    router.route("/health", get(check_health)).with_state(state)
 }
 
 /// Returns the bearer token, or the password of basic authentication, which is what browsers send.
@@ -90,8 +104,12 @@ async fn authenticate_request(State(state): State<AdminState>, request: Request,
 }
 
 async fn get_report(State(state): State<AdminState>) -> Json<NodeReport> {
-    let status = state.context.status.lock().clone();
-    Json(NodeReport { process: state.context.process, pid: std::process::id(), status })
+    Json(NodeReport::new(&state.context, &state.metrics.render()))
+}
+
+async fn get_cluster_status(State(state): State<AdminState>) -> Result<Json<ClusterStatus>, (StatusCode, String)> {
+    let status = collect_status(&state.context.config, None).await;
+    status.map(Json).map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}")))
 }
 
 async fn check_health(State(state): State<AdminState>) -> (StatusCode, &'static str) {
@@ -107,6 +125,9 @@ async fn render_metrics(State(state): State<AdminState>) -> String {
     gauge!("waterline_node_ready").set(u8::from(status.is_ready));
     gauge!("waterline_node_leader").set(u8::from(status.is_leader));
     gauge!("waterline_node_problem").set(u8::from(status.problem.is_some()));
+    if let Some(lag_seconds) = status.analytics_lag_seconds {
+        gauge!("waterline_analytics_lag_seconds").set(lag_seconds);
+    }
     gauge!("waterline_node_disk_used_bytes").set(status.disk_used_bytes as f64);
     gauge!("waterline_node_disk_budget_bytes").set(node.disk_budget.as_u64() as f64);
     gauge!("waterline_node_memory_budget_bytes").set(node.memory_budget.as_u64() as f64);

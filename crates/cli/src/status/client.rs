@@ -1,5 +1,6 @@
 //! Fetches reports from the nodes' admin listeners.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -7,7 +8,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use waterline_protocol::config::Secret;
 use waterline_protocol::node::NodeStatus;
-use waterline_protocol::{ClusterConfig, NodeConfig};
+use waterline_protocol::{ClusterConfig, NodeConfig, NodeContext};
 use waterline_types::ProcessId;
 
 pub const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -18,6 +19,21 @@ pub struct NodeReport {
     pub process: ProcessId,
     pub pid: u32,
     pub status: NodeStatus,
+    /// The node's metrics by name, labels included.
+    pub metrics: BTreeMap<String, f64>,
+}
+
+impl NodeReport {
+    /// `metrics_text` is in Prometheus's text format.
+    pub fn new(context: &NodeContext, metrics_text: &str) -> Self {
+        let samples = metrics_text.lines().filter(|line| !line.starts_with('#')).filter_map(|line| {
+            let (name, value) = line.rsplit_once(' ')?;
+            // JSON has no NaN or infinity.
+            Some((name.to_owned(), value.parse::<f64>().ok().filter(|value| value.is_finite())?))
+        });
+        let status = context.status.lock().clone();
+        Self { process: context.process.clone(), pid: std::process::id(), status, metrics: samples.collect() }
+    }
 }
 
 pub struct StatusClient {

@@ -2,12 +2,14 @@
 
 mod client;
 mod diagnosis;
+mod endpoints;
 mod text;
+
+use std::collections::BTreeMap;
 
 use anyhow::Result;
 use clap::Args;
 use futures::future::{join_all, select_ok};
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use waterline_protocol::log::{GetReadPosition, LogRequest, ReadPosition};
 use waterline_protocol::node::NodeStatus;
@@ -16,11 +18,9 @@ use waterline_protocol::{ClusterConfig, NodeConfig, Role};
 use waterline_types::{Lsn, NodeName};
 
 pub use self::client::{NodeReport, StatusClient};
-pub use self::text::format_endpoints;
+pub use self::endpoints::{Endpoints, format_endpoints, list_endpoints};
 use crate::local::LocalCluster;
 use crate::target::Target;
-
-const DEFAULT_DATABASE: &str = "postgres";
 
 #[derive(Args)]
 pub struct StatusArguments {
@@ -37,9 +37,26 @@ pub struct ClusterStatus {
     commit_lsn: Option<Lsn>,
     watermark_lsn: Option<Lsn>,
     analytics_lag_seconds: Option<f64>,
+    /// The transactions that the current log leader has acknowledged.
+    commit_count: Option<f64>,
+    commit_latency_seconds: Option<Percentiles>,
+    tier_bytes: TierBytes,
     /// What is wrong and what to do, most severe first.
     problems: Vec<String>,
     nodes: Vec<NodeSummary>,
+}
+
+#[derive(Serialize)]
+struct Percentiles {
+    p50: f64,
+    p99: f64,
+}
+
+#[derive(Serialize)]
+struct TierBytes {
+    log: u64,
+    row_pages: u64,
+    column_files: Option<u64>,
 }
 
 #[derive(Serialize)]
@@ -55,6 +72,8 @@ struct NodeSummary {
     disk_budget_bytes: u64,
     #[serde(skip)]
     status: NodeStatus,
+    #[serde(skip)]
+    metrics: BTreeMap<String, f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -66,22 +85,6 @@ enum NodeState {
     Paused,
     Stopped,
     Unreachable,
-}
-
-/// How clients connect, with credentials.
-#[derive(Serialize)]
-pub struct Endpoints {
-    postgres_urls: Vec<String>,
-    pub flight_sql_uris: Vec<String>,
-    pub iceberg: Option<IcebergEndpoint>,
-    status_page_url: Option<String>,
-}
-
-#[derive(Serialize)]
-pub struct IcebergEndpoint {
-    pub uri: String,
-    warehouse: &'static str,
-    token: String,
 }
 
 #[derive(Serialize)]
@@ -112,10 +115,21 @@ pub async fn collect_status(config: &ClusterConfig, local_cluster: Option<&Local
     let is_tiered = position.is_some_and(|position| position.commit_lsn <= position.watermark_lsn);
     let reported_lags = nodes.iter().filter_map(|node| node.status.analytics_lag_seconds);
     let served_lsn = nodes.iter().filter_map(|node| node.status.served_lsn).max();
+    let iter_role = |role| nodes.iter().filter(move |node| node.role == role);
+    let get_leader_metric = |role, name: &str| iter_role(role).find(|node| node.leader)?.metrics.get(name).copied();
+    let get_latency =
+        |rank| get_leader_metric(Role::Log, &format!("waterline_log_commit_seconds{{quantile=\"{rank}\"}}"));
     let mut status = ClusterStatus {
         commit_lsn: position.map(|position| position.commit_lsn),
         watermark_lsn: position.map(|position| position.watermark_lsn).max(served_lsn),
         analytics_lag_seconds: if is_tiered { Some(0.0) } else { reported_lags.reduce(f64::min) },
+        commit_count: get_leader_metric(Role::Log, "waterline_log_commits_total"),
+        commit_latency_seconds: get_latency(0.5).zip(get_latency(0.99)).map(|(p50, p99)| Percentiles { p50, p99 }),
+        tier_bytes: TierBytes {
+            log: iter_role(Role::Log).map(|node| node.disk_used_bytes).sum(),
+            row_pages: iter_role(Role::Pageserver).map(|node| node.disk_used_bytes).sum(),
+            column_files: get_leader_metric(Role::Metadata, "waterline_manifest_data_bytes").map(|bytes| bytes as u64),
+        },
         problems: Vec::new(),
         nodes,
     };
@@ -144,7 +158,7 @@ async fn summarize_node(node: &NodeConfig, client: &StatusClient, local_cluster:
         },
     };
     let pid = process.map(|process| process.pid as u32).or(report.as_ref().map(|report| report.pid));
-    let status = report.map(|report| report.status).unwrap_or_default();
+    let (status, metrics) = report.map(|report| (report.status, report.metrics)).unwrap_or_default();
     NodeSummary {
         name: node.name.clone(),
         role: node.role,
@@ -156,6 +170,7 @@ async fn summarize_node(node: &NodeConfig, client: &StatusClient, local_cluster:
         disk_used_bytes: status.disk_used_bytes,
         disk_budget_bytes: node.disk_budget.as_u64(),
         status,
+        metrics,
     }
 }
 
@@ -168,32 +183,5 @@ impl ClusterStatus {
 impl NodeSummary {
     fn is_running(&self) -> bool {
         self.state == NodeState::Running
-    }
-}
-
-/// Where one node of several is named, it is the first for which `is_running` holds.
-pub fn list_endpoints(config: &ClusterConfig, is_running: impl Fn(&str) -> bool) -> Endpoints {
-    let credentials = &config.credentials;
-    let password = utf8_percent_encode(&credentials.postgres_password.0, NON_ALPHANUMERIC);
-    let (http_scheme, flight_scheme) =
-        (config.get_http_scheme(), if config.tls.is_some() { "grpc+tls" } else { "grpc" });
-    let find_node = |role| config.iter_nodes(role).min_by_key(|node| !is_running(&node.name));
-    Endpoints {
-        postgres_urls: config
-            .iter_nodes(Role::Compute)
-            .map(|node| format!("postgresql://postgres:{password}@{}/{DEFAULT_DATABASE}", node.address))
-            .collect(),
-        flight_sql_uris: config
-            .iter_nodes(Role::Query)
-            .map(|node| format!("{flight_scheme}://{}", node.address))
-            .collect(),
-        iceberg: find_node(Role::Metadata).and_then(|node| node.catalog_address.as_ref()).map(|address| {
-            IcebergEndpoint {
-                uri: format!("{http_scheme}://{address}"),
-                warehouse: DEFAULT_DATABASE,
-                token: credentials.analytics_token.0.clone(),
-            }
-        }),
-        status_page_url: find_node(Role::Log).map(|node| format!("{http_scheme}://{}/", node.admin_address)),
     }
 }

@@ -3,7 +3,7 @@
 use bytesize::ByteSize;
 use comfy_table::{Table, presets};
 
-use super::{ClusterStatus, Endpoints};
+use super::ClusterStatus;
 
 fn format_optional(value: Option<impl ToString>) -> String {
     value.map_or("unknown".to_owned(), |value| value.to_string())
@@ -30,14 +30,4 @@ pub fn format_status(status: &ClusterStatus) -> String {
         format_optional(status.analytics_lag_seconds.map(|lag_seconds| format!("{lag_seconds:.1} s"))),
         table.trim_fmt(),
     )
-}
-
-pub fn format_endpoints(endpoints: &Endpoints) -> String {
-    let mut lines: Vec<_> = endpoints.postgres_urls.iter().map(|url| format!("PostgreSQL   {url}")).collect();
-    lines.extend(endpoints.flight_sql_uris.iter().map(|uri| format!("Flight SQL   {uri}")));
-    if let Some(iceberg) = &endpoints.iceberg {
-        lines.push(format!("Iceberg      {} (warehouse {}, token {})", iceberg.uri, iceberg.warehouse, iceberg.token));
-    }
-    lines.extend(endpoints.status_page_url.iter().map(|url| format!("Status page  {url}")));
-    lines.join("\n")
 }

@@ -43,7 +43,7 @@ impl Transport {
     }
 
     /// Fails if the secret and the data would cross a network in plain text.
-    pub fn check_address(&self, address: std::net::SocketAddr) -> Result<()> {
+    pub(super) fn check_address(&self, address: std::net::SocketAddr) -> Result<()> {
         if self.tls.is_none() && !address.ip().is_loopback() {
             return Err(error!(InvalidInput, "{address} is not a loopback address, so it requires the [tls] section"));
         }

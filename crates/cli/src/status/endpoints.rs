@@ -1,0 +1,60 @@
+//! Connection settings for clients.
+
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::Serialize;
+use waterline_protocol::{ClusterConfig, Role};
+
+const DEFAULT_DATABASE: &str = "postgres";
+
+/// How clients connect, with credentials.
+#[derive(Serialize)]
+pub struct Endpoints {
+    postgres_urls: Vec<String>,
+    pub flight_sql_uris: Vec<String>,
+    pub iceberg: Option<IcebergEndpoint>,
+    status_page_url: Option<String>,
+}
+
+#[derive(Serialize)]
+pub struct IcebergEndpoint {
+    pub uri: String,
+    warehouse: &'static str,
+    token: String,
+}
+
+/// Where one node of several is named, it is the first for which `is_running` holds.
+pub fn list_endpoints(config: &ClusterConfig, is_running: impl Fn(&str) -> bool) -> Endpoints {
+    let credentials = &config.credentials;
+    let password = utf8_percent_encode(&credentials.postgres_password.0, NON_ALPHANUMERIC);
+    let (http_scheme, flight_scheme) =
+        (config.get_http_scheme(), if config.tls.is_some() { "grpc+tls" } else { "grpc" });
+    let find_node = |role| config.iter_nodes(role).min_by_key(|node| !is_running(&node.name));
+    Endpoints {
+        postgres_urls: config
+            .iter_nodes(Role::Compute)
+            .map(|node| format!("postgresql://postgres:{password}@{}/{DEFAULT_DATABASE}", node.address))
+            .collect(),
+        flight_sql_uris: config
+            .iter_nodes(Role::Query)
+            .map(|node| format!("{flight_scheme}://{}", node.address))
+            .collect(),
+        iceberg: find_node(Role::Metadata).and_then(|node| node.catalog_address.as_ref()).map(|address| {
+            IcebergEndpoint {
+                uri: format!("{http_scheme}://{address}"),
+                warehouse: DEFAULT_DATABASE,
+                token: credentials.analytics_token.0.clone(),
+            }
+        }),
+        status_page_url: find_node(Role::Log).map(|node| format!("{http_scheme}://{}/", node.admin_address)),
+    }
+}
+
+pub fn format_endpoints(endpoints: &Endpoints) -> String {
+    let mut lines: Vec<_> = endpoints.postgres_urls.iter().map(|url| format!("PostgreSQL   {url}")).collect();
+    lines.extend(endpoints.flight_sql_uris.iter().map(|uri| format!("Flight SQL   {uri}")));
+    if let Some(iceberg) = &endpoints.iceberg {
+        lines.push(format!("Iceberg      {} (warehouse {}, token {})", iceberg.uri, iceberg.warehouse, iceberg.token));
+    }
+    lines.extend(endpoints.status_page_url.iter().map(|url| format!("Status page  {url}")));
+    lines.join("\n")
+}
