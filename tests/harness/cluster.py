@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import ssl
 import subprocess
 import tomllib
 import urllib.request
@@ -20,8 +21,6 @@ from harness.paths import POSTGRES_BIN_DIRECTORY, WATERLINE_BINARY
 from harness.ports import reserve_ports
 
 COMMAND_TIMEOUT_SECONDS = 3600
-# Ignores the proxy variables of the environment: every request goes to loopback.
-HTTP_CLIENT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 Settings = Mapping[str, object] | Sequence[str] | None
 
 
@@ -105,6 +104,14 @@ class Cluster:
     def get_config(self) -> dict[str, Any]:
         return tomllib.loads(self.config_path.read_text())
 
+    def get_ca_path(self) -> Path | None:
+        """Returns the CA certificate of a cluster with TLS."""
+        tls = self.get_config().get("tls")
+        return (self.config_path.parent / str(tls["ca_certificate"])).absolute() if tls else None
+
+    def get_http_url(self, address: str) -> str:
+        return f"{'https' if self.get_ca_path() else 'http'}://{address}"
+
     def get_node_config(self, node_name: str) -> dict[str, Any]:
         return dict(next(node for node in self.get_config()["node"] if node["name"] == node_name))
 
@@ -121,7 +128,8 @@ class Cluster:
 
     def get_metrics(self, node_name: str) -> dict[str, float]:
         """Returns the node's Prometheus samples by name, labels included."""
-        text = self.send_request(self.get_node_config(node_name)["admin_address"], "/metrics")
+        token = self.get_config()["credentials"]["cluster_secret"]
+        text = self.send_request(self.get_node_config(node_name)["admin_address"], "/metrics", token)
         samples = (line.rsplit(" ", 1) for line in text.splitlines() if line and not line.startswith("#"))
         return {name: float(value) for name, value in samples}
 
@@ -131,10 +139,16 @@ class Cluster:
 
     def send_request(self, address: str, path: str, token: str = "", body: object = None) -> str:
         """Sends a GET, or a PUT if `body` is given."""
-        request = urllib.request.Request(f"http://{address}{path}", headers={"Authorization": f"Bearer {token}"})
+        request = urllib.request.Request(
+            self.get_http_url(address) + path, headers={"Authorization": f"Bearer {token}"}
+        )
         if body is not None:
             request.method, request.data = "PUT", json.dumps(body).encode()
-        with HTTP_CLIENT.open(request, timeout=30) as response:
+        tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        if ca_path := self.get_ca_path():
+            tls_context.load_verify_locations(ca_path)
+        handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls_context)
+        with urllib.request.build_opener(*handlers).open(request, timeout=30) as response:
             return str(response.read().decode())
 
     # The local object store
@@ -160,11 +174,22 @@ class Cluster:
         address = self.get_node_config(self.get_node_names("compute")[compute_index])["address"]
         host, port = address.rsplit(":", 1)
         password = self.get_config()["credentials"]["postgres_password"]
-        return {"PGHOST": host, "PGPORT": port, "PGUSER": "postgres", "PGPASSWORD": password, "PGDATABASE": database}
+        variables = {
+            "PGHOST": host,
+            "PGPORT": port,
+            "PGUSER": "postgres",
+            "PGPASSWORD": password,
+            "PGDATABASE": database,
+        }
+        ca_path = self.get_ca_path()
+        return variables | ({"PGSSLMODE": "verify-full", "PGSSLROOTCERT": str(ca_path)} if ca_path else {})
 
     def get_postgres_url(self, compute_index: int = 0, database: str = "postgres") -> str:
         variables = self.get_postgres_environment(compute_index, database)
-        return "postgresql://{PGUSER}:{PGPASSWORD}@{PGHOST}:{PGPORT}/{PGDATABASE}".format(**variables)
+        tls_parameters = "?sslmode={PGSSLMODE}&sslrootcert={PGSSLROOTCERT}" if "PGSSLMODE" in variables else ""
+        return ("postgresql://{PGUSER}:{PGPASSWORD}@{PGHOST}:{PGPORT}/{PGDATABASE}" + tls_parameters).format(
+            **variables
+        )
 
     def connect_postgres(
         self, compute_index: int = 0, database: str = "postgres", **parameters: Any
@@ -190,14 +215,18 @@ class Cluster:
         address = self.get_node_config(self.get_node_names("query")[0])["address"]
         headers = {"database": database} | ({} if at_lsn is None else {"at-lsn": str(at_lsn)})
         token = self.get_config()["credentials"]["analytics_token"]
-        return engines.connect_flight_sql(f"grpc://{address}", token, headers)
+        return engines.connect_flight_sql(address, token, headers, self.get_ca_path())
 
     def get_catalog_uri(self, metadata_index: int = 0) -> str:
-        return "http://" + str(self.get_node_config(self.get_node_names("metadata")[metadata_index])["catalog_address"])
+        return self.get_http_url(
+            self.get_node_config(self.get_node_names("metadata")[metadata_index])["catalog_address"]
+        )
 
     def connect_duckdb(self, database: str = "postgres", metadata_index: int = 0) -> duckdb.DuckDBPyConnection:
         """Returns stock DuckDB, attached to the catalog at its newest watermark."""
         connection = engines.create_duckdb()
+        if ca_path := self.get_ca_path():
+            connection.execute(f"SET GLOBAL ca_cert_file = {engines.quote_literal(str(ca_path))}")
         token = self.get_config()["credentials"]["analytics_token"]
         engines.attach_catalog(connection, self.get_catalog_uri(metadata_index), database, token)
         return connection

@@ -2,6 +2,7 @@
 
 import datetime
 import importlib.resources
+from pathlib import Path
 from typing import Any, Literal
 
 import adbc_driver_flightsql.dbapi
@@ -38,9 +39,12 @@ def attach_catalog(connection: duckdb.DuckDBPyConnection, uri: str, warehouse: s
     connection.execute("USE waterline.public")
 
 
-def connect_flight_sql(uri: str, token: str, headers: dict[str, str]) -> Any:
+def connect_flight_sql(address: str, token: str, headers: dict[str, str], ca_path: Path | None = None) -> Any:
     options = {f"adbc.flight.sql.rpc.call_header.{name}": value for name, value in headers.items()}
     options["adbc.flight.sql.authorization_header"] = f"Bearer {token}"
+    if ca_path:
+        options["adbc.flight.sql.client_option.tls_root_certs"] = ca_path.read_text()
+    uri = f"{'grpc+tls' if ca_path else 'grpc'}://{address}"
     return adbc_driver_flightsql.dbapi.connect(uri, db_kwargs=options, autocommit=True)
 
 

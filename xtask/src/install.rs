@@ -1,4 +1,4 @@
-//! A release installation that needs no checkout.
+//! Release installations and archives, which need no checkout.
 
 use std::path::Path;
 
@@ -7,20 +7,38 @@ use xshell::{Shell, cmd};
 
 use crate::{Profile, build, tools};
 
+const POSTGRES_DIRECTORY: &str = "lib/waterline/postgres";
 const POSTGRES_CLIENTS: [&str; 4] = ["psql", "pgbench", "pg_dump", "pg_restore"];
 
 pub fn install_release(shell: &Shell, prefix: &Path) -> Result<()> {
-    let build_directory = build(shell, Profile::Release)?;
-    let library_directory = prefix.join("lib/waterline");
-    tools::POSTGRES.install_at(shell, &library_directory.join("postgres"))?;
-    // `install` unlinks the destination first, so running processes keep their old files.
-    cmd!(shell, "install -D -s -t {prefix}/bin {build_directory}/waterline").run()?;
-    cmd!(shell, "install -D -s -t {library_directory} {build_directory}/libwaterline.so").run()?;
-    for client in POSTGRES_CLIENTS {
-        cmd!(shell, "ln -sf ../lib/waterline/postgres/bin/{client} {prefix}/bin/").run()?;
-    }
-    let share_directory = shell.create_dir(prefix.join("share/waterline"))?;
-    cmd!(shell, "cp -r workload {share_directory}").run()?;
+    install_files(shell, prefix, &prefix.join(POSTGRES_DIRECTORY))?;
     println!("Installed Waterline. Add {} to PATH.", prefix.join("bin").display());
     Ok(())
+}
+
+pub fn write_archive(shell: &Shell) -> Result<()> {
+    let name = format!("waterline-{}-linux-{}", env!("CARGO_PKG_VERSION"), std::env::consts::ARCH);
+    let staging_directory = shell.create_temp_dir()?;
+    let staging_path = staging_directory.path();
+    // PostgreSQL finds all of its files relative to its executable, except the time zones. With this prefix it reads
+    // the system's /usr/share/zoneinfo, so the archive works wherever it is unpacked.
+    install_files(shell, &staging_path.join(&name), Path::new("/usr"))?;
+    let archive_path = shell.create_dir("target")?.join(format!("{name}.tar.gz"));
+    let options = ["--create", "--gzip", "--owner=0", "--group=0", "--exclude=conda-meta"];
+    cmd!(shell, "tar {options...} --file {archive_path} --directory {staging_path} {name}").run()?;
+    println!("{}", archive_path.display());
+    Ok(())
+}
+
+fn install_files(shell: &Shell, prefix: &Path, embedded_postgres_prefix: &Path) -> Result<()> {
+    let build_directory = build(shell, Profile::Release)?;
+    tools::POSTGRES.install_at(shell, &prefix.join(POSTGRES_DIRECTORY), embedded_postgres_prefix)?;
+    // `install` unlinks the destination first, so running processes keep their old files.
+    cmd!(shell, "install -D -s -t {prefix}/bin {build_directory}/waterline").run()?;
+    cmd!(shell, "install -D -s -t {prefix}/lib/waterline {build_directory}/libwaterline.so").run()?;
+    for client in POSTGRES_CLIENTS {
+        cmd!(shell, "ln -sf ../{POSTGRES_DIRECTORY}/bin/{client} {prefix}/bin/").run()?;
+    }
+    let share_directory = shell.create_dir(prefix.join("share/waterline"))?;
+    Ok(cmd!(shell, "cp -r LICENSE README.md deploy docs workload {share_directory}").run()?)
 }

@@ -36,6 +36,10 @@ enum Command {
         #[arg(long, value_name = "DIR")]
         prefix: PathBuf,
     },
+    /// Write a release archive, with PostgreSQL, to target/
+    Archive,
+    /// Check the dependencies' licences and sources
+    Audit,
 }
 
 #[derive(Args)]
@@ -68,6 +72,8 @@ fn main() -> Result<()> {
         }
         Command::FaultTest(forwarded) => run_python_module(shell, Profile::Dev, "faults", &forwarded.arguments),
         Command::Install { prefix } => install::install_release(shell, &std::path::absolute(prefix)?),
+        Command::Archive => install::write_archive(shell),
+        Command::Audit => audit_dependencies(shell),
     }
 }
 
@@ -123,12 +129,19 @@ fn run_linters(shell: &Shell) -> Result<()> {
     Ok(create_cargo_command(shell).args(["clippy", "--workspace", "--all-targets", "--", "-D", "warnings"]).run()?)
 }
 
+fn audit_dependencies(shell: &Shell) -> Result<()> {
+    tools::CARGO_DENY.install(shell)?;
+    let cargo_deny = tools::CARGO_DENY.get_prefix(shell).join("bin/cargo-deny");
+    Ok(cmd!(shell, "{cargo_deny} --workspace check --config xtask/deny.toml licenses bans sources").run()?)
+}
+
 fn run_tests(shell: &Shell, pytest_arguments: &[String]) -> Result<()> {
     install_all_tools(shell)?;
     if !pytest_arguments.is_empty() {
         return run_python_module(shell, Profile::Dev, "pytest", pytest_arguments);
     }
     run_linters(shell)?;
+    audit_dependencies(shell)?;
     create_cargo_command(shell).args(["test", "--workspace"]).run()?;
     run_python_module(shell, Profile::Dev, "pytest", &["--numprocesses=auto".to_owned()])
 }

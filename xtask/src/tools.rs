@@ -23,6 +23,7 @@ pub const POSTGRES: Tool = Tool { name: "postgres", specs: &["postgresql=18.6"] 
 pub const CLANG: Tool = Tool { name: "clang", specs: &["libclang=19", "clang-19"] };
 pub const MINIO: Tool = Tool { name: "minio", specs: &["minio-server=2025.01.20.14.49.07"] };
 pub const TRINO: Tool = Tool { name: "trino", specs: &["trino-server=434", "openjdk=17"] };
+pub const CARGO_DENY: Tool = Tool { name: "cargo-deny", specs: &["cargo-deny=0.19.0"] };
 const PYTHON: Tool = Tool { name: "python", specs: &["python=3.11", "pip"] };
 
 impl Tool {
@@ -31,14 +32,16 @@ impl Tool {
     }
 
     pub fn install(&self, shell: &Shell) -> Result<()> {
-        self.install_at(shell, &self.get_prefix(shell))
+        let prefix = self.get_prefix(shell);
+        self.install_at(shell, &prefix, &prefix)
     }
 
-    pub fn install_at(&self, shell: &Shell, prefix: &Path) -> Result<()> {
+    /// `embedded_prefix` replaces the packages' compiled-in prefix.
+    pub fn install_at(&self, shell: &Shell, prefix: &Path, embedded_prefix: &Path) -> Result<()> {
         let specs = self.specs;
         run_unless_stamped(shell, &prefix.join(STAMP_NAME), &specs.join(" "), || {
             let rattler_directory = install_rattler(shell)?;
-            let command = cmd!(shell, "python3 xtask/install_conda.py {prefix} {specs...}");
+            let command = cmd!(shell, "python3 xtask/install_conda.py {prefix} {embedded_prefix} {specs...}");
             Ok(command.env("PYTHONPATH", rattler_directory).run()?)
         })
     }

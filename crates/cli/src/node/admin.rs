@@ -52,7 +52,7 @@ pub fn start_listener(context: &NodeContext) -> Result<()> {
         runtime.block_on(StreamListener::bind(&context.node.admin_address, context.config.tls.as_ref(), "http/1.1"))?;
     let state = AdminState { context: context.clone(), metrics: PrometheusBuilder::new().install_recorder()? };
     runtime.spawn(run_upkeep(state.metrics.clone()));
-    let router = create_router(state, listener.get_local_address()?.ip().is_loopback());
+    let router = create_router(state);
     std::thread::Builder::new().name("admin".into()).spawn(move || {
         runtime.block_on(axum::serve(AdminListener(listener), router).into_future()).expect("`serve` never ends");
     })?;
@@ -66,7 +66,7 @@ async fn run_upkeep(metrics: PrometheusHandle) {
     }
 }
 
-fn create_router(state: AdminState, is_loopback: bool) -> Router {
+fn create_router(state: AdminState) -> Router {
     let page = ([(header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)], Html(include_str!("status_page.html")));
     let script = ([(header::CONTENT_TYPE, "text/javascript; charset=utf-8")], include_str!("status_page.js"));
     let mut router = Router::new()
@@ -75,7 +75,8 @@ fn create_router(state: AdminState, is_loopback: bool) -> Router {
         .route("/cluster", get(get_cluster_status))
         .route("/status", get(get_report))
         .route("/metrics", get(render_metrics));
-    if !is_loopback {
+    // Without TLS the listener is on loopback.
+    if state.context.config.tls.is_some() {
         router = router.route_layer(middleware::from_fn_with_state(state.clone(), authenticate_request));
     }
     router.route("/health", get(check_health)).with_state(state)

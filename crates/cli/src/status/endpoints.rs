@@ -1,10 +1,11 @@
 //! Connection settings for clients.
 
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
+use waterline_protocol::analytics::DEFAULT_DATABASE;
 use waterline_protocol::{ClusterConfig, Role};
 
-const DEFAULT_DATABASE: &str = "postgres";
+const PATH_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
 
 /// How clients connect, with credentials.
 #[derive(Serialize)]
@@ -28,11 +29,15 @@ pub fn list_endpoints(config: &ClusterConfig, is_running: impl Fn(&str) -> bool)
     let password = utf8_percent_encode(&credentials.postgres_password.0, NON_ALPHANUMERIC);
     let (http_scheme, flight_scheme) =
         (config.get_http_scheme(), if config.tls.is_some() { "grpc+tls" } else { "grpc" });
+    let tls_parameters = config.tls.as_ref().map_or(String::new(), |tls| {
+        let path = tls.ca_certificate.to_string_lossy();
+        format!("?sslmode=verify-full&sslrootcert={}", utf8_percent_encode(&path, PATH_ESCAPES))
+    });
     let find_node = |role| config.iter_nodes(role).min_by_key(|node| !is_running(&node.name));
     Endpoints {
         postgres_urls: config
             .iter_nodes(Role::Compute)
-            .map(|node| format!("postgresql://postgres:{password}@{}/{DEFAULT_DATABASE}", node.address))
+            .map(|node| format!("postgresql://postgres:{password}@{}/{DEFAULT_DATABASE}{tls_parameters}", node.address))
             .collect(),
         flight_sql_uris: config
             .iter_nodes(Role::Query)

@@ -55,7 +55,7 @@ pub struct Credentials {
     pub postgres_password: Secret,
     /// The bearer token of the catalog and the query server.
     pub analytics_token: Secret,
-    /// Grants access to the status page and the metrics on listeners that are not on loopback.
+    /// Grants access to the status page and the metrics in a cluster with TLS.
     pub monitoring_token: Option<Secret>,
 }
 

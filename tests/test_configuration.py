@@ -1,0 +1,103 @@
+"""Mistakes in the configuration file are reported with their key and line."""
+
+import pytest
+
+from harness import REPOSITORY_DIRECTORY, CommandError
+from harness.cluster import run_process
+from harness.paths import WATERLINE_BINARY
+
+SECRET = "0123456789abcdef-secret"
+VALID_TEXT = f"""\
+[credentials]
+cluster_secret = "{SECRET}-1"
+postgres_password = "{SECRET}-2"
+analytics_token = "{SECRET}-3"
+
+[object_store]
+endpoint = "http://127.0.0.1:9000"
+region = "us-east-1"
+bucket = "orders"
+read_write = {{ access_key_id = "writer", secret_access_key = "{SECRET}-4" }}
+read_only = {{ access_key_id = "reader", secret_access_key = "{SECRET}-5" }}
+
+[settings]
+fold_interval_ms = 1000
+
+[[node]]
+name = "log-0"
+role = "log"
+address = "127.0.0.1:7001"
+admin_address = "127.0.0.1:7101"
+data_directory = "log"
+disk_budget = "2 GiB"
+
+[[node]]
+name = "pageserver-0"
+role = "pageserver"
+address = "127.0.0.1:7002"
+admin_address = "127.0.0.1:7102"
+data_directory = "pages"
+
+[[node]]
+name = "transcoder-0"
+role = "transcoder"
+address = "127.0.0.1:7003"
+admin_address = "127.0.0.1:7103"
+data_directory = "transcoder"
+
+[[node]]
+name = "metadata-0"
+role = "metadata"
+address = "127.0.0.1:7004"
+admin_address = "127.0.0.1:7104"
+catalog_address = "127.0.0.1:7005"
+data_directory = "metadata"
+"""
+# (text to replace, replacement, expected message)
+MISTAKES = [
+    ("fold_interval_ms", "fold_interval", "line 14, settings.fold_interval: unknown field"),
+    ("= 1000", '= "1s"', "line 14, settings.fold_interval_ms: invalid type"),
+    ("= 1000", "= 0", "line 14, settings.fold_interval_ms: must be greater than 0"),
+    (f'"{SECRET}-1"', f'"{SECRET}-1', "line 2"),
+    (f"{SECRET}-3", f"{SECRET}-1", "line 4, credentials.analytics_token: must differ"),
+    (f"{SECRET}-2", "short", "line 3, credentials.postgres_password: needs at least 16"),
+    ('"http://127', '"127', "line 7, object_store.endpoint: expected a URL"),
+    ('"reader"', '"writer"', "line 11, object_store.read_only.access_key_id"),
+    ('"2 GiB"', "2", "line 22, node[0].disk_budget: 2 B is below"),
+    ('"2 GiB"', '"2 gigs"', "line 22, node[0].disk_budget"),
+    ('role = "pageserver"', 'role = "page-server"', "line 26, node[1].role: unknown variant"),
+    ('"pageserver-0"', '"log-0"', "line 25, node[1].name: an earlier node"),
+    ("127.0.0.1:7002", "127.0.0.1", "line 27, node[1].address: expected host:port"),
+    ("127.0.0.1:7002", "127.0.0.1:7101", "line 27, node[1].address: 127.0.0.1:7101 is used twice"),
+    ("127.0.0.1:7002", "host.example:7002", "line 27, node[1].address: host.example is not a loopback address"),
+    ('"pages"', '"log/pages"', "line 29, node[1].data_directory: overlaps the data directory of log-0"),
+    ('data_directory = "transcoder"', "", "line 31, node[2]: missing field `data_directory`"),
+    ('catalog_address = "127.0.0.1:7005"', "", "line 38, node[3].catalog_address: is required"),
+    ('role = "transcoder"', 'role = "compactor"', 'node: no node has the role "transcoder"'),
+]
+
+
+def check_config(directory, text):
+    path = directory / "cluster.toml"
+    path.write_bytes(text.encode())
+    return run_process(WATERLINE_BINARY, "config", "check", "--config", path)
+
+
+@pytest.mark.parametrize(("old_text", "new_text", "expected_message"), MISTAKES)
+def test_mistake_is_located_without_revealing_secrets(tmp_path, old_text, new_text, expected_message):
+    assert old_text in VALID_TEXT
+    with pytest.raises(CommandError) as failure:
+        check_config(tmp_path, VALID_TEXT.replace(old_text, new_text, 1))
+    assert expected_message in str(failure.value)
+    assert SECRET not in str(failure.value)
+
+
+def test_file_saved_on_windows_gives_the_same_result(tmp_path):
+    expected_output = check_config(tmp_path, VALID_TEXT)
+    assert expected_output.startswith("log-0 is a log node at 127.0.0.1:7001, with 2.0 GiB of disk\n")
+    assert check_config(tmp_path, "\ufeff" + VALID_TEXT.replace("\n", " \r\n\r\n")) == expected_output
+
+
+def test_documented_example_is_valid(tmp_path):
+    example = (REPOSITORY_DIRECTORY / "docs/configuration.md").read_text().split("```toml\n")[1].split("```")[0]
+    assert "log-0 is a log node" in check_config(tmp_path, example)
