@@ -2,7 +2,8 @@
 //!
 //! One rule covers replaced files, dropped tables and the leftovers of crashed jobs: a file is garbage if the oldest
 //! retained manifest does not name it and its id is below that manifest's `min_new_file_id`. No later manifest can
-//! add such a file, so the rule stays true however long the collector is paused, and depends on no clock.
+//! add such a file, so the rule stays true however long the collector is paused, and depends on no clock. A pin below
+//! the oldest manifest keeps one checkpoint and the files that it names.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use object_store::path::Path;
 use waterline_columnar::manifest::format::{get_delta_path, list_checkpoints, list_deltas};
 use waterline_columnar::manifest::{Manifest, ManifestReader};
 use waterline_columnar::{FileId, FileName, TABLES_PREFIX, convert_store_error};
-use waterline_types::{Lsn, Result, error};
+use waterline_types::{Error, Lsn, Result, error};
 
 use crate::writer::write_checkpoint;
 
@@ -65,29 +66,38 @@ impl Collector {
     }
 
     /// Deletes the manifests below `oldest` and the garbage files. The log's retention floor must already be above
-    /// `oldest.min_readable_lsn`.
-    pub async fn collect_below(&self, oldest: &Arc<Manifest>) -> Result<SweepResult> {
+    /// `oldest.min_readable_lsn`, and `pinned_lsns` must have been read from the log after that.
+    pub async fn collect_below(&self, oldest: &Arc<Manifest>, pinned_lsns: &[Lsn]) -> Result<SweepResult> {
         let checkpoints = list_checkpoints(&*self.store).await?;
-        if !checkpoints.iter().any(|name| name.number == oldest.number) {
-            write_checkpoint(&*self.store, oldest.clone()).await?;
+        let (mut kept_numbers, mut named_ids) = (HashSet::new(), HashSet::new());
+        let mut keep_manifest = async |manifest: Arc<Manifest>| {
+            named_ids.extend(manifest.iter_files().map(|file| file.name.id));
+            if kept_numbers.insert(manifest.number) && !checkpoints.iter().any(|name| name.number == manifest.number) {
+                write_checkpoint(&*self.store, manifest).await?;
+            }
+            Ok::<_, Error>(())
+        };
+        for &lsn in pinned_lsns.iter().filter(|&&lsn| lsn <= oldest.min_readable_lsn && lsn > Lsn::ZERO) {
+            keep_manifest(self.reader.load_first_for_lsn(lsn).await?).await?;
         }
+        keep_manifest(oldest.clone()).await?;
         // Manifests go first, so that a stored manifest never names a deleted file.
-        let old_checkpoints = checkpoints.iter().filter(|name| name.number < oldest.number);
+        let old_checkpoints =
+            checkpoints.iter().filter(|name| name.number < oldest.number && !kept_numbers.contains(&name.number));
         self.delete_objects(old_checkpoints.map(|name| name.to_path()).collect()).await?;
         let old_deltas = list_deltas(&*self.store, 0).await?.into_iter().filter(|&number| number < oldest.number);
         self.delete_objects(old_deltas.map(get_delta_path).collect()).await?;
-        self.sweep_files(oldest).await
+        self.sweep_files(&named_ids, oldest.min_new_file_id).await
     }
 
-    async fn sweep_files(&self, oldest: &Manifest) -> Result<SweepResult> {
-        let named_ids: HashSet<FileId> = oldest.iter_files().map(|file| file.name.id).collect();
+    async fn sweep_files(&self, named_ids: &HashSet<FileId>, min_new_file_id: FileId) -> Result<SweepResult> {
         let (mut result, mut garbage) = (SweepResult::default(), Vec::new());
         let mut objects = self.store.list(Some(&TABLES_PREFIX.into()));
         while let Some(object) = objects.next().await {
             let object = object.map_err(|cause| convert_store_error("listing column files", &cause))?;
             let id = FileName::parse_path(&object.location).map(|name| name.id).filter(|id| !named_ids.contains(id));
             match id {
-                Some(id) if id < oldest.min_new_file_id => {
+                Some(id) if id < min_new_file_id => {
                     result.deleted_file_count += 1;
                     result.deleted_bytes += object.size;
                     garbage.push(object.location);

@@ -6,8 +6,10 @@ pub mod collector;
 mod maintenance;
 mod node;
 pub mod planner;
+pub mod restore;
 pub mod scheduler;
 mod service;
+pub mod verify;
 pub mod writer;
 
 pub use node::run;

@@ -64,26 +64,27 @@ pub async fn write_checkpoints(node: Arc<Node>) {
 pub async fn collect_garbage(service: Arc<ActiveService>) {
     let retention = Duration::from_secs(service.node.context.config.settings.retention_seconds);
     let (min_interval, max_interval) = COLLECTION_INTERVAL_LIMITS;
-    let mut finished_number = 0;
+    let mut finished_state = (0, Vec::new());
     loop {
         tokio::time::sleep((retention / COLLECTIONS_PER_RETENTION).clamp(min_interval, max_interval)).await;
-        if let Err(error) = run_collection(&service, retention, &mut finished_number).await {
+        if let Err(error) = run_collection(&service, retention, &mut finished_state).await {
             tracing::warn!(%error, "garbage collection failed and will be repeated");
         }
     }
 }
 
-/// `finished_number` is the last oldest manifest for which a collection left nothing to do.
-async fn run_collection(service: &ActiveService, retention: Duration, finished_number: &mut u64) -> Result<()> {
+/// `finished_state` is the oldest manifest and the pinned positions of the last collection that left nothing to do.
+async fn run_collection(
+    service: &ActiveService,
+    retention: Duration,
+    finished_state: &mut (u64, Vec<Lsn>),
+) -> Result<()> {
     let node = &service.node;
     let collector = Collector::new(node.store.clone(), node.reader.clone());
     let mut control = node.log.call_leader(&GetControlState).await?;
     let now_unix_ms = get_unix_ms();
-    let live_leases =
-        control.leases.values().filter(|lease| lease.expiry_unix_ms.is_none_or(|expiry| expiry > now_unix_ms));
     let min_job_watermark = service.use_scheduler(|scheduler, _, now| scheduler.get_min_job_watermark(now));
-    let min_leased_lsn =
-        live_leases.map(|lease| lease.lsn).fold(control.watermark.lsn.min(min_job_watermark), Lsn::min);
+    let min_leased_lsn = control.get_min_leased_lsn(now_unix_ms).min(control.watermark.lsn).min(min_job_watermark);
     let cutoff_unix_ms = now_unix_ms.saturating_sub(retention.as_millis().try_into().unwrap_or(u64::MAX));
     let oldest = collector.find_oldest_needed(control.retention_floor, cutoff_unix_ms, min_leased_lsn).await?;
     let floor = oldest.watermark.min(min_leased_lsn);
@@ -91,11 +92,13 @@ async fn run_collection(service: &ActiveService, retention: Duration, finished_n
         node.log.submit(Record::RaiseRetentionFloor { floor, now_unix_ms }).await?;
         control = node.log.call_leader(&GetControlState).await?;
     }
-    // A lease that was taken meanwhile has held the floor back.
-    if oldest.number == *finished_number || control.retention_floor <= oldest.min_readable_lsn {
+    let leased_lsns = control.leases.values().map(|lease| lease.lsn);
+    let state = (oldest.number, leased_lsns.filter(|&lsn| lsn <= oldest.min_readable_lsn).collect());
+    // A lease that was taken meanwhile may have held the floor back.
+    if state == *finished_state || control.retention_floor <= oldest.min_readable_lsn {
         return Ok(());
     }
-    let result = collector.collect_below(&oldest).await?;
+    let result = collector.collect_below(&oldest, &state.1).await?;
     tracing::info!(oldest_manifest = oldest.number, ?result, "collected garbage");
     match result.min_undecided_file_id {
         // In an idle database no manifest would ever rule these files out.
@@ -104,7 +107,7 @@ async fn run_collection(service: &ActiveService, retention: Duration, finished_n
                 service.publish_edit(Edit::Fence).await?;
             }
         }
-        _ => *finished_number = oldest.number,
+        _ => *finished_state = state,
     }
     Ok(())
 }

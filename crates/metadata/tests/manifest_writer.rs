@@ -55,7 +55,7 @@ impl Fixture {
     }
 
     async fn collect_below(&self, oldest: &Arc<Manifest>) {
-        Collector::new(self.store.clone(), self.create_reader()).collect_below(oldest).await.unwrap();
+        Collector::new(self.store.clone(), self.create_reader()).collect_below(oldest, &[]).await.unwrap();
     }
 }
 

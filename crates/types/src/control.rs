@@ -35,7 +35,7 @@ pub struct ControlState {
     pub sequence_resets: BTreeMap<SequenceId, Lsn>,
     pub watermark: Watermark,
     pub leases: BTreeMap<LeaseHolder, Lease>,
-    /// Positions below this one are not readable.
+    /// Positions below this one are not readable, unless they are pinned.
     pub retention_floor: Lsn,
 }
 
@@ -108,7 +108,7 @@ impl ControlState {
             Record::SetLease { holder: LeaseHolder::Session(session), .. } if !self.sessions.contains_key(session) => {
                 reject(error!(SessionFenced, "session {session} is fenced"))
             }
-            Record::SetLease { lease, .. } if lease.lsn < self.retention_floor => reject(error!(
+            Record::SetLease { lease, .. } if !self.is_retained(lease.lsn) => reject(error!(
                 SnapshotTooOld,
                 "snapshot too old: LSN {} is below the retention floor {}", lease.lsn, self.retention_floor
             )),
@@ -176,6 +176,20 @@ impl ControlState {
         self.open_intents.get(&transaction).map_or(0, |intents| intents.count)
     }
 
+    /// Returns whether `lsn` is readable. Below the floor, only pinned positions are.
+    pub fn is_retained(&self, lsn: Lsn) -> bool {
+        lsn >= self.retention_floor || self.leases.values().any(|lease| lease.lsn == lsn)
+    }
+
+    /// Returns the position that the retention floor may not pass. A pin keeps only its own position, so the floor
+    /// passes it.
+    pub fn get_min_leased_lsn(&self, now_unix_ms: u64) -> Lsn {
+        let leases = self.leases.iter().filter(|(holder, lease)| {
+            !matches!(holder, LeaseHolder::Pin(_)) && lease.expiry_unix_ms.is_none_or(|expiry| expiry > now_unix_ms)
+        });
+        leases.map(|(_, lease)| lease.lsn).min().unwrap_or(Lsn::MAX)
+    }
+
     /// Returns the position above which the log is needed to continue from this state.
     pub fn get_restart_lsn(&self) -> Lsn {
         self.open_intents.values().map(|intents| Lsn(intents.first_lsn.0 - 1)).min().unwrap_or(self.lsn)
@@ -229,7 +243,7 @@ impl ControlState {
             Record::ReleaseLease(holder) => drop(self.leases.remove(holder)),
             Record::RaiseRetentionFloor { floor, now_unix_ms } => {
                 self.leases.retain(|_, lease| lease.expiry_unix_ms.is_none_or(|expiry| expiry > *now_unix_ms));
-                let allowed_floor = self.leases.values().map(|lease| lease.lsn).fold(*floor, Lsn::min);
+                let allowed_floor = self.get_min_leased_lsn(*now_unix_ms).min(*floor);
                 self.retention_floor = self.retention_floor.max(allowed_floor);
             }
         }

@@ -53,7 +53,7 @@ pub enum Record {
     },
     ReleaseLease(LeaseHolder),
     /// Removes the leases that have expired at `now_unix_ms`, then raises the retention floor toward `floor`,
-    /// but not past any lease.
+    /// but not past any lease other than a pin.
     RaiseRetentionFloor {
         floor: Lsn,
         now_unix_ms: u64,

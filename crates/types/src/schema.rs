@@ -70,4 +70,17 @@ pub struct TableDescriptor {
     pub is_hidden: bool,
     /// The partitioned table whose rows, for analytics, include this table's. A partitioned table has no rows itself.
     pub parent: Option<TableId>,
+    /// Set for a secondary index that has all its entries.
+    pub index: Option<IndexDescriptor>,
+}
+
+/// What is needed to check an index against its table. An entry refers to a row by the first value of its own row if
+/// that is `Bytes`, and otherwise by what follows the indexed values in its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexDescriptor {
+    pub table: TableId,
+    /// The number of key components that hold indexed values.
+    pub column_count: u16,
+    /// Some rows may have no entry.
+    pub is_partial: bool,
 }

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use waterline_types::{ControlState, Epoch, Lsn, Result, TableDescriptor, TableId, error};
+use waterline_types::record::SequenceState;
+use waterline_types::{ControlState, Epoch, Lsn, Result, SequenceId, TableDescriptor, TableId, error};
 
 use super::Manifest;
 use crate::{DataFile, DeleteFile, FileId, FileInfo, TableFiles};
@@ -54,7 +55,16 @@ pub struct FoldEdit {
     /// The state at the new watermark. Its `tables` are left empty; `catalog_edits` holds their changes.
     pub control: ControlState,
     pub catalog_edits: Vec<CatalogEdit>,
+    pub replaced_sequences: Vec<ReplacedSequence>,
     pub files: NewFiles,
+}
+
+/// The state that a sequence had when the record at `lsn` dropped it or set it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplacedSequence {
+    pub lsn: Lsn,
+    pub sequence: SequenceId,
+    pub state: Option<SequenceState>,
 }
 
 /// Sets or, with `None`, removes a table's descriptor.
@@ -163,6 +173,7 @@ impl Manifest {
             min_new_file_id: delta.min_new_file_id,
             min_readable_lsn: self.watermark,
             replaced_descriptors: Vec::new(),
+            replaced_sequences: Vec::new(),
             ..self.clone()
         };
         next.remove_fold_history();
@@ -192,6 +203,7 @@ impl Manifest {
     fn apply_fold(&mut self, fold: &FoldEdit) {
         let mut tables = self.control.tables.clone();
         self.replaced_descriptors = fold.catalog_edits.iter().map(|edit| edit.apply(&mut tables)).collect();
+        self.replaced_sequences.clone_from(&fold.replaced_sequences);
         self.control = Arc::new(ControlState { tables, ..fold.control.clone() });
         self.watermark = self.control.lsn;
         for file in &fold.files.row_files {

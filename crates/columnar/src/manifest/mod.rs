@@ -14,10 +14,10 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use waterline_types::record::Watermark;
-use waterline_types::{ControlState, Epoch, Lsn, TableDescriptor, TableId};
+use waterline_types::record::{SequenceState, Watermark};
+use waterline_types::{ControlState, Epoch, Lsn, SequenceId, TableDescriptor, TableId};
 
-pub use delta::{CatalogEdit, CompactionEdit, Delta, Edit, FoldEdit, NewFiles};
+pub use delta::{CatalogEdit, CompactionEdit, Delta, Edit, FoldEdit, NewFiles, ReplacedSequence};
 pub use reader::ManifestReader;
 
 use crate::{FileId, FileInfo, TableFiles};
@@ -43,6 +43,8 @@ pub struct Manifest {
     pub tables: OrdMap<TableId, Arc<TableFiles>>,
     /// For each catalog change above `min_readable_lsn`, in log order, the descriptor that it replaced.
     pub replaced_descriptors: Vec<CatalogEdit>,
+    /// The same for sequences that were dropped or set.
+    pub replaced_sequences: Vec<ReplacedSequence>,
     /// No later delta may add a file with a lower id, so such a file is garbage unless a manifest names it.
     pub min_new_file_id: FileId,
 }
@@ -78,6 +80,18 @@ impl Manifest {
             edit.apply(&mut descriptors);
         }
         descriptors
+    }
+
+    /// Returns, for each sequence at `lsn`, a state that is past every value that had been allocated by then.
+    pub fn get_sequences_at(&self, lsn: Lsn) -> BTreeMap<SequenceId, SequenceState> {
+        let mut sequences = self.control.sequences.clone();
+        for replaced in self.replaced_sequences.iter().rev().take_while(|replaced| replaced.lsn > lsn) {
+            match replaced.state {
+                Some(state) => sequences.insert(replaced.sequence, state),
+                None => sequences.remove(&replaced.sequence),
+            };
+        }
+        sequences
     }
 
     /// Iterates over the files of every kind and table.

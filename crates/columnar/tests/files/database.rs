@@ -124,6 +124,7 @@ impl Database {
         let row_files = [data.finish().await.unwrap(), history.finish().await.unwrap()];
         let descriptor = Some(Arc::new(self.table.clone()));
         let fold = FoldEdit {
+            replaced_sequences: Vec::new(),
             base_watermark,
             control: ControlState { lsn: self.lsn, ..Default::default() },
             catalog_edits: vec![CatalogEdit { lsn: base_watermark.next(), table: TABLE, descriptor }],

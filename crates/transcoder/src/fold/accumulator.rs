@@ -7,10 +7,11 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use waterline_columnar::manifest::{CatalogEdit, FoldEdit, Manifest, NewFiles};
+use waterline_columnar::manifest::{CatalogEdit, FoldEdit, Manifest, NewFiles, ReplacedSequence};
 use waterline_types::record::{CatalogChange, LeaseHolder};
 use waterline_types::{
-    Commit, ControlState, Intent, Lsn, Record, Result, TableDescriptor, TableId, TransactionId, WriteBatch, error,
+    Commit, ControlState, Intent, Lsn, Record, Result, SequenceId, TableDescriptor, TableId, TransactionId, WriteBatch,
+    error,
 };
 
 use super::plan::ENTRY_BYTES;
@@ -104,6 +105,7 @@ impl Accumulator {
             Record::Commit(commit) => self.add_commit(lsn, commit)?,
             Record::Intent(intent) => self.stage_intent(intent)?,
             Record::Abort { transaction, .. } => drop(self.open_intents.remove(transaction)),
+            Record::SetSequence { sequence, .. } => self.save_sequence(lsn, *sequence),
             Record::FenceSession(session) => self.open_intents.retain(|transaction, _| transaction.session != *session),
             _ => {}
         }
@@ -121,6 +123,11 @@ impl Accumulator {
         staged.append_batch(&intent.writes)
     }
 
+    fn save_sequence(&mut self, lsn: Lsn, sequence: SequenceId) {
+        let state = self.control.sequences.get(&sequence).copied();
+        self.input.edit.replaced_sequences.push(ReplacedSequence { lsn, sequence, state });
+    }
+
     fn add_commit(&mut self, lsn: Lsn, commit: &Commit) -> Result<()> {
         for change in &commit.catalog_changes {
             let (table, descriptor) = match change {
@@ -128,6 +135,10 @@ impl Accumulator {
                     (table.id, Some(Arc::new(TableDescriptor { version: lsn, ..table.clone() })))
                 }
                 CatalogChange::DropTable(table) => (*table, None),
+                CatalogChange::DropSequence(sequence) | CatalogChange::SetSequence(sequence, _) => {
+                    self.save_sequence(lsn, *sequence);
+                    continue;
+                }
                 _ => continue,
             };
             let known_descriptor = self.input.descriptors.get(&table).or(self.control.tables.get(&table));

@@ -35,6 +35,7 @@ pub struct Fixture {
     pub fold_options: FoldOptions,
     /// The `min_new_file_id` of the next manifest.
     pub min_new_file_id: FileId,
+    pub pinned_lsns: Vec<Lsn>,
     writer: ManifestWriter,
     accumulator: Accumulator,
     feed_lsn: Lsn,
@@ -56,6 +57,7 @@ impl Fixture {
             target_file_bytes: 1 << 30,
             fold_options: FoldOptions { partition_bytes: 16 << 10, concurrent_partition_count: 64 },
             min_new_file_id: FileId::default(),
+            pinned_lsns: Vec::new(),
             writer: writer.unwrap(),
             accumulator: Accumulator::new(&Manifest::default(), std::env::temp_dir()),
             feed_lsn: Lsn::ZERO,
@@ -164,7 +166,7 @@ impl Fixture {
         let oldest = self.runtime.block_on(search).unwrap();
         self.retention_floor = self.retention_floor.max(oldest.watermark.min(min_leased_lsn));
         if self.retention_floor > oldest.min_readable_lsn {
-            self.runtime.block_on(collector.collect_below(&oldest)).unwrap();
+            self.runtime.block_on(collector.collect_below(&oldest, &self.pinned_lsns)).unwrap();
         }
         self.retention_floor
     }

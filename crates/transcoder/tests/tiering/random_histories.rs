@@ -100,12 +100,16 @@ impl History {
     }
 
     fn check_retained_positions(&self) {
-        let lsns = self.retention_floor.0..=self.fixture.get_head().watermark.0;
+        let pinned_lsns = self.fixture.pinned_lsns.iter().map(|lsn| lsn.0);
+        let lsns = pinned_lsns.chain(self.retention_floor.0..=self.fixture.get_head().watermark.0);
         TABLES.into_iter().for_each(|table| self.fixture.check_positions(table, lsns.clone()));
     }
 
     fn collect_garbage(&mut self) {
         self.check_retained_positions();
+        self.fixture.pinned_lsns.retain(|_| self.random.random_bool(0.7));
+        let pinned_lsn = self.random.random_range(self.retention_floor.0..=self.fixture.model.get_lsn().0);
+        self.fixture.pinned_lsns.push(Lsn(pinned_lsn.min(self.fixture.get_head().watermark.0)));
         self.fixture.min_new_file_id = self.jobs.iter().map(|job| job.2).fold(FileId::generate(), FileId::min);
         let leased_lsn = Lsn(self.random.random_range(self.retention_floor.0..=self.fixture.get_head().watermark.0));
         self.retention_floor =

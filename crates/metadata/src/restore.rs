@@ -1,0 +1,180 @@
+//! Prepares a bucket for a new cluster, from the manifests and files of an old one and nothing else.
+//!
+//! The result is a manifest whose control state has no sessions and no layout. The new log starts from that state.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt};
+use object_store::buffered::BufWriter;
+use object_store::{ObjectStore, ObjectStoreExt};
+use waterline_columnar::manifest::format::{list_checkpoints, list_deltas};
+use waterline_columnar::manifest::{CatalogEdit, Edit, FoldEdit, Manifest, ManifestReader, NewFiles};
+use waterline_columnar::{
+    DataFile, DataFileWriter, DeleteFile, FileId, FileInfo, FileReader, View, WriterOptions, convert_store_error,
+    write_delete_file,
+};
+use waterline_types::record::{LeaseHolder, Watermark};
+use waterline_types::{ControlState, Epoch, ErrorKind, KeyRange, Lsn, Result, TableDescriptor, error};
+
+use crate::collector::Collector;
+use crate::writer::ManifestWriter;
+
+/// A restore in place skips this many LSNs. The lost log cannot have been that far ahead of its watermark, so no LSN
+/// that a client has seen is reused, and the new cluster's epochs fence any process of the old one.
+const SKIPPED_LSN_COUNT: u64 = 1 << 32;
+const CACHE_BYTES: u64 = 256 << 20;
+const CONCURRENT_FILE_COUNT: usize = 8;
+
+/// Returns whether `manifest` was written by a restore, and no cluster has folded since.
+pub fn is_unused_restore(manifest: &Manifest) -> bool {
+    manifest.watermark > Lsn::ZERO && manifest.control.layout.lsn == Lsn::ZERO
+}
+
+/// Keeps what describes the data, and drops what describes the old cluster's processes. `tables` is left empty.
+fn build_control_state(old_state: &ControlState, lsn: Lsn, manifest_number: u64) -> ControlState {
+    ControlState {
+        lsn,
+        commit_lsn: old_state.commit_lsn.min(lsn),
+        schema_lsn: old_state.schema_lsn.min(lsn),
+        sequences: old_state.sequences.clone(),
+        watermark: Watermark { lsn, restart_lsn: lsn, manifest_number },
+        ..ControlState::default()
+    }
+}
+
+async fn take_over(store: &Arc<dyn ObjectStore>, epoch: Epoch) -> Result<ManifestWriter> {
+    let reader = Arc::new(ManifestReader::new(store.clone()));
+    ManifestWriter::take_over(store.clone(), reader, epoch, Box::new(|error| tracing::warn!(%error, "retrying"))).await
+}
+
+/// Continues the chain in `store` from its last watermark. Retained history and pins stay readable.
+pub async fn restore_in_place(store: Arc<dyn ObjectStore>) -> Result<Arc<Manifest>> {
+    let latest = ManifestReader::new(store.clone()).load_latest().await?;
+    if latest.watermark == Lsn::ZERO {
+        return Err(error!(
+            InvalidInput,
+            "the bucket has no manifest under this prefix, so there is nothing to restore"
+        ));
+    }
+    let lsn = Lsn(latest.watermark.0 + SKIPPED_LSN_COUNT);
+    let mut writer = take_over(&store, Epoch(lsn.0)).await?;
+    let head = writer.get_head().clone();
+    let mut control = build_control_state(&head.control, lsn, head.number + 1);
+    // The lost log may have raised the floor and released pins after the watermark, and their files may be gone.
+    control.retention_floor = head.control.retention_floor.max(find_collected_watermark(&*store).await?);
+    let reader = ManifestReader::new(store.clone());
+    for (holder, lease) in head.control.leases.iter().filter(|(holder, _)| matches!(holder, LeaseHolder::Pin(_))) {
+        match reader.load_for_lsn(lease.lsn).await {
+            Err(error) if error.kind == ErrorKind::SnapshotTooOld => {}
+            result => drop(control.leases.insert(holder.clone(), result.map(|_| *lease)?)),
+        }
+    }
+    let edit = FoldEdit { base_watermark: head.watermark, control, ..FoldEdit::default() };
+    writer.commit_edit(Edit::Fold(Arc::new(edit)), FileId::default()).await
+}
+
+/// Returns the watermark of the checkpoint that the last garbage collection left as the start of the chain.
+async fn find_collected_watermark(store: &dyn ObjectStore) -> Result<Lsn> {
+    let deltas = list_deltas(store, 0).await?;
+    let first_number = deltas.chunk_by(|number, next| number + 1 == *next).next_back().map_or(0, |run| run[0]);
+    let checkpoints = if first_number > 1 { list_checkpoints(store).await? } else { Vec::new() };
+    Ok(checkpoints.iter().find(|name| name.number >= first_number).map_or(Lsn::ZERO, |name| name.watermark))
+}
+
+/// Copies the state at one LSN to another bucket or prefix. The source is only read.
+pub struct RestoreCopy {
+    source: Arc<dyn ObjectStore>,
+    view: View,
+    target: Arc<dyn ObjectStore>,
+    target_root_uri: String,
+}
+
+impl RestoreCopy {
+    /// `manifest` must cover `lsn`.
+    pub fn new(
+        source: Arc<dyn ObjectStore>,
+        manifest: Arc<Manifest>,
+        lsn: Lsn,
+        target: Arc<dyn ObjectStore>,
+        target_root_uri: String,
+    ) -> Self {
+        let view = View::new(FileReader::new(source.clone(), CACHE_BYTES), manifest, lsn);
+        Self { source, view, target, target_root_uri }
+    }
+
+    /// Copies the files, then publishes them. A run that was interrupted can be repeated, and skips what it had copied.
+    pub async fn run_copy(&self) -> Result<Arc<Manifest>> {
+        if ManifestReader::new(self.target.clone()).load_latest().await?.watermark > Lsn::ZERO {
+            return Err(error!(
+                InvalidInput,
+                "{} already holds a database; choose an empty prefix", self.target_root_uri
+            ));
+        }
+        let (manifest, lsn) = (self.view.get_manifest(), self.view.get_lsn());
+        let mut edit = FoldEdit::default();
+        for (table, descriptor) in manifest.get_descriptors_at(lsn) {
+            self.copy_table(&descriptor, &mut edit.files).await?;
+            edit.catalog_edits.push(CatalogEdit { lsn, table, descriptor: Some(descriptor) });
+        }
+        let mut writer = take_over(&self.target, Epoch::default()).await?;
+        edit.control = build_control_state(&manifest.control, lsn, writer.get_head().number + 2);
+        (edit.control.sequences, edit.control.retention_floor) = (manifest.get_sequences_at(lsn), lsn);
+        writer.commit_edit(Edit::Fold(Arc::new(edit)), FileId::default()).await?;
+        // The fold's manifest claims to cover all earlier positions, so only its successor is kept.
+        let restored = writer.commit_edit(Edit::Fence, FileId::default()).await?;
+        let collector = Collector::new(self.target.clone(), Arc::new(ManifestReader::new(self.target.clone())));
+        collector.collect_below(&restored, &[]).await?;
+        Ok(restored)
+    }
+
+    async fn copy_table(&self, table: &TableDescriptor, outputs: &mut NewFiles) -> Result<()> {
+        let Some(files) = self.view.get_table_files(table.id) else { return Ok(()) };
+        let lsn = self.view.get_lsn();
+        let history_files = files.get_history_files().values().filter(|_| lsn < self.view.get_manifest().watermark);
+        let data_files = files.get_data_files().values();
+        // Only the files of the last fold can hold later rows, and nothing has been deleted from those.
+        let (whole_files, partial_files): (Vec<_>, Vec<_>) =
+            data_files.cloned().partition(|file| file.info.max_lsn <= lsn);
+        let copies = futures::stream::iter(&whole_files).map(|file| self.copy_object(&file.info));
+        copies.buffer_unordered(CONCURRENT_FILE_COUNT).try_collect::<()>().await?;
+        outputs.row_files.extend(whole_files);
+        for file in partial_files.iter().chain(history_files) {
+            outputs.row_files.extend(self.copy_visible_rows(table, file).await?);
+        }
+        let rewrites = futures::stream::iter(files.get_delete_files().values()).map(async |file: &Arc<DeleteFile>| {
+            let mut deletes = self.view.get_reader().read_deletes(file, None).await?;
+            deletes.retain(|delete| delete.lsn <= lsn && files.get_data_files().contains_key(&delete.location.file));
+            // A delete file names its targets by URI, so it cannot be copied as it is.
+            write_delete_file(self.target.clone(), &self.target_root_uri, table.id, FileId::generate(), &deletes).await
+        });
+        let delete_files: Vec<_> = rewrites.buffer_unordered(CONCURRENT_FILE_COUNT).try_collect().await?;
+        outputs.delete_files.extend(delete_files.into_iter().flatten().map(Arc::new));
+        Ok(())
+    }
+
+    async fn copy_object(&self, file: &FileInfo) -> Result<()> {
+        let path = file.name.to_path();
+        if self.target.head(&path).await.is_ok_and(|object| object.size == file.size_bytes) {
+            return Ok(());
+        }
+        let convert_error = |cause| convert_store_error(format_args!("copying {path}"), &cause);
+        let mut chunks = self.source.get(&path).await.map_err(convert_error)?.into_stream();
+        let mut writer = BufWriter::new(self.target.clone(), path.clone());
+        while let Some(chunk) = chunks.try_next().await.map_err(convert_error)? {
+            writer.put(chunk).await.map_err(convert_error)?;
+        }
+        let result = tokio::io::AsyncWriteExt::shutdown(&mut writer).await;
+        result.map_err(|cause| error!(ObjectStore, "object store failed while copying {path}: {cause}"))
+    }
+
+    async fn copy_visible_rows(&self, table: &TableDescriptor, file: &Arc<DataFile>) -> Result<Option<Arc<DataFile>>> {
+        let mut writer = DataFileWriter::new(self.target.clone(), table, FileId::generate(), WriterOptions::default());
+        let mut batches = self.view.merge_files(table.id, vec![file.clone()], KeyRange::ALL);
+        while let Some(rows) = batches.try_next().await? {
+            for row in rows {
+                writer.append(&row.key, row.lsn, &row.row).await?;
+            }
+        }
+        Ok(writer.finish().await?.map(|output| Arc::new(DataFile { is_rewrite: file.is_rewrite, ..output })))
+    }
+}

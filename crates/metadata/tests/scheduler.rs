@@ -1,0 +1,80 @@
+//! Reservations and turns of the compaction scheduler.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use waterline_columnar::manifest::Manifest;
+use waterline_columnar::manifest::rpc::ClaimCompaction;
+use waterline_columnar::{DataFile, FileId, FileInfo, FileKind, FileName, TableFiles};
+use waterline_metadata::planner::Policy;
+use waterline_metadata::scheduler::Scheduler;
+use waterline_types::{ErrorKind, Lsn, TableId};
+
+const FOLD: FileId = FileId(1000);
+const JOBS: [FileId; 3] = [FileId(2001), FileId(2002), FileId(2003)];
+const START: Duration = Duration::ZERO;
+
+/// Two tables that each need one merge.
+fn build_manifest() -> Manifest {
+    let mut manifest = Manifest { number: 1, watermark: Lsn(5), ..Default::default() };
+    for table in [TableId(1), TableId(2)] {
+        let mut files = TableFiles::default();
+        for index in 0..8 {
+            let name = FileName { table, kind: FileKind::Data, id: FileId(u128::from(table.0) * 100 + index) };
+            let (min_lsn, max_lsn, directory, min_key, max_key, statistics) = Default::default();
+            let info = FileInfo { name, size_bytes: 100, row_count: 1, min_lsn, max_lsn, directory };
+            let (has_exceptional_values, level, is_rewrite) = Default::default();
+            let file = DataFile { info, min_key, max_key, statistics, has_exceptional_values, level, is_rewrite };
+            files.insert_data_file(Arc::new(file));
+        }
+        manifest.tables.insert(table, Arc::new(files));
+        Arc::make_mut(&mut manifest.control).tables.insert(table, Arc::default());
+    }
+    manifest
+}
+
+fn claim_job(scheduler: &mut Scheduler, job_id: FileId, now: Duration) -> bool {
+    scheduler.claim_job(ClaimCompaction { job_id, max_input_bytes: u64::MAX }, &build_manifest(), now, 0).is_some()
+}
+
+fn create_scheduler_with_two_jobs() -> Scheduler {
+    let mut scheduler = Scheduler::new(Policy { target_file_bytes: 1 << 20 });
+    assert_eq!(JOBS.map(|job_id| claim_job(&mut scheduler, job_id, START)), [true, true, false]);
+    scheduler
+}
+
+#[test]
+fn inputs_of_a_silent_compactor_are_given_to_another() {
+    let mut scheduler = create_scheduler_with_two_jobs();
+    assert_eq!((scheduler.get_min_unpublished_file_id(START), scheduler.get_min_job_watermark(START)), (JOBS[0], Lsn(5)));
+    scheduler.renew_job(JOBS[1], Duration::from_secs(4)).unwrap();
+    let now = Duration::from_secs(6);
+    assert_eq!(scheduler.renew_job(JOBS[0], now).unwrap_err().kind, ErrorKind::Canceled);
+    assert_eq!(scheduler.get_min_unpublished_file_id(now), JOBS[1]);
+    assert!(claim_job(&mut scheduler, JOBS[2], now));
+    assert!(!claim_job(&mut scheduler, JOBS[0], now));
+}
+
+#[test]
+fn folds_and_compactions_alternate() {
+    let mut scheduler = create_scheduler_with_two_jobs();
+    assert!(scheduler.request_fold_turn(FOLD, START));
+    assert_eq!(scheduler.request_compaction_turn(JOBS[0], START), Ok(false));
+    scheduler.finish_fold(START);
+    // The job that waited goes before the next fold, and a job that asks later goes after it.
+    assert!(!scheduler.request_fold_turn(FOLD, START));
+    assert_eq!(scheduler.request_compaction_turn(JOBS[0], START), Ok(true));
+    assert_eq!(scheduler.request_compaction_turn(JOBS[1], START), Ok(false));
+    scheduler.finish_job(JOBS[0]);
+    assert!(scheduler.request_fold_turn(FOLD, START));
+}
+
+#[test]
+fn turn_of_a_paused_worker_expires() {
+    let mut scheduler = create_scheduler_with_two_jobs();
+    assert_eq!(scheduler.request_compaction_turn(JOBS[0], START), Ok(true));
+    assert!(!scheduler.request_fold_turn(FOLD, Duration::from_secs(1)));
+    assert!(scheduler.request_fold_turn(FOLD, Duration::from_secs(2)));
+    assert_eq!(scheduler.request_compaction_turn(JOBS[1], Duration::from_secs(3)), Ok(false));
+    assert_eq!(scheduler.request_compaction_turn(JOBS[1], Duration::from_secs(4)), Ok(true));
+}
