@@ -35,6 +35,14 @@ def insert_items(cluster: Cluster, ids: range) -> None:
     cluster.query(f"INSERT INTO items SELECT id, 0, {payload} FROM generate_series({ids.start}, {ids.stop - 1}) AS id")
 
 
+def insert_items_when_admitted(cluster: Cluster, ids: range) -> None:
+    def try_insert() -> bool:
+        insert_items(cluster, ids)
+        return True
+
+    wait_until(try_insert, "the log to admit an insert", ignored_errors=(psycopg.errors.DiskFull,))
+
+
 def check_items(cluster: Cluster, ids: range) -> None:
     with cluster.connect_postgres() as connection:
         for item_id in ids:
@@ -82,13 +90,21 @@ def test_page_server_without_a_usable_disk_serves_from_memory(start_replica_pair
     create_items(cluster)
     layer_directory = cluster.directory / "pageserver-0/layers"
     layer_directory.rmdir()
-    for start in range(0, 60_000, 3000):
-        insert_items(cluster, range(start, start + 3000))
+    cluster.pause_node("transcoder-0")
+    with pytest.raises(psycopg.errors.DiskFull, match="pageserver-0"):
+        for start in range(0, 60_000, 100):
+            insert_items(cluster, range(start, start + 100))
+    check_items(cluster, range(0, start, 199))
 
-    assert "cannot flush a memory table" in cluster.read_log("pageserver-0")
-    check_items(cluster, range(0, 60_000, 199))
+    # Rows that total several times the memory tables pass through without a disk, once they can be tiered.
+    cluster.resume_node("transcoder-0")
+    for first_id in range(start, 120_000, 3000):
+        insert_items_when_admitted(cluster, range(first_id, first_id + 3000))
+    check_items(cluster, range(0, 120_000, 499))
+
     layer_directory.mkdir()
-    insert_items(cluster, range(60_000, 70_000))
+    wait_until(lambda: get_metric(cluster, "waterline_pageserver_unflushed_bytes")[0] == 0, "the flush")
+    insert_items(cluster, range(200_000, 210_000))
     assert get_layer_bytes(cluster, "pageserver-0") > 0
 
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::sleep;
@@ -48,11 +48,16 @@ async fn flush_and_evict(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
             continue;
         }
         let result = block_in_place(|| store.flush_memory_table());
-        node.problems.lock().flush = result.as_ref().err().map(|error| format!("cannot flush row pages: {error}"));
+        let problem = result.as_ref().err().map(|error| format!("cannot flush row pages: {error}"));
+        let was_failing = std::mem::replace(&mut node.problems.lock().flush, problem).is_some();
         if let Err(error) = result {
-            tracing::warn!(%error, "cannot flush a memory table");
-            if !block_in_place(|| store.evict_oldest_layer(server.get_evictable_lsn())) {
-                sleep(FAILURE_RETRY_INTERVAL).await;
+            if !was_failing {
+                tracing::warn!(%error, "cannot flush a memory table");
+            }
+            let deadline = Instant::now() + FAILURE_RETRY_INTERVAL;
+            while !block_in_place(|| store.evict_oldest_layer(server.get_evictable_lsn())) && Instant::now() < deadline
+            {
+                sleep(POLL_INTERVAL).await;
             }
         }
     }

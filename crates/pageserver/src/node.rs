@@ -207,8 +207,9 @@ impl Node {
         heartbeat.untiered_bytes = usage.untiered_bytes;
         if is_flush_failing {
             // Memory is then the only space left, so its use is scaled to the disk budget.
-            let used_share = usage.unflushed_bytes as f64 / self.budget.max_unflushed_bytes as f64;
-            let scaled_bytes = (1.5 * used_share * heartbeat.disk_budget_bytes as f64) as u64;
+            let used_share =
+                (usage.unflushed_bytes + usage.active_bytes) as f64 / self.budget.max_unflushed_bytes as f64;
+            let scaled_bytes = (used_share * heartbeat.disk_budget_bytes as f64) as u64;
             heartbeat.untiered_bytes = heartbeat.untiered_bytes.max(scaled_bytes);
         }
         if server.is_caught_up.load(Ordering::Relaxed) {

@@ -24,6 +24,7 @@ const AGING_PERCENT: u64 = 50;
 pub struct StoreUsage {
     pub disk_bytes: u64,
     pub index_bytes: u64,
+    pub active_bytes: u64,
     /// The memory of the frozen memory tables.
     pub unflushed_bytes: u64,
     /// The disk bytes of the layers that reach above the watermark.
@@ -38,6 +39,7 @@ impl Store {
         let view = self.get_view();
         let mut usage = StoreUsage {
             disk_bytes: self.disk.get_used_bytes(),
+            active_bytes: view.active.contents.read().get_memory_bytes() as u64,
             layer_count: view.layers.len(),
             evicted_lsn: view.evicted_lsn,
             ..StoreUsage::default()
