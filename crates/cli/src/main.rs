@@ -4,6 +4,7 @@ mod config_file;
 mod connect;
 mod deploy;
 mod local;
+mod membership;
 mod node;
 mod process;
 mod query;
@@ -31,6 +32,11 @@ enum Command {
     Config(deploy::ConfigCommand),
     /// Run this machine's nodes in the foreground, and restart any that exits
     Machine(deploy::machine::MachineArguments),
+    /// Inspect or change the members of the log
+    #[command(subcommand)]
+    Log(membership::LogCommand),
+    /// Move a node's leadership, locks or active role to another node before a restart
+    HandOver(membership::NodeArguments),
     /// Run one node in the foreground
     Node(node::NodeArguments),
     /// Print the settings that attach an analytics engine
@@ -60,6 +66,8 @@ fn run_command(command: Command) -> Result<()> {
         Command::Local(command) => block_on(local::run_command(command)),
         Command::Config(command) => deploy::run_config_command(command),
         Command::Machine(arguments) => block_on(deploy::machine::run_machine(&arguments)),
+        Command::Log(command) => block_on(membership::run_log_command(command)),
+        Command::HandOver(arguments) => block_on(membership::run_hand_over(&arguments)),
         Command::Node(arguments) => node::run_node(&arguments),
         Command::Connect(arguments) => block_on(connect::print_connection_settings(&arguments)),
         Command::Query(arguments) => block_on(query::run_query(arguments)),

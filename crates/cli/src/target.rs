@@ -24,6 +24,11 @@ impl Target {
         self.directory.as_deref().map(LocalCluster::new).transpose()
     }
 
+    pub fn get_config_path(&self) -> Result<PathBuf> {
+        let local_path = self.get_local_cluster()?.map(|cluster| cluster.get_config_path());
+        Ok(local_path.or_else(|| self.config.clone()).expect("clap requires --dir or --config"))
+    }
+
     pub fn load_config(&self) -> Result<ClusterConfig> {
         match self.get_local_cluster()? {
             Some(cluster) => cluster.load_config(),

@@ -9,4 +9,4 @@ pub mod node;
 mod server;
 pub mod storage;
 
-pub use server::run;
+pub use server::{run, seed_directory};

@@ -1,6 +1,7 @@
 //! Messages, transport and cluster configuration.
 
 pub mod analytics;
+pub mod batch;
 pub mod changed_keys;
 pub mod config;
 pub mod log;

@@ -14,13 +14,14 @@ use crate::{Role, define_service};
 define_service! {
     pub enum LogRequest {
         Submit -> Receipt,
+        SubmitOnce -> Receipt,
         GetReadPosition -> ReadPosition,
         GetReadPositionWithChanges -> PositionWithChanges,
         GetLayout -> Layout,
         GetControlState -> ControlState,
         SessionHeartbeat -> ReadPosition,
         NodeHeartbeat -> ReadPosition,
-        Fetch -> RecordBatch,
+        Fetch -> FetchReply,
         Replicate -> (),
         GetLogStatus -> LogStatus,
         HandOver -> (),
@@ -36,6 +37,11 @@ define_service! {
 /// nothing about earlier attempts; any other error is final.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submit(pub Record);
+
+/// The first attempt of a [`Submit`]. No other copy can be in flight, so backpressure can refuse a commit for good
+/// without logging an abort, and refusals take no disk space.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SubmitOnce(pub Record);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
@@ -121,12 +127,20 @@ pub struct Fetch {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FeedFilter {
     All,
-    /// Keeps only the writes in these shards. Omits a commit that has no write or lock in them, no intents and no
+    /// May omit the writes in other shards, and a commit that has no write or lock in these, no intents and no
     /// catalog change. Never omits an intent record.
     Shards(ShardSet),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchReply {
+    /// Consecutive, in the format of [`crate::batch`]. The first may start below the requested position.
+    pub batches: Vec<Bytes>,
+    pub committed_lsn: Lsn,
+}
+
+/// A decoded [`FetchReply`].
+#[derive(Clone, Debug)]
 pub struct RecordBatch {
     pub records: Vec<(Lsn, Arc<Record>)>,
     /// The batch covers the log through this position, including omitted records.
@@ -150,6 +164,8 @@ pub struct LogStatus {
     /// Whether the node has caught up since it started, so that it counts toward a majority.
     pub is_confirmed: bool,
     pub members: Vec<NodeName>,
+    /// The log nodes in the node's configuration, from which clients learn of added ones.
+    pub addresses: Vec<(NodeName, String)>,
     pub committed_lsn: Lsn,
     /// The node holds the records above this position.
     pub truncated_lsn: Lsn,

@@ -1,45 +1,140 @@
 //! Leader discovery, retries and the record feed: how every role talks to the log.
+//!
+//! A request to a slow leader is not resent. While it waits, the client asks every node who leads, and resends only
+//! if that has changed or the connection has failed. So overload causes no duplicates and failover needs no timeout.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::Instant;
-use waterline_types::{Error, ErrorKind, Lsn, Record, Result, error};
+use waterline_types::{Error, ErrorKind, Lsn, NodeName, Record, Result, error};
 
+use crate::batch::decode_batch;
 use crate::log::{
-    FeedFilter, Fetch, GetReadPosition, LogRequest, MAX_FETCH_WAIT, ReadPosition, Receipt, RecordBatch, Submit,
+    FeedFilter, Fetch, GetLogStatus, GetReadPosition, LogRequest, LogStatus, MAX_FETCH_WAIT, ReadPosition, Receipt,
+    RecordBatch, Submit, SubmitOnce,
 };
 use crate::transport::{Call, Peer, Transport};
 use crate::{ClusterConfig, Role};
 
-const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(700);
+/// How often a client with a waiting request asks who leads.
+const SURVEY_INTERVAL: Duration = Duration::from_millis(60);
+/// A connection that does not answer a survey within this time is replaced.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
 /// The delay after every node has refused once.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const FETCH_TIMEOUT: Duration = MAX_FETCH_WAIT.saturating_add(Duration::from_millis(500));
 const MAX_FETCH_BYTES: u32 = 4 * 1024 * 1024;
+/// Counts every log node that a client learns of in its lifetime.
+const MAX_NODE_COUNT: usize = 64;
+
+struct LogNode {
+    name: NodeName,
+    peer: Peer<LogRequest>,
+    /// When the next survey may start, or `None` while one is in progress.
+    next_survey: Mutex<Option<Instant>>,
+}
 
 pub struct LogClient {
-    peers: Vec<Peer<LogRequest>>,
-    leader_index: AtomicUsize,
+    directory: Arc<Directory>,
     retry_timeout: Duration,
+}
+
+struct Directory {
+    transport: Transport,
+    /// Filled from the front and never emptied, so calls take no lock.
+    nodes: [OnceLock<LogNode>; MAX_NODE_COUNT],
+    leader_index: AtomicUsize,
+    /// The highest term in which a survey found a leader.
+    leader_term: Mutex<u64>,
 }
 
 fn is_retryable(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::Unavailable | ErrorKind::WrongNode)
 }
 
+impl Directory {
+    fn iter_nodes(&self) -> impl Iterator<Item = &LogNode> {
+        self.nodes.iter().map_while(OnceLock::get)
+    }
+
+    fn get_node(&self, index: usize) -> &LogNode {
+        self.nodes[index].get().expect("the index is that of a known node")
+    }
+
+    fn get_leader_index(&self) -> usize {
+        self.leader_index.load(Ordering::Relaxed)
+    }
+
+    /// A node that is already known keeps its address.
+    fn add_node(&self, name: &NodeName, address: &str) {
+        let create_node = || LogNode {
+            name: name.clone(),
+            peer: Peer::new(&self.transport, address),
+            next_survey: Mutex::new(Some(Instant::now())),
+        };
+        self.nodes.iter().find(|slot| slot.get_or_init(create_node).name == *name);
+    }
+
+    /// Asks each node for its status in the background, unless it was just asked.
+    fn survey_nodes(self: &Arc<Self>) {
+        let now = Instant::now();
+        for (index, node) in self.iter_nodes().enumerate() {
+            if node.next_survey.lock().take_if(|start| *start <= now).is_some() {
+                tokio::spawn(self.clone().survey_node(index));
+            }
+        }
+    }
+
+    async fn survey_node(self: Arc<Self>, index: usize) {
+        let node = self.get_node(index);
+        match tokio::time::timeout(SURVEY_TIMEOUT, node.peer.call(&GetLogStatus)).await {
+            Ok(Ok(status)) => self.observe_status(&status),
+            Ok(Err(_)) => {}
+            Err(_) => node.peer.disconnect(),
+        }
+        *node.next_survey.lock() = Some(Instant::now() + SURVEY_INTERVAL / 2);
+    }
+
+    fn observe_status(&self, status: &LogStatus) {
+        status.addresses.iter().for_each(|(name, address)| self.add_node(name, address));
+        let mut leader_term = self.leader_term.lock();
+        if let Some(index) = self.iter_nodes().position(|node| Some(&node.name) == status.leader.as_ref())
+            && status.term >= *leader_term
+        {
+            *leader_term = status.term;
+            self.leader_index.store(index, Ordering::Relaxed);
+        }
+    }
+}
+
 impl LogClient {
     /// Must be called inside a Tokio runtime.
     pub fn new(config: &ClusterConfig, transport: &Transport) -> Arc<Self> {
-        Arc::new(Self {
-            peers: config.iter_nodes(Role::Log).map(|node| Peer::new(transport, &node.address)).collect(),
+        let directory = Directory {
+            transport: transport.clone(),
+            nodes: [const { OnceLock::new() }; MAX_NODE_COUNT],
             leader_index: AtomicUsize::new(0),
-            retry_timeout: Duration::from_millis(config.settings.retry_timeout_ms),
-        })
+            leader_term: Mutex::new(0),
+        };
+        config.iter_nodes(Role::Log).for_each(|node| directory.add_node(&node.name, &node.address));
+        let retry_timeout = Duration::from_millis(config.settings.retry_timeout_ms);
+        Arc::new(Self { directory: Arc::new(directory), retry_timeout })
     }
 
+    /// If a commit with writes fails with `DiskFull`, the log may have no record of it. It can never commit, but the
+    /// caller must release its locks, and must not submit it again.
     pub async fn submit(&self, record: Record) -> Result<Receipt> {
-        self.call_leader(&Submit(record)).await
+        let (request, deadline) = (SubmitOnce(record), Instant::now() + self.retry_timeout);
+        match self.call_node(self.directory.get_leader_index(), &request, deadline).await {
+            Err(error) if is_retryable(&error) => {
+                let timeout = deadline.saturating_duration_since(Instant::now());
+                self.call_leader_with_timeout(&Submit(request.0), timeout).await
+            }
+            result => result,
+        }
     }
 
     pub async fn get_read_position(&self) -> Result<ReadPosition> {
@@ -56,31 +151,41 @@ impl LogClient {
         request: &C,
         timeout: Duration,
     ) -> Result<C::Reply> {
-        let deadline = Instant::now() + timeout;
-        let mut attempt_timeout = FIRST_ATTEMPT_TIMEOUT;
+        let (directory, deadline) = (&self.directory, Instant::now() + timeout);
         loop {
-            let first_index = self.leader_index.load(Ordering::Relaxed);
-            let round_start = Instant::now();
+            let (first_index, node_count) = (directory.get_leader_index(), directory.iter_nodes().count());
             let mut causes = Vec::new();
-            for index in (first_index..self.peers.len()).chain(0..first_index) {
-                match self.peers[index].call_with_timeout(request, attempt_timeout.min(timeout)).await {
+            for index in (first_index..node_count).chain(0..first_index) {
+                match self.call_node(index, request, deadline).await {
                     Err(error) if is_retryable(&error) => causes.push(error.message),
                     result => {
                         if index != first_index {
-                            self.leader_index.store(index, Ordering::Relaxed);
+                            directory.leader_index.store(index, Ordering::Relaxed);
                         }
                         return result;
                     }
                 }
             }
+            directory.survey_nodes();
             if Instant::now() >= deadline {
-                return Err(error!(Unavailable, "no log leader answered within {timeout:?}: {}", causes.join("; ")));
-            }
-            // A slow leader gets more time in the next round.
-            if round_start.elapsed() >= attempt_timeout {
-                attempt_timeout += FIRST_ATTEMPT_TIMEOUT / 2;
+                return Err(error!(Unavailable, "no log leader answered within {timeout:.1?}: {}", causes.join("; ")));
             }
             tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Waits for one node's reply for as long as it is believed to lead.
+    async fn call_node<C: Call<LogRequest>>(&self, index: usize, request: &C, deadline: Instant) -> Result<C::Reply> {
+        let node = self.directory.get_node(index);
+        let mut reply = std::pin::pin!(node.peer.call(request));
+        loop {
+            if let Ok(result) = tokio::time::timeout(SURVEY_INTERVAL, &mut reply).await {
+                return result;
+            }
+            self.directory.survey_nodes();
+            if self.directory.get_leader_index() != index || Instant::now() >= deadline {
+                return Err(error!(Unavailable, "{} did not reply", node.name));
+            }
         }
     }
 }
@@ -89,13 +194,16 @@ impl LogClient {
 pub struct LogFeed {
     client: Arc<LogClient>,
     request: Fetch,
-    peer_index: usize,
+    node_index: usize,
+    /// Until then the feed stays with the leader, because the followers failed it.
+    follower_retry_time: Instant,
 }
 
 impl LogFeed {
     pub fn new(client: Arc<LogClient>, after: Lsn, filter: FeedFilter) -> Self {
-        let peer_index = rand::random_range(0..client.peers.len());
-        Self { client, request: Fetch { after, filter, max_bytes: MAX_FETCH_BYTES }, peer_index }
+        let node_index = rand::random_range(0..client.directory.iter_nodes().count());
+        let request = Fetch { after, filter, max_bytes: MAX_FETCH_BYTES };
+        Self { client, request, node_index, follower_retry_time: Instant::now() }
     }
 
     pub fn get_position(&self) -> Lsn {
@@ -109,27 +217,45 @@ impl LogFeed {
     /// Returns the next batch, which is empty if the log is idle. Fails with `LogTruncated` if no node that answers
     /// has the records, and otherwise retries without limit. Cancel safe.
     pub async fn read_batch(&mut self) -> Result<RecordBatch> {
-        let peers = &self.client.peers;
-        if self.peer_index == self.client.leader_index.load(Ordering::Relaxed) {
-            self.peer_index = (self.peer_index + 1) % peers.len();
+        const FOLLOWER_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+        let directory = self.client.directory.clone();
+        if self.node_index == directory.get_leader_index() && Instant::now() >= self.follower_retry_time {
+            self.node_index = (self.node_index + rand::random_range(1..=2)) % directory.iter_nodes().count();
         }
-        let mut attempt_timeout = MAX_FETCH_WAIT + FIRST_ATTEMPT_TIMEOUT;
+        let mut timeout = FETCH_TIMEOUT;
         loop {
-            let mut final_error = None;
-            for _ in 0..peers.len() {
-                match peers[self.peer_index].call_with_timeout(&self.request, attempt_timeout).await {
-                    Ok(batch) => {
-                        self.request.after = batch.through_lsn;
-                        return Ok(batch);
-                    }
+            let (mut final_error, node_count) = (None, directory.iter_nodes().count());
+            for _ in 0..node_count {
+                match self.fetch_batch(&directory.get_node(self.node_index).peer, timeout).await {
+                    Ok(batch) => return Ok(batch),
                     Err(error) if is_retryable(&error) => {}
                     Err(error) => final_error = Some(error),
                 }
-                self.peer_index = (self.peer_index + 1) % peers.len();
+                self.node_index = (self.node_index + 1) % node_count;
+                self.follower_retry_time = Instant::now() + FOLLOWER_RETRY_INTERVAL;
+                directory.survey_nodes();
             }
             final_error.map_or(Ok(()), Err)?;
-            attempt_timeout = (attempt_timeout + RETRY_INTERVAL).min(self.client.retry_timeout);
+            timeout = (timeout + RETRY_INTERVAL).min(self.client.retry_timeout.max(FETCH_TIMEOUT));
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
+    }
+
+    async fn fetch_batch(&mut self, peer: &Peer<LogRequest>, timeout: Duration) -> Result<RecordBatch> {
+        let (reply, after) = (peer.call_with_timeout(&self.request, timeout).await?, self.request.after);
+        let mut batch = RecordBatch { records: Vec::new(), through_lsn: after, committed_lsn: reply.committed_lsn };
+        for encoded_batch in &reply.batches {
+            let header = decode_batch(encoded_batch, |lsn, record| {
+                if lsn > after {
+                    batch.records.push((lsn, Arc::new(record)));
+                }
+            })?;
+            if header.after > batch.through_lsn {
+                return Err(error!(Corrupt, "{} skipped the records above {}", peer.get_address(), batch.through_lsn));
+            }
+            batch.through_lsn = batch.through_lsn.max(header.get_through_lsn());
+        }
+        self.request.after = batch.through_lsn;
+        Ok(batch)
     }
 }

@@ -26,6 +26,8 @@ pub struct NodeStatus {
 #[derive(Clone, Debug)]
 pub struct NodeContext {
     pub config: Arc<ClusterConfig>,
+    /// The file that `config` was read from. Log nodes watch it for added and removed nodes.
+    pub config_path: Option<std::path::PathBuf>,
     pub node: NodeConfig,
     pub process: ProcessId,
     pub status: Arc<Mutex<NodeStatus>>,
@@ -34,6 +36,6 @@ pub struct NodeContext {
 impl NodeContext {
     pub fn new(config: Arc<ClusterConfig>, node: NodeConfig) -> Self {
         let process = ProcessId { node: node.name.clone(), incarnation: rand::random() };
-        Self { config, node, process, status: Arc::default() }
+        Self { config, config_path: None, node, process, status: Arc::default() }
     }
 }

@@ -47,11 +47,14 @@ pub struct Layout {
     /// Indexed by shard.
     pub shards: Vec<ShardPlacement>,
     pub singletons: BTreeMap<SingletonRole, (ProcessId, Epoch)>,
+    /// The `host:port` of each page server, for processes whose configuration predates it.
+    pub addresses: BTreeMap<NodeName, String>,
 }
 
 impl Default for Layout {
     fn default() -> Self {
-        Self { lsn: Lsn::ZERO, shards: vec![ShardPlacement::default(); SHARD_COUNT], singletons: BTreeMap::new() }
+        let shards = vec![ShardPlacement::default(); SHARD_COUNT];
+        Self { lsn: Lsn::ZERO, shards, singletons: BTreeMap::new(), addresses: BTreeMap::new() }
     }
 }
 
@@ -224,6 +227,7 @@ impl ControlState {
                     }
                 }
             }
+            Record::SetAddresses(addresses) => (self.layout.lsn, self.layout.addresses) = (lsn, addresses.clone()),
             Record::Activate { role, process } => {
                 self.layout.lsn = lsn;
                 self.layout.singletons.insert(*role, (process.clone(), Epoch(lsn.0)));

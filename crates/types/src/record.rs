@@ -3,6 +3,8 @@
 //! The leader validates a record before it appends it, so readers apply every record as it stands.
 //! Enums are stored by variant index: append only.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -58,6 +60,8 @@ pub enum Record {
         floor: Lsn,
         now_unix_ms: u64,
     },
+    /// Replaces the page servers' addresses.
+    SetAddresses(BTreeMap<NodeName, String>),
 }
 
 impl Record {

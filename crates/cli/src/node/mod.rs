@@ -55,7 +55,8 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     std::fs::create_dir_all(&node.data_directory)
         .with_context(|| format!("cannot create {}", node.data_directory.display()))?;
 
-    let context = NodeContext::new(config, node);
+    let context =
+        NodeContext { config_path: Some(arguments.target.get_config_path()?), ..NodeContext::new(config, node) };
     admin::start_listener(&context)?;
     tracing::info!(node = %context.node.name, version = env!("CARGO_PKG_VERSION"), "starting");
     match context.node.role {

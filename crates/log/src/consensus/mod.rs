@@ -249,7 +249,7 @@ impl Consensus {
         let entries = log.read_entries(self.applied_index + 1, self.raft.raft_log.committed + 1, max_bytes)?;
         for entry in &entries {
             self.applied_index = entry.index;
-            if let Some(membership) = Payload::decode_membership(&entry.payload)? {
+            if let Payload::Membership(membership) = Payload::decode(&entry.payload)? {
                 self.apply_membership(membership);
             }
         }

@@ -117,6 +117,7 @@ impl Coordinator {
     pub fn tick(&mut self, state: &ControlState) -> Vec<Record> {
         self.tick_count += 1;
         let mut records = self.fence_silent_sessions(state);
+        records.extend(self.publish_addresses(&state.layout));
         records.extend(self.assign_shards(&state.layout));
         records.extend(self.activate_singleton(state, SingletonRole::Transcoder, Role::Transcoder));
         records.extend(self.activate_singleton(state, SingletonRole::Metadata, Role::Metadata));

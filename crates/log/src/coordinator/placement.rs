@@ -8,6 +8,7 @@ const REPLICA_COUNT: usize = 2;
 pub struct PageServerSite {
     pub name: NodeName,
     pub zone: String,
+    pub address: String,
 }
 
 /// Returns the replicas of each shard, the preferred lock owner first.

@@ -26,6 +26,17 @@ impl Coordinator {
         Some(Record::AssignShards(assignments))
     }
 
+    /// Addresses are never withdrawn, since a removed server keeps its shards until they have moved.
+    pub(super) fn publish_addresses(&self, layout: &Layout) -> Option<Record> {
+        let servers = self.options.page_servers.iter();
+        let mut changes =
+            servers.filter(|server| layout.addresses.get(&server.name) != Some(&server.address)).peekable();
+        changes.peek()?;
+        let mut addresses = layout.addresses.clone();
+        addresses.extend(changes.map(|server| (server.name.clone(), server.address.clone())));
+        Some(Record::SetAddresses(addresses))
+    }
+
     fn update_ideal_replicas(&mut self) {
         let is_present = |server: &&PageServerSite| self.get_silent_ticks(&server.name) < REPLACEMENT_TICKS;
         let servers = self.options.page_servers.iter().filter(is_present);

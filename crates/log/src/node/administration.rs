@@ -6,12 +6,14 @@ use waterline_types::{NodeName, Result, error};
 use super::{CoordinatorOptions, LogNode};
 
 impl<S, R> LogNode<S, R> {
+    /// `addresses` is left to the caller.
     pub fn get_status(&self) -> LogStatus {
         LogStatus {
             term: self.consensus.get_term(),
             leader: self.consensus.get_leader().cloned(),
             is_confirmed: self.consensus.is_confirmed(),
             members: self.consensus.get_membership().keys().cloned().collect(),
+            addresses: Vec::new(),
             committed_lsn: self.state.lsn,
             truncated_lsn: self.retention.truncated_lsn,
         }

@@ -13,6 +13,7 @@ mod sequencer;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use waterline_protocol::batch::{BatchHeader, decode_batch};
 use waterline_protocol::log::{NodeHeartbeat, ReadPosition, Receipt};
 use waterline_types::{ControlState, Error, Lsn, NodeName, Record, Result, SessionId, error};
 
@@ -20,8 +21,8 @@ pub(crate) use self::admission::DiskUsage;
 pub use self::budget::DiskBudget;
 use self::read_index::ReadIndex;
 use self::retention::Retention;
+pub use self::sequencer::Attempt;
 use self::sequencer::Sequencer;
-pub(crate) use self::sequencer::estimate_memory_size;
 use crate::consensus::{Committed, Consensus, ConsensusOptions, DiskWrite, EntrySource, Envelope, RecoveredLog};
 use crate::coordinator::Coordinator;
 pub use crate::coordinator::{CoordinatorOptions, PageServerSite};
@@ -41,7 +42,7 @@ pub struct NodeOptions {
 #[derive(Debug)]
 pub struct CommittedBatch {
     pub entry_index: u64,
-    pub first_lsn: Lsn,
+    pub header: BatchHeader,
     pub records: Vec<Record>,
     /// The entry's payload, which encodes `records`.
     pub payload: Bytes,
@@ -148,9 +149,9 @@ impl<S, R> LogNode<S, R> {
         }
     }
 
-    pub fn submit(&mut self, token: S, record: Record) {
+    pub fn submit(&mut self, token: S, record: Record, attempt: Attempt) {
         let sequencer = self.get_leadership().map(|leadership| &mut leadership.sequencer);
-        match sequencer.and_then(|sequencer| sequencer.check_capacity(&record).map(|()| sequencer)) {
+        match sequencer.and_then(|sequencer| sequencer.check_capacity(&record, attempt).map(|()| sequencer)) {
             Ok(sequencer) => sequencer.submit(token, record),
             Err(error) => self.output.receipts.push((token, Err(error))),
         }
@@ -264,26 +265,24 @@ impl<S, R> LogNode<S, R> {
 
     fn apply_entry(&mut self, entry: Entry) -> Result<()> {
         self.retention.add_entry(crate::storage::get_frame_size(&entry));
-        let first_lsn = self.state.lsn.next();
+        let Payload::Batch(header) = Payload::decode(&entry.payload)? else { return Ok(()) };
+        if header.after != self.state.lsn {
+            return Err(error!(Internal, "entry {} follows LSN {}, not {}", entry.index, header.after, self.state.lsn));
+        }
         let sequencer = self.leadership.as_mut().map(|leadership| &mut leadership.sequencer);
-        let records = match sequencer.and_then(|sequencer| sequencer.take_committed_batch(entry.index)) {
+        let mut records = Vec::new();
+        match sequencer.and_then(|sequencer| sequencer.take_committed_batch(entry.index)) {
             Some(batch) => {
                 self.output.receipts.extend(batch.receipts);
-                batch.records
+                records = batch.records;
             }
-            None => match Payload::decode(&entry.payload)? {
-                Payload::Records { first_lsn: logged_lsn, records } if logged_lsn == first_lsn => records,
-                Payload::Records { first_lsn: logged_lsn, .. } => {
-                    return Err(error!(Internal, "entry {} starts at LSN {logged_lsn}, not {first_lsn}", entry.index));
-                }
-                Payload::Empty | Payload::Membership(_) => Vec::new(),
-            },
-        };
+            None => drop(decode_batch(&entry.payload, |_, record| records.push(record))?),
+        }
         for record in &records {
             self.state.apply(self.state.lsn.next(), record);
         }
         if !records.is_empty() {
-            let batch = CommittedBatch { entry_index: entry.index, first_lsn, records, payload: entry.payload };
+            let batch = CommittedBatch { entry_index: entry.index, header, records, payload: entry.payload };
             self.output.feed_events.push(FeedEvent::Append(batch));
         }
         Ok(())

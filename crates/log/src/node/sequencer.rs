@@ -6,13 +6,13 @@
 
 use std::collections::VecDeque;
 
+use waterline_protocol::batch::BatchEncoder;
 use waterline_protocol::log::Receipt;
 use waterline_types::control::Verdict;
-use waterline_types::{ControlState, Error, Lsn, Record, Result, error};
+use waterline_types::{ControlState, Error, Record, Result, error};
 
 use super::admission::{Admission, Decision, is_metered};
 use crate::consensus::{Consensus, TICK_MS};
-use crate::entry::BatchEncoder;
 
 /// Records that arrive while this many entries are uncommitted wait and share the next one.
 const MAX_PIPELINED_ENTRIES: usize = 2;
@@ -22,6 +22,13 @@ const MAX_BATCH_BYTES: usize = 512 << 10;
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
 /// A write that backpressure has delayed for this long is refused.
 const MAX_DELAY_TICKS: u64 = 5000 / TICK_MS;
+
+/// Whether another copy of a submission may have reached, or may yet reach, a leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Attempt {
+    First,
+    Repeated,
+}
 
 pub(super) struct Batch<S> {
     pub records: Vec<Record>,
@@ -58,9 +65,9 @@ pub(super) struct Sequencer<S> {
 impl<S> Sequencer<S> {
     pub fn new(state: ControlState) -> Self {
         Self {
+            encoder: BatchEncoder::new(state.lsn),
             state,
             admission: Admission::default(),
-            encoder: BatchEncoder::default(),
             open_batch: Batch::default(),
             proposed_batches: VecDeque::new(),
             uncommitted_bytes: 0,
@@ -74,7 +81,15 @@ impl<S> Sequencer<S> {
         self.uncommitted_bytes
     }
 
-    pub fn check_capacity(&self, record: &Record) -> Result<()> {
+    /// Fails if `record` is turned away without an entry in the log.
+    pub fn check_capacity(&self, record: &Record, attempt: Attempt) -> Result<()> {
+        if let (Attempt::First, Record::Commit(_), Some(refusal)) = (attempt, record, &self.admission.refusal)
+            && is_metered(record)
+            && self.admission.decide() == Decision::Refuse
+        {
+            metrics::counter!("waterline_log_refused_writes_total").increment(1);
+            return Err(refusal.clone());
+        }
         if is_metered(record) && self.uncommitted_bytes.max(self.delayed_bytes) >= MAX_BUFFERED_BYTES {
             return Err(error!(Unavailable, "the log leader has {MAX_BUFFERED_BYTES} bytes of writes waiting"));
         }
@@ -139,7 +154,7 @@ impl<S> Sequencer<S> {
     pub fn append(&mut self, record: Record) -> Result<Receipt> {
         let lsn = self.state.lsn.next();
         let receipt = Receipt { lsn, sequence_range: self.state.apply(lsn, &record) };
-        let byte_count = self.encoder.push(&record);
+        let byte_count = self.encoder.push_record(lsn, &record);
         self.admission.charge(byte_count);
         self.uncommitted_bytes += byte_count;
         self.open_batch.byte_count += byte_count;
@@ -158,8 +173,7 @@ impl<S> Sequencer<S> {
         let is_due = self.proposed_batches.len() < MAX_PIPELINED_ENTRIES || self.is_batch_full();
         if !is_empty && is_due && consensus.can_propose() {
             let batch = std::mem::take(&mut self.open_batch);
-            let first_lsn = Lsn(self.state.lsn.0 + 1 - batch.records.len() as u64);
-            self.proposed_batches.push_back((consensus.propose(self.encoder.finish(first_lsn)), batch));
+            self.proposed_batches.push_back((consensus.propose(self.encoder.finish_batch(self.state.lsn)), batch));
         }
     }
 
@@ -179,6 +193,6 @@ impl<S> Sequencer<S> {
     }
 }
 
-pub(crate) fn estimate_memory_size(record: &Record) -> usize {
+fn estimate_memory_size(record: &Record) -> usize {
     size_of::<Record>() + record.get_writes().map_or(0, |writes| writes.as_bytes().len())
 }

@@ -1,22 +1,23 @@
 //! The task that owns the state machine: it feeds it events and carries out its output.
 
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::MissedTickBehavior;
-use waterline_protocol::NodeContext;
 use waterline_protocol::changed_keys::RecentChanges;
-use waterline_protocol::log::{LogRequest, PositionWithChanges, ReadPosition, Receipt};
+use waterline_protocol::log::{LogRequest, LogStatus, PositionWithChanges, ReadPosition, Receipt};
 use waterline_protocol::transport::Responder;
+use waterline_protocol::{NodeContext, Role};
 use waterline_types::control::Layout;
-use waterline_types::{ControlState, Lsn, Result};
+use waterline_types::{ControlState, Lsn, Record, Result};
 
 use super::Event;
+use super::configuration::build_coordinator_options;
 use super::feed::Feed;
 use super::peers::Peers;
 use crate::consensus::{DiskWrite, TICK_MS};
-use crate::node::{CommittedBatch, FeedEvent, LogNode};
+use crate::node::{Attempt, CommittedBatch, FeedEvent, LogNode};
 use crate::storage::SparePool;
 
 const MAX_EVENTS_PER_STEP: usize = 4096;
@@ -44,9 +45,30 @@ impl Read {
     }
 }
 
+/// Handles are looked up once, since they are used for every entry.
+pub(super) struct CommitMetrics {
+    commits: metrics::Counter,
+    commit_seconds: metrics::Histogram,
+    entries: metrics::Counter,
+    record_bytes: metrics::Counter,
+    stored_bytes: metrics::Counter,
+}
+
+impl CommitMetrics {
+    pub fn register() -> Self {
+        Self {
+            commits: metrics::counter!("waterline_log_commits_total"),
+            commit_seconds: metrics::histogram!("waterline_log_commit_seconds"),
+            entries: metrics::counter!("waterline_log_entries_total"),
+            record_bytes: metrics::counter!("waterline_log_record_bytes_total"),
+            stored_bytes: metrics::counter!("waterline_log_stored_bytes_total"),
+        }
+    }
+}
+
 pub(super) struct Driver {
     pub context: NodeContext,
-    pub node: LogNode<Responder<Receipt>, Read>,
+    pub node: LogNode<(Responder<Receipt>, Instant), Read>,
     pub feed: Arc<Feed>,
     pub peers: Peers,
     pub disk: mpsc::Sender<Vec<DiskWrite>>,
@@ -56,6 +78,7 @@ pub(super) struct Driver {
     /// Filled only while this node leads.
     pub recent_changes: RecentChanges,
     pub tick_count: u64,
+    pub metrics: CommitMetrics,
 }
 
 impl Driver {
@@ -73,23 +96,30 @@ impl Driver {
                 _ = receiver.recv_many(&mut events, MAX_EVENTS_PER_STEP) => {}
                 () = tokio::task::yield_now(), if self.node.has_backlog() => {}
             }
-            events.drain(..).try_for_each(|event| self.handle_event(event))?;
+            let now = Instant::now();
+            events.drain(..).try_for_each(|event| self.handle_event(event, now))?;
         }
     }
 
-    fn handle_event(&mut self, event: Event) -> Result<()> {
+    fn handle_event(&mut self, event: Event, now: Instant) -> Result<()> {
         match event {
-            Event::Request(request) => self.handle_request(request)?,
+            Event::Request(request) => self.handle_request(request, now)?,
             Event::WritesSynced(write_count) => self.node.confirm_writes(write_count?),
+            Event::Reconfigure(config) => {
+                self.node.set_coordinator_options(build_coordinator_options(&config));
+                self.peers.set_config(config.clone());
+                self.context.config = config;
+            }
             Event::DeadNode(name) => self.node.report_dead_node(&name),
         }
         Ok(())
     }
 
-    fn handle_request(&mut self, request: LogRequest) -> Result<()> {
+    fn handle_request(&mut self, request: LogRequest, now: Instant) -> Result<()> {
         let node = &mut self.node;
         match request {
-            LogRequest::Submit(submit, responder) => node.submit(responder, submit.0),
+            LogRequest::Submit(submit, responder) => node.submit((responder, now), submit.0, Attempt::Repeated),
+            LogRequest::SubmitOnce(submit, responder) => node.submit((responder, now), submit.0, Attempt::First),
             LogRequest::Replicate(message, _) => match postcard::from_bytes(&message.0) {
                 Ok(envelope) => node.receive(envelope)?,
                 Err(error) => tracing::warn!(%error, "dropped a malformed consensus message"),
@@ -102,7 +132,11 @@ impl Driver {
             LogRequest::GetControlState(_, responder) => node.request_read(Read::ControlState(responder)),
             LogRequest::SessionHeartbeat(heartbeat, responder) => responder.send(node.renew_session(heartbeat.0)),
             LogRequest::NodeHeartbeat(heartbeat, responder) => responder.send(node.record_heartbeat(heartbeat)),
-            LogRequest::GetLogStatus(_, responder) => responder.send(Ok(node.get_status())),
+            LogRequest::GetLogStatus(_, responder) => {
+                let log_nodes = self.context.config.iter_nodes(Role::Log);
+                let addresses = log_nodes.map(|node| (node.name.clone(), node.address.clone())).collect();
+                responder.send(Ok(LogStatus { addresses, ..node.get_status() }));
+            }
             LogRequest::HandOver(request, responder) => responder.send(node.hand_over(&request.0)),
             LogRequest::ChangeMembership(change, responder) => responder.send(node.change_membership(&change)),
             LogRequest::AcceptDataLossRisk(_, responder) => responder.send(node.accept_data_loss_risk()),
@@ -120,7 +154,10 @@ impl Driver {
         for (to, envelope) in &output.messages {
             self.peers.send(to, envelope);
         }
-        for (responder, result) in output.receipts {
+        if let Some(((_, arrival_time), Ok(_))) = output.receipts.first() {
+            self.metrics.commit_seconds.record(arrival_time.elapsed());
+        }
+        for ((responder, _), result) in output.receipts {
             responder.send(result);
         }
         for event in &output.feed_events {
@@ -128,7 +165,7 @@ impl Driver {
                 self.observe_batch(batch);
             }
         }
-        self.feed.publish(output.feed_events);
+        self.feed.publish_events(&output.feed_events);
         let (state, changes) = (self.node.get_state(), &self.recent_changes);
         output.confirmed_reads.into_iter().for_each(|read| read.reply(Ok(state), changes));
         output.failed_reads.into_iter().for_each(|(read, error)| read.reply(Err(error), changes));
@@ -137,13 +174,15 @@ impl Driver {
 
     fn observe_batch(&mut self, batch: &CommittedBatch) {
         if self.node.get_consensus().is_leader() {
-            for (lsn, record) in (batch.first_lsn.0..).zip(&batch.records) {
+            for (lsn, record) in (batch.header.after.0 + 1..).zip(&batch.records) {
                 self.recent_changes.push_record(Lsn(lsn), record);
             }
+            let commits = batch.records.iter().filter(|record| matches!(record, Record::Commit(_)));
+            self.metrics.commits.increment(commits.count() as u64);
         }
-        metrics::counter!("waterline_log_entries_total").increment(1);
-        metrics::counter!("waterline_log_records_total").increment(batch.records.len() as u64);
-        metrics::counter!("waterline_log_payload_bytes_total").increment(batch.payload.len() as u64);
+        self.metrics.entries.increment(1);
+        self.metrics.record_bytes.increment(batch.header.body_bytes as u64);
+        self.metrics.stored_bytes.increment(batch.payload.len() as u64);
     }
 
     fn tick(&mut self) -> Result<()> {

@@ -4,18 +4,33 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use waterline_protocol::log::{FeedFilter, Fetch, MAX_FETCH_WAIT, RecordBatch};
-use waterline_types::{ErrorKind, Lsn, Record, Result, error};
+use waterline_protocol::batch::{BatchEncoder, BatchHeader, decode_batch};
+use waterline_protocol::log::{FeedFilter, Fetch, FetchReply, MAX_FETCH_WAIT};
+use waterline_types::{Error, ErrorKind, Lsn, Record, Result, SHARD_COUNT, ShardSet, error};
 
 use crate::consensus::EntrySource;
 use crate::entry::Payload;
-use crate::node::{CommittedBatch, FeedEvent, estimate_memory_size};
+use crate::node::{CommittedBatch, FeedEvent};
 
 /// The distance between the entries whose LSN is kept in memory.
 const POSITION_INTERVAL_BYTES: usize = 128 << 10;
 const MAX_DISK_READ_BYTES: usize = 1 << 20;
+/// A reader of more shards than this gets the stored batches, since filtering would cost more than it saves.
+const MAX_FILTERED_SHARD_COUNT: usize = SHARD_COUNT * 3 / 8;
+
+struct StoredBatch {
+    header: BatchHeader,
+    payload: Bytes,
+}
+
+impl StoredBatch {
+    fn get_memory_size(&self) -> usize {
+        self.payload.len() + 2 * size_of::<Self>()
+    }
+}
 
 #[derive(Default)]
 struct FeedState {
@@ -25,8 +40,8 @@ struct FeedState {
     end_index: u64,
     is_confirmed: bool,
     has_leader: bool,
-    /// A suffix of the log, with the memory that each batch takes.
-    recent_batches: VecDeque<(Arc<CommittedBatch>, usize)>,
+    /// A suffix of the log.
+    recent_batches: VecDeque<StoredBatch>,
     recent_bytes: usize,
     /// `(lsn, index)`: the records above `lsn` start at entry `index`.
     positions: VecDeque<(Lsn, u64)>,
@@ -34,7 +49,7 @@ struct FeedState {
 }
 
 enum Lookup {
-    Recent(Vec<Arc<CommittedBatch>>),
+    Recent(Vec<Bytes>),
     OnDisk { first_index: u64, end_index: u64 },
 }
 
@@ -46,7 +61,7 @@ pub struct Feed {
     /// The lowest position requested since `take_reader_lsn`.
     reader_lsn: AtomicU64,
     /// Set when the disk fails a read, so that the node restarts and repairs it.
-    disk_error: Mutex<Option<waterline_types::Error>>,
+    disk_error: Mutex<Option<Error>>,
 }
 
 impl Feed {
@@ -75,28 +90,25 @@ impl Feed {
         self.disk_error.lock().take().map_or(Ok(()), Err)
     }
 
-    pub fn publish(&self, events: Vec<FeedEvent>) {
+    pub fn publish_events(&self, events: &[FeedEvent]) {
         if events.is_empty() {
             return;
         }
-        let mut evicted_batches = Vec::new();
         let mut state = self.state.lock();
         for event in events {
             match event {
-                FeedEvent::Append(batch) => state.append(batch),
-                FeedEvent::Truncate { entry_index, lsn } => state.truncate(entry_index, lsn),
+                FeedEvent::Append(batch) => state.append_batch(batch),
+                FeedEvent::Truncate { entry_index, lsn } => state.truncate_log(*entry_index, *lsn),
             }
         }
         while state.recent_bytes > self.max_recent_bytes && state.recent_batches.len() > 1 {
-            let (batch, byte_count) = state.recent_batches.pop_front().expect("the length was checked");
-            state.recent_bytes -= byte_count;
-            evicted_batches.push(batch);
+            state.recent_bytes -= state.recent_batches.pop_front().map_or(0, |batch| batch.get_memory_size());
         }
         drop(state);
         self.advanced.notify_waiters();
     }
 
-    pub async fn fetch(self: Arc<Self>, request: Fetch) -> Result<RecordBatch> {
+    pub async fn fetch_batches(self: Arc<Self>, request: Fetch) -> Result<FetchReply> {
         self.reader_lsn.fetch_min(request.after.0, Ordering::Relaxed);
         let wait_for_records = async {
             loop {
@@ -111,26 +123,24 @@ impl Feed {
         let _ = tokio::time::timeout(MAX_FETCH_WAIT, wait_for_records).await;
         let (lookup, committed_lsn) = {
             let state = self.state.lock();
-            (state.look_up(&request)?, state.committed_lsn)
+            (state.look_up_batches(&request)?, state.committed_lsn)
         };
-        match lookup {
-            Lookup::Recent(batches) => Ok(build_reply(&request, &batches, committed_lsn)),
+        let batches = match lookup {
+            Lookup::Recent(batches) => filter_batches(&request, batches)?,
             Lookup::OnDisk { first_index, end_index } => {
-                let read = move || {
-                    let batches = self.read_batches(&request, first_index, end_index)?;
-                    Ok(build_reply(&request, &batches, committed_lsn))
-                };
-                tokio::task::spawn_blocking(read).await.map_err(|cause| error!(Unavailable, "{cause}"))?
+                let read = move || filter_batches(&request, self.read_batches(&request, first_index, end_index)?);
+                tokio::task::spawn_blocking(read).await.map_err(|cause| error!(Unavailable, "{cause}"))??
             }
-        }
+        };
+        Ok(FetchReply { batches, committed_lsn })
     }
 
-    /// Reads batches from `first_index` until one has a record above the requested position.
-    fn read_batches(&self, request: &Fetch, mut first_index: u64, end_index: u64) -> Result<Vec<Arc<CommittedBatch>>> {
+    /// Reads entries from `first_index` until one has a record above the requested position.
+    fn read_batches(&self, request: &Fetch, mut first_index: u64, end_index: u64) -> Result<Vec<Bytes>> {
         let mut batches = Vec::new();
         while batches.is_empty() && first_index < end_index {
             let entries = self.source.read_entries(first_index, end_index, MAX_DISK_READ_BYTES).map_err(|error| {
-                // A concurrent truncation may have reused the file.
+                // Unless a concurrent truncation has reused the file.
                 if error.kind == ErrorKind::Corrupt && self.state.lock().positions[0].1 <= first_index {
                     *self.disk_error.lock() = Some(error.clone());
                 }
@@ -138,33 +148,31 @@ impl Feed {
             })?;
             for entry in entries {
                 first_index = entry.index + 1;
-                if let Payload::Records { first_lsn, records } = Payload::decode(&entry.payload)?
-                    && first_lsn.0 + records.len() as u64 > request.after.0 + 1
+                if let Payload::Batch(header) = Payload::decode(&entry.payload)?
+                    && header.get_through_lsn() > request.after.max(header.after)
                 {
-                    let batch = CommittedBatch { entry_index: entry.index, first_lsn, records, payload: entry.payload };
-                    batches.push(Arc::new(batch));
+                    batches.push(StoredBatch { header, payload: entry.payload });
                 }
             }
         }
-        Ok(batches)
+        Ok(take_batches(batches.iter(), request.max_bytes))
     }
 }
 
 impl FeedState {
-    fn append(&mut self, batch: CommittedBatch) {
-        self.committed_lsn = Lsn(batch.first_lsn.0 + batch.records.len() as u64 - 1);
-        self.end_index = batch.entry_index + 1;
+    fn append_batch(&mut self, batch: &CommittedBatch) {
+        (self.committed_lsn, self.end_index) = (batch.header.get_through_lsn(), batch.entry_index + 1);
         self.bytes_since_position += batch.payload.len();
         if self.bytes_since_position >= POSITION_INTERVAL_BYTES {
             self.bytes_since_position = 0;
             self.positions.push_back((self.committed_lsn, self.end_index));
         }
-        let byte_count = batch.payload.len() + batch.records.iter().map(estimate_memory_size).sum::<usize>();
-        self.recent_bytes += byte_count;
-        self.recent_batches.push_back((Arc::new(batch), byte_count));
+        let batch = StoredBatch { header: batch.header, payload: batch.payload.clone() };
+        self.recent_bytes += batch.get_memory_size();
+        self.recent_batches.push_back(batch);
     }
 
-    fn truncate(&mut self, entry_index: u64, lsn: Lsn) {
+    fn truncate_log(&mut self, entry_index: u64, lsn: Lsn) {
         if lsn > self.committed_lsn {
             self.recent_batches.clear();
             (self.recent_bytes, self.committed_lsn, self.end_index) = (0, lsn, entry_index + 1);
@@ -178,7 +186,7 @@ impl FeedState {
         self.is_confirmed && self.has_leader && self.committed_lsn <= after
     }
 
-    fn look_up(&self, request: &Fetch) -> Result<Lookup> {
+    fn look_up_batches(&self, request: &Fetch) -> Result<Lookup> {
         let after = request.after;
         if !self.is_confirmed {
             return Err(error!(Unavailable, "the log node is catching up"));
@@ -192,49 +200,57 @@ impl FeedState {
                 false => Err(error!(Unavailable, "the log node has no leader, or has not reached LSN {after}")),
             };
         }
-        let started_count = self.recent_batches.partition_point(|(batch, _)| batch.first_lsn <= after.next());
+        let started_count = self.recent_batches.partition_point(|batch| batch.header.after <= after);
         if started_count == 0 {
             let (_, first_index) = self.positions[self.positions.partition_point(|(lsn, _)| *lsn <= after) - 1];
             return Ok(Lookup::OnDisk { first_index, end_index: self.end_index });
         }
-        let mut batches = Vec::new();
-        let mut total_bytes = 0;
-        for (batch, byte_count) in self.recent_batches.range(started_count - 1..) {
-            batches.push(batch.clone());
-            total_bytes += byte_count;
-            if total_bytes >= request.max_bytes as usize {
-                break;
+        Ok(Lookup::Recent(take_batches(self.recent_batches.range(started_count - 1..), request.max_bytes)))
+    }
+}
+
+/// Takes batches until their records reach `max_bytes`, and at least one.
+fn take_batches<'a>(batches: impl Iterator<Item = &'a StoredBatch>, max_bytes: u32) -> Vec<Bytes> {
+    let mut byte_count = 0;
+    let has_room = |batch: &&StoredBatch| {
+        let previous_byte_count = byte_count;
+        byte_count += batch.header.body_bytes;
+        previous_byte_count <= max_bytes as usize
+    };
+    batches.take_while(has_room).map(|batch| batch.payload.clone()).collect()
+}
+
+fn filter_batches(request: &Fetch, batches: Vec<Bytes>) -> Result<Vec<Bytes>> {
+    let shards = match request.filter {
+        FeedFilter::Shards(shards) if shards.len() <= MAX_FILTERED_SHARD_COUNT && !batches.is_empty() => shards,
+        _ => return Ok(batches),
+    };
+    let (mut encoder, mut through_lsn) = (BatchEncoder::new(request.after), request.after);
+    for batch in &batches {
+        let header = decode_batch(batch, |lsn, mut record| {
+            if lsn > request.after && filter_record(&mut record, &shards) {
+                encoder.push_record(lsn, &record);
             }
-        }
-        Ok(Lookup::Recent(batches))
+        })?;
+        through_lsn = header.get_through_lsn();
     }
+    Ok(vec![encoder.finish_batch(through_lsn)])
 }
 
-fn build_reply(request: &Fetch, batches: &[Arc<CommittedBatch>], committed_lsn: Lsn) -> RecordBatch {
-    let mut reply = RecordBatch { records: Vec::new(), through_lsn: request.after, committed_lsn };
-    for batch in batches {
-        for (lsn, record) in (batch.first_lsn.0..).map(Lsn).zip(&batch.records).filter(|(lsn, _)| *lsn > request.after)
-        {
-            reply.through_lsn = lsn;
-            reply.records.extend(filter_record(record, &request.filter).map(|record| (lsn, Arc::new(record))));
-        }
-    }
-    reply
-}
-
-pub fn filter_record(record: &Record, filter: &FeedFilter) -> Option<Record> {
-    let mut record = record.clone();
-    match (&mut record, filter) {
-        (Record::Commit(commit), FeedFilter::Shards(shards)) => {
+/// Removes the writes of other shards. Returns whether the reader needs the record.
+fn filter_record(record: &mut Record, shards: &ShardSet) -> bool {
+    match record {
+        Record::Commit(commit) => {
             commit.writes = commit.writes.filter_by_shard(shards);
-            let is_relevant = !commit.writes.is_empty()
+            !commit.writes.is_empty()
                 || commit.lock_epochs.iter().any(|(shard, _)| shards.contains(*shard))
                 || commit.intent_count > 0
-                || !commit.catalog_changes.is_empty();
-            return is_relevant.then_some(record);
+                || !commit.catalog_changes.is_empty()
         }
-        (Record::Intent(intent), FeedFilter::Shards(shards)) => intent.writes = intent.writes.filter_by_shard(shards),
-        _ => {}
+        Record::Intent(intent) => {
+            intent.writes = intent.writes.filter_by_shard(shards);
+            true
+        }
+        _ => true,
     }
-    Some(record)
 }

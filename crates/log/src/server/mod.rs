@@ -3,6 +3,7 @@
 //! After a disk error the node starts over from its directory as a new incarnation, exactly as after a crash. So a
 //! failed sync is never retried, and damaged entries are copied from the leader.
 
+mod configuration;
 mod driver;
 mod feed;
 mod peers;
@@ -15,24 +16,26 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use waterline_protocol::log::LogRequest;
 use waterline_protocol::node::NodeStatus;
 use waterline_protocol::transport::{Listener, Transport};
-use waterline_protocol::{ClusterConfig, NodeContext, Role};
-use waterline_types::{Error, ErrorKind, Lsn, NodeName, Result};
+use waterline_protocol::{ClusterConfig, NodeConfig, NodeContext};
+use waterline_types::{ControlState, Error, ErrorKind, Lsn, NodeName, Result};
 
-use self::driver::Driver;
+use self::configuration::{build_node_options, build_storage_options, watch_config_file};
+use self::driver::{CommitMetrics, Driver};
 use self::feed::Feed;
 use self::peers::Peers;
-use crate::consensus::{ConsensusOptions, DiskWrite};
-use crate::node::{CoordinatorOptions, DiskBudget, LogNode, NodeOptions, PageServerSite};
-use crate::storage::{LogWriter, StorageOptions};
+use crate::consensus::DiskWrite;
+use crate::entry::{Checkpoint, append_encoded};
+use crate::node::LogNode;
+use crate::storage::LogWriter;
 
 const WORKER_THREAD_COUNT: usize = 2;
 const RESTART_DELAY: Duration = Duration::from_secs(1);
-const MAX_CACHE_BYTES: u64 = 64 << 20;
 
 enum Event {
     Request(LogRequest),
     WritesSynced(Result<usize>),
     DeadNode(NodeName),
+    Reconfigure(Arc<ClusterConfig>),
 }
 
 /// Runs a log node until the process ends. Returns only errors that a restart cannot clear.
@@ -40,6 +43,19 @@ pub fn run(context: NodeContext) -> anyhow::Result<()> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(WORKER_THREAD_COUNT).thread_name("log").enable_all().build()?;
     runtime.block_on(runtime.spawn(serve(context)))?
+}
+
+/// Prepares the empty data directory of a log node so that the log continues from `control`.
+pub fn seed_directory(config: &ClusterConfig, node: &NodeConfig, control: &ControlState) -> anyhow::Result<()> {
+    let (options, directory) = (build_node_options(config, node), node.data_directory.display());
+    let (mut writer, recovered) = LogWriter::open(&node.data_directory, build_storage_options(&options))
+        .with_context(|| format!("cannot open {directory}"))?;
+    anyhow::ensure!(recovered.last_index == 0, "{directory} already holds a log");
+    let membership = options.consensus.initial_members.into_iter().map(|name| (name, None)).collect();
+    let checkpoint = Checkpoint { index: 1, term: 1, membership, state: append_encoded(control, Vec::new()).into() };
+    writer
+        .write_all(&[DiskWrite::InstallCheckpoint(checkpoint)])
+        .with_context(|| format!("cannot write to {directory}"))
 }
 
 async fn serve(context: NodeContext) -> anyhow::Result<()> {
@@ -58,12 +74,8 @@ async fn serve(context: NodeContext) -> anyhow::Result<()> {
 }
 
 async fn serve_incarnation(context: &NodeContext, transport: &Transport) -> anyhow::Result<()> {
-    let options = build_node_options(context);
-    let storage_options = StorageOptions {
-        segment_bytes: options.disk_budget.get_segment_bytes(),
-        max_spare_count: options.disk_budget.get_max_spare_count(),
-        can_drop_damaged_entries: options.consensus.initial_members.len() > 1,
-    };
+    let options = build_node_options(&context.config, &context.node);
+    let storage_options = build_storage_options(&options);
     let directory = &context.node.data_directory;
     let (writer, recovered) = tokio::task::block_in_place(|| LogWriter::open(directory, storage_options))
         .map_err(|cause| match cause.kind() {
@@ -87,14 +99,16 @@ async fn serve_incarnation(context: &NodeContext, transport: &Transport) -> anyh
         reader_lsns: [Lsn::MAX; 2],
         recent_changes: Default::default(),
         tick_count: 0,
+        metrics: CommitMetrics::register(),
     };
+    tokio::spawn(watch_config_file(context.clone(), event_sender.clone()));
     let disk_events = event_sender.clone();
     let disk_thread = std::thread::Builder::new()
         .name("log-disk".into())
         .spawn(move || perform_writes(writer, &disk_receiver, &disk_events))?;
     let handle_request = move |request| match request {
         LogRequest::Fetch(fetch, responder) => {
-            let reply = feed.clone().fetch(fetch);
+            let reply = feed.clone().fetch_batches(fetch);
             tokio::spawn(async move { responder.send(reply.await) });
         }
         // If the driver has ended, dropping the request replies `Unavailable`.
@@ -121,28 +135,5 @@ fn perform_writes(mut writer: LogWriter, receiver: &mpsc::Receiver<Vec<DiskWrite
         if events.send(Event::WritesSynced(result)).is_err() || has_failed {
             return;
         }
-    }
-}
-
-fn build_node_options(context: &NodeContext) -> NodeOptions {
-    let log_nodes = || context.config.iter_nodes(Role::Log);
-    let disk_budget = log_nodes().map(|node| node.disk_budget).fold(context.node.disk_budget, Ord::min);
-    NodeOptions {
-        consensus: ConsensusOptions {
-            name: context.node.name.clone(),
-            incarnation: rand::random_range(1..=u64::MAX),
-            initial_members: log_nodes().map(|node| node.name.clone()).collect(),
-            cache_bytes: (context.node.memory_budget.as_u64() / 8).min(MAX_CACHE_BYTES) as usize,
-        },
-        disk_budget: DiskBudget(disk_budget.as_u64()),
-        coordinator: build_coordinator_options(&context.config),
-    }
-}
-
-fn build_coordinator_options(config: &ClusterConfig) -> CoordinatorOptions {
-    let nodes = config.iter_nodes(Role::Pageserver);
-    CoordinatorOptions {
-        page_servers: nodes.map(|node| PageServerSite { name: node.name.clone(), zone: node.zone.clone() }).collect(),
-        session_timeout_ms: config.settings.session_timeout_ms,
     }
 }

@@ -1,0 +1,125 @@
+//! `waterline log` and `waterline hand-over`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use futures::future::join_all;
+use waterline_protocol::log::{AcceptDataLossRisk, ChangeMembership, GetLogStatus, HandOver, LogRequest, LogStatus};
+use waterline_protocol::transport::{Peer, Transport};
+use waterline_protocol::{ClusterConfig, LogClient, NodeConfig, Role};
+
+use crate::target::Target;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Subcommand)]
+pub enum LogCommand {
+    /// Show each log node's view of the log
+    Members(Target),
+    /// Make a running log node a member. It must be in the configuration of every log node
+    Add(NodeArguments),
+    /// Remove a log node from the members. Stop it afterwards
+    Remove(NodeArguments),
+    /// Let the running log nodes elect a leader although they cannot prove that their disks are current
+    AcceptDataLossRisk(Target),
+}
+
+#[derive(Args)]
+pub struct NodeArguments {
+    #[command(flatten)]
+    target: Target,
+    node: String,
+}
+
+pub async fn run_log_command(command: LogCommand) -> Result<()> {
+    match command {
+        LogCommand::Members(target) => print_members(&target.load_config()?).await,
+        LogCommand::Add(NodeArguments { target, node }) => {
+            let config = target.load_config()?;
+            ensure!(config.require_node(&node)?.role == Role::Log, "{node} does not have the role log");
+            change_membership(&config, ChangeMembership::Add(node.into())).await
+        }
+        LogCommand::Remove(NodeArguments { target, node }) => {
+            let config = target.load_config()?;
+            let statuses = fetch_statuses(&config).await?;
+            let mut members =
+                statuses.iter().filter_map(|(_, _, status)| status.as_ref()).flat_map(|status| &status.members);
+            ensure!(members.any(|member| **member == node), "no log node that answers lists {node} as a member");
+            change_membership(&config, ChangeMembership::Remove(node.into())).await
+        }
+        LogCommand::AcceptDataLossRisk(target) => accept_data_loss_risk(&target.load_config()?).await,
+    }
+}
+
+pub async fn run_hand_over(arguments: &NodeArguments) -> Result<()> {
+    let config = arguments.target.load_config()?;
+    let node = config.require_node(&arguments.node)?.name.clone();
+    let log = LogClient::new(&config, &Transport::new(&config)?);
+    log.call_leader(&HandOver(node.clone())).await.with_context(|| format!("cannot hand over from {node}"))?;
+    println!("{node} can be stopped");
+    Ok(())
+}
+
+async fn change_membership(config: &ClusterConfig, change: ChangeMembership) -> Result<()> {
+    let log = LogClient::new(config, &Transport::new(config)?);
+    log.call_leader(&change).await.context("cannot change the members")?;
+    print_members(config).await
+}
+
+/// Returns each configured log node, with its status if it answers.
+async fn fetch_statuses(config: &ClusterConfig) -> Result<Vec<(&NodeConfig, Peer<LogRequest>, Option<LogStatus>)>> {
+    let transport = &Transport::new(config)?;
+    let requests = config.iter_nodes(Role::Log).map(|node| async move {
+        let peer = Peer::new(transport, &node.address);
+        let status = peer.call_with_timeout(&GetLogStatus, STATUS_TIMEOUT).await.ok();
+        (node, peer, status)
+    });
+    Ok(join_all(requests).await)
+}
+
+async fn print_members(config: &ClusterConfig) -> Result<()> {
+    println!("{:<12} {:<12} {:>8} {:>14} {:>14}  MEMBERS", "NODE", "STATE", "TERM", "TRUNCATED_LSN", "COMMITTED_LSN");
+    for (node, _, status) in fetch_statuses(config).await? {
+        let Some(LogStatus { term, leader, is_confirmed, members, committed_lsn, truncated_lsn, .. }) = status else {
+            println!("{:<12} unreachable", node.name);
+            continue;
+        };
+        let state = match (members.contains(&node.name), leader.as_ref() == Some(&node.name), is_confirmed) {
+            (false, _, _) => "non-member",
+            (_, true, _) => "leader",
+            (_, _, true) => "confirmed",
+            _ => "unconfirmed",
+        };
+        println!(
+            "{:<12} {state:<12} {term:>8} {truncated_lsn:>14} {committed_lsn:>14}  {}",
+            node.name,
+            members.join(",")
+        );
+    }
+    Ok(())
+}
+
+async fn accept_data_loss_risk(config: &ClusterConfig) -> Result<()> {
+    let statuses = fetch_statuses(config).await?;
+    let running: Vec<_> =
+        statuses.iter().filter_map(|(node, peer, status)| Some((node, peer, status.as_ref()?))).collect();
+    let leader = running.iter().find_map(|(_, _, status)| status.leader.as_deref());
+    ensure!(leader.is_none(), "no override is needed: {} is the leader", leader.unwrap_or_default());
+    let member_count = running.iter().map(|(_, _, status)| status.members.len()).max().unwrap_or(statuses.len());
+    ensure!(
+        running.len() > member_count / 2,
+        "only {} of {member_count} log nodes answer; start a majority first (an empty disk will do)",
+        running.len()
+    );
+    for (node, peer, _) in running {
+        match peer.call_with_timeout(&AcceptDataLossRisk, STATUS_TIMEOUT).await {
+            Ok(()) => println!("{} now trusts its disk", node.name),
+            // The first overrides can be enough for an election.
+            Err(error) => println!("{}: {error}", node.name),
+        }
+    }
+    let position = LogClient::new(config, &Transport::new(config)?).get_read_position().await?;
+    println!("the log continues above LSN {}", position.lsn);
+    Ok(())
+}

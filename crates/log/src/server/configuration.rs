@@ -1,0 +1,68 @@
+//! What a log node takes from the cluster configuration, which it reads again whenever the file changes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::mpsc::UnboundedSender;
+use waterline_protocol::{ClusterConfig, NodeConfig, NodeContext, Role};
+
+use super::Event;
+use crate::consensus::ConsensusOptions;
+use crate::node::{CoordinatorOptions, DiskBudget, NodeOptions, PageServerSite};
+use crate::storage::StorageOptions;
+
+const MAX_CACHE_BYTES: u64 = 64 << 20;
+const RELOAD_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(super) fn build_node_options(config: &ClusterConfig, node: &NodeConfig) -> NodeOptions {
+    let disk_budget = config.iter_nodes(Role::Log).map(|node| node.disk_budget).fold(node.disk_budget, Ord::min);
+    NodeOptions {
+        consensus: ConsensusOptions {
+            name: node.name.clone(),
+            incarnation: rand::random_range(1..=u64::MAX),
+            initial_members: config.iter_nodes(Role::Log).map(|node| node.name.clone()).collect(),
+            cache_bytes: (node.memory_budget.as_u64() / 8).min(MAX_CACHE_BYTES) as usize,
+        },
+        disk_budget: DiskBudget(disk_budget.as_u64()),
+        coordinator: build_coordinator_options(config),
+    }
+}
+
+pub(super) fn build_storage_options(options: &NodeOptions) -> StorageOptions {
+    StorageOptions {
+        segment_bytes: options.disk_budget.get_segment_bytes(),
+        max_spare_count: options.disk_budget.get_max_spare_count(),
+        can_drop_damaged_entries: options.consensus.initial_members.len() > 1,
+    }
+}
+
+pub(super) fn build_coordinator_options(config: &ClusterConfig) -> CoordinatorOptions {
+    let to_site = |node: &NodeConfig| PageServerSite {
+        name: node.name.clone(),
+        zone: node.zone.clone(),
+        address: node.address.clone(),
+    };
+    CoordinatorOptions {
+        page_servers: config.iter_nodes(Role::Pageserver).map(to_site).collect(),
+        session_timeout_ms: config.settings.session_timeout_ms,
+    }
+}
+
+/// Sends the configuration each time its text has changed and then stayed the same for one interval, so that a
+/// half-written file does not remove nodes. Returns when the receiver is gone.
+pub(super) async fn watch_config_file(context: NodeContext, events: UnboundedSender<Event>) {
+    let Some(path) = context.config_path else { return };
+    let (mut loaded_text, mut previous_text) = (None, None);
+    while !events.is_closed() {
+        tokio::time::sleep(RELOAD_INTERVAL).await;
+        let text = tokio::fs::read(&path).await.ok();
+        if text == previous_text && text != loaded_text {
+            loaded_text.clone_from(&text);
+            match tokio::task::block_in_place(|| ClusterConfig::load(&path)) {
+                Ok(config) => drop(events.send(Event::Reconfigure(Arc::new(config)))),
+                Err(error) => tracing::warn!("keeping the previous configuration: {error:#}"),
+            }
+        }
+        previous_text = text;
+    }
+}

@@ -1,0 +1,104 @@
+//! The encoding of a batch of records. The log stores batches, and sends them to its readers as they are.
+//!
+//! A batch is a header and a body, which is an LZ4 block if that is smaller. The body has, for each record, the number
+//! of LSNs skipped before it and the record. Only filtered batches skip LSNs. Everything is in postcard's format.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use waterline_types::{Lsn, Record, Result, error};
+
+use crate::transport::MAX_FRAME_BYTES;
+
+/// Smaller bodies gain too little from compression.
+const MIN_COMPRESSED_BYTES: usize = 512;
+/// No LZ4 block expands by more than this factor.
+const MAX_LZ4_RATIO: usize = 255;
+const MAX_HEADER_BYTES: usize = 32;
+
+/// The first byte of a batch. Other kinds of log entry use other values.
+const TAG_PLAIN: u8 = 2;
+const TAG_LZ4: u8 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchHeader {
+    tag: u8,
+    /// The batch covers `(after, after + lsn_count]`.
+    pub after: Lsn,
+    lsn_count: u64,
+    /// The size of the body without compression.
+    pub body_bytes: usize,
+}
+
+impl BatchHeader {
+    /// Also returns the stored body.
+    pub fn decode(batch: &[u8]) -> Result<(Self, &[u8])> {
+        Ok(postcard::take_from_bytes(batch)?)
+    }
+
+    pub fn get_through_lsn(&self) -> Lsn {
+        Lsn(self.after.0.saturating_add(self.lsn_count))
+    }
+}
+
+/// Calls `visit` with each record of `batch`, in order.
+pub fn decode_batch(batch: &[u8], mut visit: impl FnMut(Lsn, Record)) -> Result<BatchHeader> {
+    let (header, stored_body) = BatchHeader::decode(batch)?;
+    let corrupt = |cause: &dyn std::fmt::Display| error!(Corrupt, "batch above LSN {}: {cause}", header.after);
+    let decompressed;
+    let mut body = match header.tag {
+        TAG_PLAIN => stored_body,
+        TAG_LZ4 if header.body_bytes <= (stored_body.len() * MAX_LZ4_RATIO).min(2 * MAX_FRAME_BYTES) => {
+            decompressed = lz4_flex::decompress(stored_body, header.body_bytes).map_err(|cause| corrupt(&cause))?;
+            &decompressed
+        }
+        _ => return Err(corrupt(&"invalid header")),
+    };
+    let mut lsn = header.after;
+    while !body.is_empty() {
+        let ((skipped_count, record), rest) = postcard::take_from_bytes::<(u32, Record)>(body)?;
+        lsn = Lsn(lsn.0.saturating_add(u64::from(skipped_count) + 1));
+        visit(lsn, record);
+        body = rest;
+    }
+    Ok(header)
+}
+
+/// Builds consecutive batches.
+#[derive(Debug)]
+pub struct BatchEncoder {
+    after: Lsn,
+    last_lsn: Lsn,
+    body: Vec<u8>,
+}
+
+impl BatchEncoder {
+    pub fn new(after: Lsn) -> Self {
+        Self { after, last_lsn: after, body: Vec::new() }
+    }
+
+    /// Appends `record` and returns its encoded size. `lsn` must increase.
+    pub fn push_record(&mut self, lsn: Lsn, record: &Record) -> usize {
+        let (previous_size, skipped_count) = (self.body.len(), lsn.0 - self.last_lsn.0 - 1);
+        postcard::to_io(&(skipped_count, record), &mut self.body).expect("encoding into a vector cannot fail");
+        self.last_lsn = lsn;
+        self.body.len() - previous_size
+    }
+
+    /// Returns the batch, which covers the log through `through_lsn`, and starts the next.
+    pub fn finish_batch(&mut self, through_lsn: Lsn) -> Bytes {
+        let compressed = (self.body.len() >= MIN_COMPRESSED_BYTES).then(|| lz4_flex::compress(&self.body));
+        let (tag, stored_body) = match &compressed {
+            Some(compressed) if compressed.len() < self.body.len() => (TAG_LZ4, compressed),
+            _ => (TAG_PLAIN, &self.body),
+        };
+        let (after, body_bytes) = (self.after, self.body.len());
+        let header = BatchHeader { tag, after, lsn_count: through_lsn.0 - after.0, body_bytes };
+        let mut batch = Vec::with_capacity(MAX_HEADER_BYTES + stored_body.len());
+        postcard::to_io(&header, &mut batch).expect("encoding into a vector cannot fail");
+        batch.extend_from_slice(stored_body);
+        (self.after, self.last_lsn) = (through_lsn, through_lsn);
+        self.body.clear();
+        self.body.shrink_to(4 << 20);
+        batch.into()
+    }
+}
