@@ -1,11 +1,14 @@
 //! `waterline log` and `waterline hand-over`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use futures::future::join_all;
-use waterline_protocol::log::{AcceptDataLossRisk, ChangeMembership, GetLogStatus, HandOver, LogRequest, LogStatus};
+use waterline_protocol::log::{
+    AcceptDataLossRisk, ChangeMembership, GetLayout, GetLogStatus, HandOver, LogRequest, LogStatus,
+};
 use waterline_protocol::transport::{Peer, Transport};
 use waterline_protocol::{ClusterConfig, LogClient, NodeConfig, Role};
 
@@ -17,6 +20,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 pub enum LogCommand {
     /// Show each log node's view of the log
     Members(Target),
+    /// Show how many shards each page server holds and owns
+    Shards(Target),
     /// Make a running log node a member. It must be in the configuration of every log node
     Add(NodeArguments),
     /// Remove a log node from the members. Stop it afterwards
@@ -35,6 +40,7 @@ pub struct NodeArguments {
 pub async fn run_log_command(command: LogCommand) -> Result<()> {
     match command {
         LogCommand::Members(target) => print_members(&target.load_config()?).await,
+        LogCommand::Shards(target) => print_shards(&target.load_config()?).await,
         LogCommand::Add(NodeArguments { target, node }) => {
             let config = target.load_config()?;
             ensure!(config.require_node(&node)?.role == Role::Log, "{node} does not have the role log");
@@ -97,6 +103,23 @@ async fn print_members(config: &ClusterConfig) -> Result<()> {
             members.join(",")
         );
     }
+    Ok(())
+}
+
+async fn print_shards(config: &ClusterConfig) -> Result<()> {
+    let layout = LogClient::new(config, &Transport::new(config)?).call_leader(&GetLayout).await?;
+    let mut counts: BTreeMap<&str, (usize, usize)> = BTreeMap::new();
+    for placement in &layout.shards {
+        for name in &placement.replicas {
+            let (replica_count, owned_count) = counts.entry(name).or_default();
+            *replica_count += 1;
+            *owned_count += usize::from(placement.owner.as_ref().is_some_and(|owner| owner.node == *name));
+        }
+    }
+    println!("{:<16} {:>8} {:>8}", "NODE", "REPLICAS", "OWNED");
+    counts
+        .iter()
+        .for_each(|(name, (replica_count, owned_count))| println!("{name:<16} {replica_count:>8} {owned_count:>8}"));
     Ok(())
 }
 

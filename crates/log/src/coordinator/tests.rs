@@ -1,1 +1,187 @@
+use std::collections::BTreeSet;
 
+use waterline_types::{Lsn, SHARD_COUNT, ShardId, ShardSet};
+
+use super::placement::place_shards;
+use super::*;
+
+fn build_sites(zones: &[&str]) -> Vec<PageServerSite> {
+    let to_site = |(index, zone): (usize, &&str)| PageServerSite {
+        name: format!("pageserver-{index}").into(),
+        zone: (*zone).into(),
+        address: format!("host-{index}:1"),
+    };
+    zones.iter().enumerate().map(to_site).collect()
+}
+
+/// A coordinator whose records commit at once, and nodes that are ready for whatever is placed on them.
+struct Fixture {
+    coordinator: Coordinator,
+    state: ControlState,
+    running: BTreeMap<NodeName, (Role, u64)>,
+    /// Page servers that report no shard as ready.
+    warming_up: BTreeSet<NodeName>,
+}
+
+impl Fixture {
+    fn new(page_server_count: usize) -> Self {
+        let page_servers = build_sites(&vec![""; page_server_count]);
+        let running = page_servers.iter().map(|site| (site.name.clone(), (Role::Pageserver, 1))).collect();
+        let coordinator = Coordinator::new(CoordinatorOptions { page_servers, session_timeout_ms: 3000 });
+        let mut fixture = Self { coordinator, state: ControlState::default(), running, warming_up: BTreeSet::new() };
+        fixture.advance_ms(200);
+        fixture
+    }
+
+    fn advance_ms(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms / TICK_MS {
+            for (node, &(role, incarnation)) in &self.running {
+                let is_ready = |shard: &ShardId| {
+                    self.state.layout.shards[shard.to_index()].replicas.contains(node)
+                        && !self.warming_up.contains(node)
+                };
+                self.coordinator.record_heartbeat(NodeHeartbeat {
+                    process: ProcessId { node: node.clone(), incarnation },
+                    role,
+                    applied_lsn: Lsn::ZERO,
+                    ready_shards: ShardId::iter_all().filter(is_ready).collect::<ShardSet>(),
+                    untiered_bytes: 0,
+                    disk_budget_bytes: 0,
+                    problem: None,
+                });
+            }
+            for record in self.coordinator.tick(&self.state) {
+                self.state.apply(self.state.lsn.next(), &record);
+            }
+        }
+    }
+
+    fn count_owned_shards(&self, node: &str) -> usize {
+        let owners = self.state.layout.shards.iter().filter_map(|placement| placement.owner.as_ref());
+        owners.filter(|owner| &*owner.node == node).count()
+    }
+
+    fn count_replicas(&self, node: &str) -> usize {
+        self.state.layout.shards.iter().filter(|placement| placement.replicas.contains(&node.into())).count()
+    }
+
+    fn get_transcoder(&self) -> &str {
+        &self.state.layout.singletons[&SingletonRole::Transcoder].0.node
+    }
+}
+
+#[test]
+fn replicas_are_balanced_and_in_different_zones() {
+    let sites = build_sites(&["a", "a", "b", "b", "c", "c"]);
+    let placements = place_shards(&sites);
+    let get_zone = |name: &NodeName| &sites.iter().find(|site| site.name == *name).unwrap().zone;
+    assert!(placements.iter().all(|replicas| get_zone(&replicas[0]) != get_zone(&replicas[1])));
+    for site in &sites {
+        assert!(placements.iter().filter(|replicas| replicas[0] == site.name).count() <= SHARD_COUNT.div_ceil(6));
+        assert!((80..=90).contains(&placements.iter().filter(|replicas| replicas.contains(&site.name)).count()));
+    }
+}
+
+#[test]
+fn a_short_silence_moves_nothing_and_a_long_one_moves_the_locks() {
+    let mut fixture = Fixture::new(2);
+    let (layout_lsn, process) = (fixture.state.layout.lsn, fixture.running.remove("pageserver-0").unwrap());
+    fixture.advance_ms(1500);
+    assert_eq!((fixture.state.layout.lsn, fixture.count_owned_shards("pageserver-0")), (layout_lsn, 128));
+    fixture.advance_ms(400);
+    assert_eq!(fixture.count_owned_shards("pageserver-1"), 256);
+    // The same process may be overloaded, so it gets its shards back only after a while.
+    fixture.running.insert("pageserver-0".into(), process);
+    fixture.advance_ms(5000);
+    assert_eq!(fixture.count_owned_shards("pageserver-0"), 0);
+    fixture.advance_ms(6000);
+    assert_eq!(fixture.count_owned_shards("pageserver-0"), 128);
+}
+
+#[test]
+fn a_refused_connection_ends_the_wait() {
+    let mut fixture = Fixture::new(2);
+    fixture.running.remove("pageserver-0");
+    fixture.advance_ms(300);
+    assert_eq!(fixture.coordinator.list_suspected_page_servers(), ["pageserver-0".into()]);
+    fixture.coordinator.report_dead_node(&"pageserver-0".into());
+    fixture.advance_ms(TICK_MS);
+    assert_eq!(fixture.count_owned_shards("pageserver-1"), 256);
+}
+
+#[test]
+fn a_new_leader_changes_nothing() {
+    let mut fixture = Fixture::new(3);
+    let (lsn, running) = (fixture.state.lsn, std::mem::take(&mut fixture.running));
+    fixture.coordinator = Coordinator::new(fixture.coordinator.options.clone());
+    fixture.advance_ms(2500);
+    fixture.running = running;
+    fixture.advance_ms(5000);
+    assert_eq!(fixture.state.lsn, lsn);
+}
+
+#[test]
+fn an_added_server_warms_up_before_any_replica_is_dropped() {
+    let mut fixture = Fixture::new(2);
+    fixture.coordinator.options.page_servers = build_sites(&[""; 3]);
+    fixture.running.insert("pageserver-2".into(), (Role::Pageserver, 1));
+    fixture.warming_up.insert("pageserver-2".into());
+    fixture.advance_ms(1000);
+    assert_eq!([0, 1].map(|index| fixture.count_replicas(&format!("pageserver-{index}"))), [256, 256]);
+    assert_eq!(fixture.count_owned_shards("pageserver-2"), 0);
+    fixture.warming_up.clear();
+    fixture.advance_ms(200);
+    assert!(fixture.count_owned_shards("pageserver-2") >= 84);
+    assert!(fixture.state.layout.shards.iter().all(|placement| placement.replicas.len() == 2));
+    assert_eq!(fixture.state.layout.addresses["pageserver-2"], "host-2:1");
+}
+
+#[test]
+fn the_shards_of_a_removed_or_lost_server_are_copied_elsewhere() {
+    let mut fixture = Fixture::new(4);
+    fixture.coordinator.options.page_servers.pop();
+    fixture.advance_ms(200);
+    assert_eq!(fixture.count_replicas("pageserver-3"), 0);
+    fixture.running.remove("pageserver-2");
+    fixture.advance_ms(31_000);
+    assert_eq!([0, 1, 2].map(|index| fixture.count_replicas(&format!("pageserver-{index}"))), [256, 256, 0]);
+}
+
+#[test]
+fn a_shard_without_live_replicas_moves_at_once() {
+    let mut fixture = Fixture::new(3);
+    fixture.running.retain(|name, _| &**name == "pageserver-2");
+    fixture.advance_ms(2000);
+    assert_eq!(fixture.count_owned_shards("pageserver-2"), 256);
+}
+
+#[test]
+fn a_standby_takes_over_on_a_timeout_or_a_hand_over() {
+    let mut fixture = Fixture::new(1);
+    fixture.running.extend(["transcoder-0", "transcoder-1"].map(|name| (name.into(), (Role::Transcoder, 1))));
+    fixture.advance_ms(100);
+    assert_eq!(fixture.get_transcoder(), "transcoder-0");
+    assert!(fixture.coordinator.drain_node(&"transcoder-0".into(), &fixture.state).is_err());
+    fixture.advance_ms(100);
+    fixture.coordinator.drain_node(&"transcoder-0".into(), &fixture.state).unwrap();
+    fixture.running.insert("transcoder-0".into(), (Role::Transcoder, 2));
+    fixture.running.remove("transcoder-1");
+    fixture.advance_ms(1500);
+    assert_eq!(fixture.get_transcoder(), "transcoder-1");
+    fixture.advance_ms(400);
+    assert_eq!(fixture.get_transcoder(), "transcoder-0");
+}
+
+#[test]
+fn only_a_silent_session_is_fenced() {
+    let mut fixture = Fixture::new(1);
+    let [renewed, _silent] = [(); 2].map(|()| {
+        fixture.state.apply(fixture.state.lsn.next(), &Record::OpenSession { client_name: String::new() });
+        SessionId(fixture.state.lsn.0)
+    });
+    for _ in 0..5 {
+        fixture.coordinator.renew_session(renewed);
+        fixture.advance_ms(1000);
+    }
+    assert_eq!(fixture.state.sessions.keys().collect::<Vec<_>>(), [&renewed]);
+}

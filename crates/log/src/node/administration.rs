@@ -114,6 +114,7 @@ impl<S, R> LogNode<S, R> {
     /// Reports whether the file system lacks the space for another segment.
     pub fn set_disk_full(&mut self, is_disk_full: bool) {
         self.consensus.set_disk_full(is_disk_full);
+        self.retention.is_disk_full = is_disk_full;
     }
 
     pub fn set_coordinator_options(&mut self, options: CoordinatorOptions) {

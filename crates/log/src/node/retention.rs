@@ -24,6 +24,8 @@ struct Candidate {
 pub(super) struct Retention {
     budget: DiskBudget,
     pub truncated_lsn: Lsn,
+    /// Makes the log as short as it can be.
+    pub is_disk_full: bool,
     base_offset: u64,
     end_offset: u64,
     candidates: VecDeque<Candidate>,
@@ -31,7 +33,7 @@ pub(super) struct Retention {
 
 impl Retention {
     pub fn new(budget: DiskBudget, truncated_lsn: Lsn) -> Self {
-        Self { budget, truncated_lsn, base_offset: 0, end_offset: 0, candidates: VecDeque::new() }
+        Self { budget, truncated_lsn, is_disk_full: false, base_offset: 0, end_offset: 0, candidates: VecDeque::new() }
     }
 
     pub fn add_entry(&mut self, byte_count: u64) {
@@ -56,11 +58,11 @@ impl Retention {
     pub fn advance_base(&mut self, restart_lsn: Lsn, reader_lsn: Lsn) -> Option<Checkpoint> {
         let mut base = None;
         loop {
-            let is_over_reader_limit = self.get_log_bytes() > self.budget.get_max_reader_bytes();
+            let needs_space = self.is_disk_full || self.get_log_bytes() > self.budget.get_max_reader_bytes();
             let can_truncate = |candidate: &mut Candidate| {
                 let is_optional = candidate.lsn <= reader_lsn
                     && self.end_offset - candidate.offset >= self.budget.get_min_log_bytes();
-                candidate.lsn <= restart_lsn && (is_optional || is_over_reader_limit)
+                candidate.lsn <= restart_lsn && (is_optional || needs_space)
             };
             let Some(candidate) = self.candidates.pop_front_if(can_truncate) else { return base };
             (self.base_offset, self.truncated_lsn) = (candidate.offset, candidate.lsn);

@@ -112,6 +112,12 @@ impl SparePool {
     }
 
     fn write_zeros(&self, path: &Path) -> io::Result<()> {
+        // The rest is left for checkpoints, and for a segment that a restart must create.
+        let (statistics, required_bytes) = (rustix::fs::statvfs(&self.directory)?, 2 * self.segment_bytes);
+        let free_bytes = statistics.f_bavail * statistics.f_frsize;
+        if free_bytes < required_bytes {
+            return Err(io::Error::other(format!("{free_bytes} bytes are free, and {required_bytes} are needed")));
+        }
         let mut file = File::create(path)?;
         let zeros = vec![0; ZERO_CHUNK_BYTES.min(self.segment_bytes) as usize];
         for offset in (0..self.segment_bytes).step_by(zeros.len()) {

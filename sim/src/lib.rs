@@ -1,0 +1,16 @@
+//! A deterministic simulator of a whole cluster, and an exhaustive check of the election rule.
+//!
+//! The log node, the lock table, the fold and the manifest commit are the production code. Time, the network, disks
+//! and the code around those state machines are simulated, on one thread and from one seed. The [`model`] is told of
+//! every commit, reply and manifest, and panics at the first broken promise.
+
+mod disk;
+pub mod election_model;
+mod faults;
+mod message;
+mod model;
+mod roles;
+mod scenario;
+mod world;
+
+pub use scenario::{Failure, PlantedFault, Report, run_simulation};

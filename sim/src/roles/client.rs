@@ -1,0 +1,165 @@
+//! A client that locks a few accounts, reads them, and rewrites or deletes them, in one record or through intents.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use waterline_protocol::page::{Lock, LockMode, LockTarget, Release};
+use waterline_types::control::Layout;
+use waterline_types::record::CatalogChange;
+use waterline_types::{
+    Column, ColumnType, Commit, ErrorKind, Intent, Lsn, NodeName, Record, Replaced, Result, SessionId, ShardId,
+    TableDescriptor, TransactionId, Write, WriteBatch, error,
+};
+
+use crate::PlantedFault;
+use crate::message::{Reply, Request, expect_reply};
+use crate::model::{TABLE, encode_key, encode_row};
+use crate::world::Host;
+
+const ACCOUNT_COUNT: u64 = 24;
+const SLOT_COUNT: u32 = 2;
+const LOCK_TIMEOUT_MS: u64 = 200;
+
+struct Client {
+    host: Host,
+    session: Cell<SessionId>,
+    layout: RefCell<Rc<Layout>>,
+}
+
+/// What a transaction has sent so far.
+struct Progress {
+    commit: Commit,
+    owners: BTreeSet<NodeName>,
+    is_submitted: bool,
+}
+
+async fn open_session(host: &Host) -> SessionId {
+    let record = Record::OpenSession { client_name: host.name.to_string() };
+    SessionId(host.submit_record(record).await.expect("a session always opens").lsn.0)
+}
+
+/// Must finish before a client starts.
+pub async fn create_table(host: &Host) {
+    let table =
+        TableDescriptor { id: TABLE, columns: vec![Column::new("value", ColumnType::Int64)], ..Default::default() };
+    let transaction = TransactionId { session: open_session(host).await, slot: 0, sequence: 1 };
+    let commit = Commit { transaction, catalog_changes: vec![CatalogChange::PutTable(table)], ..Default::default() };
+    host.submit_record(Record::Commit(commit)).await.expect("no fault is injected yet");
+}
+
+pub fn start_client(host: Host) {
+    host.clone().spawn_task(async move {
+        let session = Cell::new(open_session(&host).await);
+        let client = Rc::new(Client { host: host.clone(), session, layout: RefCell::default() });
+        (0..SLOT_COUNT).for_each(|slot| host.spawn_task(client.clone().run_slot(slot)));
+        loop {
+            if host.call_log(|_| Request::SessionHeartbeat(client.session.get())).await.is_err() {
+                host.world.model.borrow_mut().count_event("fenced sessions");
+                client.session.set(open_session(&host).await);
+            }
+            host.sleep_ms(200).await;
+        }
+    });
+}
+
+impl Client {
+    async fn run_slot(self: Rc<Self>, slot: u32) {
+        for sequence in 1.. {
+            self.host.sleep_ms(self.host.world.draw_number(1..60)).await;
+            let transaction = TransactionId { session: self.session.get(), slot, sequence };
+            let commit = Commit { transaction, ..Default::default() };
+            let mut progress = Progress { commit, owners: BTreeSet::new(), is_submitted: false };
+            let result = self.run_transaction(&mut progress).await;
+            match &result {
+                // The fence has discarded the outcome.
+                Err(error) if error.kind == ErrorKind::SessionFenced => {}
+                _ => self.host.world.model.borrow_mut().check_outcome(transaction, result.clone().ok()),
+            }
+            if let Err(error) = result {
+                if error.kind == ErrorKind::DiskFull {
+                    self.host.world.model.borrow_mut().count_event("refused writes");
+                    progress.is_submitted = progress.commit.intent_count > 0;
+                }
+                self.roll_back(&progress).await;
+                self.refresh_layout().await;
+            }
+        }
+    }
+
+    async fn refresh_layout(&self) -> Rc<Layout> {
+        let layout = self.host.fetch_layout().await;
+        self.layout.replace(layout.clone());
+        layout
+    }
+
+    async fn run_transaction(&self, progress: &mut Progress) -> Result<Lsn> {
+        let (world, transaction) = (&self.host.world, progress.commit.transaction);
+        let keys: BTreeSet<Bytes> =
+            (0..world.draw_number(1..4)).map(|_| encode_key(world.draw_number(0..ACCOUNT_COUNT))).collect();
+        let mut batches: Vec<WriteBatch> = Vec::new();
+        for key in &keys {
+            let replaced = self.lock_account(progress, key).await?;
+            let is_deletion = replaced != Replaced::Nothing && world.draw_chance(0.1);
+            let row = (!is_deletion).then(|| encode_row(world.draw_number(0..u64::MAX)));
+            batches.push([Write::new(TABLE, key, replaced, row.as_deref())].into_iter().collect());
+        }
+        if world.draw_chance(0.8) {
+            progress.commit.writes = batches.iter().flat_map(WriteBatch::iter).collect();
+        } else {
+            for writes in batches {
+                let intent = Intent { transaction, index: progress.commit.intent_count, writes };
+                (progress.is_submitted, progress.commit.intent_count) = (true, intent.index + 1);
+                self.host.submit_record(Record::Intent(intent)).await?;
+                self.host.sleep_ms(world.draw_number(0..40)).await;
+            }
+        }
+        if world.draw_chance(0.1) {
+            return Err(error!(Canceled, "rolled back"));
+        }
+        progress.is_submitted = true;
+        Ok(self.host.submit_record(Record::Commit(progress.commit.clone())).await?.lsn)
+    }
+
+    /// One statement: locks `key`, and shows its value to the user.
+    async fn lock_account(&self, progress: &mut Progress, key: &Bytes) -> Result<Replaced> {
+        let (world, shard) = (&self.host.world, ShardId::for_key(key));
+        let start_lsn = world.model.borrow().get_lsn();
+        let owner = self.layout.borrow().shards[shard.to_index()].owner.clone();
+        let owner = owner.ok_or_else(|| error!(Unavailable, "shard {shard} has no owner"))?.node;
+        let lock = Lock {
+            transaction: progress.commit.transaction,
+            request_number: progress.commit.lock_epochs.len() as u32 + 1,
+            targets: vec![LockTarget { table: TABLE, key: key.clone(), mode: LockMode::Update, returns_row: true }],
+            is_waiting: true,
+            min_lsn: Lsn::ZERO,
+        };
+        progress.owners.insert(owner.clone());
+        let reply = self.host.call_node(&owner, Request::Lock(lock), LOCK_TIMEOUT_MS).await?;
+        let (epoch, account) = expect_reply!(reply, Reply::Locked(epoch, account) => (epoch, account));
+        progress.commit.lock_epochs.push((shard, epoch));
+        // A value that only feeds a write needs no confirmation, since the commit checks the epoch.
+        if world.draw_chance(0.5) {
+            let skips_confirmation = world.planted_fault == Some(PlantedFault::ReadFromDeposedOwner);
+            if !skips_confirmation && self.refresh_layout().await.shards[shard.to_index()].epoch != epoch {
+                return Err(error!(SerializationFailure, "the owner of shard {shard} has changed"));
+            }
+            world.model.borrow().check_read(key, &account, start_lsn);
+        }
+        Ok(account.map_or(Replaced::Nothing, |(lsn, _)| Replaced::Version(lsn)))
+    }
+
+    async fn roll_back(&self, progress: &Progress) {
+        let transaction = progress.commit.transaction;
+        let mut is_released = !progress.is_submitted;
+        for owner in progress.owners.iter().filter(|_| !progress.is_submitted) {
+            let release = Request::Release(Release { transaction, request_numbers: None });
+            is_released &= self.host.call_node(owner, release, LOCK_TIMEOUT_MS).await.is_ok();
+        }
+        if !is_released {
+            let abort = Record::Abort { transaction, reason: error!(Canceled, "rolled back") };
+            self.host.submit_record(abort).await.ok();
+        }
+    }
+}

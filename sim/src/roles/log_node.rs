@@ -1,0 +1,185 @@
+//! The production [`LogNode`] on a simulated disk.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use waterline_log::consensus::{ConsensusOptions, TICK_MS};
+use waterline_log::node::{CoordinatorOptions, DiskBudget, FeedEvent, LogNode, NodeOptions, PageServerSite};
+use waterline_types::{Lsn, NodeName, error};
+
+use crate::PlantedFault;
+use crate::disk::Disk;
+use crate::message::{Reply, Request};
+use crate::world::{Host, Inbox, Responder};
+
+const MAX_FETCH_RECORD_COUNT: usize = 200;
+
+#[derive(Clone)]
+pub struct LogSettings {
+    pub initial_members: Vec<NodeName>,
+    pub disk_budget: DiskBudget,
+    pub cache_bytes: usize,
+    pub max_sync_ms: u64,
+}
+
+pub struct LogProcess {
+    host: Host,
+    pub node: LogNode<Responder, Responder>,
+    disk: Arc<Disk>,
+    disk_budget: DiskBudget,
+    is_syncing: bool,
+    waiting_fetches: Vec<(Lsn, Responder)>,
+}
+
+pub fn start_log_node(
+    host: Host,
+    mut inbox: Inbox,
+    disk: Arc<Disk>,
+    settings: &LogSettings,
+) -> Rc<RefCell<LogProcess>> {
+    let to_site = |name| PageServerSite { name, zone: String::new(), address: String::new() };
+    let options = NodeOptions {
+        consensus: ConsensusOptions {
+            name: host.name.clone(),
+            incarnation: host.draw_process_id().incarnation,
+            initial_members: settings.initial_members.clone(),
+            cache_bytes: settings.cache_bytes,
+        },
+        disk_budget: settings.disk_budget,
+        coordinator: CoordinatorOptions {
+            page_servers: host.world.list_machines("pageserver").into_iter().map(to_site).collect(),
+            session_timeout_ms: 2000,
+        },
+    };
+    let node = LogNode::new(options, disk.recover_log(), disk.clone());
+    let (disk_budget, max_sync_ms) = (settings.disk_budget, settings.max_sync_ms);
+    let process =
+        LogProcess { host: host.clone(), node, disk, disk_budget, is_syncing: false, waiting_fetches: Vec::new() };
+    let process = Rc::new(RefCell::new(process));
+    let (ticked, served, ticking_host) = (process.clone(), process.clone(), host.clone());
+    host.spawn_task(async move {
+        loop {
+            ticking_host.sleep_ms(TICK_MS).await;
+            ticked.borrow_mut().tick();
+            process_output(&ticked, max_sync_ms);
+        }
+    });
+    host.spawn_task(async move {
+        while let Some((request, responder)) = inbox.next().await {
+            served.borrow_mut().handle_request(request, responder);
+            // The real driver takes output once per batch of events.
+            if served.borrow().host.world.draw_chance(0.9) {
+                process_output(&served, max_sync_ms);
+            }
+        }
+    });
+    process
+}
+
+/// Carries out the node's output, and starts a sync if the disk is idle.
+fn process_output(shared_process: &Rc<RefCell<LogProcess>>, max_sync_ms: u64) {
+    let mut process = shared_process.borrow_mut();
+    process.deliver_output();
+    let write_count = process.disk.get_unsynced_count();
+    if write_count == 0 || std::mem::replace(&mut process.is_syncing, true) {
+        return;
+    }
+    let (host, shared_process) = (process.host.clone(), shared_process.clone());
+    process.host.spawn_task(async move {
+        let max_sync_ms = if host.world.draw_chance(0.002) { 1500 } else { max_sync_ms };
+        host.sleep_ms(host.world.draw_number(0..max_sync_ms + 1)).await;
+        shared_process.borrow_mut().finish_sync(write_count);
+        process_output(&shared_process, max_sync_ms.min(50));
+    });
+}
+
+impl LogProcess {
+    fn tick(&mut self) {
+        self.node.tick(Lsn::MAX);
+        let (log_bytes, budget) = (self.node.get_log_bytes(), self.disk_budget.0);
+        assert!(
+            log_bytes <= budget || !self.node.get_consensus().is_leader(),
+            "{log_bytes} bytes exceed the budget {budget}"
+        );
+        for name in self.node.list_suspected_nodes() {
+            if !self.host.world.machines[&name].is_running() && self.host.world.draw_chance(0.1) {
+                self.node.report_dead_node(&name);
+            }
+        }
+    }
+
+    fn acknowledges_before_sync(&self) -> bool {
+        self.host.world.planted_fault == Some(PlantedFault::AcknowledgeBeforeSync)
+    }
+
+    fn finish_sync(&mut self, write_count: usize) {
+        self.is_syncing = false;
+        self.disk.sync_writes(write_count);
+        if !self.acknowledges_before_sync() {
+            self.node.confirm_writes(write_count);
+        }
+    }
+
+    fn handle_request(&mut self, request: Request, responder: Responder) {
+        let node = &mut self.node;
+        match request {
+            Request::Replicate(envelope) => {
+                node.receive(envelope).unwrap_or_else(|cause| panic!("lost record: {cause}"))
+            }
+            Request::Submit(record, attempt) => node.submit(responder, record, attempt),
+            Request::GetLayout => node.request_read(responder),
+            Request::SessionHeartbeat(session) => responder.send(node.renew_session(session).map(|_| Reply::Done)),
+            Request::NodeHeartbeat(heartbeat) => responder.send(node.record_heartbeat(heartbeat).map(|_| Reply::Done)),
+            Request::ChangeMembership(change) => responder.send(node.change_membership(&change).map(|()| Reply::Done)),
+            Request::HandOver(name) => responder.send(node.hand_over(&name).map(|()| Reply::Done)),
+            Request::Fetch(after) => self.waiting_fetches.push((after, responder)),
+            _ => unreachable!("not a request for a log node"),
+        }
+    }
+
+    fn deliver_output(&mut self) {
+        let (output, world) = (self.node.take_output().expect("the disk is readable"), self.host.world.clone());
+        if self.acknowledges_before_sync() {
+            self.node.confirm_writes(output.writes.len());
+        }
+        self.disk.queue_writes(output.writes);
+        for event in output.feed_events {
+            let mut model = world.model.borrow_mut();
+            match event {
+                FeedEvent::Append(batch) => (batch.header.after.0 + 1..)
+                    .zip(&batch.records)
+                    .for_each(|(lsn, record)| model.check_committed_record(Lsn(lsn), record)),
+                FeedEvent::Truncate { .. } => model.count_event("truncations"),
+            }
+        }
+        for (to, envelope) in output.messages {
+            if world.draw_chance(world.network.borrow().loss_probability) {
+                drop(self.host.send_request(&to, Request::Replicate(envelope.clone())));
+            }
+            drop(self.host.send_request(&to, Request::Replicate(envelope)));
+        }
+        output.receipts.into_iter().for_each(|(responder, result)| responder.send(result.map(Reply::Receipt)));
+        output.failed_reads.into_iter().for_each(|(responder, error)| responder.send(Err(error)));
+        let state = self.node.get_state();
+        for responder in output.confirmed_reads {
+            responder.send(Ok(Reply::Layout(state.lsn, Rc::new(state.layout.clone()))));
+        }
+        self.answer_fetches();
+    }
+
+    /// The records come from the model, which has checked that they equal this node's.
+    fn answer_fetches(&mut self) {
+        let (status, model) = (self.node.get_status(), self.host.world.model.borrow());
+        for (after, responder) in self.waiting_fetches.extract_if(.., |(after, _)| *after < status.committed_lsn) {
+            if after < status.truncated_lsn {
+                responder.send(Err(error!(LogTruncated, "the log starts above {}", status.truncated_lsn)));
+                continue;
+            }
+            let lsns = (after.0 + 1..=status.committed_lsn.0).take(MAX_FETCH_RECORD_COUNT);
+            let records = lsns.map(|lsn| (Lsn(lsn), model.log[lsn as usize - 1].clone())).collect();
+            responder.send(Ok(Reply::Records(records)));
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! One run: start a cluster, inject faults under load, heal them, and require that service returns.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+
+use futures::executor::LocalPool;
+use waterline_log::node::DiskBudget;
+use waterline_types::{NodeName, Record};
+
+use crate::faults::Cluster;
+use crate::roles::client::create_table;
+use crate::roles::log_node::LogSettings;
+use crate::world::World;
+
+const FAULT_COUNT: usize = 40;
+const RECOVERY_TIMEOUT_MS: u64 = 20_000;
+
+/// A deliberate bug, to show that the checks can fail. Each is planted outside the production code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum PlantedFault {
+    AcknowledgeBeforeSync,
+    VoteWithOldDisk,
+    FoldAbortedIntent,
+    DropPositionDelete,
+    ReadFromDeposedOwner,
+}
+
+/// Equal for equal seeds.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Report {
+    pub log: Vec<Record>,
+    pub duration_us: u64,
+    pub event_counts: BTreeMap<&'static str, u64>,
+}
+
+#[derive(Debug)]
+pub struct Failure {
+    pub seed: u64,
+    pub time_us: u64,
+    pub message: String,
+}
+
+pub fn run_simulation(seed: u64, planted_fault: Option<PlantedFault>) -> Result<Report, Failure> {
+    // The log nodes that exist, and those that are members at the start.
+    let (log_count, member_count) = [(3, 3), (5, 5), (3, 3), (5, 3)][seed as usize % 4];
+    let groups = [("log", log_count), ("pageserver", 2), ("tiering", 2), ("client", 3)];
+    let numbered_names =
+        groups.into_iter().flat_map(|(role, count)| (0..count).map(move |index| format!("{role}-{index}")));
+    let names: Vec<NodeName> = numbered_names.map(NodeName::from).chain(["store".into(), "operator".into()]).collect();
+    let mut pool = LocalPool::new();
+    let world = World::new(seed, &names, planted_fault, &pool);
+    let settings = LogSettings {
+        initial_members: names[..member_count].to_vec(),
+        disk_budget: DiskBudget(*world.choose_item(&[128 << 10, 256 << 10, 4 << 20])),
+        cache_bytes: *world.choose_item(&[0, 4 << 10, 1 << 20]),
+        max_sync_ms: *world.choose_item(&[1, 5, 30]),
+    };
+    let (cluster, is_done) = (Cluster::new(&world, settings), Rc::new(Cell::new(false)));
+    cluster.operator.clone().spawn_task(run_scenario(cluster, is_done.clone()));
+    let outcome = catch_unwind(AssertUnwindSafe(|| world.run_until(&mut pool, || is_done.get())));
+    world.shut_down();
+    let (model, time_us) = (world.model.take(), world.get_now_us());
+    match outcome {
+        Ok(()) => Ok(Report { log: model.log, duration_us: time_us, event_counts: model.event_counts }),
+        Err(panic) => {
+            let message =
+                panic.downcast_ref::<String>().cloned().or(panic.downcast_ref::<&str>().map(|text| (*text).into()));
+            Err(Failure { seed, time_us, message: message.unwrap_or_default() })
+        }
+    }
+}
+
+async fn run_scenario(mut cluster: Cluster, is_done: Rc<Cell<bool>>) {
+    let (host, world) = (cluster.operator.clone(), cluster.operator.world.clone());
+    cluster.start_machines("log");
+    create_table(&host).await;
+    cluster.start_machines("");
+    for _ in 0..FAULT_COUNT {
+        // Short gaps let faults overlap with the recovery from earlier ones.
+        host.sleep_ms(world.draw_number(0..*world.choose_item(&[20, 500, 3000]))).await;
+        cluster.inject_fault();
+    }
+    cluster.heal_faults();
+    let (healed_lsn, commit_count) = (world.model.borrow().get_lsn(), world.model.borrow().get_event_count("commits"));
+    let describe_recovery = || {
+        let model = world.model.borrow();
+        let has_commits = model.get_event_count("commits") > commit_count + 100;
+        [
+            ("commits", has_commits),
+            ("folds", model.watermark > healed_lsn),
+            ("members", cluster.are_members_confirmed()),
+        ]
+    };
+    let deadline_us = world.get_now_us() + RECOVERY_TIMEOUT_MS * 1000;
+    while describe_recovery().iter().any(|(_, has_recovered)| !has_recovered) {
+        assert!(
+            world.get_now_us() < deadline_us,
+            "no recovery after the faults were healed: {:?}",
+            describe_recovery()
+        );
+        host.sleep_ms(100).await;
+    }
+    is_done.set(true);
+}

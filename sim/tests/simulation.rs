@@ -1,0 +1,73 @@
+use waterline_sim::election_model::{Bounds, Safeguard, check_model};
+use waterline_sim::{PlantedFault, run_simulation};
+
+const QUICK_SEED_COUNT: u64 = 16;
+const MAX_PLANTED_SEED_COUNT: u64 = 200;
+
+#[test]
+fn quick_seeds_keep_every_promise() {
+    let reports: Vec<_> = (0..QUICK_SEED_COUNT).map(|seed| run_simulation(seed, None).unwrap()).collect();
+    for event in ["commits", "aborts", "folds", "truncations", "damaged disks", "fenced sessions", "refused writes"] {
+        assert!(reports.iter().any(|report| report.event_counts.contains_key(event)), "no seed has {event}");
+    }
+}
+
+#[test]
+fn a_seed_repeats_itself() {
+    let report = run_simulation(3, None).unwrap();
+    assert!(report == run_simulation(3, None).unwrap());
+    assert!(report != run_simulation(7, None).unwrap());
+}
+
+fn assert_fault_is_caught(fault: PlantedFault, expected_message: &str) {
+    let mut failures = (0..MAX_PLANTED_SEED_COUNT).filter_map(|seed| run_simulation(seed, Some(fault)).err());
+    assert!(failures.any(|failure| failure.message.contains(expected_message)), "{fault:?} was not caught");
+}
+
+#[test]
+fn acknowledging_before_the_sync_is_caught() {
+    assert_fault_is_caught(PlantedFault::AcknowledgeBeforeSync, "lost record");
+}
+
+#[test]
+fn voting_with_an_old_disk_is_caught() {
+    assert_fault_is_caught(PlantedFault::VoteWithOldDisk, "lost record");
+}
+
+#[test]
+fn folding_an_aborted_intent_is_caught() {
+    assert_fault_is_caught(PlantedFault::FoldAbortedIntent, "wrong column files");
+}
+
+#[test]
+fn dropping_a_position_delete_is_caught() {
+    assert_fault_is_caught(PlantedFault::DropPositionDelete, "wrong column files");
+}
+
+#[test]
+fn reading_from_a_deposed_lock_owner_is_caught() {
+    assert_fault_is_caught(PlantedFault::ReadFromDeposedOwner, "stale read:");
+}
+
+const THREE_NODES: Bounds = Bounds { node_count: 3, max_term: 3, max_campaigns: 2, max_restarts: 2, omit: None };
+const FIVE_NODES: Bounds = Bounds { node_count: 5, max_term: 2, max_campaigns: 1, max_restarts: 1, omit: None };
+
+#[test]
+fn the_election_rule_is_safe_and_live() {
+    check_model(THREE_NODES).unwrap();
+    check_model(FIVE_NODES).unwrap();
+}
+
+#[test]
+fn every_part_of_the_election_rule_is_needed() {
+    for (safeguard, expected_violation) in [
+        (Safeguard::DiscountUnconfirmedVotes, "leader"),
+        (Safeguard::DiscountUnconfirmedCandidates, "leader"),
+        (Safeguard::DiscountUnconfirmedAcknowledgements, "leader"),
+        (Safeguard::AddressIncarnations, "leader"),
+        (Safeguard::UnanimousElections, "no progress"),
+    ] {
+        let violation = check_model(Bounds { omit: Some(safeguard), ..THREE_NODES }).expect_err("a violation");
+        assert!(violation.split(':').next().unwrap().contains(expected_violation), "{safeguard:?}: {violation}");
+    }
+}

@@ -1,0 +1,300 @@
+"""The log's repairs, its membership changes and its backpressure, as operators and PostgreSQL clients see them."""
+
+import itertools
+import os
+import shutil
+import subprocess
+import threading
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import duckdb
+import psycopg
+import pytest
+
+from harness import Cluster, CommandError, reserve_ports, wait_until
+
+SMALL_CLUSTER = {"computes": 1, "page_servers": 2, "compactors": 0}
+CREATE_TABLE = "CREATE TABLE items (id bigint PRIMARY KEY, body bytea)"
+INSERT_ITEM = "INSERT INTO items VALUES (%s, %s)"
+
+
+class Writer:
+    """Inserts consecutive ids, and records which were acknowledged."""
+
+    def __init__(self, cluster: Cluster, body_size: int = 2000) -> None:
+        cluster.query(CREATE_TABLE)
+        self.cluster = cluster
+        self.body_size = body_size
+        self.ids = itertools.count()
+        self.acknowledged_ids: list[int] = []
+        self.errors: list[psycopg.Error] = []
+
+    def insert_items(self, count: int) -> None:
+        with self.cluster.connect_postgres() as connection:
+            for _ in range(count):
+                self.insert_item(connection)
+
+    def insert_item(self, connection: psycopg.Connection) -> None:
+        item_id = next(self.ids)
+        connection.execute(INSERT_ITEM, (item_id, os.urandom(self.body_size)))
+        self.acknowledged_ids.append(item_id)
+
+    def wait_for_commits(self) -> None:
+        expected_count = len(self.acknowledged_ids) + 50
+        wait_until(lambda: len(self.acknowledged_ids) >= expected_count, "further commits")
+
+    @contextmanager
+    def run_in_background(self) -> Iterator[None]:
+        is_stopped = threading.Event()
+
+        def insert_until_stopped() -> None:
+            with self.cluster.connect_postgres() as connection:
+                while not is_stopped.wait(0.002):
+                    try:
+                        self.insert_item(connection)
+                    except psycopg.Error as error:
+                        self.errors.append(error)
+
+        threads = [threading.Thread(target=insert_until_stopped) for _ in range(4)]
+        for thread in threads:
+            thread.start()
+        try:
+            yield
+        finally:
+            is_stopped.set()
+            for thread in threads:
+                thread.join()
+
+    def check_rows(self) -> None:
+        assert self.cluster.query("SELECT id FROM items ORDER BY id") == [(id,) for id in sorted(self.acknowledged_ids)]
+
+
+def get_problem(cluster: Cluster, node_name: str) -> str:
+    return next(node for node in cluster.get_status()["nodes"] if node["name"] == node_name).get("problem") or ""
+
+
+def get_directory_size(directory: Path) -> int:
+    return sum(path.stat().st_size for path in directory.iterdir())
+
+
+def rebuild_from_log(cluster: Cluster) -> None:
+    """Makes the following reads depend on the log and the bucket alone."""
+    names = cluster.get_node_names("pageserver", "compute")
+    cluster.kill_node(*names)
+    for name in names:
+        cluster.delete_node_data(name)
+    cluster.restart_node(*names)
+
+
+def damage_disk(directory: Path, damage: str, backup_directory: Path) -> None:
+    segment = min(directory.glob("*.segment"))
+    if damage == "truncated":
+        os.truncate(segment, 3000)
+    elif damage == "corrupt":
+        with segment.open("r+b") as file:
+            file.seek(3000)
+            file.write(b"corrupt")
+    else:
+        shutil.rmtree(directory)
+        if damage == "old":
+            shutil.copytree(backup_directory, directory)
+
+
+@pytest.mark.parametrize("damage", ["empty", "old", "truncated", "corrupt"])
+def test_a_damaged_node_cannot_elect_a_leader_that_lacks_commits(start_cluster, tmp_path, damage):
+    cluster = start_cluster({"settings.fold_interval_ms": 3_600_000}, **SMALL_CLUSTER)
+    writer = Writer(cluster)
+    leader = cluster.get_leader()
+    damaged, lagging = (name for name in cluster.get_node_names("log") if name != leader)
+    writer.insert_items(50)
+    shutil.copytree(cluster.directory / damaged, tmp_path / "backup", ignore=shutil.ignore_patterns("*.spare"))
+    cluster.kill_node(lagging)
+    writer.insert_items(50)
+
+    # Only the leader still has the last commits.
+    cluster.kill_node(leader, damaged)
+    damage_disk(cluster.directory / damaged, damage, tmp_path / "backup")
+    cluster.restart_node(damaged, lagging, is_waiting=False)
+    wait_until(lambda: f"start {leader}" in get_problem(cluster, damaged), "the status to name the missing node")
+    assert cluster.get_leader() is None
+
+    cluster.restart_node(leader)
+    wait_until(lambda: len(get_followers(cluster)) == 2, "the repair")
+    cluster.kill_node(cluster.get_leader())
+    rebuild_from_log(cluster)
+    writer.insert_items(10)
+    writer.check_rows()
+
+
+def get_followers(cluster: Cluster) -> list[str]:
+    rows = [line.split() for line in cluster.run_command("log members").splitlines()]
+    return [row[0] for row in rows if row[1] == "confirmed"]
+
+
+def test_an_empty_node_catches_up_from_a_checkpoint(start_cluster):
+    cluster = start_cluster({"log.disk_budget": "8MiB", "settings.fold_interval_ms": 200}, **SMALL_CLUSTER)
+    writer = Writer(cluster, body_size=20_000)
+    writer.insert_items(600)
+    for name in cluster.get_node_names("log"):
+        assert get_directory_size(cluster.directory / name) <= 8 << 20
+        cluster.kill_node(name)
+        cluster.delete_node_data(name)
+        cluster.restart_node(name)
+        writer.insert_items(10)
+    cluster.stop()
+    cluster.start()
+    rebuild_from_log(cluster)
+    writer.check_rows()
+
+
+def test_the_override_restores_service_without_the_dead_node(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    writer = Writer(cluster)
+    writer.insert_items(20)
+    with pytest.raises(CommandError, match="no override is needed"):
+        cluster.run_command("log accept-data-loss-risk")
+    cluster.kill_node("log-0", "log-1")
+    cluster.restart_node("log-1", is_waiting=False)
+    wait_until(lambda: "accept-data-loss-risk" in get_problem(cluster, "log-1"), "the status to offer the override")
+    cluster.run_command("log accept-data-loss-risk")
+    writer.insert_items(20)
+    cluster.restart_node("log-0")
+    writer.check_rows()
+
+
+def test_a_rolling_restart_fails_no_commit(start_cluster):
+    cluster = start_cluster(transcoders=2, metadata_services=2, **SMALL_CLUSTER)
+    writer = Writer(cluster, body_size=100)
+    with writer.run_in_background():
+        for name in cluster.get_node_names("log", "pageserver", "transcoder", "metadata"):
+            cluster.run_command("hand-over", name)
+            assert name not in (cluster.get_leader(role) for role in ("log", "transcoder", "metadata"))
+            cluster.restart_node(name)
+            writer.wait_for_commits()
+    assert writer.errors == []
+    writer.check_rows()
+
+
+def add_node(cluster: Cluster, name: str, role: str, port: int) -> None:
+    addresses = f'address = "127.0.0.1:{port}"\nadmin_address = "127.0.0.1:{port + 1}"'
+    with cluster.config_path.open("a") as file:
+        file.write(f'\n[[node]]\nname = "{name}"\nrole = "{role}"\ndata_directory = "{name}"\n{addresses}\n')
+    cluster.restart_node(name, is_waiting=False)
+
+
+def test_the_log_grows_to_five_nodes_and_replaces_the_first_three(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    writer = Writer(cluster, body_size=100)
+    with reserve_ports() as port, writer.run_in_background():
+        for index in (3, 4):
+            add_node(cluster, f"log-{index}", "log", port + 2 * index)
+            cluster.run_command("log add", f"log-{index}")
+        wait_until(lambda: len(get_followers(cluster)) == 4, "five confirmed members")
+        cluster.kill_node("log-0", "log-1")
+        writer.wait_for_commits()
+        for name in ("log-0", "log-1"):
+            cluster.run_command("log remove", name)
+        add_node(cluster, "log-5", "log", port + 10)
+        cluster.run_command("log add", "log-5")
+        cluster.run_command("log remove", "log-2")
+        cluster.kill_node("log-2")
+        writer.wait_for_commits()
+        assert cluster.run_command("log members").count("log-3,log-4,log-5") == 3
+    assert writer.errors == []
+    writer.check_rows()
+
+
+def test_a_page_server_is_replaced_under_load(start_cluster):
+    cluster = start_cluster({"settings.fold_interval_ms": 300}, **SMALL_CLUSTER)
+    writer = Writer(cluster, body_size=100)
+    with reserve_ports() as port, writer.run_in_background():
+        add_node(cluster, "pageserver-2", "pageserver", port)
+        wait_until(lambda: count_replicas(cluster).get("pageserver-2", 0) > 150, "shards on the new server")
+        sections = cluster.config_path.read_text().split("[[node]]")
+        cluster.config_path.write_text("[[node]]".join(text for text in sections if '"pageserver-0"' not in text))
+        wait_until(lambda: count_replicas(cluster) == {"pageserver-1": 256, "pageserver-2": 256}, "the shards to move")
+        cluster.config_path.write_text("[[node]]".join(sections))
+        cluster.kill_node("pageserver-0", "pageserver-1")
+        writer.wait_for_commits()
+    assert {error.sqlstate for error in writer.errors} <= {"40001"}
+    writer.check_rows()
+
+
+def count_replicas(cluster: Cluster) -> dict[str, int]:
+    rows = [line.split() for line in cluster.run_command("log shards").splitlines()[1:]]
+    return {row[0]: int(row[1]) for row in rows}
+
+
+@pytest.mark.parametrize("role", ["log", "pageserver"])
+def test_a_stopped_transcoder_ends_in_refusals_within_the_budget(start_cluster, role):
+    budget = 16 << 20
+    settings = {f"{role}.disk_budget": budget, "settings.fold_interval_ms": 200, "settings.max_staleness_seconds": 3}
+    cluster = start_cluster(settings, **SMALL_CLUSTER)
+    writer = Writer(cluster, body_size=20_000)
+    cluster.kill_node("transcoder-0")
+    with pytest.raises(psycopg.errors.DiskFull, match=f"disk budget of {role}.*no transcoder is running"):
+        writer.insert_items(100_000)
+    assert "writes are refused" in get_problem(cluster, cluster.get_leader())
+
+    # Refusals take no space, so they can go on for as long as the outage.
+    refused_lsn = cluster.get_status()["commit_lsn"]
+    leader = cluster.get_leader()
+    entry_count = cluster.get_metrics(leader)["waterline_log_entries_total"]
+    with cluster.connect_postgres() as connection:
+        for _ in range(500):
+            with pytest.raises(psycopg.errors.DiskFull):
+                writer.insert_item(connection)
+    assert cluster.get_status()["commit_lsn"] == refused_lsn
+    assert cluster.get_metrics(leader)["waterline_log_entries_total"] < entry_count + 100
+    for name in cluster.get_node_names(role):
+        assert sum(path.stat().st_size for path in (cluster.directory / name).rglob("*")) <= budget
+    writer.check_rows()
+    wait_until(lambda: is_catalog_refusing(cluster), "the catalog to refuse")
+
+    cluster.restart_node("transcoder-0")
+    wait_until(lambda: get_problem(cluster, cluster.get_leader()) == "", "the backlog to drain")
+    writer.insert_items(2 * budget // writer.body_size)
+    writer.check_rows()
+
+
+def is_catalog_refusing(cluster: Cluster) -> bool:
+    try:
+        cluster.query("SELECT count(*) FROM items", "duckdb")
+    except duckdb.Error:
+        return True
+    return False
+
+
+@contextmanager
+def mount_small_disks(cluster: Cluster, names: list[str]) -> Iterator[None]:
+    """Moves the nodes' directories to file systems of 24 MiB."""
+    cluster.stop()
+    with ExitStack() as stack:
+        for name in names:
+            directory = cluster.directory / name
+            old_directory = directory.rename(directory.with_suffix(".old"))
+            directory.mkdir()
+            command = ["mount", "-t", "tmpfs", "-o", "size=24m", "tmpfs", str(directory)]
+            if subprocess.run(command, capture_output=True).returncode != 0:
+                pytest.skip("mounting a file system needs privileges")
+            stack.callback(subprocess.run, ["umount", "--lazy", directory], check=True)
+            shutil.copytree(old_directory, directory, dirs_exist_ok=True)
+        cluster.start()
+        yield
+
+
+def test_really_full_disks_refuse_writes_and_lose_nothing(start_cluster):
+    cluster = start_cluster({"log.disk_budget": "64MiB", "settings.fold_interval_ms": 200}, **SMALL_CLUSTER)
+    with mount_small_disks(cluster, cluster.get_node_names("log")):
+        writer = Writer(cluster, body_size=20_000)
+        cluster.kill_node("transcoder-0")
+        with pytest.raises(psycopg.errors.DiskFull, match="file system of log-. has no space"):
+            writer.insert_items(100_000)
+        writer.check_rows()
+        cluster.restart_node("transcoder-0", *cluster.get_node_names("log"))
+        cluster.tier()
+        wait_until(lambda: writer.insert_items(1) is None, "space", ignored_errors=(psycopg.errors.DiskFull,))
+        rebuild_from_log(cluster)
+        writer.check_rows()
