@@ -133,6 +133,7 @@ impl Client {
             request_number: progress.commit.lock_epochs.len() as u32 + 1,
             targets: vec![LockTarget { table: TABLE, key: key.clone(), mode: LockMode::Update, returns_row: true }],
             is_waiting: true,
+            accepts_hand_over: false,
             min_lsn: Lsn::ZERO,
         };
         progress.owners.insert(owner.clone());

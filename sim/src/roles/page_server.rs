@@ -101,6 +101,6 @@ impl PageServer {
 
     fn answer_request(&self, Completion { token, request, result }: Completion<Responder>) {
         let account = self.replica.accounts.get(&request.targets[0].key).cloned();
-        token.send(result.map(|epochs| Reply::Locked(epochs[0].1, account)));
+        token.send(result.map(|grant| Reply::Locked(grant.epochs[0].1, account)));
     }
 }
