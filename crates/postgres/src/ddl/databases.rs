@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, CString};
+use std::time::{Duration, Instant};
 
 use pgrx::pg_sys::{self, FormData_pg_class, FormData_pg_database, Oid};
 use waterline_client::gateway::block_on;
@@ -14,11 +15,12 @@ use super::catalog::{self, Catalog, RowChange, get_form, to_string};
 use super::descriptors::{get_drop_change, has_storage_id};
 use super::shared::request_rebuild;
 use super::store::{self, CATALOG_ROWS, StoredRow};
-use crate::error::raise_unsupported;
+use crate::error::{Report, raise_unsupported};
 use crate::local::BackendLocal;
 use crate::transaction;
 
 const BOOTSTRAP_SUPERUSER: u32 = 10;
+const SESSION_EXIT_TIMEOUT: Duration = Duration::from_secs(4);
 pub const TEMPLATE0_OID: u32 = 4;
 
 /// The template of the database that the current transaction creates.
@@ -37,6 +39,19 @@ pub fn record_drop() {
 pub unsafe fn end_transaction(is_committed: bool) {
     if HAS_DROPPED_DATABASE.replace(false) && !is_committed {
         request_rebuild("DROP DATABASE failed after it removed local files");
+    }
+}
+
+/// Fails if the database still has sessions after a grace period, in which idle sessions of other nodes end.
+pub unsafe fn check_is_unused(database: Oid) {
+    let deadline = Instant::now() + SESSION_EXIT_TIMEOUT;
+    while pg_sys::CountDBConnections(database) > 0 {
+        if Instant::now() > deadline {
+            let name = to_string(pg_sys::get_database_name(database));
+            Report::new("55006", format!("database \"{name}\" is being accessed by other users")).raise();
+        }
+        pgrx::check_for_interrupts!();
+        std::thread::sleep(SESSION_EXIT_TIMEOUT / 100);
     }
 }
 

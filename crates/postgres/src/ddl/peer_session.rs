@@ -1,6 +1,6 @@
 //! Serves the requests that `peers` sends from other nodes.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum};
@@ -8,13 +8,14 @@ use pgrx::pg_sys::{self, Datum};
 use super::locks::{APPLY_LOCK, HeldLock};
 use super::peers::{PEER_WAIT_EVENT, PeerRequest};
 use super::shared::get_state;
-use super::{apply, nodes, progress};
+use super::{apply, databases, nodes, progress};
 use crate::error::{OrRaise, Report};
 use crate::ffi::get_varlena_bytes;
 use crate::local::BackendLocal;
 
 /// The node that the current transaction serves.
 static CLIENT_NODE_NAME: BackendLocal<RefCell<Option<String>>> = BackendLocal::new(RefCell::new(None));
+static IS_ENTRY_WRITTEN: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 #[unsafe(no_mangle)]
 pub extern "C" fn pg_finfo_waterline_serve_peer() -> &'static pg_sys::Pg_finfo_record {
@@ -38,11 +39,15 @@ pub unsafe extern "C-unwind" fn waterline_serve_peer(call: pg_sys::FunctionCallI
                 lock.acquire();
             }
         }
-        PeerRequest::Prepare { version } => {
+        PeerRequest::Prepare { version, entry } => {
             progress::wait_for_version(version - 1);
             APPLY_LOCK.acquire();
+            entry.iter().for_each(|entry| apply::apply_changes(entry));
+            IS_ENTRY_WRITTEN.set(entry.is_some());
         }
+        PeerRequest::Apply { version, lsn } if IS_ENTRY_WRITTEN.get() => progress::advance_at_commit(version, lsn),
         PeerRequest::Apply { version, lsn } => _ = apply::apply_entry(version, lsn, true),
+        PeerRequest::CheckDatabaseIsUnused { database } => databases::check_is_unused(database.into()),
         PeerRequest::DiscardSequenceRange { sequence, lsn } => get_state().sequence_ranges.discard_range(sequence, lsn),
     }
     Datum::null()
@@ -65,6 +70,7 @@ unsafe fn check_for_deadlock(lock: HeldLock) {
 
 pub unsafe fn end_transaction() {
     if CLIENT_NODE_NAME.take().is_some() {
+        IS_ENTRY_WRITTEN.set(false);
         nodes::end_peer_transaction();
     }
 }

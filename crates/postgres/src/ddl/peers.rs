@@ -17,6 +17,7 @@ use super::catalog::to_string;
 use super::libpq::{Failure, PeerConnection};
 use super::locks::HeldLock;
 use super::nodes::{self, Node};
+use super::store::HistoryEntry;
 use crate::error::{OrRaise, Report};
 use crate::local::BackendLocal;
 
@@ -27,6 +28,8 @@ pub const PEER_WAIT_EVENT: u32 = pg_sys::WaitEventIPC::WAIT_EVENT_MESSAGE_QUEUE_
 const PASSWORD_FILE: &str = "waterline.peer_password";
 const CA_CERTIFICATE_FILE: &str = "ca.crt";
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a prepared entry waits for a conflicting transaction, which may need the head of the history to commit.
+const CONFLICT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A lock request that waits longer leaves the queue and is sent again, which breaks most deadlocks between nodes.
 const FIRST_LOCK_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_LOCK_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -47,13 +50,18 @@ pub enum PeerRequest {
         locks: Vec<HeldLock>,
         is_retry: bool,
     },
-    /// Applies the entries before `version`, and keeps the launcher from applying `version`.
+    /// Writes the entry `version` without committing it. `entry` is `None` if that could not be undone.
     Prepare {
         version: u64,
+        entry: Option<HistoryEntry>,
     },
     Apply {
         version: u64,
         lsn: Lsn,
+    },
+    /// Fails if the database has sessions, as DROP DATABASE does.
+    CheckDatabaseIsUnused {
+        database: u32,
     },
     DiscardSequenceRange {
         sequence: SequenceId,
@@ -213,29 +221,44 @@ pub unsafe fn acquire_locks_within(locks: &[HeldLock], timeout: Option<Duration>
     true
 }
 
-unsafe fn run_on_all(peers: &mut Vec<Peer>, query: &str, timeout: Duration) {
-    let deadline = Instant::now() + timeout;
+/// Drops the sessions that fail. Returns the error of one that refused the request.
+unsafe fn run_on_all(peers: &mut Vec<Peer>, query: &str) -> Option<Report> {
+    let transfer_time = Duration::from_micros(query.len() as u64);
+    let (deadline, mut refusal) = (Instant::now() + CONFLICT_TIMEOUT + RESPONSE_TIMEOUT + transfer_time, None);
     peers.retain_mut(|peer| peer.connection.send_query(query).is_ok());
     peers.retain_mut(|peer| {
-        peer.connection.finish_query(deadline).inspect_err(|failure| report_skipped(&peer.node, failure)).is_ok()
+        let Err(failure) = peer.connection.finish_query(deadline) else { return true };
+        let report = match &failure {
+            Failure::Statement { sqlstate, message } if sqlstate == "55006" => Report::new("55006", message),
+            Failure::Statement { sqlstate, .. } if sqlstate == "55P03" || sqlstate == "40P01" => {
+                Report::new("40001", "could not serialize access due to a concurrent schema change")
+            }
+            _ => {
+                report_skipped(&peer.node, &failure);
+                return false;
+            }
+        };
+        refusal = Some(report.with_detail(format!("The conflicting session is on {}.", peer.node.name)));
+        false
     });
+    refusal
 }
 
 pub unsafe fn broadcast(request: &PeerRequest) {
     let mut peers = take_active_peers();
-    run_on_all(&mut peers, &build_query(request), RESPONSE_TIMEOUT);
+    let query = format!("SET LOCAL lock_timeout = {}; {}", CONFLICT_TIMEOUT.as_millis(), build_query(request));
+    let refusal = run_on_all(&mut peers, &query);
     PEERS.borrow_mut().active = Some(peers);
+    if let Some(refusal) = refusal {
+        refusal.raise();
+    }
 }
 
 /// Runs `request` on the active sessions and commits them. Raises no error, as the storage commit is final.
 pub unsafe fn broadcast_after_commit(request: &PeerRequest) {
     let mut peers = PEERS.borrow_mut().active.take().unwrap_or_default();
     pg_sys::InterruptHoldoffCount += 1;
-    run_on_all(
-        &mut peers,
-        &format!("SET LOCAL lock_timeout = 0; {}; COMMIT", build_query(request)),
-        2 * RESPONSE_TIMEOUT,
-    );
+    run_on_all(&mut peers, &format!("{}; COMMIT", build_query(request)));
     pg_sys::InterruptHoldoffCount -= 1;
     PEERS.borrow_mut().idle = peers;
 }

@@ -107,7 +107,8 @@ unsafe fn publish_changes() {
         }
         store::append_entry(storage, head, &entry)
     });
-    peers::broadcast(&PeerRequest::Prepare { version: head.version + 1 });
+    let is_reversible = entry.changes.iter().all(|change| change.catalog != catalog::DATABASE);
+    peers::broadcast(&PeerRequest::Prepare { version: head.version + 1, entry: is_reversible.then_some(entry) });
     PENDING_VERSION.set(Some(head.version + 1));
 }
 

@@ -58,6 +58,20 @@ pub unsafe fn prepare_statement(statement: *mut Node) {
                 iter_pointers(lock.relations).for_each(|name| queue_for_relation(name, wait_policy));
             }
         }
+        NodeTag::T_DropdbStmt => {
+            let drop = &*statement.cast::<pg_sys::DropdbStmt>();
+            if find_option(drop.options, c"force").is_none() {
+                check_database_is_unused(drop.dbname);
+            }
+        }
+        NodeTag::T_RenameStmt => {
+            let rename = &*statement.cast::<pg_sys::RenameStmt>();
+            match rename.renameType {
+                pg_sys::ObjectType::OBJECT_DATABASE => check_database_is_unused(rename.subname),
+                _ if !rename.relation.is_null() => queue_for_relation(rename.relation, fence::get_wait_policy()),
+                _ => {}
+            }
+        }
         NodeTag::T_CreatedbStmt => {
             let template = find_option((*statement.cast::<pg_sys::CreatedbStmt>()).options, c"template");
             let template = template.filter(|&option| !(*option).arg.is_null());
@@ -95,6 +109,13 @@ pub unsafe fn finish_statement(statement: *mut Node) {
 
 unsafe fn find_option(options: *mut pg_sys::List, name: &CStr) -> Option<*mut pg_sys::DefElem> {
     iter_pointers::<pg_sys::DefElem>(options).find(|&option| CStr::from_ptr((*option).defname) == name)
+}
+
+unsafe fn check_database_is_unused(name: *const std::ffi::c_char) {
+    let database = pg_sys::get_database_oid(name, true);
+    if database != Oid::INVALID && database != pg_sys::MyDatabaseId {
+        peers::broadcast(&peers::PeerRequest::CheckDatabaseIsUnused { database: database.into() });
+    }
 }
 
 unsafe fn route_temporary_table(name: *mut RangeVar, access_method: &mut *mut std::ffi::c_char) {

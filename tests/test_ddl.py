@@ -1,0 +1,233 @@
+"""DDL on one compute node takes effect on all, in one commit with its data."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+
+import psycopg
+import pytest
+from psycopg import errors
+
+from harness import Cluster
+
+
+@pytest.fixture
+def first(shared_cluster: Cluster):
+    with shared_cluster.connect_postgres(0) as connection:
+        yield connection
+
+
+@pytest.fixture
+def second(shared_cluster: Cluster):
+    with shared_cluster.connect_postgres(1) as connection:
+        yield connection
+
+
+def fetch_rows(connection, sql: str):
+    return connection.execute(sql).fetchall()
+
+
+def dump_schema(cluster: Cluster, compute_index: int) -> str:
+    return cluster.run_postgres_client("pg_dumpall", "--schema-only", "--no-role-passwords", "--restrict-key=key", compute_index=compute_index)
+
+
+def test_open_session_sees_new_objects_at_once(first, second):
+    for index in range(20):
+        writer, reader = (first, second) if index % 2 else (second, first)
+        writer.execute(f"CREATE OR REPLACE FUNCTION get_version() RETURNS int LANGUAGE sql RETURN {index}")
+        writer.execute(f"CREATE TABLE fresh_{index} AS SELECT {index} AS id")
+        assert fetch_rows(reader, f"SELECT id, get_version() FROM fresh_{index}") == [(index, index)]
+
+
+def test_rollback_and_savepoints_leave_nothing(first, second):
+    first.execute("BEGIN; CREATE TABLE undone (id int PRIMARY KEY); INSERT INTO undone VALUES (1); ROLLBACK")
+    first.execute("""BEGIN; CREATE TABLE kept (id int PRIMARY KEY); INSERT INTO kept VALUES (1);
+        SAVEPOINT s; ALTER TABLE kept ADD extra int; TRUNCATE kept; CREATE TABLE undone (id int); ROLLBACK TO s;
+        INSERT INTO kept VALUES (2); COMMIT""")
+    assert fetch_rows(second, "SELECT * FROM kept ORDER BY id") == [(1,), (2,)]
+    assert fetch_rows(second, "SELECT to_regclass('undone')") == [(None,)]
+
+
+def test_column_changes_keep_rows_in_every_engine(shared_cluster, first, second):
+    first.execute("CREATE TABLE items (id int PRIMARY KEY, price numeric(6,2), note varchar(5), unused int)")
+    first.execute("INSERT INTO items VALUES (1, 2.50, 'a', 9)")
+    shared_cluster.tier(evict=True)
+    second.execute("ALTER TABLE items ADD stock int DEFAULT 7, ADD added_at timestamptz DEFAULT now(), DROP unused")
+    first.execute("ALTER TABLE items RENAME note TO label")
+    assert fetch_rows(first, "SELECT added_at FROM items") == fetch_rows(second, "SELECT added_at FROM items")
+    second.execute("ALTER TABLE items ALTER price TYPE numeric(12,2), ALTER id TYPE bigint, ALTER label TYPE text")
+    first.execute("INSERT INTO items (id, price, label) VALUES (2, 1234567.89, 'long label')")
+    shared_cluster.tier()
+    expected_rows = [(1, Decimal("2.50"), "a", 7), (2, Decimal("1234567.89"), "long label", 7)]
+    for engine in ("postgres", "duckdb"):
+        assert shared_cluster.query("SELECT id, price, label, stock FROM items ORDER BY id", engine) == expected_rows
+
+
+def test_binary_compatible_type_change_rewrites_the_stored_form(first, second):
+    first.execute("CREATE TABLE amounts (amount numeric(6,2)); INSERT INTO amounts VALUES (1.25)")
+    first.execute("ALTER TABLE amounts ALTER amount TYPE numeric")
+    assert fetch_rows(second, "SELECT amount FROM amounts") == [(Decimal("1.25"),)]
+
+
+def test_tables_swap_names(first, second):
+    first.execute("CREATE TABLE left_side AS SELECT 1 AS id; CREATE TABLE right_side AS SELECT 2 AS id")
+    first.execute("""ALTER TABLE left_side RENAME TO swapped; ALTER TABLE right_side RENAME TO left_side;
+        ALTER TABLE swapped RENAME TO right_side""")
+    assert fetch_rows(second, "SELECT * FROM left_side, right_side") == [(2, 1)]
+
+
+def test_index_promoted_to_primary_key_finds_rows(first, second):
+    first.execute("CREATE TABLE promoted AS SELECT generate_series(1, 100) AS id")
+    first.execute("CREATE UNIQUE INDEX promoted_id ON promoted (id)")
+    first.execute("ALTER TABLE promoted ADD PRIMARY KEY USING INDEX promoted_id")
+    second.execute("SET enable_seqscan = off")
+    assert fetch_rows(second, "SELECT id FROM promoted WHERE id = 42") == [(42,)]
+    with pytest.raises(errors.UniqueViolation):
+        second.execute("INSERT INTO promoted VALUES (42)")
+
+
+def test_partitioned_table_is_one_table_for_analytics(shared_cluster, first, second):
+    first.execute("""CREATE TABLE events (id int, kind text, PRIMARY KEY (id)) PARTITION BY RANGE (id);
+        CREATE TABLE early_events PARTITION OF events FOR VALUES FROM (0) TO (10);
+        CREATE TABLE late_events (LIKE events); INSERT INTO late_events VALUES (15, 'b')""")
+    second.execute("ALTER TABLE events ATTACH PARTITION late_events FOR VALUES FROM (10) TO (20)")
+    first.execute("INSERT INTO events VALUES (1, 'a'), (2, 'c'); UPDATE events SET id = 12 WHERE id = 2")
+    shared_cluster.tier()
+    for engine in ("postgres", "duckdb"):
+        assert shared_cluster.query("SELECT * FROM events ORDER BY id", engine) == [(1, "a"), (12, "c"), (15, "b")]
+
+
+def test_roles_and_grants_apply_on_every_node(shared_cluster, first):
+    first.execute("CREATE ROLE clerk LOGIN PASSWORD 'secret'; CREATE TABLE ledger AS SELECT 1 AS id")
+    with shared_cluster.connect_postgres(1, user="clerk", password="secret") as clerk:
+        first.execute("GRANT SELECT ON ledger TO clerk")
+        assert fetch_rows(clerk, "SELECT id FROM ledger") == [(1,)]
+        first.execute("REVOKE SELECT ON ledger FROM clerk")
+        with pytest.raises(errors.InsufficientPrivilege):
+            clerk.execute("SELECT id FROM ledger")
+
+
+def test_databases_are_created_renamed_and_dropped(shared_cluster, first, second):
+    first.execute("CREATE DATABASE shop")
+    shared_cluster.run_psql("-c", "CREATE TABLE stock AS SELECT 5 AS count", compute_index=1, database="shop")
+    first.execute("ALTER DATABASE shop RENAME TO store")
+    assert shared_cluster.run_psql("-c", "TABLE stock", database="store") == "5\n"
+    shared_cluster.tier()
+    assert shared_cluster.connect_duckdb("store").execute("FROM stock").fetchall() == [(5,)]
+    with shared_cluster.connect_postgres(0, "store"), pytest.raises(errors.ObjectInUse):
+        second.execute("DROP DATABASE store")
+    second.execute("DROP DATABASE store")
+    assert fetch_rows(first, "SELECT 1 FROM pg_database WHERE datname = 'store'") == []
+
+
+def test_temporary_objects_stay_in_their_session(shared_cluster, first, second):
+    first.execute("""CREATE TEMPORARY TABLE scratch (id serial PRIMARY KEY, note text DEFAULT 'x' CHECK (note <> ''));
+        INSERT INTO scratch DEFAULT VALUES; CREATE VIEW scratch_view AS TABLE scratch; ANALYZE scratch""")
+    assert fetch_rows(first, "TABLE scratch_view") == [(1, "x")]
+    assert fetch_rows(second, "SELECT relname FROM pg_class WHERE relname LIKE 'scratch%'") == []
+    with pytest.raises(errors.FeatureNotSupported):
+        first.execute("CREATE TABLE dependent (id int DEFAULT nextval('scratch_id_seq'))")
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "LISTEN channel",
+        "SELECT pg_notify('channel', '')",
+        "SELECT lo_create(0)",
+        "CREATE PUBLICATION everything FOR ALL TABLES",
+        "CREATE TABLE on_one_node (id int) USING local_heap",
+        "CREATE DATABASE latin TEMPLATE template0 ENCODING LATIN1 LOCALE_PROVIDER libc LOCALE 'C'",
+    ],
+)
+def test_node_local_features_are_refused_with_a_hint(first, sql):
+    with pytest.raises(errors.FeatureNotSupported) as error:
+        first.execute(sql)
+    assert error.value.diag.message_hint
+
+
+def test_statistics_are_shared(first, second):
+    first.execute("CREATE TABLE measured AS SELECT id, id % 7 AS remainder FROM generate_series(1, 1000) AS id")
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda node: [node.execute("ANALYZE measured") for _ in range(10)], (first, second)))
+    first.execute("INSERT INTO measured VALUES (0, 7); ANALYZE measured")
+    assert fetch_rows(second, "SELECT reltuples FROM pg_class WHERE relname = 'measured'") == [(1001,)]
+    assert fetch_rows(second, "SELECT n_distinct FROM pg_stats WHERE attname = 'remainder'") == [(8,)]
+
+
+def test_one_of_two_tables_with_the_same_name_commits(first, second):
+    first.execute("BEGIN; CREATE TABLE contested AS SELECT 1 AS id")
+    second.execute("BEGIN; CREATE TABLE contested AS SELECT 2 AS id")
+    with pytest.raises(errors.SerializationFailure):
+        first.execute("COMMIT")
+    second.execute("COMMIT")
+    assert fetch_rows(first, "TABLE contested") == [(2,)]
+
+
+def test_writers_on_all_nodes_continue_through_ddl(shared_cluster, first, second):
+    first.execute("CREATE TABLE busy (id serial PRIMARY KEY, value int NOT NULL)")
+    is_done = threading.Event()
+
+    def insert_rows(compute_index: int) -> int:
+        with shared_cluster.connect_postgres(compute_index) as connection:
+            row_count = 0
+            while not is_done.is_set():
+                row_count += connection.execute("INSERT INTO busy (value) VALUES (%s)", [row_count]).rowcount
+            return row_count
+
+    with ThreadPoolExecutor() as pool:
+        writers = [pool.submit(insert_rows, index % 2) for index in range(4)]
+        try:
+            for index in range(3):
+                first.execute(f"CREATE INDEX busy_{index} ON busy (value)")
+                second.execute(f"ALTER TABLE busy ADD extra_{index} int DEFAULT {index}")
+                first.execute(f"ALTER TABLE busy ALTER extra_{index} TYPE bigint, ADD CHECK (value >= -{index})")
+                second.execute(f"ALTER SEQUENCE busy_id_seq INCREMENT {index + 1}")
+                second.execute(f"CREATE INDEX CONCURRENTLY ON busy (extra_{index}, value)")
+        finally:
+            is_done.set()
+    expected_count = sum(writer.result() for writer in writers)
+    assert fetch_rows(first, "SELECT count(*) FROM busy") == [(expected_count,)]
+    second.execute("SET enable_seqscan = off")
+    for condition in ("value >= 0", "extra_2 = 2"):
+        assert fetch_rows(second, f"SELECT count(*) FROM busy WHERE {condition}") == [(expected_count,)]
+
+
+def test_rebuilt_catalog_equals_the_replicated_one(cluster: Cluster):
+    cluster.run_psql(
+        "-c",
+        """CREATE ROLE auditor; CREATE SCHEMA "a""; b/../c" AUTHORIZATION auditor; CREATE TYPE mood AS ENUM ('calm');
+        CREATE DOMAIN positive AS int CHECK (VALUE > 0); CREATE TABLE parents (id positive PRIMARY KEY, mood mood);
+        CREATE TABLE children (id int GENERATED ALWAYS AS IDENTITY, parent_id int REFERENCES parents);
+        CREATE MATERIALIZED VIEW parent_count AS SELECT count(*) FROM parents; COMMENT ON TABLE parents IS 'note';
+        CREATE POLICY positive_ids ON parents USING (id > 0); GRANT SELECT ON pg_authid TO auditor;
+        CREATE EXTENSION citext; ALTER ROLE auditor SET work_mem = '1MB'; COMMENT ON SCHEMA public IS NULL""",
+        "-c",
+        "CREATE DATABASE other",
+        "-c",
+        "VACUUM FULL pg_class, pg_description",
+    )
+    cluster.run_psql("-c", "CREATE FUNCTION get_one() RETURNS int RETURN 1", compute_index=1, database="template1")
+    cluster.run_psql("-c", "CREATE DATABASE copied")
+    expected_dump = dump_schema(cluster, 0)
+    assert expected_dump.count("CREATE FUNCTION public.get_one") == 2
+    assert dump_schema(cluster, 1) == expected_dump
+    cluster.tier(evict=True)
+    cluster.kill_node("compute-1")
+    cluster.delete_node_data("compute-1")
+    cluster.restart_node("compute-1")
+    assert dump_schema(cluster, 1) == expected_dump
+
+
+def test_paused_node_cannot_write_under_an_old_schema(cluster: Cluster):
+    with cluster.connect_postgres(0) as first, cluster.connect_postgres(1) as second:
+        first.execute("CREATE TABLE accounts (id int PRIMARY KEY, balance int)")
+        second.execute("BEGIN; INSERT INTO accounts VALUES (1, -5)")
+        cluster.pause_node("compute-1")
+        first.execute("ALTER TABLE accounts ADD CHECK (balance >= 0)")
+        cluster.resume_node("compute-1")
+        with pytest.raises(psycopg.OperationalError):
+            second.execute("COMMIT")
+    assert cluster.query("TABLE accounts", compute_index=1) == []
+    with pytest.raises(errors.CheckViolation):
+        cluster.query("INSERT INTO accounts VALUES (1, -5)", compute_index=1)

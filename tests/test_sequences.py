@@ -1,0 +1,73 @@
+"""Sequences and identity columns give unique values on every node and every path."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from psycopg import errors
+
+from harness import Cluster
+
+
+def fetch_value(connection, sql: str):
+    return connection.execute(sql).fetchone()[0]
+
+
+def test_every_insert_path_takes_unique_values(shared_cluster: Cluster):
+    shared_cluster.query("CREATE TABLE tickets (id int GENERATED ALWAYS AS IDENTITY, number bigserial, note text)")
+
+    def insert_rows(compute_index: int) -> None:
+        with shared_cluster.connect_postgres(compute_index) as connection:
+            connection.execute("INSERT INTO tickets (note) SELECT 'select' FROM generate_series(1, 500)")
+            connection.execute("INSERT INTO tickets VALUES (DEFAULT, DEFAULT, 'values'), (DEFAULT, DEFAULT, 'values')")
+            connection.execute("WITH added AS (INSERT INTO tickets DEFAULT VALUES RETURNING id) SELECT id FROM added")
+            connection.execute("MERGE INTO tickets USING (SELECT) s ON false WHEN NOT MATCHED THEN INSERT DEFAULT VALUES")
+            with connection.cursor().copy("COPY tickets (note) FROM STDIN WHERE note <> 'skipped'") as copy:
+                copy.write("copy\nskipped\n" * 496)
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(insert_rows, [0, 1, 0, 1]))
+    assert shared_cluster.query("SELECT count(*), count(DISTINCT id), count(DISTINCT number) FROM tickets") == [
+        (4000, 4000, 4000)
+    ]
+
+
+def test_resets_discard_the_ranges_of_other_nodes(shared_cluster: Cluster):
+    with shared_cluster.connect_postgres(0) as first, shared_cluster.connect_postgres(1) as second:
+        first.execute("CREATE SEQUENCE cached CACHE 100")
+        assert fetch_value(second, "SELECT nextval('cached')") == 1
+        first.execute("SELECT setval('cached', 5000)")
+        assert fetch_value(second, "SELECT nextval('cached')") == 5001
+        first.execute("BEGIN; ALTER SEQUENCE cached RESTART WITH 7; ROLLBACK")
+        assert fetch_value(second, "SELECT nextval('cached')") == 5002
+        first.execute("ALTER SEQUENCE cached RESTART WITH 7")
+        assert fetch_value(second, "SELECT nextval('cached')") == 7
+        assert second.execute("SELECT currval('cached'), lastval(), last_value FROM cached").fetchall() == [(7, 7, 7)]
+
+
+def test_identity_added_to_a_populated_table_continues_on_other_nodes(shared_cluster: Cluster):
+    shared_cluster.query("CREATE TABLE numbered AS SELECT generate_series(1, 3) AS value")
+    shared_cluster.query("ALTER TABLE numbered ADD id int GENERATED ALWAYS AS IDENTITY")
+    assert shared_cluster.query("INSERT INTO numbered VALUES (4) RETURNING id", compute_index=1) == [(4,)]
+    shared_cluster.query("TRUNCATE numbered RESTART IDENTITY", compute_index=1)
+    assert shared_cluster.query("INSERT INTO numbered VALUES (4) RETURNING id") == [(1,)]
+
+
+def test_limits_and_privileges(shared_cluster: Cluster):
+    with shared_cluster.connect_postgres() as connection:
+        connection.execute("""CREATE SEQUENCE bounded MAXVALUE 2; CREATE SEQUENCE cyclic MAXVALUE 2 CYCLE;
+            CREATE ROLE inserter; CREATE TABLE granted (id int GENERATED ALWAYS AS IDENTITY);
+            GRANT INSERT ON granted TO inserter""")
+        assert fetch_value(connection, "SELECT array_agg(nextval('cyclic')) FROM generate_series(1, 3)") == [1, 2, 1]
+        with pytest.raises(errors.SequenceGeneratorLimitExceeded):
+            connection.execute("SELECT nextval('bounded') FROM generate_series(1, 3)")
+        connection.execute("SET ROLE inserter; INSERT INTO granted DEFAULT VALUES")
+        with pytest.raises(errors.InsufficientPrivilege):
+            connection.execute("SELECT nextval('granted_id_seq')")
+
+
+def test_values_are_not_repeated_after_a_crash(cluster: Cluster):
+    cluster.query("CREATE SEQUENCE durable")
+    [(last_value,)] = cluster.query("SELECT max(nextval('durable')) FROM generate_series(1, 1000)")
+    cluster.kill_node("compute-0")
+    cluster.restart_node("compute-0")
+    assert cluster.query("SELECT nextval('durable')")[0][0] > last_value
