@@ -3,14 +3,18 @@
 mod config_file;
 mod connect;
 mod deploy;
+mod files;
 mod local;
 mod membership;
 mod node;
+mod pin;
 mod process;
 mod query;
+mod restore;
 mod status;
 mod target;
 mod tier;
+mod verify;
 
 use std::process::ExitCode;
 
@@ -47,6 +51,15 @@ enum Command {
     Status(status::StatusArguments),
     /// Fold up to the newest commit and wait until the catalog serves it
     Tier(tier::TierArguments),
+    /// List the column files with their log ranges
+    Files(files::FilesArguments),
+    /// Check the manifest, the column files and the indexes against each other
+    Verify(verify::VerifyArguments),
+    /// Manage named positions, which stay readable and serve as backups
+    #[command(subcommand)]
+    Pin(pin::PinCommand),
+    /// Prepare a new cluster from a bucket alone
+    Restore(restore::RestoreArguments),
 }
 
 fn main() -> ExitCode {
@@ -72,6 +85,10 @@ fn run_command(command: Command) -> Result<()> {
         Command::Connect(arguments) => block_on(connect::print_connection_settings(&arguments)),
         Command::Query(arguments) => block_on(query::run_query(arguments)),
         Command::Status(arguments) => block_on(status::print_status(&arguments)),
+        Command::Files(arguments) => block_on(files::print_files(&arguments)),
+        Command::Verify(arguments) => tokio::runtime::Runtime::new()?.block_on(verify::verify_bucket(&arguments)),
+        Command::Pin(command) => block_on(pin::run_command(command)),
+        Command::Restore(arguments) => tokio::runtime::Runtime::new()?.block_on(restore::restore_cluster(&arguments)),
         Command::Tier(arguments) => block_on(tier::tier_commits(&arguments)),
     }
 }

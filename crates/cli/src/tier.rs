@@ -47,7 +47,8 @@ pub async fn tier_commits(arguments: &TierArguments) -> Result<()> {
     Ok(())
 }
 
-async fn request_fold(config: &ClusterConfig, transport: &Transport, commit_lsn: Lsn) -> Result<()> {
+/// Returns a published watermark that is at least `commit_lsn`.
+pub async fn request_fold(config: &ClusterConfig, transport: &Transport, commit_lsn: Lsn) -> Result<Lsn> {
     let transcoder = SingletonClient::<TranscoderRequest>::new(config, transport, Role::Transcoder);
     let mut has_warned = false;
     loop {
@@ -57,7 +58,7 @@ async fn request_fold(config: &ClusterConfig, transport: &Transport, commit_lsn:
                     eprintln!("waiting: {error}");
                 }
             }
-            result => return Ok(result.map(drop)?),
+            result => return Ok(result?.lsn),
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }

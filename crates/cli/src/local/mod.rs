@@ -29,6 +29,13 @@ pub enum LocalCommand {
         #[command(flatten)]
         wait: WaitOptions,
     },
+    /// Write the cluster's configuration without starting it, for `waterline restore`
+    Create {
+        #[command(flatten)]
+        directory: DirectoryOption,
+        #[command(flatten)]
+        topology: TopologyOptions,
+    },
     /// Stop every node. The data stays
     Stop(DirectoryOption),
     /// End nodes with SIGKILL, as in a crash
@@ -76,6 +83,9 @@ pub async fn run_command(command: LocalCommand) -> Result<()> {
         LocalCommand::Start { directory, topology, wait } => {
             start_cluster(&LocalCluster::new(&directory.path)?, &topology, &wait).await
         }
+        LocalCommand::Create { directory, topology } => {
+            configure_cluster(&LocalCluster::new(&directory.path)?, &topology).await
+        }
         LocalCommand::Stop(directory) => {
             let cluster = LocalCluster::new(&directory.path)?;
             cluster.stop_nodes(&cluster.load_config()?.nodes).await
@@ -113,7 +123,8 @@ impl NodeSelection {
     }
 }
 
-async fn start_cluster(cluster: &LocalCluster, topology: &TopologyOptions, wait: &WaitOptions) -> Result<()> {
+/// Writes the configuration. If that changes it, the running nodes are stopped.
+async fn configure_cluster(cluster: &LocalCluster, topology: &TopologyOptions) -> Result<()> {
     let config_path = cluster.get_config_path();
     let old_nodes = if config_path.exists() { cluster.load_config()?.nodes } else { Vec::new() };
     let old_table =
@@ -126,6 +137,11 @@ async fn start_cluster(cluster: &LocalCluster, topology: &TopologyOptions, wait:
         cluster.stop_nodes(&old_nodes).await?;
         write_private_file(&config_path, &text)?;
     }
+    Ok(())
+}
+
+async fn start_cluster(cluster: &LocalCluster, topology: &TopologyOptions, wait: &WaitOptions) -> Result<()> {
+    configure_cluster(cluster, topology).await?;
     let config = cluster.load_config()?;
     let was_stopped = config.nodes.iter().all(|node| cluster.find_process(&node.name).is_none());
     let result = start_nodes(cluster, &config, &config.nodes, wait).await;

@@ -1,0 +1,139 @@
+//! `waterline files`. It reads only the bucket, so it works while the other nodes are down.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use clap::Args;
+use comfy_table::{Table, presets};
+use object_store::ObjectStore;
+use serde::Serialize;
+use waterline_columnar::manifest::{Manifest, ManifestReader};
+use waterline_columnar::{FileInfo, TableFiles, open_object_store};
+use waterline_metadata::verify::format_table_name;
+use waterline_types::record::LeaseHolder;
+use waterline_types::{Lsn, TableDescriptor};
+
+use crate::target::Target;
+
+#[derive(Args)]
+#[group(multiple = false)]
+pub struct Position {
+    /// Use this retained log position instead of the last watermark
+    #[arg(long, value_name = "LSN")]
+    at_lsn: Option<u64>,
+    /// Use the position of this pin
+    #[arg(long, value_name = "NAME")]
+    pin: Option<String>,
+}
+
+impl Position {
+    pub fn is_latest(&self) -> bool {
+        self.at_lsn.is_none() && self.pin.is_none()
+    }
+
+    /// Returns the position and a manifest that covers it.
+    pub async fn load_manifest(&self, store: &Arc<dyn ObjectStore>) -> Result<(Lsn, Arc<Manifest>)> {
+        let reader = ManifestReader::new(store.clone());
+        let latest = reader.load_latest().await?;
+        let lsn = match &self.pin {
+            Some(name) => match latest.control.leases.get(&LeaseHolder::Pin(name.clone())) {
+                Some(lease) => lease.lsn,
+                None => anyhow::bail!("the bucket has no pin named {name:?}"),
+            },
+            None => self.at_lsn.map_or(latest.watermark, Lsn),
+        };
+        ensure!(lsn <= latest.watermark, "LSN {lsn} is not in the bucket, whose watermark is {}", latest.watermark);
+        Ok((lsn, reader.load_for_lsn(lsn).await?))
+    }
+}
+
+#[derive(Args)]
+pub struct FilesArguments {
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    position: Position,
+    /// List only this table or index: NAME, SCHEMA.NAME or DATABASE.SCHEMA.NAME
+    #[arg(long, value_name = "NAME")]
+    table: Option<String>,
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct FileEntry {
+    table: String,
+    /// `data`, `rewrites`, `history` or `deletes`.
+    kind: &'static str,
+    min_lsn: Lsn,
+    max_lsn: Lsn,
+    row_count: u64,
+    deleted_row_count: u64,
+    delete_file_count: usize,
+    size_bytes: u64,
+    path: String,
+}
+
+fn list_entries(descriptor: &TableDescriptor, files: &TableFiles) -> Vec<FileEntry> {
+    let build_entry = |file: &FileInfo, is_rewrite: bool| FileEntry {
+        table: format_table_name(descriptor),
+        kind: if is_rewrite { "rewrites" } else { file.name.kind.get_name() },
+        min_lsn: file.min_lsn,
+        max_lsn: file.max_lsn,
+        row_count: file.row_count,
+        deleted_row_count: files.get_delete_count(file.name.id),
+        delete_file_count: files.iter_delete_files_for(file.name.id).count(),
+        size_bytes: file.size_bytes,
+        path: file.name.to_string(),
+    };
+    let row_files = files.get_data_files().values().chain(files.get_history_files().values());
+    let mut entries: Vec<_> = row_files.map(|file| build_entry(&file.info, file.is_rewrite)).collect();
+    entries.extend(files.get_delete_files().values().map(|file| build_entry(&file.info, false)));
+    entries.sort_by_key(|entry| (entry.kind, entry.min_lsn));
+    entries
+}
+
+pub async fn print_files(arguments: &FilesArguments) -> Result<()> {
+    let store = open_object_store(&arguments.target.load_config()?.object_store)?;
+    let (lsn, manifest) = arguments.position.load_manifest(&store).await?;
+    let mut descriptors = manifest.get_descriptors_at(lsn);
+    if let Some(name) = &arguments.table {
+        descriptors
+            .retain(|_, descriptor| format!(".{}", format_table_name(descriptor)).ends_with(&format!(".{name}")));
+        ensure!(!descriptors.is_empty(), "no table is named {name:?} at LSN {lsn}");
+    }
+    let tables = descriptors.values().filter_map(|descriptor| Some((descriptor, manifest.tables.get(&descriptor.id)?)));
+    let entries: Vec<_> = tables.flat_map(|(descriptor, files)| list_entries(descriptor, files)).collect();
+    let text = if arguments.json {
+        let listing =
+            serde_json::json!({ "manifest": manifest.number, "watermark_lsn": manifest.watermark, "files": entries });
+        serde_json::to_string_pretty(&listing)?
+    } else {
+        format_entries(&manifest, &entries)
+    };
+    match writeln!(std::io::stdout(), "{text}") {
+        Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => Ok(()),
+        result => Ok(result?),
+    }
+}
+
+fn format_entries(manifest: &Manifest, entries: &[FileEntry]) -> String {
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING).set_header(["TABLE", "KIND", "LSN RANGE", "ROWS", "DELETED", "SIZE", "PATH"]);
+    for entry in entries {
+        table.add_row([
+            entry.table.clone(),
+            entry.kind.to_owned(),
+            format!("{}-{}", entry.min_lsn, entry.max_lsn),
+            entry.row_count.to_string(),
+            entry.deleted_row_count.to_string(),
+            ByteSize(entry.size_bytes).to_string(),
+            entry.path.clone(),
+        ]);
+    }
+    let total_size = ByteSize(entries.iter().map(|entry| entry.size_bytes).sum());
+    let (file_count, Manifest { number, watermark, .. }) = (entries.len(), manifest);
+    format!("{}\n\n{file_count} files, {total_size}, in manifest {number} at watermark {watermark}", table.trim_fmt())
+}

@@ -1,0 +1,113 @@
+//! `waterline restore`: prepares a new cluster's bucket and log from an old cluster's bucket.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use serde::Deserialize;
+use waterline_columnar::manifest::{Manifest, ManifestReader};
+use waterline_columnar::{get_root_uri, open_object_store};
+use waterline_metadata::restore::{RestoreCopy, is_unused_restore, restore_in_place};
+use waterline_protocol::config::ObjectStoreConfig;
+use waterline_protocol::{ClusterConfig, NodeConfig, Role};
+
+use crate::files::Position;
+use crate::status::StatusClient;
+use crate::target::Target;
+
+const OBJECT_STORE_START_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Args)]
+pub struct RestoreArguments {
+    /// The new cluster, which must not be running
+    #[command(flatten)]
+    target: Target,
+    /// Copy from the bucket in this file's [object_store] section [default: continue in the cluster's own bucket]
+    #[arg(long, value_name = "FILE")]
+    from: Option<PathBuf>,
+    #[command(flatten)]
+    position: Position,
+    /// The log nodes whose data directories are on this machine [default with --dir: all]
+    #[arg(long = "log-node", value_name = "NODE", required_unless_present = "directory")]
+    log_nodes: Vec<String>,
+}
+
+#[derive(Deserialize)]
+struct SourceConfig {
+    object_store: ObjectStoreConfig,
+}
+
+pub async fn restore_cluster(arguments: &RestoreArguments) -> Result<()> {
+    ensure!(
+        arguments.from.is_some() || arguments.position.is_latest(),
+        "--at-lsn and --pin need --from: an earlier position is restored into another bucket or prefix"
+    );
+    let config = arguments.target.load_config()?;
+    let log_nodes: Vec<&NodeConfig> = match &arguments.log_nodes[..] {
+        [] => config.iter_nodes(Role::Log).collect(),
+        names => names.iter().map(|name| config.require_node(name)).collect::<Result<_>>()?,
+    };
+    check_cluster_is_new(&config, &log_nodes).await?;
+    if let Some(cluster) = arguments.target.get_local_cluster()? {
+        let stores: Vec<_> = config.iter_nodes(Role::ObjectStore).cloned().collect();
+        stores.iter().try_for_each(|node| cluster.spawn_node(&node.name))?;
+        cluster.wait_until_ready(&config, &stores, OBJECT_STORE_START_TIMEOUT).await?;
+    }
+    let manifest = prepare_bucket(arguments, &config).await?;
+    for node in log_nodes {
+        waterline_log::seed_directory(&config, node, &manifest.control)?;
+    }
+    let restored_lsn = if arguments.from.is_some() { manifest.watermark } else { manifest.control.commit_lsn };
+    println!("restored_lsn {restored_lsn}");
+    println!("The cluster has every commit at or below that LSN, and none above it.");
+    println!("Its log continues at LSN {}. Start it once every log node is restored.", manifest.watermark.next());
+    Ok(())
+}
+
+async fn check_cluster_is_new(config: &ClusterConfig, log_nodes: &[&NodeConfig]) -> Result<()> {
+    let nodes: Vec<_> = config.nodes.iter().filter(|node| node.role != Role::ObjectStore).collect();
+    let reports = StatusClient::new(config)?.fetch_reports(nodes.iter().copied()).await;
+    for (node, report) in nodes.iter().zip(reports) {
+        ensure!(report.is_none(), "{} is running; stop every node before a restore", node.name);
+    }
+    if let Some(node) = log_nodes.iter().find(|node| node.role != Role::Log) {
+        anyhow::bail!("--log-node {} is not a log node", node.name);
+    }
+    for node in nodes.iter().filter(|node| node.role != Role::Log).chain(log_nodes) {
+        ensure!(
+            node.data_directory.read_dir().map_or(true, |mut entries| entries.next().is_none()),
+            "the data directory {} of {} is not empty; a restore needs empty ones, and loses every commit that is only in the log",
+            node.data_directory.display(),
+            node.name
+        );
+    }
+    Ok(())
+}
+
+/// Returns the manifest that the new log starts from. A run on a second machine finds the first run's.
+async fn prepare_bucket(arguments: &RestoreArguments, config: &ClusterConfig) -> Result<Arc<Manifest>> {
+    let store = open_object_store(&config.object_store)?;
+    let latest = ManifestReader::new(store.clone()).load_latest().await?;
+    let Some(path) = &arguments.from else {
+        return Ok(if is_unused_restore(&latest) { latest } else { restore_in_place(store).await? });
+    };
+    let source = open_object_store(&load_source_config(path)?)?;
+    let (lsn, manifest) = arguments.position.load_manifest(&source).await?;
+    ensure!(lsn.0 > 0, "the bucket in {} has nothing to restore at LSN 0", path.display());
+    if is_unused_restore(&latest) && (latest.watermark == lsn || arguments.position.is_latest()) {
+        return Ok(latest);
+    }
+    eprintln!("copying {} files at LSN {lsn}", manifest.get_file_count());
+    Ok(RestoreCopy::new(source, manifest, lsn, store, get_root_uri(&config.object_store)).run_copy().await?)
+}
+
+fn load_source_config(path: &Path) -> Result<ObjectStoreConfig> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    // The parser's full message quotes the line, which may hold a secret.
+    let config: SourceConfig = toml::from_str(&text).map_err(|error| {
+        anyhow::anyhow!("invalid [object_store] section in {}: {}", path.display(), error.message())
+    })?;
+    Ok(config.object_store)
+}
