@@ -89,7 +89,7 @@ impl Connection<'_> {
         let [uri, database, token] = [self.uri, self.database, self.token].map(quote_sql);
         format!(
             "SET TimeZone = 'UTC';\n\
-             USE memory;\n\
+             USE memory.main;\n\
              DETACH DATABASE IF EXISTS waterline;\n\
              ATTACH {database} AS waterline (TYPE iceberg, ENDPOINT {uri}, TOKEN {token});\n\
              USE waterline.public;\n"

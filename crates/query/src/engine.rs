@@ -28,7 +28,7 @@ use crate::statement::Statement;
 use crate::status::wrap_storage_error;
 
 /// Further statements wait. They share one memory pool, so more would only make each of them spill.
-pub const MAX_RUNNING_STATEMENT_COUNT: u32 = 8;
+pub const MAX_RUNNING_STATEMENT_COUNT: usize = 8;
 /// Every partition of a sort needs memory for its merge, so a statement that spills uses few.
 const SPILLING_PARTITION_COUNT: usize = 2;
 /// A merge holds a batch of each sorted run.
@@ -82,6 +82,8 @@ pub struct Engine {
     /// Runs statements, so that they cannot delay the session's heartbeats or the gRPC connections.
     pub compute_runtime: Handle,
     pub admission: Semaphore,
+    /// For a lone statement. Concurrent ones divide it.
+    pub max_partition_count: usize,
 }
 
 impl Engine {
@@ -198,9 +200,11 @@ impl Engine {
         // As in PostgreSQL, `amount * 0.1` stays exact.
         options.sql_parser.parse_float_as_decimal = true;
         options.execution.spill_compression = SpillCompression::Lz4Frame;
+        let running_count = MAX_RUNNING_STATEMENT_COUNT - self.admission.available_permits();
+        options.execution.target_partitions = (self.max_partition_count / running_count.max(1)).max(1);
         if strategy == Strategy::Spilling {
             options.optimizer.prefer_hash_join = false;
-            options.execution.target_partitions = SPILLING_PARTITION_COUNT;
+            options.execution.target_partitions = options.execution.target_partitions.min(SPILLING_PARTITION_COUNT);
             config = config.with_batch_size(SPILLING_BATCH_ROW_COUNT);
         }
         config

@@ -6,6 +6,7 @@ mod catalog;
 pub mod client;
 mod connection;
 mod engine;
+mod memory;
 mod pruning;
 mod scan;
 mod service;
@@ -17,7 +18,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow_flight::flight_service_server::FlightServiceServer;
-use datafusion::execution::memory_pool::FairSpillPool;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::Semaphore;
@@ -26,6 +26,7 @@ use waterline_protocol::NodeContext;
 use waterline_protocol::transport::StreamListener;
 
 use self::engine::{Engine, MAX_RUNNING_STATEMENT_COUNT};
+use self::memory::QueryMemoryPool;
 use self::service::QueryService;
 use self::snapshot::SnapshotSource;
 
@@ -37,6 +38,8 @@ pub const DATABASE_HEADER: &str = "database";
 const CONNECTION_THREAD_COUNT: usize = 4;
 /// Planning recurses over the depth of an expression.
 const THREAD_STACK_BYTES: usize = 16 << 20;
+/// The pages that one partition of a scan fetches ahead.
+const PARTITION_BYTES: u64 = 32 << 20;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -58,7 +61,7 @@ async fn serve_node(context: NodeContext, compute_runtime: Handle) -> anyhow::Re
     // The remaining quarter holds the pages that scans fetch ahead, which DataFusion does not count.
     let (cache_bytes, pool_bytes) = (node.memory_budget.0 / 4, node.memory_budget.0 / 2);
     let environment = RuntimeEnvBuilder::new()
-        .with_memory_pool(Arc::new(FairSpillPool::new(pool_bytes as usize)))
+        .with_memory_pool(Arc::new(QueryMemoryPool::new(pool_bytes as usize)))
         .with_temp_file_path(spill_directory)
         .with_max_temp_directory_size(node.disk_budget.0)
         .build_arc()?;
@@ -73,8 +76,9 @@ async fn serve_node(context: NodeContext, compute_runtime: Handle) -> anyhow::Re
         config: config.clone(),
         snapshots: SnapshotSource::new(client),
         environment,
+        max_partition_count: compute_runtime.metrics().num_workers().min((cache_bytes / PARTITION_BYTES) as usize),
         compute_runtime,
-        admission: Semaphore::new(MAX_RUNNING_STATEMENT_COUNT as usize),
+        admission: Semaphore::new(MAX_RUNNING_STATEMENT_COUNT),
     };
     {
         let mut status = context.status.lock();
