@@ -53,7 +53,7 @@ impl View {
     }
 
     /// Returns the visible rows of `files` that are in `range`, in ascending key order. The files must belong to `table`
-    /// in this view's manifest.
+    /// in this view's manifest. Dropped columns are null, so compaction reclaims their space.
     pub fn merge_files(
         &self,
         table: TableId,
@@ -61,7 +61,13 @@ impl View {
         range: KeyRange,
     ) -> BoxStream<'static, Result<Vec<Row>>> {
         assert!(files.iter().all(|file| file.info.name.table == table), "a file does not belong to table {table}");
-        self.merge_projected_files(files, range, Projection::All)
+        let projection = self.get_manifest().get_descriptor_at(table, self.get_lsn()).map(|descriptor| {
+            let columns = descriptor.columns.iter().enumerate();
+            Projection::Columns(
+                columns.filter(|(_, column)| !column.is_dropped).map(|(position, _)| position).collect(),
+            )
+        });
+        self.merge_projected_files(files, range, projection.unwrap_or_default())
     }
 
     pub(super) fn merge_projected_files(

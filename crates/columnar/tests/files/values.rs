@@ -249,3 +249,16 @@ async fn writer_refuses_unordered_keys() {
     assert!(writer.append(b"b", Lsn(2), &[]).await.is_err());
     assert!(writer.append(b"a", Lsn(2), &[]).await.is_err());
 }
+
+#[tokio::test]
+async fn dropped_column_is_readable_before_the_drop_and_removed_by_compaction() {
+    let row = encode_row(&[Value::Bytes(b"secret"), Value::Int(1)]);
+    let mut database =
+        load_rows(&[ColumnType::Text, ColumnType::Int64], std::slice::from_ref(&row), Default::default()).await;
+    database.table.columns[0].is_dropped = true;
+    database.commit([]);
+    database.fold().await;
+    database.compact(database.get_data_files()).await;
+    assert_eq!(read_rows(&database).await, [encode_row(&[Value::Null, Value::Int(1)])]);
+    assert_eq!(scan_all_rows(&database.store.view_at(Lsn(1)).await.unwrap()).await.unwrap()[0].row, row);
+}
