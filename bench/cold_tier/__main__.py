@@ -1,4 +1,7 @@
-"""Measures the cold tier of a local cluster that `cargo xtask bench --dir` has loaded. It writes to the bucket."""
+"""Measures the cold tier of a local cluster, and writes to its bucket.
+
+`long-history` needs `load-long-history` first. The others need the history that `cargo xtask bench --dir` loads.
+"""
 
 import argparse
 from pathlib import Path
@@ -6,6 +9,7 @@ from pathlib import Path
 from bench.cold_tier.common import run_tool
 from bench.cold_tier.large_manifest import measure_large_manifest
 from bench.cold_tier.layouts import compare_layouts
+from bench.cold_tier.long_history import load_history, measure_history
 from bench.cold_tier.reports import compare_reports
 from harness import Cluster
 from harness.command import run_main
@@ -28,10 +32,13 @@ def print_storage(cluster: Cluster) -> None:
 
 
 def run_measurement() -> None:
-    parser = argparse.ArgumentParser("python -m bench.cold_tier", description=__doc__)
-    parser.add_argument("measurement", choices=["storage", "reports", "layouts", "large-manifest"])
+    parser = argparse.ArgumentParser("cargo xtask bench-cold-tier", description=__doc__)
+    parser.add_argument(
+        "measurement", choices=["storage", "reports", "layouts", "large-manifest", "load-long-history", "long-history"]
+    )
     parser.add_argument("--dir", type=Path, required=True, help="the directory of a running local cluster")
-    parser.add_argument("--orders", type=int, default=1_000_000, help="orders in the loaded history")
+    parser.add_argument("--orders", type=int, default=1_000_000, help="orders in the history")
+    parser.add_argument("--max-load-seconds", type=int, default=86_400, help="ends load-long-history early")
     parser.add_argument("--runs", type=int, default=3, help="figures are the median and range of this many runs")
     arguments = parser.parse_args()
     cluster = Cluster(arguments.dir)
@@ -44,6 +51,10 @@ def run_measurement() -> None:
             compare_layouts(cluster, arguments.runs)
         case "large-manifest":
             measure_large_manifest(cluster, arguments.orders, arguments.runs)
+        case "load-long-history":
+            load_history(cluster, arguments.orders, arguments.max_load_seconds)
+        case "long-history":
+            measure_history(cluster)
 
 
 run_main(run_measurement)
