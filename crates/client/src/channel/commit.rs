@@ -78,6 +78,11 @@ impl Channel {
             ErrorKind::Unavailable | ErrorKind::SessionFenced => {
                 error!(OutcomeUnknown, "the outcome of the commit is unknown: {cause}")
             }
+            // The log recorded nothing, and an abort record for each refusal would fill its disk.
+            ErrorKind::DiskFull => {
+                transaction.is_submitted = transaction.intent_count > 0;
+                cause
+            }
             _ => cause,
         })?;
         if let Some(cache) = &client.0.row_cache {

@@ -71,7 +71,6 @@ impl Client {
 
         let mut tasks = JoinSet::new();
         tasks.spawn(session.clone().send_heartbeats(router.clone()));
-        tasks.spawn(router.clone().probe_servers());
         tasks.spawn(read_index.clone().serve_waiters(log.clone(), router.clone(), row_cache.clone()));
         tasks.spawn(leases.clone().renew_lease(Duration::from_secs(config.settings.retention_seconds)));
         let runtime = tokio::runtime::Handle::current();

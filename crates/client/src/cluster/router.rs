@@ -3,11 +3,12 @@
 //! Calls have no timeout, since a lock wait has no bound. Instead, the connection to a server is closed when the
 //! server loses a shard or fails a probe, which fails its pending calls.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use parking_lot::RwLock;
 use smallvec::SmallVec;
 use tokio::time::Instant;
@@ -31,28 +32,57 @@ pub(crate) enum Target {
 }
 
 struct Server {
-    name: NodeName,
     peer: Peer<PageRequest>,
     is_suspected: AtomicBool,
 }
 
-/// Servers are indexes into `Router::servers`.
+impl Server {
+    async fn probe_forever(server: Weak<Self>) {
+        let probe = Read { table: TableId(0), keys: Vec::new(), lsn: Lsn::ZERO };
+        while let Some(server) = server.upgrade() {
+            let reply = tokio::time::timeout(PROBE_TIMEOUT, server.peer.call(&probe)).await;
+            if reply.is_err() {
+                server.peer.disconnect();
+            }
+            server.is_suspected.store(!matches!(reply, Ok(Ok(_))), Ordering::Relaxed);
+            drop(server);
+            tokio::time::sleep(PROBE_INTERVAL).await;
+        }
+    }
+}
+
 #[derive(Clone, Default)]
 struct Route {
     epoch: Epoch,
-    owner: Option<usize>,
+    owner: Option<Arc<Server>>,
     /// The owner is first.
-    replicas: SmallVec<[usize; 3]>,
+    replicas: SmallVec<[Arc<Server>; 3]>,
 }
+
+impl Route {
+    fn choose_server(&self, target: Target, attempt: u32) -> Option<&Arc<Server>> {
+        if target == Target::LockOwner {
+            return self.owner.as_ref();
+        }
+        let candidates = self.replicas.iter().cycle().skip(attempt as usize).take(self.replicas.len());
+        candidates.min_by_key(|server| server.is_suspected.load(Ordering::Relaxed))
+    }
+}
+
+/// Shards by the server that they are sent to.
+type Groups = SmallVec<[(Option<Arc<Server>>, ShardSet); 2]>;
 
 struct Routes {
     layout_lsn: Lsn,
     shards: Vec<Route>,
+    servers: BTreeMap<NodeName, Arc<Server>>,
 }
 
 pub(crate) struct Router {
     log: Arc<LogClient>,
-    servers: Vec<Server>,
+    transport: Transport,
+    /// These take precedence over the layout's addresses, which cover servers added since the configuration was read.
+    configured_addresses: BTreeMap<NodeName, String>,
     routes: RwLock<Routes>,
     schema_lsn: AtomicU64,
     retry_timeout: Duration,
@@ -60,15 +90,16 @@ pub(crate) struct Router {
 
 impl Router {
     pub fn new(config: &ClusterConfig, transport: &Transport, log: Arc<LogClient>) -> Self {
-        let servers = config.iter_nodes(Role::Pageserver).map(|node| Server {
-            name: node.name.clone(),
-            peer: Peer::new(transport, &node.address),
-            is_suspected: AtomicBool::new(false),
-        });
+        let addresses = config.iter_nodes(Role::Pageserver).map(|node| (node.name.clone(), node.address.clone()));
         Self {
             log,
-            servers: servers.collect(),
-            routes: RwLock::new(Routes { layout_lsn: Lsn::ZERO, shards: vec![Route::default(); SHARD_COUNT] }),
+            transport: transport.clone(),
+            configured_addresses: addresses.collect(),
+            routes: RwLock::new(Routes {
+                layout_lsn: Lsn::ZERO,
+                shards: vec![Route::default(); SHARD_COUNT],
+                servers: BTreeMap::new(),
+            }),
             schema_lsn: AtomicU64::new(0),
             retry_timeout: Duration::from_millis(config.settings.retry_timeout_ms),
         }
@@ -98,53 +129,50 @@ impl Router {
     }
 
     fn install_layout(&self, layout: &Layout) {
-        let find_server = |name: &NodeName| self.servers.iter().position(|server| server.name == *name);
         let mut routes = self.routes.write();
         if layout.lsn <= routes.layout_lsn {
             return;
         }
-        routes.layout_lsn = layout.lsn;
-        for (route, placement) in routes.shards.iter_mut().zip(&layout.shards) {
-            let owner = placement.owner.as_ref().and_then(|process| find_server(&process.node));
-            if let Some(deposed_owner) = route.owner.filter(|_| route.epoch != placement.epoch) {
-                self.servers[deposed_owner].peer.disconnect();
-            }
-            let others = placement.replicas.iter().filter_map(find_server).filter(|&index| Some(index) != owner);
-            *route = Route { epoch: placement.epoch, owner, replicas: owner.into_iter().chain(others).collect() };
-        }
-    }
-
-    pub async fn probe_servers(self: Arc<Self>) {
-        let probe = &Read { table: TableId(0), keys: Vec::new(), lsn: Lsn::ZERO };
-        let probe_server = async |server: &Server| {
-            loop {
-                let reply = tokio::time::timeout(PROBE_TIMEOUT, server.peer.call(probe)).await;
-                if reply.is_err() {
-                    server.peer.disconnect();
-                }
-                server.is_suspected.store(!matches!(reply, Ok(Ok(_))), Ordering::Relaxed);
-                tokio::time::sleep(PROBE_INTERVAL).await;
-            }
+        let Routes { layout_lsn, shards, servers } = &mut *routes;
+        *layout_lsn = layout.lsn;
+        let mut previous_servers = std::mem::take(servers);
+        let mut find_server = |name: &NodeName| {
+            let address = self.configured_addresses.get(name).or(layout.addresses.get(name))?;
+            let reuse_or_connect = || {
+                let previous = previous_servers.remove(name).filter(|server| server.peer.get_address() == address);
+                previous.unwrap_or_else(|| self.connect_server(address))
+            };
+            Some(servers.entry(name.clone()).or_insert_with(reuse_or_connect).clone())
         };
-        join_all(self.servers.iter().map(probe_server).collect::<Vec<_>>()).await;
-    }
-
-    fn choose_server(&self, route: &Route, target: Target, attempt: u32) -> Option<usize> {
-        if target == Target::LockOwner {
-            return route.owner;
+        for (route, placement) in shards.iter_mut().zip(&layout.shards) {
+            if let Some(deposed_owner) = route.owner.as_ref().filter(|_| route.epoch != placement.epoch) {
+                deposed_owner.peer.disconnect();
+            }
+            let owner_name = placement.owner.as_ref().map(|process| &process.node);
+            let names =
+                owner_name.into_iter().chain(placement.replicas.iter().filter(|&name| Some(name) != owner_name));
+            let replicas = names.filter_map(&mut find_server).collect();
+            *route = Route { epoch: placement.epoch, owner: owner_name.and_then(&mut find_server), replicas };
         }
-        let candidates = route.replicas.iter().copied().cycle().skip(attempt as usize).take(route.replicas.len());
-        candidates.min_by_key(|&index| self.servers[index].is_suspected.load(Ordering::Relaxed))
     }
 
-    fn group_shards(&self, shards: ShardSet, target: Target, attempt: u32) -> SmallVec<[(Option<usize>, ShardSet); 2]> {
+    fn connect_server(&self, address: &str) -> Arc<Server> {
+        let server =
+            Arc::new(Server { peer: Peer::new(&self.transport, address), is_suspected: AtomicBool::new(false) });
+        tokio::spawn(Server::probe_forever(Arc::downgrade(&server)));
+        server
+    }
+
+    fn group_shards(&self, shards: ShardSet, target: Target, attempt: u32) -> Groups {
         let routes = self.routes.read();
-        let mut groups = SmallVec::<[(Option<usize>, ShardSet); 2]>::new();
+        let mut groups = Groups::new();
         for shard in shards.iter() {
-            let server = self.choose_server(&routes.shards[shard.to_index()], target, attempt);
-            match groups.iter_mut().find(|(group_server, _)| *group_server == server) {
+            let server = routes.shards[shard.to_index()].choose_server(target, attempt);
+            let is_same_server =
+                |other: &Option<Arc<Server>>| other.as_ref().map(Arc::as_ptr) == server.map(Arc::as_ptr);
+            match groups.iter_mut().find(|(group_server, _)| is_same_server(group_server)) {
                 Some((_, group)) => group.insert(shard),
-                None => groups.push((server, ShardSet::from_iter([shard]))),
+                None => groups.push((server.cloned(), ShardSet::from_iter([shard]))),
             }
         }
         groups
@@ -164,7 +192,7 @@ impl Router {
             let attempt_start = first_failure.map(|_| Instant::now());
             let groups = self.group_shards(shards, target, attempt);
             let calls = groups.iter().map(|(server, group)| {
-                let call = server.map(|index| self.servers[index].peer.call(&build_request(group)));
+                let call = server.as_ref().map(|server| server.peer.call(&build_request(group)));
                 async move {
                     let Some(call) = call else { return Ok(Err(error!(Unavailable, "a shard has no page server"))) };
                     separate_retryable_error(call.await)
