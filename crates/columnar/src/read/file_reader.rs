@@ -11,7 +11,7 @@ use futures::future::try_join_all;
 use object_store::{ObjectStore, ObjectStoreExt};
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use waterline_types::{Result, error};
 
 use crate::format::directory::{Directory, PageIndex, decode_section};
@@ -74,6 +74,8 @@ pub struct FileReader(Arc<Shared>);
 struct Shared {
     store: Arc<dyn ObjectStore>,
     request_permits: Semaphore,
+    /// One for each KiB that scans may fetch ahead of their consumers.
+    prefetch_permits: Arc<Semaphore>,
     request_count: AtomicU64,
     fetched_bytes: AtomicU64,
     /// Directories, page indexes, filters and key pages. They have their own budget so that pages cannot evict them.
@@ -83,11 +85,12 @@ struct Shared {
 }
 
 impl FileReader {
-    /// `cache_bytes` bounds all caches together.
+    /// `cache_bytes` bounds all caches together. Unordered scans prefetch up to half as much again.
     pub fn new(store: Arc<dyn ObjectStore>, cache_bytes: u64) -> Self {
         Self(Arc::new(Shared {
             store,
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
+            prefetch_permits: Arc::new(Semaphore::new((cache_bytes >> 11) as usize)),
             request_count: AtomicU64::new(0),
             fetched_bytes: AtomicU64::new(0),
             index_cache: build_cache(cache_bytes / 3),
@@ -99,8 +102,8 @@ impl FileReader {
         &self.0.store
     }
 
-    pub fn get_cached_bytes(&self) -> u64 {
-        self.0.index_cache.weight() + self.0.page_cache.weight()
+    pub(super) fn try_reserve_prefetch(&self, size_bytes: u64) -> Option<OwnedSemaphorePermit> {
+        self.0.prefetch_permits.clone().try_acquire_many_owned(size_bytes.div_ceil(1024).try_into().ok()?).ok()
     }
 
     pub(super) fn get_index_cache_capacity(&self) -> u64 {

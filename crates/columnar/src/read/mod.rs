@@ -1,6 +1,7 @@
 //! Reads column files. Every byte is verified against a checksum before it is decoded.
 
 mod block;
+mod cursor;
 mod decode;
 mod deletes;
 mod file_reader;

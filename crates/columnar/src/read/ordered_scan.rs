@@ -1,37 +1,25 @@
 //! Scans in key order, by merging the files that overlap a range.
 //!
-//! A file is opened only when the scan reaches its key bounds. A cursor starts with single pages from the cache and
-//! doubles its reads, so a scan that stops early has read little and a long one makes few requests.
+//! A file is opened only when the scan reaches its key bounds.
 
-use std::collections::VecDeque;
 use std::iter::Peekable;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
-use tokio_util::task::AbortOnDropHandle;
 use waterline_types::{Direction, KeyRange, Result, TableId};
 
-use super::block::{Block, Output, Selection};
-use super::row_group::RowGroupReader;
-use super::scan::flatten_task_result;
+use super::block::Selection;
+use super::cursor::Cursor;
 use super::{Row, View};
-use crate::format::directory::Directory;
 use crate::{DataFile, Projection};
 
-/// The number of key pages that a cursor reads one by one, through the cache.
-const CACHED_PAGE_COUNT: usize = 4;
-const MAX_READ_PAGE_COUNT: usize = 64;
-/// A backward read is decoded at once, so it is kept shorter.
-const MAX_BACKWARD_READ_PAGE_COUNT: usize = 8;
-const MAX_READ_BYTES: u64 = 4 << 20;
+/// Bounds the sum of all cursors' reads. Each cursor holds two: the one it decodes and the next.
+const MAX_TOTAL_READ_BYTES: u64 = 32 << 20;
 
 type FileQueue = Peekable<Box<dyn Iterator<Item = Arc<DataFile>> + Send>>;
-/// Blocks in scan order.
-type BlockQueue = Box<dyn Iterator<Item = Result<Block>> + Send>;
 
 impl View {
     /// Returns the visible rows in `range`, in non-empty batches. Columns outside `projection` may be null.
@@ -145,8 +133,10 @@ impl Merge {
                     return Ok(None);
                 }
             }
+            let max_read_bytes = MAX_TOTAL_READ_BYTES / self.cursors.len().max(1) as u64;
             let empty_cursors = self.cursors.iter_mut().filter(|cursor| cursor.rows.is_empty());
-            try_join_all(empty_cursors.map(|cursor| cursor.fill_buffer().boxed()).collect::<Vec<_>>()).await?;
+            try_join_all(empty_cursors.map(|cursor| cursor.fill_buffer(max_read_bytes).boxed()).collect::<Vec<_>>())
+                .await?;
             let cursor_count = self.cursors.len();
             self.cursors.retain(|cursor| !cursor.rows.is_empty());
             self.finished_file_count += cursor_count - self.cursors.len();
@@ -176,127 +166,5 @@ impl Merge {
             rows.sort_by(|left, right| direction.compare_keys(&left.key, &right.key));
         }
         rows
-    }
-}
-
-/// The visible rows of one file, in scan order.
-struct Cursor {
-    selection: Arc<Selection>,
-    direction: Direction,
-    file: Arc<DataFile>,
-    /// With the row groups that are not opened yet.
-    directory: Option<(Arc<Directory>, Range<usize>)>,
-    /// With the key pages that are not read yet.
-    row_group: Option<(RowGroupReader, Range<usize>)>,
-    read_page_count: usize,
-    prefetch: Option<AbortOnDropHandle<Result<BlockQueue>>>,
-    blocks: BlockQueue,
-    rows: VecDeque<Row>,
-}
-
-impl Cursor {
-    fn new(selection: Arc<Selection>, direction: Direction, file: Arc<DataFile>) -> Self {
-        Self {
-            selection,
-            direction,
-            file,
-            directory: None,
-            row_group: None,
-            read_page_count: 0,
-            prefetch: None,
-            blocks: Box::new(std::iter::empty()),
-            rows: VecDeque::new(),
-        }
-    }
-
-    /// Leaves `rows` empty only at the end of the file.
-    async fn fill_buffer(&mut self) -> Result<()> {
-        while self.rows.is_empty() {
-            if let Some(block) = self.blocks.next() {
-                let mut rows = block?.to_rows()?;
-                if self.direction == Direction::Backward {
-                    rows.reverse();
-                }
-                self.rows = rows.into();
-            } else if let Some(prefetch) = self.prefetch.take() {
-                self.blocks = flatten_task_result(prefetch.await)?;
-                self.start_prefetch().await?;
-            } else if self.read_page_count < CACHED_PAGE_COUNT {
-                let Some((group, key_pages)) = self.take_key_pages(1).await? else { break };
-                let block = self.selection.read_key_page(&group, key_pages.start).await?;
-                self.blocks = Box::new(block.into_iter().map(Ok));
-            } else if !self.start_prefetch().await? {
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    /// Starts reading the next pages in the background. Returns false at the end of the file.
-    async fn start_prefetch(&mut self) -> Result<bool> {
-        let is_forward = self.direction == Direction::Forward;
-        let max_page_count = if is_forward { MAX_READ_PAGE_COUNT } else { MAX_BACKWARD_READ_PAGE_COUNT };
-        let page_count = (2 * self.read_page_count).min(max_page_count);
-        let Some((group, key_pages)) = self.take_key_pages(page_count).await? else { return Ok(false) };
-        let rows = group.get_key_page_rows(key_pages);
-        let fetch = self.selection.clone().fetch_blocks(group, rows, Output::Rows);
-        self.prefetch = Some(AbortOnDropHandle::new(tokio::spawn(async move {
-            let blocks = fetch.await?;
-            let queue: BlockQueue =
-                if is_forward { Box::new(blocks) } else { Box::new(blocks.collect::<Vec<_>>().into_iter().rev()) };
-            Ok(queue)
-        })));
-        Ok(true)
-    }
-
-    /// Returns the next key pages of the range: at least one, and at most `page_count`.
-    async fn take_key_pages(&mut self, mut page_count: usize) -> Result<Option<(RowGroupReader, Range<usize>)>> {
-        while self.row_group.as_ref().is_none_or(|(_, key_pages)| key_pages.is_empty()) {
-            if !self.open_next_row_group().await? {
-                return Ok(None);
-            }
-        }
-        let (group, key_pages) = self.row_group.as_mut().expect("a row group is open");
-        loop {
-            let (taken, rest) = split_range(key_pages, page_count, self.direction);
-            let get_size = || {
-                let columns = self.selection.choose_columns(group, Output::Rows);
-                group.get_stored_bytes(&columns, group.get_key_page_rows(taken.clone()))
-            };
-            if taken.len() == 1 || get_size() <= MAX_READ_BYTES {
-                *key_pages = rest;
-                self.read_page_count += taken.len();
-                return Ok(Some((group.clone(), taken)));
-            }
-            page_count = taken.len() / 2;
-        }
-    }
-
-    async fn open_next_row_group(&mut self) -> Result<bool> {
-        let (reader, range) = (self.selection.view.get_reader(), &self.selection.key_range);
-        let (directory, group_indexes) = match &mut self.directory {
-            Some(opened) => opened,
-            unopened => {
-                let directory = reader.load_directory(&self.file.info).await?;
-                let group_indexes = directory.find_row_groups(range);
-                unopened.insert((directory, group_indexes))
-            }
-        };
-        let next_index =
-            if self.direction == Direction::Forward { group_indexes.next() } else { group_indexes.next_back() };
-        let Some(group_index) = next_index else { return Ok(false) };
-        let group = RowGroupReader::open(reader, &self.file.info, directory, group_index).await?;
-        let key_pages = group.find_key_pages(range);
-        self.row_group = Some((group, key_pages));
-        Ok(true)
-    }
-}
-
-/// Returns the first `count` items of `range` in scan order, and the rest.
-fn split_range(range: &Range<usize>, count: usize, direction: Direction) -> (Range<usize>, Range<usize>) {
-    let count = count.min(range.len());
-    match direction {
-        Direction::Forward => (range.start..range.start + count, range.start + count..range.end),
-        Direction::Backward => (range.end - count..range.end, range.start..range.end - count),
     }
 }

@@ -1,5 +1,6 @@
 //! Unordered scans that are split into partitions and fetch ahead of their consumer.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,6 +9,7 @@ use bytes::Bytes;
 use futures::future::{ready, try_join_all};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 use waterline_types::{Direction, KeyRange, Result, TableDescriptor, TableId, error};
@@ -21,7 +23,7 @@ use crate::{ColumnRange, DataFile, Projection, Statistics, get_arrow_schema};
 const MAX_TASK_BYTES: u64 = 8 << 20;
 const MIN_TASK_ROW_COUNT: u64 = 64 << 10;
 const MAX_TASK_FILE_COUNT: usize = 32;
-/// The tasks that a partition runs ahead of its consumer.
+/// The tasks that a partition has in flight, if the reader's prefetch budget allows.
 const PREFETCH_TASK_COUNT: usize = 4;
 
 #[derive(Clone, Debug)]
@@ -33,7 +35,7 @@ pub struct ScanOptions {
     pub key_range: KeyRange,
     /// Keys to leave out, in ascending order.
     pub masked_keys: Arc<[Bytes]>,
-    /// The most partitions to split the scan into. Each holds about 40 MiB of fetched pages.
+    /// The most partitions to split the scan into. Each holds about 8 MiB of pages, besides the reader's prefetch budget.
     pub partition_count: usize,
 }
 
@@ -53,6 +55,7 @@ impl Default for ScanOptions {
 struct Segment {
     file: Arc<DataFile>,
     positions: Range<u64>,
+    estimated_bytes: u64,
 }
 
 /// A planned scan. Its partitions can be read independently and more than once; together they hold each row once.
@@ -108,7 +111,8 @@ fn plan_tasks(files: &[Arc<DataFile>], projection: &Projection, partition_count:
         for start in (0..file.info.row_count).step_by(segment_row_count) {
             let positions = start..file.info.row_count.min(start + segment_row_count as u64);
             let load = (positions.end - start) as f64 / segment_row_count as f64;
-            let segment = Segment { file: file.clone(), positions };
+            let estimated_bytes = ((positions.end - start) as f64 * row_bytes) as u64;
+            let segment = Segment { file: file.clone(), positions, estimated_bytes };
             match tasks.last_mut().filter(|task| task_load + load <= 1.0 && task.len() < MAX_TASK_FILE_COUNT) {
                 Some(task) => {
                     task.push(segment);
@@ -155,17 +159,44 @@ impl Scan {
 
     fn read_blocks(&self, partition: usize, output: Output) -> impl Stream<Item = Result<Block>> + Send + use<> {
         let plan = self.0.clone();
-        let first_task = if partition < plan.partition_count { partition } else { plan.tasks.len() };
-        stream::iter((first_task..plan.tasks.len()).step_by(plan.partition_count))
-            .map(move |task| AbortOnDropHandle::new(tokio::spawn(plan.clone().fetch_task(task, output))))
-            .buffered(PREFETCH_TASK_COUNT)
-            .map(|joined| flatten_task_result(joined).map(|runs| stream::iter(runs.into_iter().flatten())))
-            .try_flatten()
-            .then(|block| async {
-                // Decoding never waits, so it must yield for cancellation and for the fetching tasks.
-                tokio::task::consume_budget().await;
-                block
-            })
+        let next_task = if partition < plan.partition_count { partition } else { plan.tasks.len() };
+        let reader = PartitionReader { plan, output, next_task, fetches: VecDeque::new() };
+        stream::try_unfold(reader, |mut reader| async {
+            Result::<_>::Ok(reader.take_fetched_task().await?.map(|runs| (runs, reader)))
+        })
+        .map_ok(|runs| stream::iter(runs.into_iter().flatten()))
+        .try_flatten()
+        .then(|block| async {
+            // Decoding never waits, so it must yield for cancellation and for the fetching tasks.
+            tokio::task::consume_budget().await;
+            block
+        })
+    }
+}
+
+struct PartitionReader {
+    plan: Arc<Plan>,
+    output: Output,
+    next_task: usize,
+    fetches: VecDeque<(AbortOnDropHandle<Result<Vec<Blocks>>>, Option<OwnedSemaphorePermit>)>,
+}
+
+impl PartitionReader {
+    /// The task that the consumer waits for needs no permit. If it did, the idle side of a join could hold every
+    /// permit and block the other side.
+    async fn take_fetched_task(&mut self) -> Result<Option<Vec<Blocks>>> {
+        while self.next_task < self.plan.tasks.len() && self.fetches.len() < PREFETCH_TASK_COUNT {
+            let estimated_bytes = self.plan.tasks[self.next_task].iter().map(|segment| segment.estimated_bytes).sum();
+            let permit = self.plan.selection.view.get_reader().try_reserve_prefetch(estimated_bytes);
+            if permit.is_none() && !self.fetches.is_empty() {
+                break;
+            }
+            let fetch = tokio::spawn(self.plan.clone().fetch_task(self.next_task, self.output));
+            self.fetches.push_back((AbortOnDropHandle::new(fetch), permit));
+            self.next_task += self.plan.partition_count;
+        }
+        let Some((fetch, _permit)) = self.fetches.pop_front() else { return Ok(None) };
+        flatten_task_result(fetch.await).map(Some)
     }
 }
 
