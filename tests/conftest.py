@@ -1,6 +1,7 @@
 """Fixtures for tests on real clusters."""
 
 import os
+import re
 import shutil
 import tempfile
 from collections.abc import Callable, Iterator
@@ -13,6 +14,7 @@ from harness import Cluster
 
 CORES_PER_CLUSTER = 3
 LOG_TAIL_LINE_COUNT = 25
+ROUTINE_LINE = re.compile(" (INFO|LOG:) ")
 running_clusters: list[Cluster] = []
 
 
@@ -37,7 +39,7 @@ def pytest_runtest_makereport():
     report = yield
     for cluster in running_clusters if report.failed else []:
         for node_name in cluster.get_node_names():
-            lines = [line for line in cluster.read_log(node_name).splitlines() if " INFO " not in line]
+            lines = [line for line in cluster.read_log(node_name).splitlines() if not ROUTINE_LINE.search(line)]
             if lines:
                 report.sections.append((f"log of {node_name}", "\n".join(lines[-LOG_TAIL_LINE_COUNT:])))
     return report

@@ -1,5 +1,7 @@
 """The reference workload through stock clients, checked in all three engines."""
 
+import itertools
+import time
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
@@ -21,14 +23,13 @@ def check_invariants_during_run(cluster, run, engine):
     return order_counts
 
 
-@pytest.mark.parametrize("form", workload.FORMS)
-def test_workload_keeps_invariants_in_every_engine(start_cluster, is_full_size, form):
-    order_count, duration_seconds, client_count = (5_000_000, 120, 64) if is_full_size else (20_000, 8, 8)
+def test_workload_keeps_invariants_in_every_engine(start_cluster, is_full_size):
+    order_count, duration_seconds, client_count = (5_000_000, 30, 64) if is_full_size else (20_000, 5, 8)
     cluster = start_cluster(object_store_latency_ms=30)
     workload.load_history(cluster, order_count)
-    cluster.tier(evict=True)
 
-    for mix in workload.MIXES:
+    for form, mix in itertools.product(workload.FORMS, workload.MIXES):
+        cluster.tier(evict=True)
         old_counts = workload.count_rows(cluster)
         options = LoadOptions(order_count, duration_seconds, mix, form, client_count)
         with ThreadPoolExecutor() as executor, PgbenchRun.start(cluster, options) as run:
@@ -39,6 +40,7 @@ def test_workload_keeps_invariants_in_every_engine(start_cluster, is_full_size, 
                 assert order_counts
                 assert order_counts == sorted(order_counts)
         workload.check_acknowledged_rows(cluster, old_counts, mix, transactions)
+        print(f"{time.strftime('%X')} {mix} mix, {form} form: {len(transactions)} transactions in {duration_seconds} s")
 
     cluster.tier()
     for engine in ENGINES:

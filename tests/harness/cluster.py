@@ -48,6 +48,9 @@ class Cluster:
     def create(cls, directory: Path, settings: Settings = (), **options: int) -> Iterator[Self]:
         """Starts a cluster on free ports and stops it on exit. The parameters are those of `start`."""
         cluster = cls(directory)
+        # Under root, PostgreSQL runs as another user.
+        directory.mkdir(exist_ok=True)
+        directory.chmod(0o711)
         with reserve_ports() as base_port:
             try:
                 cluster.start(settings, base_port=base_port, **options)
