@@ -98,12 +98,12 @@ impl Host {
         }
     }
 
-    pub async fn send_heartbeat(&self, process: &ProcessId, role: Role) {
+    pub async fn send_heartbeat(&self, process: &ProcessId, role: Role, ready_shards: ShardSet) {
         let heartbeat = NodeHeartbeat {
             process: process.clone(),
             role,
             applied_lsn: Lsn::ZERO,
-            ready_shards: ShardSet::ALL,
+            ready_shards,
             untiered_bytes: 0,
             disk_budget_bytes: 0,
             problem: None,

@@ -53,7 +53,7 @@ pub fn run_simulation(seed: u64, planted_fault: Option<PlantedFault>) -> Result<
     let world = World::new(seed, &names, planted_fault, &pool);
     let settings = LogSettings {
         initial_members: names[..member_count].to_vec(),
-        disk_budget: DiskBudget(*world.choose_item(&[128 << 10, 256 << 10, 4 << 20])),
+        disk_budget: DiskBudget(*world.choose_item(&[64 << 10, 256 << 10, 4 << 20])),
         cache_bytes: *world.choose_item(&[0, 4 << 10, 1 << 20]),
         max_sync_ms: *world.choose_item(&[1, 5, 30]),
     };

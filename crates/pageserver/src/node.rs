@@ -22,6 +22,8 @@ use crate::replay::{Replayer, get_assigned_shards};
 use crate::server::{Server, reject_request};
 use crate::store::Store;
 
+/// How often a server looks for idle shards among those that it is giving up.
+const DRAIN_INTERVAL: Duration = Duration::from_millis(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const STALL_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_WORKER_THREAD_COUNT: usize = 8;
@@ -181,7 +183,9 @@ impl Node {
                 self.log_position.send_replace(position);
             }
             let is_starting = heartbeat.ready_shards.is_empty();
-            tokio::time::sleep(if is_starting { RETRY_INTERVAL } else { HEARTBEAT_INTERVAL }).await;
+            let is_draining = self.server.get().is_some_and(|server| server.update_locks(|locks| locks.is_draining()));
+            let interval = if is_starting { RETRY_INTERVAL } else { HEARTBEAT_INTERVAL };
+            tokio::time::sleep(if is_draining { DRAIN_INTERVAL } else { interval }).await;
         }
     }
 
@@ -217,6 +221,10 @@ impl Node {
             heartbeat.ready_shards =
                 self.warm_shards.lock().iter().filter(|&shard| served_shards.contains(shard)).collect();
         }
+        server
+            .update_locks(|locks| locks.close_idle_shards())
+            .iter()
+            .for_each(|shard| heartbeat.ready_shards.remove(shard));
         let mut status = self.context.status.lock();
         status.is_ready |= !heartbeat.ready_shards.is_empty();
         status.disk_used_bytes = usage.disk_bytes;

@@ -225,7 +225,10 @@ impl Replayer {
             let is_owner = placement.owner.as_ref() == Some(&self.process) && served_shards.contains(shard);
             is_owner.then_some(placement.epoch)
         });
-        self.server.update_locks(|locks| locks.set_epochs(epochs.collect()));
+        self.server.update_locks(|locks| {
+            locks.set_epochs(epochs.collect());
+            locks.set_draining_shards(self.control.layout.draining_shards);
+        });
     }
 }
 

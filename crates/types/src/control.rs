@@ -13,8 +13,8 @@ use crate::record::{
     CatalogChange, Lease, LeaseHolder, SequenceDefinition, SequenceRange, SequenceState, SingletonRole, Watermark,
 };
 use crate::{
-    Commit, Epoch, Intent, Lsn, NodeName, ProcessId, Record, Result, SHARD_COUNT, SequenceId, SessionId,
-    TableDescriptor, TableId, TransactionId, error,
+    Column, Commit, Epoch, Intent, Lsn, NodeName, ProcessId, Record, Result, SHARD_COUNT, SequenceId, SessionId,
+    ShardSet, TableDescriptor, TableId, TransactionId, error,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,12 +49,20 @@ pub struct Layout {
     pub singletons: BTreeMap<SingletonRole, (ProcessId, Epoch)>,
     /// The `host:port` of each page server, for processes whose configuration predates it.
     pub addresses: BTreeMap<NodeName, String>,
+    /// The owner of such a shard closes it when nothing is locked in it, and then reports it as not ready.
+    pub draining_shards: ShardSet,
 }
 
 impl Default for Layout {
     fn default() -> Self {
         let shards = vec![ShardPlacement::default(); SHARD_COUNT];
-        Self { lsn: Lsn::ZERO, shards, singletons: BTreeMap::new(), addresses: BTreeMap::new() }
+        Self {
+            lsn: Lsn::ZERO,
+            shards,
+            singletons: BTreeMap::new(),
+            addresses: BTreeMap::new(),
+            draining_shards: ShardSet::EMPTY,
+        }
     }
 }
 
@@ -224,9 +232,11 @@ impl ControlState {
                     placement.replicas.clone_from(&assignment.replicas);
                     if placement.owner != assignment.owner {
                         (placement.owner, placement.epoch) = (assignment.owner.clone(), Epoch(lsn.0));
+                        self.layout.draining_shards.remove(assignment.shard);
                     }
                 }
             }
+            Record::DrainShards(shards) => (self.layout.lsn, self.layout.draining_shards) = (lsn, *shards),
             Record::SetAddresses(addresses) => (self.layout.lsn, self.layout.addresses) = (lsn, addresses.clone()),
             Record::Activate { role, process } => {
                 self.layout.lsn = lsn;
@@ -260,9 +270,7 @@ impl ControlState {
         for change in &commit.catalog_changes {
             self.schema_lsn = self.lsn;
             match change {
-                CatalogChange::PutTable(table) => {
-                    self.tables.insert(table.id, Arc::new(TableDescriptor { version: self.lsn, ..table.clone() }));
-                }
+                CatalogChange::PutTable(table) => self.put_table(table.clone()),
                 CatalogChange::DropTable(table) => drop(self.tables.remove(table)),
                 CatalogChange::DropSequence(sequence) => {
                     self.sequences.remove(sequence);
@@ -272,6 +280,16 @@ impl ControlState {
                 CatalogChange::Touch => {}
             }
         }
+    }
+
+    fn put_table(&mut self, mut table: TableDescriptor) {
+        table.version = self.lsn;
+        // PostgreSQL forgets the type of a dropped column, but reads at earlier positions need it.
+        let old_columns = self.tables.get(&table.id).into_iter().flat_map(|old_table| &old_table.columns);
+        for (column, old_column) in table.columns.iter_mut().zip(old_columns).filter(|(column, _)| column.is_dropped) {
+            *column = Column { is_dropped: true, ..old_column.clone() };
+        }
+        self.tables.insert(table.id, Arc::new(table));
     }
 
     fn set_sequence(&mut self, sequence: SequenceId, state: SequenceState) {

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Epoch, Error, Lsn, NodeName, ProcessId, SequenceId, SessionId, ShardId, TableDescriptor, TableId, TransactionId,
-    WriteBatch,
+    Epoch, Error, Lsn, NodeName, ProcessId, SequenceId, SessionId, ShardId, ShardSet, TableDescriptor, TableId,
+    TransactionId, WriteBatch,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +62,8 @@ pub enum Record {
     },
     /// Replaces the page servers' addresses.
     SetAddresses(BTreeMap<NodeName, String>),
+    /// Replaces the set of shards that are about to get another owner.
+    DrainShards(ShardSet),
 }
 
 impl Record {

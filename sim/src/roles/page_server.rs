@@ -6,7 +6,7 @@ use std::rc::Rc;
 use futures::StreamExt;
 use waterline_pageserver::locks::{Completion, LockLimits, LockTable};
 use waterline_protocol::Role;
-use waterline_types::{Commit, ControlState, Lsn, ProcessId, Record, SessionId};
+use waterline_types::{Commit, ControlState, Lsn, ProcessId, Record, SessionId, ShardId};
 
 use crate::message::{Reply, Request};
 use crate::model::{Accounts, Replica};
@@ -24,7 +24,9 @@ pub fn start_page_server(host: Host, mut inbox: Inbox) {
     host.spawn_task(async move {
         loop {
             let process = heartbeat_server.borrow().process.clone();
-            heartbeat_host.send_heartbeat(&process, Role::Pageserver).await;
+            let closed_shards = heartbeat_server.borrow_mut().locks.close_idle_shards();
+            let ready_shards = ShardId::iter_all().filter(|&shard| !closed_shards.contains(shard)).collect();
+            heartbeat_host.send_heartbeat(&process, Role::Pageserver, ready_shards).await;
         }
     });
     host.spawn_task(replay_log(host.clone(), server.clone()));
@@ -68,11 +70,12 @@ impl PageServer {
             }
             Record::OpenSession { .. } => self.locks.open_session(SessionId(lsn.0)),
             Record::FenceSession(session) => self.locks.fence_session(*session),
-            Record::AssignShards(_) => {
+            Record::AssignShards(_) | Record::DrainShards(_) => {
                 let placements = self.replica.control.layout.shards.iter();
                 let epochs =
                     placements.map(|shard| (shard.owner.as_ref() == Some(&self.process)).then_some(shard.epoch));
                 self.locks.set_epochs(epochs.collect());
+                self.locks.set_draining_shards(self.replica.control.layout.draining_shards);
             }
             _ => {}
         }

@@ -17,7 +17,7 @@ use waterline_protocol::Role;
 use waterline_transcoder::TargetStore;
 use waterline_transcoder::fold::{Accumulator, FoldOptions, FoldPlan};
 use waterline_types::record::SingletonRole;
-use waterline_types::{Commit, Direction, Epoch, KeyRange, Lsn, Record};
+use waterline_types::{Commit, Direction, Epoch, KeyRange, Lsn, Record, ShardSet};
 
 use crate::PlantedFault;
 use crate::message::{Reply, Request};
@@ -117,7 +117,7 @@ pub fn start_tiering(host: Host, files: Rc<TargetStore>) {
     let (heartbeat_host, heartbeat_process) = (host.clone(), process.clone());
     host.spawn_task(async move {
         loop {
-            heartbeat_host.send_heartbeat(&heartbeat_process, Role::Metadata).await;
+            heartbeat_host.send_heartbeat(&heartbeat_process, Role::Metadata, ShardSet::EMPTY).await;
         }
     });
     host.clone().spawn_task(async move {

@@ -29,7 +29,7 @@ const DISCOVERY_TICKS: u64 = 1000 / TICK_MS;
 /// How long a process that timed out and returned must stay alive before it gets its shards back.
 const PROBATION_TICKS: u64 = 10_000 / TICK_MS;
 /// How long a hand-over keeps duties from a process that does not restart after all.
-const DRAIN_TICKS: u64 = 60_000 / TICK_MS;
+const HAND_OVER_TICKS: u64 = 60_000 / TICK_MS;
 /// The part of a page server's disk budget at which writes are refused.
 const PAGE_SERVER_LIMIT_PERCENT: u64 = 80;
 
@@ -46,7 +46,7 @@ struct NodeRecord {
     /// Until this tick the process takes duties only from dead ones.
     probation_end_tick: u64,
     /// Until this tick the process gives up its duties.
-    drain_end_tick: u64,
+    hand_over_end_tick: u64,
 }
 
 pub(crate) struct Coordinator {
@@ -57,6 +57,8 @@ pub(crate) struct Coordinator {
     /// The servers that `ideal_replicas` was computed for.
     placed_servers: Vec<PageServerSite>,
     ideal_replicas: Vec<Vec<NodeName>>,
+    /// When a shard last began to drain.
+    drain_start_tick: u64,
 }
 
 impl Coordinator {
@@ -68,6 +70,7 @@ impl Coordinator {
             session_heard_ticks: BTreeMap::new(),
             placed_servers: Vec::new(),
             ideal_replicas: Vec::new(),
+            drain_start_tick: 0,
         }
     }
 
@@ -77,14 +80,19 @@ impl Coordinator {
 
     pub fn record_heartbeat(&mut self, heartbeat: NodeHeartbeat) {
         let name = heartbeat.process.node.clone();
-        let (probation_end_tick, drain_end_tick) = match self.get_record(&heartbeat.process) {
-            Some(record) if self.is_alive(&name) => (record.probation_end_tick, record.drain_end_tick),
-            Some(record) => (self.tick_count + PROBATION_TICKS, record.drain_end_tick),
+        let (probation_end_tick, hand_over_end_tick) = match self.get_record(&heartbeat.process) {
+            Some(record) if self.is_alive(&name) => (record.probation_end_tick, record.hand_over_end_tick),
+            Some(record) => (self.tick_count + PROBATION_TICKS, record.hand_over_end_tick),
             None => (0, 0),
         };
         let heard_tick = self.tick_count;
-        let record =
-            NodeRecord { heartbeat, heard_tick, is_refusing_connections: false, probation_end_tick, drain_end_tick };
+        let record = NodeRecord {
+            heartbeat,
+            heard_tick,
+            is_refusing_connections: false,
+            probation_end_tick,
+            hand_over_end_tick,
+        };
         self.nodes.insert(name, record);
     }
 
@@ -101,9 +109,9 @@ impl Coordinator {
     }
 
     /// Succeeds once `state` gives `node` no duty.
-    pub fn drain_node(&mut self, node: &NodeName, state: &ControlState) -> Result<()> {
+    pub fn hand_over(&mut self, node: &NodeName, state: &ControlState) -> Result<()> {
         if let Some(record) = self.nodes.get_mut(node) {
-            record.drain_end_tick = self.tick_count + DRAIN_TICKS;
+            record.hand_over_end_tick = self.tick_count + HAND_OVER_TICKS;
         }
         let owners = state.layout.shards.iter().filter_map(|placement| placement.owner.as_ref());
         let mut processes = owners.chain(state.layout.singletons.values().map(|(process, _)| process));
@@ -142,7 +150,7 @@ impl Coordinator {
         if current.is_some_and(|process| self.can_keep_duty(process)) {
             return None;
         }
-        let candidates = self.iter_live_nodes(role).filter(|record| !self.is_draining(record));
+        let candidates = self.iter_live_nodes(role).filter(|record| !self.is_handing_over(record));
         let process = candidates.min_by_key(|record| record.heartbeat.problem.is_some())?.heartbeat.process.clone();
         tracing::info!(?singleton, node = %process.node, "activating");
         Some(Record::Activate { role: singleton, process })
@@ -197,12 +205,12 @@ impl Coordinator {
             && self.nodes.get(node).is_none_or(|record| !record.is_refusing_connections)
     }
 
-    fn is_draining(&self, record: &NodeRecord) -> bool {
-        self.tick_count < record.drain_end_tick
+    fn is_handing_over(&self, record: &NodeRecord) -> bool {
+        self.tick_count < record.hand_over_end_tick
     }
 
     fn can_keep_duty(&self, process: &ProcessId) -> bool {
-        let is_current = |record: &NodeRecord| record.heartbeat.process == *process && !self.is_draining(record);
+        let is_current = |record: &NodeRecord| record.heartbeat.process == *process && !self.is_handing_over(record);
         self.is_alive(&process.node) && self.nodes.get(&process.node).is_none_or(is_current)
     }
 }

@@ -1,10 +1,11 @@
 //! Moves the layout toward the ideal placement, one safe step at a time.
 //!
-//! A new replica is added beside the old ones, and those are dropped only when it reports the shard as ready.
+//! A new replica is added beside the old ones, and those are dropped only when it reports the shard as ready. A
+//! working lock owner is replaced only after it has drained the shard.
 
 use waterline_types::control::{Layout, ShardPlacement};
 use waterline_types::record::ShardAssignment;
-use waterline_types::{NodeName, ProcessId, Record, ShardId};
+use waterline_types::{NodeName, ProcessId, Record, ShardId, ShardSet};
 
 use super::placement::place_shards;
 use super::{Coordinator, NodeRecord, PageServerSite};
@@ -12,18 +13,33 @@ use crate::consensus::TICK_MS;
 
 /// The silence after which a page server's shards are copied elsewhere. A restart takes less.
 const REPLACEMENT_TICKS: u64 = 30_000 / TICK_MS;
+/// How long a planned move waits for a shard to have no locks. Then their transactions fail.
+const MAX_DRAIN_TICKS: u64 = 10_000 / TICK_MS;
 
 impl Coordinator {
-    pub(super) fn assign_shards(&mut self, layout: &Layout) -> Option<Record> {
+    pub(super) fn assign_shards(&mut self, layout: &Layout) -> Vec<Record> {
         self.update_ideal_replicas();
-        let shards = ShardId::iter_all().zip(&layout.shards).zip(&self.ideal_replicas);
-        let assignments: Vec<ShardAssignment> =
-            shards.filter_map(|((shard, placement), ideal)| self.assign_shard(shard, placement, ideal)).collect();
-        if assignments.is_empty() {
-            return None;
+        let is_drain_overdue = self.tick_count - self.drain_start_tick > MAX_DRAIN_TICKS;
+        let (mut assignments, mut draining_shards) = (Vec::new(), ShardSet::EMPTY);
+        for ((shard, placement), ideal) in ShardId::iter_all().zip(&layout.shards).zip(&self.ideal_replicas) {
+            let mut owner = self.choose_owner(shard, placement, &ideal[0]);
+            let is_planned_move = owner != placement.owner.as_ref() && self.is_owner_working(shard, placement);
+            if is_planned_move && !(is_drain_overdue && layout.draining_shards.contains(shard)) {
+                draining_shards.insert(shard);
+                owner = placement.owner.as_ref();
+            }
+            assignments.extend(self.assign_shard(shard, placement, owner, ideal));
         }
-        tracing::info!(shard_count = assignments.len(), "reassigning shards");
-        Some(Record::AssignShards(assignments))
+        if !draining_shards.is_subset(&layout.draining_shards) {
+            self.drain_start_tick = self.tick_count;
+        }
+        let mut records = Vec::new();
+        if !assignments.is_empty() {
+            tracing::info!(shard_count = assignments.len(), "reassigning shards");
+            records.push(Record::AssignShards(assignments));
+        }
+        records.extend((draining_shards != layout.draining_shards).then_some(Record::DrainShards(draining_shards)));
+        records
     }
 
     /// Addresses are never withdrawn, since a removed server keeps its shards until they have moved.
@@ -46,13 +62,16 @@ impl Coordinator {
         }
     }
 
-    fn assign_shard(&self, shard: ShardId, placement: &ShardPlacement, ideal: &[NodeName]) -> Option<ShardAssignment> {
-        let owner = self.choose_owner(shard, placement, &ideal[0]);
-        if placement.replicas == ideal && owner == placement.owner.as_ref() {
-            // The common case, unless every replica is dead.
-            if ideal.iter().any(|node| self.is_alive(node)) {
-                return None;
-            }
+    fn assign_shard(
+        &self,
+        shard: ShardId,
+        placement: &ShardPlacement,
+        owner: Option<&ProcessId>,
+        ideal: &[NodeName],
+    ) -> Option<ShardAssignment> {
+        let is_ideal = placement.replicas == ideal && owner == placement.owner.as_ref();
+        if is_ideal && ideal.iter().any(|node| self.is_alive(node)) {
+            return None;
         }
         let is_move_complete = ideal.iter().all(|node| self.get_ready_record(node, shard).is_some());
         let is_needed = |node: &&NodeName| {
@@ -68,8 +87,7 @@ impl Coordinator {
         is_changed.then(|| ShardAssignment { shard, replicas, owner: owner.cloned() })
     }
 
-    /// A change of owner fails the transactions that hold locks in the shard, so a working owner yields only to the
-    /// preferred one.
+    /// A working owner yields only to the preferred one, unless it was asked to hand over.
     fn choose_owner<'a>(
         &'a self,
         shard: ShardId,
@@ -78,17 +96,24 @@ impl Coordinator {
     ) -> Option<&'a ProcessId> {
         let get_candidate = |node: &NodeName| {
             let record = self.get_ready_record(node, shard).filter(|_| placement.replicas.contains(node));
-            record.filter(|record| !self.is_draining(record))
+            record.filter(|record| !self.is_handing_over(record))
         };
-        let is_working = |owner: &&ProcessId| {
-            self.can_keep_duty(owner)
-                && self.get_record(owner).is_none_or(|record| record.heartbeat.ready_shards.contains(shard))
-        };
-        let successor = match placement.owner.as_ref().filter(is_working) {
+        let can_keep_shard = |owner: &&ProcessId| self.can_keep_duty(owner) && self.is_owner_working(shard, placement);
+        let successor = match placement.owner.as_ref().filter(can_keep_shard) {
             Some(_) => get_candidate(preferred).filter(|record| record.probation_end_tick <= self.tick_count),
             None => placement.replicas.iter().find_map(get_candidate),
         };
         successor.map(|record| &record.heartbeat.process).or(placement.owner.as_ref())
+    }
+
+    /// Whether transactions may hold locks that a change of owner would void.
+    fn is_owner_working(&self, shard: ShardId, placement: &ShardPlacement) -> bool {
+        placement.owner.as_ref().is_some_and(|owner| {
+            let is_ready = |NodeRecord { heartbeat, .. }: &NodeRecord| {
+                heartbeat.process == *owner && heartbeat.ready_shards.contains(shard)
+            };
+            self.is_alive(&owner.node) && self.nodes.get(&owner.node).is_none_or(is_ready)
+        })
     }
 
     /// Returns a live server for a shard that has lost all its replicas.

@@ -21,6 +21,8 @@ struct Fixture {
     running: BTreeMap<NodeName, (Role, u64)>,
     /// Page servers that report no shard as ready.
     warming_up: BTreeSet<NodeName>,
+    /// Keeps every shard from draining.
+    has_locks: bool,
 }
 
 impl Fixture {
@@ -28,7 +30,13 @@ impl Fixture {
         let page_servers = build_sites(&vec![""; page_server_count]);
         let running = page_servers.iter().map(|site| (site.name.clone(), (Role::Pageserver, 1))).collect();
         let coordinator = Coordinator::new(CoordinatorOptions { page_servers, session_timeout_ms: 3000 });
-        let mut fixture = Self { coordinator, state: ControlState::default(), running, warming_up: BTreeSet::new() };
+        let mut fixture = Self {
+            coordinator,
+            state: ControlState::default(),
+            running,
+            warming_up: BTreeSet::new(),
+            has_locks: false,
+        };
         fixture.advance_ms(200);
         fixture
     }
@@ -37,8 +45,11 @@ impl Fixture {
         for _ in 0..duration_ms / TICK_MS {
             for (node, &(role, incarnation)) in &self.running {
                 let is_ready = |shard: &ShardId| {
-                    self.state.layout.shards[shard.to_index()].replicas.contains(node)
-                        && !self.warming_up.contains(node)
+                    let (layout, is_warm) = (&self.state.layout, !self.warming_up.contains(node));
+                    let placement = &layout.shards[shard.to_index()];
+                    let is_owner = placement.owner.as_ref().is_some_and(|owner| owner.node == *node);
+                    let is_closed = is_owner && layout.draining_shards.contains(*shard) && !self.has_locks;
+                    placement.replicas.contains(node) && is_warm && !is_closed
                 };
                 self.coordinator.record_heartbeat(NodeHeartbeat {
                     process: ProcessId { node: node.clone(), incarnation },
@@ -110,6 +121,17 @@ fn a_refused_connection_ends_the_wait() {
 }
 
 #[test]
+fn a_hand_over_waits_for_held_locks_but_not_forever() {
+    let mut fixture = Fixture::new(2);
+    fixture.has_locks = true;
+    assert!(fixture.coordinator.hand_over(&"pageserver-0".into(), &fixture.state).is_err());
+    fixture.advance_ms(9000);
+    assert_eq!((fixture.count_owned_shards("pageserver-0"), fixture.state.layout.draining_shards.len()), (128, 128));
+    fixture.advance_ms(1100);
+    assert_eq!((fixture.count_owned_shards("pageserver-0"), fixture.state.layout.draining_shards.len()), (0, 0));
+}
+
+#[test]
 fn a_new_leader_changes_nothing() {
     let mut fixture = Fixture::new(3);
     let (lsn, running) = (fixture.state.lsn, std::mem::take(&mut fixture.running));
@@ -161,9 +183,9 @@ fn a_standby_takes_over_on_a_timeout_or_a_hand_over() {
     fixture.running.extend(["transcoder-0", "transcoder-1"].map(|name| (name.into(), (Role::Transcoder, 1))));
     fixture.advance_ms(100);
     assert_eq!(fixture.get_transcoder(), "transcoder-0");
-    assert!(fixture.coordinator.drain_node(&"transcoder-0".into(), &fixture.state).is_err());
+    assert!(fixture.coordinator.hand_over(&"transcoder-0".into(), &fixture.state).is_err());
     fixture.advance_ms(100);
-    fixture.coordinator.drain_node(&"transcoder-0".into(), &fixture.state).unwrap();
+    fixture.coordinator.hand_over(&"transcoder-0".into(), &fixture.state).unwrap();
     fixture.running.insert("transcoder-0".into(), (Role::Transcoder, 2));
     fixture.running.remove("transcoder-1");
     fixture.advance_ms(1500);

@@ -70,7 +70,7 @@ impl<S, R> LogNode<S, R> {
             return self.consensus.check_majority_without(node);
         }
         let coordinator = &mut self.leadership.as_mut().expect("checked above").coordinator;
-        coordinator.drain_node(node, &self.state)
+        coordinator.hand_over(node, &self.state)
     }
 
     /// Succeeds once the change is committed.

@@ -11,7 +11,7 @@ mod peers;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use waterline_protocol::log::LogRequest;
 use waterline_protocol::node::NodeStatus;
@@ -84,7 +84,9 @@ async fn serve_incarnation(context: &NodeContext, transport: &Transport) -> anyh
         })
         .with_context(|| format!("cannot open the log in {}", directory.display()))?;
     tracing::info!(checkpoint_index = recovered.checkpoint.index, last_index = recovered.last_index, "opened the log");
-    let listener = Listener::bind(transport, context.node.get_listen_address()).await.map_err(anyhow::Error::msg)?;
+    // Only the message is kept, so that this is not taken for a disk error.
+    let listener =
+        Listener::bind(transport, context.node.get_listen_address()).await.map_err(|error| anyhow!(error.message))?;
 
     let (event_sender, event_receiver) = unbounded_channel();
     let (disk_sender, disk_receiver) = mpsc::channel();
@@ -119,7 +121,7 @@ async fn serve_incarnation(context: &NodeContext, transport: &Transport) -> anyh
         () = listener.serve(handle_request) => Ok(()),
     };
     drop(driver);
-    tokio::task::block_in_place(|| disk_thread.join()).map_err(|_| anyhow::anyhow!("the disk thread panicked"))?;
+    tokio::task::block_in_place(|| disk_thread.join()).map_err(|_| anyhow!("the disk thread panicked"))?;
     Ok(result?)
 }
 

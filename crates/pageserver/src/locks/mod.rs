@@ -8,6 +8,7 @@
 
 mod acquire;
 mod deadlock;
+mod drain;
 mod hand_over;
 mod range_lock;
 mod read_ranges;
@@ -19,7 +20,7 @@ use std::ops::RangeInclusive;
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use waterline_protocol::page::{Lock, LockMode, ShardEpochs, WaitEdge};
-use waterline_types::{Epoch, Result, SHARD_COUNT, SessionId, ShardId, TableId, TransactionId, error};
+use waterline_types::{Epoch, Result, SHARD_COUNT, SessionId, ShardId, ShardSet, TableId, TransactionId, error};
 
 pub use self::deadlock::DeadlockDetector;
 use self::hand_over::Chain;
@@ -107,6 +108,9 @@ pub struct LockTable<T> {
     limits: LockLimits,
     /// By shard. `None` if this process is not the owner.
     epochs: Vec<Option<Epoch>>,
+    draining_shards: ShardSet,
+    /// The draining shards that grant no more locks.
+    closed_shards: ShardSet,
     sessions: HashMap<SessionId, HashMap<u32, Slot>>,
     transactions: HashMap<TransactionId, Transaction>,
     /// By key hash. A transaction that strengthened its lock is listed once for each mode.
@@ -128,6 +132,8 @@ impl<T> LockTable<T> {
         Self {
             limits,
             epochs: vec![None; SHARD_COUNT],
+            draining_shards: ShardSet::EMPTY,
+            closed_shards: ShardSet::EMPTY,
             sessions: HashMap::default(),
             transactions: HashMap::default(),
             holders: HashMap::default(),
@@ -174,7 +180,8 @@ impl<T> LockTable<T> {
     }
 
     fn get_epoch(&self, shard: ShardId) -> Result<Epoch> {
-        self.epochs[shard.to_index()].ok_or_else(|| error!(WrongNode, "this page server does not own shard {shard}"))
+        let epoch = self.epochs[shard.to_index()].filter(|_| !self.closed_shards.contains(shard));
+        epoch.ok_or_else(|| error!(WrongNode, "this page server does not own shard {shard}"))
     }
 
     /// Returns the state of a transaction that has sent a request, or rejects the request as late.
