@@ -44,6 +44,8 @@ struct Connection<'a> {
     uri: &'a str,
     database: &'a str,
     token: &'a str,
+    /// The file of the authority that signed the cluster's certificates.
+    ca_path: Option<String>,
 }
 
 pub async fn print_connection_settings(arguments: &ConnectArguments) -> Result<()> {
@@ -64,7 +66,8 @@ pub async fn print_connection_settings(arguments: &ConnectArguments) -> Result<(
         Engine::Adbc => endpoints.flight_sql_uris.first().context("the cluster has no query node")?,
         _ => &endpoints.iceberg.as_ref().context("the cluster has no metadata node")?.uri,
     };
-    let connection = Connection { uri, database: &arguments.database, token: &token.0 };
+    let ca_path = config.tls.as_ref().map(|tls| tls.ca_certificate.display().to_string());
+    let connection = Connection { uri, database: &arguments.database, token: &token.0, ca_path };
     let store = &config.object_store;
     let settings = match arguments.engine {
         Engine::Duckdb => connection.format_duckdb(),
@@ -85,10 +88,15 @@ pub async fn print_connection_settings(arguments: &ConnectArguments) -> Result<(
 const POLARS_FUNCTION: &str = "def scan_table(name):\n    return polars.scan_iceberg(catalog.load_table(name))\n";
 
 impl Connection<'_> {
+    fn format_tls_option(&self, format_option: fn(&str) -> String) -> String {
+        self.ca_path.as_deref().map(format_option).unwrap_or_default()
+    }
+
     fn format_duckdb(&self) -> String {
+        let tls = self.format_tls_option(|path| format!("SET GLOBAL ca_cert_file = {};\n", quote_sql(path)));
         let [uri, database, token] = [self.uri, self.database, self.token].map(quote_sql);
         format!(
-            "SET TimeZone = 'UTC';\n\
+            "{tls}SET TimeZone = 'UTC';\n\
              USE memory.main;\n\
              DETACH DATABASE IF EXISTS waterline;\n\
              ATTACH {database} AS waterline (TYPE iceberg, ENDPOINT {uri}, TOKEN {token});\n\
@@ -97,10 +105,11 @@ impl Connection<'_> {
     }
 
     fn format_pyiceberg(&self) -> String {
+        let tls = self.format_tls_option(|path| format!(", ssl={{\"cabundle\": {}}}", quote_python(path)));
         let [uri, database, token] = [self.uri, self.database, self.token].map(quote_python);
         format!(
             "from pyiceberg.catalog.rest import RestCatalog\n\n\
-             catalog = RestCatalog(\"waterline\", uri={uri}, warehouse={database}, token={token})\n"
+             catalog = RestCatalog(\"waterline\", uri={uri}, warehouse={database}, token={token}{tls})\n"
         )
     }
 
@@ -145,6 +154,9 @@ impl Connection<'_> {
     }
 
     fn format_adbc(&self) -> String {
+        let tls = self.format_tls_option(|path| {
+            format!("options[\"adbc.flight.sql.client_option.tls_root_certs\"] = open({}).read()\n", quote_python(path))
+        });
         let database = utf8_percent_encode(self.database, NON_ALPHANUMERIC).to_string();
         let [uri, database, header] = [self.uri, &database, &format!("Bearer {}", self.token)].map(quote_python);
         format!(
@@ -153,7 +165,7 @@ impl Connection<'_> {
              \"adbc.flight.sql.authorization_header\": {header},\n    \
              \"adbc.flight.sql.rpc.call_header.database\": {database},\n\
              }}\n\
-             connection = adbc_driver_flightsql.dbapi.connect({uri}, db_kwargs=options, autocommit=True)\n"
+             {tls}connection = adbc_driver_flightsql.dbapi.connect({uri}, db_kwargs=options, autocommit=True)\n"
         )
     }
 }
