@@ -7,7 +7,6 @@ use bytes::Bytes;
 use futures::future::try_join3;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 use waterline_columnar::manifest::Manifest;
 use waterline_columnar::{DataFile, DataFileWriter, DeleteFile, FileId, PositionDelete, View, WriterOptions};
 use waterline_types::{Lsn, Replaced, Result, TableDescriptor, TableId};
@@ -16,10 +15,10 @@ use super::FoldPlan;
 use super::plan::{Entry, Partition, split_by_key};
 use crate::TargetStore;
 
-/// Threads mostly wait for the object store when a fold touches many small tables.
-const MAX_THREAD_COUNT: usize = 64;
-/// The unit in which partitions reserve memory.
-const PERMIT_BYTES: usize = 256 * 1024;
+/// These threads mostly wait for the object store. Together they hold no more than one full partition.
+const SMALL_PARTITION_THREAD_COUNT: usize = 32;
+/// A staged partition needs memory for its writes as well as for their encoding and upload.
+const STAGED_MEMORY_FACTOR: usize = 3;
 
 impl FoldPlan<'_> {
     /// Writes the data files and history files. Blocks the calling thread.
@@ -52,28 +51,30 @@ impl FoldPlan<'_> {
         runtime: &Handle,
         process: impl AsyncFn(&TableDescriptor, &[Entry<'_>]) -> Result<Vec<T>> + Sync,
     ) -> Result<Vec<T>> {
-        let permit_count =
-            (self.options.partition_bytes * self.options.concurrent_partition_count).div_ceil(PERMIT_BYTES);
-        let memory = Semaphore::new(permit_count);
-        let process_partition = async |partition: Partition<'_>| {
-            let _permits =
-                memory.acquire_many(partition.memory_bytes.div_ceil(PERMIT_BYTES).min(permit_count) as u32).await;
+        let process_partition = |partition: Partition<'_>| {
             let staged_batches = partition.read_staged_batches()?;
-            process(partition.descriptor, &partition.merge_entries(&staged_batches)).await
+            runtime.block_on(process(partition.descriptor, &partition.merge_entries(&staged_batches)))
         };
-        let thread_count = partitions.len().min(MAX_THREAD_COUNT);
+        // The allocator keeps freed memory with its thread, so the number of threads is what bounds the memory.
+        let has_staged_writes = partitions.iter().any(Partition::has_staged_writes);
+        let memory_factor = if has_staged_writes { STAGED_MEMORY_FACTOR } else { 1 };
+        let large_thread_count = (self.options.concurrent_partition_count / memory_factor).max(1);
         partitions.sort_by_key(|partition| partition.memory_bytes);
-        let queue = Mutex::new(partitions);
-        let take_partition = || queue.lock().pop();
-        let run_worker = || {
+        let small_partition_bytes = self.options.partition_bytes / SMALL_PARTITION_THREAD_COUNT;
+        let large_partitions = partitions
+            .split_off(partitions.partition_point(|partition| partition.memory_bytes <= small_partition_bytes));
+        let pools = [(large_partitions, large_thread_count), (partitions, SMALL_PARTITION_THREAD_COUNT)]
+            .map(|(queue, thread_count)| (queue.len().min(thread_count), Mutex::new(queue)));
+        let run_worker = |queue: &Mutex<Vec<Partition<'_>>>| {
             let mut outputs = Vec::new();
-            while let Some(partition) = take_partition() {
-                outputs.extend(runtime.block_on(process_partition(partition)).inspect_err(|_| queue.lock().clear())?);
+            for partition in std::iter::from_fn(|| queue.lock().pop()) {
+                outputs.extend(process_partition(partition).inspect_err(|_| queue.lock().clear())?);
             }
             Ok(outputs)
         };
         std::thread::scope(|scope| {
-            let workers: Vec<_> = (0..thread_count).map(|_| scope.spawn(run_worker)).collect();
+            let queues = pools.iter().flat_map(|(thread_count, queue)| std::iter::repeat_n(queue, *thread_count));
+            let workers: Vec<_> = queues.map(|queue| scope.spawn(|| run_worker(queue))).collect();
             let results = workers
                 .into_iter()
                 .map(|worker| worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));

@@ -98,6 +98,10 @@ impl<'a> Partition<'a> {
             || self.entries.iter().any(|entry| entry.replaced != Replaced::Nothing)
     }
 
+    pub fn has_staged_writes(&self) -> bool {
+        !self.segments.is_empty()
+    }
+
     pub fn read_staged_batches(&self) -> Result<Vec<(Lsn, WriteBatch)>> {
         self.segments.iter().map(|&(lsn, intents, segment)| Ok((lsn, intents.read_segment(segment)?))).collect()
     }
