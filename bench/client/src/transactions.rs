@@ -182,6 +182,9 @@ impl OrderSystem {
         let (tables, order_id) = (self.tables, self.allocate_id().await?);
         let subtotal = self.insert_lines(order_id, cart).await?;
         let (tax, now) = (compute_percentage(subtotal, 8), get_current_time());
+        if !cart.is_flash_sale {
+            self.transaction.speculate_without_cache().await?;
+        }
         let customer_row = self.lock_row(tables.customers, cart.customer_id).await?;
         let mut customer = decode_row(&customer_row)?;
         let payment_reference = format!("pay_{:x}", cart.seed);
@@ -197,6 +200,7 @@ impl OrderSystem {
         add_int(&mut customer, customers::LIFETIME_SPENT, subtotal + tax)?;
         self.update_row(tables.customers, cart.customer_id, customer_row.origin, &customer)?;
         if cart.is_flash_sale {
+            self.transaction.speculate_without_cache().await?;
             let product_row = self.lock_row(tables.products, cart.first_product_id).await?;
             let mut product = decode_row(&product_row)?;
             add_int(&mut product, products::STOCK, -(1 + (cart.seed >> 8) % 3))?;

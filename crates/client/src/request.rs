@@ -114,6 +114,8 @@ pub struct LockRequest {
     pub wait_policy: WaitPolicy,
     /// Releases the locks on `targets` again if none of them exists.
     pub requires_row: bool,
+    /// The version of a single target may be uncommitted, which the LSN `Lsn::MAX` shows.
+    pub accepts_hand_over: bool,
     pub min_lsn: Lsn,
 }
 

@@ -234,9 +234,8 @@ impl Replayer {
 
 fn update_locks(locks: &mut Locks, lsn: Lsn, record: &Record) {
     match record {
-        Record::Commit(Commit { transaction, .. }) | Record::Abort { transaction, .. } => {
-            locks.apply_outcome(*transaction)
-        }
+        Record::Commit(commit) => locks.apply_outcome(commit.transaction),
+        Record::Abort { transaction, .. } => locks.apply_abort(*transaction),
         Record::OpenSession { .. } => locks.open_session(waterline_types::SessionId(lsn.0)),
         Record::FenceSession(session) => locks.fence_session(*session),
         _ => {}

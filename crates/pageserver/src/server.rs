@@ -5,8 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
-use waterline_protocol::page::{ConfirmHandOver, LockReply, PageRequest, ShardEpochs, ValidateReads};
+use waterline_protocol::page::{LockReply, PageRequest, ShardEpochs, ValidateReads};
 use waterline_protocol::transport::Responder;
 use waterline_types::{Error, Lsn, Result, RowVersion, error};
 
@@ -38,7 +37,6 @@ pub struct Server {
     applied_lsn: AtomicU64,
     /// Whether replay has reached the end of the log since the process started.
     pub is_caught_up: AtomicBool,
-    replay_progress: Notify,
     deferred_requests: Mutex<Vec<DeferredRequest>>,
 }
 
@@ -51,7 +49,6 @@ impl Server {
             locks: Mutex::new(locks),
             applied_lsn: applied_lsn.0.into(),
             is_caught_up: false.into(),
-            replay_progress: Notify::new(),
             deferred_requests: Mutex::default(),
         }
     }
@@ -81,7 +78,6 @@ impl Server {
             self.applied_lsn.fetch_max(lsn.0, Ordering::SeqCst);
             release_locks(locks);
         });
-        self.replay_progress.notify_waiters();
         let ready: Vec<_> = self.deferred_requests.lock().extract_if(.., |deferred| deferred.lsn <= lsn).collect();
         if !ready.is_empty() {
             let server = Arc::clone(self);
@@ -140,9 +136,6 @@ impl Server {
                 self.update_locks(|locks| locks.hand_over_row(request));
                 responder.send(Ok(()));
             }
-            PageRequest::ConfirmHandOver(request, responder) => {
-                tokio::spawn(Arc::clone(self).confirm_hand_over(request, responder));
-            }
             PageRequest::Evict(request, responder) => {
                 let server = Arc::clone(self);
                 tokio::spawn(async move { responder.send(server.evict_caches(request.lsn).await) });
@@ -157,38 +150,22 @@ impl Server {
     /// Answers a lock request. The position is taken after the grant, so it covers the previous holders' commits.
     fn complete_lock(self: &Arc<Self>, completion: Completion<Responder<LockReply>>) {
         let Completion { token: responder, request, result } = completion;
-        match result {
-            Ok(Grant { epochs, is_contended, predecessor: Some(Predecessor { transaction, row }) }) => {
-                let (applied_lsn, versions) = (self.get_applied_lsn(), vec![Some(RowVersion { lsn: Lsn::MAX, row })]);
-                responder.send(Ok(LockReply {
-                    epochs,
-                    applied_lsn,
-                    versions,
-                    is_contended,
-                    predecessor: Some(transaction),
-                }));
-            }
-            Ok(grant) => {
-                let reads = request.targets.iter().map(|target| PointRead {
-                    table: target.table,
-                    key: &target.key,
-                    returns_row: target.returns_row,
-                });
-                self.send_newest_rows(reads, grant, responder);
-            }
-            Err(error) => responder.send(Err(error)),
-        }
-    }
-
-    fn send_newest_rows<'a>(
-        self: &Arc<Self>,
-        reads: impl ExactSizeIterator<Item = PointRead<'a>> + Clone,
-        Grant { epochs, is_contended, .. }: Grant,
-        responder: Responder<LockReply>,
-    ) {
+        let Grant { epochs, is_contended, predecessor } = match result {
+            Ok(grant) => grant,
+            Err(error) => return responder.send(Err(error)),
+        };
         let (applied_lsn, view) = (self.get_applied_lsn(), self.store.get_view());
         // Replay and eviction may have advanced between the two loads.
         let applied_lsn = applied_lsn.max(view.get_evicted_lsn());
+        if let Some(Predecessor { transaction, row }) = predecessor {
+            let (versions, predecessor) = (vec![Some(RowVersion { lsn: Lsn::MAX, row })], Some(transaction));
+            return responder.send(Ok(LockReply { epochs, applied_lsn, versions, is_contended, predecessor }));
+        }
+        let reads = request.targets.iter().map(|target| PointRead {
+            table: target.table,
+            key: &target.key,
+            returns_row: target.returns_row,
+        });
         self.read_rows(view, reads, applied_lsn, move |versions| {
             responder.send(versions.map(|versions| LockReply {
                 epochs,
@@ -198,20 +175,6 @@ impl Server {
                 predecessor: None,
             }));
         });
-    }
-
-    async fn confirm_hand_over(self: Arc<Self>, request: ConfirmHandOver, responder: Responder<LockReply>) {
-        while !responder.is_disconnected() {
-            let replay_progress = self.replay_progress.notified();
-            match self.update_locks(|locks| locks.poll_confirmation(&request)) {
-                Ok(None) => replay_progress.await,
-                Ok(Some(epochs)) => {
-                    let read = PointRead { table: request.table, key: &request.key, returns_row: true };
-                    return self.send_newest_rows([read].into_iter(), Grant { epochs, ..Grant::default() }, responder);
-                }
-                Err(error) => return responder.send(Err(error)),
-            }
-        }
     }
 
     fn validate_reads(self: &Arc<Self>, request: ValidateReads, responder: Responder<ShardEpochs>) {
@@ -272,7 +235,7 @@ pub fn reject_request(request: PageRequest, error: Error) {
     match request {
         PageRequest::Read(_, responder) => responder.send(Err(error)),
         PageRequest::GetChanges(_, responder) => responder.send(Err(error)),
-        PageRequest::Lock(_, responder) | PageRequest::ConfirmHandOver(_, responder) => responder.send(Err(error)),
+        PageRequest::Lock(_, responder) => responder.send(Err(error)),
         PageRequest::ValidateReads(_, responder) => responder.send(Err(error)),
         PageRequest::Release(_, responder)
         | PageRequest::HandOverRow(_, responder)

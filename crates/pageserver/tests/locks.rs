@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use waterline_pageserver::locks::{DeadlockDetector, LockLimits, LockTable};
 use waterline_protocol::page::LockMode::{self, KeyShare, NoKeyUpdate, Share, Update};
-use waterline_protocol::page::{ConfirmHandOver, HandOverRow, Lock, LockTarget, Release, ValidateReads};
+use waterline_protocol::page::{HandOverRow, Lock, LockTarget, Release, ValidateReads};
 use waterline_types::{
     Epoch, ErrorKind, KeyBuilder, KeyRange, Lsn, SHARD_COUNT, SessionId, ShardId, ShardSet, SortOrder, TableId,
     TransactionId,
@@ -232,11 +232,6 @@ impl Owner {
         let completion = self.0.take_completions().pop()?;
         Some((completion.request.transaction.slot, completion.result.unwrap().predecessor.unwrap().row))
     }
-
-    fn is_confirmed(&mut self, slot: u32) -> bool {
-        let request = ConfirmHandOver { transaction: get_transaction(slot), table: TABLE, key: build_key(5) };
-        self.0.poll_confirmation(&request).unwrap().is_some()
-    }
 }
 
 #[test]
@@ -248,9 +243,8 @@ fn hand_over_passes_the_last_submitted_row_and_survives_a_rollback() {
     assert_eq!(owner.request_hot_row(2), Some(Some(1)), "a retry is still dependent");
     assert_eq!(owner.release_requests(2, 1, 1), [(3, Ok(()))]);
     assert_eq!(owner.request_hot_row(3), Some(Some(1)));
-    assert!(!owner.is_confirmed(3));
     owner.commit_transaction(1);
-    assert!(owner.is_confirmed(3));
+    assert_eq!(owner.request_hot_row(3), Some(None));
 }
 
 #[test]
@@ -267,16 +261,14 @@ fn chain_drains_for_a_waiter_that_needs_a_committed_row() {
 }
 
 #[test]
-fn chain_drains_after_the_log_refuses_a_link() {
+fn chain_drains_after_a_link_aborts() {
     let mut owner = Owner::new();
     owner.request_hot_row(1);
     owner.hand_over_hot_row(1, "first");
     assert_eq!(owner.request_hot_row(2), Some(Some(1)));
     owner.hand_over_hot_row(2, "second");
-    assert!(!owner.is_confirmed(2));
+    owner.0.apply_abort(get_transaction(1));
     assert_eq!(owner.request_hot_row(3), None);
-    assert_eq!(owner.commit_transaction(1), []);
-    assert!(owner.is_confirmed(2));
     assert_eq!(owner.commit_transaction(2), [(3, Ok(()))]);
     assert_eq!(owner.request_hot_row(3), Some(None));
 }

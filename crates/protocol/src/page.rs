@@ -16,7 +16,6 @@ define_service! {
         ValidateReads -> ShardEpochs,
         Release -> (),
         HandOverRow -> (),
-        ConfirmHandOver -> LockReply,
         Evict -> (),
         GetWaitEdges -> Vec<WaitEdge>,
         GetBusyTables -> Vec<(TableId, u64)>,
@@ -121,7 +120,7 @@ pub struct LockReply {
     /// Other transactions compete for a target, so a [`HandOverRow`] is worth sending.
     pub is_contended: bool,
     /// If set, the version is the uncommitted row of this transaction and has the LSN `Lsn::MAX`. Nothing derived from
-    /// it may reach a client before a commit that names the predecessor, or a [`ConfirmHandOver`], has succeeded.
+    /// it may reach a client before a commit that names the predecessor has succeeded.
     pub predecessor: Option<TransactionId>,
 }
 
@@ -132,15 +131,6 @@ pub struct HandOverRow {
     pub table: TableId,
     pub key: Bytes,
     pub row: Bytes,
-}
-
-/// Waits until the transactions that handed over a row have been decided, and returns its committed version.
-/// The requester may continue if that equals the row that it was given.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ConfirmHandOver {
-    pub transaction: TransactionId,
-    pub table: TableId,
-    pub key: Bytes,
 }
 
 /// For SERIALIZABLE: takes shared locks on the parts of `ranges` in `shards`, then fails with `SerializationFailure`

@@ -85,6 +85,8 @@ pub struct SlotOutcome {
     pub sequence: u64,
     /// The commit's LSN, or the reason for the abort.
     pub result: Result<Lsn>,
+    /// Bit `i` is set if the transaction with the sequence `sequence - i` committed.
+    pub commit_bits: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,6 +156,9 @@ impl ControlState {
                 return abort(error!(SerializationFailure, "locks were lost: the owner of shard {shard} changed"));
             }
         }
+        if let Some(predecessor) = commit.predecessor.filter(|&predecessor| !self.has_committed(predecessor)) {
+            return abort(error!(SerializationFailure, "the preceding transaction {predecessor} has not committed"));
+        }
         for table in &commit.tables {
             let is_created =
                 |change: &CatalogChange| matches!(change, CatalogChange::PutTable(put) if put.id == *table);
@@ -170,6 +175,16 @@ impl ControlState {
             return abort(error!(Internal, "commit names {} intents, the log has {logged_count}", commit.intent_count));
         }
         Verdict::Append
+    }
+
+    /// Also returns false if the outcome is no longer known.
+    fn has_committed(&self, transaction: TransactionId) -> bool {
+        let outcome =
+            self.sessions.get(&transaction.session).and_then(|session| session.outcomes.get(&transaction.slot));
+        outcome.is_some_and(|outcome| {
+            let age = outcome.sequence.checked_sub(transaction.sequence);
+            age.is_some_and(|age| age < u64::BITS.into() && outcome.commit_bits >> age & 1 == 1)
+        })
     }
 
     fn validate_intent(&self, intent: &Intent) -> Verdict {
@@ -301,7 +316,12 @@ impl ControlState {
     fn decide_transaction(&mut self, transaction: TransactionId, result: Result<Lsn>) {
         self.open_intents.remove(&transaction);
         if let Some(session) = self.sessions.get_mut(&transaction.session) {
-            session.outcomes.insert(transaction.slot, SlotOutcome { sequence: transaction.sequence, result });
+            let TransactionId { slot, sequence, .. } = transaction;
+            let earlier_bits = session.outcomes.get(&slot).and_then(|previous| {
+                previous.commit_bits.checked_shl(sequence.checked_sub(previous.sequence)?.try_into().ok()?)
+            });
+            let commit_bits = earlier_bits.unwrap_or(0) | u64::from(result.is_ok());
+            session.outcomes.insert(slot, SlotOutcome { sequence, result, commit_bits });
         }
     }
 }

@@ -91,6 +91,8 @@ pub struct Commit {
     pub intent_count: u32,
     /// Applied before the writes. Any change advances the schema position.
     pub catalog_changes: Vec<CatalogChange>,
+    /// The transaction that handed over a row. The commit is rejected unless that one has committed.
+    pub predecessor: Option<TransactionId>,
 }
 
 /// Part of the writes of a large transaction. They take effect at the LSN of its commit, or never.

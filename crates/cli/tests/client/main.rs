@@ -1,6 +1,7 @@
 //! The Rust client against a cluster of real processes.
 
 mod cluster;
+mod hand_over;
 mod history;
 mod intents;
 mod speculation;

@@ -61,6 +61,7 @@ impl Channel {
             writes,
             intent_count,
             catalog_changes,
+            predecessor: transaction.predecessor,
         }))
     }
 
@@ -74,7 +75,9 @@ impl Channel {
         transaction.is_submitted = true;
         let changes_schema = !commit.catalog_changes.is_empty();
         let writes = commit.writes.clone();
-        let receipt = client.0.log.submit(Record::Commit(commit)).await.map_err(|cause| match cause.kind {
+        let hand_over = async { transaction.hand_over_rows(client, &writes) };
+        let (outcome, ()) = tokio::join!(biased; client.0.log.submit(Record::Commit(commit)), hand_over);
+        let receipt = outcome.map_err(|cause| match cause.kind {
             ErrorKind::Unavailable | ErrorKind::SessionFenced => {
                 error!(OutcomeUnknown, "the outcome of the commit is unknown: {cause}")
             }

@@ -18,6 +18,7 @@ struct LockCall<'a> {
     transaction: TransactionId,
     request_number: u32,
     min_lsn: Lsn,
+    accepts_hand_over: bool,
 }
 
 /// Rejects a grant by an owner that the routes show to be deposed.
@@ -44,12 +45,14 @@ impl LockCall<'_> {
             request_number: self.request_number,
             targets: select_indexes(*group).map(|index| targets[index].clone()).collect(),
             is_waiting: wait_policy != WaitPolicy::NoWait,
-            accepts_hand_over: false,
+            accepts_hand_over: self.accepts_hand_over && targets.len() == 1,
             min_lsn: self.min_lsn.max(self.router.get_schema_lsn()),
         };
         let accept_reply = |group: &ShardSet, reply: LockReply| {
             check_epochs(self.router, &reply.epochs)?;
             merged.epochs.extend(reply.epochs);
+            merged.is_contended |= reply.is_contended;
+            merged.predecessor = reply.predecessor;
             merged.applied_lsn = merged.applied_lsn.max(reply.applied_lsn);
             select_indexes(*group).zip(reply.versions).for_each(|(index, version)| merged.versions[index] = version);
             Ok(())
@@ -105,7 +108,8 @@ impl Channel {
     /// The checks and the targets are requested in parallel, but the checks without waiting. If one would wait, the
     /// locks are taken again one by one in statement order, which cannot deadlock where PostgreSQL would not.
     pub(super) async fn acquire_locks(&mut self, request: LockRequest) -> Result<Reply> {
-        let LockRequest { request_number, checks, targets, wait_policy, requires_row, min_lsn } = request;
+        let LockRequest { request_number, checks, targets, wait_policy, requires_row, accepts_hand_over, min_lsn } =
+            request;
         let checks: Vec<LockTarget> = checks.into_iter().map(build_check_target).collect();
         let (client, transaction) = self.get_or_begin_transaction();
         checks
@@ -113,12 +117,18 @@ impl Channel {
             .chain(&targets)
             .for_each(|target| transaction.requested_shards.insert(ShardId::for_key(&target.key)));
         let (router, id) = (&*client.0.router, transaction.id);
-        let create_call =
-            |offset, min_lsn| LockCall { router, transaction: id, request_number: request_number + offset, min_lsn };
+        let create_call = |offset, min_lsn| LockCall {
+            router,
+            transaction: id,
+            request_number: request_number + offset,
+            min_lsn,
+            accepts_hand_over: false,
+        };
 
         // Only a request that reports a conflict needs an owner that has seen every acknowledged commit.
         let min_lsn = if wait_policy == WaitPolicy::NoWait { min_lsn } else { Lsn::ZERO };
-        let (check_call, mut target_call) = (create_call(0, Lsn::ZERO), create_call(1, min_lsn));
+        let (check_call, mut target_call) =
+            (create_call(0, Lsn::ZERO), LockCall { accepts_hand_over, ..create_call(1, min_lsn) });
         let run_checks = async {
             match check_call.lock_targets(&checks, WaitPolicy::NoWait).await {
                 Ok(reply) => reply
@@ -155,6 +165,7 @@ impl Channel {
             }
         };
         transaction.record_epochs(&reply.epochs)?;
+        transaction.record_contention(client, &targets, &reply);
         if requires_row && reply.versions.iter().all(Option::is_none) {
             let number = target_call.request_number;
             Box::pin(transaction.release_locks(router, Some(number..=number))).await?;
@@ -171,7 +182,13 @@ impl Channel {
         }
         let (client, transaction) = self.get_or_begin_transaction();
         targets.iter().for_each(|target| transaction.requested_shards.insert(ShardId::for_key(&target.key)));
-        let call = LockCall { router: &client.0.router, transaction: transaction.id, request_number, min_lsn };
+        let call = LockCall {
+            router: &client.0.router,
+            transaction: transaction.id,
+            request_number,
+            min_lsn,
+            accepts_hand_over: false,
+        };
         let reply = call.lock_targets(&targets, WaitPolicy::NoWait).await?;
         transaction.record_epochs(&reply.epochs).map(|()| reply)
     }

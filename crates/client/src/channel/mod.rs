@@ -2,6 +2,7 @@
 
 mod commit;
 mod cursors;
+mod hand_over;
 mod locks;
 mod validation;
 
@@ -34,6 +35,9 @@ struct OpenTransaction {
     intent_count: u32,
     /// The log may have a record of the transaction, so only the log can end it.
     is_submitted: bool,
+    contended_keys: hand_over::ContendedKeys,
+    /// The transaction whose uncommitted row this one was handed.
+    predecessor: Option<TransactionId>,
 }
 
 impl Channel {
@@ -59,6 +63,8 @@ impl Channel {
                 granted_epochs: ShardEpochs::new(),
                 intent_count: 0,
                 is_submitted: false,
+                contended_keys: Vec::new(),
+                predecessor: None,
             }
         });
         (&self.client, transaction)
@@ -67,6 +73,7 @@ impl Channel {
 
 impl Storage for Channel {
     async fn execute(&mut self, request: Request) -> Result<Reply> {
+        self.check_no_predecessor(&request)?;
         match request {
             Request::GetReadPosition => {
                 let position = self.client.fetch_read_position().await?;

@@ -42,8 +42,10 @@ impl Channel {
         };
         let position = position?;
         self.snapshot_guard.hold(position.lsn);
-        if position.schema_lsn != schema_lsn
-            || !reads.iter().all(|read| cache.is_unchanged_since(read.table, read.key_hash, read.valid_lsn))
+        let changed_reads =
+            reads.iter().filter(|read| !cache.is_unchanged_since(read.table, read.key_hash, read.valid_lsn));
+        if changed_reads.inspect(|read| cache.record_conflict(read.key_hash)).count() > 0
+            || position.schema_lsn != schema_lsn
         {
             return Err(error!(SerializationFailure, "a row or the schema changed during speculation"));
         }

@@ -156,6 +156,13 @@ impl Router {
         }
     }
 
+    /// Sends a request that needs no reply and may be lost.
+    pub fn send_to_owner<C: Call<PageRequest>>(&self, shard: ShardId, request: &C) {
+        if let Some(owner) = &self.routes.read().shards[shard.to_index()].owner {
+            let _ = owner.peer.send(request);
+        }
+    }
+
     fn connect_server(&self, address: &str) -> Arc<Server> {
         let server =
             Arc::new(Server { peer: Peer::new(&self.transport, address), is_suspected: AtomicBool::new(false) });

@@ -109,6 +109,7 @@ impl<S: Storage> Transaction<S> {
         self.catalog_changes.clear();
         self.closed_cursors.clear();
         (self.speculation, self.min_snapshot_lsn) = (None, Lsn::ZERO);
+        self.hand_over.end_transaction();
         (self.violation, self.serializable_reads, self.request_number) = (None, None, 0);
     }
 }

@@ -121,7 +121,9 @@ impl<S: Storage> Transaction<S> {
             return Ok(rows);
         }
         let speculative_version = match &targets[..] {
-            [target] if self.is_speculating() => self.lock_speculatively(table, &target.key, mode, wait_policy).await?,
+            [target] if self.speculation.is_some() => {
+                self.lock_speculatively(table, &target.key, mode, wait_policy).await?
+            }
             _ => None,
         };
         let versions = match speculative_version {
@@ -227,6 +229,7 @@ impl<S: Storage> Transaction<S> {
             targets,
             wait_policy,
             requires_row: false,
+            accepts_hand_over: false,
             min_lsn: self.newest_known_lsn,
         }
     }
@@ -242,12 +245,15 @@ impl<S: Storage> Transaction<S> {
         wait_policy: WaitPolicy,
         requires_row: bool,
     ) -> Result<Vec<Option<RowVersion>>> {
-        self.validate_speculation().await?;
-        let request = LockRequest { requires_row, ..self.build_lock_request(targets, wait_policy) };
+        self.hand_over.check_no_uncommitted_row()?;
+        self.validate_cached_reads().await?;
+        let accepts_hand_over = wait_policy == WaitPolicy::Block && self.hand_over.should_accept();
+        let request = LockRequest { requires_row, accepts_hand_over, ..self.build_lock_request(targets, wait_policy) };
         match self.storage.execute(Request::Lock(request)).await? {
             Reply::Locked { versions, applied_lsn } => {
                 self.pending_checks.clear();
                 self.observe_lsn(applied_lsn);
+                self.hand_over.record_grant(&versions);
                 Ok(versions)
             }
             Reply::Violation(check_index) => Err(self.report_failed_check(check_index)),

@@ -3,6 +3,7 @@
 //! Nothing reaches the log before `commit`. One value runs any number of transactions, one after another.
 
 mod commit;
+mod hand_over;
 mod locks;
 mod read_set;
 mod scan;
@@ -18,6 +19,7 @@ use waterline_types::record::CatalogChange;
 use waterline_types::row::MAX_ROW_BYTES;
 use waterline_types::{ControlState, KeyRange, Lsn, Record, Replaced, Result, RowVersion, TableId, error};
 
+use self::hand_over::HandOver;
 use self::locks::HeldLock;
 pub use self::locks::Violation;
 use self::read_set::ReadTracker;
@@ -64,6 +66,7 @@ pub struct Transaction<S> {
     closed_cursors: Vec<CursorId>,
     newest_known_lsn: Lsn,
     speculation: Option<Speculation>,
+    hand_over: HandOver,
     /// The position at which a speculation was validated. Snapshots taken during it read here.
     min_snapshot_lsn: Lsn,
 }
@@ -89,6 +92,7 @@ impl<S: Storage> Transaction<S> {
             closed_cursors: Vec::new(),
             newest_known_lsn: Lsn::ZERO,
             speculation: None,
+            hand_over: HandOver::default(),
             min_snapshot_lsn: Lsn::ZERO,
         }
     }
@@ -185,11 +189,12 @@ impl<S: Storage> Transaction<S> {
 
     /// Returns the committed version of `key` from a held lock, a speculation or the row cache.
     async fn get_local_version(&mut self, table: TableId, key: &Bytes, lsn: Lsn) -> Result<Option<RowVersion>> {
-        let max_lsn = if self.is_speculating() { Lsn::MAX } else { lsn.max(self.min_snapshot_lsn) };
+        self.hand_over.check_no_uncommitted_row()?;
+        let max_lsn = if self.speculation.is_some() { Lsn::MAX } else { lsn.max(self.min_snapshot_lsn) };
         if let Some(version) = self.get_locked_version(table, key).filter(|version| version.lsn <= max_lsn) {
             return Ok(Some(version.clone()));
         }
-        if self.is_speculating() {
+        if self.speculation.is_some() {
             return self.read_speculatively(table, key).await;
         }
         Ok(self.storage.get_row_cache().and_then(|cache| cache.get_version_at(table, key, max_lsn)))
@@ -230,8 +235,8 @@ impl<S: Storage> Transaction<S> {
         command: CommandId,
     ) -> Result<()> {
         let replaced = match origin {
-            Origin::Committed(lsn) => Replaced::Version(lsn),
-            Origin::Own(_) => Replaced::Unknown,
+            Origin::Committed(lsn) if lsn != Lsn::MAX => Replaced::Version(lsn),
+            _ => Replaced::Unknown,
         };
         self.write(table, key, replaced, row, command)
     }

@@ -72,11 +72,24 @@ impl<S: Storage> Transaction<S> {
     }
 
     pub fn is_speculating(&self) -> bool {
-        self.speculation.is_some()
+        self.speculation.is_some() || self.hand_over.is_allowed()
     }
 
     /// Ends the speculation, if any. All snapshots then read at or above the validated position.
     pub async fn validate_speculation(&mut self) -> Result<()> {
+        self.hand_over.disallow()?;
+        self.validate_cached_reads().await
+    }
+
+    /// Starts or continues a READ COMMITTED transaction with a read position and locks. It may accept a hand-over, so
+    /// its caller has the same duties as in any speculation.
+    pub async fn speculate_without_cache(&mut self) -> Result<()> {
+        self.validate_cached_reads().await?;
+        self.hand_over.allow();
+        Ok(())
+    }
+
+    pub(super) async fn validate_cached_reads(&mut self) -> Result<()> {
         let Some(speculation) = &mut self.speculation else { return Ok(()) };
         let validation = speculation.take_validation()?;
         let locks = self.build_lock_request(Vec::new(), WaitPolicy::NoWait);
@@ -97,6 +110,9 @@ impl<S: Storage> Transaction<S> {
         let (Some(speculation), Some(cache)) = (&self.speculation, self.storage.get_row_cache()) else {
             return Ok(None);
         };
+        if cache.is_contended(table, key) {
+            return self.speculate_without_cache().await.map(|()| None);
+        }
         let found = match cache.get_newest_version(table, key) {
             _ if speculation.reads.len() + speculation.locks.len() >= MAX_SPECULATIVE_READS => None,
             None => {
@@ -130,8 +146,7 @@ impl<S: Storage> Transaction<S> {
         mode: LockMode,
         wait_policy: WaitPolicy,
     ) -> Result<Option<RowVersion>> {
-        let is_contended = self.storage.get_row_cache().is_some_and(|cache| cache.is_contended(table, key));
-        if wait_policy == WaitPolicy::NoWait || is_contended {
+        if wait_policy == WaitPolicy::NoWait {
             self.validate_speculation().await?;
         }
         let version = self.read_speculatively(table, key).await?;

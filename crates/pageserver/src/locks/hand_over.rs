@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use waterline_protocol::page::{ConfirmHandOver, HandOverRow, LockMode, ShardEpochs};
-use waterline_types::{Result, TableId, TransactionId};
+use waterline_protocol::page::{HandOverRow, LockMode};
+use waterline_types::{TableId, TransactionId};
 
 use super::{LockTable, RowLock};
 
@@ -26,7 +26,7 @@ pub(super) struct Chain {
     table: TableId,
     key: Bytes,
     links: VecDeque<Predecessor>,
-    /// The log has refused a link. Each successor would be refused in turn, so the chain is left to drain.
+    /// A link has aborted. Each successor would abort in turn, so the chain is left to drain.
     is_broken: bool,
 }
 
@@ -61,15 +61,10 @@ impl<T> LockTable<T> {
         }
     }
 
-    /// Returns `None` until every transaction that precedes the requester in the row's chain has been decided.
-    pub fn poll_confirmation(&mut self, request: &ConfirmHandOver) -> Result<Option<ShardEpochs>> {
-        let lock = RowLock::new(request.table, &request.key, LockMode::NoKeyUpdate, 0);
-        let epochs = self.list_epochs([lock.shard].into_iter())?;
-        self.open_transaction(request.transaction)?;
-        let Some(chain) = self.chains.get_mut(&lock.key_hash) else { return Ok(Some(epochs)) };
-        let link_index = chain.find_link(request.transaction);
-        chain.is_broken |= link_index.is_some();
-        Ok((link_index == Some(0)).then_some(epochs))
+    /// Applies an abort record.
+    pub fn apply_abort(&mut self, transaction: TransactionId) {
+        self.chains.values_mut().for_each(|chain| chain.is_broken |= chain.find_link(transaction).is_some());
+        self.apply_outcome(transaction);
     }
 
     /// Returns whether `holder` has made its lock on `row` available to the requester.

@@ -8,7 +8,7 @@ use waterline_types::{Epoch, Error, SessionId, ShardId, TransactionId, error};
 use super::{Completion, Holder, LockTable, RowLock, Waiter, WaiterId, get_target_lock};
 
 impl<T> LockTable<T> {
-    /// Applies a commit or abort record. Earlier transactions of the slot can no longer commit, so they end too.
+    /// Applies a transaction's outcome. Earlier transactions of the slot can no longer commit, so they end too.
     pub fn apply_outcome(&mut self, id: TransactionId) {
         self.end_transactions(id, 0);
     }

@@ -1,0 +1,53 @@
+//! Passes contended rows to their next waiters when a commit is submitted.
+
+use bytes::Bytes;
+use waterline_protocol::page::{HandOverRow, LockReply, LockTarget};
+use waterline_types::key::hash_table_key;
+use waterline_types::{Result, TableId, WriteBatch, error};
+
+use super::{Channel, OpenTransaction};
+use crate::Client;
+use crate::request::Request;
+
+/// A transaction that contends for more rows is too slow for a hand-over to matter.
+const MAX_CONTENDED_KEY_COUNT: usize = 8;
+
+pub(super) type ContendedKeys = Vec<(TableId, Bytes)>;
+
+impl OpenTransaction {
+    pub(super) fn record_contention(&mut self, client: &Client, targets: &[LockTarget], reply: &LockReply) {
+        self.predecessor = self.predecessor.or(reply.predecessor);
+        if let ([target], true) = (targets, reply.is_contended && self.contended_keys.len() < MAX_CONTENDED_KEY_COUNT) {
+            self.contended_keys.push((target.table, target.key.clone()));
+            if let Some(cache) = &client.0.row_cache {
+                cache.record_conflict(hash_table_key(target.table, &target.key));
+            }
+        }
+    }
+
+    /// The commit of `writes` must have been sent to the log, so that it arrives before its successor's.
+    pub(super) fn hand_over_rows(&self, client: &Client, writes: &WriteBatch) {
+        for (table, key) in &self.contended_keys {
+            let write = writes.iter().find(|write| write.table == *table && write.key == key);
+            if let Some((shard, row)) =
+                write.and_then(|write| Some((write.shard, writes.as_bytes().slice_ref(write.row?))))
+            {
+                let request = HandOverRow { transaction: self.id, table: *table, key: key.clone(), row };
+                client.0.router.send_to_owner(shard, &request);
+            }
+        }
+    }
+}
+
+impl Channel {
+    /// A transaction that was handed an uncommitted row can only end: a read would miss its predecessor's other rows.
+    pub(super) fn check_no_predecessor(&self, request: &Request) -> Result<()> {
+        let is_allowed = matches!(request, Request::Commit(_) | Request::Rollback | Request::Submit(_));
+        match self.open_transaction.as_ref().and_then(|transaction| transaction.predecessor) {
+            Some(predecessor) if !is_allowed => {
+                Err(error!(SerializationFailure, "the outcome of the preceding transaction {predecessor} is not known"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
