@@ -28,7 +28,9 @@ def fetch_rows(connection, sql: str):
 
 
 def dump_schema(cluster: Cluster, compute_index: int) -> str:
-    return cluster.run_postgres_client("pg_dumpall", "--schema-only", "--no-role-passwords", "--restrict-key=key", compute_index=compute_index)
+    return cluster.run_postgres_client(
+        "pg_dumpall", "--schema-only", "--no-role-passwords", "--restrict-key=key", compute_index=compute_index
+    )
 
 
 def test_open_session_sees_new_objects_at_once(first, second):

@@ -20,7 +20,9 @@ def test_every_insert_path_takes_unique_values(shared_cluster: Cluster):
             connection.execute("INSERT INTO tickets (note) SELECT 'select' FROM generate_series(1, 500)")
             connection.execute("INSERT INTO tickets VALUES (DEFAULT, DEFAULT, 'values'), (DEFAULT, DEFAULT, 'values')")
             connection.execute("WITH added AS (INSERT INTO tickets DEFAULT VALUES RETURNING id) SELECT id FROM added")
-            connection.execute("MERGE INTO tickets USING (SELECT) s ON false WHEN NOT MATCHED THEN INSERT DEFAULT VALUES")
+            connection.execute(
+                "MERGE INTO tickets USING (SELECT) s ON false WHEN NOT MATCHED THEN INSERT DEFAULT VALUES"
+            )
             with connection.cursor().copy("COPY tickets (note) FROM STDIN WHERE note <> 'skipped'") as copy:
                 copy.write("copy\nskipped\n" * 496)
 

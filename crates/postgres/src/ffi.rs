@@ -31,6 +31,10 @@ pub unsafe fn iter_attribute_numbers(set: *const pg_sys::Bitmapset) -> impl Iter
         .map(|member| member + pg_sys::FirstLowInvalidHeapAttributeNumber)
 }
 
+pub unsafe fn get_triggers<'a>(relation: pg_sys::Relation) -> &'a [pg_sys::Trigger] {
+    (*relation).trigdesc.as_ref().map_or(&[], |all| std::slice::from_raw_parts(all.triggers, all.numtriggers as usize))
+}
+
 pub unsafe fn get_relation_name<'a>(relation: pg_sys::Relation) -> &'a CStr {
     CStr::from_ptr((*(*relation).rd_rel).relname.data.as_ptr())
 }

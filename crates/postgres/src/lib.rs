@@ -22,6 +22,7 @@ pub mod sequence;
 mod settings;
 mod slot;
 pub mod snapshot;
+mod speculation;
 mod table;
 pub mod transaction;
 
@@ -42,6 +43,7 @@ pub unsafe extern "C-unwind" fn _PG_init() {
     transaction::install_hooks();
     planner::install_hooks();
     executor::install_hooks();
+    speculation::install_hooks();
     ddl::initialize();
     sequence::initialize();
 }

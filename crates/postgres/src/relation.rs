@@ -9,6 +9,7 @@ use std::rc::Rc;
 use foldhash::HashMap;
 use pgrx::pg_sys::{self, Datum, Oid, Relation};
 use pgrx::{PgRelation, pg_guard};
+use waterline_types::schema::IndexDescriptor;
 use waterline_types::{Column, ColumnType, TableDescriptor, TableId};
 
 use crate::codec::RowCodec;
@@ -84,8 +85,19 @@ pub unsafe fn describe_relation(relation: Relation) -> TableDescriptor {
             RowCodec::describe_columns((*relation).rd_att)
         },
         is_hidden: is_index,
+        index: is_index.then(|| describe_index(relation)).flatten(),
         ..TableDescriptor::default()
     }
+}
+
+/// Returns `None` for the primary key that the table is keyed by, whose storage holds no entries.
+unsafe fn describe_index(index: Relation) -> Option<IndexDescriptor> {
+    let definition = &*(*index).rd_index;
+    (definition.indisvalid && !(definition.indisprimary && definition.indimmediate)).then(|| IndexDescriptor {
+        table: get_storage_id(open_relation(definition.indrelid).as_ptr()),
+        column_count: definition.indnkeyatts as _,
+        is_partial: !pg_sys::RelationGetIndexPredicate(index).is_null(),
+    })
 }
 
 #[inline]
@@ -119,11 +131,6 @@ impl TableLayout {
             indexes.partition(|index| index.kind == IndexKind::RowKey);
         let key_attributes =
             pg_sys::RelationGetIndexAttrBitmap(table, pg_sys::IndexAttrBitmapKind::INDEX_ATTR_BITMAP_KEY);
-        let has_user_triggers = (*table).trigdesc.as_ref().is_some_and(|triggers| {
-            std::slice::from_raw_parts(triggers.triggers, triggers.numtriggers as usize)
-                .iter()
-                .any(|trigger| !trigger.tgisinternal)
-        });
         Self {
             id: get_storage_id(table),
             descriptor: (*table).rd_att,
@@ -131,7 +138,7 @@ impl TableLayout {
             primary_key: primary_keys.pop(),
             secondary_indexes,
             key_columns: ffi::iter_attribute_numbers(key_attributes).map(|number| number as usize - 1).collect(),
-            has_user_triggers,
+            has_user_triggers: ffi::get_triggers(table).iter().any(|trigger| !trigger.tgisinternal),
         }
     }
 

@@ -12,6 +12,7 @@ use crate::local::BackendLocal;
 
 static GATEWAY_SOCKET: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(Some(c"gateway.sock"));
 static TRANSACTION_MEMORY_KIB: GucSetting<i32> = GucSetting::<i32>::new(64 * 1024);
+static IS_SPECULATION_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static READ_LSN_TEXT: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(Some(c""));
 static READ_LSN: BackendLocal<Cell<Option<Lsn>>> = BackendLocal::new(Cell::new(None));
 
@@ -33,6 +34,14 @@ pub unsafe fn define_settings() {
         i32::MAX,
         GucContext::Userset,
         GucFlags::UNIT_KB,
+    );
+    GucRegistry::define_bool_guc(
+        c"waterline.enable_speculation",
+        c"Runs a statement that is a whole transaction on cached rows, and validates them at its commit.",
+        c"A statement whose rows have changed runs again with locks.",
+        &IS_SPECULATION_ENABLED,
+        GucContext::Userset,
+        GucFlags::default(),
     );
     GucRegistry::define_string_guc_with_hooks(
         c"waterline.read_lsn",
@@ -78,6 +87,10 @@ unsafe extern "C-unwind" fn assign_read_lsn(text: *const c_char, _extra: *mut c_
 
 pub fn get_read_lsn() -> Option<Lsn> {
     READ_LSN.get()
+}
+
+pub fn is_speculation_enabled() -> bool {
+    IS_SPECULATION_ENABLED.get()
 }
 
 pub fn get_gateway_socket() -> PathBuf {

@@ -58,6 +58,18 @@ pub fn discard_position() {
     POSITIONS.borrow_mut().last_request = None;
 }
 
+/// Makes the snapshots of this client message use the newest known position, because their reads will be validated.
+pub unsafe fn accept_known_position() {
+    POSITIONS.borrow_mut().last_request = Some((pg_sys::GetCurrentStatementStartTimestamp(), Instant::now()));
+}
+
+/// Makes the transaction's snapshots get their positions again.
+pub fn forget_positions() {
+    let mut positions = POSITIONS.borrow_mut();
+    positions.assigned.clear();
+    positions.last_request = None;
+}
+
 pub unsafe fn uses_transaction_snapshot() -> bool {
     pg_sys::XactIsoLevel >= pg_sys::XACT_REPEATABLE_READ as i32
 }

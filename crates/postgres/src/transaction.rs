@@ -32,6 +32,9 @@ struct Session {
 
 static SESSION: BackendLocal<RefCell<Option<Session>>> = BackendLocal::new(RefCell::new(None));
 static NESTING_LEVEL: BackendLocal<Cell<i32>> = BackendLocal::new(Cell::new(TOP_NESTING_LEVEL));
+/// 1 while a subtransaction is open that stands for the whole transaction, and so needs no savepoint.
+static HIDDEN_LEVEL_COUNT: BackendLocal<Cell<i32>> = BackendLocal::new(Cell::new(0));
+static HAS_COMMITTED_EARLY: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 pub unsafe fn install_hooks() {
     pg_sys::RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut());
@@ -120,8 +123,20 @@ pub fn is_in_subtransaction() -> bool {
     NESTING_LEVEL.get() > TOP_NESTING_LEVEL
 }
 
-unsafe fn commit() {
-    ddl::prepare_commit();
+/// Treats the subtransaction that has just begun as the top level, until this is called again just before it ends.
+pub fn set_subtransaction_hidden(is_hidden: bool) {
+    HIDDEN_LEVEL_COUNT.set(is_hidden.into());
+    NESTING_LEVEL.set(TOP_NESTING_LEVEL);
+}
+
+/// Commits before PostgreSQL does. The statement cannot be canceled any more, or its client would expect a rollback.
+pub unsafe fn commit_early() {
+    commit();
+    pg_sys::QueryCancelHoldoffCount += 1;
+    HAS_COMMITTED_EARLY.set(true);
+}
+
+fn commit() {
     if with_active(|_| ()).is_some() {
         let schema_lsn = ddl::get_schema_lsn();
         let commit_lsn = with(|transaction| block_on(transaction.commit(schema_lsn)));
@@ -132,13 +147,21 @@ unsafe fn commit() {
     }
 }
 
-/// Rolls back whatever was not committed. Never raises: closing the connection rolls back too.
-fn end_transaction() {
+unsafe fn end_transaction() {
     scan::free_all_states();
     handle::clear_handles();
     table::forget_new_storage();
     snapshot::end_transaction();
     NESTING_LEVEL.set(TOP_NESTING_LEVEL);
+    if HAS_COMMITTED_EARLY.take() {
+        // An error has already reset the count.
+        pg_sys::QueryCancelHoldoffCount = pg_sys::QueryCancelHoldoffCount.saturating_sub(1);
+    }
+    roll_back();
+}
+
+/// Rolls back whatever was not committed. Never raises: closing the connection rolls back too.
+pub fn roll_back() {
     let Ok(mut current) = SESSION.try_borrow_mut() else { return };
     let Some(session) = &mut *current else { return };
     session.savepoints.clear();
@@ -152,7 +175,10 @@ fn end_transaction() {
 unsafe extern "C-unwind" fn handle_transaction_event(event: pg_sys::XactEvent::Type, _argument: *mut c_void) {
     use pg_sys::XactEvent::{XACT_EVENT_ABORT, XACT_EVENT_COMMIT, XACT_EVENT_PRE_COMMIT, XACT_EVENT_PRE_PREPARE};
     match event {
-        XACT_EVENT_PRE_COMMIT => commit(),
+        XACT_EVENT_PRE_COMMIT => {
+            ddl::prepare_commit();
+            commit();
+        }
         XACT_EVENT_PRE_PREPARE => raise_unsupported("PREPARE TRANSACTION", "Use COMMIT."),
         XACT_EVENT_COMMIT | XACT_EVENT_ABORT => end_transaction(),
         _ => {}
@@ -167,7 +193,7 @@ unsafe extern "C-unwind" fn handle_subtransaction_event(
     _argument: *mut c_void,
 ) {
     use pg_sys::SubXactEvent::{SUBXACT_EVENT_ABORT_SUB, SUBXACT_EVENT_COMMIT_SUB, SUBXACT_EVENT_START_SUB};
-    let level = pg_sys::GetCurrentTransactionNestLevel();
+    let level = pg_sys::GetCurrentTransactionNestLevel() - HIDDEN_LEVEL_COUNT.get();
     match event {
         SUBXACT_EVENT_START_SUB => return NESTING_LEVEL.set(level),
         SUBXACT_EVENT_COMMIT_SUB | SUBXACT_EVENT_ABORT_SUB => NESTING_LEVEL.set(level - 1),

@@ -12,7 +12,7 @@ use pgrx::pg_sys::panic::CaughtError;
 use pgrx::pg_sys::{self, QueryDesc};
 
 use crate::local::BackendLocal;
-use crate::{ffi, snapshot, transaction};
+use crate::{ffi, snapshot, speculation, transaction};
 
 static NEXT_START_HOOK: BackendLocal<Cell<pg_sys::ExecutorStart_hook_type>> = BackendLocal::new(Cell::new(None));
 static NEXT_RUN_HOOK: BackendLocal<Cell<pg_sys::ExecutorRun_hook_type>> = BackendLocal::new(Cell::new(None));
@@ -106,12 +106,16 @@ unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
         .as_ref()
         .is_some_and(|portal| portal.status == pg_sys::PortalStatus::PORTAL_DEFINED && *portal.name != 0);
     snapshot::register_query((*query).snapshot, is_cursor);
+    speculation::check_result_relations((*query).estate);
     hints::annotate_plan(query, flags, is_cursor);
 }
 
 #[pg_guard]
 unsafe extern "C-unwind" fn run_query(query: *mut QueryDesc, direction: pg_sys::ScanDirection::Type, row_count: u64) {
+    let is_whole_statement =
+        QUERY_DEPTH.get() == 0 && row_count == 0 && direction == pg_sys::ScanDirection::ForwardScanDirection;
     run_statement_step(true, || match NEXT_RUN_HOOK.get() {
+        _ if is_whole_statement && speculation::try_run(query) => {}
         Some(hook) => ffi::call_guarded!(hook(query, direction, row_count)),
         None => pg_sys::standard_ExecutorRun(query, direction, row_count),
     });
@@ -137,6 +141,7 @@ unsafe extern "C-unwind" fn run_utility(
     destination: *mut pg_sys::DestReceiver,
     completion: *mut pg_sys::QueryCompletion,
 ) {
+    speculation::validate();
     run_statement_step(false, || match NEXT_UTILITY_HOOK.get() {
         Some(hook) => {
             ffi::call_guarded!(hook(

@@ -1,0 +1,155 @@
+//! Runs a statement that is a whole READ COMMITTED transaction on the row cache, so that the backend waits only once.
+//!
+//! The statement runs in a subtransaction, on an executor of its own, with its output held back. Storage then validates
+//! its reads, takes its locks and commits in one request. If that fails, or the statement raises any error, everything
+//! is undone and the original executor runs it with locks.
+//!
+//! Invariant: the client sees nothing, and nothing happens that cannot be undone or repeated, before the reads are
+//! validated. Whatever might break that calls `validate` first, and the statement then continues as an ordinary one.
+
+mod output;
+mod side_effects;
+
+use std::cell::Cell;
+use std::ffi::c_int;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
+use pgrx::PgSqlErrorCode;
+use pgrx::pg_sys::panic::CaughtError;
+use pgrx::pg_sys::{self, CmdType, CommandDest, QueryDesc};
+use waterline_client::gateway::block_on;
+
+pub use self::side_effects::{check_result_relations, install_hooks};
+use crate::local::BackendLocal;
+use crate::{ddl, ffi, settings, snapshot, transaction};
+
+/// A statement that is expected to change more rows than this would exceed the reads that one validation carries.
+const MAX_CHANGED_ROWS: f64 = 16.0;
+const SYNC_MESSAGE: c_int = b'S' as c_int;
+
+static IS_RUNNING: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+
+unsafe extern "C-unwind" {
+    fn pq_buffer_remaining_data() -> isize;
+    fn pq_peekbyte() -> c_int;
+}
+
+#[inline]
+pub fn is_speculating() -> bool {
+    IS_RUNNING.get() && transaction::with_active(|transaction| transaction.is_speculating()) == Some(true)
+}
+
+/// Ends the speculation, if any, or raises the error that makes the statement run again.
+#[inline]
+pub fn validate() {
+    if is_speculating() {
+        transaction::with(|transaction| block_on(transaction.validate_speculation()));
+    }
+}
+
+/// Returns whether `query` is all that its transaction does.
+unsafe fn is_whole_transaction(query: &QueryDesc) -> bool {
+    let Some(portal) = pg_sys::ActivePortal.as_ref() else { return false };
+    // Only the portal of the simple protocol is hidden from `pg_cursors`.
+    let is_commit_next = || !portal.visible || pq_buffer_remaining_data() > 0 && pq_peekbyte() == SYNC_MESSAGE;
+    ffi::iter_pointers(portal.stmts).eq([query.plannedstmt])
+        && pg_sys::MyXactFlags as u32 & pg_sys::XACT_FLAGS_PIPELINING == 0
+        && transaction::with_active(|_| ()).is_none()
+        && !pg_sys::IsTransactionBlock()
+        && is_commit_next()
+}
+
+/// A query that only reads waits once anyway. What gains is a small change, or a call of a user's function.
+unsafe fn is_worth_speculating(statement: &pg_sys::PlannedStmt) -> bool {
+    match statement.commandType {
+        _ if statement.hasModifyingCTE => false,
+        CmdType::CMD_SELECT => statement.relationOids.is_null() && !statement.invalItems.is_null(),
+        _ => (*statement.planTree).lefttree.as_ref().is_some_and(|source| source.plan_rows <= MAX_CHANGED_ROWS),
+    }
+}
+
+/// Returns true if the query has been executed, and false if the caller has to execute it.
+pub unsafe fn try_run(query: *mut QueryDesc) -> bool {
+    let is_destination_undoable = matches!(
+        (*(*query).dest).mydest,
+        CommandDest::DestNone | CommandDest::DestRemote | CommandDest::DestRemoteExecute | CommandDest::DestTuplestore
+    );
+    if !(settings::is_speculation_enabled()
+        && is_worth_speculating(&*(*query).plannedstmt)
+        && is_destination_undoable
+        && !(*query).already_executed
+        && !snapshot::uses_transaction_snapshot()
+        && settings::get_read_lsn().is_none()
+        && is_whole_transaction(&*query))
+    {
+        return false;
+    }
+    let Some((_, schema_lsn)) = transaction::with(|transaction| Ok(transaction.begin_speculation())) else {
+        return false;
+    };
+    snapshot::accept_known_position();
+    let (context, owner) = (pg_sys::CurrentMemoryContext, pg_sys::CurrentResourceOwner);
+    let restore_caller_state = || (pg_sys::CurrentMemoryContext, pg_sys::CurrentResourceOwner) = (context, owner);
+    pg_sys::BeginInternalSubTransaction(std::ptr::null());
+    pg_sys::CurrentMemoryContext = context;
+    transaction::set_subtransaction_hidden(true);
+    output::hold();
+    IS_RUNNING.set(true);
+    let result = catch_unwind(AssertUnwindSafe(|| {
+        ddl::wait_for_schema(schema_lsn);
+        (*(*query).estate).es_processed = execute_copy(query);
+        finish_speculation();
+    }));
+    let was_validated = !is_speculating();
+    IS_RUNNING.set(false);
+    transaction::set_subtransaction_hidden(false);
+    let Err(panic) = result else {
+        output::release(true);
+        pg_sys::ReleaseCurrentSubTransaction();
+        restore_caller_state();
+        return true;
+    };
+
+    output::release(was_validated);
+    pg_sys::CurrentMemoryContext = context;
+    let error = matches!(panic.downcast_ref(), Some(CaughtError::PostgresError(_))).then(|| pg_sys::CopyErrorData());
+    pg_sys::FlushErrorState();
+    pg_sys::RollbackAndReleaseCurrentSubTransaction();
+    restore_caller_state();
+    let Some(error) = error else { resume_unwind(panic) };
+    let is_final = [PgSqlErrorCode::ERRCODE_QUERY_CANCELED, PgSqlErrorCode::ERRCODE_TRANSACTION_RESOLUTION_UNKNOWN]
+        .map(|code| code as c_int)
+        .contains(&(*error).sqlerrcode);
+    if was_validated || is_final {
+        pg_sys::ReThrowError(error);
+    }
+    transaction::roll_back();
+    snapshot::forget_positions();
+    if (*(*query).dest).mydest == CommandDest::DestTuplestore {
+        pg_sys::tuplestore_clear((*pg_sys::ActivePortal).holdStore);
+    }
+    false
+}
+
+/// Executes the plan of `original`, whose own executor stays unused, and returns the number of rows processed.
+unsafe fn execute_copy(original: *mut QueryDesc) -> u64 {
+    let QueryDesc { plannedstmt, sourceText, snapshot, dest, params, queryEnv, .. } = *original;
+    let query =
+        pg_sys::CreateQueryDesc(plannedstmt, sourceText, snapshot, std::ptr::null_mut(), dest, params, queryEnv, 0);
+    pg_sys::ExecutorStart(query, 0);
+    pg_sys::ExecutorRun(query, pg_sys::ScanDirection::ForwardScanDirection, 0);
+    pg_sys::ExecutorFinish(query);
+    let row_count = (*(*query).estate).es_processed;
+    pg_sys::ExecutorEnd(query);
+    pg_sys::FreeQueryDesc(query);
+    row_count
+}
+
+/// Commits now if nothing is left that could fail, because only here can a failed validation still be retried.
+unsafe fn finish_speculation() {
+    if is_speculating() && pg_sys::GetTopTransactionIdIfAny() == pg_sys::InvalidTransactionId {
+        transaction::commit_early();
+    } else {
+        validate();
+    }
+}

@@ -1,0 +1,103 @@
+"""A statement that runs on cached rows shows nothing, and repeats no side effect, if those rows were out of date."""
+
+import uuid
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from harness.cluster import Cluster
+from harness.engines import Row
+
+Connections = list[psycopg.Connection[Row]]
+ROUND_COUNT = 200
+
+SCHEMA = """
+    CREATE TABLE counters (id int PRIMARY KEY, value int NOT NULL);
+    CREATE TABLE tickets (value int PRIMARY KEY);
+    INSERT INTO counters VALUES (1, 0), (2, 0);
+
+    CREATE FUNCTION expect_value(expected int) RETURNS int LANGUAGE plpgsql AS $$
+    DECLARE actual int := (SELECT value FROM counters WHERE id = 1);
+    BEGIN
+        RAISE NOTICE 'read %', actual;
+        IF actual <> expected THEN RAISE 'read % instead of %', actual, expected; END IF;
+        RETURN actual;
+    END $$;
+
+    CREATE FUNCTION take_ticket(takes_session_lock boolean) RETURNS int LANGUAGE plpgsql AS $$
+    DECLARE ticket int;
+    BEGIN
+        UPDATE counters SET value = value + 1 WHERE id = 2 RETURNING value INTO ticket;
+        INSERT INTO tickets VALUES (ticket);
+        RAISE NOTICE 'ticket %', ticket;
+        IF takes_session_lock THEN PERFORM pg_advisory_lock_shared(42); END IF;
+        RETURN ticket;
+    END $$"""
+
+
+@pytest.fixture
+def connections(shared_cluster: Cluster) -> Iterator[Connections]:
+    """Four connections that alternate between two compute nodes."""
+    schema = f"schema_{uuid.uuid4().hex}"
+    connections = [shared_cluster.connect_postgres(index % 2, options=f"-c search_path={schema}") for index in range(4)]
+    connections[0].execute(f"CREATE SCHEMA {schema}; {SCHEMA}".encode())
+    yield connections
+    for connection in connections:
+        connection.close()
+
+
+def collect_notices(connection: psycopg.Connection[Row]) -> list[str | None]:
+    notices: list[str | None] = []
+    connection.add_notice_handler(lambda diagnostic: notices.append(diagnostic.message_primary))
+    return notices
+
+
+def test_acknowledged_write_is_read_on_another_node(connections: Connections) -> None:
+    writer, reader = connections[:2]
+    notices = collect_notices(reader)
+    for value in range(ROUND_COUNT):
+        writer.execute("UPDATE counters SET value = %s WHERE id = 1", [value])
+        assert reader.execute("SELECT expect_value(%s)", [value]).fetchall() == [(value,)]
+    assert notices == [f"read {value}" for value in range(ROUND_COUNT)]
+
+
+def test_real_error_is_reported_once_with_its_context(connections: Connections) -> None:
+    notices = collect_notices(connections[0])
+    with pytest.raises(psycopg.errors.RaiseException, match="read 0 instead of 7") as raised:
+        connections[0].execute("SELECT expect_value(7)")
+    assert "expect_value(integer) line" in str(raised.value.diag.context)
+    assert notices == ["read 0"]
+
+
+@pytest.mark.parametrize("takes_session_lock", [False, True])
+def test_conflicting_statements_take_effect_once(connections: Connections, takes_session_lock: bool) -> None:
+    def take_tickets(connection: psycopg.Connection[Row]) -> list[int]:
+        notices = collect_notices(connection)
+        cursors = (connection.execute("SELECT take_ticket(%s)", [takes_session_lock]) for _ in range(ROUND_COUNT))
+        tickets = [ticket for cursor in cursors for (ticket,) in cursor.fetchall()]
+        assert notices == [f"ticket {ticket}" for ticket in tickets]
+        lock_count = 0
+        while connection.execute("SELECT pg_advisory_unlock_shared(42)").fetchall() == [(True,)]:
+            lock_count += 1
+        assert lock_count == (ROUND_COUNT if takes_session_lock else 0)
+        return tickets
+
+    with ThreadPoolExecutor(len(connections)) as executor:
+        tickets = sorted(ticket for tickets in executor.map(take_tickets, connections) for ticket in tickets)
+    assert tickets == list(range(1, len(connections) * ROUND_COUNT + 1))
+    assert connections[0].execute("SELECT count(*) FROM tickets").fetchall() == [(len(tickets),)]
+
+
+def test_returning_rows_of_a_failed_attempt_are_discarded(connections: Connections) -> None:
+    for value in range(1, ROUND_COUNT):
+        cursor = connections[value % 2].execute("UPDATE counters SET value = value + 1 WHERE id = 1 RETURNING value")
+        assert (cursor.rowcount, cursor.fetchall()) == (1, [(value,)])
+
+
+def test_pipeline_is_still_one_transaction(connections: Connections) -> None:
+    with pytest.raises(psycopg.errors.DivisionByZero), connections[0].pipeline():
+        connections[0].execute("SELECT take_ticket(%s)", [False])
+        connections[0].execute("SELECT 1 / %s", [0])
+    assert connections[1].execute("SELECT count(*) FROM tickets").fetchall() == [(0,)]
