@@ -1,5 +1,6 @@
 """DDL on one compute node takes effect on all, in one commit with its data."""
 
+import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
@@ -233,3 +234,33 @@ def test_paused_node_cannot_write_under_an_old_schema(cluster: Cluster):
     assert cluster.query("TABLE accounts", compute_index=1) == []
     with pytest.raises(errors.CheckViolation):
         cluster.query("INSERT INTO accounts VALUES (1, -5)", compute_index=1)
+
+
+def test_concurrent_index_build_covers_changing_rows(shared_cluster, first, second):
+    first.execute("""CREATE TABLE churn (id int PRIMARY KEY, code int, bucket int);
+        INSERT INTO churn SELECT id, id, id % 10 FROM generate_series(1, 20000) AS id""")
+    is_done = threading.Event()
+
+    def change_rows(seed: int) -> None:
+        generator = random.Random(seed)
+        with shared_cluster.connect_postgres(seed % 2) as connection:
+            while not is_done.is_set():
+                row_id = generator.randrange(5000) * 4 + seed
+                connection.execute("UPDATE churn SET code = -code, bucket = bucket + 1 WHERE id = %s", [row_id])
+                connection.execute("UPDATE churn SET id = id + 20000 WHERE id = %s", [generator.randrange(5000) * 4 + seed])
+
+    with ThreadPoolExecutor() as pool:
+        writers = [pool.submit(change_rows, seed) for seed in range(4)]
+        try:
+            first.execute("CREATE UNIQUE INDEX CONCURRENTLY ON churn (code)")
+            second.execute("CREATE INDEX CONCURRENTLY ON churn (bucket)")
+        finally:
+            is_done.set()
+    assert [writer.result() for writer in writers] == [None] * 4
+    expected_rows = sorted(fetch_rows(first, "TABLE churn"))
+    second.execute("SET enable_seqscan = off; SET enable_sort = off")
+    for column in ("code", "bucket"):
+        assert f"churn_{column}_idx" in str(fetch_rows(second, f"EXPLAIN TABLE churn ORDER BY {column}"))
+        assert sorted(fetch_rows(second, f"TABLE churn ORDER BY {column}")) == expected_rows
+    with pytest.raises(errors.UniqueViolation):
+        first.execute("CREATE UNIQUE INDEX CONCURRENTLY ON churn (abs(code % 19999))")

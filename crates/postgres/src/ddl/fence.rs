@@ -95,10 +95,15 @@ pub unsafe fn exists_at(relation: pg_sys::Relation, lsn: Lsn) -> bool {
     if lsn >= super::get_schema_lsn() || has_new_storage(relation) {
         return true;
     }
-    let components = [pg_sys::MyDatabaseId.to_u32(), catalog::CLASS, (*relation).rd_id.to_u32()];
-    let key = store::encode_key(&components.map(i64::from));
-    let row: Option<StoredRow> = store::run_separately(|storage| store::get_value(storage, CATALOG_ROWS, &key, lsn));
-    row.is_some_and(|row| {
-        get_form::<pg_sys::FormData_pg_class>(row.change.to_tuple()).relfilenode == (*relation).rd_locator.relNumber
-    })
+    let read_row = |catalog_oid| {
+        let key = [pg_sys::MyDatabaseId.to_u32(), catalog_oid, (*relation).rd_id.to_u32()].map(i64::from);
+        let row =
+            store::run_separately(|storage| store::get_value(storage, CATALOG_ROWS, &store::encode_key(&key), lsn));
+        row.map(|row: StoredRow| row.change.to_tuple())
+    };
+    let has_same_storage =
+        |tuple| get_form::<pg_sys::FormData_pg_class>(tuple).relfilenode == (*relation).rd_locator.relNumber;
+    let is_valid_index = |tuple| get_form::<pg_sys::FormData_pg_index>(tuple).indisvalid;
+    read_row(catalog::CLASS).is_some_and(has_same_storage)
+        && ((*relation).rd_index.is_null() || read_row(catalog::INDEX).is_some_and(is_valid_index))
 }

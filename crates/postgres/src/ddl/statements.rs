@@ -35,8 +35,7 @@ pub unsafe fn prepare_statement(statement: *mut Node) {
             }
         }
         NodeTag::T_IndexStmt => {
-            let index = &mut *statement.cast::<pg_sys::IndexStmt>();
-            index.concurrent = false;
+            let index = &*statement.cast::<pg_sys::IndexStmt>();
             queue_for_relation(index.relation, fence::get_wait_policy());
         }
         NodeTag::T_DropStmt => (*statement.cast::<pg_sys::DropStmt>()).concurrent = false,

@@ -110,6 +110,8 @@ unsafe extern "C-unwind" fn process_utility(
         return;
     }
     refusals::check_statement(tag);
+    // An index build would start parallel workers before the table access method can refuse it.
+    pg_sys::max_parallel_maintenance_workers = 0;
     object_ids::renew_lease().or_raise();
     // PostgreSQL modifies the tree that it runs, and `finish_statement` needs the original.
     let plan = pg_sys::copyObjectImpl(plan.cast()).cast::<pg_sys::PlannedStmt>();

@@ -22,11 +22,17 @@ unsafe fn get_build_command() -> CommandId {
 pub unsafe extern "C-unwind" fn build_index(
     table: Relation,
     index: Relation,
-    _info: *mut pg_sys::IndexInfo,
+    info: *mut pg_sys::IndexInfo,
 ) -> *mut pg_sys::IndexBuildResult {
     snapshot::check_writable();
     let result = ffi::allocate_zeroed::<pg_sys::IndexBuildResult>();
     let layout = IndexLayout::new(index);
+    if (*info).ii_Concurrent {
+        super::backfill::exclude_writers(table);
+        // A negative count leaves the statistics as they are.
+        ((*result).heap_tuples, (*result).index_tuples) = (-1.0, -1.0);
+        return result;
+    }
     table::declare_new_storage(layout.id);
     let snapshot = snapshot::resolve_for_scan(table, std::ptr::null_mut());
     let (row_count, entry_count) = match layout.kind {

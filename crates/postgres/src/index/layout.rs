@@ -43,6 +43,8 @@ pub struct IndexLayout {
     /// The positions of the table's columns that entries depend on. `None` means all.
     pub referenced_columns: Option<Vec<usize>>,
     pub are_nulls_distinct: bool,
+    /// False while a concurrent build may not have reached every row.
+    pub is_complete: bool,
     /// The index has expressions or a predicate.
     is_computed: bool,
 }
@@ -105,6 +107,7 @@ impl IndexLayout {
                 .collect(),
             columns,
             are_nulls_distinct: !definition.indnullsnotdistinct,
+            is_complete: definition.indisvalid,
             is_computed: expression_lists.iter().any(|list| !list.is_null()),
         }
     }

@@ -4,6 +4,7 @@
 //! is stored, and otherwise PostgreSQL's. Binding overwrites the relation's private copy of the routine, so later calls
 //! cost nothing extra.
 
+mod backfill;
 mod bounds;
 mod build;
 mod layout;
@@ -17,6 +18,7 @@ use std::ffi::{c_int, c_void};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, IndexAmRoutine, IndexBulkDeleteResult, IndexVacuumInfo, Relation};
 
+pub use self::backfill::fill_index;
 pub use self::layout::{IndexKind, IndexLayout};
 pub use self::scan::{FetchDescriptor, fetch_row};
 pub use self::violation::{insert_unique_key, raise_deferred_violation};

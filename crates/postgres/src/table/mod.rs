@@ -59,7 +59,7 @@ pub fn initialize_routine() {
         relation_copy_for_cluster: Some(storage::copy_rows),
         relation_vacuum: Some(storage::skip_vacuum),
         index_build_range_scan: Some(storage::refuse_index_type),
-        index_validate_scan: Some(storage::refuse_concurrent_build),
+        index_validate_scan: Some(crate::index::fill_index),
         relation_size: Some(storage::get_size),
         relation_needs_toast_table: Some(storage::needs_toast_table),
         relation_estimate_size: Some(crate::planner::estimate_table_size),

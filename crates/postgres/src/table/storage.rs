@@ -135,14 +135,3 @@ pub unsafe extern "C-unwind" fn refuse_index_type(
     let method = std::ffi::CStr::from_ptr(pg_sys::get_am_name((*(*index).rd_rel).relam)).to_string_lossy();
     raise_unsupported(format_args!("an index of type {method}"), "Use a btree index.")
 }
-
-#[pg_guard]
-pub unsafe extern "C-unwind" fn refuse_concurrent_build(
-    _table: Relation,
-    _index: Relation,
-    _info: *mut pg_sys::IndexInfo,
-    _snapshot: pg_sys::Snapshot,
-    _state: *mut pg_sys::ValidateIndexState,
-) {
-    raise_unsupported("building an index in several transactions", "Omit CONCURRENTLY.")
-}

@@ -1,0 +1,119 @@
+//! CREATE INDEX CONCURRENTLY: fills an index while its table's writers continue.
+//!
+//! The transaction that marks the index ready briefly excludes writers on all nodes, so every later writer maintains
+//! it. The rows that exist then are indexed in small transactions of their own. Each locks its rows and indexes their
+//! newest versions, so it is ordered against their writers like any other transaction.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, Relation};
+use waterline_client::gateway::block_on;
+use waterline_client::{CommandId, LockMode, Row, RowRef, Snapshot, WaitPolicy};
+use waterline_types::{ErrorKind, Replaced, Result};
+
+use super::layout::{Evaluator, IndexKind, IndexLayout};
+use super::violation;
+use crate::ddl::store::{self, Storage};
+use crate::error::raise_error;
+use crate::ffi::Datums;
+use crate::scan::RowReader;
+use crate::{ddl, handle, relation, slot, snapshot};
+
+const ROWS_PER_TRANSACTION: usize = 1024;
+/// Only a transaction of one row waits for a lock, and so briefly that no writer becomes a deadlock's victim.
+const SINGLE_ROW_WAIT: WaitPolicy = WaitPolicy::Timeout(Duration::from_millis(20));
+const COMMAND: CommandId = 0;
+
+/// Stands in for the build, in the transaction that marks the index ready.
+pub unsafe fn exclude_writers(table: Relation) {
+    pg_sys::LockRelationOid((*table).rd_id, pg_sys::ShareLock as pg_sys::LOCKMODE);
+    pg_sys::CacheInvalidateRelcache(table);
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn fill_index(
+    table: Relation,
+    index: Relation,
+    _info: *mut pg_sys::IndexInfo,
+    _snapshot: pg_sys::Snapshot,
+    _state: *mut pg_sys::ValidateIndexState,
+) {
+    let backfill = Backfill { table, index, layout: IndexLayout::new(index) };
+    let mut rows = RowReader::for_table(relation::get_storage_id(table), Snapshot::at(snapshot::fetch_newest_lsn()));
+    loop {
+        let next_key = || rows.next_row().map(|(key, _)| Bytes::copy_from_slice(key));
+        let keys: Vec<_> = std::iter::from_fn(next_key).take(ROWS_PER_TRANSACTION).collect();
+        if keys.is_empty() {
+            return;
+        }
+        backfill.index_rows(&keys);
+    }
+}
+
+struct Backfill {
+    table: Relation,
+    index: Relation,
+    layout: IndexLayout,
+}
+
+impl Backfill {
+    unsafe fn index_rows(&self, keys: &[Bytes]) {
+        while let Err(error) = store::try_run_separately(|storage| self.commit_entries(storage, keys)) {
+            if !matches!(error.kind, ErrorKind::LockNotAvailable | ErrorKind::Deadlock | ErrorKind::SerializationFailure) {
+                raise_error(error);
+            }
+            pgrx::check_for_interrupts!();
+            if keys.len() > 1 {
+                return keys.chunks(keys.len().div_ceil(2)).for_each(|half| self.index_rows(half));
+            }
+        }
+    }
+
+    unsafe fn commit_entries(&self, storage: &mut Storage, keys: &[Bytes]) -> Result<()> {
+        let wait_policy = if keys.len() == 1 { SINGLE_ROW_WAIT } else { WaitPolicy::NoWait };
+        let (table_id, index_id) = (relation::get_storage_id(self.table), self.layout.id);
+        let rows = block_on(storage.lock_many(table_id, keys, LockMode::Share, wait_policy, false))?;
+        let (mut entries, mut unique_keys) = (BTreeMap::new(), Vec::new());
+        self.visit_rows(keys, &rows, |row_key, values| {
+            let key = self.layout.encode_values(values);
+            let (entry_key, entry_row) = self.layout.build_entry(&key, row_key);
+            if self.layout.kind == IndexKind::Unique && key.is_constrained {
+                unique_keys.push(entry_key.clone());
+            }
+            if entries.insert(entry_key, entry_row).is_some() {
+                violation::raise_duplicate_in_build(self.index, values);
+            }
+        });
+        let existing_entries = block_on(storage.lock_many(index_id, &unique_keys, LockMode::Update, wait_policy, false))?;
+        for (entry_key, existing_entry) in unique_keys.iter().zip(existing_entries) {
+            if existing_entry.is_some_and(|entry| entries.remove(entry_key) != Some(entry.row)) {
+                self.visit_rows(keys, &rows, |_, values| {
+                    if self.layout.encode_values(values).values.as_bytes() == entry_key {
+                        violation::raise_duplicate_in_build(self.index, values);
+                    }
+                });
+            }
+        }
+        for (entry_key, entry_row) in entries {
+            storage.write(index_id, entry_key, Replaced::Unknown, Some(entry_row), COMMAND)?;
+        }
+        block_on(storage.commit(ddl::get_schema_lsn())).map(drop)
+    }
+
+    /// Calls `visit` with the key and the indexed values of each present row that the index covers.
+    unsafe fn visit_rows(&self, keys: &[Bytes], rows: &[Option<Row>], mut visit: impl FnMut(&[u8], Datums)) {
+        let codec = relation::get_layout(self.table).codec.clone();
+        slot::with_slot(self.table, |slot| {
+            Evaluator::with(self.index, |evaluator| {
+                for (key, row) in keys.iter().zip(rows).filter_map(|(key, row)| Some((key, row.as_ref()?))) {
+                    let row = RowRef { key, origin: row.origin, row: &row.row };
+                    slot::store_row(slot, &codec, row, handle::get_placeholder(0));
+                    evaluator.with_values(slot, |values| visit(key, values));
+                }
+            });
+        });
+    }
+}
