@@ -1,5 +1,6 @@
 """A TLS cluster from `waterline config create`, with one `waterline machine` per loopback address."""
 
+import os
 import re
 import signal
 import subprocess
@@ -17,17 +18,13 @@ from harness.workload import LoadOptions, PgbenchRun
 HOSTS = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
 
 
-def create_config(path, store, base_port):
-    """Does what the documentation tells an operator to do, and moves the default ports into a free block."""
-    run_process(
-        *(WATERLINE_BINARY, "config", "create", "--config", path, "--hosts", ",".join(HOSTS)),
-        *("--data-directory", path.parent, "--endpoint", store["endpoint"], "--bucket", store["bucket"]),
-    )
-    text = path.read_text()
-    for name in ("read_write", "read_only"):
-        text = text.replace(f"REPLACE_WITH_{name.upper()}_KEY", store[name]["access_key_id"])
-        text = text.replace("REPLACE_WITH_SECRET", store[name]["secret_access_key"], 1)
-    path.write_text(re.sub(r':(65\d\d)"', lambda match: f':{int(match[1]) - 6540 + base_port}"', text))
+def create_config(path, *options):
+    arguments = ["--config", path, "--hosts", ",".join(HOSTS), "--data-directory", path.parent, *options]
+    run_process(WATERLINE_BINARY, "config", "create", *arguments)
+
+
+def move_ports(path, base_port):
+    path.write_text(re.sub(r':(65\d\d)"', lambda match: f':{int(match[1]) - 6540 + base_port}"', path.read_text()))
 
 
 def is_healthy(cluster):
@@ -38,16 +35,14 @@ def is_healthy(cluster):
 def deployment(tmp_path):
     """Yields the cluster and its machines' processes."""
     with ExitStack() as stack:
-        provider = Cluster(tmp_path / "provider")
-        provider.run_local("create", "--base-port", stack.enter_context(reserve_ports()))
-        stack.callback(provider.stop)
-        provider.restart_node("object-store")
         cluster = Cluster(tmp_path, tmp_path / "deployed.toml")
-        create_config(cluster.config_path, provider.get_config()["object_store"], stack.enter_context(reserve_ports()))
+        create_config(cluster.config_path, "--object-store-host", HOSTS[0])
+        move_ports(cluster.config_path, stack.enter_context(reserve_ports()))
+        environment = os.environ | {"SSL_CERT_FILE": str(cluster.get_ca_path())}
         machines = []
         for host in HOSTS:
             command = [WATERLINE_BINARY, "machine", "--config", cluster.config_path, "--host", host]
-            machines.append(stack.enter_context(subprocess.Popen(command)))
+            machines.append(stack.enter_context(subprocess.Popen(command, env=environment)))
             stack.callback(machines[-1].terminate)
         wait_until(lambda: is_healthy(cluster), "the deployed cluster")
         yield cluster, machines
@@ -105,17 +100,12 @@ def test_admin_listener_with_tls_requires_the_monitoring_token(deployment):
 
 def test_new_certificate_keeps_the_authority(tmp_path):
     path = tmp_path / "cluster.toml"
-    key = {"access_key_id": "", "secret_access_key": ""}
-    store = {
-        "endpoint": "http://127.0.0.1:1",
-        "bucket": "b",
-        "read_write": key,
-        "read_only": key | {"access_key_id": "r"},
-    }
-    create_config(path, store, 20000)
+    options = ["--endpoint", "https://s3.example.com", "--bucket", "orders"]
+    create_config(path, *options)
+    assert "REPLACE_WITH_READ_WRITE_KEY" in path.read_text()
     old_files = {file.name: file.read_bytes() for file in (tmp_path / "tls").iterdir()}
     run_process(WATERLINE_BINARY, "config", "certificates", "--config", path)
     changed_names = {name for name, content in old_files.items() if (tmp_path / "tls" / name).read_bytes() != content}
     assert changed_names == {"node.pem", "node.key"}
     with pytest.raises(CommandError, match="exists; a new one would have other credentials"):
-        create_config(path, store, 20000)
+        create_config(path, *options)

@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use toml::{Table, toml};
+use waterline_protocol::Role;
 use waterline_protocol::config::Secret;
 
 /// Returns a configuration with new credentials and no nodes.
@@ -26,6 +27,10 @@ pub fn create_base_config() -> Table {
         read_write = { access_key_id = "waterline-read-write", secret_access_key = (generate_secret()) }
         read_only = { access_key_id = "waterline-read-only", secret_access_key = (generate_secret()) }
     }
+}
+
+pub fn get_node_name(role: Role, index: usize) -> String {
+    if role == Role::ObjectStore { role.to_string() } else { format!("{role}-{index}") }
 }
 
 /// Atomically and durably replaces a file that holds secrets.

@@ -10,7 +10,7 @@ use clap::{Args, Subcommand};
 use toml::{Table, toml};
 use waterline_protocol::{ClusterConfig, Role};
 
-use crate::config_file::{create_base_config, write_private_file};
+use crate::config_file::{create_base_config, get_node_name, write_private_file};
 
 /// The port of each role's main listener. Its admin listener is `ADMIN_PORT_OFFSET` above.
 const ROLE_PORTS: [(Role, u16); 7] = [
@@ -22,6 +22,7 @@ const ROLE_PORTS: [(Role, u16); 7] = [
     (Role::Transcoder, 6545),
     (Role::Compactor, 6546),
 ];
+const OBJECT_STORE_PORT: u16 = 6547;
 const CATALOG_PORT: u16 = 6549;
 const ADMIN_PORT_OFFSET: u16 = 10;
 
@@ -52,12 +53,15 @@ pub struct CreateArguments {
     #[arg(long, value_name = "DIR", default_value = "/var/lib/waterline")]
     data_directory: String,
     /// The URL of the S3 service
-    #[arg(long, value_name = "URL")]
-    endpoint: String,
-    #[arg(long, default_value = "us-east-1")]
-    region: String,
+    #[arg(long, value_name = "URL", required_unless_present = "object_store_host", requires = "bucket")]
+    endpoint: Option<String>,
+    /// Instead of an S3 service, run the built-in one on this machine. It is not replicated, so it suits trials only
+    #[arg(long, value_name = "HOST", conflicts_with = "endpoint")]
+    object_store_host: Option<String>,
     #[arg(long)]
-    bucket: String,
+    region: Option<String>,
+    #[arg(long)]
+    bucket: Option<String>,
 }
 
 pub fn run_config_command(command: ConfigCommand) -> Result<()> {
@@ -80,15 +84,23 @@ fn create_config(arguments: &CreateArguments) -> Result<()> {
     let path = &arguments.config.path;
     ensure!(!path.exists(), "{} exists; a new one would have other credentials", path.display());
     let mut table = create_base_config();
+    let mut nodes = list_nodes(&arguments.hosts, &arguments.data_directory);
+    let store = &mut table["object_store"];
     for (key, value) in
         [("endpoint", &arguments.endpoint), ("region", &arguments.region), ("bucket", &arguments.bucket)]
     {
-        table["object_store"][key] = value.as_str().into();
+        if let Some(value) = value {
+            store[key] = value.as_str().into();
+        }
     }
-    for key in ["read_write", "read_only"] {
-        let placeholder = format!("REPLACE_WITH_{}_KEY", key.to_uppercase());
-        table["object_store"][key] =
-            toml! { access_key_id = (placeholder) secret_access_key = "REPLACE_WITH_SECRET" }.into();
+    if let Some(host) = &arguments.object_store_host {
+        store["endpoint"] = format!("https://{}", format_address(host, OBJECT_STORE_PORT)).into();
+        nodes.push(create_node(Role::ObjectStore, 0, host, OBJECT_STORE_PORT, &arguments.data_directory));
+    } else {
+        for key in ["read_write", "read_only"] {
+            let placeholder = format!("REPLACE_WITH_{}_KEY", key.to_uppercase());
+            store[key] = toml! { access_key_id = (placeholder) secret_access_key = "REPLACE_WITH_SECRET" }.into();
+        }
     }
     table.extend(toml! {
         [tls]
@@ -96,13 +108,16 @@ fn create_config(arguments: &CreateArguments) -> Result<()> {
         certificate = "tls/node.pem"
         private_key = "tls/node.key"
     });
-    table.insert("node".into(), list_nodes(&arguments.hosts, &arguments.data_directory).into());
+    table.insert("node".into(), nodes.into());
 
     let text = toml::to_string(&table)?;
     let directory = std::path::absolute(path)?.with_file_name("");
     let config = ClusterConfig::parse(&text, &directory).context("the options give an invalid configuration")?;
     write_private_file(path, &text)?;
-    println!("Wrote {}. Put the bucket's two access keys into it.", path.display());
+    match arguments.object_store_host {
+        None => println!("Wrote {}. Put the bucket's two access keys into it.", path.display()),
+        Some(_) => println!("Wrote {}. Run the nodes with SSL_CERT_FILE set to the CA's certificate.", path.display()),
+    }
     certificates::write_certificates(&config)
 }
 
@@ -121,21 +136,28 @@ fn list_nodes(hosts: &[String], data_directory: &str) -> Vec<Table> {
             }
             _ => 2,
         };
-        for (index, host) in hosts.iter().take(node_count).enumerate() {
-            let bracketed_host = if host.contains(':') { format!("[{host}]") } else { host.clone() };
-            let mut node = toml! {
-                name = (format!("{role}-{index}"))
-                role = (role.to_string())
-                address = (format!("{bracketed_host}:{port}"))
-                admin_address = (format!("{bracketed_host}:{}", port + ADMIN_PORT_OFFSET))
-                data_directory = (format!("{data_directory}/{role}-{index}"))
-                zone = (host.as_str())
-            };
-            if role == Role::Metadata {
-                node.insert("catalog_address".into(), format!("{bracketed_host}:{CATALOG_PORT}").into());
-            }
-            nodes.push(node);
-        }
+        let indexed_hosts = hosts.iter().take(node_count).enumerate();
+        nodes.extend(indexed_hosts.map(|(index, host)| create_node(role, index, host, port, data_directory)));
     }
     nodes
+}
+
+fn create_node(role: Role, index: usize, host: &str, port: u16, data_directory: &str) -> Table {
+    let name = get_node_name(role, index);
+    let mut node = toml! {
+        name = (name.as_str())
+        role = (role.to_string())
+        address = (format_address(host, port))
+        admin_address = (format_address(host, port + ADMIN_PORT_OFFSET))
+        data_directory = (format!("{data_directory}/{name}"))
+        zone = host
+    };
+    if role == Role::Metadata {
+        node.insert("catalog_address".into(), format_address(host, CATALOG_PORT).into());
+    }
+    node
+}
+
+fn format_address(host: &str, port: u16) -> String {
+    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
 }

@@ -8,6 +8,8 @@ use clap::builder::RangedU64ValueParser;
 use toml::{Table, Value, toml};
 use waterline_protocol::Role;
 
+use crate::config_file::get_node_name;
+
 const DEFAULT_BASE_PORT: u16 = 6540;
 
 fn create_count_parser(minimum: u64) -> RangedU64ValueParser<usize> {
@@ -94,7 +96,7 @@ impl TopologyOptions {
                 !has_role(node, role) || seen_count <= count
             });
             nodes.extend((old_count..count).map(|index| {
-                let name = if role == Role::ObjectStore { role.to_string() } else { format!("{role}-{index}") };
+                let name = get_node_name(role, index);
                 toml! {
                     name = (name.as_str())
                     role = (role.to_string())
