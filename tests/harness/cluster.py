@@ -21,6 +21,8 @@ from harness.paths import POSTGRES_BIN_DIRECTORY, WATERLINE_BINARY
 from harness.ports import reserve_ports
 
 COMMAND_TIMEOUT_SECONDS = 3600
+# A machine that loses power does not close its connections.
+KEEPALIVES = {"keepalives_idle": 5, "keepalives_interval": 2, "keepalives_count": 10}
 Settings = Mapping[str, object] | Sequence[str] | None
 
 
@@ -198,7 +200,13 @@ class Cluster:
         self, compute_index: int = 0, database: str = "postgres", **parameters: Any
     ) -> psycopg.Connection[Row]:
         """Returns a connection in autocommit mode and UTC, unless `parameters` say otherwise."""
-        parameters = {"autocommit": True, "options": "-c timezone=UTC", "connect_timeout": 60, **parameters}
+        parameters = {
+            "autocommit": True,
+            "options": "-c timezone=UTC",
+            "connect_timeout": 60,
+            **KEEPALIVES,
+            **parameters,
+        }
         return psycopg.connect(self.get_postgres_url(compute_index, database), **parameters)
 
     def run_postgres_client(
