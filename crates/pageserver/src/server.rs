@@ -157,6 +157,10 @@ impl Server {
         let (applied_lsn, view) = (self.get_applied_lsn(), self.store.get_view());
         // Replay and eviction may have advanced between the two loads.
         let applied_lsn = applied_lsn.max(view.get_evicted_lsn());
+        if is_contended {
+            let source = if predecessor.is_some() { "hand_over" } else { "release" };
+            metrics::counter!("waterline_pageserver_contended_grants_total", "source" => source).increment(1);
+        }
         if let Some(Predecessor { transaction, row }) = predecessor {
             let (versions, predecessor) = (vec![Some(RowVersion { lsn: Lsn::MAX, row })], Some(transaction));
             return responder.send(Ok(LockReply { epochs, applied_lsn, versions, is_contended, predecessor }));
