@@ -1,10 +1,12 @@
 """Faults, their repairs, and the schedules that combine them."""
 
+import os
 import random
 import shutil
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
+from pathlib import Path
 
 from faults.recorder import Recorder
 from harness.cluster import run_process
@@ -12,7 +14,7 @@ from harness.network import Network
 
 ROLES = ("log", "pageserver", "compute", "transcoder", "metadata", "compactor", "query", "object-store")
 PARTITIONS = {"cut-off": (True, True), "cut-inbound": (True, False), "cut-outbound": (False, True)}
-DISK_LOSSES = ("empty-disk", "old-disk")
+DISK_LOSSES = ("empty-disk", "old-disk", "corrupt-disk")
 KINDS = ("kill", "pause", *PARTITIONS, *DISK_LOSSES)
 # How long commits may take to resume while one redundant node is down. This is a liveness check, not a target.
 FAILOVER_TIMEOUT_SECONDS = 60
@@ -31,6 +33,20 @@ class Fault:
 def is_tolerated(role: str, kind: str) -> bool:
     """The bucket is the only copy of the cold tier, so no promise covers the loss of its disk."""
     return role != "object-store" or kind not in DISK_LOSSES
+
+
+def damage_files(directory: Path, seed: float) -> None:
+    """Truncates a third of the files, and overwrites 64 bytes in another third."""
+    generator = random.Random(seed)
+    for path in sorted(path for path in directory.rglob("*") if path.is_file()):
+        # Squaring favours the start, since the end of a preallocated file holds nothing.
+        offset, damage = int(path.stat().st_size * generator.random() ** 2), generator.randrange(3)
+        if damage == 0:
+            os.truncate(path, offset)
+        elif damage == 1:
+            with path.open("r+b") as stream:
+                stream.seek(offset)
+                stream.write(generator.randbytes(64))
 
 
 class Injector:
@@ -115,7 +131,9 @@ class Injector:
             self.cluster.pause_node(fault.node_name)
         else:
             self.cluster.kill_node(fault.node_name)
-        if fault.kind in DISK_LOSSES:
+        if fault.kind == "corrupt-disk":
+            damage_files(self.cluster.directory / fault.node_name, self.generator.random())
+        elif fault.kind in DISK_LOSSES:
             self.cluster.delete_node_data(fault.node_name)
         if fault.kind == "old-disk":
             shutil.move(self.cluster.directory / f"{fault.node_name}.old", self.cluster.directory / fault.node_name)
