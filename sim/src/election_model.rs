@@ -13,6 +13,7 @@ use std::hash::BuildHasher;
 use waterline_log::consensus::is_election_won;
 
 const MAX_NODE_COUNT: usize = 5;
+const NO_INCARNATION: u8 = u8::MAX;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Bounds {
@@ -188,7 +189,7 @@ impl State {
         let counted =
             votes.map(|vote| vote.filter(|(_, is_confirmed)| *is_confirmed || is_unanimous).map(|vote| vote.0));
         node.role = Role::Leader { counted, acknowledged: Default::default(), commit_length: 0 };
-        let membership = node.log.last().map_or([u8::MAX; MAX_NODE_COUNT], |entry| entry.membership);
+        let membership = node.log.last().map_or([NO_INCARNATION; MAX_NODE_COUNT], |entry| entry.membership);
         node.log.push(Entry { term: node.term, membership });
         if self.committed_logs.insert(node.term, Vec::new()).is_some() {
             self.violation = Some("two leaders in one term");
@@ -219,7 +220,9 @@ impl State {
         let acknowledgement_count = 1 + (0..node_count).filter(has_acknowledged).count();
         (*commit_length < leader.log.len() && acknowledgement_count > node_count / 2).then_some(())?;
         *commit_length = leader.log.len();
-        *counted = leader.log.last()?.membership.map(Some);
+        for (counted, incarnation) in counted.iter_mut().zip(leader.log.last()?.membership) {
+            *counted = (*counted).max(Some(incarnation).filter(|_| incarnation != NO_INCARNATION));
+        }
         leader.learn_commit(index, leader.log.len());
         self.committed_logs.insert(leader.term, leader.log.clone());
         Some(())

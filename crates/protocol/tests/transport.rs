@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 use waterline_protocol::config::Secret;
 use waterline_protocol::define_service;
-use waterline_protocol::log::{RecordBatch, Submit};
+use waterline_protocol::log::{FetchReply, Submit};
 use waterline_protocol::page::{GetChanges, Lock};
 use waterline_protocol::transport::{Listener, Peer, Transport};
 use waterline_types::ErrorKind;
@@ -113,7 +113,7 @@ proptest! {
         bytes in proptest::collection::vec(prop_oneof![4 => 0u8..4, 2 => 0u8..16, 1 => any::<u8>()], 0..80),
     ) {
         check_decoder::<Submit>(&bytes);
-        check_decoder::<RecordBatch>(&bytes);
+        check_decoder::<FetchReply>(&bytes);
         check_decoder::<Lock>(&bytes);
         check_decoder::<GetChanges>(&bytes);
     }
