@@ -7,9 +7,10 @@ use waterline_columnar::manifest::Manifest;
 use waterline_log::consensus::Envelope;
 use waterline_log::node::Attempt;
 use waterline_metadata::writer::{StoreRequest, StoreResponse};
+use waterline_pageserver::locks::Predecessor;
 use waterline_protocol::Role;
 use waterline_protocol::log::{ChangeMembership, NodeHeartbeat, Receipt};
-use waterline_protocol::page::{Lock, Release};
+use waterline_protocol::page::{HandOverRow, Lock, Release};
 use waterline_types::control::Layout;
 use waterline_types::{Epoch, ErrorKind, Lsn, NodeName, ProcessId, Record, Result, SessionId, ShardSet};
 
@@ -28,6 +29,7 @@ pub enum Request {
     HandOver(NodeName),
     Lock(Lock),
     Release(Release),
+    HandOverRow(HandOverRow),
     LoadManifest,
     /// One step of the commit of a manifest, with the id of its parent.
     Store(StoreRequest, Arc<Manifest>, u128),
@@ -39,6 +41,8 @@ pub enum Reply {
     Layout(Lsn, Rc<Layout>),
     Records(Vec<(Lsn, Record)>),
     Locked(Epoch, Option<Account>),
+    /// A grant with the uncommitted row of its predecessor.
+    HandedOver(Epoch, Predecessor),
     /// With the rows in its files.
     Manifest(Arc<Manifest>, Accounts),
     Store(StoreResponse),

@@ -55,7 +55,7 @@ impl Replica {
                 None => self.accounts.remove(&key),
             };
             let expected = replaced.map_or(Replaced::Nothing, |(lsn, _)| Replaced::Version(lsn));
-            assert_eq!(write.replaced, expected, "lost update at LSN {lsn}");
+            assert!([expected, Replaced::Unknown].contains(&write.replaced), "lost update at LSN {lsn}");
             keys.push(key);
         }
         keys
@@ -72,6 +72,8 @@ pub struct Model {
     commit_lsns: BTreeMap<TransactionId, Lsn>,
     /// Transactions whose clients were told that they did not commit.
     failed_transactions: BTreeSet<TransactionId>,
+    /// The key and the uncommitted row that a transaction was handed.
+    pub handed_rows: BTreeMap<TransactionId, (Bytes, Bytes)>,
     /// The ids of the manifests in the one true chain.
     pub manifest_ids: BTreeSet<u128>,
     pub watermark: Lsn,
@@ -99,6 +101,13 @@ impl Model {
         }
         assert_eq!(lsn, self.get_lsn().next(), "the log has a gap");
         self.log.push(record.clone());
+        if let Record::Commit(commit) = record
+            && let Some((key, row)) = self.handed_rows.remove(&commit.transaction)
+        {
+            let live_row = self.replica.accounts.get(&key).map(|(_, row)| row);
+            assert_eq!(live_row, Some(&row), "dirty read: the commit at LSN {lsn} was handed a row that is not live");
+            self.count_event("commits after a hand-over");
+        }
         for key in self.replica.apply_record(lsn, record) {
             let account = self.replica.accounts.get(&key).cloned();
             self.history.entry(key).or_default().push((lsn, account));

@@ -7,7 +7,16 @@ const MAX_PLANTED_SEED_COUNT: u64 = 200;
 #[test]
 fn quick_seeds_keep_every_promise() {
     let reports: Vec<_> = (0..QUICK_SEED_COUNT).map(|seed| run_simulation(seed, None).unwrap()).collect();
-    for event in ["commits", "aborts", "folds", "truncations", "damaged disks", "fenced sessions", "refused writes"] {
+    for event in [
+        "commits",
+        "aborts",
+        "folds",
+        "truncations",
+        "damaged disks",
+        "fenced sessions",
+        "refused writes",
+        "commits after a hand-over",
+    ] {
         assert!(reports.iter().any(|report| report.event_counts.contains_key(event)), "no seed has {event}");
     }
 }
@@ -47,6 +56,11 @@ fn dropping_a_position_delete_is_caught() {
 #[test]
 fn reading_from_a_deposed_lock_owner_is_caught() {
     assert_fault_is_caught(PlantedFault::ReadFromDeposedOwner, "stale read:");
+}
+
+#[test]
+fn committing_after_an_aborted_predecessor_is_caught() {
+    assert_fault_is_caught(PlantedFault::IgnorePredecessor, "dirty read");
 }
 
 const THREE_NODES: Bounds = Bounds { node_count: 3, max_term: 3, max_campaigns: 2, max_restarts: 2, omit: None };

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use waterline_protocol::page::{Lock, LockMode, LockTarget, Release};
+use waterline_protocol::page::{HandOverRow, Lock, LockMode, LockTarget, Release};
 use waterline_types::control::Layout;
 use waterline_types::record::CatalogChange;
 use waterline_types::{
@@ -99,13 +99,14 @@ impl Client {
         let keys: BTreeSet<Bytes> =
             (0..world.draw_number(1..4)).map(|_| encode_key(world.draw_number(0..ACCOUNT_COUNT))).collect();
         let mut batches: Vec<WriteBatch> = Vec::new();
+        let uses_intents = world.draw_chance(0.2);
         for key in &keys {
-            let replaced = self.lock_account(progress, key).await?;
+            let replaced = self.lock_account(progress, key, !uses_intents && Some(key) == keys.last()).await?;
             let is_deletion = replaced != Replaced::Nothing && world.draw_chance(0.1);
             let row = (!is_deletion).then(|| encode_row(world.draw_number(0..u64::MAX)));
             batches.push([Write::new(TABLE, key, replaced, row.as_deref())].into_iter().collect());
         }
-        if world.draw_chance(0.8) {
+        if !uses_intents {
             progress.commit.writes = batches.iter().flat_map(WriteBatch::iter).collect();
         } else {
             for writes in batches {
@@ -119,11 +120,24 @@ impl Client {
             return Err(error!(Canceled, "rolled back"));
         }
         progress.is_submitted = true;
+        self.hand_over_rows(&progress.commit);
         Ok(self.host.submit_record(Record::Commit(progress.commit.clone())).await?.lsn)
     }
 
+    /// The messages race with the commit, and may be lost.
+    fn hand_over_rows(&self, commit: &Commit) {
+        for write in commit.writes.iter() {
+            let owner = self.layout.borrow().shards[write.shard.to_index()].owner.clone();
+            let Some((owner, row)) = owner.zip(write.row) else { continue };
+            let (key, row) = (Bytes::copy_from_slice(write.key), Bytes::copy_from_slice(row));
+            let request = Request::HandOverRow(HandOverRow { transaction: commit.transaction, table: TABLE, key, row });
+            let host = self.host.clone();
+            self.host.spawn_task(async move { drop(host.call_node(&owner.node, request, LOCK_TIMEOUT_MS).await) });
+        }
+    }
+
     /// One statement: locks `key`, and shows its value to the user.
-    async fn lock_account(&self, progress: &mut Progress, key: &Bytes) -> Result<Replaced> {
+    async fn lock_account(&self, progress: &mut Progress, key: &Bytes, accepts_hand_over: bool) -> Result<Replaced> {
         let (world, shard) = (&self.host.world, ShardId::for_key(key));
         let start_lsn = world.model.borrow().get_lsn();
         let owner = self.layout.borrow().shards[shard.to_index()].owner.clone();
@@ -133,11 +147,18 @@ impl Client {
             request_number: progress.commit.lock_epochs.len() as u32 + 1,
             targets: vec![LockTarget { table: TABLE, key: key.clone(), mode: LockMode::Update, returns_row: true }],
             is_waiting: true,
-            accepts_hand_over: false,
+            accepts_hand_over,
             min_lsn: Lsn::ZERO,
         };
         progress.owners.insert(owner.clone());
         let reply = self.host.call_node(&owner, Request::Lock(lock), LOCK_TIMEOUT_MS).await?;
+        if let Reply::HandedOver(epoch, predecessor) = reply {
+            let ignores_predecessor = world.planted_fault == Some(PlantedFault::IgnorePredecessor);
+            progress.commit.lock_epochs.push((shard, epoch));
+            progress.commit.predecessor = (!ignores_predecessor).then_some(predecessor.transaction);
+            world.model.borrow_mut().handed_rows.insert(progress.commit.transaction, (key.clone(), predecessor.row));
+            return Ok(Replaced::Unknown);
+        }
         let (epoch, account) = expect_reply!(reply, Reply::Locked(epoch, account) => (epoch, account));
         progress.commit.lock_epochs.push((shard, epoch));
         // A value that only feeds a write needs no confirmation, since the commit checks the epoch.

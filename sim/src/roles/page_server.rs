@@ -6,7 +6,7 @@ use std::rc::Rc;
 use futures::StreamExt;
 use waterline_pageserver::locks::{Completion, LockLimits, LockTable};
 use waterline_protocol::Role;
-use waterline_types::{Commit, ControlState, Lsn, ProcessId, Record, SessionId, ShardId};
+use waterline_types::{ControlState, Lsn, ProcessId, Record, SessionId, ShardId};
 
 use crate::message::{Reply, Request};
 use crate::model::{Accounts, Replica};
@@ -65,9 +65,8 @@ impl PageServer {
         self.replica.apply_record(lsn, record);
         match record {
             _ if is_tiered => {}
-            Record::Commit(Commit { transaction, .. }) | Record::Abort { transaction, .. } => {
-                self.locks.apply_outcome(*transaction);
-            }
+            Record::Commit(commit) => self.locks.apply_outcome(commit.transaction),
+            Record::Abort { transaction, .. } => self.locks.apply_abort(*transaction),
             Record::OpenSession { .. } => self.locks.open_session(SessionId(lsn.0)),
             Record::FenceSession(session) => self.locks.fence_session(*session),
             Record::AssignShards(_) | Record::DrainShards(_) => {
@@ -93,6 +92,10 @@ impl PageServer {
                 self.locks.release_locks(&release);
                 responder.send(Ok(Reply::Done));
             }
+            Request::HandOverRow(request) => {
+                self.locks.hand_over_row(request);
+                responder.send(Ok(Reply::Done));
+            }
             _ => unreachable!("not a request for a page server"),
         }
         self.answer_waiters();
@@ -104,6 +107,9 @@ impl PageServer {
 
     fn answer_request(&self, Completion { token, request, result }: Completion<Responder>) {
         let account = self.replica.accounts.get(&request.targets[0].key).cloned();
-        token.send(result.map(|grant| Reply::Locked(grant.epochs[0].1, account)));
+        token.send(result.map(|grant| match grant.predecessor {
+            Some(predecessor) => Reply::HandedOver(grant.epochs[0].1, predecessor),
+            None => Reply::Locked(grant.epochs[0].1, account),
+        }));
     }
 }
