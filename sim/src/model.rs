@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use waterline_types::{
     Commit, ControlState, KeyBuilder, Lsn, Record, Replaced, RowBuilder, SortOrder, TableId, TransactionId, Value,
     WriteBatch,
@@ -18,8 +20,10 @@ pub fn encode_key(account_number: u64) -> Bytes {
     KeyBuilder::new().push_int(account_number as i64, SortOrder::ASCENDING).to_bytes()
 }
 
-pub fn encode_row(value: u64) -> Bytes {
-    RowBuilder::new().push(Value::Int(value as i64)).to_bytes()
+/// The row is incompressible, so that it fills disk budgets.
+pub fn encode_row(seed: u64) -> Bytes {
+    let value: [u8; 200] = StdRng::seed_from_u64(seed).random();
+    RowBuilder::new().push(Value::Bytes(&value)).to_bytes()
 }
 
 /// Applies log records to accounts.

@@ -54,7 +54,7 @@ pub fn run_simulation(seed: u64, planted_fault: Option<PlantedFault>) -> Result<
     let world = World::new(seed, &names, planted_fault, &pool);
     let settings = LogSettings {
         initial_members: names[..member_count].to_vec(),
-        disk_budget: DiskBudget(*world.choose_item(&[64 << 10, 256 << 10, 4 << 20])),
+        disk_budget: DiskBudget(*world.choose_item(&[128 << 10, 256 << 10, 4 << 20])),
         cache_bytes: *world.choose_item(&[0, 4 << 10, 1 << 20]),
         max_sync_ms: *world.choose_item(&[1, 5, 30]),
     };
@@ -78,6 +78,12 @@ async fn run_scenario(mut cluster: Cluster, is_done: Rc<Cell<bool>>) {
     cluster.start_machines("log");
     create_table(&host).await;
     cluster.start_machines("");
+    if world.draw_chance(0.3) {
+        // An object store outage that is long enough to use up a small disk budget.
+        host.sleep_ms(1000).await;
+        world.machines["store"].set_paused(true);
+        host.sleep_ms(15_000).await;
+    }
     for _ in 0..FAULT_COUNT {
         // Short gaps let faults overlap with the recovery from earlier ones.
         host.sleep_ms(world.draw_number(0..*world.choose_item(&[20, 500, 3000]))).await;

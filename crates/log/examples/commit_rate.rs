@@ -85,9 +85,9 @@ fn main() -> Result<()> {
 
 fn write_config(directory: &Path, base_port: u16) -> Result<ClusterConfig> {
     let secret = waterline_protocol::config::Secret::generate().0;
-    let key = format!("{{ access_key_id = 'writer', secret_access_key = '{secret}' }}");
+    let key = format!("{{ access_key_id = 'writer', secret_access_key = '{secret}-writer' }}");
     let mut text = format!(
-        "credentials = {{ cluster_secret = '{secret}', postgres_password = '{secret}', analytics_token = '{secret}' }}
+        "credentials = {{ cluster_secret = '{secret}', postgres_password = '{secret}1', analytics_token = '{secret}2' }}
          [object_store]\nendpoint = 'http://127.0.0.1:1'\nregion = 'none'\nbucket = 'unused'
          read_write = {key}\nread_only = {}\n",
         key.replace("writer", "reader")

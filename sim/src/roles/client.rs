@@ -25,7 +25,8 @@ const LOCK_TIMEOUT_MS: u64 = 200;
 struct Client {
     host: Host,
     session: Cell<SessionId>,
-    layout: RefCell<Rc<Layout>>,
+    /// Every layout seen so far. Requests sometimes go by an old one, as if they had been delayed.
+    layouts: RefCell<Vec<Rc<Layout>>>,
 }
 
 /// What a transaction has sent so far.
@@ -43,7 +44,7 @@ async fn open_session(host: &Host) -> SessionId {
 /// Must finish before a client starts.
 pub async fn create_table(host: &Host) {
     let table =
-        TableDescriptor { id: TABLE, columns: vec![Column::new("value", ColumnType::Int64)], ..Default::default() };
+        TableDescriptor { id: TABLE, columns: vec![Column::new("value", ColumnType::Binary)], ..Default::default() };
     let transaction = TransactionId { session: open_session(host).await, slot: 0, sequence: 1 };
     let commit = Commit { transaction, catalog_changes: vec![CatalogChange::PutTable(table)], ..Default::default() };
     host.submit_record(Record::Commit(commit)).await.expect("no fault is injected yet");
@@ -52,7 +53,7 @@ pub async fn create_table(host: &Host) {
 pub fn start_client(host: Host) {
     host.clone().spawn_task(async move {
         let session = Cell::new(open_session(&host).await);
-        let client = Rc::new(Client { host: host.clone(), session, layout: RefCell::default() });
+        let client = Rc::new(Client { host: host.clone(), session, layouts: RefCell::new(vec![Rc::default()]) });
         (0..SLOT_COUNT).for_each(|slot| host.spawn_task(client.clone().run_slot(slot)));
         loop {
             if host.call_log(|_| Request::SessionHeartbeat(client.session.get())).await.is_err() {
@@ -88,9 +89,18 @@ impl Client {
         }
     }
 
+    fn choose_layout(&self) -> Rc<Layout> {
+        let layouts = self.layouts.borrow();
+        let choice_count = if self.host.world.draw_chance(0.1) { 4 } else { 1 };
+        self.host.world.choose_item(&layouts[layouts.len().saturating_sub(choice_count)..]).clone()
+    }
+
     async fn refresh_layout(&self) -> Rc<Layout> {
         let layout = self.host.fetch_layout().await;
-        self.layout.replace(layout.clone());
+        let mut layouts = self.layouts.borrow_mut();
+        if layouts.last().is_none_or(|last| last.lsn < layout.lsn) {
+            layouts.push(layout.clone());
+        }
         layout
     }
 
@@ -127,7 +137,7 @@ impl Client {
     /// The messages race with the commit, and may be lost.
     fn hand_over_rows(&self, commit: &Commit) {
         for write in commit.writes.iter() {
-            let owner = self.layout.borrow().shards[write.shard.to_index()].owner.clone();
+            let owner = self.choose_layout().shards[write.shard.to_index()].owner.clone();
             let Some((owner, row)) = owner.zip(write.row) else { continue };
             let (key, row) = (Bytes::copy_from_slice(write.key), Bytes::copy_from_slice(row));
             let request = Request::HandOverRow(HandOverRow { transaction: commit.transaction, table: TABLE, key, row });
@@ -140,7 +150,7 @@ impl Client {
     async fn lock_account(&self, progress: &mut Progress, key: &Bytes, accepts_hand_over: bool) -> Result<Replaced> {
         let (world, shard) = (&self.host.world, ShardId::for_key(key));
         let start_lsn = world.model.borrow().get_lsn();
-        let owner = self.layout.borrow().shards[shard.to_index()].owner.clone();
+        let owner = self.choose_layout().shards[shard.to_index()].owner.clone();
         let owner = owner.ok_or_else(|| error!(Unavailable, "shard {shard} has no owner"))?.node;
         let lock = Lock {
             transaction: progress.commit.transaction,
