@@ -117,6 +117,8 @@ pub struct LockRequest {
     /// The version of a single target may be uncommitted, which the LSN `Lsn::MAX` shows.
     pub accepts_hand_over: bool,
     pub min_lsn: Lsn,
+    /// The statement has taken a read position, so the routes already show which owners were deposed before it.
+    pub has_read_position: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

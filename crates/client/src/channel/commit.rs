@@ -37,7 +37,9 @@ impl Channel {
         } else if !locks.checks.is_empty()
             && let Reply::Violation(index) = self.acquire_locks(locks).await?
         {
-            return Ok(Prepared::Violation(index));
+            // No commit will confirm the epoch of the owner that reported the duplicate.
+            self.client.fetch_read_position().await?;
+            return self.check_granted_epochs().map(|()| Prepared::Violation(index));
         }
         if let Some(reads) = serializable_reads {
             Box::pin(self.validate_reads(reads)).await?;

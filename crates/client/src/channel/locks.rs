@@ -99,17 +99,36 @@ fn build_check_target((table, key): (TableId, Bytes)) -> LockTarget {
 
 /// Why the insert checks did not pass at the first attempt.
 enum CheckFailure {
-    Duplicate(usize),
+    Duplicate(usize, ShardEpochs),
     Contended,
     Error(waterline_types::Error),
 }
 
 impl Channel {
+    /// **Invariant.** Nothing from a lock owner is returned until its epoch is known to be current at a position taken
+    /// after the statement began. A deposed owner would return a stale row.
+    pub(super) async fn acquire_confirmed_locks(&mut self, request: LockRequest) -> Result<Reply> {
+        if request.has_read_position {
+            return self.acquire_locks(request).await;
+        }
+        let client = self.client.clone();
+        let (reply, _) = tokio::try_join!(self.acquire_locks(request), client.fetch_read_position())?;
+        self.check_granted_epochs().map(|()| reply)
+    }
+
+    /// Fails if the routes show that an owner has lost a shard in which it granted locks.
+    pub(super) fn check_granted_epochs(&self) -> Result<()> {
+        let Some(transaction) = &self.open_transaction else { return Ok(()) };
+        check_epochs(&self.client.0.router, &transaction.granted_epochs)
+            .map_err(|cause| error!(SerializationFailure, "locks were lost: {cause}"))
+    }
+
     /// The checks and the targets are requested in parallel, but the checks without waiting. If one would wait, the
     /// locks are taken again one by one in statement order, which cannot deadlock where PostgreSQL would not.
     pub(super) async fn acquire_locks(&mut self, request: LockRequest) -> Result<Reply> {
-        let LockRequest { request_number, checks, targets, wait_policy, requires_row, accepts_hand_over, min_lsn } =
-            request;
+        let LockRequest {
+            request_number, checks, targets, wait_policy, requires_row, accepts_hand_over, min_lsn, ..
+        } = request;
         let checks: Vec<LockTarget> = checks.into_iter().map(build_check_target).collect();
         let (client, transaction) = self.get_or_begin_transaction();
         checks
@@ -131,11 +150,10 @@ impl Channel {
             (create_call(0, Lsn::ZERO), LockCall { accepts_hand_over, ..create_call(1, min_lsn) });
         let run_checks = async {
             match check_call.lock_targets(&checks, WaitPolicy::NoWait).await {
-                Ok(reply) => reply
-                    .versions
-                    .iter()
-                    .position(Option::is_some)
-                    .map_or(Ok(reply), |index| Err(CheckFailure::Duplicate(index))),
+                Ok(reply) => match reply.versions.iter().position(Option::is_some) {
+                    Some(index) => Err(CheckFailure::Duplicate(index, reply.epochs)),
+                    None => Ok(reply),
+                },
                 Err(error) if error.kind == ErrorKind::LockNotAvailable => Err(CheckFailure::Contended),
                 Err(error) => Err(CheckFailure::Error(error)),
             }
@@ -143,7 +161,9 @@ impl Channel {
         let run_targets = async { target_call.lock_targets(&targets, wait_policy).await.map_err(CheckFailure::Error) };
         let reply = match tokio::try_join!(run_checks, run_targets) {
             Ok((check_reply, target_reply)) => transaction.record_epochs(&check_reply.epochs).map(|()| target_reply)?,
-            Err(CheckFailure::Duplicate(index)) => return Ok(Reply::Violation(index)),
+            Err(CheckFailure::Duplicate(index, epochs)) => {
+                return transaction.record_epochs(&epochs).map(|()| Reply::Violation(index));
+            }
             Err(CheckFailure::Error(error)) => return Err(error),
             Err(CheckFailure::Contended) => {
                 let lock_in_order = async {

@@ -94,7 +94,7 @@ impl Storage for Channel {
                 Box::pin(self.cursors.open_cursor(self.client.clone(), spec)).await
             }
             Request::ContinueScan(cursor) => self.cursors.continue_cursor(cursor).await,
-            Request::Lock(request) => self.acquire_locks(request).await,
+            Request::Lock(request) => self.acquire_confirmed_locks(request).await,
             Request::Validate(validation, locks) => {
                 let (lsn, applied_lsn) = Box::pin(self.validate_speculation(validation, locks)).await?;
                 Ok(Reply::Validated { lsn, applied_lsn })

@@ -41,6 +41,7 @@ impl Channel {
             }
         };
         let position = position?;
+        self.check_granted_epochs()?;
         self.snapshot_guard.hold(position.lsn);
         let changed_reads =
             reads.iter().filter(|read| !cache.is_unchanged_since(read.table, read.key_hash, read.valid_lsn));

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use waterline_protocol::page::{LockMode, LockTarget};
-use waterline_types::{Direction, Error, KeyRange, Replaced, Result, RowVersion, TableId, error};
+use waterline_types::{Direction, Error, KeyRange, Lsn, Replaced, Result, RowVersion, TableId, error};
 
 use super::Transaction;
 use crate::request::{LockRequest, NUMBERS_PER_LOCK_REQUEST, Reply, Request, execute};
@@ -231,6 +231,7 @@ impl<S: Storage> Transaction<S> {
             requires_row: false,
             accepts_hand_over: false,
             min_lsn: self.newest_known_lsn,
+            has_read_position: self.min_snapshot_lsn > Lsn::ZERO,
         }
     }
 
