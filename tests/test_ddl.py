@@ -72,6 +72,13 @@ def test_binary_compatible_type_change_rewrites_the_stored_form(first, second):
     assert fetch_rows(second, "SELECT amount FROM amounts") == [(Decimal("1.25"),)]
 
 
+def test_index_keeps_its_storage_when_a_column_widens(first, second):
+    first.execute("CREATE TABLE codes (code varchar(2) UNIQUE); INSERT INTO codes VALUES ('a')")
+    first.execute("ALTER TABLE codes ALTER code TYPE varchar(9)")
+    with pytest.raises(errors.UniqueViolation):
+        second.execute("INSERT INTO codes VALUES ('a')")
+
+
 def test_tables_swap_names(first, second):
     first.execute("CREATE TABLE left_side AS SELECT 1 AS id; CREATE TABLE right_side AS SELECT 2 AS id")
     first.execute("""ALTER TABLE left_side RENAME TO swapped; ALTER TABLE right_side RENAME TO left_side;

@@ -7,7 +7,8 @@ CREATE EXTENSION waterline;
 -- Tables name the access method "heap", so dumps restore unchanged in both directions.
 UPDATE pg_am SET amname = 'local_heap' WHERE amname = 'heap';
 
-UPDATE pg_am SET amname = 'heap' WHERE amname = 'waterline';
+-- An OID below 12000 is pinned: it cannot be dropped, and tables record no dependency on it.
+INSERT INTO pg_am VALUES (9990, 'heap', 'waterline.table_handler', 't');
 
 -- Compute nodes connect to each other as this role. Its prefix hides it from pg_dumpall and forbids ALTER ROLE.
 CREATE ROLE waterline_peer LOGIN SUPERUSER PASSWORD :peer_password;

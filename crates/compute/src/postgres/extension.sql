@@ -4,8 +4,6 @@ GRANT USAGE ON SCHEMA waterline TO PUBLIC;
 CREATE FUNCTION waterline.table_handler(internal) RETURNS table_am_handler
 LANGUAGE c AS 'libwaterline', 'waterline_table_handler';
 
-CREATE ACCESS METHOD waterline TYPE TABLE HANDLER waterline.table_handler;
-
 CREATE FUNCTION waterline.current_lsn() RETURNS bigint
 LANGUAGE c AS 'libwaterline', 'waterline_current_lsn';
 

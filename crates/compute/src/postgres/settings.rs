@@ -73,7 +73,9 @@ pub fn render_settings(
         settings.push(("ssl_key_file", PRIVATE_KEY_FILE.to_owned()));
     }
     let settings = FIXED_SETTINGS.iter().copied().chain(settings.iter().map(|(name, value)| (*name, value.as_str())));
-    Ok(settings.map(|(name, value)| format!("{name} = {}\n", quote_literal(value))).collect())
+    let generated_lines = settings.map(|(name, value)| format!("{name} = {}", quote_literal(value)));
+    // The last line that names a parameter takes effect.
+    Ok(generated_lines.chain(context.node.postgres_settings.iter().cloned()).map(|line| line + "\n").collect())
 }
 
 /// Every connection needs a password, and one from another machine needs TLS as well.

@@ -1,16 +1,16 @@
 //! Writes the catalog changes of other nodes into the local catalog.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
 use pgrx::pg_sys::{self, FormData_pg_class, FormData_pg_database, Oid};
-use waterline_types::Lsn;
+use waterline_types::{Lsn, error};
 
 use super::catalog::{self, Catalog, FIRST_USER_OID, OpenRelation, RowChange, get_form};
 use super::locks::APPLY_LOCK;
-use super::shared::{get_state, request_rebuild};
+use super::shared::get_state;
 use super::store::{self, HistoryEntry};
 use super::{databases, progress};
-use crate::error::Report;
 use crate::ffi::with_temporary_context;
 
 /// Applies the entry `version`, which is visible at `lsn`, in the current transaction. Returns false if the entry
@@ -22,10 +22,10 @@ pub unsafe fn apply_entry(version: u64, lsn: Lsn, is_last_at_lsn: bool) -> bool 
     if state.get_applied_version() >= version {
         return true;
     }
-    let Some(entry) = store::run_separately(|storage| store::read_entry(storage, version, lsn)) else {
-        request_rebuild(&format!("history entry {version} is no longer stored"));
-        Report::new("57P03", "this compute node is rebuilding its catalog").raise();
-    };
+    let entry = store::run_separately(|storage| {
+        store::read_entry(storage, version, lsn)?
+            .ok_or_else(|| error!(Unavailable, "history entry {version} is not stored"))
+    });
     if entry.database != pg_sys::MyDatabaseId.to_u32() {
         return false;
     }
@@ -61,66 +61,66 @@ pub unsafe fn apply_changes(entry: &HistoryEntry) {
 /// Deletes all old rows before it inserts the new ones, so that swapped names violate no unique index.
 unsafe fn apply_to_catalog(changes: &[RowChange], new_sequences: &mut Vec<Oid>) {
     let catalog = Catalog::open(changes[0].catalog, pg_sys::RowExclusiveLock);
-    let mut new_tuples = Vec::new();
+    let (mut old_tuples, mut new_tuples) = (Vec::new(), Vec::new());
     for change in changes {
         pgrx::check_for_interrupts!();
         let tuple = change.to_tuple();
-        let old_tuples = catalog.find_rows(tuple);
-        let (old_tuple, new_tuple) = (old_tuples.first().copied(), (!change.is_deleted).then_some(tuple));
-        match catalog.oid {
-            catalog::CLASS => {
-                let (old_class, new_class) = (old_tuple.map(|old| &*get_form(old)), new_tuple.map(|new| get_form(new)));
-                apply_to_relation(old_class, new_class, new_sequences);
+        let local_tuples = catalog.find_rows(tuple);
+        match (catalog.oid, local_tuples.first().filter(|_| !change.is_deleted)) {
+            (catalog::CLASS, Some(&old_tuple)) if catalog.get_object_oid(tuple) < FIRST_USER_OID => {
+                keep_local_columns(get_form(old_tuple), get_form(tuple));
             }
-            catalog::DATABASE if let (Some(old_tuple), Some(new_tuple)) = (old_tuple, new_tuple) => {
-                let (old, new) =
-                    (get_form::<FormData_pg_database>(old_tuple), get_form::<FormData_pg_database>(new_tuple));
+            (catalog::DATABASE, Some(&old_tuple)) => {
+                let (old, new) = (get_form::<FormData_pg_database>(old_tuple), get_form::<FormData_pg_database>(tuple));
                 (new.datfrozenxid, new.datminmxid) = (old.datfrozenxid, old.datminmxid);
             }
             _ => {}
         }
-        old_tuples.iter().for_each(|&old| pg_sys::CatalogTupleDelete(catalog.relation.0, &raw mut (*old).t_self));
-        new_tuples.extend(new_tuple);
+        old_tuples.extend(local_tuples);
+        new_tuples.extend((!change.is_deleted).then_some(tuple));
     }
+    if catalog.oid == catalog::CLASS {
+        new_sequences.extend(update_files(&old_tuples, &new_tuples));
+    }
+    old_tuples.into_iter().for_each(|tuple| pg_sys::CatalogTupleDelete(catalog.relation.0, &raw mut (*tuple).t_self));
     let indexes = pg_sys::CatalogOpenIndexes(catalog.relation.0);
     new_tuples.into_iter().for_each(|tuple| pg_sys::CatalogTupleInsertWithInfo(catalog.relation.0, tuple, indexes));
     pg_sys::CatalogCloseIndexes(indexes);
 }
 
-/// Creates and drops the local files of a relation, which PostgreSQL expects although they hold no rows.
-unsafe fn apply_to_relation(
-    old: Option<&FormData_pg_class>,
-    new: Option<&mut FormData_pg_class>,
-    new_sequences: &mut Vec<Oid>,
-) {
-    let new = match (old, new) {
-        (Some(old), Some(new)) if old.oid.to_u32() < FIRST_USER_OID => {
-            // Only the privileges of a system relation are replicated, and they follow the fixed-width columns.
-            let fixed_bytes = std::mem::offset_of!(FormData_pg_class, relminmxid) + size_of_val(&old.relminmxid);
-            std::ptr::from_mut(new).cast::<u8>().copy_from(std::ptr::from_ref(old).cast(), fixed_bytes);
-            return;
-        }
-        (_, new) => new.map(|new| &*new),
+/// Only the privileges of a system relation are replicated, and they follow the fixed-width columns.
+unsafe fn keep_local_columns(old: &FormData_pg_class, new: &mut FormData_pg_class) {
+    let fixed_bytes = std::mem::offset_of!(FormData_pg_class, relminmxid) + size_of_val(&old.relminmxid);
+    std::ptr::from_mut(new).cast::<u8>().copy_from(std::ptr::from_ref(old).cast(), fixed_bytes);
+}
+
+/// Creates and drops the local files of relations, which PostgreSQL expects although they hold no rows. A file may
+/// pass from one relation to another. Returns the sequences that have a new file.
+unsafe fn update_files(old_tuples: &[pg_sys::HeapTuple], new_tuples: &[pg_sys::HeapTuple]) -> Vec<Oid> {
+    let index_by_file = |tuples: &[pg_sys::HeapTuple]| {
+        let classes = tuples.iter().map(|&tuple| &*get_form::<FormData_pg_class>(tuple));
+        classes
+            .map(|class| (class.relfilenode.to_u32(), class))
+            .filter(|&(file, _)| file != 0)
+            .collect::<BTreeMap<_, _>>()
     };
-    let get_file =
-        |class: Option<&FormData_pg_class>| class.map(|class| class.relfilenode).filter(|&n| n != Oid::INVALID);
-    if get_file(old) == get_file(new) {
-        return;
-    }
-    let get_locator = |file_number| pg_sys::RelFileLocator {
+    let (old_files, new_files) = (index_by_file(old_tuples), index_by_file(new_tuples));
+    let get_locator = |file: u32| pg_sys::RelFileLocator {
         spcOid: pg_sys::MyDatabaseTableSpace,
         dbOid: pg_sys::MyDatabaseId,
-        relNumber: file_number,
+        relNumber: file.into(),
     };
-    if let Some(file_number) = get_file(old) {
-        let mut relation = pg_sys::RelationData { rd_locator: get_locator(file_number), ..Default::default() };
-        relation.rd_backend = pg_sys::INVALID_PROC_NUMBER;
-        pg_sys::RelationDropStorage(&mut relation);
+    for &file in old_files.keys().filter(|file| !new_files.contains_key(file)) {
+        let (rd_locator, rd_backend) = (get_locator(file), pg_sys::INVALID_PROC_NUMBER);
+        pg_sys::RelationDropStorage(&mut pg_sys::RelationData { rd_locator, rd_backend, ..Default::default() });
     }
-    if let (Some(class), Some(file_number)) = (new, get_file(new)) {
-        pg_sys::smgrclose(pg_sys::RelationCreateStorage(get_locator(file_number), class.relpersistence, true));
-        if class.relkind as u8 == pg_sys::RELKIND_SEQUENCE {
-            new_sequences.push(class.oid);
-        }
+    let mut new_sequences = Vec::new();
+    for (&file, class) in new_files.iter().filter(|(file, _)| !old_files.contains_key(file)) {
+        // An abort leaves the file, as in recovery. Its deletion would be deferred, and hit the next attempt's file.
+        let storage = pg_sys::smgropen(get_locator(file), pg_sys::INVALID_PROC_NUMBER);
+        pg_sys::smgrcreate(storage, pg_sys::ForkNumber::MAIN_FORKNUM, true);
+        pg_sys::smgrclose(storage);
+        new_sequences.extend((class.relkind as u8 == pg_sys::RELKIND_SEQUENCE).then_some(class.oid));
     }
+    new_sequences
 }

@@ -36,6 +36,24 @@ pub fn get_drop_change(class: &FormData_pg_class) -> Option<CatalogChange> {
     })
 }
 
+/// REFRESH MATERIALIZED VIEW CONCURRENTLY makes a temporary table in storage, whose writes must not be committed.
+pub unsafe fn discard_temporary_storage(captured: &[CapturedCatalog]) {
+    for row in captured.iter().filter(|each| each.catalog.oid == catalog::CLASS).flat_map(|each| &each.rows) {
+        let class = get_form::<FormData_pg_class>(row.tuple);
+        if class.relpersistence as u8 != pg_sys::RELPERSISTENCE_TEMP
+            || class.relkind as u8 != pg_sys::RELKIND_RELATION
+            || class.relam == pg_sys::HEAP_TABLE_AM_OID
+        {
+            continue;
+        }
+        if row.state == RowState::Inserted {
+            raise_unsupported("a temporary table with another access method", "Omit the access method.");
+        }
+        let change = CatalogChange::DropTable(TableId(class.relfilenode.into()));
+        crate::transaction::with_active(|storage| storage.add_catalog_change(change));
+    }
+}
+
 /// `altered_relations` are those whose definition changed while their writers were excluded.
 pub unsafe fn derive_changes(captured: &[CapturedCatalog], mut altered_relations: BTreeSet<u32>) -> Vec<CatalogChange> {
     let get_rows = |oid| captured.iter().filter(move |each| each.catalog.oid == oid).flat_map(|each| &each.rows);

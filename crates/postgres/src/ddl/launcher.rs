@@ -24,7 +24,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Sessions that block a committed schema change for longer are terminated.
 const MAX_APPLY_DELAY: Duration = Duration::from_secs(3);
-const TEMPLATE1_OID: u32 = 1;
+const MAX_APPLY_ATTEMPTS: u32 = 10;
 
 #[derive(Clone, Copy)]
 #[repr(C)]
@@ -170,16 +170,22 @@ impl Launcher {
 
     unsafe fn apply_history(&mut self, version: u64, lsn: Lsn) -> Result<()> {
         let next_version = get_state().get_applied_version() + 1;
-        let entry = try_run_separately(|storage| store::read_entry(storage, next_version, lsn))?;
-        if get_state().get_applied_version() < next_version {
-            // A worker that finds no entry requests the rebuild.
-            let database = entry.map_or(TEMPLATE1_OID, |entry| entry.database);
-            self.run_worker(Task { database, is_load: false, lsn, version })?;
+        for _ in 0..MAX_APPLY_ATTEMPTS {
+            // Reading the entry again tells a failure of storage from one of the entry.
+            let Some(entry) = try_run_separately(|storage| store::read_entry(storage, next_version, lsn))? else {
+                break;
+            };
+            if get_state().get_applied_version() < next_version {
+                self.run_worker(Task { database: entry.database, is_load: false, lsn, version })?;
+            }
+            if get_state().get_applied_version() >= next_version {
+                return Ok(());
+            }
+            std::thread::sleep(POLL_INTERVAL);
         }
-        if get_state().get_applied_version() < next_version {
-            return Err(error!(Unavailable, "history entry {next_version} was not applied; the log has the cause"));
-        }
-        Ok(())
+        let reason = format!("history entry {next_version} is no longer stored or cannot be applied");
+        request_rebuild(&reason);
+        Err(error!(Unavailable, "{reason}"))
     }
 
     unsafe fn run_worker(&mut self, task: Task) -> Result<()> {

@@ -63,6 +63,7 @@ pub fn end_transaction() {
 unsafe fn publish_changes() {
     let mut captured = capture::capture_rows();
     object_ids::check_leased(&list_new_oids(&captured));
+    descriptors::discard_temporary_storage(&captured);
     local_objects::remove_local_rows(&mut captured);
     if captured.is_empty() {
         return;

@@ -40,8 +40,11 @@ pub fn forget_cluster_state() {
     CLUSTER_STATE.take();
 }
 
-/// Gives the empty file of `sequence` its page.
+/// Gives the file of `sequence` its page, unless it has one.
 pub unsafe fn create_page(sequence: pg_sys::Relation) {
+    if pg_sys::RelationGetNumberOfBlocksInFork(sequence, pg_sys::ForkNumber::MAIN_FORKNUM) > 0 {
+        return;
+    }
     let tuple = pg_sys::heap_form_tuple((*sequence).rd_att, [Datum::from(0); 3].as_ptr(), [false; 3].as_ptr());
     let header = &mut *(*tuple).t_data;
     header.t_choice.t_heap = pg_sys::HeapTupleFields { t_xmin: pg_sys::FrozenTransactionId, ..Default::default() };

@@ -93,12 +93,15 @@ pub unsafe extern "C-unwind" fn copy_rows(
     });
 }
 
-/// Compaction removes old versions.
+/// Compaction removes old versions. The report keeps autovacuum from returning to the table at once.
+#[pg_guard]
 pub unsafe extern "C-unwind" fn skip_vacuum(
-    _table: Relation,
+    table: Relation,
     _parameters: *mut pg_sys::VacuumParams,
     _strategy: pg_sys::BufferAccessStrategy,
 ) {
+    let row_count = (*(*table).rd_rel).reltuples.max(0.0) as i64;
+    pg_sys::pgstat_report_vacuum((*table).rd_id, false, row_count, 0, pg_sys::GetCurrentTimestamp());
 }
 
 /// ANALYZE samples blocks, so the table claims to have one.

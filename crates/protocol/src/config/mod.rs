@@ -172,6 +172,9 @@ pub struct NodeConfig {
     /// `object-store` only: latency added to every request.
     #[serde(default)]
     pub injected_latency_ms: u64,
+    /// `compute` only: PostgreSQL parameters, as `name = value`, that override the generated ones.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub postgres_settings: Vec<String>,
 }
 
 pub fn get_default_disk_budget() -> ByteSize {
