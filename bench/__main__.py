@@ -12,8 +12,12 @@ from bench.measurement import Measurement, measure_cluster
 from bench.peer import Peer, start_peer
 from bench.plots import plot_measurements
 from harness import Cluster, workload
+from harness.cluster import run_process
 from harness.command import run_main
+from harness.paths import WATERLINE_BINARY
 from harness.workload import LoadOptions
+
+CLIENTS_PER_THREAD = 128
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -22,6 +26,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     load = parser.add_argument_group("load")
     load.add_argument("--mix", choices=workload.MIXES, default="standard", help="the transactions to run")
+    load.add_argument("--driver", choices=["pgbench", "rust"], default="pgbench", help="rust bypasses PostgreSQL")
     load.add_argument("--form", choices=workload.FORMS, default="function", help="one call, or separate statements")
     load.add_argument("--orders", type=int, default=1_000_000, help="orders in the history")
     load.add_argument("--history", choices=["warm", "cold"], default="warm", help="cold evicts it before each run")
@@ -42,7 +47,10 @@ def parse_arguments() -> argparse.Namespace:
     temporary.add_argument("--set", action="append", default=[], help="as for `waterline local start`")
     parser.add_argument("--peer", action="store_true", help="alternate with runs on workload/postgres-cdc.sh's servers")
     parser.add_argument("--plot", type=Path, metavar="FILE", help="write a PNG or SVG of rate, latency and lag")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.driver == "rust" and (arguments.peer or arguments.plot or arguments.analysts or arguments.runs > 1):
+        parser.error("--peer, --plot, --analysts and --runs need --driver pgbench")
+    return arguments
 
 
 def open_cluster(arguments: argparse.Namespace, stack: ExitStack, work_directory: Path) -> Cluster:
@@ -86,6 +94,32 @@ def run_alternately(arguments: argparse.Namespace, cluster: Cluster, peer: Peer 
     return measurements
 
 
+def run_rust_client(arguments: argparse.Namespace, cluster: Cluster) -> str:
+    """Prints the details of one run of `bench/client`, and returns its result in the form of `format_result`."""
+    cluster.tier(evict=arguments.history == "cold")
+    thread_count = max(1, arguments.clients // CLIENTS_PER_THREAD)
+    *details, result = run_process(
+        WATERLINE_BINARY.with_name("waterline-client-bench"),
+        *(f"--config={cluster.config_path}", f"--orders={arguments.orders}", f"--mix={arguments.mix}"),
+        *(f"--threads={thread_count}", f"--concurrency={arguments.clients // thread_count}"),
+        *(f"--seconds={arguments.duration}", f"--warmup-seconds={arguments.warmup}"),
+        *([f"--rate={arguments.rate}"] if arguments.rate else []),
+    ).splitlines()
+    print("\n".join(details))
+    return "{tps} transactions/s, p99 {p99_ms} ms".format(**dict(field.split("=") for field in result.split()))
+
+
+def run_pgbench(arguments: argparse.Namespace, cluster: Cluster, peer: Peer | None) -> str:
+    measurements = run_alternately(arguments, cluster, peer)
+    if arguments.plot:
+        plot_measurements(measurements, arguments.plot)
+    own_runs, peer_runs = ([run for run in measurements if run.system == name] for name in ("waterline", "peer"))
+    if peer_runs:
+        ratios = (own.compute_rate() / other.compute_rate() for own, other in zip(own_runs, peer_runs, strict=True))
+        print(f"Peer: {format_result(peer_runs)}. Ratio by run: {', '.join(f'{ratio:.2f}' for ratio in ratios)}")
+    return format_result(own_runs)
+
+
 def format_result(measurements: list[Measurement]) -> str:
     rate = statistics.median(measurement.compute_rate() for measurement in measurements)
     p99_ms = statistics.median(measurement.compute_p99_ms() for measurement in measurements)
@@ -101,18 +135,12 @@ def run_benchmark() -> None:
         cluster = open_cluster(arguments, stack, work_directory)
         load_history_if_absent(cluster, arguments.orders)
         peer = stack.enter_context(start_peer(work_directory, arguments.orders)) if arguments.peer else None
-        measurements = run_alternately(arguments, cluster, peer)
+        is_rust = arguments.driver == "rust"
+        result = run_rust_client(arguments, cluster) if is_rust else run_pgbench(arguments, cluster, peer)
         cluster.tier()
         workload.check_invariants(cluster, "duckdb")
         workload.compare_reports(cluster, ("query-server", "duckdb"))
-    print("Checked: acknowledged rows, invariants, and equal reports from the query server and DuckDB")
-    if arguments.plot:
-        plot_measurements(measurements, arguments.plot)
-    own_runs, peer_runs = ([run for run in measurements if run.system == name] for name in ("waterline", "peer"))
-    if peer_runs:
-        ratios = (own.compute_rate() / other.compute_rate() for own, other in zip(own_runs, peer_runs, strict=True))
-        print(f"Peer: {format_result(peer_runs)}. Ratio by run: {', '.join(f'{ratio:.2f}' for ratio in ratios)}")
-    print(format_result(own_runs))
+    print(f"The invariants hold, and the query server and DuckDB give equal reports.\n{result}")
 
 
 run_main(run_benchmark)

@@ -161,6 +161,8 @@ def record_history(cluster: Cluster, seed: int = 0) -> Iterator[Recorder]:
     variables = [f"--variable=account_count={ACCOUNT_COUNT}", f"--variable=bulk_row_count={BULK_ROW_COUNT}"]
     cluster.run_psql(*variables, f"--file={Path(__file__).with_name('schema.sql')}")
     cluster.tier()
+    # A query server that loses power never replies.
+    cluster.flight_timeout_seconds = RECOVERY_TIMEOUT_SECONDS // 2
     recorder = Recorder(cluster, seed)
     clients = list(recorder.create_clients())
     executor = ThreadPoolExecutor(len(clients) + 2)

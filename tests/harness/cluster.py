@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any, Self
 
 import duckdb
+import psutil
 import psycopg
 
 from harness import engines
@@ -22,7 +23,7 @@ from harness.ports import reserve_ports
 
 COMMAND_TIMEOUT_SECONDS = 3600
 # A machine that loses power does not close its connections.
-KEEPALIVES = {"keepalives_idle": 5, "keepalives_interval": 2, "keepalives_count": 10}
+KEEPALIVES = {"keepalives_idle": 5, "keepalives_interval": 2, "keepalives_count": 10, "tcp_user_timeout": 25_000}
 Settings = Mapping[str, object] | Sequence[str] | None
 
 
@@ -44,6 +45,7 @@ class Cluster:
         """Refers to the local cluster in `directory`, or to the deployed cluster that `config_path` describes."""
         self.directory = directory
         self.config_path = config_path or directory / "cluster.toml"
+        self.flight_timeout_seconds = COMMAND_TIMEOUT_SECONDS
 
     @classmethod
     @contextmanager
@@ -97,6 +99,31 @@ class Cluster:
 
     def restart_node(self, *node_names: str, is_waiting: bool = True) -> None:
         self.run_local("restart", *node_names, *([] if is_waiting else ["--no-wait"]))
+
+    def add_node(self, node_name: str, role: str, port: int) -> None:
+        """Adds a node to the configuration and starts it. It also takes `port + 1`."""
+        addresses = f'address = "127.0.0.1:{port}"\nadmin_address = "127.0.0.1:{port + 1}"'
+        entry = f'\n[[node]]\nname = "{node_name}"\nrole = "{role}"\ndata_directory = "{node_name}"\n{addresses}\n'
+        self.replace_config(self.config_path.read_text() + entry)
+        self.restart_node(node_name, is_waiting=False)
+
+    def remove_node(self, node_name: str) -> psutil.Process:
+        """Removes a node from the configuration, and returns its process, which the caller must end."""
+        [pid] = [node["pid"] for node in self.get_status()["nodes"] if node["name"] == node_name]
+        sections = self.config_path.read_text().split("[[node]]")
+        self.replace_config("[[node]]".join(text for text in sections if f'name = "{node_name}"' not in text))
+        return psutil.Process(pid)
+
+    def replace_config(self, text: str) -> None:
+        temporary_path = self.config_path.with_suffix(".new")
+        temporary_path.write_text(text)
+        temporary_path.chmod(0o600)
+        temporary_path.replace(self.config_path)
+
+    def count_replicas(self) -> dict[str, int]:
+        """Returns the number of shards on each page server that has any."""
+        rows = [line.split() for line in self.run_command("log shards").splitlines()[1:]]
+        return {row[0]: int(row[1]) for row in rows}
 
     def delete_node_data(self, node_name: str) -> None:
         shutil.rmtree(self.directory / node_name)
@@ -226,7 +253,7 @@ class Cluster:
         address = self.get_node_config(self.get_node_names("query")[0])["address"]
         headers = {"database": database} | ({} if at_lsn is None else {"at-lsn": str(at_lsn)})
         token = self.get_config()["credentials"]["analytics_token"]
-        return engines.connect_flight_sql(address, token, headers, self.get_ca_path())
+        return engines.connect_flight_sql(address, token, headers, self.get_ca_path(), self.flight_timeout_seconds)
 
     def get_catalog_uri(self, metadata_index: int = 0) -> str:
         return self.get_http_url(

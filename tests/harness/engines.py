@@ -39,9 +39,12 @@ def attach_catalog(connection: duckdb.DuckDBPyConnection, uri: str, warehouse: s
     connection.execute("USE waterline.public")
 
 
-def connect_flight_sql(address: str, token: str, headers: dict[str, str], ca_path: Path | None = None) -> Any:
+def connect_flight_sql(
+    address: str, token: str, headers: dict[str, str], ca_path: Path | None, timeout_seconds: int
+) -> Any:
     options = {f"adbc.flight.sql.rpc.call_header.{name}": value for name, value in headers.items()}
     options["adbc.flight.sql.authorization_header"] = f"Bearer {token}"
+    options |= {f"adbc.flight.sql.rpc.timeout_seconds.{step}": str(timeout_seconds) for step in ("query", "fetch")}
     if ca_path:
         options["adbc.flight.sql.client_option.tls_root_certs"] = ca_path.read_text()
     uri = f"{'grpc+tls' if ca_path else 'grpc'}://{address}"
