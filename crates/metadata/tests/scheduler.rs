@@ -46,7 +46,10 @@ fn create_scheduler_with_two_jobs() -> Scheduler {
 #[test]
 fn inputs_of_a_silent_compactor_are_given_to_another() {
     let mut scheduler = create_scheduler_with_two_jobs();
-    assert_eq!((scheduler.get_min_unpublished_file_id(START), scheduler.get_min_job_watermark(START)), (JOBS[0], Lsn(5)));
+    assert_eq!(
+        (scheduler.get_min_unpublished_file_id(START), scheduler.get_min_job_watermark(START)),
+        (JOBS[0], Lsn(5))
+    );
     scheduler.renew_job(JOBS[1], Duration::from_secs(4)).unwrap();
     let now = Duration::from_secs(6);
     assert_eq!(scheduler.renew_job(JOBS[0], now).unwrap_err().kind, ErrorKind::Canceled);

@@ -21,8 +21,24 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Covers an election, and is short enough that a client hears the cause before its own timeout.
 const LOG_TIMEOUT: Duration = Duration::from_secs(4);
 
+/// Below the retention floor, only the first manifest that reaches a pin is kept, and a lease keeps no later one.
+/// So reads of history share neither manifests nor leases with other positions.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum ReadKind {
+    Fresh,
+    History,
+}
+
+pub struct ResolvedPosition {
+    pub manifest: Arc<Manifest>,
+    pub kind: ReadKind,
+    /// The position whose lease keeps the manifest's files.
+    lease_lsn: Lsn,
+}
+
 struct HeldLease {
     lsn: Lsn,
+    kind: ReadKind,
     /// Until then, the lease still outlasts the longest scan.
     reusable_until: Instant,
 }
@@ -32,7 +48,7 @@ pub struct Positions {
     log: Arc<LogClient>,
     latest: watch::Receiver<Option<Arc<Manifest>>>,
     /// By position. Versions of the manifest share most of their memory.
-    manifests: Cache<Lsn, Arc<Manifest>>,
+    manifests: Cache<(Lsn, ReadKind), Arc<Manifest>>,
     freshness: Mutex<FreshnessTracker>,
     leases: tokio::sync::Mutex<Vec<HeldLease>>,
     max_staleness: Duration,
@@ -93,7 +109,7 @@ impl Positions {
     /// Fixes the position of a client that attaches now.
     pub fn attach_latest(&self) -> Result<Arc<Manifest>> {
         let latest = self.get_latest()?;
-        self.manifests.insert(latest.watermark, latest.clone());
+        self.manifests.insert((latest.watermark, ReadKind::Fresh), latest.clone());
         Ok(latest)
     }
 
@@ -119,8 +135,8 @@ impl Positions {
         self.freshness.lock().get_lag(lsn, Instant::now())
     }
 
-    /// Returns a manifest whose data and delete files hold exactly the state at `lsn`.
-    pub async fn load_manifest(&self, lsn: Lsn) -> Result<Arc<Manifest>> {
+    /// Finds a manifest whose data and delete files hold exactly the state at `lsn`.
+    pub async fn resolve_position(&self, lsn: Lsn, kind: ReadKind) -> Result<ResolvedPosition> {
         let mut latest = self.get_latest()?;
         if lsn > latest.watermark {
             // Another metadata node may have served the position first.
@@ -130,11 +146,10 @@ impl Positions {
             let watermark = latest.watermark;
             return Err(error!(InvalidInput, "LSN {lsn} is above the watermark {watermark}; use the query server"));
         }
-        let manifest = if lsn >= latest.control.commit_lsn {
-            latest
-        } else {
-            self.manifests.get_or_insert_async(&lsn, self.reader.load_first_for_lsn(lsn)).await?
-        };
+        if lsn >= latest.control.commit_lsn {
+            return Ok(ResolvedPosition { lease_lsn: latest.watermark, manifest: latest, kind });
+        }
+        let manifest = self.manifests.get_or_insert_async(&(lsn, kind), self.reader.load_first_for_lsn(lsn)).await?;
         let watermark = manifest.watermark;
         if lsn < manifest.control.commit_lsn {
             return Err(error!(
@@ -142,7 +157,7 @@ impl Positions {
                 "LSN {lsn} is not a watermark; the next one is {watermark}, and the query server reads any LSN"
             ));
         }
-        Ok(manifest)
+        Ok(ResolvedPosition { manifest, kind, lease_lsn: lsn })
     }
 
     pub async fn fetch_pins(&self) -> Result<Vec<(String, Lsn)>> {
@@ -154,28 +169,32 @@ impl Positions {
         Ok(state.leases.into_iter().filter_map(select_pin).collect())
     }
 
-    /// Returns once the log keeps `watermark` readable for the longest allowed scan. A lease also covers every later
-    /// position, so most requests write nothing to the log.
-    pub async fn lease_position(&self, watermark: Lsn) -> Result<()> {
+    /// Returns once the log keeps the position readable for the longest allowed scan. A lease on a fresh position
+    /// also covers every later one, so most requests write nothing to the log.
+    pub async fn lease_position(&self, position: &ResolvedPosition) -> Result<()> {
+        let (lsn, kind) = (position.lease_lsn, position.kind);
         let acquire_lease = async {
             let mut leases = self.leases.lock().await;
             let now = Instant::now();
             leases.retain(|lease| lease.reusable_until > now);
-            if leases.iter().any(|lease| lease.lsn <= watermark) {
+            if leases
+                .iter()
+                .any(|lease| lease.lsn == lsn || lease.lsn < lsn && [lease.kind, kind] == [ReadKind::Fresh; 2])
+            {
                 return Ok(());
             }
             let reuse_period = self.max_scan_duration / 32;
             // Twice the period, so that another node's renewal cannot shorten the lease even if its clock is behind.
             let expiry = SystemTime::now() + self.max_scan_duration + 2 * reuse_period;
             let expiry_unix_ms = Some(expiry.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64);
-            let lease = Lease { lsn: watermark, expiry_unix_ms };
-            let record = Record::SetLease { holder: LeaseHolder::Catalog(watermark), lease };
+            let lease = Lease { lsn, expiry_unix_ms };
+            let record = Record::SetLease { holder: LeaseHolder::Catalog(lsn), lease };
             self.log.call_leader_with_timeout(&Submit(record), LOG_TIMEOUT).await?;
-            leases.push(HeldLease { lsn: watermark, reusable_until: now + reuse_period });
+            leases.push(HeldLease { lsn, kind, reusable_until: now + reuse_period });
             Ok(())
         };
         tokio::time::timeout(2 * LOG_TIMEOUT, acquire_lease)
             .await
-            .unwrap_or_else(|_| Err(error!(Unavailable, "the log did not grant a lease on position {watermark}")))
+            .unwrap_or_else(|_| Err(error!(Unavailable, "the log did not grant a lease on position {lsn}")))
     }
 }

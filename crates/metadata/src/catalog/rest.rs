@@ -13,7 +13,6 @@ use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use waterline_columnar::get_root_uri;
-use waterline_columnar::manifest::Manifest;
 use waterline_protocol::analytics::{DEFAULT_DATABASE, Principal};
 use waterline_protocol::transport::{AcceptedStream, StreamListener};
 use waterline_types::{Error, ErrorKind, Lsn, TableDescriptor, error};
@@ -21,6 +20,7 @@ use waterline_types::{Error, ErrorKind, Lsn, TableDescriptor, error};
 use super::Catalog;
 use super::credentials::list_key_prefixes;
 use super::names::{Position, Warehouse, WarehouseKind};
+use super::positions::{ReadKind, ResolvedPosition};
 use super::table::TableSource;
 
 const ENDPOINTS: [&str; 6] = [
@@ -155,13 +155,14 @@ async fn list_namespaces(
         WarehouseKind::Attached(lsn) => lsn,
         _ => catalog.positions.attach_latest()?.watermark,
     };
-    let mut manifests = vec![(Position::Lsn(current_lsn), catalog.positions.load_manifest(current_lsn).await?)];
+    let current = catalog.positions.resolve_position(current_lsn, ReadKind::Fresh).await?;
+    let mut manifests = vec![(Position::Lsn(current_lsn), current.manifest)];
     let pins = fetch_pins(&catalog, &warehouse).await?;
     for (name, lsn) in &pins {
-        match catalog.positions.load_manifest(*lsn).await {
+        match catalog.positions.resolve_position(*lsn, ReadKind::History).await {
             // A pin between two watermarks is readable only through the query server.
             Err(error) if error.kind == ErrorKind::InvalidInput => {}
-            manifest => manifests.push((Position::Pin(name), manifest?)),
+            position => manifests.push((Position::Pin(name), position?.manifest)),
         }
     }
     let mut namespaces = BTreeSet::new();
@@ -175,9 +176,8 @@ async fn list_namespaces(
 
 /// A schema at a position. To a client that may read none of its tables, it does not exist.
 struct Namespace {
-    manifest: Arc<Manifest>,
+    position: ResolvedPosition,
     tables: Vec<Arc<TableDescriptor>>,
-    requires_freshness: bool,
 }
 
 impl Namespace {
@@ -189,26 +189,27 @@ impl Namespace {
         };
         let pins = fetch_pins(catalog, &warehouse).await?;
         let (schema, lsn) = warehouse.parse_namespace(name, &pins).ok_or_else(report_missing)?;
-        let manifest = catalog.positions.load_manifest(lsn).await?;
-        let tables = principal.iter_readable_tables(&manifest.control.tables);
+        let kind = if warehouse.kind == WarehouseKind::History { ReadKind::History } else { ReadKind::Fresh };
+        let position = catalog.positions.resolve_position(lsn, kind).await?;
+        let tables = principal.iter_readable_tables(&position.manifest.control.tables);
         let tables: Vec<_> =
             tables.filter(|table| table.database == warehouse.database && table.namespace == schema).cloned().collect();
         if tables.is_empty() {
             return Err(report_missing());
         }
-        Ok(Self { manifest, tables, requires_freshness: warehouse.kind != WarehouseKind::History })
+        Ok(Self { position, tables })
     }
 
     fn find_table(&self, name: &str) -> Reply<&Arc<TableDescriptor>> {
         self.tables.iter().find(|table| table.name == name).ok_or_else(|| {
-            let message = format!("table {name:?} does not exist at position {}", self.manifest.watermark);
+            let message = format!("table {name:?} does not exist at position {}", self.position.manifest.watermark);
             RestError(StatusCode::NOT_FOUND, "NoSuchTableException", message)
         })
     }
 
     fn check_freshness(&self, catalog: &Catalog) -> Reply<()> {
-        if self.requires_freshness {
-            catalog.positions.check_freshness(self.manifest.watermark)?;
+        if self.position.kind == ReadKind::Fresh {
+            catalog.positions.check_freshness(self.position.manifest.watermark)?;
         }
         Ok(())
     }
@@ -220,7 +221,7 @@ async fn load_namespace(
     Path((prefix, name)): Path<(String, String)>,
 ) -> Reply {
     let namespace = Namespace::resolve(&catalog, &principal, &prefix, &name).await?;
-    let properties = json!({ "waterline.lsn": namespace.manifest.watermark.to_string() });
+    let properties = json!({ "waterline.lsn": namespace.position.manifest.watermark.to_string() });
     Ok(Json(json!({ "namespace": [name], "properties": properties })))
 }
 
@@ -258,11 +259,11 @@ async fn load_table(
 ) -> Reply {
     let namespace = Namespace::resolve(&catalog, &principal, &prefix, &namespace).await?;
     namespace.check_freshness(&catalog)?;
-    let source = TableSource::new(&namespace.manifest, namespace.find_table(&table)?)?;
+    let source = TableSource::new(&namespace.position.manifest, namespace.find_table(&table)?)?;
     let key_prefixes = list_key_prefixes(&source);
     let ((), published, properties) = tokio::try_join!(
-        catalog.positions.lease_position(source.watermark),
-        catalog.publisher.publish_table(&source, namespace.manifest.number),
+        catalog.positions.lease_position(&namespace.position),
+        catalog.publisher.publish_table(&source, namespace.position.manifest.number),
         catalog.credentials.get_storage_properties(&key_prefixes),
     )?;
     // The object store or the log may have taken seconds.

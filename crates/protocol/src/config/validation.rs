@@ -97,7 +97,7 @@ fn check_credentials(config: &ClusterConfig) -> Result<(), Mistake> {
     require(
         store.read_only.access_key_id != store.read_write.access_key_id,
         "object_store.read_only.access_key_id",
-        "analysts receive this key, so it must differ from object_store.read_write",
+        "the credentials of analysts derive from this key, so it must differ from object_store.read_write",
     )
 }
 

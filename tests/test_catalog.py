@@ -1,0 +1,212 @@
+"""The Iceberg REST catalog: staleness, positions, pins and credentials."""
+
+import json
+import time
+import urllib.error
+import urllib.request
+from typing import Any
+
+import duckdb
+import pyarrow.fs
+import pytest
+
+from harness import Cluster, CommandError, wait_until
+from harness.engines import create_duckdb
+from harness.readers import attach_engine
+
+HTTP_CLIENT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+MAX_STALENESS_SECONDS = 4
+ANALYST_TOKEN = "token-of-the-analyst"
+
+
+def call_catalog(cluster: Cluster, path: str, token: str | None = None, method: str = "GET") -> tuple[int, Any]:
+    token = cluster.get_config()["credentials"]["analytics_token"] if token is None else token
+    url, headers = f"{cluster.get_catalog_uri()}/v1/{path}", {"Authorization": f"Bearer {token}"}
+    try:
+        with HTTP_CLIENT.open(urllib.request.Request(url, headers=headers, method=method), timeout=60) as response:
+            return response.status, json.load(response)
+    except urllib.error.HTTPError as error:
+        return error.code, json.load(error)["error"]["message"]
+
+
+def attach_warehouse(cluster: Cluster, warehouse: str = "postgres") -> str:
+    """Returns the path of the warehouse's namespaces."""
+    status, reply = call_catalog(cluster, f"config?warehouse={warehouse}")
+    assert status == 200, reply
+    return f"{reply['overrides']['prefix']}/namespaces"
+
+
+def query_warehouse(cluster: Cluster, warehouse: str, sql: str) -> list[tuple[Any, ...]]:
+    token = cluster.get_config()["credentials"]["analytics_token"]
+    with create_duckdb() as connection:
+        connection.execute(
+            f"ATTACH '{warehouse}' AS w (TYPE iceberg, ENDPOINT '{cluster.get_catalog_uri()}', TOKEN '{token}')"
+        )
+        return connection.execute(sql).fetchall()
+
+
+def insert_and_tier(cluster: Cluster, value: int) -> int:
+    """Returns the watermark that holds the row."""
+    cluster.query(f"CREATE TABLE IF NOT EXISTS numbers (value int PRIMARY KEY); INSERT INTO numbers VALUES ({value})")
+    return int(cluster.run_command("tier").split()[-1])
+
+
+def is_retained(cluster: Cluster, lsn: int) -> bool:
+    """Asks with a pin, because a read would lease the position and so keep it."""
+    try:
+        cluster.run_command("pin create", "probe", "--at-lsn", lsn)
+    except CommandError as error:
+        assert "snapshot too old" in str(error)
+        return False
+    cluster.run_command("pin release", "probe")
+    return True
+
+
+@pytest.fixture
+def strict_cluster(start_cluster) -> Cluster:
+    settings = {"settings.max_staleness_seconds": MAX_STALENESS_SECONDS, "settings.fold_interval_ms": 200}
+    cluster: Cluster = start_cluster(settings, computes=1)
+    insert_and_tier(cluster, 1)
+    return cluster
+
+
+def test_attachment_outlives_the_limit_only_while_the_database_is_idle(strict_cluster: Cluster) -> None:
+    with strict_cluster.connect_duckdb() as connection:
+
+        def is_refused() -> bool:
+            try:
+                assert connection.execute("FROM numbers").fetchall() == [(1,)]
+            except duckdb.Error as error:
+                assert "attach the catalog again" in str(error)
+                return True
+            return False
+
+        time.sleep(MAX_STALENESS_SECONDS + 1)
+        assert not is_refused()
+        insert_and_tier(strict_cluster, 2)
+        time.sleep(MAX_STALENESS_SECONDS)
+        assert is_refused()
+        connection.execute(strict_cluster.run_command("connect", "duckdb"))
+        assert connection.execute("SELECT count(*) FROM numbers").fetchall() == [(2,)]
+
+
+@pytest.mark.parametrize("role", ["transcoder", "log"])
+def test_catalog_refuses_while_it_cannot_be_fresh_and_recovers(strict_cluster: Cluster, role: str) -> None:
+    table_path = f"{attach_warehouse(strict_cluster)}/public/tables/numbers"
+    nodes = strict_cluster.get_node_names(role)
+    strict_cluster.pause_node(*nodes)
+    if role == "transcoder":
+        strict_cluster.query("INSERT INTO numbers VALUES (2)")
+    time.sleep(MAX_STALENESS_SECONDS)
+    for path in (table_path, "config?warehouse=postgres"):
+        status, message = call_catalog(strict_cluster, path)
+        assert status == 503 and "stale" in message
+    strict_cluster.resume_node(*nodes)
+    expected = [(2 if role == "transcoder" else 1,)]
+    sql = "SELECT count(*) FROM numbers"
+    assert wait_until(lambda: strict_cluster.query(sql, "duckdb"), ignored_errors=(duckdb.Error,)) == expected
+
+
+def test_restarted_catalog_does_not_take_an_old_watermark_for_fresh(strict_cluster: Cluster) -> None:
+    table_path = f"{attach_warehouse(strict_cluster)}/public/tables/numbers"
+    strict_cluster.kill_node("transcoder-0")
+    strict_cluster.query("INSERT INTO numbers VALUES (2)")
+    strict_cluster.restart_node("metadata-0")
+    assert call_catalog(strict_cluster, table_path)[0] == 503
+
+
+def test_history_serves_old_watermarks_and_positions_refuses_them(strict_cluster: Cluster) -> None:
+    old_lsn, new_lsn = insert_and_tier(strict_cluster, 2), insert_and_tier(strict_cluster, 3)
+    time.sleep(MAX_STALENESS_SECONDS)
+    strict_cluster.restart_node("metadata-0")
+    sql = "SELECT sum(value) FROM w.public_at_{}.numbers"
+    assert query_warehouse(strict_cluster, "postgres.positions", sql.format(new_lsn)) == [(6,)]
+    assert query_warehouse(strict_cluster, "postgres.history", sql.format(old_lsn)) == [(3,)]
+    with pytest.raises(duckdb.Error, match="stale"):
+        query_warehouse(strict_cluster, "postgres.positions", sql.format(old_lsn))
+    status, message = call_catalog(
+        strict_cluster, f"{attach_warehouse(strict_cluster, 'postgres.history')}/public_at_{10**12}"
+    )
+    assert status == 400 and "above the watermark" in message
+
+
+def test_pin_stays_readable_after_retention(start_cluster) -> None:
+    settings = {"settings.retention_seconds": 1, "settings.max_scan_seconds": 2, "settings.fold_interval_ms": 200}
+    cluster: Cluster = start_cluster(settings, computes=1)
+    expired_lsn = insert_and_tier(cluster, 1)
+    for value in range(2, 5):
+        insert_and_tier(cluster, value)
+    pinned_lsn = int(cluster.run_command("pin create", "year_end").split()[-1])
+    cluster.query("DELETE FROM numbers")
+    insert_and_tier(cluster, 100)
+    namespaces = attach_warehouse(cluster, "postgres.history")
+    wait_until(lambda: not is_retained(cluster, pinned_lsn + 1), "the retention floor to pass the pin")
+    status, message = call_catalog(cluster, f"{namespaces}/public_at_{expired_lsn}/tables/numbers")
+    assert cluster.query("SELECT sum(value) FROM numbers", "query-server", at_lsn=pinned_lsn) == [(10,)]
+    with pytest.raises(Exception, match="snapshot too old"):
+        cluster.query("SELECT * FROM numbers", "query-server", at_lsn=expired_lsn)
+    assert status == 409 and "snapshot too old" in message
+    assert ["public_pin_year_end"] in call_catalog(cluster, namespaces)[1]["namespaces"]
+    assert query_warehouse(cluster, "postgres.history", "SELECT sum(value) FROM w.public_pin_year_end.numbers") == [
+        (10,)
+    ]
+
+
+@pytest.fixture(scope="module")
+def granting_cluster(start_shared_cluster) -> Cluster:
+    user = f'{{name = "ana", token = "{ANALYST_TOKEN}", grants = [{{database = "postgres", table = "numbers"}}]}}'
+    cluster: Cluster = start_shared_cluster([f"analytics.user=[{user}]"], computes=1)
+    cluster.query("CREATE TABLE salaries (id int PRIMARY KEY, amount int UNIQUE); INSERT INTO salaries VALUES (1, 9)")
+    cluster.query("CREATE ROLE clerk LOGIN PASSWORD 'secret'")
+    insert_and_tier(cluster, 1)
+    return cluster
+
+
+def test_catalog_requires_a_token_and_is_read_only(granting_cluster: Cluster) -> None:
+    table_path = f"{attach_warehouse(granting_cluster)}/public/tables/numbers"
+    for token in ("", "wrong"):
+        assert [call_catalog(granting_cluster, path, token)[0] for path in ("config", table_path)] == [401, 401]
+    for method in ("POST", "DELETE"):
+        assert call_catalog(granting_cluster, table_path, method=method)[0] == 406
+
+
+def test_tokens_see_only_granted_tables(granting_cluster: Cluster) -> None:
+    namespaces = attach_warehouse(granting_cluster)
+    assert call_catalog(granting_cluster, namespaces)[1] == {"namespaces": [["public"]]}
+    for token, expected in ((None, ["numbers", "salaries"]), (ANALYST_TOKEN, ["numbers"])):
+        identifiers = call_catalog(granting_cluster, f"{namespaces}/public/tables", token)[1]["identifiers"]
+        assert sorted(identifier["name"] for identifier in identifiers) == expected
+    for engine in ("duckdb", "adbc"):
+        with attach_engine(granting_cluster, engine, "--user=ana") as reader:
+            assert reader.read_rows("numbers") == [(1,)]
+            with pytest.raises(Exception, match=r"does not exist|not found"):
+                reader.read_rows("salaries")
+
+
+def test_vended_credentials_read_only_the_objects_of_their_table(granting_cluster: Cluster) -> None:
+    table = call_catalog(
+        granting_cluster, f"{attach_warehouse(granting_cluster)}/public/tables/numbers", ANALYST_TOKEN
+    )[1]
+    config = table["config"]
+    store = pyarrow.fs.S3FileSystem(
+        access_key=config["s3.access-key-id"],
+        secret_key=config["s3.secret-access-key"],
+        session_token=config["s3.session-token"],
+        endpoint_override=config["s3.endpoint"],
+        region=config["s3.region"],
+    )
+    prefixes = tuple(entry["prefix"].removeprefix("s3://") for entry in table["storage-credentials"])
+    root = granting_cluster.directory / "object-store/objects"
+    paths = [str(path.relative_to(root)) for path in granting_cluster.list_objects()]
+    own_paths = [path for path in paths if path.startswith(prefixes)]
+    assert [path.endswith(".parquet") for path in own_paths].count(True) == 1
+    for path in own_paths:
+        assert store.open_input_file(path).read() == (root / path).read_bytes()
+    assert any(path.endswith(".parquet") for path in set(paths) - set(own_paths))
+    for path in set(paths) - set(own_paths):
+        with pytest.raises(OSError, match="ACCESS_DENIED"):
+            store.open_input_file(path)
+    with pytest.raises(OSError, match="ACCESS_DENIED"):
+        store.get_file_info(pyarrow.fs.FileSelector("waterline"))
+    with pytest.raises(OSError, match="ACCESS_DENIED"), store.open_output_stream(own_paths[0]) as output:
+        output.write(b"overwritten")

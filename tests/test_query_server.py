@@ -1,0 +1,128 @@
+"""The query server: positions, pruning, limits, cancellation and the Flight SQL protocol."""
+
+import re
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+
+import adbc_driver_manager
+import pytest
+
+from harness import Cluster, CommandError, wait_until
+from harness.engines import connect_flight_sql
+
+ENDLESS_QUERY = "SELECT sum(value % 7) FROM generate_series(1, 1000000000000000)"
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster) -> Cluster:
+    """Folds only on request."""
+    cluster: Cluster = start_shared_cluster({"settings.fold_interval_ms": 3_600_000, "query.memory_budget": "256MiB"})
+    return cluster
+
+
+def test_every_position_keeps_its_rows_and_columns_in_both_tiers(cluster: Cluster) -> None:
+    statements = [
+        "CREATE TABLE versions (id int PRIMARY KEY, amount numeric(8,2))",
+        "INSERT INTO versions VALUES (1, 1.10), (2, 2.20), (3, 3.30)",
+        "UPDATE versions SET amount = amount + 1 WHERE id < 3",
+        "ALTER TABLE versions ADD COLUMN note text DEFAULT 'old'",
+        "DELETE FROM versions WHERE id = 1",
+        "INSERT INTO versions VALUES (1, 0, 'new')",
+        "ALTER TABLE versions DROP COLUMN amount",
+        "TRUNCATE versions",
+        "INSERT INTO versions VALUES (9, 'last')",
+    ]
+    sql, expected = "SELECT * FROM versions ORDER BY id", {}
+
+    def check_positions() -> None:
+        assert {lsn: cluster.query(sql, "query-server", at_lsn=lsn) for lsn in expected} == expected
+
+    for index, statement in enumerate(statements):
+        cluster.query(statement)
+        rows = expected[cluster.get_current_lsn()] = cluster.query(sql)
+        assert cluster.query(sql, "query-server") == rows
+        if index == 1:
+            cluster.tier()
+    check_positions()
+    cluster.tier(evict=True)
+    cluster.restart_node("query-0")
+    check_positions()
+    with pytest.raises(adbc_driver_manager.Error, match="above the newest position"):
+        cluster.query(sql, "query-server", at_lsn=10**15)
+
+
+def test_filters_skip_files_but_not_rows_that_changed_into_the_range(cluster: Cluster) -> None:
+    cluster.query("CREATE TABLE readings (id bigint PRIMARY KEY, taken_at timestamptz)")
+    for year in (2021, 2022):
+        cluster.query(
+            f"INSERT INTO readings SELECT {year}0000 + id, '{year}-06-01' FROM generate_series(1, 1000) AS id"
+        )
+        cluster.tier()
+    cluster.query("UPDATE readings SET taken_at = '2030-01-01' WHERE id IN (20210001, 20210002)")
+    for condition, expected_count in [("> timestamptz '2029-01-01'", 2), ("< timestamptz '2021-12-01'", 998)]:
+        assert cluster.query(f"SELECT count(*) FROM readings WHERE taken_at {condition}", "query-server") == [
+            (expected_count,)
+        ]
+    plan = cluster.query("EXPLAIN SELECT * FROM readings WHERE taken_at > timestamptz '2029-01-01'", "query-server")
+    assert "file_rows=0, recent_rows=2" in str(plan)
+
+
+def test_join_and_sort_larger_than_memory_spill(cluster: Cluster) -> None:
+    row_count = 2_000_000
+    rows = f"(SELECT value, repeat('x', 100) || value AS padding FROM generate_series(1, {row_count}))"
+    sql = f"""SELECT count(*), sum(length(a.padding) - length(b.padding))
+              FROM {rows} AS a FULL JOIN {rows} AS b ON a.value = {row_count} + 1 - b.value"""
+    assert cluster.query(sql, "query-server") == [(row_count, 0)]
+    assert cluster.get_metrics("query-0")["waterline_query_spilling_retries_total"] > 0
+
+
+def test_cancelled_statement_stops_running(cluster: Cluster) -> None:
+    def count_running_statements() -> float:
+        return cluster.get_metrics("query-0").get("waterline_query_running_statements", 0)
+
+    with cluster.connect_query_server() as connection, connection.cursor() as cursor, ThreadPoolExecutor(1) as executor:
+        result = executor.submit(lambda: cursor.execute(ENDLESS_QUERY).fetchall())
+        wait_until(lambda: count_running_statements() == 1, "the statement to start")
+        cursor.adbc_cancel()
+        assert re.search("cancel", str(result.exception()), re.IGNORECASE)
+        wait_until(lambda: count_running_statements() == 0, "the statement to stop")
+
+
+def test_parameters_and_table_listings(cluster: Cluster) -> None:
+    cluster.query("CREATE TABLE prices (id int PRIMARY KEY, label text, price numeric(6,2))")
+    cluster.query("CREATE INDEX ON prices (label); INSERT INTO prices VALUES (1, 'it''s', 0.10), (2, 'b', 5)")
+    with cluster.connect_query_server() as connection, connection.cursor() as cursor:
+        cursor.execute("SELECT price * 0.1 FROM prices WHERE label = $1 AND id < $2", ("it's", 9))
+        assert cursor.fetchall() == [(Decimal("0.010"),)]
+        assert connection.adbc_get_table_schema("prices").names == ["id", "label", "price"]
+        [database] = connection.adbc_get_objects(table_name_filter="prices%").read_all().to_pylist()
+        assert [table["table_name"] for table in database["catalog_db_schemas"][0]["db_schema_tables"]] == ["prices"]
+
+
+def test_command_prints_csv_with_a_header(cluster: Cluster) -> None:
+    output = cluster.run_command("query", "--format=csv", "SELECT 'a,;b' AS x, 1.50 AS y; SELECT 1 AS z WHERE false;")
+    assert output == 'x,y\n"a,;b",1.50\nz\n'
+    with pytest.raises(CommandError, match="missing_table"):
+        cluster.run_command("query", "SELECT * FROM missing_table")
+
+
+def test_writes_and_local_files_are_refused(cluster: Cluster, tmp_path) -> None:
+    path = tmp_path / "rows.csv"
+    for statement in (
+        f"COPY (SELECT 1) TO '{path}'",
+        f"EXPLAIN ANALYZE COPY (SELECT 1) TO '{path}'",
+        f"CREATE EXTERNAL TABLE t STORED AS CSV LOCATION '{path}'",
+        "SET datafusion.runtime.memory_limit = '100G'",
+    ):
+        with pytest.raises(adbc_driver_manager.Error, match="not supported"):
+            cluster.query(statement, "query-server")
+    assert not path.exists()
+
+
+def test_wrong_token_is_refused(cluster: Cluster) -> None:
+    address = cluster.get_node_config("query-0")["address"]
+    with (
+        pytest.raises(adbc_driver_manager.Error, match="token"),
+        connect_flight_sql(address, "wrong", {}) as connection,
+    ):
+        connection.cursor().execute("SELECT 1")
