@@ -145,6 +145,30 @@ async fn reader_finds_the_first_manifest_for_every_retained_position() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn collection_during_a_load_does_not_hide_a_retained_manifest() {
+    let fixture = Fixture::start().await;
+    let mut writer = fixture.take_over(1).await.unwrap();
+    for is_latest in [true, false] {
+        let oldest = commit_folds(&mut writer, 40).await;
+        let reader = fixture.create_reader();
+        if !is_latest {
+            commit_folds(&mut writer, 40).await;
+            reader.load_latest().await.unwrap();
+        }
+        // The reader's listing of checkpoints is taken before the collection and arrives after it.
+        let listing_count = if is_latest { 3 } else { 1 };
+        let rule =
+            json!({ "action": "delay_reply", "count": listing_count, "delay_ms": 400 });
+        fixture.server.set_faults(serde_json::from_value(json!({ "rules": [rule] })).unwrap());
+        let collection = async {
+            tokio::time::sleep(std::time::Duration::from_millis(400 * listing_count - 300)).await;
+            fixture.collect_below(&oldest).await;
+        };
+        assert_eq!(tokio::join!(reader.load_for_lsn(oldest.watermark), collection).0.unwrap(), oldest);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn damaged_checkpoint_is_skipped_and_damaged_delta_is_an_error() {
     let fixture = Fixture::start().await;
     let mut writer = fixture.take_over(1).await.unwrap();

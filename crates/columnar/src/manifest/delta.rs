@@ -125,9 +125,12 @@ impl Manifest {
             let (start, end, watermark) = (fold.base_watermark, fold.control.lsn, self.watermark);
             return Err(error!(SerializationFailure, "fold ({start}, {end}] does not follow watermark {watermark}"));
         }
+        // Only a restore deletes from the files that it adds.
+        let added_ids: BTreeSet<FileId> = fold.files.row_files.iter().map(|file| file.get_id()).collect();
         for file in &fold.files.delete_files {
             let files = self.tables.get(&file.info.name.table);
-            let is_present = |id| files.is_some_and(|files| files.get_data_files().contains_key(id));
+            let is_present =
+                |id| files.is_some_and(|files| files.get_data_files().contains_key(id)) || added_ids.contains(id);
             if let Some((id, _)) = file.targets.iter().find(|(id, _)| !is_present(id)) {
                 return Err(error!(SerializationFailure, "the fold deletes from file {id}, which was compacted"));
             }

@@ -76,19 +76,21 @@ impl ManifestReader {
         if let Some(manifest) = get_cached() {
             return Ok(manifest);
         }
-        match self.build_version(self.get_cached_latest(), number, |manifest| self.insert_version(manifest)).await {
-            Err(error) if error.kind == ErrorKind::SnapshotTooOld => {
-                let Some(name) = list_checkpoints(&*self.store).await?.pop().filter(|name| name.number > number) else {
-                    return Err(error!(
-                        Corrupt,
-                        "a delta at or below manifest {number} is missing from the object store"
-                    ));
-                };
-                self.insert_version(self.read_checkpoint(name).await?);
-                Ok(self.get_cached_latest())
-            }
-            result => result,
+        let visit = |manifest| self.insert_version(manifest);
+        if let Some(manifest) = self.replay_if_near(self.get_cached_latest(), number, visit).await? {
+            return Ok(manifest);
         }
+        let result = self.load_with_checkpoints(|checkpoints| async move {
+            let base = self.choose_base(Arc::default(), &checkpoints).await?;
+            visit(base.clone());
+            self.replay_deltas(base, number, |_| false, visit).await
+        });
+        result.await.map_err(|error| match error.kind {
+            ErrorKind::SnapshotTooOld => {
+                error!(Corrupt, "a delta at or below manifest {number} is missing from the object store")
+            }
+            _ => error,
+        })
     }
 
     pub async fn load_by_number(&self, number: u64) -> Result<Arc<Manifest>> {
@@ -97,10 +99,18 @@ impl ManifestReader {
         if base.number == number {
             return Ok(base);
         }
-        Ok(self.insert_historical(self.build_version(base, number, drop).await?))
+        if let Some(manifest) = self.replay_if_near(base, number, drop).await? {
+            return Ok(self.insert_historical(manifest));
+        }
+        let result = self.load_with_checkpoints(|mut checkpoints| async move {
+            checkpoints.retain(|checkpoint| checkpoint.number <= number);
+            let base = self.choose_base(Arc::default(), &checkpoints).await?;
+            self.replay_deltas(base, number, |_| false, drop).await
+        });
+        Ok(self.insert_historical(result.await?))
     }
 
-    /// Returns a manifest that covers `lsn`, or the latest manifest if `lsn` is above its watermark.
+    /// Returns the first manifest that covers `lsn`, or the latest manifest if `lsn` is at or above its watermark.
     pub async fn load_for_lsn(&self, lsn: Lsn) -> Result<Arc<Manifest>> {
         let mut latest = self.get_cached_latest();
         if latest.watermark < lsn {
@@ -109,7 +119,8 @@ impl ManifestReader {
         if latest.watermark <= lsn {
             return Ok(latest);
         }
-        if let Some(manifest) = self.find_cached(|manifest| manifest.covers_lsn(lsn)) {
+        // A pin keeps only the first manifest that covers its position, not the compactions at the same watermark.
+        if let Some(manifest) = self.find_cached(|manifest| manifest.covers_lsn(lsn) && manifest.min_readable_lsn < lsn) {
             return Ok(manifest);
         }
         Ok(self.insert_historical(self.load_first_for_lsn(lsn).await?))
@@ -117,8 +128,11 @@ impl ManifestReader {
 
     /// Returns the first manifest whose watermark reaches `lsn`, which is at most the cached latest watermark.
     pub async fn load_first_for_lsn(&self, lsn: Lsn) -> Result<Arc<Manifest>> {
+        self.load_with_checkpoints(|checkpoints| self.search_checkpoints(checkpoints, lsn)).await
+    }
+
+    async fn search_checkpoints(&self, checkpoints: Vec<CheckpointName>, lsn: Lsn) -> Result<Arc<Manifest>> {
         let latest = self.get_cached_latest();
-        let checkpoints = list_checkpoints(&*self.store).await?;
         let lower_count = checkpoints.partition_point(|checkpoint| checkpoint.watermark < lsn);
         // The oldest checkpoint has no predecessor once garbage was collected, but may be the fold that holds `lsn`.
         if lower_count == 0
@@ -157,24 +171,39 @@ impl ManifestReader {
         manifest
     }
 
-    /// Builds manifest `number` from `base` if that is near and still linked to it, and otherwise from a checkpoint.
-    async fn build_version(
+    /// Builds manifest `number` from `base`, if that is near and still linked to it.
+    async fn replay_if_near(
         &self,
         base: Arc<Manifest>,
         number: u64,
         visit: impl Fn(Arc<Manifest>),
+    ) -> Result<Option<Arc<Manifest>>> {
+        if number - base.number > CONCURRENT_READ_COUNT as u64 {
+            return Ok(None);
+        }
+        match self.replay_deltas(base, number, |_| false, visit).await {
+            Err(error) if matches!(error.kind, ErrorKind::SnapshotTooOld | ErrorKind::Corrupt) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Calls `load` with the stored checkpoints. A collection can delete the path that `load` chose even though the
+    /// target is retained, so a missing object is final only if the checkpoints have not changed since.
+    async fn load_with_checkpoints<F: Future<Output = Result<Arc<Manifest>>>>(
+        &self,
+        load: impl Fn(Vec<CheckpointName>) -> F,
     ) -> Result<Arc<Manifest>> {
-        if number - base.number <= CONCURRENT_READ_COUNT as u64 {
-            match self.replay_deltas(base, number, |_| false, &visit).await {
-                Err(error) if matches!(error.kind, ErrorKind::SnapshotTooOld | ErrorKind::Corrupt) => {}
+        let mut checkpoints = list_checkpoints(&*self.store).await?;
+        loop {
+            let error = match load(checkpoints.clone()).await {
+                Err(error) if error.kind == ErrorKind::SnapshotTooOld => error,
                 result => return result,
+            };
+            let previous_checkpoints = std::mem::replace(&mut checkpoints, list_checkpoints(&*self.store).await?);
+            if checkpoints.iter().all(|name| previous_checkpoints.contains(name)) {
+                return Err(error);
             }
         }
-        let mut checkpoints = list_checkpoints(&*self.store).await?;
-        checkpoints.retain(|checkpoint| checkpoint.number <= number);
-        let base = self.choose_base(Arc::default(), &checkpoints).await?;
-        visit(base.clone());
-        self.replay_deltas(base, number, |_| false, visit).await
     }
 
     /// Returns the newest of `cached_base` and the readable `checkpoints`.

@@ -110,6 +110,9 @@ impl Accumulator {
             _ => {}
         }
         self.control.apply(lsn, record);
+        if let Record::Commit(commit) = record {
+            self.add_catalog_edits(lsn, commit);
+        }
         Ok(())
     }
 
@@ -128,25 +131,39 @@ impl Accumulator {
         self.input.edit.replaced_sequences.push(ReplacedSequence { lsn, sequence, state });
     }
 
-    fn add_commit(&mut self, lsn: Lsn, commit: &Commit) -> Result<()> {
+    /// Keeps what the commit's catalog changes are about to replace, for reads and restores inside the fold.
+    fn save_replaced_catalog(&mut self, lsn: Lsn, commit: &Commit) {
         for change in &commit.catalog_changes {
-            let (table, descriptor) = match change {
-                CatalogChange::PutTable(table) => {
-                    (table.id, Some(Arc::new(TableDescriptor { version: lsn, ..table.clone() })))
+            match change {
+                CatalogChange::DropTable(table) => {
+                    self.input.descriptors.extend(self.control.tables.get(table).map(|last| (*table, last.clone())));
                 }
-                CatalogChange::DropTable(table) => (*table, None),
                 CatalogChange::DropSequence(sequence) | CatalogChange::SetSequence(sequence, _) => {
                     self.save_sequence(lsn, *sequence);
-                    continue;
                 }
-                _ => continue,
-            };
-            let known_descriptor = self.input.descriptors.get(&table).or(self.control.tables.get(&table));
-            if let Some(last_descriptor) = descriptor.as_ref().or(known_descriptor).cloned() {
-                self.input.descriptors.insert(table, last_descriptor);
+                _ => {}
             }
-            self.input.edit.catalog_edits.push(CatalogEdit { lsn, table, descriptor });
         }
+    }
+
+    /// Records the descriptors that the control state has made of the commit's catalog changes.
+    fn add_catalog_edits(&mut self, lsn: Lsn, commit: &Commit) {
+        for change in &commit.catalog_changes {
+            let (CatalogChange::PutTable(TableDescriptor { id: table, .. }) | CatalogChange::DropTable(table)) = change
+            else {
+                continue;
+            };
+            if let CatalogChange::PutTable(put) = change {
+                // Needed only if the same commit also drops the table.
+                self.input.descriptors.entry(*table).or_insert_with(|| Arc::new(put.clone()));
+            }
+            let descriptor = self.control.tables.get(table).cloned();
+            self.input.edit.catalog_edits.push(CatalogEdit { lsn, table: *table, descriptor });
+        }
+    }
+
+    fn add_commit(&mut self, lsn: Lsn, commit: &Commit) -> Result<()> {
+        self.save_replaced_catalog(lsn, commit);
         let staged = self.open_intents.remove(&commit.transaction);
         let staged_count = staged.as_ref().map_or(0, StagedIntents::get_batch_count);
         if staged_count != commit.intent_count {

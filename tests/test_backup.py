@@ -1,0 +1,165 @@
+"""`waterline files`, `verify`, `pin` and `restore`."""
+
+import json
+from collections.abc import Iterator
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness import Cluster
+from harness.cluster import CommandError
+from harness.engines import ENGINES
+from harness.polling import wait_until
+from harness.ports import reserve_ports
+
+ITEMS_QUERY = "SELECT id, name, quantity FROM items ORDER BY id"
+
+
+def create_items(cluster: Cluster) -> None:
+    cluster.query("CREATE TABLE items (id bigserial PRIMARY KEY, name text UNIQUE, quantity integer)")
+    cluster.query("CREATE INDEX ON items (quantity)")
+    cluster.query("INSERT INTO items (name, quantity) SELECT 'item ' || i, i % 10 FROM generate_series(1, 1000) AS i")
+    cluster.tier()
+
+
+def query_at(cluster: Cluster, lsn: int, sql: str) -> list[tuple[object, ...]]:
+    with cluster.connect_postgres() as connection:
+        connection.execute(f"SET waterline.read_lsn = {lsn}")
+        return connection.execute(sql).fetchall()
+
+
+def run_restore(cluster: Cluster, *arguments: object) -> int:
+    return int(cluster.run_command("restore", *arguments).split()[1])
+
+
+def check_restored_items(cluster: Cluster, expected_rows: list[tuple[object, ...]]) -> None:
+    for engine in ENGINES:
+        assert cluster.query(ITEMS_QUERY, engine) == expected_rows, engine
+    assert cluster.query("INSERT INTO items (name) VALUES ('new') RETURNING id > 1000") == [(True,)]
+    with pytest.raises(psycopg.errors.UniqueViolation):
+        cluster.query("INSERT INTO items (name) VALUES ('item 999')")
+    cluster.query("UPDATE items SET quantity = -1 WHERE id = 999")
+    cluster.tier()
+    assert cluster.query("SELECT count(*), min(quantity) FROM items", "duckdb") == [(len(expected_rows) + 1, -1)]
+    cluster.run_command("verify")
+
+
+@pytest.fixture
+def new_cluster(tmp_path: Path) -> Iterator[Cluster]:
+    """A cluster that has a configuration and has never run."""
+    cluster = Cluster(tmp_path)
+    with reserve_ports() as base_port:
+        cluster.run_local("create", f"--base-port={base_port}", "--computes=1")
+        yield cluster
+        cluster.stop()
+
+
+def test_files_lists_log_ranges_and_verify_finds_damage(cluster):
+    create_items(cluster)
+    cluster.query("UPDATE items SET quantity = 11 WHERE id <= 3")
+    update_lsn = cluster.get_status()["commit_lsn"]
+    cluster.tier()
+    files = {
+        file["kind"]: file for file in json.loads(cluster.run_command("files", "--json", "--table=items"))["files"]
+    }
+    assert (files["data"]["row_count"], files["data"]["deleted_row_count"]) == (1000, 3)
+    for kind in ("rewrites", "deletes"):
+        assert (files[kind]["min_lsn"], files[kind]["max_lsn"], files[kind]["row_count"]) == (update_lsn, update_lsn, 3)
+    assert files["data"]["path"] in cluster.run_command("files")
+    assert "2 indexes" in cluster.run_command("verify")
+
+    [path] = cluster.list_objects(Path(files["data"]["path"]).name)
+    content = bytearray(path.read_bytes())
+    content[100] ^= 1
+    path.write_bytes(content)
+    with pytest.raises(CommandError, match=f"{path.name}.*checksum|checksum.*{path.name}"):
+        cluster.run_command("verify")
+    path.unlink()
+    with pytest.raises(CommandError, match=f"{path.name} is missing"):
+        cluster.run_command("verify", "--quick")
+
+
+def test_pin_outlives_retention_and_restores_into_a_new_cluster(start_cluster, new_cluster):
+    cluster = start_cluster(
+        {"settings.retention_seconds": 1, "settings.max_scan_seconds": 1, "settings.fold_interval_ms": 100}
+    )
+    create_items(cluster)
+    cluster.query("DELETE FROM items WHERE id % 100 = 0")
+    pinned_rows = cluster.query(ITEMS_QUERY)
+    pinned_lsn = int(cluster.run_command("pin create", "nightly").split()[1])
+    assert cluster.run_command("pin list") == f"nightly {pinned_lsn}\n"
+    for name, message in [("nightly", "exists"), ("a/b", "lowercase letters")]:
+        with pytest.raises(CommandError, match=message):
+            cluster.run_command("pin create", name)
+
+    cluster.query("UPDATE items SET quantity = 0")
+    unpinned_lsn = cluster.get_current_lsn()
+    for _ in range(10):
+        cluster.query("UPDATE items SET quantity = quantity + 1")
+        cluster.tier()
+
+    def is_collected(lsn: int) -> bool:
+        try:
+            return not cluster.run_command("files", "--at-lsn", lsn)
+        except CommandError as error:
+            return "snapshot too old" in str(error)
+
+    wait_until(lambda: is_collected(unpinned_lsn), "garbage collection")
+    with pytest.raises(psycopg.Error, match="snapshot too old"):
+        query_at(cluster, unpinned_lsn, ITEMS_QUERY)
+    assert query_at(cluster, pinned_lsn, ITEMS_QUERY) == pinned_rows
+    assert len(cluster.run_command("query", "--at-lsn", pinned_lsn, "--format=csv", ITEMS_QUERY).splitlines()) == 991
+
+    assert run_restore(new_cluster, "--from", cluster.config_path, "--pin=nightly") == pinned_lsn
+    cluster.run_command("pin release", "nightly")
+    wait_until(lambda: is_collected(pinned_lsn), "garbage collection of the released pin")
+    cluster.stop()
+    new_cluster.start()
+    check_restored_items(new_cluster, pinned_rows)
+
+
+def test_restore_to_a_position_inside_a_fold_undoes_a_drop(start_cluster, new_cluster):
+    cluster = start_cluster()
+    create_items(cluster)
+    cluster.kill_node("transcoder-0")
+    cluster.query("UPDATE items SET quantity = 20 WHERE id <= 10")
+    cluster.query("DELETE FROM items WHERE id = 500")
+    expected_rows, lsn = cluster.query(ITEMS_QUERY), cluster.get_current_lsn()
+    cluster.query("UPDATE items SET quantity = 30 WHERE id BETWEEN 5 AND 15")
+    cluster.query("DROP TABLE items")
+    cluster.restart_node("transcoder-0")
+    cluster.tier()
+    cluster.kill_node(*(name for name in cluster.get_node_names() if name != "object-store"))
+
+    with pytest.raises(CommandError, match="is not in the bucket"):
+        run_restore(new_cluster, "--from", cluster.config_path, "--at-lsn", lsn + 1_000_000)
+    assert run_restore(new_cluster, "--from", cluster.config_path, "--at-lsn", lsn) == lsn
+    cluster.stop()
+    new_cluster.start()
+    check_restored_items(new_cluster, expected_rows)
+
+
+def test_restore_in_place_after_losing_every_disk(cluster):
+    create_items(cluster)
+    pinned_lsn = int(cluster.run_command("pin create", "before").split()[1])
+    cluster.query("DELETE FROM items WHERE id <= 100")
+    expected_rows, commit_lsn = cluster.query(ITEMS_QUERY), cluster.get_status()["commit_lsn"]
+    cluster.tier()
+    cluster.kill_node("transcoder-0")
+    cluster.query("DELETE FROM items")
+    lost_lsn = cluster.get_current_lsn()
+    with pytest.raises(CommandError, match="is running"):
+        run_restore(cluster)
+    cluster.stop()
+    with pytest.raises(CommandError, match="is not empty"):
+        run_restore(cluster)
+
+    for node_name in cluster.get_node_names():
+        if node_name != "object-store" and (cluster.directory / node_name).exists():
+            cluster.delete_node_data(node_name)
+    assert run_restore(cluster) == commit_lsn
+    cluster.start()
+    assert cluster.get_current_lsn() > lost_lsn
+    assert query_at(cluster, pinned_lsn, "SELECT count(*) FROM items") == [(1000,)]
+    check_restored_items(cluster, expected_rows)
