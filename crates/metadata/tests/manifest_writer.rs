@@ -157,8 +157,7 @@ async fn collection_during_a_load_does_not_hide_a_retained_manifest() {
         }
         // The reader's listing of checkpoints is taken before the collection and arrives after it.
         let listing_count = if is_latest { 3 } else { 1 };
-        let rule =
-            json!({ "action": "delay_reply", "count": listing_count, "delay_ms": 400 });
+        let rule = json!({ "action": "delay_reply", "count": listing_count, "delay_ms": 400 });
         fixture.server.set_faults(serde_json::from_value(json!({ "rules": [rule] })).unwrap());
         let collection = async {
             tokio::time::sleep(std::time::Duration::from_millis(400 * listing_count - 300)).await;

@@ -120,7 +120,8 @@ impl ManifestReader {
             return Ok(latest);
         }
         // A pin keeps only the first manifest that covers its position, not the compactions at the same watermark.
-        if let Some(manifest) = self.find_cached(|manifest| manifest.covers_lsn(lsn) && manifest.min_readable_lsn < lsn) {
+        if let Some(manifest) = self.find_cached(|manifest| manifest.covers_lsn(lsn) && manifest.min_readable_lsn < lsn)
+        {
             return Ok(manifest);
         }
         Ok(self.insert_historical(self.load_first_for_lsn(lsn).await?))
