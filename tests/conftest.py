@@ -13,7 +13,7 @@ import pytest
 from harness import Cluster
 
 CORES_PER_CLUSTER = 3
-LOG_TAIL_LINE_COUNT = 25
+LOG_TAIL_LINE_COUNT = 10
 ROUTINE_LINE = re.compile(" (INFO|LOG:) ")
 running_clusters: list[Cluster] = []
 
@@ -41,7 +41,9 @@ def pytest_runtest_makereport():
         for node_name in cluster.get_node_names():
             lines = [line for line in cluster.read_log(node_name).splitlines() if not ROUTINE_LINE.search(line)]
             if lines:
-                report.sections.append((f"log of {node_name}", "\n".join(lines[-LOG_TAIL_LINE_COUNT:])))
+                report.sections.append(
+                    (f"log of {node_name}", "\n".join(line[:300] for line in lines[-LOG_TAIL_LINE_COUNT:]))
+                )
     return report
 
 

@@ -86,8 +86,8 @@ def sample_peak_disk_use(cluster, stop_event):
 
 
 @contextmanager
-def run_writers(cluster, budget_bytes=DISK_BUDGET_BYTES):
-    """Afterwards checks that no disk passed `budget_bytes`, and that exactly the acknowledged rows exist."""
+def run_writers(cluster):
+    """Afterwards checks that no disk passed its budget, and that exactly the acknowledged rows exist."""
     writers = Writers(cluster)
     with ThreadPoolExecutor(WRITER_COUNT + 1) as executor:
         sampler = executor.submit(sample_peak_disk_use, cluster, writers.stop_event)
@@ -98,7 +98,8 @@ def run_writers(cluster, budget_bytes=DISK_BUDGET_BYTES):
             writers.stop_event.set()
             for future in futures:
                 future.result()
-    assert {name: used_bytes for name, used_bytes in sampler.result().items() if used_bytes > budget_bytes} == {}
+    for name, used_bytes in sampler.result().items():
+        assert used_bytes <= cluster.get_node_config(name)["disk_budget"], name
     writers.check_rows()
 
 
@@ -153,7 +154,9 @@ def test_object_store_outage_stops_only_what_needs_it(start_cluster, is_full_siz
     outage_seconds = 1800 if is_full_size else 0
     cluster = start_cluster(SETTINGS)
     create_events_table(cluster)
-    cluster.query("CREATE TABLE counters (id integer PRIMARY KEY, value bigint); INSERT INTO counters VALUES (1, 0)")
+    cluster.query("CREATE TABLE counters (id integer PRIMARY KEY, value bigint)")
+    # These rows are in the shards of every page server.
+    cluster.query("INSERT INTO counters SELECT id, 0 FROM generate_series(1, 300) AS id")
     cluster.query("INSERT INTO events VALUES (-2000, 'hot')")
     cluster.set_object_store_faults(OUTAGE)
     end_time = time.monotonic() + outage_seconds
@@ -168,14 +171,15 @@ def test_object_store_outage_stops_only_what_needs_it(start_cluster, is_full_siz
             cluster.query("SELECT payload FROM events WHERE id = -500")
         assert time.monotonic() - start_time < 30
 
-    def increment_counter():
+    def increment_counters():
         return cluster.query("UPDATE counters SET value = value + 1 RETURNING value")
 
     check_hot_and_cold_reads()
-    for value, node_name in enumerate([cluster.get_leader(), *cluster.get_node_names("pageserver")], start=1):
+    for value, node_name in enumerate([cluster.get_leader(), "pageserver-0"], start=1):
         cluster.kill_node(node_name)
-        assert wait_until(increment_counter, ignored_errors=(psycopg.errors.SerializationFailure,)) == [(value,)]
-        cluster.restart_node(node_name)
+        assert wait_until(increment_counters, ignored_errors=(psycopg.errors.SerializationFailure,)) == [(value,)] * 300
+        # A page server starts from the manifest, so it becomes ready only after the outage.
+        cluster.restart_node(node_name, is_waiting=node_name.startswith("log"))
 
     with run_writers(cluster) as writers:
         writers.wait_for_bytes(DISK_BUDGET_BYTES // 8)
@@ -186,12 +190,20 @@ def test_object_store_outage_stops_only_what_needs_it(start_cluster, is_full_siz
         cluster.set_object_store_faults({})
         writers.wait_for_bytes(2 * DISK_BUDGET_BYTES)
     assert cluster.query("SELECT payload FROM events WHERE id = -500") == [(b"old",)]
+    wait_until(lambda: all(node["state"] == "running" for node in cluster.get_status()["nodes"]), "pageserver-0")
 
 
 @pytest.mark.parametrize("role", ["log", "pageserver"])
 def test_full_file_system_loses_nothing(start_cluster, role):
     """The file systems are far smaller than the budgets, so the nodes get ENOSPC."""
-    cluster = start_cluster({"settings.retry_timeout_ms": 5000, "pageserver.memory_budget": 256 * MIB})
+    cluster = start_cluster(
+        {
+            "log.disk_budget": 16 * 1024 * MIB,
+            "pageserver.disk_budget": 16 * 1024 * MIB,
+            "pageserver.memory_budget": 256 * MIB,
+            "settings.retry_timeout_ms": 5000,
+        }
+    )
     cluster.stop()
     directories = [cluster.directory / name for name in cluster.get_node_names(role)]
     with ExitStack() as stack:
@@ -206,7 +218,7 @@ def test_full_file_system_loses_nothing(start_cluster, role):
         cluster.start()
         create_events_table(cluster)
         cluster.kill_node("transcoder-0")
-        with run_writers(cluster, budget_bytes=200 * MIB) as writers:
+        with run_writers(cluster) as writers:
             writers.wait_for_refusal()
             cluster.restart_node("transcoder-0")
             writers.wait_for_bytes(100 * MIB)

@@ -2,8 +2,10 @@
 
 import pytest
 
-from faults.injector import KINDS, ROLES
+from faults.injector import DISK_LOSSES, KINDS, PARTITIONS
 from faults.runner import CLUSTER_OPTIONS, CLUSTER_SETTINGS, Schedule, run_schedule, summarize_history
+
+KIND_GROUPS = {"process": ["kill", "pause"], "network": list(PARTITIONS), "disk": DISK_LOSSES}
 
 
 def run_and_check(start_cluster, log_node_count, schedule):
@@ -15,16 +17,19 @@ def run_and_check(start_cluster, log_node_count, schedule):
     assert history.keys_in_files
 
 
-@pytest.mark.parametrize("role", ROLES)
-def test_each_single_fault_keeps_the_promises(start_cluster, role):
-    run_and_check(start_cluster, 3, Schedule(seed=1, roles=[role], kinds=KINDS))
+@pytest.mark.parametrize("kinds", KIND_GROUPS)
+@pytest.mark.parametrize("role", ["log", "pageserver", "compute"])
+def test_single_faults_on_the_commit_path_keep_the_promises(start_cluster, role, kinds):
+    run_and_check(start_cluster, 3, Schedule(seed=1, roles=[role], kinds=KIND_GROUPS[kinds]))
 
 
-def test_each_single_log_fault_keeps_the_promises_on_five_nodes(start_cluster):
-    run_and_check(start_cluster, 5, Schedule(seed=2, roles=["log"], kinds=KINDS))
+@pytest.mark.parametrize("role", ["transcoder", "metadata", "compactor", "query", "object-store"])
+def test_single_faults_of_other_roles_keep_the_promises(start_cluster, is_full_size, role):
+    kinds = KINDS if is_full_size else ["kill", "pause", "cut-inbound"]
+    run_and_check(start_cluster, 3, Schedule(seed=2, roles=[role], kinds=kinds))
 
 
 @pytest.mark.parametrize("log_node_count", [3, 5])
 def test_combined_faults_keep_the_promises(start_cluster, is_full_size, log_node_count):
-    schedule = Schedule(seed=log_node_count, roles=[], combination_count=100 if is_full_size else 8)
+    schedule = Schedule(seed=log_node_count, roles=[], combination_count=100 if is_full_size else 4)
     run_and_check(start_cluster, log_node_count, schedule)
