@@ -88,10 +88,19 @@ def test_pgbench_initializes_and_runs(shared_cluster: Cluster, database: str):
     shared_cluster.run_postgres_client("pgbench", "-i", "--foreign-keys", database=database)
     for compute_index, script in enumerate(["tpcb-like", "select-only"]):
         arguments = ("-b", script, "-c4", "-t25")
-        output = shared_cluster.run_postgres_client("pgbench", *arguments, "-n", compute_index=compute_index, database=database)
+        output = shared_cluster.run_postgres_client(
+            "pgbench", *arguments, "-n", compute_index=compute_index, database=database
+        )
         assert "processed: 100/100" in output
-    sums = ", ".join(f"(SELECT sum({column}) FROM pgbench_{table})" for table, column in [
-        ("accounts", "abalance"), ("branches", "bbalance"), ("tellers", "tbalance"), ("history", "delta")])
+    sums = ", ".join(
+        f"(SELECT sum({column}) FROM pgbench_{table})"
+        for table, column in [
+            ("accounts", "abalance"),
+            ("branches", "bbalance"),
+            ("tellers", "tbalance"),
+            ("history", "delta"),
+        ]
+    )
     assert len(set(shared_cluster.run_psql("-c", f"SELECT {sums}", database=database).strip().split("|"))) == 1
 
 
@@ -129,3 +138,13 @@ def test_statistics_arrive_without_analyze(shared_cluster: Cluster):
     shared_cluster.query("CREATE TABLE unanalyzed (id int); INSERT INTO unanalyzed SELECT generate_series(1, 5000)")
     sql = "SELECT n_distinct FROM pg_stats WHERE tablename = 'unanalyzed'"
     wait_until(lambda: shared_cluster.query(sql, compute_index=1) == [(-1,)], timeout_seconds=120)
+
+
+def test_imported_snapshot_reads_at_the_exported_position(shared_cluster: Cluster):
+    shared_cluster.query("CREATE TABLE exported AS SELECT 1 AS id")
+    with shared_cluster.connect_postgres() as exporter, shared_cluster.connect_postgres() as importer:
+        exporter.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        [(identifier,)] = exporter.execute("SELECT pg_export_snapshot()").fetchall()
+        shared_cluster.query("INSERT INTO exported VALUES (2)")
+        importer.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{identifier}'")
+        assert importer.execute("TABLE exported").fetchall() == [(1,)]

@@ -69,3 +69,13 @@ def test_locks_of_a_paused_node_are_released(cluster: Cluster):
         with pytest.raises(errors.OperationalError):
             first.execute("INSERT INTO guarded VALUES (2); COMMIT")
         assert second.execute("TABLE guarded").fetchall() == [(1,)]
+
+
+def test_write_fails_after_a_failover_took_the_advisory_lock(cluster: Cluster):
+    with cluster.connect_postgres() as connection:
+        connection.execute("CREATE TABLE protected (id int); SELECT pg_advisory_lock(1)")
+        cluster.restart_node(*cluster.get_node_names("pageserver"))
+        with pytest.raises(errors.SerializationFailure, match="advisory"):
+            connection.execute("INSERT INTO protected VALUES (1)")
+        connection.execute("SELECT pg_advisory_unlock(1), pg_advisory_lock(1); INSERT INTO protected VALUES (2)")
+        assert connection.execute("TABLE protected").fetchall() == [(2,)]

@@ -254,7 +254,9 @@ def test_concurrent_index_build_covers_changing_rows(shared_cluster, first, seco
             while not is_done.is_set():
                 row_id = generator.randrange(5000) * 4 + seed
                 connection.execute("UPDATE churn SET code = -code, bucket = bucket + 1 WHERE id = %s", [row_id])
-                connection.execute("UPDATE churn SET id = id + 20000 WHERE id = %s", [generator.randrange(5000) * 4 + seed])
+                connection.execute(
+                    "UPDATE churn SET id = id + 20000 WHERE id = %s", [generator.randrange(5000) * 4 + seed]
+                )
 
     with ThreadPoolExecutor() as pool:
         writers = [pool.submit(change_rows, seed) for seed in range(4)]
@@ -271,3 +273,31 @@ def test_concurrent_index_build_covers_changing_rows(shared_cluster, first, seco
         assert sorted(fetch_rows(second, f"TABLE churn ORDER BY {column}")) == expected_rows
     with pytest.raises(errors.UniqueViolation):
         first.execute("CREATE UNIQUE INDEX CONCURRENTLY ON churn (abs(code % 19999))")
+
+
+def test_rewrite_fails_if_a_node_without_the_lock_writes(cluster: Cluster):
+    cluster.query("CREATE TABLE readings (value int)")
+    cluster.kill_node("compute-1")
+    with cluster.connect_postgres(0) as connection:
+        connection.execute("BEGIN; ALTER TABLE readings ALTER value TYPE bigint")
+        cluster.restart_node("compute-1")
+        cluster.query("INSERT INTO readings VALUES (1)", compute_index=1)
+        with pytest.raises(errors.SerializationFailure):
+            connection.execute("COMMIT")
+    assert cluster.query("TABLE readings") == [(1,)]
+
+
+def test_concurrent_refresh_of_a_materialized_view(first, second):
+    first.execute("""CREATE TABLE sales (id int PRIMARY KEY); CREATE MATERIALIZED VIEW sale_ids AS TABLE sales;
+        CREATE UNIQUE INDEX ON sale_ids (id); INSERT INTO sales VALUES (1)""")
+    second.execute("REFRESH MATERIALIZED VIEW CONCURRENTLY sale_ids")
+    assert fetch_rows(first, "TABLE sale_ids") == [(1,)]
+
+
+def test_maintenance_runs_index_functions_as_the_owner(first):
+    first.execute("""CREATE ROLE table_owner; CREATE SCHEMA owned AUTHORIZATION table_owner; SET ROLE table_owner;
+        CREATE FUNCTION owned.check_user() RETURNS bool IMMUTABLE LANGUAGE plpgsql
+            AS 'BEGIN ASSERT current_user = ''table_owner''; RETURN true; END';
+        CREATE TABLE owned.items (id int); CREATE INDEX ON owned.items (id) WHERE owned.check_user()""")
+    first.execute("RESET ROLE")
+    assert first.execute("VACUUM FULL owned.items").statusmessage == "VACUUM"

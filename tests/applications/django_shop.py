@@ -30,7 +30,9 @@ def apply_operations(state, *operations):
 def main() -> None:
     settings.configure(
         DATABASES={"default": describe_database(sys.argv[1]), "second": describe_database(sys.argv[2])},
-        INSTALLED_APPS=[f"django.contrib.{name}" for name in ("contenttypes", "auth", "sessions", "sites", "flatpages")],
+        INSTALLED_APPS=[
+            f"django.contrib.{name}" for name in ("contenttypes", "auth", "sessions", "sites", "flatpages")
+        ],
         USE_TZ=True,
     )
     django.setup()
@@ -41,7 +43,9 @@ def main() -> None:
         ("reference", models.CharField(max_length=10, unique=True)),
         ("total", models.DecimalField(max_digits=6, decimal_places=2)),
     ]
-    state = apply_operations(MigrationExecutor(connection).loader.project_state(), migrations.CreateModel("Order", fields))
+    state = apply_operations(
+        MigrationExecutor(connection).loader.project_state(), migrations.CreateModel("Order", fields)
+    )
     user_model, order_model = state.apps.get_model("auth", "User"), state.apps.get_model("shop", "Order")
     user = user_model.objects.create(username="ada")
     order_model.objects.bulk_create(order_model(user=user, reference=f"r{index}", total=index) for index in range(100))

@@ -96,7 +96,8 @@ unsafe fn describe_index(index: Relation) -> Option<IndexDescriptor> {
     (definition.indisvalid && !(definition.indisprimary && definition.indimmediate)).then(|| IndexDescriptor {
         table: get_storage_id(open_relation(definition.indrelid).as_ptr()),
         column_count: definition.indnkeyatts as _,
-        is_partial: !pg_sys::RelationGetIndexPredicate(index).is_null(),
+        // Loading the predicate would run the table owner's immutable functions as the current user.
+        is_partial: !pg_sys::heap_attisnull((*index).rd_indextuple, pg_sys::Anum_pg_index_indpred as i32, std::ptr::null_mut()),
     })
 }
 

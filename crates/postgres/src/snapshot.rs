@@ -98,7 +98,16 @@ unsafe fn get_transaction_lsn() -> Lsn {
     if let Some(lsn) = POSITIONS.borrow().transaction_lsn {
         return lsn;
     }
-    let lsn = get_current_lsn();
+    set_transaction_lsn(get_current_lsn())
+}
+
+/// Makes the transaction read at the position of another one's exported snapshot.
+pub unsafe fn import_position(lsn: Lsn) {
+    transaction::with(|transaction| block_on(transaction.lease_history(lsn)));
+    set_transaction_lsn(lsn);
+}
+
+unsafe fn set_transaction_lsn(lsn: Lsn) -> Lsn {
     POSITIONS.borrow_mut().transaction_lsn = Some(lsn);
     if pg_sys::XactIsoLevel == pg_sys::XACT_SERIALIZABLE as i32 {
         transaction::with_active(|transaction| transaction.set_serializable(lsn));

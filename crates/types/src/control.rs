@@ -33,6 +33,8 @@ pub struct ControlState {
     pub sequences: BTreeMap<SequenceId, SequenceState>,
     /// The position at which each sequence was last set. Ranges that were allocated below it are invalid.
     pub sequence_resets: BTreeMap<SequenceId, Lsn>,
+    /// The last commit that wrote each table. Incomplete for a reader of a filtered feed.
+    pub write_lsns: BTreeMap<TableId, Lsn>,
     pub watermark: Watermark,
     pub leases: BTreeMap<LeaseHolder, Lease>,
     /// Positions below this one are not readable, unless they are pinned.
@@ -170,11 +172,26 @@ impl ControlState {
                 return abort(error!(SerializationFailure, "table {table} was altered or dropped concurrently"));
             }
         }
+        if let Some(error) = commit.catalog_changes.iter().find_map(|change| self.check_precondition(change)) {
+            return abort(error);
+        }
         let logged_count = self.get_intent_count(commit.transaction);
         if logged_count != commit.intent_count {
             return abort(error!(Internal, "commit names {} intents, the log has {logged_count}", commit.intent_count));
         }
         Verdict::Append
+    }
+
+    fn check_precondition(&self, change: &CatalogChange) -> Option<crate::Error> {
+        match change {
+            CatalogChange::RequireUnwritten(table, lsn) if self.write_lsns.get(table) > Some(lsn) => {
+                Some(error!(SerializationFailure, "table {table} was written while it was locked"))
+            }
+            CatalogChange::RequireSequenceState(sequence, state) if self.sequences.get(sequence) != Some(state) => {
+                Some(error!(SerializationFailure, "sequence {sequence} was used while it was altered"))
+            }
+            _ => None,
+        }
     }
 
     /// Also returns false if the outcome is no longer known.
@@ -282,18 +299,20 @@ impl ControlState {
     fn apply_commit(&mut self, commit: &Commit) {
         self.commit_lsn = self.lsn;
         self.decide_transaction(commit.transaction, Ok(self.lsn));
+        self.write_lsns.extend(commit.tables.iter().map(|&table| (table, self.lsn)));
         for change in &commit.catalog_changes {
-            self.schema_lsn = self.lsn;
             match change {
                 CatalogChange::PutTable(table) => self.put_table(table.clone()),
-                CatalogChange::DropTable(table) => drop(self.tables.remove(table)),
+                CatalogChange::DropTable(table) => drop((self.tables.remove(table), self.write_lsns.remove(table))),
                 CatalogChange::DropSequence(sequence) => {
                     self.sequences.remove(sequence);
                     self.sequence_resets.remove(sequence);
                 }
                 CatalogChange::SetSequence(sequence, state) => self.set_sequence(*sequence, *state),
                 CatalogChange::Touch => {}
+                CatalogChange::RequireUnwritten(..) | CatalogChange::RequireSequenceState(..) => continue,
             }
+            self.schema_lsn = self.lsn;
         }
     }
 

@@ -115,6 +115,10 @@ pub enum CatalogChange {
     Touch,
     /// Has the effect of [`Record::SetSequence`], at the commit.
     SetSequence(SequenceId, SequenceState),
+    /// Changes nothing. The commit is rejected if the table was written above this position.
+    RequireUnwritten(TableId, Lsn),
+    /// Changes nothing. The commit is rejected unless the sequence has this state.
+    RequireSequenceState(SequenceId, SequenceState),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::ops::RangeInclusive;
 
+use bytes::Bytes;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 use waterline_client::gateway::block_on;
@@ -18,7 +19,7 @@ use waterline_types::{ErrorKind, Result};
 use super::fence::{LockKind, get_wait_policy};
 use super::store::{self, LOCKS, Storage};
 use crate::builtin::{BuiltinFunction, replace_function};
-use crate::error::{OrRaise, raise_error};
+use crate::error::{OrRaise, Report, raise_error};
 use crate::ffi::call_guarded;
 use crate::local::BackendLocal;
 
@@ -83,6 +84,12 @@ impl AdvisoryLock {
         (if self.is_shared { pg_sys::ShareLock } else { pg_sys::ExclusiveLock }) as i32
     }
 
+    /// The user's key is the first component, so that locks spread over the shards.
+    unsafe fn encode_key(self, kind: LockKind) -> Bytes {
+        let user_key = i64::from(self.fields.0) << 32 | i64::from(self.fields.1);
+        store::encode_key(&[user_key, kind as i64, pg_sys::MyDatabaseId.to_u32().into(), self.fields.2.into()])
+    }
+
     unsafe fn acquire_in_storage(self, wait_policy: WaitPolicy) -> Result<()> {
         let mut session = SESSION.borrow_mut();
         let session = match &mut *session {
@@ -92,10 +99,7 @@ impl AdvisoryLock {
         if session.locks.contains_key(&self) {
             return Ok(());
         }
-        // The key is the first component, so that locks spread over the shards.
-        let hash_component = i64::from(self.fields.0) << 32 | i64::from(self.fields.1);
-        let database = pg_sys::MyDatabaseId.to_u32().into();
-        let key = store::encode_key(&[hash_component, LockKind::Advisory as i64, database, self.fields.2.into()]);
+        let key = self.encode_key(LockKind::Advisory);
         let mode = if self.is_shared { LockMode::Share } else { LockMode::Update };
         let first_number = session.storage.get_request_number() + 1;
         let result = block_on(session.storage.lock(LOCKS, &key, mode, wait_policy, false));
@@ -154,6 +158,23 @@ unsafe extern "C-unwind" fn release_after_transaction(
 ) {
     if phase == pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_AFTER_LOCKS && (is_top_level || !is_commit) {
         release_unheld_locks();
+    }
+}
+
+/// Fails a transaction that wrote if a failover has taken the session's locks. Any lock request in their shards shows it.
+#[inline]
+pub unsafe fn check_locks_are_held() {
+    if let Some(Session { storage, locks }) = &mut *SESSION.borrow_mut()
+        && !locks.is_empty()
+        && crate::transaction::with_active(|transaction| transaction.has_writes()) == Some(true)
+    {
+        let keys: Vec<_> = locks.keys().map(|lock| lock.encode_key(LockKind::AdvisoryProbe)).collect();
+        if let Err(error) = block_on(storage.lock_many(LOCKS, &keys, LockMode::KeyShare, WaitPolicy::Block, true)) {
+            pgrx::check_for_interrupts!();
+            Report::new("40001", format!("the session's advisory locks were lost: {error}"))
+                .with_hint("Release the advisory locks and take them again.")
+                .raise();
+        }
     }
 }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use pgrx::pg_sys::{self, Oid};
 use waterline_client::gateway::block_on;
 use waterline_client::{LockMode, WaitPolicy};
+use waterline_types::record::CatalogChange;
 use waterline_types::{Lsn, TableId};
 
 use super::catalog::{self, get_form, has_new_storage};
@@ -23,6 +24,7 @@ pub enum LockKind {
     Relation,
     Statistics,
     Advisory,
+    AdvisoryProbe,
 }
 
 /// The tables whose writers the current transaction has excluded.
@@ -74,8 +76,13 @@ pub unsafe fn fence_relation(relation: pg_sys::Relation) -> bool {
     }
     if is_locked(pg_sys::ShareLock) {
         peers::acquire_locks(&locks::list_cluster_locks());
-        // This also stops the writers of a node that did not answer.
-        transaction::with(|storage| block_on(storage.lock_table(table)));
+        // The lock stops the writers of a node that did not answer, and the precondition catches those that take no
+        // row lock.
+        transaction::with(|storage| {
+            block_on(storage.lock_table(table))?;
+            storage.add_catalog_change(CatalogChange::RequireUnwritten(table, storage.get_newest_known_lsn()));
+            Ok(())
+        });
     } else if utility::is_maintenance() && is_locked(pg_sys::ShareUpdateExclusiveLock) {
         // Two nodes that analyze one table would update the same rows of `pg_statistic`.
         lock_key(LockKind::Statistics, (*relation).rd_id, get_wait_policy());

@@ -17,6 +17,7 @@ mod capture;
 pub mod catalog;
 mod databases;
 mod descriptors;
+mod exported_snapshot;
 mod fence;
 mod launcher;
 mod libpq;
@@ -29,6 +30,7 @@ pub mod peers;
 mod progress;
 mod publish;
 mod refusals;
+mod sequence_rewrite;
 pub mod shared;
 mod statements;
 pub mod store;
@@ -65,6 +67,7 @@ pub unsafe fn initialize() {
     utility::install_hooks();
     refusals::install_hooks();
     advisory::install_hooks();
+    exported_snapshot::install_hooks();
     launcher::register();
     pg_sys::RegisterXactCallback(Some(observe_transaction), null_mut());
     pg_sys::RegisterSubXactCallback(Some(observe_subtransaction), null_mut());
@@ -120,6 +123,7 @@ unsafe extern "C-unwind" fn observe_transaction(event: pg_sys::XactEvent::Type, 
     peer_session::end_transaction();
     locks::end_transaction();
     fence::forget_fences();
+    sequence_rewrite::forget_copied_sequences();
     local_objects::end_transaction(is_committed);
     databases::end_transaction(is_committed);
 }
@@ -133,6 +137,7 @@ unsafe extern "C-unwind" fn observe_subtransaction(
 ) {
     if event == pg_sys::SubXactEvent::SUBXACT_EVENT_ABORT_SUB {
         fence::forget_fences();
+        sequence_rewrite::forget_copied_sequences();
     }
 }
 

@@ -7,12 +7,12 @@ use std::time::Duration;
 use pgrx::pg_sys::{self, AlterTableType, Node, NodeTag, Oid, RangeVar};
 use waterline_client::WaitPolicy;
 
-use super::catalog::{FIRST_USER_OID, OpenRelation, has_new_storage, to_string};
+use super::catalog::{FIRST_USER_OID, OpenRelation, to_string};
+use super::sequence_rewrite::{prepare_sequence_rewrite, require_copied_states};
 use super::{databases, fence, locks, peers};
 use crate::codec::ValueCodec;
 use crate::ffi::{allocate_zeroed, iter_oids, iter_pointers};
 use crate::relation::is_stored;
-use crate::sequence;
 
 /// The name that the bootstrap script gives to PostgreSQL's own heap.
 const LOCAL_ACCESS_METHOD: &CStr = c"local_heap";
@@ -84,6 +84,7 @@ pub unsafe fn prepare_statement(statement: *mut Node) {
 
 /// Runs after the statement, which `prepare_statement` has seen.
 pub unsafe fn finish_statement(statement: *mut Node) {
+    require_copied_states();
     let cluster_locks = locks::list_cluster_locks();
     let has_new_locks = match (*statement).type_ {
         NodeTag::T_LockStmt if (*statement.cast::<pg_sys::LockStmt>()).nowait => {
@@ -240,17 +241,5 @@ unsafe fn prepare_alter_sequence(statement: &pg_sys::AlterSeqStmt) {
     {
         queue_for_relation(statement.sequence, fence::get_wait_policy());
         prepare_sequence_rewrite(oid);
-    }
-}
-
-/// A rewritten sequence continues from the state in its local page.
-unsafe fn prepare_sequence_rewrite(oid: Oid) {
-    if pg_sys::get_rel_relkind(oid) as u8 == pg_sys::RELKIND_SEQUENCE {
-        let relation = OpenRelation::open(oid, pg_sys::ShareRowExclusiveLock);
-        if !has_new_storage(relation.0) {
-            peers::acquire_locks(&locks::list_cluster_locks());
-            sequence::forget_cluster_state();
-            sequence::refresh_page(relation.0);
-        }
     }
 }

@@ -98,6 +98,12 @@ unsafe extern "C-unwind" fn process_utility(
         ),
     };
     let tag = (*(*plan).utilityStmt).type_;
+    if tag == NodeTag::T_VariableSetStmt
+        && let Some((local_plan, lsn)) = super::exported_snapshot::split_import(plan)
+    {
+        run_statement(local_plan, false);
+        return crate::snapshot::import_position(lsn);
+    }
     let kind = classify_statement(tag);
     if kind == StatementKind::Other {
         let is_handled = tag == NodeTag::T_CopyStmt && crate::sequence::run_copy(plan, source, environment, completion);

@@ -172,6 +172,9 @@ unsafe fn refill_range(relation: pg_sys::Relation) -> i64 {
         let record = Record::AllocateSequence { sequence, definition, count };
         match store::try_run_separately(|storage| block_on(storage.submit_record(record))) {
             Ok(receipt) => {
+                // The log creates an unknown sequence afresh, so a node that missed an ALTER SEQUENCE must find out.
+                let position = store::run_separately(|storage| block_on(storage.fetch_read_position()));
+                crate::ddl::wait_for_schema(position.schema_lsn);
                 let range = receipt.sequence_range.expect("the receipt of an allocation has a range");
                 ranges.store_range(sequence, range, definition.increment, receipt.lsn, now);
             }

@@ -76,9 +76,10 @@ pub unsafe fn read_page(sequence: pg_sys::Relation) -> SequenceState {
     with_page(sequence, |data| SequenceState { last_value: data.last_value, is_called: data.is_called })
 }
 
-pub unsafe fn refresh_page(sequence: pg_sys::Relation) {
+/// Returns the log's state, if the sequence is shared.
+pub unsafe fn refresh_page(sequence: pg_sys::Relation) -> Option<SequenceState> {
     if !is_shared(sequence) {
-        return;
+        return None;
     }
     let (id, statement_start) = (get_sequence_id(sequence), pg_sys::GetCurrentStatementStartTimestamp());
     let is_current =
@@ -91,4 +92,5 @@ pub unsafe fn refresh_page(sequence: pg_sys::Relation) {
     CLUSTER_STATE.replace(Some(cluster_state));
     let SequenceState { last_value, is_called } = get_state().sequence_ranges.subtract_unused(id, state);
     with_page(sequence, |data| *data = SequenceData { last_value, log_count: 0, is_called });
+    Some(state)
 }

@@ -1,0 +1,52 @@
+"""The compute role's supervision of PostgreSQL, and the rebuilding of its catalog."""
+
+import os
+import signal
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness import Cluster, wait_until
+
+
+def get_postmaster_pid(cluster: Cluster) -> int:
+    return int((cluster.directory / "compute-0/postgres/postmaster.pid").read_text().splitlines()[0])
+
+
+def is_running(pid: int) -> bool:
+    try:
+        return "\tZ" not in Path(f"/proc/{pid}/status").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+def test_postgres_is_rebuilt_after_a_crash_and_dies_with_its_node(start_cluster):
+    cluster: Cluster = start_cluster({"compute.postgres_settings": ["max_connections = 77"]})
+    cluster.query("CREATE TABLE survivor AS SELECT 1 AS id")
+    assert cluster.query("SHOW max_connections") == [("77",)]
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        cluster.connect_postgres(password="incorrect")
+    crashed_pid = get_postmaster_pid(cluster)
+    with cluster.connect_postgres() as connection:
+        os.kill(connection.info.backend_pid, signal.SIGKILL)
+        wait_until(lambda: not is_running(crashed_pid), "PostgreSQL to stop")
+    assert wait_until(lambda: cluster.query("TABLE survivor"), ignored_errors=(psycopg.OperationalError,)) == [(1,)]
+    postmaster_pid = get_postmaster_pid(cluster)
+    os.kill(next(node["pid"] for node in cluster.get_status()["nodes"] if node["name"] == "compute-0"), signal.SIGKILL)
+    wait_until(lambda: not is_running(postmaster_pid), "PostgreSQL to follow its supervisor")
+
+
+def test_empty_node_joins_after_a_long_history(cluster: Cluster, is_full_size: bool):
+    table_count = 1000 if is_full_size else 30
+    cluster.kill_node("compute-1")
+    cluster.delete_node_data("compute-1")
+    with cluster.connect_postgres() as connection:
+        for index in range(table_count):
+            connection.execute(f"CREATE TABLE table_{index} (id serial PRIMARY KEY, name text UNIQUE, unused int)")
+            connection.execute(f"ALTER TABLE table_{index} DROP unused, ADD added int DEFAULT {index}")
+    cluster.tier(evict=True)
+    cluster.restart_node("compute-1")
+    sql = "SELECT count(*) FROM pg_tables WHERE schemaname = 'public'"
+    assert cluster.query(sql, compute_index=1) == [(table_count,)]
+    assert cluster.query("INSERT INTO table_7 DEFAULT VALUES RETURNING *", compute_index=1) == [(1, None, 7)]
