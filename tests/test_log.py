@@ -244,3 +244,13 @@ def test_refused_commits_take_no_space_in_the_log(start_cluster):
     assert cluster.get_metrics(leader)["waterline_log_entries_total"] < entry_count + 100
     assert "writes are refused" in get_problem(cluster, leader)
     writer.check_rows()
+
+
+def test_a_very_large_record_commits_unless_it_exceeds_the_budget(start_cluster):
+    cluster = start_cluster({"log.disk_budget": "256MiB"}, **SMALL_CLUSTER)
+    writer = Writer(cluster, body_size=200 << 20)
+    with pytest.raises(psycopg.errors.DiskFull, match="too small for the writes"):
+        writer.insert_items(1)
+    writer.body_size = 80 << 20
+    writer.insert_items(1)
+    assert cluster.query("SELECT length(body) FROM items") == [(80 << 20,)]

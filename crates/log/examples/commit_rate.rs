@@ -18,7 +18,7 @@ use waterline_types::{
     TransactionId, Value, Write, WriteBatchBuilder,
 };
 
-const NODE_COUNT: u16 = 3;
+const LOG_NODE_COUNT: u16 = 3;
 const SLOTS_PER_CONNECTION: u32 = 512;
 /// The unit of the CPU times in `/proc/PID/stat`.
 const CPU_TICK_US: f64 = 10_000.0;
@@ -75,7 +75,7 @@ fn main() -> Result<()> {
         let mut command = Command::new(std::env::current_exe()?);
         command.arg("--directory").arg(directory.path()).arg(format!("--node=log-{index}")).spawn().map(NodeProcess)
     };
-    let nodes = (0..NODE_COUNT).map(start_node).collect::<Result<Vec<_>, _>>()?;
+    let nodes = (0..LOG_NODE_COUNT).map(start_node).collect::<Result<Vec<_>, _>>()?;
     tokio::runtime::Builder::new_multi_thread()
         .worker_threads(6)
         .enable_all()
@@ -92,7 +92,7 @@ fn write_config(directory: &Path, base_port: u16) -> Result<ClusterConfig> {
          read_write = {key}\nread_only = {}\n",
         key.replace("writer", "reader")
     );
-    let log_nodes = (0..NODE_COUNT).map(|index| (format!("log-{index}"), "log"));
+    let log_nodes = (0..LOG_NODE_COUNT).map(|index| (format!("log-{index}"), "log"));
     // A valid configuration has these roles too. They are not started.
     let other_nodes = ["pageserver", "transcoder", "metadata"].map(|role| (format!("{role}-0"), role));
     for ((name, role), port) in log_nodes.chain(other_nodes).zip((base_port..).step_by(3)) {

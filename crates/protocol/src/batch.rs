@@ -9,8 +9,8 @@ use waterline_types::{Lsn, Record, Result, error};
 
 use crate::transport::MAX_FRAME_BYTES;
 
-/// Smaller bodies gain too little from compression.
-const MIN_COMPRESSED_BYTES: usize = 512;
+/// Smaller bodies gain too little from compression, and larger ones would stall the leader.
+const COMPRESSED_SIZES: std::ops::Range<usize> = 512..16 << 20;
 /// No LZ4 block expands by more than this factor.
 const MAX_LZ4_RATIO: usize = 255;
 const MAX_HEADER_BYTES: usize = 32;
@@ -86,7 +86,7 @@ impl BatchEncoder {
 
     /// Returns the batch, which covers the log through `through_lsn`, and starts the next.
     pub fn finish_batch(&mut self, through_lsn: Lsn) -> Bytes {
-        let compressed = (self.body.len() >= MIN_COMPRESSED_BYTES).then(|| lz4_flex::compress(&self.body));
+        let compressed = COMPRESSED_SIZES.contains(&self.body.len()).then(|| lz4_flex::compress(&self.body));
         let (tag, stored_body) = match &compressed {
             Some(compressed) if compressed.len() < self.body.len() => (TAG_LZ4, compressed),
             _ => (TAG_PLAIN, &self.body),

@@ -21,8 +21,8 @@ use crate::{ClusterConfig, Role};
 
 /// How often a client with a waiting request asks who leads.
 const SURVEY_INTERVAL: Duration = Duration::from_millis(60);
-/// A connection that does not answer a survey within this time is replaced.
-const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_CONNECTION_TIMEOUT: Duration = Duration::from_secs(12);
 /// The delay after every node has refused once.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const FETCH_TIMEOUT: Duration = MAX_FETCH_WAIT.saturating_add(Duration::from_millis(500));
@@ -30,11 +30,34 @@ const MAX_FETCH_BYTES: u32 = 4 * 1024 * 1024;
 /// Counts every log node that a client learns of in its lifetime.
 const MAX_NODE_COUNT: usize = 64;
 
+/// Replaces a connection that has stopped answering, since TCP backs off during a partition. The timeout doubles each
+/// time in a row, so that a very large message gets through on a slow link.
+pub struct ConnectionTimeout(Duration);
+
+impl Default for ConnectionTimeout {
+    fn default() -> Self {
+        Self(MIN_CONNECTION_TIMEOUT)
+    }
+}
+
+impl ConnectionTimeout {
+    pub async fn request_status(&mut self, peer: &Peer<LogRequest>) -> Option<LogStatus> {
+        let start = Instant::now();
+        let result = tokio::time::timeout(self.0, peer.call(&GetLogStatus)).await;
+        if result.is_err() {
+            peer.disconnect();
+        }
+        // A quick reply may only mean that the large message has not been resent yet.
+        self.0 = (2 * start.elapsed()).max(self.0 * 9 / 10).clamp(MIN_CONNECTION_TIMEOUT, MAX_CONNECTION_TIMEOUT);
+        result.ok()?.ok()
+    }
+}
+
 struct LogNode {
     name: NodeName,
     peer: Peer<LogRequest>,
     /// When the next survey may start, or `None` while one is in progress.
-    next_survey: Mutex<Option<Instant>>,
+    next_survey: Mutex<Option<(Instant, ConnectionTimeout)>>,
 }
 
 pub struct LogClient {
@@ -73,7 +96,7 @@ impl Directory {
         let create_node = || LogNode {
             name: name.clone(),
             peer: Peer::new(&self.transport, address),
-            next_survey: Mutex::new(Some(Instant::now())),
+            next_survey: Mutex::new(Some((Instant::now(), ConnectionTimeout::default()))),
         };
         self.nodes.iter().find(|slot| slot.get_or_init(create_node).name == *name);
     }
@@ -82,20 +105,18 @@ impl Directory {
     fn survey_nodes(self: &Arc<Self>) {
         let now = Instant::now();
         for (index, node) in self.iter_nodes().enumerate() {
-            if node.next_survey.lock().take_if(|start| *start <= now).is_some() {
-                tokio::spawn(self.clone().survey_node(index));
+            if let Some((_, timeout)) = node.next_survey.lock().take_if(|(start, _)| *start <= now) {
+                tokio::spawn(self.clone().survey_node(index, timeout));
             }
         }
     }
 
-    async fn survey_node(self: Arc<Self>, index: usize) {
+    async fn survey_node(self: Arc<Self>, index: usize, mut timeout: ConnectionTimeout) {
         let node = self.get_node(index);
-        match tokio::time::timeout(SURVEY_TIMEOUT, node.peer.call(&GetLogStatus)).await {
-            Ok(Ok(status)) => self.observe_status(&status),
-            Ok(Err(_)) => {}
-            Err(_) => node.peer.disconnect(),
+        if let Some(status) = timeout.request_status(&node.peer).await {
+            self.observe_status(&status);
         }
-        *node.next_survey.lock() = Some(Instant::now() + SURVEY_INTERVAL / 2);
+        *node.next_survey.lock() = Some((Instant::now() + SURVEY_INTERVAL / 2, timeout));
     }
 
     fn observe_status(&self, status: &LogStatus) {
@@ -224,7 +245,7 @@ impl LogFeed {
         }
         let mut timeout = FETCH_TIMEOUT;
         loop {
-            let (mut final_error, node_count) = (None, directory.iter_nodes().count());
+            let (mut final_error, node_count, round_start) = (None, directory.iter_nodes().count(), Instant::now());
             for _ in 0..node_count {
                 match self.fetch_batch(&directory.get_node(self.node_index).peer, timeout).await {
                     Ok(batch) => return Ok(batch),
@@ -236,7 +257,8 @@ impl LogFeed {
                 directory.survey_nodes();
             }
             final_error.map_or(Ok(()), Err)?;
-            timeout = (timeout + RETRY_INTERVAL).min(self.client.retry_timeout.max(FETCH_TIMEOUT));
+            // The next batch may be too large for the timeout.
+            timeout = timeout.max(round_start.elapsed() * 5 / 4).min(MAX_CONNECTION_TIMEOUT);
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
     }

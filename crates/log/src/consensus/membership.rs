@@ -40,6 +40,8 @@ pub(super) struct Peer {
     /// On the leader: whether the acknowledgements of `incarnation` count.
     pub is_counted: bool,
     pub acknowledged_read_round: u64,
+    /// The highest commit index that this node has sent to the peer.
+    pub announced_commit_index: u64,
 }
 
 impl Peer {
@@ -62,6 +64,7 @@ impl Consensus {
                 silent_ticks: u64::MAX,
                 is_counted: false,
                 acknowledged_read_round: 0,
+                announced_commit_index: 0,
             });
             self.peers.len() - 1
         })

@@ -55,6 +55,8 @@ pub enum PeerMessage {
         index: u64,
         hint: EntryId,
     },
+    /// Announces a commit. Unlike an empty `Append`, it has no response.
+    Committed(EntryId),
     InstallCheckpoint(Checkpoint),
     Heartbeat {
         commit_index: u64,
@@ -148,7 +150,7 @@ impl PeerMessage {
             }
             Self::HeartbeatResponse => MessageType::MsgHeartbeatResponse,
             Self::TimeoutNow => MessageType::MsgTimeoutNow,
-            Self::Hello | Self::ReadProbe { .. } | Self::ReadProbeResponse { .. } => return None,
+            Self::Hello | Self::Committed(_) | Self::ReadProbe { .. } | Self::ReadProbeResponse { .. } => return None,
         };
         Some(message)
     }

@@ -15,6 +15,7 @@ mod election;
 mod entry_log;
 mod membership;
 mod message;
+mod output;
 mod receive;
 mod status;
 
@@ -23,7 +24,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use raft::Raft;
-use raft::eraftpb::{self, Message, MessageType};
+use raft::eraftpb::{self, Message};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
@@ -311,94 +312,5 @@ impl Consensus {
                 self.send(peer_index, PeerMessage::ReadProbe { round: self.read_round });
             }
         }
-    }
-
-    fn step_raft(&mut self, message: Message) {
-        // The library returns errors only for proposals, which do not pass through here.
-        self.raft.step(message).expect("the message is not a proposal");
-        self.collect_raft_output();
-    }
-
-    /// Turns the library's new state into disk writes and its messages into envelopes.
-    fn collect_raft_output(&mut self) {
-        self.write_hard_state();
-        // The library scans unapplied entries for configuration changes. `can_campaign` covers that.
-        self.raft.raft_log.applied = self.raft.raft_log.committed;
-        self.write_new_entries();
-        for message in std::mem::take(&mut self.raft.msgs) {
-            self.send_raft_message(message);
-        }
-    }
-
-    fn write_hard_state(&mut self) {
-        // Following a leader uses up the vote, which an earlier incarnation may have given in this term.
-        if self.raft.vote == raft::INVALID_ID {
-            self.raft.vote = self.raft.leader_id;
-        }
-        let hard_state = HardState { term: self.raft.term, vote: self.raft.vote };
-        if hard_state != self.written_hard_state {
-            self.written_hard_state = hard_state;
-            self.push_write(DiskWrite::SetHardState(hard_state), PendingWrite::default());
-            self.is_leader_presumed_dead &= hard_state.vote == raft::INVALID_ID;
-        }
-    }
-
-    fn write_new_entries(&mut self) {
-        let unstable_entries = self.raft.raft_log.unstable_entries().iter().cloned();
-        let entries: Vec<Entry> = unstable_entries.map(message::convert_from_raft_entry).collect();
-        let (Some(first), Some(last)) = (entries.first(), entries.last()) else { return };
-        let previous = EntryId { index: first.index - 1, term: self.get_entry_term(first.index - 1) };
-        self.raft.raft_log.stable_entries(last.index, last.term);
-        let pending_write = PendingWrite {
-            last_entry: Some(EntryId { index: last.index, term: last.term }),
-            byte_count: entries.iter().map(|entry| entry.payload.len()).sum(),
-            messages: Vec::new(),
-        };
-        entries.iter().for_each(|entry| self.raft.mut_store().append(entry.clone()));
-        let commit_index = self.raft.raft_log.committed;
-        self.push_write(DiskWrite::Append { previous, entries, commit_index }, pending_write);
-    }
-
-    fn push_write(&mut self, write: DiskWrite, pending_write: PendingWrite) {
-        self.unsynced_bytes += pending_write.byte_count;
-        self.output.writes.push(write);
-        self.pending_writes.push_back(pending_write);
-    }
-
-    fn send_raft_message(&mut self, message: Message) {
-        let (kind, to, term) = (message.get_msg_type(), message.to, message.term);
-        let is_replication =
-            matches!(kind, MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgSnapshot);
-        let is_receiver = |peer: &Peer| to == if is_replication { peer.get_replication_id() } else { peer.voter_id };
-        let Some(peer_index) = self.peers.iter().position(is_receiver) else { return };
-        if let Some(message) = PeerMessage::from_raft(message, self.raft.store().get_checkpoint()) {
-            self.send_in_term(peer_index, term, message);
-        }
-        if kind == MessageType::MsgSnapshot {
-            // Probing resumes at the next heartbeat, and sends the checkpoint again if it was lost.
-            self.step_raft(Message { msg_type: MessageType::MsgSnapStatus, from: to, ..Default::default() });
-        }
-    }
-
-    fn send(&mut self, peer_index: usize, message: PeerMessage) {
-        self.send_in_term(peer_index, self.raft.term, message);
-    }
-
-    fn send_in_term(&mut self, peer_index: usize, term: u64, message: PeerMessage) {
-        let peer = &self.peers[peer_index];
-        let queue = match self.pending_writes.back_mut() {
-            Some(write) if message.needs_sync() => &mut write.messages,
-            _ => &mut self.output.messages,
-        };
-        let envelope = Envelope {
-            from: self.name.clone(),
-            from_incarnation: self.incarnation,
-            to_incarnation: peer.incarnation,
-            is_confirmed: self.is_confirmed,
-            is_disk_full: self.is_disk_full,
-            term,
-            message,
-        };
-        queue.push((peer.name.clone(), envelope));
     }
 }

@@ -45,7 +45,9 @@ impl Consensus {
                 self.record_vote(peer_index, &envelope, is_pre_vote);
                 return Ok(());
             }
-            PeerMessage::VoteResponse { committed, .. } => self.learn_commit(committed),
+            PeerMessage::VoteResponse { committed, .. } | PeerMessage::Committed(committed) => {
+                self.learn_commit(committed)
+            }
             PeerMessage::Append { ref entries, .. } if self.is_disk_stalled() && !entries.is_empty() => return Ok(()),
             PeerMessage::Append { previous, ref entries, .. } if envelope.term >= self.raft.term => {
                 self.check_committed_prefix(previous, entries)?;
@@ -78,7 +80,7 @@ impl Consensus {
         Ok(())
     }
 
-    /// Lets a node become confirmed even if the leader died before it announced the commit.
+    /// Votes carry the commit too, so that a node becomes confirmed even if the leader died before announcing it.
     fn learn_commit(&mut self, committed: EntryId) {
         if committed.term != 0 && self.raft.state != StateRole::Leader {
             self.raft.raft_log.maybe_commit(committed.index, committed.term);

@@ -1,13 +1,15 @@
 //! Backpressure: meters writes by the disk that has the least room for data that is not tiered yet.
 //!
-//! Once that disk is half full, the admitted rate is its remaining room divided by [`FILL_SECONDS`]. The rate settles
+//! Once a disk is half full, the admitted rate is its remaining room divided by [`SLOW_FILL_SECONDS`]. The rate settles
 //! where it equals the rate of folding. If folding has stopped, the room runs out and writes are refused.
 
 use waterline_types::{Error, NodeName, Record, error};
 
 use crate::consensus::TICK_MS;
 
-const FILL_SECONDS: u64 = 4;
+const SLOW_FILL_SECONDS: u64 = 4;
+/// Even an empty disk cannot be filled faster than this, since its usage is reported only a few times a second.
+const FAST_FILL_SECONDS: u64 = 1;
 /// The rate is at least this fraction of the limit per second, so that a stall ends in a refusal and not in a hang.
 const MIN_RATE_DIVISOR: u64 = 100;
 /// The ticks for which unused allowance accumulates.
@@ -25,6 +27,15 @@ impl DiskUsage {
     fn get_room(&self) -> u64 {
         self.limit_bytes.saturating_sub(self.untiered_bytes)
     }
+
+    fn is_half_full(&self) -> bool {
+        self.untiered_bytes >= self.limit_bytes / 2
+    }
+
+    fn get_bytes_per_second(&self) -> u64 {
+        let fill_seconds = if self.is_half_full() { SLOW_FILL_SECONDS } else { FAST_FILL_SECONDS };
+        (self.get_room() / fill_seconds).max(self.limit_bytes / MIN_RATE_DIVISOR)
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -36,59 +47,64 @@ pub(super) enum Decision {
 
 #[derive(Debug, Default)]
 pub(super) struct Admission {
-    /// Negative after a record that was larger than the allowance.
+    /// Negative after a write that was larger than the allowance.
     allowance_bytes: i64,
-    is_exhausted: bool,
-    /// While writes are metered: the error for those that are refused.
-    pub refusal: Option<Error>,
+    /// A larger write is refused.
+    room_bytes: u64,
+    is_slowed: bool,
+    /// Whether the last write was refused.
+    is_refusing: bool,
+    cause: String,
 }
 
-/// Only new row data is metered. In particular, the commit of admitted intents passes.
-pub(super) fn is_metered(record: &Record) -> bool {
-    match record {
-        Record::Commit(commit) => !commit.writes.is_empty(),
-        Record::Intent(_) => true,
-        _ => false,
-    }
+/// Returns the size of the new row data in `record`. Records without any always pass: in particular, the commit of
+/// admitted intents.
+pub(super) fn get_metered_bytes(record: &Record) -> Option<usize> {
+    record.get_writes().map(|writes| writes.as_bytes().len()).filter(|&byte_count| byte_count > 0)
 }
 
 impl Admission {
-    /// Called once per tick.
-    pub fn update(&mut self, disks: &[DiskUsage], describe_cause: impl FnOnce() -> String) {
-        let half_full_disks = disks.iter().filter(|disk| disk.untiered_bytes >= disk.limit_bytes / 2);
-        let Some(disk) = half_full_disks.min_by_key(|disk| disk.get_room()) else {
-            // The room bounds even an unmetered tick, which matters for small budgets and large records.
-            let room = disks.iter().map(DiskUsage::get_room).min().unwrap_or(u64::MAX);
-            *self = Self { allowance_bytes: (room / 4) as i64, is_exhausted: false, refusal: None };
-            return;
-        };
-        let bytes_per_second = (disk.get_room() / FILL_SECONDS).max(disk.limit_bytes / MIN_RATE_DIVISOR);
-        let bytes_per_tick = (bytes_per_second * TICK_MS).div_ceil(1000) as i64;
+    /// Called once per tick, with at least one disk. `tiering_delay` says why data would not be tiered.
+    pub fn update(&mut self, disks: &[DiskUsage], tiering_delay: &str) {
+        let slowest_disk = disks.iter().min_by_key(|disk| disk.get_bytes_per_second()).expect("there is a disk");
+        let bytes_per_tick = (slowest_disk.get_bytes_per_second() / 1000 * TICK_MS).max(1) as i64;
         self.allowance_bytes = (self.allowance_bytes + bytes_per_tick).min(bytes_per_tick * BURST_TICKS);
-        self.is_exhausted = disk.get_room() == 0;
-        let cause = describe_cause();
-        self.refusal = Some(error!(DiskFull, "untiered data is filling the disk budget of {}: {cause}", disk.node));
+        let fullest_disk = disks.iter().min_by_key(|disk| disk.get_room()).expect("there is a disk");
+        self.room_bytes = fullest_disk.get_room();
+        self.is_slowed = slowest_disk.is_half_full() || fullest_disk.is_half_full();
+        self.cause = match self.is_slowed {
+            true => format!("untiered data is filling the disk budget of {}: {tiering_delay}", fullest_disk.node),
+            false => format!("the disk budget of {} is too small for the writes", fullest_disk.node),
+        };
     }
 
     /// Refuses all writes until the next update.
-    pub fn refuse_all(&mut self, refusal: Error) {
-        (self.is_exhausted, self.refusal) = (true, Some(refusal));
+    pub fn refuse_all(&mut self, cause: String) {
+        (self.room_bytes, self.is_slowed, self.cause) = (0, true, cause);
     }
 
     pub fn describe_problem(&self) -> Option<String> {
-        let effect = if self.is_exhausted { "refused" } else { "slowed" };
-        self.refusal.as_ref().map(|refusal| format!("writes are {effect}: {refusal}"))
+        let effect = if self.is_refusing || self.room_bytes == 0 { "refused" } else { "slowed" };
+        self.is_slowed.then(|| format!("writes are {effect}: {}", self.cause))
     }
 
-    pub fn decide(&self) -> Decision {
-        match (self.is_exhausted, self.allowance_bytes > 0) {
+    pub fn decide_write(&self, byte_count: usize) -> Decision {
+        match (byte_count as u64 > self.room_bytes, self.allowance_bytes > 0) {
             (true, _) => Decision::Refuse,
             (false, true) => Decision::Admit,
             (false, false) => Decision::Delay,
         }
     }
 
-    pub fn charge(&mut self, byte_count: usize) {
+    pub fn charge_write(&mut self, byte_count: usize) {
         self.allowance_bytes -= byte_count as i64;
+        self.room_bytes = self.room_bytes.saturating_sub(byte_count as u64);
+        self.is_refusing = false;
+    }
+
+    pub fn refuse_write(&mut self) -> Error {
+        metrics::counter!("waterline_log_refused_writes_total").increment(1);
+        self.is_refusing = true;
+        error!(DiskFull, "{}", self.cause)
     }
 }

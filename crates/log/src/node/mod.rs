@@ -238,9 +238,9 @@ impl<S, R> LogNode<S, R> {
             untiered_bytes: self.retention.get_log_bytes() + sequencer.get_uncommitted_bytes() as u64,
             limit_bytes: self.disk_budget.get_max_log_bytes(),
         });
-        sequencer.admission.update(&disks, || coordinator.describe_tiering_delay(&sequencer.state));
+        sequencer.admission.update(&disks, &coordinator.describe_tiering_delay(&sequencer.state));
         if let Some(node) = self.consensus.find_blocking_full_disk() {
-            sequencer.admission.refuse_all(error!(DiskFull, "the file system of {node} has no space for the log"));
+            sequencer.admission.refuse_all(format!("the file system of {node} has no space for the log"));
         }
     }
 

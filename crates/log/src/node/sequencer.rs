@@ -11,7 +11,7 @@ use waterline_protocol::log::Receipt;
 use waterline_types::control::Verdict;
 use waterline_types::{ControlState, Error, Record, Result, error};
 
-use super::admission::{Admission, Decision, is_metered};
+use super::admission::{Admission, Decision, get_metered_bytes};
 use crate::consensus::{Consensus, TICK_MS};
 
 /// Records that arrive while this many entries are uncommitted wait and share the next one.
@@ -45,6 +45,7 @@ impl<S> Default for Batch<S> {
 struct DelayedWrite<S> {
     token: S,
     record: Record,
+    byte_count: usize,
     deadline_tick: u64,
 }
 
@@ -82,15 +83,13 @@ impl<S> Sequencer<S> {
     }
 
     /// Fails if `record` is turned away without an entry in the log.
-    pub fn check_capacity(&self, record: &Record, attempt: Attempt) -> Result<()> {
-        if let (Attempt::First, Record::Commit(_), Some(refusal)) = (attempt, record, &self.admission.refusal)
-            && is_metered(record)
-            && self.admission.decide() == Decision::Refuse
-        {
-            metrics::counter!("waterline_log_refused_writes_total").increment(1);
-            return Err(refusal.clone());
+    pub fn check_capacity(&mut self, record: &Record, attempt: Attempt) -> Result<()> {
+        let Some(byte_count) = get_metered_bytes(record) else { return Ok(()) };
+        let is_first_commit = attempt == Attempt::First && matches!(record, Record::Commit(_));
+        if is_first_commit && self.admission.decide_write(byte_count) == Decision::Refuse {
+            return Err(self.admission.refuse_write());
         }
-        if is_metered(record) && self.uncommitted_bytes.max(self.delayed_bytes) >= MAX_BUFFERED_BYTES {
+        if self.uncommitted_bytes.max(self.delayed_bytes) >= MAX_BUFFERED_BYTES {
             return Err(error!(Unavailable, "the log leader has {MAX_BUFFERED_BYTES} bytes of writes waiting"));
         }
         Ok(())
@@ -98,16 +97,16 @@ impl<S> Sequencer<S> {
 
     pub fn submit(&mut self, token: S, record: Record) {
         let verdict = self.state.validate(&record);
-        if verdict != Verdict::Append || !is_metered(&record) {
+        let Some(byte_count) = get_metered_bytes(&record).filter(|_| verdict == Verdict::Append) else {
             return self.execute_verdict(token, record, verdict);
-        }
-        match self.admission.decide() {
+        };
+        match self.admission.decide_write(byte_count) {
             Decision::Admit if self.delayed_writes.is_empty() => self.execute_verdict(token, record, verdict),
-            Decision::Refuse => self.refuse_write(token, record),
+            Decision::Refuse => self.abort_write(token, record),
             Decision::Admit | Decision::Delay => {
-                self.delayed_bytes += estimate_memory_size(&record);
+                self.delayed_bytes += byte_count;
                 let deadline_tick = self.tick_count + MAX_DELAY_TICKS;
-                self.delayed_writes.push_back(DelayedWrite { token, record, deadline_tick });
+                self.delayed_writes.push_back(DelayedWrite { token, record, byte_count, deadline_tick });
             }
         }
     }
@@ -115,29 +114,26 @@ impl<S> Sequencer<S> {
     /// Admits or refuses the delayed writes that need wait no longer.
     pub fn tick(&mut self) {
         self.tick_count += 1;
-        loop {
-            let decision = self.admission.decide();
-            let is_due =
-                |write: &mut DelayedWrite<S>| decision != Decision::Delay || write.deadline_tick <= self.tick_count;
-            let Some(DelayedWrite { token, record, .. }) = self.delayed_writes.pop_front_if(is_due) else { return };
-            self.delayed_bytes -= estimate_memory_size(&record);
-            match self.state.validate(&record) {
-                Verdict::Append if decision != Decision::Admit && self.admission.refusal.is_some() => {
-                    self.refuse_write(token, record);
-                }
-                verdict => self.execute_verdict(token, record, verdict),
+        while let Some(write) = self.delayed_writes.pop_front() {
+            let decision = self.admission.decide_write(write.byte_count);
+            if decision == Decision::Delay && self.tick_count < write.deadline_tick {
+                return self.delayed_writes.push_front(write);
+            }
+            self.delayed_bytes -= write.byte_count;
+            match self.state.validate(&write.record) {
+                Verdict::Append if decision != Decision::Admit => self.abort_write(write.token, write.record),
+                verdict => self.execute_verdict(write.token, write.record, verdict),
             }
         }
     }
 
-    fn refuse_write(&mut self, token: S, record: Record) {
+    fn abort_write(&mut self, token: S, record: Record) {
         let transaction = match &record {
             Record::Commit(commit) => commit.transaction,
             Record::Intent(intent) => intent.transaction,
             _ => unreachable!("only commits and intents are metered"),
         };
-        let refusal = self.admission.refusal.clone().expect("writes are refused only with a cause");
-        metrics::counter!("waterline_log_refused_writes_total").increment(1);
+        let refusal = self.admission.refuse_write();
         self.execute_verdict(token, record, Verdict::Abort(transaction, refusal));
     }
 
@@ -155,7 +151,9 @@ impl<S> Sequencer<S> {
         let lsn = self.state.lsn.next();
         let receipt = Receipt { lsn, sequence_range: self.state.apply(lsn, &record) };
         let byte_count = self.encoder.push_record(lsn, &record);
-        self.admission.charge(byte_count);
+        if get_metered_bytes(&record).is_some() {
+            self.admission.charge_write(byte_count);
+        }
         self.uncommitted_bytes += byte_count;
         self.open_batch.byte_count += byte_count;
         let result = if let Record::Abort { reason, .. } = &record { Err(reason.clone()) } else { Ok(receipt) };
@@ -191,8 +189,4 @@ impl<S> Sequencer<S> {
         let tokens = batched_tokens.chain(self.delayed_writes.into_iter().map(|write| write.token));
         tokens.map(|token| (token, Err(error.clone())))
     }
-}
-
-fn estimate_memory_size(record: &Record) -> usize {
-    size_of::<Record>() + record.get_writes().map_or(0, |writes| writes.as_bytes().len())
 }

@@ -6,31 +6,41 @@ use std::time::Duration;
 
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::UnboundedSender;
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::Instant;
 use waterline_protocol::ClusterConfig;
-use waterline_protocol::log::{GetLogStatus, LogRequest, Replicate};
+use waterline_protocol::log::{LogRequest, Replicate};
+use waterline_protocol::log_client::ConnectionTimeout;
 use waterline_protocol::transport::{Peer, Transport};
 use waterline_types::NodeName;
 
 use super::Event;
-use crate::consensus::Envelope;
+use crate::consensus::{Envelope, PeerMessage};
 use crate::entry::append_encoded;
 
-/// A connection that has answered no ping for this long is replaced, since TCP backs off during a partition.
-const PING_TIMEOUT: Duration = Duration::from_secs(3);
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
 struct Link {
-    peer: Arc<Peer<LogRequest>>,
-    monitor: JoinHandle<()>,
+    /// Carries heartbeats and votes, which must not wait behind a large entry.
+    control_peer: Arc<Peer<LogRequest>>,
+    data_peer: Arc<Peer<LogRequest>>,
+    /// Aborted with the link.
+    _monitors: JoinSet<()>,
 }
 
-impl Drop for Link {
-    fn drop(&mut self) {
-        self.monitor.abort();
+impl Link {
+    fn new(transport: &Transport, address: &str) -> Self {
+        let peers = [(); 2].map(|()| Arc::new(Peer::new(transport, address)));
+        let monitors = peers.iter().cloned().map(monitor_connection).collect();
+        let [control_peer, data_peer] = peers;
+        Self { control_peer, data_peer, _monitors: monitors }
+    }
+
+    fn select_peer(&self, message: &PeerMessage) -> &Peer<LogRequest> {
+        let is_vote = matches!(message, PeerMessage::VoteRequest { .. } | PeerMessage::VoteResponse { .. });
+        if is_vote || matches!(message, PeerMessage::Heartbeat { .. }) { &self.control_peer } else { &self.data_peer }
     }
 }
 
@@ -48,8 +58,9 @@ impl Peers {
     }
 
     pub fn set_config(&mut self, config: Arc<ClusterConfig>) {
-        self.links
-            .retain(|name, link| config.get_node(name).is_some_and(|node| node.address == link.peer.get_address()));
+        self.links.retain(|name, link| {
+            config.get_node(name).is_some_and(|node| node.address == link.data_peer.get_address())
+        });
         self.config = config;
     }
 
@@ -58,11 +69,11 @@ impl Peers {
         if !self.links.contains_key(to)
             && let Some(node) = self.config.get_node(to)
         {
-            let peer = Arc::new(Peer::new(&self.transport, &node.address));
-            self.links.insert(to.clone(), Link { monitor: tokio::spawn(monitor_connection(peer.clone())), peer });
+            self.links.insert(to.clone(), Link::new(&self.transport, &node.address));
         }
         if let Some(link) = self.links.get(to)
-            && let Err(error) = link.peer.send(&Replicate(append_encoded(envelope, Vec::new()).into()))
+            && let Err(error) =
+                link.select_peer(&envelope.message).send(&Replicate(append_encoded(envelope, Vec::new()).into()))
         {
             tracing::debug!(%to, %error, "dropped a message");
         }
@@ -89,10 +100,9 @@ impl Peers {
 }
 
 async fn monitor_connection(peer: Arc<Peer<LogRequest>>) {
+    let mut timeout = ConnectionTimeout::default();
     loop {
         tokio::time::sleep(PING_INTERVAL).await;
-        if tokio::time::timeout(PING_TIMEOUT, peer.call(&GetLogStatus)).await.is_err() {
-            peer.disconnect();
-        }
+        timeout.request_status(&peer).await;
     }
 }

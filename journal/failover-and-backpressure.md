@@ -1,0 +1,40 @@
+# Failover and backpressure
+
+## Timeouts
+
+**Problem.** A failover should pause commits for under 3 s, but a needless change of lock owner fails transactions, and
+processes on a loaded machine stall for a second or more.
+
+One timeout cannot serve both. A killed process refuses connections, while a slow or paused one still accepts them in the
+kernel. So a missed heartbeat triggers a connection attempt: a refusal means failover at once, and anything else waits for
+the long timeout. Time is counted in ticks that the observer has processed, so its own stalls blame nobody.
+
+Clients first resent after 700 ms. That duplicates large intents just when the leader is overloaded, and after a silent
+failure each round of retries waited on the dead node again. They now keep waiting while they ask all nodes who leads.
+
+## Planned moves of lock owners
+
+The first rolling restart under load failed four commits with "locks were lost". Options:
+
+- Lock again at the new owner and resubmit if no version has changed. Unsafe: a commit that only held a lock leaves no
+  version, so a deleted parent could gain a child in between.
+- Refuse new transactions at the old owner until the others finish. Two transactions that each hold one draining shard and
+  need the other then wait for the timeout, and one idle transaction blocks its shard for everyone.
+- **Chosen:** the owner keeps serving, and closes a shard at a moment when nothing is locked in it. A closed shard has no
+  holder, so nothing can delay its move. The same test now fails no commit.
+
+A row that is locked without a break never gives that moment. Its shard is moved after 10 s, and its holders get 40001.
+
+## Refusals must take no space
+
+A refused commit was first logged as an abort, because a delayed copy of it could otherwise be admitted later. In a long
+outage those aborts alone would fill the disk: the test saw one entry for each of 500 refusals. A first attempt has no
+other copy, so it is now refused without a record and the client releases its locks itself. Resends and intents still log
+an abort.
+
+## Where to truncate
+
+A snapshot of the newest state would be simplest, but a node that is repaired from it would lack the records between the
+restart position and the snapshot, which exist nowhere else but on the other log nodes. So each node keeps candidate
+checkpoints in memory and truncates only at one that the restart position has passed. The price is that a restart replays
+the whole retained log.
