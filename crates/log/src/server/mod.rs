@@ -31,6 +31,7 @@ use crate::storage::LogWriter;
 const WORKER_THREAD_COUNT: usize = 2;
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 
+#[allow(clippy::large_enum_variant, reason = "boxing would allocate for every commit")]
 enum Event {
     Request(LogRequest),
     WritesSynced(Result<usize>),
