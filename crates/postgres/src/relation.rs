@@ -97,7 +97,11 @@ unsafe fn describe_index(index: Relation) -> Option<IndexDescriptor> {
         table: get_storage_id(open_relation(definition.indrelid).as_ptr()),
         column_count: definition.indnkeyatts as _,
         // Loading the predicate would run the table owner's immutable functions as the current user.
-        is_partial: !pg_sys::heap_attisnull((*index).rd_indextuple, pg_sys::Anum_pg_index_indpred as i32, std::ptr::null_mut()),
+        is_partial: !pg_sys::heap_attisnull(
+            (*index).rd_indextuple,
+            pg_sys::Anum_pg_index_indpred as i32,
+            std::ptr::null_mut(),
+        ),
     })
 }
 

@@ -7,6 +7,7 @@ mod account;
 mod installation;
 mod settings;
 
+use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
@@ -27,6 +28,8 @@ const READY_FILE: &str = "waterline.ready";
 const PROBLEM_FILE: &str = "waterline.problem";
 /// The extension reads the password for its connections to other compute nodes from this file.
 const PEER_PASSWORD_FILE: &str = "waterline.peer_password";
+/// In the node's directory, which is the parent of PostgreSQL's working directory.
+const GATEWAY_SOCKET_FILE: &str = "gateway.sock";
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const EXTENSION_CONTROL: &str = "default_version = '1'\nschema = pg_catalog\ncomment = 'Waterline storage'\n";
 
@@ -35,8 +38,6 @@ pub struct Instance {
     installation: Installation,
     account: Account,
     data_directory: PathBuf,
-    /// A directory of its own keeps the socket path short, whatever the length of the data directory's.
-    socket_directory: tempfile::TempDir,
 }
 
 pub struct Server<'a> {
@@ -52,20 +53,20 @@ impl Instance {
         let node_directory = node_directory.canonicalize()?;
         let account =
             Account::select(&[&node_directory, &installation.get_program("postgres"), &installation.extension_library]);
-        let socket_directory = tempfile::Builder::new().prefix("waterline-").tempdir_in("/tmp")?;
-        account.take_ownership(socket_directory.path())?;
         let data_directory = node_directory.join("postgres");
-        Ok(Self { context: context.clone(), installation, account, data_directory, socket_directory })
+        Ok(Self { context: context.clone(), installation, account, data_directory })
     }
 
+    /// A socket's path is limited to 107 bytes, so both sides avoid the full path of the node's directory.
     pub fn bind_gateway_socket(&self) -> anyhow::Result<UnixListener> {
-        let listener = UnixListener::bind(self.get_gateway_socket())?;
-        self.account.take_ownership(&self.get_gateway_socket())?;
+        let directory = std::fs::File::open(&self.context.node.data_directory)?;
+        let path = PathBuf::from(format!("/proc/self/fd/{}/{GATEWAY_SOCKET_FILE}", directory.as_raw_fd()));
+        if path.exists() {
+            std::fs::remove_file(&path)?;
+        }
+        let listener = UnixListener::bind(&path).context("cannot bind the gateway's socket")?;
+        self.account.take_ownership(&path)?;
         Ok(listener)
-    }
-
-    fn get_gateway_socket(&self) -> PathBuf {
-        self.socket_directory.path().join("gateway.sock")
     }
 
     pub async fn start_server(&self) -> anyhow::Result<Server<'_>> {
@@ -105,7 +106,7 @@ impl Instance {
     }
 
     fn write_configuration(&self) -> anyhow::Result<()> {
-        let settings = settings::render_settings(&self.context, &self.installation, &self.get_gateway_socket())?;
+        let settings = settings::render_settings(&self.context, &self.installation)?;
         self.write_file("postgresql.conf", settings)?;
         self.write_file("pg_hba.conf", settings::render_authentication_rules(self.context.config.tls.is_some()))?;
         self.write_file(PEER_PASSWORD_FILE, self.derive_peer_password())?;

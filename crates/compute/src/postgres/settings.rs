@@ -1,11 +1,9 @@
 //! The generated `postgresql.conf` and `pg_hba.conf`.
 
-use std::path::Path;
-
 use anyhow::Context;
 use waterline_protocol::NodeContext;
 
-use super::Installation;
+use super::{GATEWAY_SOCKET_FILE, Installation};
 
 pub const CERTIFICATE_FILE: &str = "server.crt";
 pub const PRIVATE_KEY_FILE: &str = "server.key";
@@ -50,11 +48,7 @@ pub fn quote_literal(value: &str) -> String {
     format!("'{}'", value.replace('\\', r"\\").replace('\'', "''").replace('\n', r"\n").replace('\r', r"\r"))
 }
 
-pub fn render_settings(
-    context: &NodeContext,
-    installation: &Installation,
-    gateway_socket: &Path,
-) -> anyhow::Result<String> {
+pub fn render_settings(context: &NodeContext, installation: &Installation) -> anyhow::Result<String> {
     let (host, port) = split_address(context.node.get_listen_address())?;
     let library_directory = installation.extension_library.parent().context("the library has no directory")?;
     let work_memory_kib = (context.node.memory_budget.as_u64() / 1024 / 128).clamp(4 * 1024, 256 * 1024);
@@ -64,7 +58,7 @@ pub fn render_settings(
         ("cluster_name", context.node.name.to_string()),
         ("work_mem", format!("{work_memory_kib}kB")),
         ("dynamic_library_path", format!("$libdir:{}", library_directory.display())),
-        ("waterline.gateway_socket", gateway_socket.display().to_string()),
+        ("waterline.gateway_socket", format!("../{GATEWAY_SOCKET_FILE}")),
         ("waterline.node_address", context.node.address.clone()),
     ];
     if context.config.tls.is_some() {

@@ -161,6 +161,12 @@ unsafe extern "C-unwind" fn release_after_transaction(
     }
 }
 
+/// While it does, a commit must pass through `check_locks_are_held`.
+#[inline]
+pub fn holds_advisory_locks() -> bool {
+    SESSION.borrow().as_ref().is_some_and(|session| !session.locks.is_empty())
+}
+
 /// Fails a transaction that wrote if a failover has taken the session's locks. Any lock request in their shards shows it.
 #[inline]
 pub unsafe fn check_locks_are_held() {

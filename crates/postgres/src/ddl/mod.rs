@@ -43,6 +43,7 @@ use std::sync::atomic::Ordering;
 use pgrx::{pg_guard, pg_sys};
 use waterline_types::Lsn;
 
+pub use self::advisory::holds_advisory_locks;
 pub use self::fence::{exists_at, fence_writers};
 pub use self::progress::wait_for_schema;
 pub use self::publish::{prepare_commit, record_commit};

@@ -62,7 +62,10 @@ struct Backfill {
 impl Backfill {
     unsafe fn index_rows(&self, keys: &[Bytes]) {
         while let Err(error) = store::try_run_separately(|storage| self.commit_entries(storage, keys)) {
-            if !matches!(error.kind, ErrorKind::LockNotAvailable | ErrorKind::Deadlock | ErrorKind::SerializationFailure) {
+            if !matches!(
+                error.kind,
+                ErrorKind::LockNotAvailable | ErrorKind::Deadlock | ErrorKind::SerializationFailure
+            ) {
                 raise_error(error);
             }
             pgrx::check_for_interrupts!();
@@ -87,7 +90,8 @@ impl Backfill {
                 violation::raise_duplicate_in_build(self.index, values);
             }
         });
-        let existing_entries = block_on(storage.lock_many(index_id, &unique_keys, LockMode::Update, wait_policy, false))?;
+        let existing_entries =
+            block_on(storage.lock_many(index_id, &unique_keys, LockMode::Update, wait_policy, false))?;
         for (entry_key, existing_entry) in unique_keys.iter().zip(existing_entries) {
             if existing_entry.is_some_and(|entry| entries.remove(entry_key) != Some(entry.row)) {
                 self.visit_rows(keys, &rows, |_, values| {

@@ -57,7 +57,11 @@ unsafe fn delete_entry(index: &IndexLayout, key: &IndexKey, row_key: &[u8], comm
     let (entry_key, entry_row) = index.build_entry(key, row_key);
     let locked_entry = key.is_constrained.then(|| lock_key(index.id, &key.values.to_bytes(), LockMode::Update, false));
     transaction::with(|transaction| match (index.kind, locked_entry) {
-        (IndexKind::Unique, Some(entry)) if !index.is_complete && entry.as_ref().is_none_or(|entry| entry.row != entry_row) => Ok(()),
+        (IndexKind::Unique, Some(entry))
+            if !index.is_complete && entry.as_ref().is_none_or(|entry| entry.row != entry_row) =>
+        {
+            Ok(())
+        }
         (IndexKind::Unique, Some(entry)) => {
             let entry = entry.ok_or_else(|| error!(Corrupt, "index {} lacks the entry {entry_key:?}", index.id))?;
             transaction.update(index.id, entry_key, entry.origin, None, command)

@@ -80,6 +80,7 @@ pub unsafe fn try_run(query: *mut QueryDesc) -> bool {
         && !(*query).already_executed
         && !snapshot::uses_transaction_snapshot()
         && settings::get_read_lsn().is_none()
+        && !ddl::holds_advisory_locks()
         && is_whole_transaction(&*query))
     {
         return false;
