@@ -33,6 +33,12 @@ def run_restore(cluster: Cluster, *arguments: object) -> int:
     return int(cluster.run_command("restore", *arguments).split()[1])
 
 
+def delete_all_node_data(cluster: Cluster) -> None:
+    for node_name in cluster.get_node_names():
+        if node_name != "object-store" and (cluster.directory / node_name).exists():
+            cluster.delete_node_data(node_name)
+
+
 def check_restored_items(cluster: Cluster, expected_rows: list[tuple[object, ...]]) -> None:
     for engine in ENGINES:
         assert cluster.query(ITEMS_QUERY, engine) == expected_rows, engine
@@ -155,9 +161,13 @@ def test_restore_in_place_after_losing_every_disk(cluster):
     with pytest.raises(CommandError, match="is not empty"):
         run_restore(cluster)
 
-    for node_name in cluster.get_node_names():
-        if node_name != "object-store" and (cluster.directory / node_name).exists():
-            cluster.delete_node_data(node_name)
+    # An empty log must not be folded onto the old files.
+    delete_all_node_data(cluster)
+    cluster.run_local("start", "--no-wait")
+    wait_until(lambda: "waterline restore" in cluster.read_log("metadata-0"), "the advice to restore")
+    cluster.stop()
+
+    delete_all_node_data(cluster)
     assert run_restore(cluster) == commit_lsn
     cluster.start()
     assert cluster.get_current_lsn() > lost_lsn

@@ -25,9 +25,11 @@ const SKIPPED_LSN_COUNT: u64 = 1 << 32;
 const CACHE_BYTES: u64 = 256 << 20;
 const CONCURRENT_FILE_COUNT: usize = 8;
 
-/// Returns whether `manifest` was written by a restore, and no cluster has folded since.
+/// Returns whether `manifest` was written by a restore, and no cluster has run on it since.
 pub fn is_unused_restore(manifest: &Manifest) -> bool {
-    manifest.watermark > Lsn::ZERO && manifest.control.layout.lsn == Lsn::ZERO
+    manifest.watermark > Lsn::ZERO
+        && manifest.control.layout.lsn == Lsn::ZERO
+        && manifest.epoch.0 <= manifest.watermark.0
 }
 
 /// Keeps what describes the data, and drops what describes the old cluster's processes. `tables` is left empty.

@@ -18,6 +18,9 @@ const TURN_TIMEOUT: Duration = Duration::from_secs(2);
 const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A plan is made again after this long even if the manifest is unchanged, because files age.
 const PLAN_LIFETIME: Duration = Duration::from_secs(5);
+/// Planning takes time in proportion to the number of files, and folds wait for it, so large manifests are planned
+/// less often: one of 100,000 files every 10 s.
+const PLAN_INTERVAL_PER_FILE: Duration = Duration::from_micros(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Turn {
@@ -53,13 +56,14 @@ pub struct Scheduler {
     /// Jobs with disjoint inputs, cheapest last.
     plan: Vec<PlannedJob>,
     plan_manifest_number: u64,
-    plan_expiry: Duration,
+    /// `None` before the first plan.
+    plan_time: Option<Duration>,
 }
 
 impl Scheduler {
     pub fn new(policy: Policy) -> Self {
         let (jobs, plan) = Default::default();
-        Self { policy, fold: None, jobs, plan, plan_manifest_number: 0, plan_expiry: Duration::ZERO }
+        Self { policy, fold: None, jobs, plan, plan_manifest_number: 0, plan_time: None }
     }
 
     fn remove_expired_leases(&mut self, now: Duration) {
@@ -110,11 +114,14 @@ impl Scheduler {
 
     fn refresh_plan(&mut self, manifest: &Manifest, now: Duration, now_unix_ms: u64) {
         self.remove_expired_leases(now);
-        if manifest.number != self.plan_manifest_number || self.plan_expiry <= now {
+        let min_interval = PLAN_INTERVAL_PER_FILE * manifest.get_file_count() as u32;
+        let is_current = manifest.number == self.plan_manifest_number;
+        let interval = if is_current { min_interval.max(PLAN_LIFETIME) } else { min_interval };
+        if self.plan_time.is_none_or(|plan_time| plan_time + interval <= now) {
             let reserved: BTreeSet<FileId> = self.jobs.values().flat_map(|job| job.inputs.iter().copied()).collect();
             self.plan = self.policy.plan_jobs(manifest, &reserved, now_unix_ms);
             self.plan.sort_by_key(|job| std::cmp::Reverse(job.input_bytes));
-            (self.plan_manifest_number, self.plan_expiry) = (manifest.number, now + PLAN_LIFETIME);
+            (self.plan_manifest_number, self.plan_time) = (manifest.number, Some(now));
         }
     }
 
@@ -131,7 +138,7 @@ impl Scheduler {
             u64::MAX => (!self.plan.is_empty()).then_some(0),
             limit => self.plan.iter().rposition(|job| job.input_bytes <= limit),
         };
-        let job = self.plan.remove(index?).job;
+        let job = CompactionJob { manifest_number: manifest.number, ..self.plan.remove(index?).job };
         let (inputs, watermark) = (job.inputs.clone(), manifest.watermark);
         let running_job = RunningJob { inputs, watermark, lease_expiry: now + LEASE_TIMEOUT, turn: Turn::NotRequested };
         self.jobs.insert(claim.job_id, running_job);
@@ -140,7 +147,7 @@ impl Scheduler {
 
     pub fn has_pending_compaction(&mut self, manifest: &Manifest, now: Duration, now_unix_ms: u64) -> bool {
         self.refresh_plan(manifest, now, now_unix_ms);
-        !self.plan.is_empty() || !self.jobs.is_empty()
+        !self.plan.is_empty() || !self.jobs.is_empty() || self.plan_manifest_number != manifest.number
     }
 
     /// Returns a bound below every file that a running fold or compaction may still publish.

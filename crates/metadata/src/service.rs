@@ -70,6 +70,7 @@ pub struct ActiveService {
 
 /// Takes over the manifest and serves `requests` until another writer takes over.
 pub async fn serve_epoch(node: Arc<Node>, epoch: Epoch, requests: &mut mpsc::Receiver<MetadataRequest>) -> Result<()> {
+    check_log_reaches_manifest(&node).await?;
     let observed_node = node.clone();
     let observe_error = Box::new(move |error: &Error| observed_node.report_problem(error));
     let writer = ManifestWriter::take_over(node.store.clone(), node.reader.clone(), epoch, observe_error).await?;
@@ -93,6 +94,20 @@ pub async fn serve_epoch(node: Arc<Node>, epoch: Epoch, requests: &mut mpsc::Rec
         result = service.commit_publications(writer, queue) => result,
         () = handle_requests => Ok(()),
     }
+}
+
+/// Keeps a new, empty log from being folded onto the files of an old one.
+async fn check_log_reaches_manifest(node: &Node) -> Result<()> {
+    let watermark = node.reader.load_latest().await?.watermark;
+    let log_lsn = node.log.get_read_position().await?.lsn;
+    if watermark > log_lsn {
+        return Err(error!(
+            InvalidInput,
+            "the bucket's watermark {watermark} is beyond the end of the log at {log_lsn}; if the log nodes lost their \
+             disks, stop the cluster, empty every data directory and run `waterline restore`"
+        ));
+    }
+    Ok(())
 }
 
 impl ActiveService {

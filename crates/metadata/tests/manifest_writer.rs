@@ -136,8 +136,8 @@ async fn reader_finds_the_first_manifest_for_every_retained_position() {
     for lsn in (5..=650).step_by(5).map(Lsn) {
         for reader in [&shared_reader, &fixture.create_reader()] {
             match reader.load_for_lsn(lsn).await {
-                Ok(manifest) => assert!(lsn.0 > 40 && manifest.covers_lsn(lsn), "LSN {lsn}"),
-                Err(error) => assert!(lsn.0 <= 40 && error.kind == ErrorKind::SnapshotTooOld, "LSN {lsn}: {error}"),
+                Ok(manifest) => assert!(lsn.0 >= 40 && manifest.covers_lsn(lsn), "LSN {lsn}"),
+                Err(error) => assert!(lsn.0 < 40 && error.kind == ErrorKind::SnapshotTooOld, "LSN {lsn}: {error}"),
             }
         }
     }

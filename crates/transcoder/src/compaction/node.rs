@@ -26,6 +26,7 @@ const ERROR_BACKOFF: Duration = Duration::from_secs(1);
 const JOB_MEMORY_BYTES: u64 = 384 << 20;
 /// Every other worker takes only jobs up to this size, so that small files are merged while large jobs run.
 const SHORT_JOB_BYTES: u64 = 64 << 20;
+const MIN_WORKER_COUNT: u64 = 2;
 const MAX_PUBLICATION_ATTEMPTS: u32 = 8;
 
 struct Compactor {
@@ -50,7 +51,7 @@ pub fn run_compactor(context: NodeContext) -> anyhow::Result<()> {
     compactor.context.status.lock().is_ready = true;
     let core_count = std::thread::available_parallelism()?.get() as u64;
     let mut workers = tokio::task::JoinSet::new();
-    for index in 0..(memory_bytes / JOB_MEMORY_BYTES).min(core_count).max(2) {
+    for index in 0..(memory_bytes / JOB_MEMORY_BYTES).min(core_count).max(MIN_WORKER_COUNT) {
         let (compactor, handle) = (compactor.clone(), runtime.handle().clone());
         let max_input_bytes = if index % 2 == 0 { u64::MAX } else { SHORT_JOB_BYTES };
         workers.spawn_blocking(move || handle.block_on(compactor.run_worker(max_input_bytes)));
@@ -111,7 +112,7 @@ impl Compactor {
                     target_file_bytes: self.context.config.settings.target_file_size.as_u64(),
                     level,
                     is_rewrite,
-                    writer: WriterOptions::default(),
+                    writer: self.get_writer_options(),
                     temporary_directory: self.context.node.data_directory.clone(),
                 };
                 let merge = DataMerge::write_outputs(&self.target, &manifest, job.table, &job.inputs, &options).await?;
@@ -124,6 +125,13 @@ impl Compactor {
         metrics::counter!("waterline_compaction_written_bytes_total").increment(written_bytes);
         tracing::info!(table = %job.table, kind = ?job.kind, input_count, written_bytes, ?duration, "compacted");
         Ok(())
+    }
+
+    /// A budget below that of the minimum number of jobs is met with smaller row groups.
+    fn get_writer_options(&self) -> WriterOptions {
+        let job_bytes = (self.context.node.memory_budget.as_u64() / MIN_WORKER_COUNT).min(JOB_MEMORY_BYTES);
+        let defaults = WriterOptions::default();
+        WriterOptions { row_group_bytes: defaults.row_group_bytes.min(job_bytes as usize / 4), ..defaults }
     }
 
     async fn publish_data_merge(&self, job_id: FileId, mut merge: DataMerge) -> Result<Arc<CompactionEdit>> {
