@@ -23,7 +23,7 @@ const RUNTIME_THREAD_COUNT: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const ERROR_BACKOFF: Duration = Duration::from_secs(1);
 /// The memory of one job: a row group being written, upload parts, and the pages being read from each input.
-const JOB_MEMORY_BYTES: u64 = 384 << 20;
+const JOB_MEMORY_BYTES: u64 = 512 << 20;
 /// Every other worker takes only jobs up to this size, so that small files are merged while large jobs run.
 const SHORT_JOB_BYTES: u64 = 64 << 20;
 const MIN_WORKER_COUNT: u64 = 2;

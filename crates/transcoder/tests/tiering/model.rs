@@ -13,6 +13,8 @@ use waterline_types::{
 pub type Changes = BTreeMap<(TableId, i64), Option<i64>>;
 /// Key, commit LSN and row, in key order.
 pub type Rows = Vec<(Bytes, Lsn, Bytes)>;
+/// A commit LSN and the value that it wrote.
+type Version = (Lsn, Option<i64>);
 
 pub fn encode_key(key: i64) -> Bytes {
     KeyBuilder::new().push_int(key, SortOrder::ASCENDING).to_bytes()
@@ -25,7 +27,7 @@ pub fn encode_row(key: i64, value: i64) -> Bytes {
 #[derive(Default)]
 pub struct Model {
     pub log: Vec<Record>,
-    versions: BTreeMap<(TableId, i64), Vec<(Lsn, Option<i64>)>>,
+    versions: BTreeMap<(TableId, i64), Vec<Version>>,
     drop_lsns: BTreeMap<TableId, Lsn>,
 }
 
