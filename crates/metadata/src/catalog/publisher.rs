@@ -39,7 +39,7 @@ struct PublishedManifest {
 
 pub struct Publisher {
     store: Arc<dyn ObjectStore>,
-    root_uri: Arc<str>,
+    root_uri: String,
     max_scan_duration: Duration,
     /// By table and manifest number.
     tables: Cache<(TableId, u64), Expiring<Arc<PublishedTable>>>,
@@ -60,7 +60,7 @@ async fn get_or_create<K: Clone + Eq + std::hash::Hash, T: Clone>(
 impl Publisher {
     pub fn new(store: Arc<dyn ObjectStore>, root_uri: String, max_scan_duration: Duration) -> Self {
         let (tables, manifests) = (Cache::new(CACHED_TABLE_COUNT), Cache::new(CACHED_MANIFEST_COUNT));
-        Self { store, root_uri: root_uri.into(), max_scan_duration, tables, manifests }
+        Self { store, root_uri, max_scan_duration, tables, manifests }
     }
 
     fn get_reuse_period(&self) -> Duration {
@@ -79,11 +79,11 @@ impl Publisher {
 
     async fn write_table(&self, source: &TableSource) -> Result<Expiring<Arc<PublishedTable>>> {
         let table = &source.descriptor;
-        let publish_group = |group: FileGroup| {
+        let mut writes = Vec::new();
+        for group in source.group_files() {
             let key = (table.id, table.version, group.compute_digest());
-            get_or_create(&self.manifests, key, self.write_manifest(table.clone(), group))
-        };
-        let writes: Vec<_> = source.group_files().into_iter().map(publish_group).collect();
+            writes.push(get_or_create(&self.manifests, key, self.write_manifest(table, group)));
+        }
         let manifests: Vec<_> = stream::iter(writes).buffer_unordered(CONCURRENT_WRITE_COUNT).try_collect().await?;
         let expires_at = manifests.iter().map(|manifest| manifest.expires_at).fold(self.draw_expiry(), Instant::min);
         let stored_column_count = manifests.iter().map(|manifest| manifest.value.stored_column_count).min();
@@ -104,26 +104,23 @@ impl Publisher {
 
     async fn write_manifest(
         &self,
-        table: Arc<TableDescriptor>,
-        group: FileGroup,
+        table: &TableDescriptor,
+        group: FileGroup<'_>,
     ) -> Result<Expiring<PublishedManifest>> {
         let expires_at = self.draw_expiry();
-        let (path, root_uri) = (generate_path(table.id, "manifest", "avro"), self.root_uri.clone());
-        let uri = format!("{root_uri}/{path}");
-        let encode = move || {
-            let (content, files) = (group.get_content(), group.build_entries(&table, &root_uri));
-            let (file_count, row_count) = (files.len(), files.iter().map(|file| file.row_count).sum());
-            let bytes = encode_manifest(content, &build_schema(&table, usize::MAX)?, files)?;
-            let entry = ManifestEntry { uri, content, size_bytes: bytes.len() as u64, file_count, row_count };
-            Ok::<_, waterline_types::Error>((
-                bytes,
-                PublishedManifest { entry, stored_column_count: group.count_stored_columns() },
-            ))
-        };
-        let encoded = tokio::task::spawn_blocking(encode).await;
-        let (bytes, value) = encoded.map_err(|cause| error!(Internal, "encoding a manifest failed: {cause}"))??;
+        let (content, files) = (group.get_content(), group.build_entries(table, &self.root_uri));
+        let (file_count, row_count) = (files.len(), files.iter().map(|file| file.row_count).sum());
+        let schema = build_schema(table, usize::MAX)?;
+        let encoded = tokio::task::spawn_blocking(move || encode_manifest(content, &schema, files)).await;
+        let bytes = encoded.map_err(|cause| error!(Internal, "encoding a manifest failed: {cause}"))??;
+        let path = generate_path(table.id, "manifest", "avro");
+        let uri = format!("{}/{path}", self.root_uri);
+        let entry = ManifestEntry { uri, content, size_bytes: bytes.len() as u64, file_count, row_count };
         self.write_object(&path, bytes).await?;
-        Ok(Expiring { value, expires_at })
+        Ok(Expiring {
+            value: PublishedManifest { entry, stored_column_count: group.count_stored_columns() },
+            expires_at,
+        })
     }
 
     async fn write_object(&self, path: &Path, bytes: Vec<u8>) -> Result<()> {

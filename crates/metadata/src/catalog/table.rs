@@ -31,10 +31,12 @@ pub struct PublishedTable {
     pub metadata: Json,
 }
 
-#[derive(Clone)]
-pub(super) enum FileGroup {
-    Data(Vec<Arc<DataFile>>),
-    Deletes(Vec<Arc<DeleteFile>>),
+/// Holds the ids beside the files, so that finding an unchanged group reads no file's descriptor.
+type Files<'a, F> = Vec<(&'a FileId, &'a Arc<F>)>;
+
+pub(super) enum FileGroup<'a> {
+    Data(Files<'a, DataFile>),
+    Deletes(Files<'a, DeleteFile>),
 }
 
 impl TableSource {
@@ -65,12 +67,12 @@ impl TableSource {
 
     /// A group ends at a file whose random id says so. So adding or removing a file changes only its own group,
     /// and every node draws the same boundaries.
-    pub(super) fn group_files(&self) -> Vec<FileGroup> {
-        fn split_files<'a, F: 'a>(files: impl Iterator<Item = (&'a FileId, &'a Arc<F>)>) -> Vec<Vec<Arc<F>>> {
+    pub(super) fn group_files(&self) -> Vec<FileGroup<'_>> {
+        fn split_files<'a, F: 'a>(files: impl Iterator<Item = (&'a FileId, &'a Arc<F>)>) -> Vec<Files<'a, F>> {
             let mut groups = vec![Vec::new()];
             for (id, file) in files {
                 let group = groups.last_mut().expect("groups is never empty");
-                group.push(file.clone());
+                group.push((id, file));
                 if (id.0 as u64).is_multiple_of(MEAN_GROUP_SIZE) || group.len() == MAX_GROUP_SIZE {
                     groups.push(Vec::new());
                 }
@@ -161,15 +163,15 @@ fn find_mismatched_column<'a>(
     columns.find(|&(position, column)| !column.is_dropped && !matches(position, column)).map(|(_, column)| column)
 }
 
-impl FileGroup {
+impl FileGroup<'_> {
     pub fn get_content(&self) -> Content {
         if matches!(self, Self::Data(_)) { Content::Data } else { Content::PositionDeletes }
     }
 
     pub fn compute_digest(&self) -> u128 {
         let ids: Vec<_> = match self {
-            Self::Data(files) => files.iter().map(|file| file.get_id().0.to_le_bytes()).collect(),
-            Self::Deletes(files) => files.iter().map(|file| file.get_id().0.to_le_bytes()).collect(),
+            Self::Data(files) => files.iter().map(|(id, _)| id.0.to_le_bytes()).collect(),
+            Self::Deletes(files) => files.iter().map(|(id, _)| id.0.to_le_bytes()).collect(),
         };
         xxhash_rust::xxh3::xxh3_128(ids.as_flattened())
     }
@@ -177,13 +179,13 @@ impl FileGroup {
     /// Returns the least number of columns that a data file of the group has.
     pub fn count_stored_columns(&self) -> usize {
         let Self::Data(files) = self else { return usize::MAX };
-        files.iter().map(|file| file.statistics.iter().count()).min().unwrap_or(usize::MAX)
+        files.iter().map(|(_, file)| file.statistics.iter().count()).min().unwrap_or(usize::MAX)
     }
 
     pub fn build_entries(&self, table: &TableDescriptor, root_uri: &str) -> Vec<FileEntry> {
         match self {
-            Self::Data(files) => files.iter().map(|file| build_data_entry(file, table, root_uri)).collect(),
-            Self::Deletes(files) => files.iter().map(|file| build_delete_entry(file, root_uri)).collect(),
+            Self::Data(files) => files.iter().map(|(_, file)| build_data_entry(file, table, root_uri)).collect(),
+            Self::Deletes(files) => files.iter().map(|(_, file)| build_delete_entry(file, root_uri)).collect(),
         }
     }
 }
