@@ -2,7 +2,8 @@
 //!
 //! The statement runs in a subtransaction, on an executor of its own, with its output held back. Storage then validates
 //! its reads, takes its locks and commits in one request. If that fails, or the statement raises any error, everything
-//! is undone and the original executor runs it with locks.
+//! is undone. After a conflict it runs once more with locks and its output held back. The last resort is the original
+//! executor.
 //!
 //! Invariant: the client sees nothing, and nothing happens that cannot be undone or repeated, before the reads are
 //! validated. Whatever might break that calls `validate` first, and the statement then continues as an ordinary one.
@@ -18,6 +19,7 @@ use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::panic::CaughtError;
 use pgrx::pg_sys::{self, CmdType, CommandDest, QueryDesc};
 use waterline_client::gateway::block_on;
+use waterline_types::Lsn;
 
 pub use self::side_effects::{check_result_relations, install_hooks};
 use crate::local::BackendLocal;
@@ -89,6 +91,18 @@ pub unsafe fn try_run(query: *mut QueryDesc) -> bool {
         return false;
     };
     snapshot::accept_known_position();
+    let Err(error_code) = run_attempt(query, schema_lsn) else { return true };
+    if error_code != PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE as c_int {
+        return false;
+    }
+    // A conflict suggests a hot row. A waiter that cannot accept a hand-over would stall that row for a whole commit.
+    snapshot::fetch_newest_lsn();
+    transaction::with(|transaction| block_on(transaction.speculate_without_cache()));
+    run_attempt(query, schema_lsn).is_ok()
+}
+
+/// Returns the error code if the attempt failed and was undone.
+unsafe fn run_attempt(query: *mut QueryDesc, schema_lsn: Lsn) -> Result<(), c_int> {
     let (context, owner) = (pg_sys::CurrentMemoryContext, pg_sys::CurrentResourceOwner);
     let restore_caller_state = || (pg_sys::CurrentMemoryContext, pg_sys::CurrentResourceOwner) = (context, owner);
     pg_sys::BeginInternalSubTransaction(std::ptr::null());
@@ -108,7 +122,7 @@ pub unsafe fn try_run(query: *mut QueryDesc) -> bool {
         output::release(true);
         pg_sys::ReleaseCurrentSubTransaction();
         restore_caller_state();
-        return true;
+        return Ok(());
     };
 
     output::release(was_validated);
@@ -129,7 +143,7 @@ pub unsafe fn try_run(query: *mut QueryDesc) -> bool {
     if (*(*query).dest).mydest == CommandDest::DestTuplestore {
         pg_sys::tuplestore_clear((*pg_sys::ActivePortal).holdStore);
     }
-    false
+    Err((*error).sqlerrcode)
 }
 
 /// Executes the plan of `original`, whose own executor stays unused, and returns the number of rows processed.
