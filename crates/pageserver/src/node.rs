@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
 use waterline_columnar::{ColumnStore, open_object_store};
 use waterline_protocol::log::{FeedFilter, GetLayout, HEARTBEAT_INTERVAL, NodeHeartbeat, ReadPosition};
@@ -26,18 +27,25 @@ use crate::store::Store;
 const DRAIN_INTERVAL: Duration = Duration::from_millis(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const STALL_POLL_INTERVAL: Duration = Duration::from_millis(2);
-const MAX_WORKER_THREAD_COUNT: usize = 8;
+const CORES_PER_BACKGROUND_THREAD: usize = 4;
+const MAX_BLOCKING_THREAD_COUNT: usize = 64;
+
+fn build_runtime(thread_name: &str, thread_count: usize) -> std::io::Result<Runtime> {
+    let mut builder = Builder::new_multi_thread();
+    builder.thread_name(thread_name).worker_threads(thread_count).max_blocking_threads(MAX_BLOCKING_THREAD_COUNT);
+    builder.enable_all().build()
+}
 
 /// Runs the page server until it fails.
+///
+/// Requests and replay have a runtime of their own, by default with one thread: they cost microseconds each, which is
+/// less than waking another thread. Everything that can take longer runs on the background runtime.
 pub fn run(mut context: NodeContext) -> anyhow::Result<()> {
-    let thread_count = std::thread::available_parallelism()?.get().clamp(2, MAX_WORKER_THREAD_COUNT);
+    let background_thread_count = (std::thread::available_parallelism()?.get() / CORES_PER_BACKGROUND_THREAD).max(2);
     loop {
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(thread_count)
-            .max_blocking_threads(64)
-            .enable_all()
-            .build()?;
-        match runtime.block_on(serve_node(context.clone())) {
+        let background_runtime = build_runtime("background", background_thread_count)?;
+        let request_runtime = build_runtime("requests", context.config.settings.page_server_request_threads.get())?;
+        match background_runtime.block_on(serve_node(context.clone(), request_runtime.handle())) {
             Err(error) if error.kind == ErrorKind::LogTruncated => {
                 tracing::warn!(%error, "restarting from the manifest");
                 // The locks are lost, so the epochs that name this incarnation must end.
@@ -73,12 +81,15 @@ pub struct Node {
     pub warm_shards: Mutex<ShardSet>,
 }
 
-async fn serve_node(context: NodeContext) -> Result<()> {
+async fn serve_node(context: NodeContext, request_runtime: &Handle) -> Result<()> {
     let transport = Transport::new(&context.config)?;
-    let listener = Listener::bind(&transport, context.node.get_listen_address()).await?;
+    let log = {
+        let _guard = request_runtime.enter();
+        LogClient::new(&context.config, &transport)
+    };
     let node = Arc::new(Node {
         budget: Budget::for_node(&context.node),
-        log: LogClient::new(&context.config, &transport),
+        log,
         context,
         transport,
         server: OnceLock::new(),
@@ -87,20 +98,15 @@ async fn serve_node(context: NodeContext) -> Result<()> {
         problems: Mutex::default(),
         warm_shards: Mutex::default(),
     });
-    let handler_node = Arc::clone(&node);
     let mut tasks = tokio::task::JoinSet::new();
-    tasks.spawn(async move {
-        let handle_request = move |request: PageRequest| match handler_node.server.get() {
-            Some(server) => server.handle_request(request),
-            None => reject_request(request, error!(Unavailable, "the page server is starting")),
-        };
-        listener.serve(handle_request).await;
-        Ok(())
-    });
-    tasks.spawn(Arc::clone(&node).send_heartbeats());
-    let (server, replayer) = node.start_server().await?;
+    tasks.spawn_on(Arc::clone(&node).serve_requests(), request_runtime);
+    tasks.spawn_on(Arc::clone(&node).send_heartbeats(), request_runtime);
+    let (server, replayer) = tokio::select! {
+        started = node.start_server() => started?,
+        Some(Ok(Err(error))) = tasks.join_next() => return Err(error),
+    };
     background::spawn_tasks(&mut tasks, &node, &server);
-    tasks.spawn(node.follow_log(server, replayer));
+    tasks.spawn_on(node.follow_log(server, replayer), request_runtime);
     // No task ends unless it fails. Serving without one of them could give wrong answers, so all end with it.
     let result = tasks.join_next().await.expect("tasks were spawned");
     result.unwrap_or_else(|cause| Err(error!(Internal, "a page-server task failed: {cause}")))
@@ -110,6 +116,16 @@ impl Node {
     pub fn connect_to_peers(&self) -> Vec<Peer<PageRequest>> {
         let peers = self.context.config.iter_nodes(Role::Pageserver).filter(|peer| peer.name != self.context.node.name);
         peers.map(|peer| Peer::new(&self.transport, &peer.address)).collect()
+    }
+
+    async fn serve_requests(self: Arc<Self>) -> Result<()> {
+        let listener = Listener::bind(&self.transport, self.context.node.get_listen_address()).await?;
+        let handle_request = move |request: PageRequest| match self.server.get() {
+            Some(server) => server.handle_request(request),
+            None => reject_request(request, error!(Unavailable, "the page server is starting")),
+        };
+        listener.serve(handle_request).await;
+        Ok(())
     }
 
     async fn start_server(&self) -> Result<(Arc<Server>, Replayer)> {

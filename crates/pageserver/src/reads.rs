@@ -93,7 +93,8 @@ impl Server {
             Ok((versions, pending_reads)) if pending_reads.is_empty() => reply(Ok(versions)),
             Ok((versions, pending_reads)) => {
                 let server = Arc::clone(self);
-                tokio::spawn(async move { reply(server.complete_cold_reads(&view, pending_reads, versions).await) });
+                self.background_runtime
+                    .spawn(async move { reply(server.complete_cold_reads(&view, pending_reads, versions).await) });
             }
         }
     }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::task::block_in_place;
 use waterline_protocol::log::{ReadPosition, RecordBatch};
 use waterline_types::control::Layout;
 use waterline_types::record::CatalogChange;
@@ -82,7 +83,7 @@ impl Replayer {
             if let Record::Intent(intent) = &**record
                 && self.control.open_intents.contains_key(&intent.transaction)
             {
-                self.write_intent(intent);
+                block_in_place(|| self.write_intent(intent));
             }
         }
         while !records.is_empty() {
@@ -95,6 +96,9 @@ impl Replayer {
                 self.update_ownership();
             }
             records = rest;
+            if !records.is_empty() {
+                tokio::task::yield_now().await;
+            }
         }
         if self.server.get_applied_lsn() < batch.through_lsn {
             self.server.publish_applied_lsn(batch.through_lsn, |_| {});
@@ -126,7 +130,7 @@ impl Replayer {
         self.control.apply(*lsn, record);
         match &**record {
             Record::Commit(commit) => self.commit_intents(*lsn, commit).await,
-            Record::Intent(intent) => self.write_intent(intent),
+            Record::Intent(intent) => block_in_place(|| self.write_intent(intent)),
             Record::Abort { transaction, .. } => drop(self.intents.remove(transaction)),
             Record::FenceSession(session) => self.intents.retain(|transaction, _| transaction.session != *session),
             Record::AssignShards(_) if *lsn > self.initial_layout_lsn => self.update_assigned_shards(),

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use waterline_protocol::page::{LockReply, PageRequest, ShardEpochs, ValidateReads};
 use waterline_protocol::transport::Responder;
 use waterline_types::{Error, Lsn, Result, RowVersion, error};
@@ -32,6 +33,7 @@ pub struct Server {
     pub store: Store,
     pub cold: ColdReader,
     pub usage: UsageTracker,
+    pub background_runtime: Handle,
     locks: Mutex<Locks>,
     /// Raised while `locks` is held, after the rows are in the store and before their locks are released.
     applied_lsn: AtomicU64,
@@ -41,10 +43,12 @@ pub struct Server {
 }
 
 impl Server {
+    /// Must be called on the background runtime.
     pub fn new(store: Store, cold: ColdReader, locks: Locks, applied_lsn: Lsn) -> Self {
         Self {
             store,
             cold,
+            background_runtime: Handle::current(),
             usage: UsageTracker::new(),
             locks: Mutex::new(locks),
             applied_lsn: applied_lsn.0.into(),
@@ -138,7 +142,7 @@ impl Server {
             }
             PageRequest::Evict(request, responder) => {
                 let server = Arc::clone(self);
-                tokio::spawn(async move { responder.send(server.evict_caches(request.lsn).await) });
+                self.background_runtime.spawn(async move { responder.send(server.evict_caches(request.lsn).await) });
             }
             PageRequest::GetBusyTables(_, responder) => responder.send(Ok(self.list_busy_tables())),
             PageRequest::GetWaitEdges(_, responder) => {

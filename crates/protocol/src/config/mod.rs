@@ -110,6 +110,9 @@ pub struct Settings {
     pub resident_tables: Vec<String>,
     /// A busy table with at most this many rows becomes resident without being listed.
     pub max_resident_table_rows: u64,
+    /// The threads of a page server that answer requests and replay the log. More threads cost more CPU for each
+    /// request, so raise this only if one is saturated; see journal/page-server-threads.md.
+    pub page_server_request_threads: std::num::NonZeroUsize,
 }
 
 impl Default for Settings {
@@ -124,6 +127,7 @@ impl Default for Settings {
             retry_timeout_ms: 30_000,
             resident_tables: Vec::new(),
             max_resident_table_rows: 2_000_000,
+            page_server_request_threads: std::num::NonZeroUsize::MIN,
         }
     }
 }
