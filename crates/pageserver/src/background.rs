@@ -21,7 +21,8 @@ const FAILURE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const DEADLOCK_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 pub fn spawn_tasks(tasks: &mut JoinSet<Result<()>>, node: &Arc<Node>, server: &Arc<Server>) {
-    tasks.spawn(flush_and_evict(Arc::clone(node), Arc::clone(server)));
+    tasks.spawn(flush_memory_tables(Arc::clone(node), Arc::clone(server)));
+    tasks.spawn(evict_layers(Arc::clone(server)));
     tasks.spawn(merge_layers(Arc::clone(server)));
     tasks.spawn(follow_manifests(Arc::clone(node), Arc::clone(server)));
     tasks.spawn(prefetch_key_filters(Arc::clone(server)));
@@ -38,10 +39,9 @@ pub fn spawn_tasks(tasks: &mut JoinSet<Result<()>>, node: &Arc<Node>, server: &A
 
 /// If a flush fails, the oldest layer is evicted. With no usable disk that leaves only memory tables, which are
 /// dropped as the watermark passes them.
-async fn flush_and_evict(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
+async fn flush_memory_tables(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
     let store = &server.store;
     loop {
-        while store.needs_eviction() && block_in_place(|| store.evict_oldest_layer(server.get_evictable_lsn())) {}
         if !store.needs_flush() {
             node.problems.lock().flush = None;
             sleep(POLL_INTERVAL).await;
@@ -60,6 +60,15 @@ async fn flush_and_evict(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
                 sleep(POLL_INTERVAL).await;
             }
         }
+    }
+}
+
+/// Separate from flushing, because an eviction may first have to rewrite a resident table.
+async fn evict_layers(server: Arc<Server>) -> Result<()> {
+    let store = &server.store;
+    loop {
+        while store.needs_eviction() && block_in_place(|| store.evict_oldest_layer(server.get_evictable_lsn())) {}
+        sleep(POLL_INTERVAL).await;
     }
 }
 
