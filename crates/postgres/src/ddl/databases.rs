@@ -125,7 +125,7 @@ unsafe fn publish_rename(old_name: &str, new_name: &str) {
 
 unsafe fn publish_copy(template: u32, database: u32, lsn: Lsn) {
     let rows = store::run_separately(|storage| store::scan_database(storage, template, lsn));
-    if rows.iter().any(|(_, row)| get_relation(row).is_some_and(|class| has_storage_id(class))) {
+    if rows.iter().any(|(_, row)| get_relation(row).is_some_and(has_storage_id)) {
         raise_unsupported("a template database with tables or sequences", "Copy the database with pg_dump.");
     }
     let prefix = store::encode_key(&[database.into()]);

@@ -37,7 +37,7 @@ const MAX_LOCK_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
 const SESSION_OPTIONS: &str = "-c idle_session_timeout=3s -c deadlock_timeout=200ms -c statement_timeout=0 \
     -c lock_timeout=0 -c transaction_timeout=0 -c idle_in_transaction_session_timeout=0 -c event_triggers=off \
     -c default_transaction_read_only=off -c default_transaction_isolation=read\\ committed -c log_statement=none \
-    -c log_min_messages=log -c role=none -c client_connection_check_interval=200ms";
+    -c log_min_messages=panic -c role=none -c client_connection_check_interval=200ms";
 
 pub static mut PEER_LOCK_TIMEOUT_MS: i32 = 60_000;
 
