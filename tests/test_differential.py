@@ -35,6 +35,7 @@ VALUES_BY_TYPE = {
     "jsonb": 'null|1|1.0|[1]|"a"|{"a":1,"b":[]}|{"b":[],"a":1.00}|[[]]|[]|{}',
     "numrange": "empty|(,)|(,1)|(,1]|[1,2)|[1.0,2)|(1,2)|[1,)",
     "mood": "sad|fine|happy",
+    "pair": "(,)|(a,)|(,1)|(a,1)|(a,1.0)|(b,0)",
 }
 OPERATORS = ["=", "=", "<", "<=", ">", ">="]
 
@@ -151,7 +152,11 @@ class Generator:
 def run_random_statements(cluster: Cluster, seed: int, statement_count: int) -> None:
     generator = Generator(seed)
     with Oracle.connect(cluster) as oracle:
-        history = ["CREATE TYPE mood AS ENUM ('sad', 'fine', 'happy')", generator.generate_table()]
+        history = [
+            "CREATE TYPE mood AS ENUM ('sad', 'fine', 'happy')",
+            "CREATE TYPE pair AS (label text, amount numeric)",
+            generator.generate_table(),
+        ]
         history += [generator.generate_index(), generator.generate_index()]
         for statement in history:
             actual, expected = oracle.run_on_both(statement)

@@ -178,6 +178,36 @@ def test_insert_waits_for_uncommitted_duplicate(
     assert get_summary(insert) == expected
 
 
+def test_skipped_conflict_leaves_the_row_unlocked(sessions: Sessions) -> None:
+    first, second = sessions
+    first.run_checked("BEGIN; INSERT INTO accounts VALUES (3, 'c'), (1, 'x'), (4, 'b') ON CONFLICT DO NOTHING")
+    assert second.run("SELECT id FROM accounts FOR UPDATE NOWAIT") == "1 2"
+    insert = second.start_blocked("INSERT INTO accounts VALUES (3)")
+    first.run_checked("COMMIT")
+    assert get_summary(insert) == "23505"
+
+
+@pytest.mark.parametrize("key_clause", ["", "PRIMARY KEY"])
+def test_row_that_moved_to_another_partition_is_not_skipped(sessions: Sessions, key_clause: str) -> None:
+    first, second = sessions
+    first.run_checked(f"""
+        CREATE TABLE tasks (state int {key_clause}) PARTITION BY LIST (state);
+        CREATE TABLE open_tasks PARTITION OF tasks FOR VALUES IN (1);
+        CREATE TABLE closed_tasks PARTITION OF tasks DEFAULT;
+        INSERT INTO tasks VALUES (1)""")
+    first.run_checked("BEGIN; UPDATE tasks SET state = 2")
+    delete = second.start_blocked("DELETE FROM tasks WHERE state = 1")
+    first.run_checked("COMMIT")
+    assert get_summary(delete) == "40001"
+
+
+def test_serializable_insert_of_a_key_that_was_read_as_absent_can_be_retried(sessions: Sessions) -> None:
+    first, second = sessions
+    first.run_checked("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT FROM accounts WHERE id = 3")
+    second.run_checked("INSERT INTO accounts VALUES (3)")
+    assert first.run("INSERT INTO accounts VALUES (3)") == "40001"
+
+
 @pytest.mark.parametrize("level", ["READ COMMITTED", "REPEATABLE READ"])
 def test_foreign_key_protects_parent_from_concurrent_delete(sessions: Sessions, level: str) -> None:
     first, second = sessions

@@ -92,3 +92,9 @@ MERGE INTO counters USING (VALUES (1, 'u'), (4, NULL), (7, 'g')) AS source (id, 
     RETURNING merge_action(), counters.*;
 MERGE INTO counters USING (VALUES (1), (1)) AS source (id) ON counters.id = source.id WHEN MATCHED THEN UPDATE SET hits = 5;
 SELECT * FROM counters;
+
+-- A statement that fails takes one sequence value, however often it ran.
+CREATE TABLE numbered (id serial PRIMARY KEY, value int CHECK (value > 0));
+INSERT INTO numbered (value) VALUES (1);
+INSERT INTO numbered (value) VALUES (0);
+INSERT INTO numbered (value) VALUES (1), (2) RETURNING *;

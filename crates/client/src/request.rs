@@ -54,6 +54,11 @@ pub enum Request {
     /// Appends a record that is not part of the transaction.
     Submit(Box<Record>),
     GetControlState,
+    SampleKeys {
+        table: TableId,
+        lsn: Lsn,
+        key_count: u32,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -78,6 +83,15 @@ pub enum Reply {
     },
     Receipt(Receipt),
     ControlState(Box<ControlState>),
+    KeySample(KeySample),
+}
+
+/// Describes the part of a table that is in column files.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct KeySample {
+    pub tiered_row_count: u64,
+    /// Ascending positions in the key space, distributed roughly as the rows are. They need not be keys of rows.
+    pub keys: Vec<Bytes>,
 }
 
 pub type CursorId = u32;
@@ -114,6 +128,8 @@ pub struct LockRequest {
     pub wait_policy: WaitPolicy,
     /// Releases the locks on `targets` again if none of them exists.
     pub requires_row: bool,
+    /// Releases the locks on `targets` again if all of them exist.
+    pub requires_absence: bool,
     /// The version of a single target may be uncommitted, which the LSN `Lsn::MAX` shows.
     pub accepts_hand_over: bool,
     pub min_lsn: Lsn,

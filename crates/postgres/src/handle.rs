@@ -161,6 +161,10 @@ pub fn get_placeholder(row_number: u64) -> ItemPointerData {
     to_identifier(row_number % MIN_POSITION)
 }
 
+pub fn is_placeholder(identifier: ItemPointerData) -> bool {
+    get_position(identifier) < MIN_POSITION
+}
+
 pub fn create_handle(table: TableId, row: RowRef<'_>) -> ItemPointerData {
     let position = STORE.borrow_mut().append(table, row);
     to_identifier(position.or_raise())

@@ -12,6 +12,7 @@ use crate::local::BackendLocal;
 
 static GATEWAY_SOCKET: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(Some(c"gateway.sock"));
 static TRANSACTION_MEMORY_KIB: GucSetting<i32> = GucSetting::<i32>::new(64 * 1024);
+static ANALYZE_ROW_LIMIT: GucSetting<i32> = GucSetting::<i32>::new(20_000_000);
 static IS_SPECULATION_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static READ_LSN_TEXT: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(Some(c""));
 static READ_LSN: BackendLocal<Cell<Option<Lsn>>> = BackendLocal::new(Cell::new(None));
@@ -34,6 +35,16 @@ pub unsafe fn define_settings() {
         i32::MAX,
         GucContext::Userset,
         GucFlags::UNIT_KB,
+    );
+    GucRegistry::define_int_guc(
+        c"waterline.analyze_row_limit",
+        c"Most rows that ANALYZE reads from one table.",
+        c"A larger table is sampled in runs that start at random keys.",
+        &ANALYZE_ROW_LIMIT,
+        1000,
+        i32::MAX,
+        GucContext::Userset,
+        GucFlags::default(),
     );
     GucRegistry::define_bool_guc(
         c"waterline.enable_speculation",
@@ -91,6 +102,10 @@ pub fn get_read_lsn() -> Option<Lsn> {
 
 pub fn is_speculation_enabled() -> bool {
     IS_SPECULATION_ENABLED.get()
+}
+
+pub fn get_analyze_row_limit() -> u64 {
+    ANALYZE_ROW_LIMIT.get() as u64
 }
 
 pub fn get_gateway_socket() -> PathBuf {

@@ -115,7 +115,10 @@ pub unsafe fn with_slot<T>(table: pg_sys::Relation, function: impl FnOnce(*mut T
 
 unsafe extern "C-unwind" fn initialize_slot(slot: *mut TupleTableSlot) {
     // Outside queries, only COPY TO, ANALYZE and DDL scan tables, and they do not come back to a row.
-    let hints = ScanHints { skips_handles: executor::is_outside_query(), ..ScanHints::default() };
+    let hints = ScanHints {
+        skips_handles: executor::get_statement_kind() == executor::StatementKind::Utility,
+        ..ScanHints::default()
+    };
     (&raw mut (*slot.cast::<RowSlot>()).hints).write(hints);
 }
 

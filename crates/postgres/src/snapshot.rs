@@ -7,10 +7,11 @@
 use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use pgrx::pg_sys;
 use waterline_client::Snapshot;
 use waterline_client::gateway::block_on;
-use waterline_types::Lsn;
+use waterline_types::{Lsn, TableId};
 
 use crate::error::Report;
 use crate::local::BackendLocal;
@@ -210,6 +211,18 @@ pub unsafe fn check_existence(relation: pg_sys::Relation, lsn: Lsn) {
         let sqlstate = if settings::get_read_lsn().is_some() { "72000" } else { "40001" };
         Report::new(sqlstate, format!("relation \"{name}\" was created or rewritten after the snapshot at LSN {lsn}"))
             .raise();
+    }
+}
+
+/// Turns a duplicate key into a serialization failure if a SERIALIZABLE transaction has read that the key is absent.
+pub fn check_concurrent_insert(table: TableId, key: &Bytes) {
+    let Some(lsn) = POSITIONS.borrow().transaction_lsn else { return };
+    let is_conflict = transaction::with_active(|transaction| {
+        transaction.has_serializable_read(table, key)
+            && matches!(block_on(transaction.get(table, key, Snapshot { lsn, command: 0 })), Ok(None))
+    });
+    if is_conflict == Some(true) {
+        Report::new("40001", "could not serialize access due to read/write dependencies among transactions").raise();
     }
 }
 

@@ -13,7 +13,7 @@ use waterline_types::{Error, ErrorKind, Result};
 
 use crate::error::{raise_error, raise_unsupported};
 use crate::local::BackendLocal;
-use crate::{ddl, handle, index, scan, settings, snapshot, table};
+use crate::{ddl, handle, index, scan, settings, snapshot, speculation, table};
 
 /// Relative to the data directory, which is a backend's working directory.
 pub const SPILL_DIRECTORY: &str = "base";
@@ -152,6 +152,7 @@ unsafe fn end_transaction() {
     handle::clear_handles();
     table::forget_new_storage();
     snapshot::end_transaction();
+    speculation::forget_sequence_values();
     NESTING_LEVEL.set(TOP_NESTING_LEVEL);
     if HAS_COMMITTED_EARLY.take() {
         // An error has already reset the count.

@@ -127,7 +127,15 @@ impl Channel {
     /// locks are taken again one by one in statement order, which cannot deadlock where PostgreSQL would not.
     pub(super) async fn acquire_locks(&mut self, request: LockRequest) -> Result<Reply> {
         let LockRequest {
-            request_number, checks, targets, wait_policy, requires_row, accepts_hand_over, min_lsn, ..
+            request_number,
+            checks,
+            targets,
+            wait_policy,
+            requires_row,
+            requires_absence,
+            accepts_hand_over,
+            min_lsn,
+            ..
         } = request;
         let checks: Vec<LockTarget> = checks.into_iter().map(build_check_target).collect();
         let (client, transaction) = self.get_or_begin_transaction();
@@ -186,7 +194,9 @@ impl Channel {
         };
         transaction.record_epochs(&reply.epochs)?;
         transaction.record_contention(client, &targets, &reply);
-        if requires_row && reply.versions.iter().all(Option::is_none) {
+        if requires_row && reply.versions.iter().all(Option::is_none)
+            || requires_absence && reply.versions.iter().all(Option::is_some)
+        {
             let number = target_call.request_number;
             Box::pin(transaction.release_locks(router, Some(number..=number))).await?;
         }

@@ -108,6 +108,9 @@ impl Storage for Channel {
             }
             Request::Rollback => Box::pin(self.rollback()).await,
             Request::Submit(record) => Box::pin(self.client.0.log.submit(*record)).await.map(Reply::Receipt),
+            Request::SampleKeys { table, lsn, key_count } => {
+                Box::pin(self.client.sample_keys(table, lsn, key_count)).await.map(Reply::KeySample)
+            }
             Request::GetControlState => {
                 Ok(Reply::ControlState(Box::new(Box::pin(self.client.fetch_control_state()).await?)))
             }

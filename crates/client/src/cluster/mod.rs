@@ -5,6 +5,7 @@ mod range_scan;
 mod read_index;
 mod reads;
 mod router;
+mod sampling;
 mod session;
 
 use std::sync::Arc;

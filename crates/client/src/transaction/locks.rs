@@ -89,6 +89,26 @@ impl<S: Storage> Transaction<S> {
         Ok(rows.into_iter().next().flatten())
     }
 
+    /// Waits for the writers of `key` and returns its newest version. Only an absent key stays locked.
+    pub async fn lock_if_absent(
+        &mut self,
+        table: TableId,
+        key: &Bytes,
+        wait_policy: WaitPolicy,
+    ) -> Result<Option<Row>> {
+        let mode = LockMode::NoKeyUpdate;
+        let needs_no_request = self.new_tables.contains(&table)
+            || self.get_held_lock(table, key, mode).is_some()
+            || self.writes.get(table, key, CommandId::MAX)?.is_some();
+        if needs_no_request {
+            return self.lock(table, key, mode, wait_policy, false).await;
+        }
+        self.validate_speculation().await?;
+        let targets = vec![LockTarget { table, key: key.clone(), mode, returns_row: true }];
+        let request = LockRequest { requires_absence: true, ..self.build_lock_request(targets, wait_policy) };
+        Ok(self.send_lock_request(request).await?.pop().flatten().map(Row::from))
+    }
+
     /// Locks `keys` in no particular order, with at most one request. `requires_row` takes effect only if all the
     /// requested keys are absent.
     pub async fn lock_many(
@@ -229,6 +249,7 @@ impl<S: Storage> Transaction<S> {
             targets,
             wait_policy,
             requires_row: false,
+            requires_absence: false,
             accepts_hand_over: false,
             min_lsn: self.newest_known_lsn,
             has_read_position: self.min_snapshot_lsn > Lsn::ZERO,
@@ -250,6 +271,10 @@ impl<S: Storage> Transaction<S> {
         self.validate_cached_reads().await?;
         let accepts_hand_over = wait_policy == WaitPolicy::Block && self.hand_over.should_accept();
         let request = LockRequest { requires_row, accepts_hand_over, ..self.build_lock_request(targets, wait_policy) };
+        self.send_lock_request(request).await
+    }
+
+    async fn send_lock_request(&mut self, request: LockRequest) -> Result<Vec<Option<RowVersion>>> {
         match self.storage.execute(Request::Lock(request)).await? {
             Reply::Locked { versions, applied_lsn } => {
                 self.pending_checks.clear();

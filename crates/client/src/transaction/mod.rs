@@ -25,7 +25,7 @@ pub use self::locks::Violation;
 use self::read_set::ReadTracker;
 pub use self::scan::{Scan, ScanOptions};
 use self::speculation::Speculation;
-use crate::request::{CursorId, Reply, Request, execute};
+use crate::request::{CursorId, KeySample, Reply, Request, execute};
 use crate::write_set::{OwnWrite, WriteSet};
 use crate::{CommandId, Origin, Row, Storage};
 
@@ -134,9 +134,17 @@ impl<S: Storage> Transaction<S> {
         execute!(self.storage, Request::GetControlState, Reply::ControlState(state) => Ok(*state))
     }
 
+    pub async fn sample_keys(&mut self, table: TableId, lsn: Lsn, key_count: u32) -> Result<KeySample> {
+        execute!(self.storage, Request::SampleKeys { table, lsn, key_count }, Reply::KeySample(sample) => Ok(sample))
+    }
+
     /// Makes the commit fail unless everything read from here on is still as it was at `snapshot_lsn`.
     pub fn set_serializable(&mut self, snapshot_lsn: Lsn) {
         self.serializable_reads.get_or_insert_with(|| ReadTracker::new(snapshot_lsn));
+    }
+
+    pub fn has_serializable_read(&self, table: TableId, key: &[u8]) -> bool {
+        self.serializable_reads.as_ref().is_some_and(|reads| reads.contains(table, key))
     }
 
     fn track_read(&mut self, table: TableId, lsn: Lsn, get_range: impl FnOnce() -> KeyRange) {

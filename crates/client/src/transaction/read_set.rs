@@ -30,6 +30,10 @@ impl ReadTracker {
         ranges.insert(range);
     }
 
+    pub fn contains(&self, table: TableId, key: &[u8]) -> bool {
+        self.tables.get(&table).is_some_and(|ranges| ranges.iter().any(|range| range.contains(key)))
+    }
+
     pub fn into_read_set(self, request_number: u32) -> ReadSet {
         let ranges =
             self.tables.into_iter().flat_map(|(table, ranges)| ranges.into_iter().map(move |range| (table, range)));

@@ -42,6 +42,12 @@ pub enum KeyCodec {
     TimeWithZone,
     Network,
     Jsonb,
+    /// The `citext` extension's type.
+    CaseInsensitiveText {
+        is_ordered: bool,
+    },
+    /// `None` for a dropped attribute.
+    Record(Vec<Option<KeyCodec>>),
     Array(Box<KeyCodec>),
     Range(Box<KeyCodec>),
 }
@@ -96,23 +102,41 @@ impl KeyCodec {
             pg_sys::F_NETWORK_CMP => Self::Network,
             pg_sys::F_JSONB_CMP => Self::Jsonb,
             pg_sys::F_BTARRAYCMP => {
-                let element_type = pg_sys::get_base_element_type(type_oid);
-                let element = &*pg_sys::lookup_type_cache(element_type, pg_sys::TYPECACHE_CMP_PROC as i32);
-                Self::Array(Box::new(Self::new(element.cmp_proc, element_type, collation)?))
+                Self::Array(Box::new(Self::for_default_class(pg_sys::get_base_element_type(type_oid), collation)?))
+            }
+            pg_sys::F_BTRECORDCMP => {
+                let descriptor = pg_sys::lookup_rowtype_tupdesc_copy(pg_sys::getBaseType(type_oid), -1);
+                let fields = ffi::get_attributes(descriptor).iter().map(|field| match field.attisdropped {
+                    true => Some(None),
+                    false => Self::for_default_class(field.atttypid, field.attcollation).map(Some),
+                });
+                Self::Record(fields.collect::<Option<_>>()?)
             }
             pg_sys::F_RANGE_CMP => {
                 let range = &*get_range_type(pg_sys::getBaseType(type_oid));
                 let bound_type = (*range.rngelemtype).type_id;
                 Self::Range(Box::new(Self::new(range.rng_cmp_proc_finfo.fn_oid, bound_type, range.rng_collation)?))
             }
+            _ if CStr::from_ptr(pg_sys::get_func_name(comparison_function)) == c"citext_cmp" => {
+                Self::CaseInsensitiveText { is_ordered: get_collation_order(collation)? }
+            }
             _ => return None,
         })
+    }
+
+    unsafe fn for_default_class(type_oid: Oid, collation: Oid) -> Option<Self> {
+        let function = (*pg_sys::lookup_type_cache(type_oid, pg_sys::TYPECACHE_CMP_PROC as i32)).cmp_proc;
+        (function != Oid::INVALID).then(|| Self::new(function, type_oid, collation))?
     }
 
     /// Returns whether keys sort as the operator class does. Otherwise the index serves only equality.
     pub fn is_ordered(&self) -> bool {
         match self {
-            Self::Text { is_ordered } | Self::PaddedText { is_ordered } | Self::Name { is_ordered } => *is_ordered,
+            Self::Text { is_ordered }
+            | Self::PaddedText { is_ordered }
+            | Self::Name { is_ordered }
+            | Self::CaseInsensitiveText { is_ordered } => *is_ordered,
+            Self::Record(fields) => fields.iter().flatten().all(Self::is_ordered),
             Self::Enum | Self::Jsonb => false,
             Self::Array(inner) | Self::Range(inner) => inner.is_ordered(),
             _ => true,
@@ -169,6 +193,12 @@ impl KeyCodec {
                 fields.push_int(time.time + zone * MICROSECONDS_PER_SECOND, ASCENDING).push_int(zone, ASCENDING);
             }
             Self::Network => push_network(ffi::get_varlena_bytes(datum), &mut fields),
+            Self::CaseInsensitiveText { .. } => ffi::with_temporary_context(|| {
+                let lower_case =
+                    pg_sys::OidFunctionCall1Coll(pg_sys::F_LOWER_TEXT.into(), pg_sys::DEFAULT_COLLATION_OID, datum);
+                fields.push_encoded(ffi::get_varlena_bytes(lower_case));
+            }),
+            Self::Record(field_codecs) => ffi::with_temporary_context(|| push_record(field_codecs, datum, &mut fields)),
             Self::Jsonb => ffi::with_temporary_context(|| push_jsonb(datum, &mut fields)),
             Self::Array(element_codec) => ffi::with_temporary_context(|| push_array(element_codec, datum, &mut fields)),
             Self::Range(bound_codec) => ffi::with_temporary_context(|| push_range(bound_codec, datum, &mut fields)),
@@ -240,6 +270,16 @@ unsafe fn push_array(element_codec: &KeyCodec, datum: Datum, fields: &mut KeyBui
             fields.push_int(length_or_bound.into(), ASCENDING);
         }
     });
+}
+
+unsafe fn push_record(field_codecs: &[Option<KeyCodec>], datum: Datum, fields: &mut KeyBuilder) {
+    let record = pg_sys::pg_detoast_datum(datum.cast_mut_ptr()).cast();
+    for (attribute_number, codec) in (1..).zip(field_codecs) {
+        let Some(codec) = codec else { continue };
+        let mut is_null = false;
+        let value = pg_sys::GetAttributeByNum(record, attribute_number, &mut is_null);
+        codec.encode((!is_null).then_some(value), ASCENDING, fields);
+    }
 }
 
 unsafe fn get_range_type(type_oid: Oid) -> *mut pg_sys::TypeCacheEntry {

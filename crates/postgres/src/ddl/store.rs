@@ -31,7 +31,10 @@ pub const HISTORY: TableId = TableId(2);
 pub const NODES: TableId = TableId(3);
 /// Has no rows. Its keys name cluster-wide locks.
 pub const LOCKS: TableId = TableId(4);
-const TABLE_NAMES: [(TableId, &str); 3] = [(CATALOG_ROWS, "catalog_rows"), (HISTORY, "history"), (NODES, "nodes")];
+/// Where rows went whose key or partition changed. See `table::moves`.
+pub const MOVED_ROWS: TableId = TableId(8);
+const TABLE_NAMES: [(TableId, &str); 4] =
+    [(MOVED_ROWS, "moved_rows"), (CATALOG_ROWS, "catalog_rows"), (HISTORY, "history"), (NODES, "nodes")];
 
 const FORMAT_VERSION: i64 = 1;
 /// A node that falls further behind rebuilds its catalog.

@@ -102,7 +102,10 @@ unsafe fn set_lock_hints(root: *mut PlanState) {
         node.as_ref().is_some_and(|node| matches!(node.ps.type_, NodeTag::T_IndexScanState | NodeTag::T_SeqScanState));
     let Some(slot) = is_scan.then(|| slot::as_row_slot((*node).ss_ScanTupleSlot)).flatten() else { return };
     let Some(mode) = get_lock_mode(root).filter(|_| !slot.hints.skips_handles) else { return };
-    slot.hints.lock_mode = ((*node).ps.qual.is_null() && !snapshot::uses_transaction_snapshot()).then_some(mode);
+    // A row that has moved to another partition must be found by the snapshot, to raise an error.
+    let reads_newest =
+        !snapshot::uses_transaction_snapshot() && !(*(*(*node).ss_currentRelation).rd_rel).relispartition;
+    slot.hints.lock_mode = ((*node).ps.qual.is_null() && reads_newest).then_some(mode);
     // The caller of a locking query may fetch only some of its rows.
     slot.hints.modified_node = ((*root).type_ == NodeTag::T_ModifyTableState).then_some((node, mode));
 }

@@ -21,7 +21,7 @@ static NEXT_UTILITY_HOOK: BackendLocal<Cell<pg_sys::ProcessUtility_hook_type>> =
 
 /// The number of queries that are running inside one another.
 static QUERY_DEPTH: BackendLocal<Cell<u32>> = BackendLocal::new(Cell::new(0));
-static IS_OUTSIDE_QUERY: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(true));
+static STATEMENT_KIND: BackendLocal<Cell<StatementKind>> = BackendLocal::new(Cell::new(StatementKind::Utility));
 
 pub unsafe fn install_hooks() {
     NEXT_START_HOOK.set((&raw mut pg_sys::ExecutorStart_hook).replace(Some(start_query)));
@@ -30,27 +30,48 @@ pub unsafe fn install_hooks() {
     NEXT_UTILITY_HOOK.set((&raw mut pg_sys::ProcessUtility_hook).replace(Some(run_utility)));
 }
 
-/// Returns whether the innermost running statement is a utility statement, or there is none.
-pub fn is_outside_query() -> bool {
-    IS_OUTSIDE_QUERY.get()
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum StatementKind {
+    /// Also the kind while no statement runs.
+    Utility,
+    Query,
+    /// INSERT ... ON CONFLICT DO NOTHING.
+    InsertSkippingConflicts,
+}
+
+impl StatementKind {
+    unsafe fn from_query(query: *mut QueryDesc) -> Self {
+        let statement = &*(*query).plannedstmt;
+        let skips_conflicts = (*statement.planTree).type_ == pg_sys::NodeTag::T_ModifyTable
+            && (*statement.planTree.cast::<pg_sys::ModifyTable>()).onConflictAction
+                == pg_sys::OnConflictAction::ONCONFLICT_NOTHING
+            && !statement.hasModifyingCTE;
+        if skips_conflicts { Self::InsertSkippingConflicts } else { Self::Query }
+    }
+}
+
+/// Returns the kind of the innermost running statement.
+pub fn get_statement_kind() -> StatementKind {
+    STATEMENT_KIND.get()
 }
 
 /// Marks a statement as the innermost one until it is dropped.
 struct StatementScope {
-    was_outside_query: bool,
+    outer_kind: StatementKind,
+    outer_depth: u32,
 }
 
 impl StatementScope {
-    fn enter(is_query: bool) -> Self {
-        QUERY_DEPTH.set(QUERY_DEPTH.get() + u32::from(is_query));
-        Self { was_outside_query: IS_OUTSIDE_QUERY.replace(!is_query) }
+    fn enter(kind: StatementKind) -> Self {
+        let outer_depth = QUERY_DEPTH.replace(QUERY_DEPTH.get() + u32::from(kind != StatementKind::Utility));
+        Self { outer_kind: STATEMENT_KIND.replace(kind), outer_depth }
     }
 }
 
 impl Drop for StatementScope {
     fn drop(&mut self) {
-        let is_query = !IS_OUTSIDE_QUERY.replace(self.was_outside_query);
-        QUERY_DEPTH.set(QUERY_DEPTH.get() - u32::from(is_query));
+        STATEMENT_KIND.set(self.outer_kind);
+        QUERY_DEPTH.set(self.outer_depth);
     }
 }
 
@@ -58,8 +79,8 @@ impl Drop for StatementScope {
 ///
 /// Inside a function the outer statement checks them, unless an exception handler could catch the error in between.
 /// A lone statement of the simple protocol leaves them to its commit, which precedes its reply.
-unsafe fn run_statement_step(is_query: bool, step: impl FnOnce()) {
-    let scope = StatementScope::enter(is_query);
+unsafe fn run_statement_step(kind: StatementKind, step: impl FnOnce()) {
+    let scope = StatementScope::enter(kind);
     let result = catch_unwind(AssertUnwindSafe(step));
     drop(scope);
     if let Err(panic) = result {
@@ -69,7 +90,9 @@ unsafe fn run_statement_step(is_query: bool, step: impl FnOnce()) {
         }
         resume_unwind(panic);
     }
-    if transaction::is_in_subtransaction() || QUERY_DEPTH.get() == 0 && !(is_query && is_commit_next()) {
+    if transaction::is_in_subtransaction()
+        || QUERY_DEPTH.get() == 0 && !(kind != StatementKind::Utility && is_commit_next())
+    {
         transaction::check_inserts();
     }
 }
@@ -93,7 +116,7 @@ fn is_data_error(error: &CaughtError) -> bool {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
-    let scope = StatementScope::enter(true);
+    let scope = StatementScope::enter(StatementKind::Query);
     match NEXT_START_HOOK.get() {
         Some(hook) => ffi::call_guarded!(hook(query, flags)),
         None => pg_sys::standard_ExecutorStart(query, flags),
@@ -114,7 +137,7 @@ unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
 unsafe extern "C-unwind" fn run_query(query: *mut QueryDesc, direction: pg_sys::ScanDirection::Type, row_count: u64) {
     let is_whole_statement =
         QUERY_DEPTH.get() == 0 && row_count == 0 && direction == pg_sys::ScanDirection::ForwardScanDirection;
-    run_statement_step(true, || match NEXT_RUN_HOOK.get() {
+    run_statement_step(StatementKind::from_query(query), || match NEXT_RUN_HOOK.get() {
         _ if is_whole_statement && speculation::try_run(query) => {}
         Some(hook) => ffi::call_guarded!(hook(query, direction, row_count)),
         None => pg_sys::standard_ExecutorRun(query, direction, row_count),
@@ -123,7 +146,7 @@ unsafe extern "C-unwind" fn run_query(query: *mut QueryDesc, direction: pg_sys::
 
 #[pg_guard]
 unsafe extern "C-unwind" fn finish_query(query: *mut QueryDesc) {
-    run_statement_step(true, || match NEXT_FINISH_HOOK.get() {
+    run_statement_step(StatementKind::Query, || match NEXT_FINISH_HOOK.get() {
         Some(hook) => ffi::call_guarded!(hook(query)),
         None => pg_sys::standard_ExecutorFinish(query),
     });
@@ -142,7 +165,7 @@ unsafe extern "C-unwind" fn run_utility(
     completion: *mut pg_sys::QueryCompletion,
 ) {
     speculation::validate();
-    run_statement_step(false, || match NEXT_UTILITY_HOOK.get() {
+    run_statement_step(StatementKind::Utility, || match NEXT_UTILITY_HOOK.get() {
         Some(hook) => {
             ffi::call_guarded!(hook(
                 statement,

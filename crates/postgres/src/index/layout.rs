@@ -16,7 +16,7 @@ const MAX_COLUMNS: usize = pg_sys::INDEX_MAX_KEYS as usize;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IndexKind {
-    /// The primary key that the table is keyed by. Its own storage holds only the new keys of rows that moved.
+    /// The primary key that the table is keyed by. Its own storage stays empty.
     RowKey,
     /// An entry is keyed by the indexed values and holds the row key, so locking it decides uniqueness. If a null
     /// makes the values distinct from all others, the entry has the form of `NonUnique`.

@@ -13,6 +13,7 @@ use waterline_client::{LockMode, Origin, Row, RowRef};
 
 use super::bounds;
 use super::layout::{IndexKind, IndexLayout};
+use crate::executor::{self, StatementKind};
 use crate::relation::{self, TableLayout};
 use crate::scan::{SlotScan, StateBox};
 use crate::{ffi, handle, slot, table};
@@ -103,17 +104,24 @@ pub unsafe extern "C-unwind" fn advance_scan(descriptor: IndexScanDesc, directio
 }
 
 impl IndexScan {
-    /// ON CONFLICT looks for a duplicate with a dirty snapshot. Locking the key, present or absent, waits for its
-    /// other writers and keeps the answer true.
+    /// ON CONFLICT looks for a duplicate with a dirty snapshot. Locking the key waits for its other writers, and keeps
+    /// an absent key absent. An existing row stays locked only if the statement goes on to update it.
     unsafe fn find_conflict(&self, key: Bytes) -> Option<(Bytes, Row)> {
+        let lock = |table, key: &Bytes| match executor::get_statement_kind() {
+            StatementKind::InsertSkippingConflicts => table::lock_if_absent(table, key),
+            _ => table::lock_key(table, key, LockMode::NoKeyUpdate, false),
+        };
         if self.index.kind == IndexKind::RowKey {
-            let row = table::lock_key(self.layout.id, &key, LockMode::NoKeyUpdate, false)?;
-            return Some((key, row));
+            return lock(self.layout.id, &key).map(|row| (key, row));
         }
-        let entry = table::lock_key(self.index.id, &key, LockMode::NoKeyUpdate, false)?;
-        let row_key = self.index.get_row_key(&key, &entry.row);
-        let row = table::lock_key(self.layout.id, &row_key, LockMode::NoKeyUpdate, false)?;
-        Some((row_key, row))
+        // The row can disappear if its entry was unlocked again.
+        loop {
+            let row_key = self.index.get_row_key(&key, &lock(self.index.id, &key)?.row);
+            if let Some(row) = lock(self.layout.id, &row_key) {
+                return Some((row_key, row));
+            }
+            pgrx::check_for_interrupts!();
+        }
     }
 
     /// Answers a scan for one key with a lock request, if the executor would lock the row anyway. In READ COMMITTED

@@ -12,7 +12,7 @@ use waterline_types::{ErrorKind, TableId};
 use super::layout::Evaluator;
 use crate::error::{Report, raise_error};
 use crate::ffi::{self, Datums};
-use crate::{handle, relation, slot, transaction};
+use crate::{handle, relation, slot, snapshot, transaction};
 
 unsafe extern "C-unwind" {
     fn RelidByRelfilenumber(tablespace: Oid, relfilenumber: Oid) -> Oid;
@@ -80,6 +80,7 @@ unsafe fn raise_violation(violation: &Violation, inserted_row: Option<Bytes>) {
 
 /// Returns only if the violation is not in a table or an index of this database.
 pub unsafe fn raise_deferred_violation(violation: Violation) {
+    snapshot::check_concurrent_insert(violation.table, &violation.key);
     raise_violation(&violation, get_own_row(violation.table, &violation.key));
 }
 

@@ -144,8 +144,14 @@ unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
             pg_sys::PreventCommandIfReadOnly(c"nextval()".as_ptr());
         }
         forget_cluster_state();
-        get_state().sequence_ranges.take_value(get_sequence_id(sequence.0)).unwrap_or_else(|| refill_range(sequence.0))
+        crate::speculation::take_sequence_value(oid, || {
+            get_state()
+                .sequence_ranges
+                .take_value(get_sequence_id(sequence.0))
+                .unwrap_or_else(|| refill_range(sequence.0))
+        })
     } else {
+        crate::speculation::validate();
         call_guarded!(nextval_internal(oid, checks_permissions))
     };
     SESSION_VALUES.borrow_mut().insert(oid.into(), value);

@@ -9,6 +9,7 @@
 //! validated. Whatever might break that calls `validate` first, and the statement then continues as an ordinary one.
 
 mod output;
+mod sequences;
 mod side_effects;
 
 use std::cell::Cell;
@@ -21,6 +22,7 @@ use pgrx::pg_sys::{self, CmdType, CommandDest, QueryDesc};
 use waterline_client::gateway::block_on;
 use waterline_types::Lsn;
 
+pub use self::sequences::{forget_sequence_values, take_sequence_value};
 pub use self::side_effects::{check_result_relations, install_hooks};
 use crate::local::BackendLocal;
 use crate::{ddl, ffi, settings, snapshot, transaction};
@@ -140,6 +142,7 @@ unsafe fn run_attempt(query: *mut QueryDesc, schema_lsn: Lsn) -> Result<(), c_in
     }
     transaction::roll_back();
     snapshot::forget_positions();
+    sequences::rewind_sequence_values();
     if (*(*query).dest).mydest == CommandDest::DestTuplestore {
         pg_sys::tuplestore_clear((*pg_sys::ActivePortal).holdStore);
     }

@@ -12,18 +12,9 @@ use pgrx::pg_sys::{self, Datum, Oid};
 use crate::local::BackendLocal;
 use crate::{ffi, relation};
 
-/// Volatile built-in functions that may run twice. A sequence has gaps after any rollback.
-const REPEATABLE_FUNCTIONS: [&CStr; 9] = [
-    c"clock_timestamp",
-    c"currval",
-    c"gen_random_uuid",
-    c"lastval",
-    c"nextval",
-    c"random",
-    c"random_normal",
-    c"uuidv4",
-    c"uuidv7",
-];
+/// Volatile built-in functions that may run twice.
+const REPEATABLE_FUNCTIONS: [&CStr; 7] =
+    [c"clock_timestamp", c"gen_random_uuid", c"nextval", c"random", c"random_normal", c"uuidv4", c"uuidv7"];
 
 static NEXT_HOOK: BackendLocal<Cell<pg_sys::object_access_hook_type>> = BackendLocal::new(Cell::new(None));
 static IS_REPEATABLE: BackendLocal<RefCell<Option<HashMap<Oid, bool>>>> = BackendLocal::new(RefCell::new(None));

@@ -100,7 +100,7 @@ pub unsafe extern "C-unwind" fn is_identifier_valid(scan: TableScanDesc, identif
 #[pg_guard]
 pub unsafe extern "C-unwind" fn find_latest_version(scan: TableScanDesc, identifier: ItemPointer) {
     let row = handle::get_handle(*identifier);
-    let key = super::moves::find_visible_key((*scan).rs_rd, &row, snapshot::resolve((*scan).rs_snapshot));
+    let key = super::moves::find_visible_key(&row, snapshot::resolve((*scan).rs_snapshot));
     let row = Handle { key, ..row };
     if let Some(version) = read_visible_version(&row, (*scan).rs_snapshot) {
         *identifier =
@@ -114,5 +114,6 @@ pub unsafe extern "C-unwind" fn is_slot_visible(
     slot: *mut TupleTableSlot,
     snapshot: pg_sys::Snapshot,
 ) -> bool {
-    is_visible(&handle::get_handle((*slot).tts_tid), snapshot)
+    // Validating a new foreign key asks this of the row that its scan has just returned.
+    handle::is_placeholder((*slot).tts_tid) || is_visible(&handle::get_handle((*slot).tts_tid), snapshot)
 }

@@ -8,7 +8,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, ItemPointerData, LockTupleMode, LockWaitPolicy, Relation, TM_FailureData, TM_Result};
 use waterline_client::gateway::block_on;
 use waterline_client::{CommandId, LockMode, Origin, Row, Snapshot, WaitPolicy};
-use waterline_types::{ErrorKind, TableId};
+use waterline_types::{ErrorKind, Result, TableId};
 
 use super::modify::ChangedColumns;
 use super::moves::{self, Destination, Move};
@@ -16,7 +16,8 @@ use crate::error::Report;
 use crate::handle::{self, Handle};
 use crate::local::BackendLocal;
 use crate::relation::{self, TableLayout};
-use crate::{ffi, snapshot, transaction};
+use crate::transaction::{self, StorageTransaction};
+use crate::{ffi, snapshot};
 
 /// The last version that a scan locked as it read it. The executor's own request for that lock comes next.
 static LOCKED_BY_SCAN: BackendLocal<Cell<Option<(u64, LockMode)>>> = BackendLocal::new(Cell::new(None));
@@ -36,13 +37,10 @@ pub fn has_own_write_since(table: TableId, key: &[u8], command: CommandId) -> bo
     own_write.is_some_and(|(write_command, _)| write_command >= command)
 }
 
-/// Returns `None` if the key is locked by another transaction and `is_waiting` is false.
+/// Runs a lock request. Returns `None` if the key is locked by another transaction and `is_waiting` is false.
 unsafe fn request_lock(
-    table: TableId,
-    key: &Bytes,
-    mode: LockMode,
     is_waiting: bool,
-    requires_row: bool,
+    request: impl AsyncFnOnce(&mut StorageTransaction, WaitPolicy) -> Result<Option<Row>>,
 ) -> Option<Option<Row>> {
     snapshot::check_writable();
     let policy = match pg_sys::LockTimeout {
@@ -50,7 +48,7 @@ unsafe fn request_lock(
         0 => WaitPolicy::Block,
         milliseconds => WaitPolicy::Timeout(Duration::from_millis(milliseconds as u64)),
     };
-    match transaction::try_with(|transaction| block_on(transaction.lock(table, key, mode, policy, requires_row))) {
+    match transaction::try_with(|transaction| block_on(request(transaction, policy))) {
         Ok(row) => Some(row),
         Err(error) if error.kind != ErrorKind::LockNotAvailable => transaction::raise_storage_error(error),
         Err(_) if is_waiting => Report::new("55P03", "canceling statement due to lock timeout").raise(),
@@ -60,7 +58,13 @@ unsafe fn request_lock(
 
 /// Locks a key and returns its newest version. An absent key stays locked unless `requires_row` is set.
 pub unsafe fn lock_key(table: TableId, key: &Bytes, mode: LockMode, requires_row: bool) -> Option<Row> {
-    request_lock(table, key, mode, true, requires_row).flatten()
+    request_lock(true, async |transaction, policy| transaction.lock(table, key, mode, policy, requires_row).await)
+        .flatten()
+}
+
+/// Waits for the writers of a key and returns its newest version. Only an absent key stays locked.
+pub unsafe fn lock_if_absent(table: TableId, key: &Bytes) -> Option<Row> {
+    request_lock(true, async |transaction, policy| transaction.lock_if_absent(table, key, policy).await).flatten()
 }
 
 /// What became of a row version, as seen under its lock.
@@ -84,7 +88,11 @@ pub unsafe fn lock_version(
     is_waiting: bool,
     command: CommandId,
 ) -> Outcome {
-    let Some(newest) = request_lock(layout.id, &row.key, mode, is_waiting, true) else { return Outcome::WouldBlock };
+    let Some(newest) = request_lock(is_waiting, async |transaction, policy| {
+        transaction.lock(layout.id, &row.key, mode, policy, true).await
+    }) else {
+        return Outcome::WouldBlock;
+    };
     if newest.as_ref().is_some_and(|newest| newest.origin == row.origin) {
         let is_invisible = matches!(row.origin, Origin::Own(write_command) if write_command >= command);
         return if is_invisible { Outcome::Invisible } else { Outcome::Current };
@@ -93,7 +101,7 @@ pub unsafe fn lock_version(
         return Outcome::ChangedBySelf(write_command);
     }
     let granted_lsn = transaction::with(|transaction| Ok(transaction.get_newest_known_lsn()));
-    match (moves::find_move(layout, &row.key, row.origin, Snapshot::at(granted_lsn)), newest) {
+    match (moves::find_move(layout.id, &row.key, row.origin, Snapshot::at(granted_lsn)), newest) {
         (Some(row_move), _) => Outcome::Moved(row_move),
         (None, Some(Row { origin, row: new_row })) => {
             Outcome::Updated(Handle { table: layout.id, origin, key: row.key.clone(), row: new_row })

@@ -1,5 +1,6 @@
 //! The table access method.
 
+mod analyze;
 mod fetch;
 mod lock;
 mod modify;
@@ -13,7 +14,7 @@ use std::mem::MaybeUninit;
 
 use pgrx::pg_sys::{self, TableAmRoutine};
 
-pub use self::lock::{has_own_write_since, lock_key, remember_lock};
+pub use self::lock::{has_own_write_since, lock_if_absent, lock_key, remember_lock};
 pub use self::storage::{declare_new_storage, forget_new_storage, is_new_storage, renew_storage};
 use crate::local::BackendLocal;
 use crate::slot;
@@ -35,8 +36,8 @@ pub fn initialize_routine() {
         scan_end: Some(scan::end_scan),
         scan_rescan: Some(scan::restart_scan),
         scan_getnextslot: Some(scan::store_next_row),
-        scan_analyze_next_block: Some(scan::analyze_next_block),
-        scan_analyze_next_tuple: Some(scan::analyze_next_row),
+        scan_analyze_next_block: Some(analyze::start_next_block),
+        scan_analyze_next_tuple: Some(analyze::supply_next_row),
         scan_sample_next_block: Some(scan::refuse_sampling),
         index_fetch_begin: Some(fetch::begin_index_fetch),
         index_fetch_reset: Some(fetch::reset_index_fetch),

@@ -196,7 +196,7 @@ pub unsafe extern "C-unwind" fn delete_row(
     index::delete_entries(table, &layout, layout.secondary_indexes.iter().map(|index| &**index), &old, command);
     replace_version(&old, None, command);
     if is_changing_partition {
-        moves::record_move(&layout, &old.key, Destination::OtherPartition, command);
+        moves::record_move(layout.id, &old.key, Destination::OtherPartition, command);
     }
     pg_sys::pgstat_count_heap_delete(table);
     TM_Result::TM_Ok
@@ -237,7 +237,7 @@ pub unsafe extern "C-unwind" fn update_row(
     index::delete_entries(table, &layout, changed_indexes.iter().copied(), &old, command);
     if let Some(new_key) = &new_key {
         replace_version(&old, None, command);
-        moves::record_move(&layout, &old.key, Destination::Key(new_key.clone()), command);
+        moves::record_move(layout.id, &old.key, Destination::Key(new_key.clone()), command);
         index::insert_unique_key(layout.id, new_key, &row, command);
     } else {
         replace_version(&old, Some(row.clone()), command);

@@ -1,17 +1,18 @@
-//! Follows rows whose primary key changed.
+//! Follows rows whose primary key or partition changed.
 //!
 //! To storage, such an update is a delete and an insert, so a writer that waited for the row would skip it. The update
-//! therefore records the new key under the old one, in the otherwise unused storage of the primary key's index.
+//! therefore records the new key under the old one, in a system table.
 
 use bytes::Bytes;
-use pgrx::pg_sys::Relation;
 use waterline_client::gateway::block_on;
 use waterline_client::{CommandId, Origin, Snapshot};
-use waterline_types::{Replaced, RowBuilder, RowReader, Value};
+use waterline_types::{KeyBuilder, Replaced, RowBuilder, RowReader, SortOrder, TableId, Value};
 
+use crate::ddl::store::MOVED_ROWS;
 use crate::handle::Handle;
-use crate::relation::{self, TableLayout};
 use crate::transaction;
+
+const FORMAT_VERSION: i64 = 1;
 
 pub enum Destination {
     Key(Bytes),
@@ -23,16 +24,19 @@ pub struct Move {
     pub destination: Destination,
 }
 
+fn build_entry_key(table: TableId, key: &[u8]) -> Bytes {
+    KeyBuilder::new().push_encoded(key).push_int(table.0.into(), SortOrder::ASCENDING).to_bytes()
+}
+
 /// The caller holds the lock on `old_key`.
-pub fn record_move(layout: &TableLayout, old_key: &Bytes, destination: Destination, command: CommandId) {
-    let Some(index) = &layout.primary_key else { return };
+pub fn record_move(table: TableId, old_key: &Bytes, destination: Destination, command: CommandId) {
     let value = match &destination {
         Destination::Key(key) => Value::Bytes(key),
         Destination::OtherPartition => Value::Null,
     };
-    let row = RowBuilder::new().push(value).to_bytes();
+    let row = RowBuilder::new().push(Value::Int(FORMAT_VERSION)).push(value).to_bytes();
     transaction::with(|transaction| {
-        transaction.write(index.id, old_key.clone(), Replaced::Unknown, Some(row), command)
+        transaction.write(MOVED_ROWS, build_entry_key(table, old_key), Replaced::Unknown, Some(row), command)
     });
 }
 
@@ -45,10 +49,10 @@ fn is_later(origin: Origin, other: Origin) -> bool {
 }
 
 /// Returns where the row went that had `key` as of `origin`, if `snapshot` sees that it moved.
-pub fn find_move(layout: &TableLayout, key: &Bytes, origin: Origin, snapshot: Snapshot) -> Option<Move> {
-    let index = layout.primary_key.as_ref()?;
-    let entry = transaction::with(|transaction| block_on(transaction.get(index.id, key, snapshot)))?;
-    let destination = match RowReader::new(&entry.row).next() {
+pub fn find_move(table: TableId, key: &Bytes, origin: Origin, snapshot: Snapshot) -> Option<Move> {
+    let entry_key = build_entry_key(table, key);
+    let entry = transaction::with(|transaction| block_on(transaction.get(MOVED_ROWS, &entry_key, snapshot)))?;
+    let destination = match RowReader::new(&entry.row).nth(1) {
         Some(Ok(Value::Bytes(key))) => Destination::Key(entry.row.slice_ref(key)),
         _ => Destination::OtherPartition,
     };
@@ -56,11 +60,10 @@ pub fn find_move(layout: &TableLayout, key: &Bytes, origin: Origin, snapshot: Sn
 }
 
 /// Returns the key that `row` has in `snapshot`.
-pub unsafe fn find_visible_key(table: Relation, row: &Handle, snapshot: Snapshot) -> Bytes {
-    let layout = relation::get_layout(table);
+pub fn find_visible_key(row: &Handle, snapshot: Snapshot) -> Bytes {
     let (mut key, mut origin) = (row.key.clone(), row.origin);
     while let Some(Move { origin: move_origin, destination: Destination::Key(new_key) }) =
-        find_move(&layout, &key, origin, snapshot)
+        find_move(row.table, &key, origin, snapshot)
     {
         (key, origin) = (new_key, move_origin);
     }

@@ -1,18 +1,25 @@
-//! Sequential scans and ANALYZE.
+//! Sequential scans.
 
 use std::ffi::c_int;
 
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Relation, ScanDirection, TableScanDesc, TupleTableSlot};
 
+use super::analyze::Sampler;
 use crate::error::raise_unsupported;
 use crate::ffi;
 use crate::scan::{SlotScan, StateBox};
 
 #[repr(C)]
-struct ScanDescriptor {
-    base: pg_sys::TableScanDescData,
-    state: StateBox<SlotScan>,
+pub struct ScanDescriptor {
+    pub base: pg_sys::TableScanDescData,
+    pub state: StateBox<ScanState>,
+}
+
+pub struct ScanState {
+    rows: SlotScan,
+    /// Takes the place of `rows` in ANALYZE.
+    pub sampler: Option<Sampler>,
 }
 
 #[pg_guard]
@@ -27,7 +34,10 @@ pub unsafe extern "C-unwind" fn begin_scan(
     assert!(key_count == 0 && parallel_scan.is_null(), "only catalogs and heaps get scan keys and parallel scans");
     let base = pg_sys::TableScanDescData { rs_rd: table, rs_snapshot: snapshot, rs_flags: flags, ..Default::default() };
     let descriptor = ffi::allocate_zeroed::<ScanDescriptor>();
-    descriptor.write(ScanDescriptor { base, state: StateBox::new(SlotScan::for_table(table)) });
+    descriptor.write(ScanDescriptor {
+        base,
+        state: StateBox::new(ScanState { rows: SlotScan::for_table(table), sampler: None }),
+    });
     descriptor.cast()
 }
 
@@ -50,7 +60,7 @@ pub unsafe extern "C-unwind" fn restart_scan(
     _allows_synchronization: bool,
     _allows_page_mode: bool,
 ) {
-    *(*descriptor.cast::<ScanDescriptor>()).state.get() = SlotScan::for_table((*descriptor).rs_rd);
+    (*descriptor.cast::<ScanDescriptor>()).state.get().rows = SlotScan::for_table((*descriptor).rs_rd);
 }
 
 #[pg_guard]
@@ -60,30 +70,7 @@ pub unsafe extern "C-unwind" fn store_next_row(
     slot: *mut TupleTableSlot,
 ) -> bool {
     let ScanDescriptor { base, state } = &*descriptor.cast::<ScanDescriptor>();
-    state.get().store_next_row(base.rs_rd, base.rs_snapshot, direction, slot)
-}
-
-/// The table reports one block, which holds all its rows.
-#[pg_guard]
-pub unsafe extern "C-unwind" fn analyze_next_block(
-    _descriptor: TableScanDesc,
-    stream: *mut pg_sys::ReadStream,
-) -> bool {
-    pg_sys::read_stream_next_block(stream, &mut std::ptr::null_mut()) != pg_sys::InvalidBlockNumber
-}
-
-#[pg_guard]
-pub unsafe extern "C-unwind" fn analyze_next_row(
-    descriptor: TableScanDesc,
-    _oldest_xmin: pg_sys::TransactionId,
-    live_row_count: *mut f64,
-    _dead_row_count: *mut f64,
-    slot: *mut TupleTableSlot,
-) -> bool {
-    let ScanDescriptor { base, state } = &*descriptor.cast::<ScanDescriptor>();
-    let has_row = state.get().store_next_row(base.rs_rd, base.rs_snapshot, ScanDirection::ForwardScanDirection, slot);
-    *live_row_count += f64::from(u8::from(has_row));
-    has_row
+    state.get().rows.store_next_row(base.rs_rd, base.rs_snapshot, direction, slot)
 }
 
 #[pg_guard]
