@@ -260,3 +260,18 @@ def test_read_lsn_reads_history_and_refuses_writes(sessions: Sessions) -> None:
 )
 def test_unsupported_sql_is_refused(sessions: Sessions, sql: str) -> None:
     assert sessions[0].run(sql) == "0A000"
+
+
+def test_duplicate_key_report_respects_row_level_security(sessions: Sessions) -> None:
+    role = f"role_{uuid.uuid4().hex}"
+    sessions[0].run_checked(f"""
+        INSERT INTO payments VALUES (1, 1);
+        ALTER TABLE payments ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY own_account ON payments USING (account_id = 2);
+        CREATE ROLE {role};
+        GRANT USAGE ON SCHEMA {sessions[0].run("SHOW search_path")} TO {role};
+        GRANT INSERT ON payments TO {role};
+        SET ROLE {role}""")
+    # The foreign key check, which runs as the table's owner, is what finds the duplicate.
+    outcome = sessions[0].start("INSERT INTO payments VALUES (1, 2)").result()
+    assert (outcome.sqlstate, outcome.detail) == ("23505", None)

@@ -1,7 +1,8 @@
 //! Reports duplicate keys as PostgreSQL's btree does. Storage may find one long after the insert, so the indexed
 //! values are computed again from the buffered row.
 
-use std::ffi::CStr;
+use std::cell::Cell;
+use std::ffi::{CStr, c_int};
 
 use bytes::Bytes;
 use pgrx::pg_sys::{self, Oid, Relation};
@@ -12,11 +13,16 @@ use waterline_types::{ErrorKind, TableId};
 use super::layout::Evaluator;
 use crate::error::{Report, raise_error};
 use crate::ffi::{self, Datums};
+use crate::local::BackendLocal;
 use crate::{handle, relation, slot, snapshot, transaction};
 
 unsafe extern "C-unwind" {
     fn RelidByRelfilenumber(tablespace: Oid, relfilenumber: Oid) -> Oid;
 }
+
+/// The user and security context of the inserts that are not checked yet. A duplicate can be found while another user is
+/// current, as in a foreign key check, but its report may show only the values that the inserting user may see.
+static INSERTING_USER: BackendLocal<Cell<(Oid, c_int)>> = BackendLocal::new(Cell::new((Oid::INVALID, 0)));
 
 /// Returns `(columns)=(values)`, or `None` if the user may not see the values.
 pub unsafe fn describe_values(index: Relation, values: Datums) -> Option<String> {
@@ -66,6 +72,9 @@ unsafe fn raise_violation(violation: &Violation, inserted_row: Option<Bytes>) {
         (index, inserted_row.and_then(|entry| get_own_row(layout.id, &index.get_row_key(&violation.key, &entry))))
     };
     let index = relation::open_relation(index_layout.oid);
+    // The error that follows restores the current user.
+    let (user, security_context) = INSERTING_USER.get();
+    pg_sys::SetUserIdAndSecContext(user, security_context);
     let description = row.and_then(|row| {
         slot::with_slot(table.as_ptr(), |slot| {
             let row = RowRef { key: &[], origin: Origin::Own(0), row: &row };
@@ -87,6 +96,12 @@ pub unsafe fn raise_deferred_violation(violation: Violation) {
 /// Inserts a table row or a unique index entry. A duplicate raises an error now or at the next check.
 #[inline]
 pub unsafe fn insert_unique_key(table: TableId, key: &Bytes, row: &Bytes, command: CommandId) {
+    let mut user = (Oid::INVALID, 0);
+    pg_sys::GetUserIdAndSecContext(&mut user.0, &mut user.1);
+    if user != INSERTING_USER.get() {
+        transaction::check_inserts();
+        INSERTING_USER.set(user);
+    }
     let result =
         transaction::try_with(|transaction| block_on(transaction.insert(table, key.clone(), row.clone(), command)));
     let Err(error) = result else { return };
