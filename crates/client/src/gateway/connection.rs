@@ -2,6 +2,7 @@
 
 use std::io::{ErrorKind as IoErrorKind, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
+use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -77,7 +78,7 @@ impl Connection {
             if self.row_cache.is_none() {
                 self.receive_row_cache()?;
             }
-            match self.socket.read(&mut self.input[length..]) {
+            match self.wait_for_input().and_then(|()| self.socket.read(&mut self.input[length..])) {
                 Ok(0) => return Err(error!(Unavailable, "connection closed")),
                 Ok(byte_count) => length += byte_count,
                 Err(cause) if matches!(cause.kind(), IoErrorKind::Interrupted | IoErrorKind::WouldBlock) => {
@@ -88,6 +89,19 @@ impl Connection {
                 }
                 Err(cause) => return Err(cause.into()),
             }
+        }
+    }
+
+    /// A process that sleeps in `read` on a Unix socket is also woken when its peer consumes the request, which doubles
+    /// its context switches. `poll` wakes it only for input.
+    #[allow(unsafe_code)]
+    fn wait_for_input(&self) -> std::io::Result<()> {
+        let mut descriptor = libc::pollfd { fd: self.socket.as_raw_fd(), events: libc::POLLIN, revents: 0 };
+        // SAFETY: `descriptor` is one valid `pollfd`.
+        match unsafe { libc::poll(&mut descriptor, 1, INTERRUPT_POLL_INTERVAL.as_millis() as libc::c_int) } {
+            0 => Err(IoErrorKind::WouldBlock.into()),
+            1 => Ok(()),
+            _ => Err(std::io::Error::last_os_error()),
         }
     }
 
