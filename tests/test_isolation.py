@@ -253,6 +253,7 @@ def test_read_lsn_reads_history_and_refuses_writes(sessions: Sessions) -> None:
     [
         "SELECT xmin FROM accounts",
         "SELECT * FROM accounts WHERE ctid = '(0,1)'",
+        "SELECT * FROM accounts WHERE ctid < '(100,1)'",
         "SELECT * FROM accounts TABLESAMPLE SYSTEM (10)",
         "CREATE INDEX ON accounts USING hash (name)",
         "ALTER TABLE accounts ADD EXCLUDE USING btree (id WITH =)",

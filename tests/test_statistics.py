@@ -18,7 +18,5 @@ def test_statistics_describe_the_whole_table(shared_cluster: Cluster, row_limit:
     assert shared_cluster.query(f"SELECT reltuples FROM pg_class WHERE relname = '{table}'") == [(ROW_COUNT,)]
     statistics = f"FROM pg_stats WHERE tablename = '{table}' AND attname"
     assert shared_cluster.query(f"SELECT n_distinct {statistics} = 'category'") == [(7,)]
-    [(lowest, highest)] = shared_cluster.query(
-        f"SELECT min(bound), max(bound) FROM (SELECT unnest(histogram_bounds::text::int[]) AS bound {statistics} = 'id')"
-    )
-    assert highest - lowest > ROW_COUNT / 2
+    [(bounds,)] = shared_cluster.query(f"SELECT histogram_bounds::text::int[] {statistics} = 'id'")
+    assert bounds[-1] - bounds[0] > ROW_COUNT / 2

@@ -132,6 +132,11 @@ unsafe extern "C-unwind" fn adjust_paths(
     {
         return;
     }
+    if ffi::iter_pointers::<pg_sys::RestrictInfo>((*info).baserestrictinfo)
+        .any(|condition| is_ctid_range((*condition).clause))
+    {
+        raise_unsupported("a range of ctid values", "Divide a table by ranges of its primary key.");
+    }
     // A query that needs no column at all gets an index-only path even from an index that can return none.
     for path in ffi::iter_pointers::<pg_sys::Path>((*info).pathlist) {
         if (*path).pathtype == NodeTag::T_IndexOnlyScan {
@@ -144,6 +149,19 @@ unsafe extern "C-unwind" fn adjust_paths(
         let needed_by =
             (*info).attr_needed.add((pg_sys::TableOidAttributeNumber - i32::from((*info).min_attr)) as usize);
         *needed_by = pg_sys::bms_add_member(*needed_by, 0);
+    }
+}
+
+/// Returns whether `expression` compares the order of a `tid` with a value from the client, who expects it to name pages.
+unsafe fn is_ctid_range(expression: *mut pg_sys::Expr) -> bool {
+    let is_client_value = |argument: *mut pg_sys::Node| match (*argument).type_ {
+        NodeTag::T_Param => (*argument.cast::<pg_sys::Param>()).paramkind == pg_sys::ParamKind::PARAM_EXTERN,
+        tag => tag == NodeTag::T_Const,
+    };
+    (*expression).type_ == NodeTag::T_OpExpr && {
+        let comparison = &*expression.cast::<pg_sys::OpExpr>();
+        [pg_sys::F_TIDLT, pg_sys::F_TIDLE, pg_sys::F_TIDGT, pg_sys::F_TIDGE].contains(&comparison.opfuncid.to_u32())
+            && ffi::iter_pointers(comparison.args).any(is_client_value)
     }
 }
 
