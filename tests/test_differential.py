@@ -173,7 +173,10 @@ def run_random_statements(cluster: Cluster, seed: int, statement_count: int) -> 
                 expected.rows,
             ), f"statement {number}: {history[-1]}\n{actual.message} / {expected.message}\n{schema}"
             if number % 150 == 0:
-                cluster.tier(evict=generator.random.random() < 0.5)
+                # An eviction makes an open SERIALIZABLE transaction fail with 40001, as documented.
+                begin = next((statement for statement in reversed(history) if statement.startswith("BEGIN")), "")
+                is_open = oracle.heap.info.transaction_status != TransactionStatus.IDLE
+                cluster.tier(evict=generator.random.random() < 0.5 and not (is_open and "SERIALIZABLE" in begin))
         oracle.run_on_both("COMMIT")
         oracle.check_on_other_nodes("SELECT * FROM subject")
 

@@ -66,7 +66,7 @@ impl Sampler {
                 *remaining_count -= 1;
                 self.read_count += 1;
                 if self.skip_factor == 1
-                    || pg_sys::pg_prng_uint64(&raw mut pg_sys::pg_global_prng_state) % self.skip_factor == 0
+                    || pg_sys::pg_prng_uint64(&raw mut pg_sys::pg_global_prng_state).is_multiple_of(self.skip_factor)
                 {
                     slot::store_row(
                         slot,
