@@ -3,6 +3,9 @@
 use waterline_types::{NodeName, SHARD_COUNT, ShardId};
 
 const REPLICA_COUNT: usize = 2;
+/// How far a server may be ahead of its share while shards are placed. Without this limit the last shards find room
+/// only on a server that already holds them. A lower one moves more shards when the servers change.
+const MAX_LOAD_LEAD: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PageServerSite {
@@ -19,8 +22,10 @@ pub(super) fn place_shards(servers: &[PageServerSite]) -> Vec<Vec<NodeName>> {
     let mut placements: Vec<Vec<usize>> = vec![Vec::new(); SHARD_COUNT];
     let mut loads = vec![0; servers.len()];
     for rank in 1..=REPLICA_COUNT.min(servers.len()) {
-        let max_load = (SHARD_COUNT * rank).div_ceil(servers.len());
+        let final_load = (SHARD_COUNT * rank).div_ceil(servers.len());
         for (shard, chosen) in ShardId::iter_all().zip(&mut placements) {
+            let placed_count = SHARD_COUNT * (rank - 1) + shard.to_index() + 1;
+            let max_load = final_load.min(placed_count.div_ceil(servers.len()) + MAX_LOAD_LEAD);
             let rank_server = |&index: &usize| {
                 let shares_zone = chosen.iter().any(|&other| servers[other].zone == servers[index].zone);
                 let excess_load = (loads[index] + 1usize).saturating_sub(max_load);
