@@ -14,7 +14,7 @@ groups:
         annotations: { summary: "Tiering is behind. The catalog refuses requests at 60 s of lag." }
       - alert: WaterlineDiskBudget
         expr: >
-          waterline_node_disk_used_bytes / waterline_node_disk_budget_bytes > 0.7
+          waterline_node_disk_used_bytes / waterline_node_disk_budget_bytes > 0.35
           and on (instance) waterline_node_info{role="log"}
         for: 1m
         labels: { severity: page }

@@ -6,7 +6,8 @@ use waterline_protocol::config::Settings;
 
 use super::{ClusterStatus, NodeState, NodeSummary};
 
-const DISK_WARNING_PERCENT: u64 = 80;
+/// For log nodes only, since page servers fill their budgets with cached rows.
+const DISK_WARNING_PERCENT: u64 = 50;
 
 pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String> {
     let mut problems = Vec::from_iter(describe_log_problem(status));
@@ -63,7 +64,7 @@ fn describe_node_problem(node: &NodeSummary) -> Option<String> {
         (NodeState::Paused, _) => format!("{name} is paused. Resume it with `waterline local resume`."),
         (NodeState::Unreachable, _) => format!("{name} does not answer. Check its process, machine and network."),
         (NodeState::Starting, _) => format!("{name} is catching up and serves no requests yet."),
-        (NodeState::Running, _) if is_disk_low && node.role != Role::ObjectStore => format!(
+        (NodeState::Running, _) if is_disk_low && node.role == Role::Log => format!(
             "{name} uses {} of its {} disk budget. Check that tiering keeps up, or raise disk_budget.",
             ByteSize(node.disk_used_bytes),
             ByteSize(node.disk_budget_bytes)

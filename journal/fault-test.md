@@ -1,0 +1,46 @@
+# Checking the promises from outside
+
+**Problem.** The simulator runs the state machines, but not PostgreSQL, the gateway, the page server's store, the catalog or
+a real client. Those need a check on real processes that knows nothing of the implementation and can fail.
+
+## The workload
+
+| Option | Why not, or why |
+|---|---|
+| The order workload with its invariants | A sum stays right when a whole transaction is lost or a snapshot is stale, and pgbench aborts at the first error |
+| List-append with a cycle search, as in Elle | Finds every anomaly, but a snapshot must return every list in full, so checking three engines at several snapshots a second grows quadratically |
+| **Transfers that return and store both accounts' versions** | Chosen |
+
+The versions give each account's order without a search. A client runs one transfer at a time and takes a new session id
+after an unknown outcome, so the transfers in a snapshot are one prefix per session. A snapshot is then about 330 rows at any
+length of history, and "prefixes of one order" is a comparison of vectors. `tests/test_checker.py` plants 23 defects in a
+history, and each is reported under its promise.
+
+## Partitions
+
+Network namespaces with packet filters need root, and addresses beyond loopback need TLS. Instead each node gets a
+configuration in which its peers are at its own proxy. The proxy holds bytes rather than dropping them, which is what TCP
+does after a short partition, and it delivers stale requests late. Two differences from a real network: a one-way cut
+lets the open direction flow for ever, where real TCP would stall without acknowledgements; and a dead node's port accepts
+and closes instead of refusing, so failover takes the slower path of a silent node.
+
+## Results
+
+On one heavily loaded 32-core machine, so the pauses are upper bounds:
+
+| Run | Faults | Committed, failed, unknown | Snapshots | Violations |
+|---|---|---|---|---|
+| 3 log nodes, seed 11 | 7 kinds on the log leader, a follower and a page server; 15 combinations; every node killed | 27,261; 7,256; 13 | 4,551 | 0 |
+| 5 log nodes, seed 12 | 7 kinds on each other role | 30,331; 7,841; 5 | 4,774 | 0 |
+
+With one log node or page server down, the longest pause in commits was 2.0 s, except 4.9 s for a page server that could send
+but not receive.
+
+## Wrong guesses
+
+- The outage test first restarted each page server during the outage. A page server starts from the manifest, so it stays
+  unready until the bucket returns. Only failover is promised; the test now checks that, and the recovery afterwards. Keeping the
+  manifest on the page server's disk would lift the limit.
+- The checker hung after a real power loss, because a dead machine closes no connection. Its clients now have keepalives and
+  timeouts.
+- A test with a port in use found that a log node took the failed `bind` for a disk error and retried for ever.
