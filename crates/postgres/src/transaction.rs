@@ -41,7 +41,7 @@ pub unsafe fn install_hooks() {
     pg_sys::RegisterSubXactCallback(Some(handle_subtransaction_event), std::ptr::null_mut());
 }
 
-fn is_interrupted() -> bool {
+pub fn is_interrupted() -> bool {
     // SAFETY: signal handlers set these flags, so they are read as volatile.
     unsafe {
         let flags = [

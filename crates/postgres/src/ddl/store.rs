@@ -7,7 +7,6 @@
 use std::cell::RefCell;
 
 use bytes::Bytes;
-use pgrx::pg_sys;
 use serde::{Deserialize, Serialize};
 use waterline_client::gateway::{Connection, block_on};
 use waterline_client::{CommandId, LockMode, RowRef, ScanOptions, Snapshot, Transaction, WaitPolicy};
@@ -22,6 +21,7 @@ use super::locks::HeldLock;
 use super::shared::get_setting;
 use crate::error::OrRaise;
 use crate::local::BackendLocal;
+use crate::transaction::is_interrupted;
 
 pub type Storage = Transaction<Connection>;
 
@@ -193,16 +193,6 @@ pub fn create_tables(storage: &mut Storage, last_builtin_oid: u32) -> Result<()>
 /// Commits a transaction that wrote only system tables, whose schemas never change.
 pub fn commit(storage: &mut Storage) -> Result<()> {
     block_on(storage.commit(Lsn::MAX)).map(drop)
-}
-
-/// Returns whether a cancel request or a shutdown is pending and can be processed.
-pub fn is_interrupted() -> bool {
-    // SAFETY: the variables belong to this process, whose signal handlers set the first two.
-    unsafe {
-        let is_pending = (&raw const pg_sys::QueryCancelPending).read_volatile() != 0
-            || (&raw const pg_sys::ProcDiePending).read_volatile() != 0;
-        is_pending && pg_sys::InterruptHoldoffCount == 0
-    }
 }
 
 /// Opens a connection whose transactions are independent of PostgreSQL's.
