@@ -13,6 +13,7 @@ headers, libclang for bindgen, and pinned clients.
 
 Python itself also comes from conda-forge, so the pinned wheels do not depend on the system's version or on `venv`.
 
-**The archive.** conda writes the installation prefix into binaries. PostgreSQL finds its files relative to its executable,
-except the time-zone directory. Patching it on unpacking would need a writable installation and a tool to do it. The archive
-is instead built with the embedded prefix `/usr`, so it reads the system's `/usr/share/zoneinfo` from any location.
+**The archive.** conda writes the installation prefix into binaries. The first guess was that PostgreSQL finds everything but
+its time zones relative to its executable, so that the embedded prefix `/usr` would give an archive that works anywhere.
+Tried: `initdb` looked for `/usr/share/postgres.bki`, so conda-forge's build does not relocate itself. Patching on unpacking
+would need a writable installation and a tool to do it. The archive is instead built for one prefix, `/opt/waterline` by default.

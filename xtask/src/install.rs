@@ -11,18 +11,16 @@ const POSTGRES_DIRECTORY: &str = "lib/waterline/postgres";
 const POSTGRES_CLIENTS: [&str; 4] = ["psql", "pgbench", "pg_dump", "pg_restore"];
 
 pub fn install_release(shell: &Shell, prefix: &Path) -> Result<()> {
-    install_files(shell, prefix, &prefix.join(POSTGRES_DIRECTORY))?;
+    install_files(shell, prefix, prefix)?;
     println!("Installed Waterline. Add {} to PATH.", prefix.join("bin").display());
     Ok(())
 }
 
-pub fn write_archive(shell: &Shell) -> Result<()> {
+pub fn write_archive(shell: &Shell, final_prefix: &Path) -> Result<()> {
     let name = format!("waterline-{}-linux-{}", env!("CARGO_PKG_VERSION"), std::env::consts::ARCH);
     let staging_directory = shell.create_temp_dir()?;
     let staging_path = staging_directory.path();
-    // PostgreSQL finds all of its files relative to its executable, except the time zones. With this prefix it reads
-    // the system's /usr/share/zoneinfo, so the archive works wherever it is unpacked.
-    install_files(shell, &staging_path.join(&name), Path::new("/usr"))?;
+    install_files(shell, &staging_path.join(&name), final_prefix)?;
     let archive_path = shell.create_dir("target")?.join(format!("{name}.tar.gz"));
     let options = ["--create", "--gzip", "--owner=0", "--group=0", "--exclude=conda-meta"];
     cmd!(shell, "tar {options...} --file {archive_path} --directory {staging_path} {name}").run()?;
@@ -30,9 +28,10 @@ pub fn write_archive(shell: &Shell) -> Result<()> {
     Ok(())
 }
 
-fn install_files(shell: &Shell, prefix: &Path, embedded_postgres_prefix: &Path) -> Result<()> {
+/// PostgreSQL's binaries refer to their files by absolute paths, so they work only once moved to `final_prefix`.
+fn install_files(shell: &Shell, prefix: &Path, final_prefix: &Path) -> Result<()> {
     let build_directory = build(shell, Profile::Release)?;
-    tools::POSTGRES.install_at(shell, &prefix.join(POSTGRES_DIRECTORY), embedded_postgres_prefix)?;
+    tools::POSTGRES.install_at(shell, &prefix.join(POSTGRES_DIRECTORY), &final_prefix.join(POSTGRES_DIRECTORY))?;
     // `install` unlinks the destination first, so running processes keep their old files.
     cmd!(shell, "install -D -s -t {prefix}/bin {build_directory}/waterline").run()?;
     cmd!(shell, "install -D -s -t {prefix}/lib/waterline {build_directory}/libwaterline.so").run()?;

@@ -37,7 +37,11 @@ enum Command {
         prefix: PathBuf,
     },
     /// Write a release archive, with PostgreSQL, to target/
-    Archive,
+    Archive {
+        /// Where the archive must be unpacked
+        #[arg(long, value_name = "DIR", default_value = "/opt/waterline")]
+        prefix: PathBuf,
+    },
     /// Check the dependencies' licences and sources
     Audit,
 }
@@ -72,7 +76,7 @@ fn main() -> Result<()> {
         }
         Command::FaultTest(forwarded) => run_python_module(shell, Profile::Dev, "faults", &forwarded.arguments),
         Command::Install { prefix } => install::install_release(shell, &std::path::absolute(prefix)?),
-        Command::Archive => install::write_archive(shell),
+        Command::Archive { prefix } => install::write_archive(shell, &std::path::absolute(prefix)?),
         Command::Audit => audit_dependencies(shell),
     }
 }
