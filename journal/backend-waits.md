@@ -39,3 +39,11 @@ filters wake-ups by event, which is worth one more system call.
 
 - Speculating on each statement of an interactive transaction, which would merge its read position with its insert check.
 - Reusing executor state between executions, which the prototype measured at 15 to 30% of the backend's CPU time.
+
+## COPY
+
+COPY of 224,014 orders with two indexes took 3.2, 2.7 and 3.2 s, against 1.8, 0.8 and 1.5 s into a temporary heap table, on the
+same loaded machine. A quarter of the backend's time was searching the write set's B-tree. Keeping each key's first 8 bytes in
+the tree's nodes, and skipping the search for increasing keys, gave no measurable gain (1,402, 1,788 and 1,220 ms of backend CPU
+time against 1,446, 1,259 and 1,376), so it was not kept. The next thing to try is to append index entries to an arena and sort
+them once, when they are first read or spilled.
