@@ -43,4 +43,6 @@ but not receive.
   manifest on the page server's disk would lift the limit.
 - The checker hung after a real power loss, because a dead machine closes no connection. Its clients now have keepalives and
   timeouts.
+- Changing the membership under the same clients found that a removed log node kept answering fetches with empty batches,
+  which stalled a page server that read from it.
 - A test with a port in use found that a log node took the failed `bind` for a disk error and retried for ever.

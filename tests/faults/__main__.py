@@ -3,6 +3,7 @@
 import argparse
 import random
 import shutil
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -42,7 +43,14 @@ def run_on_local_cluster(arguments: argparse.Namespace, directory: Path, log_nod
         return run_schedule(cluster, Schedule(arguments.seed, arguments.roles, arguments.kinds, arguments.combinations))
 
 
+def report_unraisable(report: "sys.UnraisableHookArgs") -> None:
+    """ADBC closes a cursor a second time, and fails, if its server was down during the first."""
+    if "Underflow in closing this AdbcStatement" not in str(report.exc_value):
+        sys.__unraisablehook__(report)
+
+
 def run_fault_test() -> None:
+    sys.unraisablehook = report_unraisable
     arguments = parse_arguments()
     for log_node_count in [0] if arguments.config else arguments.log_nodes:
         directory = Path(tempfile.mkdtemp(prefix="waterline-faults-"))

@@ -147,5 +147,5 @@ fn run_tests(shell: &Shell, pytest_arguments: &[String]) -> Result<()> {
     run_linters(shell)?;
     audit_dependencies(shell)?;
     create_cargo_command(shell).args(["test", "--workspace"]).run()?;
-    run_python_module(shell, Profile::Dev, "pytest", &["--numprocesses=auto".to_owned()])
+    run_python_module(shell, Profile::Dev, "pytest", &["--numprocesses=auto", "--dist=worksteal"].map(String::from))
 }
