@@ -38,3 +38,10 @@ A snapshot of the newest state would be simplest, but a node that is repaired fr
 restart position and the snapshot, which exist nowhere else but on the other log nodes. So each node keeps candidate
 checkpoints in memory and truncates only at one that the restart position has passed. The price is that a restart replays
 the whole retained log.
+
+## A removed node kept its readers
+
+A removed log node never campaigns, so it never forgot its last leader, and it answered fetches with empty batches for as
+long as it ran. A page server that read from it stalled. The membership test missed this because it stopped the node right
+after the removal, and the simulator because its readers choose a node for each request. A node now forgets a silent leader
+whether or not it can campaign.

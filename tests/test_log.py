@@ -8,6 +8,7 @@ import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 import psycopg
 import pytest
@@ -70,8 +71,12 @@ class Writer:
         assert self.cluster.query("SELECT id FROM items ORDER BY id") == [(id,) for id in sorted(self.acknowledged_ids)]
 
 
+def get_node_status(cluster: Cluster, node_name: str) -> dict[str, Any]:
+    return dict(next(node for node in cluster.get_status()["nodes"] if node["name"] == node_name))
+
+
 def get_problem(cluster: Cluster, node_name: str) -> str:
-    return next(node for node in cluster.get_status()["nodes"] if node["name"] == node_name).get("problem") or ""
+    return get_node_status(cluster, node_name).get("problem") or ""
 
 
 def get_directory_size(directory: Path) -> int:
@@ -199,8 +204,11 @@ def test_the_log_grows_to_five_nodes_and_replaces_the_first_three(start_cluster)
         add_node(cluster, "log-5", "log", port + 10)
         cluster.run_command("log add", "log-5")
         cluster.run_command("log remove", "log-2")
-        cluster.kill_node("log-2")
+        # The removed node keeps running, and must send its readers elsewhere.
+        wait_until(lambda: get_node_status(cluster, "log-2")["state"] != get_node_status(cluster, "log-3")["state"])
         writer.wait_for_commits()
+        cluster.tier()
+        cluster.kill_node("log-2")
         assert cluster.run_command("log members").count("log-3,log-4,log-5") == 3
     assert writer.errors == []
     writer.check_rows()
@@ -212,7 +220,7 @@ def test_a_page_server_is_replaced_under_load(start_cluster):
     with reserve_ports() as port, writer.run_in_background():
         add_node(cluster, "pageserver-2", "pageserver", port)
         wait_until(lambda: count_replicas(cluster).get("pageserver-2", 0) > 150, "shards on the new server")
-        process_id = next(node["pid"] for node in cluster.get_status()["nodes"] if node["name"] == "pageserver-0")
+        process_id = get_node_status(cluster, "pageserver-0")["pid"]
         sections = cluster.config_path.read_text().split("[[node]]")
         cluster.config_path.write_text("[[node]]".join(text for text in sections if '"pageserver-0"' not in text))
         wait_until(lambda: count_replicas(cluster) == {"pageserver-1": 256, "pageserver-2": 256}, "the shards to move")

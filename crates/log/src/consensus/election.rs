@@ -50,7 +50,12 @@ impl Consensus {
             && (self.is_leader_presumed_dead || self.raft.state == StateRole::PreCandidate);
         let (leaderless_ticks, election_ticks) = self.election_timeouts;
         let timeout_ticks = if is_leaderless { leaderless_ticks } else { election_ticks };
-        if self.raft.election_elapsed >= timeout_ticks && self.can_campaign() {
+        if self.raft.election_elapsed < timeout_ticks {
+            return;
+        }
+        // Also on a node that cannot campaign, such as a removed one: readers must not wait on it for new records.
+        self.raft.leader_id = raft::INVALID_ID;
+        if self.can_campaign() {
             self.raft.election_elapsed = 0;
             self.ballot = Ballot::default();
             self.draw_election_timeouts();
