@@ -63,8 +63,24 @@ def test_filters_skip_files_but_not_rows_that_changed_into_the_range(cluster: Cl
         assert cluster.query(f"SELECT count(*) FROM readings WHERE taken_at {condition}", "query-server") == [
             (expected_count,)
         ]
-    plan = cluster.query("EXPLAIN SELECT * FROM readings WHERE taken_at > timestamptz '2029-01-01'", "query-server")
-    assert "file_rows=0, recent_rows=2" in str(plan)
+    sql = "EXPLAIN SELECT * FROM readings WHERE taken_at > timestamptz '2029-01-01'"
+    # The query server polls for the newest manifest, and until then takes more rows from the page servers.
+    wait_until(lambda: "file_rows=0, recent_rows=2\\n" in str(cluster.query(sql, "query-server")), "a pruned plan")
+
+
+def test_eviction_drops_cached_pages(cluster: Cluster) -> None:
+    cluster.query("CREATE TABLE cached AS SELECT generate_series(1, 1000) AS value")
+    cluster.tier()
+    sql = "SELECT sum(value) FROM cached"
+    assert cluster.query(sql, "query-server") == [(500500,)]
+    cluster.tier(evict=True)
+    cluster.set_object_store_faults({"rules": [{"action": "fail", "key_contains": ".parquet", "methods": ["GET"]}]})
+    try:
+        with pytest.raises(adbc_driver_manager.Error, match="object store failed"):
+            cluster.query(sql, "query-server")
+    finally:
+        cluster.set_object_store_faults({})
+    assert cluster.query(sql, "query-server") == [(500500,)]
 
 
 def test_join_and_sort_larger_than_memory_spill(cluster: Cluster) -> None:
@@ -123,6 +139,6 @@ def test_wrong_token_is_refused(cluster: Cluster) -> None:
     address = cluster.get_node_config("query-0")["address"]
     with (
         pytest.raises(adbc_driver_manager.Error, match="token"),
-        connect_flight_sql(address, "wrong", {}) as connection,
+        connect_flight_sql(address, "wrong", {}, None, 60) as connection,
     ):
         connection.cursor().execute("SELECT 1")

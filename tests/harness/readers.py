@@ -85,7 +85,8 @@ def attach_engine(
     elif engine == "clickhouse":
         import chdb.session  # Loads several hundred megabytes.
 
-        with closing(chdb.session.Session()) as session:
+        session_class: Any = chdb.session.Session
+        with closing(session_class()) as session:
             session.query(settings)
             yield SqlReader(
                 lambda sql: convert_arrow_table(session.query(sql, "ArrowTable")),

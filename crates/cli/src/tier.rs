@@ -88,5 +88,11 @@ async fn evict_caches(config: &ClusterConfig, transport: &Transport, lsn: Lsn, t
         let peer = Peer::<PageRequest>::new(transport, &node.address);
         peer.call_with_timeout(&Evict { lsn }, timeout).await.with_context(|| format!("cannot evict on {}", node.name))
     });
-    try_join_all(evictions).await.map(drop)
+    try_join_all(evictions).await?;
+    for node in config.iter_nodes(Role::Query) {
+        if let Err(error) = waterline_query::client::drop_cached_pages(config, node).await {
+            eprintln!("warning: the cached pages of {} were not dropped: {error:#}", node.name);
+        }
+    }
+    Ok(())
 }

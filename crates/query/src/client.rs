@@ -5,16 +5,17 @@ use std::io::Write;
 use anyhow::{Context, anyhow};
 use arrow::array::RecordBatch;
 use arrow::csv::WriterBuilder;
+use arrow_flight::Action;
 use arrow_flight::error::FlightError;
 use arrow_flight::flight_service_client::FlightServiceClient;
 use arrow_flight::sql::client::FlightSqlServiceClient;
 use futures::TryStreamExt;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
-use waterline_protocol::{ClusterConfig, Role};
+use waterline_protocol::{ClusterConfig, NodeConfig, Role};
 use waterline_types::Lsn;
 
-use crate::{DATABASE_HEADER, LSN_HEADER};
+use crate::{DATABASE_HEADER, DROP_PAGES_ACTION, LSN_HEADER};
 
 const CONNECT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(3);
 
@@ -77,24 +78,33 @@ pub async fn run_query(config: &ClusterConfig, request: &QueryRequest, output: &
     Ok(output.flush()?)
 }
 
+/// Makes `node` read column pages from the object store again.
+pub async fn drop_cached_pages(config: &ClusterConfig, node: &NodeConfig) -> anyhow::Result<()> {
+    let mut client = FlightSqlServiceClient::new(connect_to_server(config, node).await?);
+    client.set_token(config.credentials.cluster_secret.0.clone());
+    client.do_action(Action::new(DROP_PAGES_ACTION, "")).await.map(drop).map_err(convert_flight_error)
+}
+
 async fn connect_to_any_server(config: &ClusterConfig) -> anyhow::Result<Channel> {
     let mut last_error = anyhow!("the cluster has no query node");
     for node in config.iter_nodes(Role::Query) {
-        let uri = format!("{}://{}", config.get_http_scheme(), node.address);
-        let mut endpoint =
-            Endpoint::from_shared(uri)?.connect_timeout(CONNECT_TIMEOUT).http2_keep_alive_interval(CONNECT_TIMEOUT);
-        if let Some(tls) = &config.tls {
-            let authority = Certificate::from_pem(std::fs::read(&tls.ca_certificate)?);
-            endpoint = endpoint.tls_config(ClientTlsConfig::new().ca_certificate(authority))?;
-        }
-        match endpoint.connect().await {
+        match connect_to_server(config, node).await {
             Ok(channel) => return Ok(channel),
-            Err(error) => {
-                last_error = anyhow!(error).context(format!("cannot reach {} at {}", node.name, node.address))
-            }
+            Err(error) => last_error = error,
         }
     }
     Err(last_error)
+}
+
+async fn connect_to_server(config: &ClusterConfig, node: &NodeConfig) -> anyhow::Result<Channel> {
+    let uri = format!("{}://{}", config.get_http_scheme(), node.address);
+    let mut endpoint =
+        Endpoint::from_shared(uri)?.connect_timeout(CONNECT_TIMEOUT).http2_keep_alive_interval(CONNECT_TIMEOUT);
+    if let Some(tls) = &config.tls {
+        let authority = Certificate::from_pem(std::fs::read(&tls.ca_certificate)?);
+        endpoint = endpoint.tls_config(ClientTlsConfig::new().ca_certificate(authority))?;
+    }
+    endpoint.connect().await.with_context(|| format!("cannot reach {} at {}", node.name, node.address))
 }
 
 /// Splits at the semicolons that lie outside quotes and comments.

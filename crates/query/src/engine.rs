@@ -1,7 +1,7 @@
 //! Plans and runs statements, each on one snapshot, inside the node's memory and disk budgets.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -20,7 +20,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use waterline_protocol::ClusterConfig;
 use waterline_protocol::analytics::{DEFAULT_DATABASE, Principal};
-use waterline_types::Lsn;
+use waterline_types::{Lsn, error};
 
 use crate::catalog::{TableSummary, build_catalog_list, summarize_tables};
 use crate::snapshot::{Snapshot, SnapshotSource};
@@ -33,6 +33,9 @@ pub const MAX_RUNNING_STATEMENT_COUNT: usize = 8;
 const SPILLING_PARTITION_COUNT: usize = 2;
 /// A merge holds a batch of each sorted run.
 const SPILLING_BATCH_ROW_COUNT: usize = 1024;
+
+/// A client that leaves a result unread would otherwise hold its admission and its snapshot without limit.
+const STALLED_CLIENT_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Who asks, and for which database and position.
 #[derive(Clone)]
@@ -151,9 +154,10 @@ impl Engine {
         };
         // A failed send means that the client has gone, and this task is about to be aborted.
         drop(header.send((snapshot.lsn, schema)));
-        while let Some(batch) = next_batch
-            && output.send(batch).await.is_ok()
-        {
+        while let Some(batch) = next_batch {
+            output.send_timeout(batch, STALLED_CLIENT_TIMEOUT).await.map_err(|_| {
+                wrap_storage_error(error!(LimitExceeded, "the client fetched no rows for {STALLED_CLIENT_TIMEOUT:?}"))
+            })?;
             next_batch = batches.try_next().await?;
         }
         Ok(())

@@ -35,6 +35,9 @@ pub const LSN_HEADER: &str = "at-lsn";
 /// The percent-encoded database of unqualified table names.
 pub const DATABASE_HEADER: &str = "database";
 
+/// The Flight action behind `waterline tier --evict`. Its bearer token is the cluster secret.
+const DROP_PAGES_ACTION: &str = "drop-cached-pages";
+
 const CONNECTION_THREAD_COUNT: usize = 4;
 /// Planning recurses over the depth of an expression.
 const THREAD_STACK_BYTES: usize = 16 << 20;

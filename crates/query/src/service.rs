@@ -30,7 +30,7 @@ use waterline_types::Lsn;
 use crate::engine::{Engine, QueryScope};
 use crate::statement::Statement;
 use crate::status::convert_to_status;
-use crate::{DATABASE_HEADER, LSN_HEADER};
+use crate::{DATABASE_HEADER, DROP_PAGES_ACTION, LSN_HEADER};
 
 type Reply<T> = Result<Response<T>, Status>;
 type ReplyStream<T> = Pin<Box<dyn Stream<Item = Result<T, Status>> + Send>>;
@@ -195,6 +195,18 @@ impl FlightSqlService for QueryService {
         request: Request<Action>,
     ) -> Result<(), Status> {
         self.authenticate_request(request.metadata()).map(drop)
+    }
+
+    async fn do_action_fallback(&self, request: Request<Action>) -> Reply<ReplyStream<arrow_flight::Result>> {
+        if request.get_ref().r#type != DROP_PAGES_ACTION {
+            return Err(Status::unimplemented(format!("action {:?} is not supported", request.get_ref().r#type)));
+        }
+        let secret = &self.engine.config.credentials.cluster_secret;
+        if !extract_token(request.metadata()).is_some_and(|token| secret.matches(&token)) {
+            return Err(Status::unauthenticated("the action requires credentials.cluster_secret"));
+        }
+        self.engine.snapshots.drop_cached_pages();
+        Ok(Response::new(stream::empty().boxed()))
     }
 
     async fn do_put_statement_update(

@@ -36,6 +36,10 @@ impl SnapshotSource {
         Self { client, cached_tables: Mutex::default() }
     }
 
+    pub fn drop_cached_pages(&self) {
+        self.client.get_column_store().drop_caches();
+    }
+
     /// `None` opens a position that covers every commit acknowledged before the call.
     pub async fn open_snapshot(&self, lsn: Option<Lsn>) -> Result<Snapshot> {
         let (lsn, tables, view, _history_guard) = match lsn {
