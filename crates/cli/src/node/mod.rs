@@ -13,6 +13,9 @@ use waterline_protocol::{NodeContext, Role};
 
 use crate::target::Target;
 
+/// Transparent huge pages add about 170 MB of untouched memory to a busy process, which a small budget cannot spare.
+const MIN_HUGE_PAGE_BUDGET_BYTES: u64 = 2 << 30;
+
 #[derive(Args)]
 pub struct NodeArguments {
     #[command(flatten)]
@@ -49,6 +52,11 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     // A panic in a query fails only that query. In the other roles it would leave a node that looks alive.
     if node.role != Role::Query {
         exit_on_panic();
+    }
+    if node.memory_budget.as_u64() < MIN_HUGE_PAGE_BUDGET_BYTES
+        && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
+    {
+        tracing::warn!(%error, "cannot disable transparent huge pages; the node may exceed its memory budget");
     }
     let file_limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: file_limit.maximum, ..file_limit })?;

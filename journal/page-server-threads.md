@@ -1,0 +1,36 @@
+# Page-server threads and memory
+
+All figures are from the development build on a 32-core machine that other work kept at a load average above 100. CPU time
+and memory are usable; latency and throughput are only indications.
+
+## Threads
+
+A profile of three page servers under the standard mix had 41% of its samples in the kernel, and 19% in
+`finish_task_switch` alone. The store's replay was 5%. Eight Tokio workers woke each other for requests of microseconds.
+
+Requests and replay now have their own runtime. The Rust client ran at 5,000 transactions per second, alternating:
+
+| Request threads | CPU of all page servers per transaction, µs | p99, ms |
+|---|---|---|
+| 8 | 141, 167, 170 | 21, 30, 28 |
+| 1 | 115, 115, 139 | 45, 22, 35 |
+
+One thread saves 18 to 31% of the CPU and is the default. Its p99 was worse in two runs of three; that should be measured
+again on an idle machine. A first comparison with closed-loop pgbench showed no difference above the noise.
+
+The cost is mostly for each batch, not each row: with one thread at 12,700 transactions per second it fell to about 68 µs,
+flushes included.
+
+## Memory
+
+With a budget of 256 MiB the servers peaked at 381 to 426 MB, although their caches and tables were within their shares.
+Three servers then ran side by side under one load:
+
+| Allocator setting | Peak resident memory, MB |
+|---|---|
+| Default | 405 |
+| Purge at once | 336 |
+| No transparent huge pages | 239 |
+
+The allocator gives each thread and size class its own pages, and the kernel backs each with 2 MiB. Nodes with a budget below
+2 GiB now turn transparent huge pages off.
