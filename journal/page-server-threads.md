@@ -23,14 +23,14 @@ flushes included.
 
 ## Memory
 
-With a budget of 256 MiB the servers peaked at 381 to 426 MB, although their caches and tables were within their shares.
+With a budget of 256 MiB the servers peaked at 372 to 416 MiB, although their caches and tables were within their shares.
 Three servers then ran side by side under one load:
 
-| Allocator setting | Peak resident memory, MB |
+| Allocator setting | Peak resident memory, MiB |
 |---|---|
-| Default | 405 |
-| Purge at once | 336 |
-| No transparent huge pages | 239 |
+| Default | 396 |
+| Purge at once | 328 |
+| No transparent huge pages | 234 |
 
 The allocator gives each thread and size class its own pages, and the kernel backs each with 2 MiB. Nodes with a budget below
 2 GiB now turn transparent huge pages off.
