@@ -81,7 +81,7 @@ fn main() -> anyhow::Result<()> {
             let [decode, collect, fold] = [0, 1, 2].map(|index| times[index + 1] - times[index]);
             rates.push(transaction_count as f64 / decode.max(collect).max(fold).as_secs_f64());
             println!(
-                "decode {decode:.0?}, collect {collect:.0?}, fold {fold:.0?} (sort {sort_duration:.0?}, deletes \
+                "decode {decode:.0?}, collect {collect:.0?}, fold {fold:.2?} (sort {sort_duration:.2?}, deletes \
                  {delete_duration:.0?}), {} bytes for each transaction",
                 written_bytes / transaction_count as u64
             );

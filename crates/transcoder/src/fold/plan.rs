@@ -151,27 +151,38 @@ impl<'a> FoldPlan<'a> {
     }
 }
 
-fn sort_entries(commits: &[(Lsn, WriteBatch)]) -> Vec<(TableId, Vec<Entry<'_>>)> {
-    let chunks: Vec<_> = commits.par_chunks(COMMITS_PER_TASK).map(group_by_table).collect();
-    let mut tables: BTreeMap<TableId, Vec<Vec<Entry>>> = BTreeMap::new();
-    for (table, entries) in chunks.into_iter().flatten() {
-        tables.entry(table).or_default().push(entries);
-    }
-    let sorted_tables = tables.into_par_iter().map(|(table, chunks)| {
-        let mut entries = Vec::with_capacity(chunks.iter().map(Vec::len).sum());
-        chunks.into_iter().for_each(|mut chunk| entries.append(&mut chunk));
-        entries.par_sort_unstable_by(Entry::compare_versions);
-        (table, entries)
+/// Counts first, so that each table's entries are allocated once and every step runs on all cores.
+fn sort_entries(commits: &[(Lsn, WriteBatch)]) -> BTreeMap<TableId, Vec<Entry<'_>>> {
+    let chunk_counts: Vec<_> = commits.par_chunks(COMMITS_PER_TASK).map(count_writes_by_table).collect();
+    let mut table_counts: BTreeMap<TableId, usize> = BTreeMap::new();
+    chunk_counts.iter().flatten().for_each(|(table, count)| *table_counts.entry(*table).or_default() += count);
+    let placeholder = Entry { key_prefix: [0; 2], lsn: Lsn::ZERO, key: &[], row: None, replaced: Replaced::Nothing };
+    let allocate_entries = |(table, count)| (table, rayon::iter::repeat_n(placeholder, count).collect());
+    let mut tables: BTreeMap<TableId, Vec<Entry>> = table_counts.into_par_iter().map(allocate_entries).collect();
+
+    let mut unassigned: BTreeMap<_, _> = tables.iter_mut().map(|(table, entries)| (*table, &mut entries[..])).collect();
+    let mut assign_slots = |(table, count): (TableId, usize)| {
+        let slots = unassigned.get_mut(&table).and_then(|entries| entries.split_off_mut(..count));
+        (table, slots.expect("the writes were counted").iter_mut())
+    };
+    let chunk_slots: Vec<BTreeMap<_, _>> =
+        chunk_counts.into_iter().map(|counts| counts.into_iter().map(&mut assign_slots).collect()).collect();
+    commits.par_chunks(COMMITS_PER_TASK).zip(chunk_slots).for_each(|(chunk, mut slots)| {
+        for (lsn, batch) in chunk {
+            for write in batch.iter() {
+                let slot = slots.get_mut(&write.table).and_then(Iterator::next);
+                *slot.expect("the write was counted") = Entry::new(*lsn, write);
+            }
+        }
     });
-    sorted_tables.collect()
+    tables.par_iter_mut().for_each(|(_, entries)| entries.par_sort_unstable_by(Entry::compare_versions));
+    tables
 }
 
-fn group_by_table(commits: &[(Lsn, WriteBatch)]) -> BTreeMap<TableId, Vec<Entry<'_>>> {
-    let mut tables: BTreeMap<TableId, Vec<Entry>> = BTreeMap::new();
-    for (lsn, batch) in commits {
-        batch.iter().for_each(|write| tables.entry(write.table).or_default().push(Entry::new(*lsn, write)));
-    }
-    tables
+fn count_writes_by_table(commits: &[(Lsn, WriteBatch)]) -> BTreeMap<TableId, usize> {
+    let mut counts = BTreeMap::new();
+    commits.iter().flat_map(|(_, batch)| batch.iter()).for_each(|write| *counts.entry(write.table).or_default() += 1);
+    counts
 }
 
 impl TableWrites<'_> {
