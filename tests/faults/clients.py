@@ -8,6 +8,7 @@ from typing import Any
 
 import psycopg
 
+from faults.duckdb_process import DuckDbProcess
 from faults.history import (
     ACCOUNT_COUNT,
     BULK_ACCOUNT,
@@ -185,17 +186,25 @@ class SnapshotReader(Client):
 class CatalogReader(Client):
     """Attaches DuckDB to any catalog, and keeps some attachments so that their positions become stale."""
 
-    attachment: Any = None
+    engine: DuckDbProcess | None = None
+    is_attached = False
 
     def run_operation(self) -> None:
-        attachment, self.attachment = self.attachment, None
-        if attachment is None or self.generator.random() < 0.2:
+        was_attached, self.is_attached = self.is_attached, False
+        if self.engine is None or not self.engine.is_alive():
+            self.close()
+            self.engine, was_attached = DuckDbProcess(self.cluster), False
+        if not was_attached or self.generator.random() < 0.2:
             catalog_count = len(self.cluster.get_node_names("metadata"))
-            attachment = self.cluster.connect_duckdb(metadata_index=self.generator.randrange(catalog_count))
+            self.engine.send_request(metadata_index=self.generator.randrange(catalog_count))
         start_time = time.monotonic()
-        rows = attachment.execute(SNAPSHOT_QUERY).fetchall()
+        rows = [tuple(row) for row in self.engine.send_request(sql=SNAPSHOT_QUERY)]
         self.history.snapshots.append(create_snapshot("duckdb", start_time, time.monotonic(), rows))
-        self.attachment = attachment
+        self.is_attached = True
+
+    def close(self) -> None:
+        if self.engine:
+            self.engine.close()
 
 
 class PositionReader(Client):

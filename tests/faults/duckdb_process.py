@@ -1,0 +1,64 @@
+"""Stock DuckDB in a child process, which exchanges one line of JSON per request.
+
+DuckDB aborts its process if the catalog refuses to refresh a table's credentials in the middle of a scan. That is an
+error for this client, and must not end the test.
+"""
+
+import json
+import os
+import subprocess
+import sys
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import duckdb
+
+from harness import Cluster
+
+
+class DuckDbProcess:
+    def __init__(self, cluster: Cluster) -> None:
+        self.process = subprocess.Popen(
+            [sys.executable, "-m", __name__, cluster.directory, cluster.config_path],
+            env=os.environ | {"PYTHONPATH": str(Path(__file__).parents[1])},
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+
+    def is_alive(self) -> bool:
+        return self.process.poll() is None
+
+    def send_request(self, **request: object) -> Any:
+        """`metadata_index` attaches that catalog. `sql` returns rows from the last attachment."""
+        assert self.process.stdin is not None and self.process.stdout is not None
+        print(json.dumps(request), file=self.process.stdin, flush=True)
+        if not (line := self.process.stdout.readline()):
+            raise ChildProcessError(f"DuckDB exited with status {self.process.wait()}")
+        reply = json.loads(line)
+        if "error" in reply:
+            raise duckdb.Error(reply["error"])
+        return reply["rows"]
+
+    def close(self) -> None:
+        self.process.kill()
+        with suppress(BrokenPipeError), self.process:
+            pass
+
+
+def serve_requests(cluster: Cluster) -> None:
+    for request in map(json.loads, sys.stdin):
+        reply: dict[str, object] = {"rows": []}
+        try:
+            if "metadata_index" in request:
+                connection = cluster.connect_duckdb(metadata_index=request["metadata_index"])
+            else:
+                reply = {"rows": connection.execute(request["sql"]).fetchall()}
+        except duckdb.Error as error:
+            reply = {"error": str(error)}
+        print(json.dumps(reply), flush=True)
+
+
+if __name__ == "__main__":
+    serve_requests(Cluster(Path(sys.argv[1]), Path(sys.argv[2])))
