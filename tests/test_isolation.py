@@ -276,3 +276,16 @@ def test_duplicate_key_report_respects_row_level_security(sessions: Sessions) ->
     # The foreign key check, which runs as the table's owner, is what finds the duplicate.
     outcome = sessions[0].start("INSERT INTO payments VALUES (1, 2)").result()
     assert (outcome.sqlstate, outcome.detail) == ("23505", None)
+
+
+def test_foreign_key_is_validated_without_select_privilege(sessions: Sessions) -> None:
+    role = f"role_{uuid.uuid4().hex}"
+    sessions[0].run_checked(f"""
+        CREATE ROLE {role};
+        GRANT ALL ON SCHEMA {sessions[0].run("SHOW search_path")} TO {role};
+        GRANT REFERENCES ON accounts TO {role};
+        SET ROLE {role};
+        CREATE TABLE notes AS SELECT generate_series(1, 3) AS account_id""")
+    add_constraint = "ALTER TABLE notes ADD FOREIGN KEY (account_id) REFERENCES accounts"
+    assert sessions[0].run(add_constraint) == "23503"
+    sessions[0].run_checked(f"DELETE FROM notes WHERE account_id = 3; {add_constraint}")

@@ -98,3 +98,9 @@ CREATE TABLE numbered (id serial PRIMARY KEY, value int CHECK (value > 0));
 INSERT INTO numbered (value) VALUES (1);
 INSERT INTO numbered (value) VALUES (0);
 INSERT INTO numbered (value) VALUES (1), (2) RETURNING *;
+
+-- The citext extension's keys are equal whatever their case.
+CREATE TABLE emails (address public.citext PRIMARY KEY);
+INSERT INTO emails VALUES ('Ann@Example.com'), ('bob@example.com');
+INSERT INTO emails VALUES ('ANN@example.COM');
+SELECT * FROM emails WHERE address OPERATOR(public.>=) 'BOB@EXAMPLE.COM';
