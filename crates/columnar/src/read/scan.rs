@@ -174,11 +174,13 @@ impl Scan {
     }
 }
 
+type Fetch = AbortOnDropHandle<Result<Vec<Blocks>>>;
+
 struct PartitionReader {
     plan: Arc<Plan>,
     output: Output,
     next_task: usize,
-    fetches: VecDeque<(AbortOnDropHandle<Result<Vec<Blocks>>>, Option<OwnedSemaphorePermit>)>,
+    fetches: VecDeque<(Fetch, Option<OwnedSemaphorePermit>)>,
 }
 
 impl PartitionReader {
