@@ -11,7 +11,7 @@ A transaction of 10 million rows must not hold 10 million lock-table entries, at
 | One range lock for each table and mode | Constant | Two bulk loads with interleaved identity values, or any random keys, block each other's ranges and deadlock. PostgreSQL runs them in parallel. |
 | Range and 32-bit fingerprints | 50 MB | One probe in 400 is a false conflict, so a concurrent load of thousands of rows still deadlocks. |
 | Range and 64-bit hashes | 100 to 200 MB | Grows without bound. |
-| **Range and 64-bit hashes up to a share of the budget, then the range alone** | At most 1/16 of the budget | Only beyond 6.7 million keys on one server, by default. |
+| **Range and 64-bit hashes up to a share of the budget, then the range alone** | At most 1/16 of the budget | Only beyond 6.4 million keys on one server, by default. |
 
 The sizes are computed, not measured.
 

@@ -34,3 +34,6 @@ Three servers then ran side by side under one load:
 
 The allocator gives each thread and size class its own pages, and the kernel backs each with 2 MiB. Nodes with a budget below
 2 GiB now turn transparent huge pages off.
+
+That was not enough: a later run peaked at 256 to 295 MiB, because code, stacks and connections do not shrink with the budget.
+The shares are now taken after a fixed 96 MiB. A run on half the history then peaked at 175 to 179 MiB.

@@ -86,7 +86,7 @@ def test_transaction_larger_than_the_disk_budget_commits(start_replica_pair):
 
 
 def test_page_server_without_a_usable_disk_serves_from_memory(start_replica_pair):
-    cluster = start_replica_pair(FAST_FOLDS | {"pageserver.memory_budget": "64MiB"})
+    cluster = start_replica_pair(FAST_FOLDS | {"pageserver.memory_budget": "128MiB"})
     create_items(cluster)
     layer_directory = cluster.directory / "pageserver-0/layers"
     layer_directory.rmdir()

@@ -6,6 +6,8 @@ use crate::locks::LockLimits;
 use crate::store::StoreOptions;
 
 const MIB: u64 = 1024 * 1024;
+/// The memory that does not scale with the budget: code, thread stacks, connections and the allocator's free pages.
+const FIXED_MEMORY_BYTES: u64 = 96 * MIB;
 /// Replay pauses while this many frozen memory tables wait for a flush.
 const MAX_FROZEN_TABLE_COUNT: u64 = 3;
 /// A key hash in a hash set that has just grown.
@@ -22,9 +24,10 @@ pub struct Budget {
 }
 
 impl Budget {
-    /// The shares add up to 13/16 of the memory budget. The rest is for requests, replies and the allocator.
+    /// The shares add up to 13/16 of the divisible memory. The rest is for requests and replies.
     pub fn for_node(node: &NodeConfig) -> Self {
         let (memory_bytes, disk_bytes) = (node.memory_budget.as_u64(), node.disk_budget.as_u64());
+        let memory_bytes = memory_bytes - FIXED_MEMORY_BYTES.min(memory_bytes / 2);
         let memory_table_bytes = (memory_bytes / 16).min(disk_bytes / 16).min(512 * MIB);
         Self {
             store: StoreOptions {
