@@ -27,6 +27,8 @@ def create_duckdb(thread_count: int = 4) -> duckdb.DuckDBPyConnection:
         path = package / "extensions" / f"v{duckdb.__version__}" / f"{name}.duckdb_extension"
         connection.execute(f"LOAD {quote_literal(str(path))}")
     connection.execute("SET TimeZone = 'UTC'; SET enable_progress_bar = false")
+    # As in the settings that `waterline connect` prints: a refresh that the catalog refuses can abort the process.
+    connection.execute("SET httpfs_enable_credential_refresh = false")
     return connection
 
 

@@ -97,6 +97,8 @@ impl Connection<'_> {
         let [uri, database, token] = [self.uri, self.database, self.token].map(quote_sql);
         format!(
             "{tls}SET TimeZone = 'UTC';\n\
+             LOAD httpfs;\n\
+             SET httpfs_enable_credential_refresh = false;\n\
              USE memory.main;\n\
              DETACH DATABASE IF EXISTS waterline;\n\
              ATTACH {database} AS waterline (TYPE iceberg, ENDPOINT {uri}, TOKEN {token});\n\
