@@ -13,6 +13,8 @@ use parking_lot::{Condvar, Mutex};
 
 const SPARE_EXTENSION: &str = "spare";
 const ZERO_CHUNK_BYTES: u64 = 1 << 20;
+/// A larger write creates a larger page-cache folio, all of which Linux counts as written at every later sync.
+const PAGE_BYTES: usize = 4096;
 const RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_millis(500);
 
 #[derive(Default)]
@@ -121,7 +123,8 @@ impl SparePool {
         let mut file = File::create(path)?;
         let zeros = vec![0; ZERO_CHUNK_BYTES.min(self.segment_bytes) as usize];
         for offset in (0..self.segment_bytes).step_by(zeros.len()) {
-            file.write_all(&zeros[..zeros.len().min((self.segment_bytes - offset) as usize)])?;
+            let chunk = &zeros[..zeros.len().min((self.segment_bytes - offset) as usize)];
+            chunk.chunks(PAGE_BYTES).try_for_each(|page| file.write_all(page))?;
             // Small syncs keep the commit path's own from queuing behind a large one.
             file.sync_data()?;
         }
