@@ -46,3 +46,5 @@ but not receive.
 - Changing the membership under the same clients found that a removed log node kept answering fetches with empty batches,
   which stalled a page server that read from it.
 - A test with a port in use found that a log node took the failed `bind` for a disk error and retried for ever.
+- DuckDB first ran inside the checker. With the object store and the log both down, it aborted the process while refreshing
+  credentials for a stale position, so it now runs in a child process.
