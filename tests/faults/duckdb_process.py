@@ -6,6 +6,7 @@ error for this client, and must not end the test.
 
 import json
 import os
+import signal
 import subprocess
 import sys
 from contextlib import suppress
@@ -35,7 +36,10 @@ class DuckDbProcess:
         assert self.process.stdin is not None and self.process.stdout is not None
         print(json.dumps(request), file=self.process.stdin, flush=True)
         if not (line := self.process.stdout.readline()):
-            raise ChildProcessError(f"DuckDB exited with status {self.process.wait()}")
+            status = self.process.wait()
+            # DuckDB aborts on an exception in a credential refresh. Any other exit fails the run.
+            error_class = ChildProcessError if status == -signal.SIGABRT else AssertionError
+            raise error_class(f"DuckDB exited with status {status}")
         reply = json.loads(line)
         if "error" in reply:
             raise duckdb.Error(reply["error"])

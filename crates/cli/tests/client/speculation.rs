@@ -54,8 +54,9 @@ async fn stale_reads_and_lost_races_fail_validation() {
     assert_failure(copy_row(&client, 0, 2, async {}).await);
     assert_eq!(copy_row(&client, 0, 2, async {}).await.unwrap(), encode_row("second"));
 
-    assert_failure(copy_row(&client, 0, 3, commit_row(&other_client, 3, "changed")).await);
+    // Row 0 now counts as contended, and a speculation that reads it takes its locks at once.
+    assert_failure(copy_row(&client, 5, 3, commit_row(&other_client, 3, "changed")).await);
 
     let mut holder = other_client.open_transaction();
-    assert_failure(copy_row(&client, 0, 4, async { put_row(&mut holder, 4, encode_row("held")).await.unwrap() }).await);
+    assert_failure(copy_row(&client, 5, 4, async { put_row(&mut holder, 4, encode_row("held")).await.unwrap() }).await);
 }
