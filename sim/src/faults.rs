@@ -154,6 +154,23 @@ impl Cluster {
         }
     }
 
+    /// Cuts a page server off until it is deposed, then lets only the clients reach it. Random cuts rarely get here: an
+    /// owner that clients can reach throughout ends up with every key locked, since it sees no commit.
+    pub async fn expose_deposed_owner(&self) {
+        let (world, victim) = (&self.world, self.choose_victim("pageserver"));
+        for other in world.machines.keys() {
+            let links = [(victim.clone(), other.clone()), (other.clone(), victim.clone())];
+            world.network.borrow_mut().cut_links.extend(links);
+        }
+        self.operator.sleep_ms(4000).await;
+        world
+            .network
+            .borrow_mut()
+            .cut_links
+            .retain(|(from, to)| !from.starts_with("client") && !to.starts_with("client"));
+        self.operator.sleep_ms(1500).await;
+    }
+
     fn send_operator_request(&self, victim: NodeName) {
         let change = (!self.optional_members.is_empty()).then(|| {
             let name = self.world.choose_item(&self.optional_members).clone();

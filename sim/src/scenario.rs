@@ -109,5 +109,6 @@ async fn run_scenario(mut cluster: Cluster, is_done: Rc<Cell<bool>>) {
         );
         host.sleep_ms(100).await;
     }
+    cluster.expose_deposed_owner().await;
     is_done.set(true);
 }
