@@ -115,6 +115,41 @@ def test_parameters_and_table_listings(cluster: Cluster) -> None:
         assert [table["table_name"] for table in database["catalog_db_schemas"][0]["db_schema_tables"]] == ["prices"]
 
 
+def test_integer_operators_fail_on_overflow_and_bigint_sums_are_exact(cluster: Cluster) -> None:
+    maximum = 2**63 - 1
+    cluster.query("CREATE TABLE extremes (id int PRIMARY KEY, narrow int, wide bigint)")
+    cluster.query(f"INSERT INTO extremes VALUES (1, {2**31 - 1}, {maximum}), (2, 2, {maximum}), (3, NULL, NULL)")
+    for sql in (
+        "SELECT narrow + narrow FROM extremes",
+        "SELECT -2 - wide FROM extremes",
+        "SELECT wide * narrow FROM extremes",
+        "SELECT -(-wide - 1) FROM extremes",
+        f"SELECT {maximum} + 1",
+        "SELECT sum(wide + 1) FROM extremes",
+        "SELECT id FROM extremes WHERE wide + 1 < 0",
+        "SELECT id FROM extremes WHERE id IN (SELECT wide * 2 FROM extremes)",
+        "SELECT a.id FROM extremes AS a JOIN extremes AS b ON a.wide + 1 = b.wide",
+    ):
+        with pytest.raises(adbc_driver_manager.Error, match="Arithmetic overflow"):
+            cluster.query(sql, "query-server")
+    # DataFusion discards the overflow error of a table function's argument and rejects the unfolded expression.
+    with pytest.raises(adbc_driver_manager.Error, match="Arguments must be literals"):
+        cluster.query(f"SELECT * FROM generate_series({maximum} - 1 + 2, {maximum} + 1)", "query-server")
+    for sql in (
+        "SELECT sum(wide), sum(DISTINCT wide), sum(wide) + 1, sum(narrow) / 2 FROM extremes",
+        "SELECT sum(wide) FILTER (WHERE id + 1 > 1), sum(CASE WHEN id = 1 THEN narrow ELSE wide END) FROM extremes",
+        "SELECT sum(wide) OVER (ORDER BY id + 1 ROWS 1 PRECEDING) FROM extremes ORDER BY id",
+        "SELECT 2 * (id + 1), -id, sum(wide) FROM extremes GROUP BY ROLLUP (2 * (id + 1), -id) ORDER BY 1, 2",
+        "SELECT sum(narrow) FROM (SELECT narrow FROM extremes UNION ALL SELECT wide FROM extremes) AS combined",
+        "SELECT (SELECT sum(b.wide) FROM extremes AS b WHERE b.id = a.id + 1) FROM extremes AS a ORDER BY id",
+        "SELECT CASE WHEN id > 2 THEN wide + 1 ELSE wide - 1 END FROM extremes ORDER BY id LIMIT 1 + 2",
+        "WITH RECURSIVE r AS (SELECT 1 AS n UNION ALL SELECT n + 1 FROM r WHERE n < 3) SELECT sum(n) FROM r",
+    ):
+        assert cluster.query(sql, "query-server") == cluster.query(sql), sql
+    output = cluster.run_command("query", "--format=csv", "SELECT id + 1, sum(wide) FROM extremes GROUP BY 1")
+    assert output.splitlines()[0] == "extremes.id + Int64(1),sum(extremes.wide)"
+
+
 def test_command_prints_csv_with_a_header(cluster: Cluster) -> None:
     output = cluster.run_command("query", "--format=csv", "SELECT 'a,;b' AS x, 1.50 AS y; SELECT 1 AS z WHERE false;")
     assert output == 'x,y\n"a,;b",1.50\nz\n'

@@ -23,6 +23,7 @@ use waterline_protocol::analytics::{DEFAULT_DATABASE, Principal};
 use waterline_types::{Lsn, error};
 
 use crate::catalog::{TableSummary, build_catalog_list, summarize_tables};
+use crate::overflow::register_overflow_checks;
 use crate::snapshot::{Snapshot, SnapshotSource};
 use crate::statement::Statement;
 use crate::status::wrap_storage_error;
@@ -78,6 +79,14 @@ impl Drop for RunningStatement {
     }
 }
 
+/// Type coercion can change a column's type, for example by widening the argument of `sum` to `bigint`.
+fn resolve_result_schema(frame: &DataFrame) -> SchemaRef {
+    let (state, plan) = frame.clone().into_parts();
+    // Analysis can fail while parameters are unbound. Execution repeats it and reports any error.
+    let analyzed = state.analyzer().execute_and_check(plan, state.config_options(), |_, _| ());
+    analyzed.as_ref().unwrap_or(frame.logical_plan()).schema().inner().clone()
+}
+
 pub struct Engine {
     pub config: Arc<ClusterConfig>,
     pub snapshots: SnapshotSource,
@@ -97,7 +106,7 @@ impl Engine {
     pub async fn describe_result(&self, scope: &QueryScope, statement: &Statement) -> Result<SchemaRef> {
         let snapshot = self.open_snapshot(scope).await?;
         let frame = self.plan_statement(&snapshot, scope, statement, Strategy::InMemory).await?;
-        Ok(frame.schema().inner().clone())
+        Ok(resolve_result_schema(&frame))
     }
 
     pub async fn execute_statement(self: &Arc<Self>, scope: QueryScope, statement: Statement) -> Result<QueryResult> {
@@ -141,7 +150,7 @@ impl Engine {
         let snapshot = self.open_snapshot(scope).await?;
         let start_statement = async |strategy| {
             let frame = self.plan_statement(&snapshot, scope, statement, strategy).await?;
-            let schema = frame.schema().inner().clone();
+            let schema = resolve_result_schema(&frame);
             let mut batches = frame.execute_stream().await?;
             Ok::<_, DataFusionError>((schema, batches.try_next().await?, batches))
         };
@@ -180,7 +189,8 @@ impl Engine {
             .with_catalog_list(build_catalog_list(snapshot, &scope.principal)?)
             .with_default_features()
             .build();
-        let context = SessionContext::new_with_state(state);
+        let mut context = SessionContext::new_with_state(state);
+        register_overflow_checks(&mut context)?;
         let lsn = ScalarValue::Int64(Some(snapshot.lsn.0 as i64));
         let (lsn_type, get_lsn) = (lsn.data_type(), move |_: &[ColumnarValue]| Ok(ColumnarValue::Scalar(lsn.clone())));
         context.register_udf(create_udf("current_lsn", vec![], lsn_type, Volatility::Stable, Arc::new(get_lsn)));

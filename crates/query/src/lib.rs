@@ -7,6 +7,7 @@ pub mod client;
 mod connection;
 mod engine;
 mod memory;
+mod overflow;
 mod pruning;
 mod scan;
 mod service;
