@@ -23,7 +23,17 @@ class TrinoServer:
     def query(self, sql: str, schema: str | None = None, catalog: str = "waterline") -> list[Row]:
         options = {"user": "test", "catalog": catalog, "schema": schema, "timezone": "UTC"}
         with trino.dbapi.connect("127.0.0.1", self.port, **options) as connection:  # type: ignore[no-untyped-call]
-            return normalize_rows(connection.cursor().execute(sql).fetchall())
+
+            def run_query() -> tuple[list[Row]] | None:
+                try:
+                    return (normalize_rows(connection.cursor().execute(sql).fetchall()),)
+                except trino.exceptions.TrinoQueryError as error:
+                    # The server accepts queries a few seconds before it has discovered itself as a worker.
+                    if error.error_name == "NO_NODES_AVAILABLE":
+                        return None
+                    raise
+
+            return wait_until(run_query, "a Trino worker")[0]
 
 
 @contextmanager
