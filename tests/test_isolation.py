@@ -289,3 +289,17 @@ def test_foreign_key_is_validated_without_select_privilege(sessions: Sessions) -
     add_constraint = "ALTER TABLE notes ADD FOREIGN KEY (account_id) REFERENCES accounts"
     assert sessions[0].run(add_constraint) == "23503"
     sessions[0].run_checked(f"DELETE FROM notes WHERE account_id = 3; {add_constraint}")
+
+
+def test_first_lock_in_a_new_table_sees_the_rows_that_were_created_with_it(cluster: Cluster) -> None:
+    """Those rows were written without locks, so a lock owner that lags the log must not report them as absent."""
+    followers = [name for name in cluster.get_node_names("log") if name != cluster.get_leader()]
+    for index, follower in enumerate(followers * 4):
+        with cluster.connect_postgres(0) as creator, cluster.connect_postgres(1) as writer:
+            # The page servers that read from this follower lag until they notice.
+            cluster.pause_node(follower)
+            creator.execute(
+                f"CREATE TABLE t{index} (id int PRIMARY KEY, n int); INSERT INTO t{index} VALUES ({index}, 0)"
+            )
+            assert writer.execute(f"UPDATE t{index} SET n = 1 WHERE id = {index}").statusmessage == "UPDATE 1"
+            cluster.resume_node(follower)

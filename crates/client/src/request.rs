@@ -115,11 +115,13 @@ pub enum WaitPolicy {
     NoWait,
 }
 
+/// One attempt of a lock request may use this many request numbers.
+pub(crate) const NUMBERS_PER_LOCK_ATTEMPT: u32 = 4;
 /// A lock request may use this many request numbers, from its own.
-pub(crate) const NUMBERS_PER_LOCK_REQUEST: u32 = 4;
+pub(crate) const NUMBERS_PER_LOCK_REQUEST: u32 = 2 * NUMBERS_PER_LOCK_ATTEMPT;
 
 /// Locks the inserted keys in `checks` and verifies that they are absent, then locks `targets`.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LockRequest {
     pub request_number: u32,
     pub checks: Vec<(TableId, Bytes)>,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::task::JoinHandle;
-use waterline_types::{Commit, ErrorKind, Intent, Record, Result, WriteBatch, error};
+use waterline_types::{Commit, ErrorKind, Intent, Lsn, Record, Result, WriteBatch, error};
 
 use super::{Channel, OpenTransaction};
 use crate::request::{CommitRequest, Reply};
@@ -32,6 +32,10 @@ impl Channel {
     pub(crate) async fn prepare_commit(&mut self, request: CommitRequest) -> Result<Prepared> {
         let CommitRequest { locks, validation, serializable_reads, tables, schema_lsn, writes, catalog_changes } =
             request;
+        // The insert checks must see the rows that their table was created with. `Lsn::MAX` accepts any schema.
+        if schema_lsn != Lsn::MAX {
+            self.client.0.router.observe_schema_change(schema_lsn);
+        }
         if let Some(validation) = validation {
             self.validate_speculation(validation, locks).await?;
         } else if !locks.checks.is_empty()

@@ -10,7 +10,7 @@ use waterline_types::{ErrorKind, KeyRange, Lsn, Result, ShardId, ShardSet, Table
 use super::{Channel, OpenTransaction};
 use crate::WaitPolicy;
 use crate::cluster::{Router, Target};
-use crate::request::{LockRequest, ReadSet, Reply};
+use crate::request::{LockRequest, NUMBERS_PER_LOCK_ATTEMPT, ReadSet, Reply};
 
 /// One numbered request, which may span several owners.
 struct LockCall<'a> {
@@ -112,7 +112,17 @@ impl Channel {
             return self.acquire_locks(request).await;
         }
         let client = self.client.clone();
-        let (reply, _) = tokio::try_join!(self.acquire_locks(request), client.fetch_read_position())?;
+        let known_schema_lsn = client.0.router.get_schema_lsn();
+        let (mut reply, position) =
+            tokio::try_join!(self.acquire_locks(request.clone()), client.fetch_read_position())?;
+        // The owner may not have applied the commit that created the table and filled it without locks.
+        if position.schema_lsn > known_schema_lsn
+            && matches!(reply, Reply::Locked { applied_lsn, .. } if applied_lsn < position.schema_lsn)
+            && self.open_transaction.as_ref().is_some_and(|transaction| transaction.predecessor.is_none())
+        {
+            let request_number = request.request_number + NUMBERS_PER_LOCK_ATTEMPT;
+            reply = Box::pin(self.acquire_locks(LockRequest { request_number, ..request })).await?;
+        }
         self.check_granted_epochs().map(|()| reply)
     }
 
