@@ -1,6 +1,6 @@
 # The first runs on separate machines
 
-All at or near commit f22b0c2, on a development build (optimized, with assertions), over TLS. The machines were virtual, with a
+Unless another is named, at or near commit f22b0c2, on a development build (optimized, with assertions), over TLS. The machines were virtual, with a
 tunnelled network whose round trip was 2 ms idle and 3.2 ms (median TCP connect, p99 12 ms) under load.
 
 ## Power loss
@@ -14,8 +14,29 @@ each of the three log nodes in turn, which was two of the five twice, and then t
 | 3 | 12,345 | 3,301 | 9 | 2,066 | 0 |
 | 5 | 11,817 | 3,251 | 10 | 2,031 | 0 |
 
+The same schedule at 9b2f265 also had no violation, with 9,374 and 10,298 commits.
+
 The first attempt never reached the check. The checker's clients waited on connections that the restarted machines no
 longer had, as the socket tables of both sides showed. They now use TCP keepalives. The schedule was not changed.
+
+## The whole fault matrix
+
+`cargo xtask fault-test` at 9b2f265, each run on its own 8-core machine:
+
+| Arguments | Committed, failed, unknown | Snapshots | Violations |
+|---|---|---|---|
+| `--seed 11 --log-nodes 3 --combinations 0` (69 single faults) | 89,320; 22,901; 4 | 8,526 | 0 |
+| `--seed 12 --log-nodes 5 --combinations 0` (69 single faults) | 72,815; 18,917; 9 | 9,192 | 0 |
+| `--seed 13 --log-nodes 3 --roles --combinations 30` | 27,401; 7,319; 4 | 2,622 | 0 |
+| `--seed 14 --log-nodes 5 --roles --combinations 30` | 34,981; 9,130; 15 | 3,184 | 0 |
+
+Seeds 15 and 16 (three and five log nodes, 50 combinations each) had no violation after the query server's overflow fix.
+An earlier run of seed 13 ended when DuckDB aborted the checker's process. The 30-minute outage
+(`tests/test_backpressure.py --full-size`) passed at 0bf5bca. With default settings and the transcoder killed, the catalog
+served a query 58 s after an unfolded commit and refused one at 60.2 s.
+
+The simulator's planted read from a deposed owner was at one point caught by none of its 200 seeds: an owner that is cut off
+from the log alone soon has every key locked. Each run now ends with a directed case, which catches it in 46 seeds of 60.
 
 ## Throughput
 

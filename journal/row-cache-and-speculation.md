@@ -27,6 +27,24 @@ Two mistakes that were found by reasoning, not by a test:
 - A statement that only locks took no read position at all, so a deposed owner's row could reach the client through
   `RETURNING`. A lock request now confirms its epoch with a parallel read position.
 
+One that a test found, once in three runs of the suite: a connection's first statement updated no row of a table that another
+node had just created and filled. Those rows are written without locks, so an owner must apply the last schema change before
+it grants one, and the gateway learned of that change only from the parallel read position. It now locks again in that case.
+A loop of the scenario failed 12 times in 1,784 before and 0 times in 1,907 after.
+
+## Gain
+
+Release build of 7d2b70c, 32 cores, `cargo xtask bench --orders 1000000 --duration 15 --warmup 3 --clients 256`, alternating
+with `PGOPTIONS='-c waterline.enable_speculation=off'`. The cache is on in both; its own gain was not measured.
+
+| Speculation | Transactions per second | p99 ms | Compute CPU µs |
+|---|---|---|---|
+| Off | 20,269 / 18,636 / 18,451 | 24.0 / 25.8 / 24.9 | 740 / 781 / 787 |
+| On | 21,717 / 21,042 / 25,034 | 29.5 / 27.3 / 22.9 | 673 / 688 / 642 |
+
+The median rate rose by 17%, and the median p99 got worse. The guess had been about 450 µs per transaction for all roles; it
+is 850-900. Unlogged PostgreSQL runs this mix in 290 µs, so the backend and the gateway are the place to profile first.
+
 ## Rejected: taking lost locks again
 
 After a change of lock owner, a transaction could lock its rows at the new owner and commit if their versions are
