@@ -4,4 +4,5 @@ mod cluster;
 mod hand_over;
 mod history;
 mod intents;
+mod planned_move;
 mod speculation;

@@ -35,7 +35,7 @@ impl LockCall<'_> {
         if targets.is_empty() {
             return Ok(merged);
         }
-        let shards: SmallVec<[ShardId; 8]> = targets.iter().map(|target| ShardId::for_key(&target.key)).collect();
+        let shards: SmallVec<[ShardId; 8]> = iter_shards(targets).collect();
         let select_indexes = |group: ShardSet| {
             let shards = &shards;
             (0..targets.len()).filter(move |&index| group.contains(shards[index]))
@@ -69,7 +69,36 @@ impl LockCall<'_> {
     }
 }
 
+fn iter_shards(targets: &[LockTarget]) -> impl Iterator<Item = ShardId> {
+    targets.iter().map(|target| ShardId::for_key(&target.key))
+}
+
 impl OpenTransaction {
+    fn record_request(&mut self, request_number: u32, shards: impl Iterator<Item = ShardId>) {
+        let earlier_shards = self.requested_shards;
+        shards.for_each(|shard| self.requested_shards.insert(shard));
+        if self.requested_shards != earlier_shards {
+            self.earlier_shards.push((request_number, earlier_shards));
+        }
+        self.last_request_number = request_number;
+    }
+
+    /// Also forgets the shards in which no lock is left. A planned move takes such a shard without waiting, and its new
+    /// epoch must not fail the commit.
+    async fn undo_requests(&mut self, router: &Router, request_numbers: RangeInclusive<u32>) -> Result<()> {
+        self.release_locks(router, Some(request_numbers.clone())).await?;
+        if request_numbers.contains(&self.last_request_number) {
+            while let Some(&(_, shards)) =
+                self.earlier_shards.last().filter(|(number, _)| request_numbers.contains(number))
+            {
+                self.earlier_shards.pop();
+                self.requested_shards = shards;
+            }
+            self.granted_epochs.retain(|(shard, _)| self.requested_shards.contains(*shard));
+        }
+        Ok(())
+    }
+
     fn record_epochs(&mut self, epochs: &ShardEpochs) -> Result<()> {
         for &(shard, epoch) in epochs {
             match self.granted_epochs.binary_search_by_key(&shard, |&(granted_shard, _)| granted_shard) {
@@ -149,10 +178,8 @@ impl Channel {
         } = request;
         let checks: Vec<LockTarget> = checks.into_iter().map(build_check_target).collect();
         let (client, transaction) = self.get_or_begin_transaction();
-        checks
-            .iter()
-            .chain(&targets)
-            .for_each(|target| transaction.requested_shards.insert(ShardId::for_key(&target.key)));
+        transaction.record_request(request_number, iter_shards(&checks));
+        transaction.record_request(request_number + 1, iter_shards(&targets));
         let (router, id) = (&*client.0.router, transaction.id);
         let create_call = |offset, min_lsn| LockCall {
             router,
@@ -208,7 +235,7 @@ impl Channel {
             || requires_absence && reply.versions.iter().all(Option::is_some)
         {
             let number = target_call.request_number;
-            Box::pin(transaction.release_locks(router, Some(number..=number))).await?;
+            Box::pin(transaction.undo_requests(router, number..=number)).await?;
         }
         Ok(Reply::Locked { versions: reply.versions, applied_lsn: reply.applied_lsn })
     }
@@ -221,7 +248,7 @@ impl Channel {
             return Ok(LockReply::default());
         }
         let (client, transaction) = self.get_or_begin_transaction();
-        targets.iter().for_each(|target| transaction.requested_shards.insert(ShardId::for_key(&target.key)));
+        transaction.record_request(request_number, iter_shards(&targets));
         let call = LockCall {
             router: &client.0.router,
             transaction: transaction.id,
@@ -238,7 +265,7 @@ impl Channel {
         let (client, transaction) = self.get_or_begin_transaction();
         let shards =
             ranges.iter().map(|(_, range)| range.get_single_shard()).collect::<Option<_>>().unwrap_or(ShardSet::ALL);
-        shards.iter().for_each(|shard| transaction.requested_shards.insert(shard));
+        transaction.record_request(request_number, shards.iter());
         let (router, id) = (&client.0.router, transaction.id);
         let build_request = |group: &ShardSet| {
             let ranges =
@@ -264,8 +291,8 @@ impl Channel {
     }
 
     pub(super) async fn release_requests(&mut self, request_numbers: RangeInclusive<u32>) -> Result<Reply> {
-        if let Some(transaction) = &self.open_transaction {
-            transaction.release_locks(&self.client.0.router, Some(request_numbers)).await?;
+        if let Some(transaction) = &mut self.open_transaction {
+            transaction.undo_requests(&self.client.0.router, request_numbers).await?;
         }
         Ok(Reply::Done)
     }

@@ -6,6 +6,7 @@ mod hand_over;
 mod locks;
 mod validation;
 
+use smallvec::SmallVec;
 use waterline_protocol::page::ShardEpochs;
 use waterline_types::{Result, ShardSet, TransactionId};
 
@@ -29,8 +30,11 @@ pub struct Channel {
 struct OpenTransaction {
     id: TransactionId,
     slot: Slot,
-    /// Every shard that was asked for a lock, whether or not it replied.
+    /// Every shard that was asked for a lock, whether or not it replied, unless it has confirmed their release.
     requested_shards: ShardSet,
+    /// The number of each request that added to `requested_shards`, and what that set was before.
+    earlier_shards: SmallVec<[(u32, ShardSet); 2]>,
+    last_request_number: u32,
     granted_epochs: ShardEpochs,
     intent_count: u32,
     /// The log may have a record of the transaction, so only the log can end it.
@@ -60,6 +64,8 @@ impl Channel {
                 id: session.begin_transaction(&mut slot),
                 slot,
                 requested_shards: ShardSet::EMPTY,
+                earlier_shards: SmallVec::new(),
+                last_request_number: 0,
                 granted_epochs: ShardEpochs::new(),
                 intent_count: 0,
                 is_submitted: false,
