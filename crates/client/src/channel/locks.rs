@@ -83,10 +83,9 @@ impl OpenTransaction {
         self.last_request_number = request_number;
     }
 
-    /// Also forgets the shards in which no lock is left. A planned move takes such a shard without waiting, and its new
-    /// epoch must not fail the commit.
-    async fn undo_requests(&mut self, router: &Router, request_numbers: RangeInclusive<u32>) -> Result<()> {
-        self.release_locks(router, Some(request_numbers.clone())).await?;
+    /// Forgets the shards in which a confirmed release has left no lock. A planned move takes such a shard without
+    /// waiting, and its new epoch must not fail the commit.
+    fn forget_requests(&mut self, request_numbers: RangeInclusive<u32>) {
         if request_numbers.contains(&self.last_request_number) {
             while let Some(&(_, shards)) =
                 self.earlier_shards.last().filter(|(number, _)| request_numbers.contains(number))
@@ -96,7 +95,6 @@ impl OpenTransaction {
             }
             self.granted_epochs.retain(|(shard, _)| self.requested_shards.contains(*shard));
         }
-        Ok(())
     }
 
     fn record_epochs(&mut self, epochs: &ShardEpochs) -> Result<()> {
@@ -152,7 +150,13 @@ impl Channel {
             let request_number = request.request_number + NUMBERS_PER_LOCK_ATTEMPT;
             reply = Box::pin(self.acquire_locks(LockRequest { request_number, ..request })).await?;
         }
-        self.check_granted_epochs().map(|()| reply)
+        self.check_granted_epochs()?;
+        if let Some(transaction) = &mut self.open_transaction
+            && let Some(number) = transaction.unconfirmed_release.take()
+        {
+            transaction.forget_requests(number..=number);
+        }
+        Ok(reply)
     }
 
     /// Fails if the routes show that an owner has lost a shard in which it granted locks.
@@ -235,7 +239,8 @@ impl Channel {
             || requires_absence && reply.versions.iter().all(Option::is_some)
         {
             let number = target_call.request_number;
-            Box::pin(transaction.undo_requests(router, number..=number)).await?;
+            Box::pin(transaction.release_locks(router, Some(number..=number))).await?;
+            transaction.unconfirmed_release = Some(number);
         }
         Ok(Reply::Locked { versions: reply.versions, applied_lsn: reply.applied_lsn })
     }
@@ -292,7 +297,8 @@ impl Channel {
 
     pub(super) async fn release_requests(&mut self, request_numbers: RangeInclusive<u32>) -> Result<Reply> {
         if let Some(transaction) = &mut self.open_transaction {
-            transaction.undo_requests(&self.client.0.router, request_numbers).await?;
+            transaction.release_locks(&self.client.0.router, Some(request_numbers.clone())).await?;
+            transaction.forget_requests(request_numbers);
         }
         Ok(Reply::Done)
     }

@@ -35,6 +35,8 @@ struct OpenTransaction {
     /// The number of each request that added to `requested_shards`, and what that set was before.
     earlier_shards: SmallVec<[(u32, ShardSet); 2]>,
     last_request_number: u32,
+    /// A request whose locks were released before its owner's epoch was confirmed.
+    unconfirmed_release: Option<u32>,
     granted_epochs: ShardEpochs,
     intent_count: u32,
     /// The log may have a record of the transaction, so only the log can end it.
@@ -66,6 +68,7 @@ impl Channel {
                 requested_shards: ShardSet::EMPTY,
                 earlier_shards: SmallVec::new(),
                 last_request_number: 0,
+                unconfirmed_release: None,
                 granted_epochs: ShardEpochs::new(),
                 intent_count: 0,
                 is_submitted: false,
