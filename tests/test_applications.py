@@ -1,10 +1,6 @@
 """Stock tools and frameworks run unchanged, and data moves in and out with pg_dump."""
 
-import os
-import shutil
-import subprocess
 import sys
-import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -17,8 +13,8 @@ from sqlalchemy.ext.automap import automap_base
 
 from harness import POSTGRES_BIN_DIRECTORY, Cluster, wait_until
 from harness.cluster import run_process
+from harness.stock_postgres import run_stock_postgres
 
-NOBODY_ID = 65534
 SOURCE_SQL = """
 CREATE TYPE state AS ENUM ('open', 'paid');
 CREATE TABLE customers (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, email text UNIQUE, tags text[], data jsonb);
@@ -43,18 +39,9 @@ def database(shared_cluster: Cluster, request: pytest.FixtureRequest) -> str:
 
 
 @pytest.fixture
-def stock_url(tmp_path: Path) -> Iterator[str]:
-    """A PostgreSQL without the extension, on a Unix socket."""
-    # PostgreSQL refuses root. A user namespace gives root another id and keeps its access to files.
-    prefix = ["unshare", f"--map-user={NOBODY_ID}"] if os.geteuid() == 0 else []
-    if prefix and (not shutil.which("unshare") or subprocess.run([*prefix, "true"]).returncode != 0):
-        pytest.skip("running stock PostgreSQL as root needs user namespaces")
-    run_process(*prefix, POSTGRES_BIN_DIRECTORY / "initdb", "-N", "-Upostgres", "-EUTF8", "--locale=C", tmp_path)
-    with tempfile.TemporaryDirectory(dir="/tmp") as socket_directory:
-        control = [*prefix, POSTGRES_BIN_DIRECTORY / "pg_ctl", "-D", tmp_path, "-l", tmp_path / "log"]
-        run_process(*control, "-o", f"-h '' -k {socket_directory} -p 5432 -F", "start")
-        yield f"postgresql://postgres@/postgres?host={socket_directory}&port=5432"
-        run_process(*control, "-m", "immediate", "stop")
+def stock_url() -> Iterator[str]:
+    with run_stock_postgres() as url:
+        yield url
 
 
 def dump_sorted_lines(url: str) -> list[str]:

@@ -1,4 +1,4 @@
-"""Every statement of the scripts in `sql/` has the same rows, command tag and error as on heap tables."""
+"""Every statement of the scripts in `sql/` has the same rows, command tag and error as on stock PostgreSQL."""
 
 import re
 from pathlib import Path
@@ -23,7 +23,6 @@ def split_statements(script: str) -> list[str]:
 @pytest.mark.parametrize("script", SCRIPTS, ids=lambda path: path.stem)
 def test_script_matches_heap(shared_cluster: Cluster, script: Path) -> None:
     differences = []
-    shared_cluster.query("CREATE EXTENSION IF NOT EXISTS citext")
     with Oracle.connect(shared_cluster) as oracle:
         for statement in split_statements(script.read_text()):
             if statement == EVICT_DIRECTIVE:

@@ -1,18 +1,16 @@
-"""Runs each statement on Waterline's tables and on PostgreSQL's heap, and compares the outcomes.
-
-The heap's side is a session that creates temporary tables, which are ordinary heap tables with btree indexes.
-"""
+"""Runs each statement on Waterline and on a stock PostgreSQL server, and compares the outcomes."""
 
 import re
 import uuid
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass, field
 
 import psycopg
 
 from harness.cluster import Cluster
 from harness.engines import Row
+from harness.stock_postgres import run_stock_postgres
 
 TextRow = tuple[bytes | None, ...]
 
@@ -29,8 +27,21 @@ class Outcome:
     constraint_name: str | None = None
 
 
+def run_copy(connection: psycopg.Connection[Row], sql: str) -> Outcome:
+    """The lines of `sql` after the first are the input of COPY FROM STDIN."""
+    statement, *lines = sql.split("\n")
+    with connection.cursor() as cursor:
+        with cursor.copy(statement.encode()) as copy:
+            for line in lines:
+                copy.write(f"{line.lstrip()}\n")
+            rows: list[TextRow] = [] if lines else [(bytes(line),) for line in copy]
+        return Outcome(status=f"COPY {cursor.rowcount}", rows=sorted(rows))
+
+
 def run_statement(connection: psycopg.Connection[Row], sql: str) -> Outcome:
     try:
+        if re.match(r"COPY .* STD(IN|OUT)", sql):
+            return run_copy(connection, sql)
         cursor = connection.execute(sql.encode())
     except psycopg.Error as error:
         if connection.broken:
@@ -50,36 +61,27 @@ def run_statement(connection: psycopg.Connection[Row], sql: str) -> Outcome:
 
 
 class Oracle:
-    def __init__(self, cluster: Cluster, schema: str) -> None:
-        self.heap = cluster.connect_postgres()
-        self.stored = cluster.connect_postgres()
-        self.stored.execute(f"CREATE SCHEMA {schema}".encode())
-        self.stored.execute(f"SET search_path = {schema}".encode())
-        self.heap.execute(f"SET search_path = pg_temp, {schema}".encode())
-        self.other_nodes = [
-            cluster.connect_postgres(index) for index in range(1, len(cluster.get_node_names("compute")))
-        ]
-        for connection in self.other_nodes:
-            connection.execute(f"SET search_path = {schema}".encode())
+    def __init__(self, heap: psycopg.Connection[Row], nodes: list[psycopg.Connection[Row]]) -> None:
+        self.heap, self.nodes, self.stored = heap, nodes, nodes[0]
+        self.schema = f"schema_{uuid.uuid4().hex}"
+        for connection in [self.heap, self.stored]:
+            connection.execute(f"CREATE SCHEMA {self.schema}".encode())
+        for connection in [self.heap, *nodes]:
+            connection.execute(f"SET search_path = {self.schema}".encode())
 
     @classmethod
     @contextmanager
     def connect(cls, cluster: Cluster) -> Iterator["Oracle"]:
-        oracle = cls(cluster, f"schema_{uuid.uuid4().hex}")
-        try:
-            yield oracle
-        finally:
-            for connection in [oracle.heap, oracle.stored, *oracle.other_nodes]:
-                connection.close()
+        with run_stock_postgres() as url, ExitStack() as stack:
+            indexes = range(len(cluster.get_node_names("compute")))
+            nodes = [stack.enter_context(closing(cluster.connect_postgres(index))) for index in indexes]
+            yield cls(stack.enter_context(closing(psycopg.connect(url, autocommit=True))), nodes)
 
     def run_on_both(self, sql: str) -> tuple[Outcome, Outcome]:
-        """Returns the outcomes in Waterline and in the heap. Functions and types are created once, for both."""
-        if re.match(r"(CREATE|ALTER) (FUNCTION|TYPE|DOMAIN)", sql):
-            self.stored.execute(sql.encode())
-            return Outcome(), Outcome()
+        """Returns the outcomes on `self.stored`, which is one of `self.nodes`, and on the stock server."""
         return run_statement(self.stored, sql), run_statement(self.heap, sql)
 
-    def check_on_other_nodes(self, query: str) -> None:
+    def check_on_all_nodes(self, query: str) -> None:
         expected = run_statement(self.heap, query)
-        for connection in self.other_nodes:
+        for connection in self.nodes:
             assert run_statement(connection, query) == expected, query

@@ -100,6 +100,7 @@ INSERT INTO numbered (value) VALUES (0);
 INSERT INTO numbered (value) VALUES (1), (2) RETURNING *;
 
 -- The citext extension's keys are equal whatever their case.
+CREATE EXTENSION IF NOT EXISTS citext SCHEMA public;
 CREATE TABLE emails (address public.citext PRIMARY KEY);
 INSERT INTO emails VALUES ('Ann@Example.com'), ('bob@example.com');
 INSERT INTO emails VALUES ('ANN@example.COM');

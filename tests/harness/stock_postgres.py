@@ -1,0 +1,39 @@
+"""A PostgreSQL server without the extension, on a Unix socket."""
+
+import os
+import shutil
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from harness.cluster import run_process
+from harness.paths import POSTGRES_BIN_DIRECTORY
+
+NOBODY_ID = 65534
+INITDB_OPTIONS = ["-N", "-Upostgres", "-EUTF8", "--locale=C", "--locale-provider=builtin", "--builtin-locale=C.UTF-8"]
+
+
+def get_command_prefix(directory: str) -> list[str]:
+    """PostgreSQL refuses root. A user namespace gives root another id and keeps its access to files."""
+    if os.geteuid() != 0:
+        return []
+    prefix = ["unshare", f"--map-user={NOBODY_ID}"]
+    if shutil.which("unshare") and subprocess.run([*prefix, "true"]).returncode == 0:
+        return prefix
+    os.chown(directory, NOBODY_ID, NOBODY_ID)
+    return ["setpriv", f"--reuid={NOBODY_ID}", f"--regid={NOBODY_ID}", "--clear-groups"]
+
+
+@contextmanager
+def run_stock_postgres() -> Iterator[str]:
+    """Yields the server's URL. Its locale and time zone are those of a compute node."""
+    with tempfile.TemporaryDirectory(prefix="stock-") as directory:
+        prefix = get_command_prefix(directory)
+        run_process(*prefix, POSTGRES_BIN_DIRECTORY / "initdb", *INITDB_OPTIONS, directory)
+        control = [*prefix, POSTGRES_BIN_DIRECTORY / "pg_ctl", "-D", directory, "-l", f"{directory}/log"]
+        run_process(*control, "-o", f"-h '' -k {directory} -p 5432 -F -c timezone=UTC -c jit=off", "start")
+        try:
+            yield f"postgresql://postgres@/postgres?host={directory}&port=5432"
+        finally:
+            run_process(*control, "-m", "immediate", "stop")
