@@ -40,6 +40,9 @@ pub enum Request {
     },
     ContinueScan(CursorId),
     Lock(LockRequest),
+    /// Starts an attempt at the request's insert checks, which never waits for a lock, and replies at once.
+    StartChecks(LockRequest),
+    FinishChecks,
     /// Validates a speculation together with its insert checks.
     Validate(Validation, LockRequest),
     /// Takes a shared lock on every key of a table, present or absent.
@@ -77,6 +80,7 @@ pub enum Reply {
     },
     /// The inserted key at this index of the request's checks already exists.
     Violation(usize),
+    ChecksPassed(bool),
     Validated {
         lsn: Lsn,
         applied_lsn: Lsn,

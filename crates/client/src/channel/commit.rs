@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::task::JoinHandle;
-use waterline_types::{Commit, ErrorKind, Intent, Lsn, Record, Result, WriteBatch, error};
+use waterline_types::{Commit, ErrorKind, Lsn, Record, Result, error};
 
 use super::{Channel, OpenTransaction};
 use crate::request::{CommitRequest, Reply};
@@ -19,15 +19,6 @@ pub(crate) enum Prepared {
 }
 
 impl Channel {
-    pub(super) async fn write_intent(&mut self, writes: WriteBatch) -> Result<Reply> {
-        let (client, transaction) = self.get_or_begin_transaction();
-        transaction.is_submitted = true;
-        let intent = Intent { transaction: transaction.id, index: transaction.intent_count, writes };
-        client.0.log.submit(Record::Intent(intent)).await?;
-        transaction.intent_count += 1;
-        Ok(Reply::Done)
-    }
-
     /// Takes the remaining locks. This may wait for other transactions, and can be canceled.
     pub(crate) async fn prepare_commit(&mut self, request: CommitRequest) -> Result<Prepared> {
         let CommitRequest { locks, validation, serializable_reads, tables, schema_lsn, writes, catalog_changes } =
@@ -49,6 +40,7 @@ impl Channel {
             Box::pin(self.validate_reads(reads)).await?;
         }
         let (client, transaction) = self.get_or_begin_transaction();
+        transaction.background.wait_for_intents(0).await?;
         if transaction.id.session != client.0.session.get_id() {
             return Err(error!(SessionFenced, "locks were lost: session {} was fenced", transaction.id.session));
         }
@@ -116,7 +108,8 @@ impl Channel {
     }
 
     pub(super) fn spawn_abort(&mut self) -> Option<JoinHandle<()>> {
-        let transaction = self.open_transaction.take()?;
+        let mut transaction = self.open_transaction.take()?;
+        transaction.background = Default::default();
         Some(self.client.0.runtime.spawn(abort_transaction(self.client.clone(), transaction)))
     }
 }

@@ -8,9 +8,9 @@ use waterline_protocol::page::{Lock, LockMode, LockReply, LockTarget, Release, S
 use waterline_types::{ErrorKind, KeyRange, Lsn, Result, ShardId, ShardSet, TableId, TransactionId, error};
 
 use super::{Channel, OpenTransaction};
-use crate::WaitPolicy;
 use crate::cluster::{Router, Target};
 use crate::request::{LockRequest, NUMBERS_PER_LOCK_ATTEMPT, ReadSet, Reply};
+use crate::{Client, WaitPolicy};
 
 /// One numbered request, which may span several owners.
 struct LockCall<'a> {
@@ -97,7 +97,26 @@ impl OpenTransaction {
         }
     }
 
-    fn record_epochs(&mut self, epochs: &ShardEpochs) -> Result<()> {
+    /// Returns an attempt to lock the checks of `request` without waiting. It yields the epochs if all keys are absent.
+    pub(super) fn create_check_attempt(
+        &mut self,
+        client: Client,
+        LockRequest { request_number, checks, .. }: LockRequest,
+    ) -> impl Future<Output = Result<Option<ShardEpochs>>> + use<> {
+        let checks: Vec<LockTarget> = checks.into_iter().map(build_check_target).collect();
+        self.record_request(request_number, iter_shards(&checks));
+        let transaction = self.id;
+        async move {
+            // The position shows the schema that the owners must have applied.
+            client.fetch_read_position().await?;
+            let router = &client.0.router;
+            let call = LockCall { router, transaction, request_number, min_lsn: Lsn::ZERO, accepts_hand_over: false };
+            let reply = call.lock_targets(&checks, WaitPolicy::NoWait).await?;
+            Ok(reply.versions.iter().all(Option::is_none).then_some(reply.epochs))
+        }
+    }
+
+    pub(super) fn record_epochs(&mut self, epochs: &ShardEpochs) -> Result<()> {
         for &(shard, epoch) in epochs {
             match self.granted_epochs.binary_search_by_key(&shard, |&(granted_shard, _)| granted_shard) {
                 Err(index) => self.granted_epochs.insert(index, (shard, epoch)),

@@ -1,5 +1,6 @@
 //! Executes a transaction's requests against the cluster, and cleans up after it.
 
+mod background;
 mod commit;
 mod cursors;
 mod hand_over;
@@ -39,6 +40,7 @@ struct OpenTransaction {
     unconfirmed_release: Option<u32>,
     granted_epochs: ShardEpochs,
     intent_count: u32,
+    background: background::BackgroundRequests,
     /// The log may have a record of the transaction, so only the log can end it.
     is_submitted: bool,
     contended_keys: hand_over::ContendedKeys,
@@ -71,6 +73,7 @@ impl Channel {
                 unconfirmed_release: None,
                 granted_epochs: ShardEpochs::new(),
                 intent_count: 0,
+                background: Default::default(),
                 is_submitted: false,
                 contended_keys: Vec::new(),
                 predecessor: None,
@@ -104,6 +107,8 @@ impl Storage for Channel {
             }
             Request::ContinueScan(cursor) => self.cursors.continue_cursor(cursor).await,
             Request::Lock(request) => self.acquire_confirmed_locks(request).await,
+            Request::StartChecks(request) => Ok(self.start_checks(request)),
+            Request::FinishChecks => Box::pin(self.finish_checks()).await,
             Request::Validate(validation, locks) => {
                 let (lsn, applied_lsn) = Box::pin(self.validate_speculation(validation, locks)).await?;
                 Ok(Reply::Validated { lsn, applied_lsn })

@@ -8,7 +8,8 @@ use waterline_types::{
 
 use super::{Speculation, Transaction};
 use crate::request::{CommitRequest, Reply, Request, execute};
-use crate::{Storage, WaitPolicy};
+use crate::write_set::WrittenKey;
+use crate::{CommandId, Storage, WaitPolicy};
 
 /// Writes beyond this size go to the log as intents of about this size.
 const INTENT_BYTES: usize = 1024 * 1024;
@@ -37,6 +38,7 @@ impl<S: Storage> Transaction<S> {
         if self.serializable_reads.is_some() {
             self.lock_written_keys(&tables).await?;
         }
+        self.finish_started_checks().await?;
         let locks = self.build_lock_request(Vec::new(), WaitPolicy::Block);
         let writes = self.stream_intents(&mut tables).await?;
         let reads = self.serializable_reads.take().filter(|_| self.has_writes());
@@ -79,20 +81,21 @@ impl<S: Storage> Transaction<S> {
         let mut has_intents = false;
         let all_keys = KeyRange::ALL;
         for table in std::mem::take(tables) {
-            for entry in self.writes.iter_range(table, &all_keys, Direction::Forward) {
-                let (key, history) = entry?;
-                let (replaced, row) = (history[0].replaced, history[history.len() - 1].row.as_deref());
+            let mut cursor = self.writes.open_cursor(table, &all_keys, Direction::Forward)?;
+            while let Some(WrittenKey { key, replaced, visible_write }) = cursor.next_key(CommandId::MAX)? {
+                let row = visible_write.and_then(|(_, row)| row);
                 if replaced == Replaced::Nothing && row.is_none() {
                     continue;
                 }
                 if builder.get_byte_count() >= INTENT_BYTES {
                     has_intents = true;
                     execute!(self.storage, Request::WriteIntent(builder.finish()), Reply::Done => ());
+                    builder = WriteBatchBuilder::with_capacity(INTENT_BYTES + INTENT_BYTES / 8);
                 }
                 if tables.last() != Some(&table) {
                     tables.push(table);
                 }
-                builder.push(Write::new(table, &key, replaced, row));
+                builder.push(Write::new(table, key, replaced, row));
             }
         }
         if has_intents {
@@ -104,6 +107,7 @@ impl<S: Storage> Transaction<S> {
     fn reset_state(&mut self) {
         self.writes.clear();
         self.pending_checks.clear();
+        self.started_checks = None;
         self.held_locks.clear();
         self.new_tables.clear();
         self.catalog_changes.clear();

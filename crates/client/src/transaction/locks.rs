@@ -10,7 +10,7 @@ use super::Transaction;
 use crate::request::{LockRequest, NUMBERS_PER_LOCK_REQUEST, Reply, Request, execute};
 use crate::{CommandId, Row, Storage, WaitPolicy};
 
-const MAX_PENDING_CHECKS: usize = 16 * 1024;
+const MAX_TARGETS_PER_REQUEST: usize = 16 * 1024;
 const MAX_CACHED_LOCKS: usize = 16 * 1024;
 const MAX_CACHED_ROW_BYTES: usize = 4096;
 
@@ -30,7 +30,8 @@ pub(super) struct HeldLock {
 
 impl<S: Storage> Transaction<S> {
     /// Buffers an insert. If `key` exists, this or a later call fails with `UniqueViolation`, at the latest `commit`.
-    pub async fn insert(&mut self, table: TableId, key: Bytes, row: Bytes, command: CommandId) -> Result<()> {
+    pub async fn insert<B: AsRef<[u8]>>(&mut self, table: TableId, key: B, row: B, command: CommandId) -> Result<()> {
+        let key = Bytes::copy_from_slice(key.as_ref());
         let is_present = match self.writes.get(table, &key, CommandId::MAX)? {
             Some(write) => Some(write.row.is_some()),
             None if self.new_tables.contains(&table) => Some(false),
@@ -40,11 +41,10 @@ impl<S: Storage> Transaction<S> {
             self.check_inserts().await?;
             return Err(self.report_violation(Violation { table, key }));
         }
-        let check = is_present.is_none().then(|| (table, key.clone()));
-        self.write(table, key, Replaced::Nothing, Some(row), command)?;
-        self.pending_checks.extend(check);
-        if self.pending_checks.len() >= MAX_PENDING_CHECKS {
-            self.check_inserts().await?;
+        self.write(table, &key[..], Replaced::Nothing, Some(row.as_ref()), command)?;
+        if is_present.is_none() {
+            self.pending_checks.push((table, key));
+            self.start_due_checks().await?;
         }
         Ok(())
     }
@@ -104,6 +104,7 @@ impl<S: Storage> Transaction<S> {
             return self.lock(table, key, mode, wait_policy, false).await;
         }
         self.validate_speculation().await?;
+        self.finish_started_checks().await?;
         let targets = vec![LockTarget { table, key: key.clone(), mode, returns_row: true }];
         let request = LockRequest { requires_absence: true, ..self.build_lock_request(targets, wait_policy) };
         Ok(self.send_lock_request(request).await?.pop().flatten().map(Row::from))
@@ -168,17 +169,18 @@ impl<S: Storage> Transaction<S> {
         for &table in tables {
             let mut remaining_range = (!self.new_tables.contains(&table)).then_some(KeyRange::ALL);
             while let Some(range) = remaining_range.take() {
-                for entry in self.writes.iter_range(table, &range, Direction::Forward) {
-                    let (key, history) = entry?;
-                    if targets.len() == MAX_PENDING_CHECKS {
+                let mut cursor = self.writes.open_cursor(table, &range, Direction::Forward)?;
+                while let Some(written) = cursor.next_key(0)? {
+                    let key = Bytes::copy_from_slice(written.key);
+                    if targets.len() == MAX_TARGETS_PER_REQUEST {
                         remaining_range = Some(KeyRange { start: key, ..KeyRange::ALL });
                         break;
                     }
-                    if !matches!(history[0].replaced, Replaced::Version(_)) {
+                    if !matches!(written.replaced, Replaced::Version(_)) {
                         targets.push(LockTarget { table, key, mode: LockMode::NoKeyUpdate, returns_row: false });
                     }
                 }
-                if targets.len() == MAX_PENDING_CHECKS {
+                if targets.len() == MAX_TARGETS_PER_REQUEST {
                     self.request_locks(std::mem::take(&mut targets), WaitPolicy::Block, false).await?;
                 }
             }
@@ -269,6 +271,7 @@ impl<S: Storage> Transaction<S> {
     ) -> Result<Vec<Option<RowVersion>>> {
         self.hand_over.check_no_uncommitted_row()?;
         self.validate_cached_reads().await?;
+        self.finish_started_checks().await?;
         let accepts_hand_over = wait_policy == WaitPolicy::Block && self.hand_over.should_accept();
         let request = LockRequest { requires_row, accepts_hand_over, ..self.build_lock_request(targets, wait_policy) };
         self.send_lock_request(request).await

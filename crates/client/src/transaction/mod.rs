@@ -2,6 +2,7 @@
 //!
 //! Nothing reaches the log before `commit`. One value runs any number of transactions, one after another.
 
+mod background_checks;
 mod commit;
 mod hand_over;
 mod locks;
@@ -55,6 +56,7 @@ pub struct Transaction<S> {
     writes: WriteSet,
     /// Inserted keys whose absence is not verified yet, in insertion order.
     pending_checks: Vec<(TableId, Bytes)>,
+    started_checks: Option<background_checks::StartedChecks>,
     violation: Option<Violation>,
     /// A cache: a lock that is missing here is requested again.
     held_locks: HashMap<(TableId, Bytes), HeldLock>,
@@ -83,6 +85,7 @@ impl<S: Storage> Transaction<S> {
             storage,
             writes: WriteSet::new(),
             pending_checks: Vec::new(),
+            started_checks: None,
             violation: None,
             held_locks: HashMap::default(),
             request_number: 0,
@@ -209,37 +212,38 @@ impl<S: Storage> Transaction<S> {
     }
 
     /// Returns the command and the row of the transaction's newest write of `key`. The row of a delete is `None`.
-    pub fn get_own_write(&self, table: TableId, key: &[u8]) -> Result<Option<(CommandId, Option<Bytes>)>> {
+    pub fn get_own_write(&mut self, table: TableId, key: &[u8]) -> Result<Option<(CommandId, Option<Bytes>)>> {
         Ok(self.writes.get(table, key, CommandId::MAX)?.map(|write| (write.command, write.row)))
     }
 
     /// Buffers a write; `None` deletes the key. Only the `replaced` of a key's first write counts.
     ///
     /// The caller must hold a lock that excludes other writers of `key`: its own, or for an index entry, its row's.
-    pub fn write(
+    pub fn write<B: AsRef<[u8]>>(
         &mut self,
         table: TableId,
-        key: Bytes,
+        key: B,
         replaced: Replaced,
-        row: Option<Bytes>,
+        row: Option<B>,
         command: CommandId,
     ) -> Result<()> {
+        let (key, row) = (key.as_ref(), row.as_ref().map(B::as_ref));
         if key.len() > MAX_KEY_BYTES {
             return Err(error!(LimitExceeded, "key of {} bytes exceeds the limit of {MAX_KEY_BYTES}", key.len()));
         }
-        if let Some(row) = row.as_ref().filter(|row| row.len() > MAX_ROW_BYTES) {
+        if let Some(row) = row.filter(|row| row.len() > MAX_ROW_BYTES) {
             return Err(error!(LimitExceeded, "row of {} bytes exceeds the limit of {MAX_ROW_BYTES}", row.len()));
         }
         self.writes.push(table, key, replaced, row, command)
     }
 
     /// Replaces or, with `None`, deletes the locked row whose newest version came from `origin`.
-    pub fn update(
+    pub fn update<B: AsRef<[u8]>>(
         &mut self,
         table: TableId,
-        key: Bytes,
+        key: B,
         origin: Origin,
-        row: Option<Bytes>,
+        row: Option<B>,
         command: CommandId,
     ) -> Result<()> {
         let replaced = match origin {
@@ -269,7 +273,7 @@ impl<S: Storage> Transaction<S> {
         self.writes.undo_after(savepoint.write_count);
         self.catalog_changes.truncate(savepoint.catalog_change_count);
         self.pending_checks.clear();
-        self.violation = None;
+        (self.started_checks, self.violation) = (None, None);
         if let Some(speculation) = &mut self.speculation {
             speculation.has_failed = true;
         }

@@ -7,6 +7,7 @@ use waterline_types::{Direction, KeyRange, Result, TableId};
 use super::{Snapshot, Transaction};
 use crate::request::{CursorId, Reply, Request, ScanSpec, execute};
 use crate::row_batch::RowBatchBuilder;
+use crate::write_set::WrittenKey;
 use crate::{CommandId, Origin, RowBatch, RowRef, Storage};
 
 const MAX_OWN_KEYS_PER_BATCH: usize = 4096;
@@ -95,7 +96,7 @@ impl<S: Storage> Transaction<S> {
     }
 
     /// Returns the rows of the leading part of `scan.range` for which both sources are known, and advances past it.
-    fn overlay_own_writes(&self, scan: &mut Scan) -> Result<RowBatch> {
+    fn overlay_own_writes(&mut self, scan: &mut Scan) -> Result<RowBatch> {
         let mut known_range = scan.range.clone();
         if let (Source::Open(_), Some(last_row)) = (&scan.source, scan.committed_rows.get_last_row()) {
             match scan.direction {
@@ -105,28 +106,23 @@ impl<S: Storage> Transaction<S> {
         }
         let mut builder = RowBatchBuilder::default();
         let (mut key_count, mut byte_count) = (0, 0);
-        let own_entries =
-            self.writes.has_table(scan.table).then(|| self.writes.iter_range(scan.table, &known_range, scan.direction));
-        for entry in own_entries.into_iter().flatten() {
-            let (key, history) = entry?;
-            let visible_write = history.iter().rfind(|write| write.command < scan.command);
+        let mut cursor = self.writes.open_cursor(scan.table, &known_range, scan.direction)?;
+        while let Some(WrittenKey { key, visible_write, .. }) = cursor.next_key(scan.command)? {
             while let Some(row) = scan.committed_rows.peek_row()
-                && scan.direction.compare_keys(row.key, &key).is_le()
+                && scan.direction.compare_keys(row.key, key).is_le()
             {
                 if row.key != key || visible_write.is_none() {
                     builder.push(row);
                 }
                 scan.committed_rows.next_row();
             }
-            if let Some(write) = visible_write
-                && let Some(row) = &write.row
-            {
-                builder.push(RowRef { key: &key, origin: Origin::Own(write.command), row });
+            if let Some((command, Some(row))) = visible_write {
+                builder.push(RowRef { key, origin: Origin::Own(command), row });
                 byte_count += row.len();
             }
             key_count += 1;
             if key_count == MAX_OWN_KEYS_PER_BATCH || byte_count >= MAX_OWN_BYTES_PER_BATCH {
-                scan.range.advance_past(&key, scan.direction);
+                scan.range.advance_past(key, scan.direction);
                 return Ok(builder.finish());
             }
         }

@@ -1,53 +1,76 @@
 //! A transaction's uncommitted writes, with every version of each key, in bounded memory.
 //!
-//! Writes are numbered in order. A rollback to a savepoint marks a range of numbers as undone and removes nothing.
-//! When the memory limit is reached, each table's writes move to a sorted run in a temporary file.
+//! Writes are numbered in order and appended to one arena. A rollback to a savepoint marks a range of numbers as undone
+//! and removes nothing. When the memory limit is reached, each table's writes move to a sorted run in a temporary file.
 
+mod cursor;
+mod memory;
+mod record;
 mod run;
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use itertools::{Either, Itertools};
-use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use waterline_types::{Direction, KeyRange, Replaced, Result, TableId};
 
+use self::cursor::WriteCursor;
+pub(crate) use self::cursor::WrittenKey;
+use self::memory::MemoryWrites;
+use self::record::{Entry, KeyPrefix, Record, get_key_prefix};
 use self::run::Run;
 use crate::CommandId;
 
 pub(crate) const DEFAULT_MEMORY_LIMIT_BYTES: usize = 64 * 1024 * 1024;
-/// The memory that a write takes beside its key and row.
-const WRITE_OVERHEAD_BYTES: usize = 200;
+/// The memory that a write takes beside its record: its entry, and its part of a hash index.
+const WRITE_OVERHEAD_BYTES: usize = 64;
+/// The capacity that a buffer keeps for the next transaction.
+const MAX_RETAINED_BYTES: usize = 16 * 1024;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct OwnWrite {
-    number: u64,
     pub command: CommandId,
     pub replaced: Replaced,
     pub row: Option<Bytes>,
 }
 
-/// The writes of one key, oldest first.
-pub(crate) type History = SmallVec<[OwnWrite; 1]>;
+impl From<Record<'_>> for OwnWrite {
+    fn from(Record { command, replaced, row, .. }: Record<'_>) -> Self {
+        Self { command, replaced, row: row.map(Bytes::copy_from_slice) }
+    }
+}
 
+/// Disjoint and ascending ranges of write numbers.
 #[derive(Default)]
+struct UndoneWrites(Vec<Range<u64>>);
+
+impl UndoneWrites {
+    #[inline]
+    fn contains(&self, number: u64) -> bool {
+        let index = self.0.partition_point(|range| range.start <= number);
+        index > 0 && self.0[index - 1].contains(&number)
+    }
+}
+
 struct TableWrites {
+    id: TableId,
+    /// No written key has a greater prefix, so a load in key order searches nothing.
+    max_prefix: KeyPrefix,
     /// Oldest first.
     runs: Vec<Run>,
-    memory: BTreeMap<Bytes, History>,
+    memory: MemoryWrites,
 }
 
 pub(crate) struct WriteSet {
-    tables: BTreeMap<TableId, TableWrites>,
+    /// Sorted by id.
+    tables: Vec<TableWrites>,
+    arena: Vec<u8>,
+    cursor_buffer: Vec<u8>,
     write_count: u64,
-    /// Disjoint and ascending.
-    undone_numbers: Vec<Range<u64>>,
-    memory_bytes: usize,
+    spilled_write_count: u64,
+    undone_writes: UndoneWrites,
     pub memory_limit_bytes: usize,
     pub spill_directory: PathBuf,
     spill_file: Option<Arc<File>>,
@@ -56,10 +79,12 @@ pub(crate) struct WriteSet {
 impl WriteSet {
     pub fn new() -> Self {
         Self {
-            tables: BTreeMap::new(),
+            tables: Vec::new(),
+            arena: Vec::new(),
+            cursor_buffer: Vec::new(),
             write_count: 0,
-            undone_numbers: Vec::new(),
-            memory_bytes: 0,
+            spilled_write_count: 0,
+            undone_writes: UndoneWrites::default(),
             memory_limit_bytes: DEFAULT_MEMORY_LIMIT_BYTES,
             spill_directory: std::env::temp_dir(),
             spill_file: None,
@@ -68,36 +93,50 @@ impl WriteSet {
 
     pub fn clear(&mut self) {
         self.tables.clear();
-        self.undone_numbers.clear();
-        (self.write_count, self.memory_bytes, self.spill_file) = (0, 0, None);
+        self.undone_writes.0.clear();
+        for buffer in [&mut self.arena, &mut self.cursor_buffer] {
+            buffer.clear();
+            buffer.shrink_to(MAX_RETAINED_BYTES);
+        }
+        (self.write_count, self.spilled_write_count, self.spill_file) = (0, 0, None);
     }
 
     pub fn get_write_count(&self) -> u64 {
         self.write_count
     }
 
-    pub fn has_table(&self, table: TableId) -> bool {
-        self.tables.contains_key(&table)
+    /// Returns the index of `table` or, as the error, the index at which to insert it.
+    #[inline]
+    fn find_table(&self, table: TableId) -> Result<usize, usize> {
+        self.tables.binary_search_by_key(&table, |writes| writes.id)
     }
 
     pub fn iter_tables(&self) -> impl Iterator<Item = TableId> {
-        self.tables.keys().copied()
+        self.tables.iter().map(|writes| writes.id)
     }
 
     pub fn push(
         &mut self,
         table: TableId,
-        key: Bytes,
+        key: &[u8],
         replaced: Replaced,
-        row: Option<Bytes>,
+        row: Option<&[u8]>,
         command: CommandId,
     ) -> Result<()> {
-        if self.memory_bytes >= self.memory_limit_bytes {
+        let overhead_bytes = (self.write_count - self.spilled_write_count) as usize * WRITE_OVERHEAD_BYTES;
+        if self.arena.len() + overhead_bytes >= self.memory_limit_bytes {
             self.spill_to_disk()?;
         }
-        self.memory_bytes += WRITE_OVERHEAD_BYTES + key.len() + row.as_ref().map_or(0, Bytes::len);
-        let write = OwnWrite { number: self.write_count, command, replaced, row };
-        self.tables.entry(table).or_default().memory.entry(key).or_default().push(write);
+        let prefix = get_key_prefix(key);
+        let index = self.find_table(table).unwrap_or_else(|index| {
+            let (runs, memory) = Default::default();
+            self.tables.insert(index, TableWrites { id: table, max_prefix: prefix, runs, memory });
+            index
+        });
+        let writes = &mut self.tables[index];
+        writes.max_prefix = writes.max_prefix.max(prefix);
+        writes.memory.push(Entry { prefix, offset: self.arena.len() });
+        Record { key, number: self.write_count, command, replaced, row }.encode(&mut self.arena);
         self.write_count += 1;
         Ok(())
     }
@@ -105,53 +144,48 @@ impl WriteSet {
     /// Undoes every write after the first `write_count`.
     pub fn undo_after(&mut self, write_count: u64) {
         if write_count < self.write_count {
-            self.undone_numbers.truncate(self.undone_numbers.partition_point(|range| range.start < write_count));
-            self.undone_numbers.push(write_count..self.write_count);
+            let ranges = &mut self.undone_writes.0;
+            ranges.truncate(ranges.partition_point(|range| range.start < write_count));
+            ranges.push(write_count..self.write_count);
         }
     }
 
-    fn is_undone(&self, write: &OwnWrite) -> bool {
-        let index = self.undone_numbers.partition_point(|range| range.start <= write.number);
-        index > 0 && self.undone_numbers[index - 1].contains(&write.number)
-    }
-
     /// Returns the newest write of `key` by a command below `command`.
-    pub fn get(&self, table: TableId, key: &[u8], command: CommandId) -> Result<Option<OwnWrite>> {
-        let Some(writes) = self.tables.get(&table) else { return Ok(None) };
-        let find_visible = |history: &History| {
-            history.iter().rfind(|write| write.command < command && !self.is_undone(write)).cloned()
-        };
-        let mut found = writes.memory.get(key).and_then(find_visible);
-        let mut runs = writes.runs.iter();
+    pub fn get(&mut self, table: TableId, key: &[u8], command: CommandId) -> Result<Option<OwnWrite>> {
+        let Ok(index) = self.find_table(table) else { return Ok(None) };
+        let (writes, prefix) = (&mut self.tables[index], get_key_prefix(key));
+        if prefix > writes.max_prefix {
+            return Ok(None);
+        }
+        let is_visible = |record: &Record<'_>| record.command < command && !self.undone_writes.contains(record.number);
+        let mut found = writes.memory.find_record(&self.arena, (key, prefix), is_visible).map(OwnWrite::from);
+        let mut runs = writes.runs.iter_mut();
         while found.is_none()
             && let Some(run) = runs.next_back()
         {
-            found = run.get(key)?.as_ref().and_then(find_visible);
+            found = run.find_write(key, is_visible)?;
         }
         Ok(found)
     }
 
-    /// Iterates over the keys in `range` that have a write, each with its writes that are not undone.
-    pub fn iter_range<'a>(
-        &'a self,
+    /// Returns a cursor over the keys in `range` that have a write that is not undone.
+    pub fn open_cursor<'a>(
+        &'a mut self,
         table: TableId,
         range: &'a KeyRange,
         direction: Direction,
-    ) -> impl Iterator<Item = Result<(Bytes, History)>> + Send + 'a {
-        let writes = self.tables.get(&table).filter(|_| !range.is_empty());
-        let entries = writes.into_iter().flat_map(move |writes| {
-            let memory = writes.memory.range::<Bytes, _>(&range.start..&range.end);
-            let memory = orient(memory, direction).map(|(key, history)| Ok((key.clone(), history.clone())));
-            if writes.runs.is_empty() {
-                return Either::Left(memory);
-            }
-            let runs = writes.runs.iter().map(move |run| Either::Left(run.iter_range(range, direction)));
-            Either::Right(merge_sources(runs.chain([Either::Right(memory)]), direction))
-        });
-        entries.filter_map_ok(|(key, mut history)| {
-            history.retain(|write| !self.is_undone(write));
-            (!history.is_empty()).then_some((key, history))
-        })
+    ) -> Result<WriteCursor<'a>> {
+        let index = self.find_table(table);
+        let mut cursor = WriteCursor::new(range, direction, &self.undone_writes, &mut self.cursor_buffer);
+        if let Ok(index) = index
+            && get_key_prefix(&range.start) <= self.tables[index].max_prefix
+        {
+            let writes = &mut self.tables[index];
+            writes.memory.sort_new_entries(&self.arena);
+            writes.memory.iter_segments().try_for_each(|entries| cursor.add_segment(&self.arena, entries))?;
+            writes.runs.iter().try_for_each(|run| cursor.add_run(run))?;
+        }
+        Ok(cursor)
     }
 
     fn spill_to_disk(&mut self) -> Result<()> {
@@ -159,41 +193,14 @@ impl WriteSet {
             Some(file) => file,
             None => self.spill_file.insert(Arc::new(tempfile::tempfile_in(&self.spill_directory)?)),
         };
-        for writes in self.tables.values_mut().filter(|writes| !writes.memory.is_empty()) {
-            writes.runs.push(Run::write(file, &writes.memory)?);
-            writes.memory.clear();
+        for writes in self.tables.iter_mut().filter(|writes| !writes.memory.is_empty()) {
+            writes.runs.push(Run::write(file, writes.memory.sort_all_entries(&self.arena), &self.arena)?);
+            writes.memory = MemoryWrites::default();
         }
-        self.memory_bytes = 0;
+        self.arena.clear();
+        self.spilled_write_count = self.write_count;
         Ok(())
     }
-}
-
-fn orient<I: DoubleEndedIterator>(items: I, direction: Direction) -> impl Iterator<Item = I::Item> {
-    if direction == Direction::Forward { Either::Left(items) } else { Either::Right(items.rev()) }
-}
-
-type Entry = Result<(Bytes, History)>;
-
-/// Merges sorted sources and joins the histories of equal keys. An error comes out as soon as it is read.
-#[allow(clippy::result_large_err)]
-fn merge_sources(
-    sources: impl Iterator<Item = impl Iterator<Item = Entry>>,
-    direction: Direction,
-) -> impl Iterator<Item = Entry> {
-    let is_before = move |left: &Entry, right: &Entry| match (left, right) {
-        (Ok((left_key, left_history)), Ok((right_key, right_history))) => direction
-            .compare_keys(left_key, right_key)
-            .then(left_history[0].number.cmp(&right_history[0].number))
-            .is_lt(),
-        _ => left.is_err(),
-    };
-    sources.kmerge_by(is_before).coalesce(|left, right| match (left, right) {
-        (Ok((key, mut history)), Ok((next_key, later_history))) if key == next_key => {
-            history.extend(later_history);
-            Ok(Ok((key, history)))
-        }
-        entries => Err(entries),
-    })
 }
 
 #[cfg(test)]

@@ -1,73 +1,100 @@
 //! A sorted run of one table's writes in the transaction's temporary file. The file never outlives its process.
 
-use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{BufWriter, Seek, SeekFrom, Write};
+use std::io::{Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use fastbloom::BloomFilter;
-use itertools::Itertools;
-use waterline_types::{Direction, KeyRange, Result};
+use waterline_types::{KeyRange, Result};
 
-use super::{Entry, History, orient};
+use super::OwnWrite;
+use super::memory::hash_key;
+use super::record::{Entry, Record, count_keys_below, get_key_prefix};
 
 const BLOCK_BYTES: usize = 8 * 1024;
 const WRITE_BUFFER_BYTES: usize = 256 * 1024;
-const FILTER_FALSE_POSITIVE_RATE: f64 = 0.005;
+const FILTER_FALSE_POSITIVE_RATE: f64 = 0.002;
 
-struct Block {
+/// All writes of a key are in one block.
+struct BlockLocation {
     last_key: Box<[u8]>,
     offsets: Range<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct Block {
+    pub bytes: Vec<u8>,
+    pub entries: Vec<Entry>,
 }
 
 pub(super) struct Run {
     file: Arc<File>,
     first_key: Box<[u8]>,
-    blocks: Vec<Block>,
-    filter: BloomFilter,
+    blocks: Vec<BlockLocation>,
+    write_count: usize,
+    /// Built by the first point read within the run's bounds. Most runs never have one.
+    filter: Option<BloomFilter>,
 }
 
 impl Run {
-    /// Appends `entries`, which is not empty, to `file`.
-    pub fn write(file: &Arc<File>, entries: &BTreeMap<Bytes, History>) -> Result<Self> {
-        let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, &**file);
-        let mut offset = writer.seek(SeekFrom::End(0))?;
-        let mut filter = BloomFilter::with_false_pos(FILTER_FALSE_POSITIVE_RATE).expected_items(entries.len());
-        let (mut blocks, mut block) = (Vec::new(), Vec::new());
-        for (index, (key, history)) in entries.iter().enumerate() {
-            filter.insert(&key[..]);
-            postcard::to_io(&(key, history), &mut block)?;
-            if block.len() >= BLOCK_BYTES || index + 1 == entries.len() {
-                writer.write_all(&block)?;
-                blocks.push(Block { last_key: key[..].into(), offsets: offset..offset + block.len() as u64 });
-                offset += block.len() as u64;
-                block.clear();
+    /// Appends the records of `entries`, which are sorted and not empty, to `file`.
+    pub fn write(file: &Arc<File>, entries: &[Entry], arena: &[u8]) -> Result<Self> {
+        let mut writer = &**file;
+        let mut block_start = writer.seek(SeekFrom::End(0))?;
+        let (mut blocks, mut buffer, mut block_bytes) = (Vec::new(), Vec::with_capacity(WRITE_BUFFER_BYTES), 0);
+        for (index, entry) in entries.iter().enumerate() {
+            let (record, end_offset) = Record::decode_at(arena, entry.offset);
+            buffer.extend_from_slice(&arena[entry.offset..end_offset]);
+            block_bytes += end_offset - entry.offset;
+            let next_entry = entries.get(index + 1);
+            if next_entry.is_none_or(|next| block_bytes >= BLOCK_BYTES && next.get_key(arena) != record.key) {
+                let block_end = block_start + std::mem::take(&mut block_bytes) as u64;
+                blocks.push(BlockLocation { last_key: record.key.into(), offsets: block_start..block_end });
+                block_start = block_end;
+            }
+            if next_entry.is_none() || buffer.len() >= WRITE_BUFFER_BYTES - BLOCK_BYTES {
+                writer.write_all(&buffer)?;
+                buffer.clear();
             }
         }
-        writer.flush()?;
-        let first_key = entries.keys().next().expect("a run is not empty")[..].into();
-        Ok(Self { file: file.clone(), first_key, blocks, filter })
+        let first_key = entries[0].get_key(arena).into();
+        Ok(Self { file: file.clone(), first_key, blocks, write_count: entries.len(), filter: None })
     }
 
-    pub fn get(&self, key: &[u8]) -> Result<Option<History>> {
-        let is_in_bounds =
-            key >= &self.first_key[..] && self.blocks.last().is_some_and(|last| key <= &last.last_key[..]);
-        if !is_in_bounds || !self.filter.contains(key) {
+    /// Returns the newest write of `key` that `is_visible` accepts.
+    pub fn find_write(&mut self, key: &[u8], is_visible: impl Fn(&Record<'_>) -> bool) -> Result<Option<OwnWrite>> {
+        if key < &self.first_key[..] || self.blocks.last().is_none_or(|last| key > &last.last_key[..]) {
             return Ok(None);
         }
-        let mut entries = self.read_block(&self.blocks[self.find_block(key)], &KeyRange::for_key(key))?;
-        Ok(entries.pop().map(|(_, history)| history))
+        if self.filter.is_none() {
+            self.filter = Some(self.build_filter()?);
+        }
+        if self.filter.as_ref().is_some_and(|filter| !filter.contains_hash(hash_key(key))) {
+            return Ok(None);
+        }
+        let mut block = Block::default();
+        self.read_block(self.find_block(key), &mut block)?;
+        let entries = &block.entries[count_keys_below(&block.entries, &block.bytes, key)..];
+        let records = entries.iter().map(|entry| entry.get_record(&block.bytes));
+        Ok(records.take_while(|record| record.key == key).filter(is_visible).last().map(OwnWrite::from))
     }
 
-    pub fn iter_range<'a>(&'a self, range: &'a KeyRange, direction: Direction) -> impl Iterator<Item = Entry> + 'a {
+    fn build_filter(&self) -> Result<BloomFilter> {
+        let mut filter = BloomFilter::with_false_pos(FILTER_FALSE_POSITIVE_RATE).expected_items(self.write_count);
+        let mut block = Block::default();
+        for block_index in 0..self.blocks.len() {
+            self.read_block(block_index, &mut block)?;
+            block.entries.iter().for_each(|entry| _ = filter.insert_hash(hash_key(entry.get_key(&block.bytes))));
+        }
+        Ok(filter)
+    }
+
+    /// Returns the indexes of the blocks that may have a key in `range`.
+    pub fn find_blocks(&self, range: &KeyRange) -> Range<usize> {
         let end_index = if range.end[..] <= self.first_key[..] { 0 } else { self.find_block(&range.end) + 1 };
-        let blocks = &self.blocks[self.find_block(&range.start).min(end_index)..end_index.min(self.blocks.len())];
-        orient(blocks.iter(), direction)
-            .map(move |block| Ok(orient(self.read_block(block, range)?.into_iter(), direction)))
-            .flatten_ok()
+        self.find_block(&range.start)..end_index.min(self.blocks.len())
     }
 
     /// Returns the index of the first block that has a key at or above `key`.
@@ -75,18 +102,17 @@ impl Run {
         self.blocks.partition_point(|block| &block.last_key[..] < key)
     }
 
-    fn read_block(&self, block: &Block, range: &KeyRange) -> Result<Vec<(Bytes, History)>> {
-        let mut buffer = vec![0; (block.offsets.end - block.offsets.start) as usize];
-        self.file.read_exact_at(&mut buffer, block.offsets.start)?;
-        let buffer = Bytes::from(buffer);
-        let (mut rest, mut entries) = (&buffer[..], Vec::new());
-        while !rest.is_empty() {
-            let (key, history): (&[u8], History);
-            ((key, history), rest) = postcard::take_from_bytes(rest)?;
-            if range.contains(key) {
-                entries.push((buffer.slice_ref(key), history));
-            }
+    pub fn read_block(&self, block_index: usize, block: &mut Block) -> Result<()> {
+        let offsets = &self.blocks[block_index].offsets;
+        block.bytes.resize((offsets.end - offsets.start) as usize, 0);
+        self.file.read_exact_at(&mut block.bytes, offsets.start)?;
+        block.entries.clear();
+        let mut offset = 0;
+        while offset < block.bytes.len() {
+            let (record, end_offset) = Record::decode_at(&block.bytes, offset);
+            block.entries.push(Entry { prefix: get_key_prefix(record.key), offset });
+            offset = end_offset;
         }
-        Ok(entries)
+        Ok(())
     }
 }

@@ -1,43 +1,83 @@
+use itertools::Itertools;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
+use waterline_types::Lsn;
 
 use super::*;
 
 const TABLE: TableId = TableId(100);
+const OTHER_TABLE: TableId = TableId(99);
+
+/// Some keys differ only in trailing zeros, and some only beyond their prefix.
+fn build_key(number: u8) -> Bytes {
+    [vec![number / 8], vec![0; [0, 1, 7, 20][usize::from(number / 2 % 4)]], vec![1; usize::from(number % 2)]]
+        .concat()
+        .into()
+}
+
+/// A write's number, key and command.
+type Model = Vec<(u64, Bytes, CommandId)>;
+
+fn build_row(command: CommandId) -> Option<Vec<u8>> {
+    (!command.is_multiple_of(5)).then(|| vec![command as u8; command as usize % 7 * 300])
+}
+
+fn check_range(write_set: &mut WriteSet, model: &Model, range: &KeyRange, command: CommandId) {
+    for direction in [Direction::Forward, Direction::Backward] {
+        let keys = model.iter().map(|write| &write.1).filter(|key| range.contains(key)).unique();
+        let mut cursor = write_set.open_cursor(TABLE, range, direction).unwrap();
+        for key in keys.sorted_by(|left, right| direction.compare_keys(left, right)) {
+            let commands = model.iter().filter(|write| write.1 == key).map(|write| write.2).collect_vec();
+            let actual = cursor.next_key(command).unwrap().unwrap();
+            assert_eq!((actual.key, actual.replaced), (&key[..], Replaced::Version(Lsn(commands[0].into()))));
+            assert_eq!(
+                actual.visible_write.map(|(command, row)| (command, row.map(<[u8]>::to_vec))),
+                commands.into_iter().rfind(|&other| other < command).map(|command| (command, build_row(command)))
+            );
+        }
+        assert!(cursor.next_key(command).unwrap().is_none());
+    }
+}
 
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
     /// The model is the list of writes, which a rollback truncates.
     #[test]
-    fn spilled_writes_equal_the_model(
-        operations in vec((0u8..40, 0u8..12, any::<prop::sample::Index>()), 0..300),
-        memory_limit_bytes in 1usize..100_000,
-        bounds in (0u8..41, 0u8..41),
+    fn writes_equal_the_model(
+        operations in vec((0u8..48, 0u8..48, 0u8..16, any::<prop::sample::Index>()), 0..400),
+        memory_limit_bytes in 1usize..200_000,
     ) {
         let mut write_set = WriteSet { memory_limit_bytes, ..WriteSet::new() };
-        let mut model: Vec<(u64, u8, CommandId)> = Vec::new();
-        for (command, (key, kind, index)) in (0..).zip(operations) {
-            if kind == 0 && !model.is_empty() {
-                let length = model.len() - 1 - index.index(model.len().min(10));
-                write_set.undo_after(model[length].0);
-                model.truncate(length);
-            } else {
-                model.push((write_set.get_write_count(), key, command));
-                write_set.push(TABLE, vec![key].into(), Replaced::Nothing, Some(vec![key; 2000].into()), command)?;
+        let mut model = Model::new();
+        for (command, (key, other_key, kind, index)) in (0..).zip(operations) {
+            let (key, snapshot_command) = (build_key(key), command - index.index(command as usize / 4 + 1) as CommandId);
+            match kind {
+                0 if !model.is_empty() => {
+                    let length = model.len() - 1 - index.index(model.len().min(10));
+                    write_set.undo_after(model[length].0);
+                    model.truncate(length);
+                }
+                1 => {
+                    let range = KeyRange { start: key, end: build_key(other_key) };
+                    check_range(&mut write_set, &model, &range, snapshot_command);
+                }
+                2 | 3 => {
+                    let expected = model.iter().rfind(|write| write.1 == key && write.2 < snapshot_command);
+                    prop_assert_eq!(
+                        write_set.get(TABLE, &key, snapshot_command)?.map(|write| (write.command, write.row)),
+                        expected.map(|write| (write.2, build_row(write.2).map(Bytes::from)))
+                    );
+                }
+                4 => write_set.push(OTHER_TABLE, &key, Replaced::Unknown, None, command)?,
+                _ => {
+                    model.push((write_set.get_write_count(), key.clone(), command));
+                    let replaced = Replaced::Version(Lsn(command.into()));
+                    write_set.push(TABLE, &key, replaced, build_row(command).as_deref(), command)?;
+                }
             }
-            let expected = model.iter().rfind(|write| write.1 == key && write.2 < command).map(|write| write.2);
-            prop_assert_eq!(write_set.get(TABLE, &[key], command)?.map(|write| write.command), expected);
         }
-        let range = KeyRange { start: vec![bounds.0].into(), end: vec![bounds.1].into() };
-        for direction in [Direction::Forward, Direction::Backward] {
-            let mut expected = model.iter().filter(|write| range.contains(&[write.1])).map(|write| (write.1, write.2)).collect_vec();
-            expected.sort_by(|left, right| direction.compare_keys(&[left.0], &[right.0]));
-            let entries: Vec<_> = write_set.iter_range(TABLE, &range, direction).try_collect()?;
-            prop_assert!(entries.iter().map(|(key, _)| key).all_unique());
-            let actual = entries.iter().flat_map(|(key, history)| history.iter().map(|write| (key[0], write.command)));
-            prop_assert_eq!(actual.collect_vec(), expected);
-        }
+        check_range(&mut write_set, &model, &KeyRange::ALL, CommandId::MAX);
     }
 }

@@ -1,0 +1,71 @@
+//! The requests of a large transaction that run while its caller continues: insert checks and intents.
+
+use std::collections::VecDeque;
+use std::task::Poll;
+
+use tokio_util::task::AbortOnDropHandle;
+use waterline_protocol::page::ShardEpochs;
+use waterline_types::{Intent, Record, Result, WriteBatch, error};
+
+use super::Channel;
+use crate::request::{LockRequest, Reply};
+
+/// Enough to overlap building an intent with the network and with the log's disks.
+const MAX_UNCONFIRMED_INTENTS: usize = 4;
+
+type Task<T> = AbortOnDropHandle<Result<T>>;
+
+#[derive(Default)]
+pub(super) struct BackgroundRequests {
+    /// Yields the epochs of the grant if every key was absent.
+    checks: Option<Task<Option<ShardEpochs>>>,
+    /// Oldest first.
+    intents: VecDeque<Task<()>>,
+}
+
+impl BackgroundRequests {
+    /// Waits until at most `max_count` intents are unconfirmed.
+    pub async fn wait_for_intents(&mut self, max_count: usize) -> Result<()> {
+        while self.intents.len() > max_count {
+            let outcome = (&mut self.intents[0]).await;
+            self.intents.pop_front();
+            outcome.map_err(|cause| error!(Internal, "the task that submits an intent failed: {cause}"))??;
+        }
+        Ok(())
+    }
+}
+
+impl Channel {
+    pub(super) fn start_checks(&mut self, request: LockRequest) -> Reply {
+        let (client, transaction) = self.get_or_begin_transaction();
+        let attempt = transaction.create_check_attempt(client.clone(), request);
+        transaction.background.checks = Some(AbortOnDropHandle::new(client.0.runtime.spawn(attempt)));
+        Reply::Done
+    }
+
+    pub(super) async fn finish_checks(&mut self) -> Result<Reply> {
+        let (_, transaction) = self.get_or_begin_transaction();
+        let Some(task) = transaction.background.checks.take() else { return Ok(Reply::ChecksPassed(false)) };
+        let Ok(Ok(Some(epochs))) = task.await else { return Ok(Reply::ChecksPassed(false)) };
+        transaction.record_epochs(&epochs).map(|()| Reply::ChecksPassed(true))
+    }
+
+    /// A failure is reported by a later intent or by the commit.
+    pub(super) async fn write_intent(&mut self, writes: WriteBatch) -> Result<Reply> {
+        let (client, transaction) = self.get_or_begin_transaction();
+        transaction.background.wait_for_intents(MAX_UNCONFIRMED_INTENTS - 1).await?;
+        transaction.is_submitted = true;
+        let intent = Intent { transaction: transaction.id, index: transaction.intent_count, writes };
+        transaction.intent_count += 1;
+        let log = client.0.log.clone();
+        let mut submission = Box::pin(async move { log.submit(Record::Intent(intent)).await.map(drop) });
+        // The first poll sends the record, so intents arrive in order. The log makes a premature one retry.
+        match futures::poll!(&mut submission) {
+            Poll::Ready(outcome) => outcome?,
+            Poll::Pending => {
+                transaction.background.intents.push_back(AbortOnDropHandle::new(client.0.runtime.spawn(submission)));
+            }
+        }
+        Ok(Reply::Done)
+    }
+}
