@@ -32,16 +32,21 @@ class Peer:
                     usage[role, "written_bytes"] += process.io_counters().write_bytes
         return usage
 
+    def get_endpoint(self) -> dict[str, str]:
+        return {"PGHOST": "127.0.0.1", "PGPORT": str(self.port), "PGUSER": "postgres", "PGDATABASE": "postgres"}
+
     def measure(self, options: LoadOptions) -> Measurement:
-        endpoint = {"PGHOST": "127.0.0.1", "PGPORT": str(self.port), "PGUSER": "postgres", "PGDATABASE": "postgres"}
-        return measure_load("peer", [endpoint], options, self.get_usage)
+        return measure_load("peer", [self.get_endpoint()], options, self.get_usage)
 
 
 @contextmanager
-def start_peer(work_directory: Path, order_count: int) -> Iterator[Peer]:
-    shared_buffers_mb = min(8192, psutil.virtual_memory().total // 16 >> 20)
+def start_peer(
+    work_directory: Path, order_count: int, is_replicated: bool = True, shared_buffers_mb: int | None = None
+) -> Iterator[Peer]:
+    shared_buffers_mb = shared_buffers_mb or min(8192, psutil.virtual_memory().total // 16 >> 20)
     with reserve_ports() as port:
-        command = ["bash", str(Path(__file__).with_name("start-peer.sh")), "--port", str(port)]
+        command = ["bash", str(Path(__file__).with_name("start-peer.sh")), "replicated" if is_replicated else "single"]
+        command += ["--port", str(port)]
         command += ["--bin-directory", str(POSTGRES_BIN_DIRECTORY), "--work-directory", str(work_directory)]
         command += ["--scale", str(order_count), "--shared-buffers", f"{shared_buffers_mb}MB"]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:

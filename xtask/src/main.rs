@@ -29,6 +29,8 @@ enum Command {
     Bench(Forwarded),
     /// Measure the cold tier of a running cluster; see `cargo xtask bench-cold-tier --help`
     BenchColdTier(Forwarded),
+    /// Time other shapes of work against stock PostgreSQL; see `cargo xtask bench-shapes --help`
+    BenchShapes(Forwarded),
     /// Inject faults under load and check the promises; see `cargo xtask fault-test --help`
     FaultTest(Forwarded),
     /// Install a release build that needs no checkout
@@ -73,6 +75,9 @@ fn main() -> Result<()> {
             install_build_tools(shell)?;
             create_cargo_command(shell).args(["build", "--workspace", "--release", "--example", "cold_tier"]).run()?;
             run_python_module(shell, Profile::Release, "bench.cold_tier", &forwarded.arguments)
+        }
+        Command::BenchShapes(forwarded) => {
+            run_python_module(shell, Profile::Release, "bench.shapes", &forwarded.arguments)
         }
         Command::FaultTest(forwarded) => run_python_module(shell, Profile::Dev, "faults", &forwarded.arguments),
         Command::Install { prefix } => install::install_release(shell, &std::path::absolute(prefix)?),

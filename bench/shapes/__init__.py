@@ -1,0 +1,1 @@
+"""Times other shapes of work than the main job against stock PostgreSQL."""
