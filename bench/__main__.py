@@ -11,13 +11,10 @@ from pathlib import Path
 from bench.measurement import Measurement, measure_cluster
 from bench.peer import Peer, start_peer
 from bench.plots import plot_measurements
+from bench.rust_client import run_rust_client
 from harness import Cluster, workload
-from harness.cluster import run_process
 from harness.command import run_main
-from harness.paths import WATERLINE_BINARY
 from harness.workload import LoadOptions
-
-CLIENTS_PER_THREAD = 128
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -31,6 +28,7 @@ def parse_arguments() -> argparse.Namespace:
     load.add_argument("--orders", type=int, default=1_000_000, help="orders in the history")
     load.add_argument("--history", choices=["warm", "cold"], default="warm", help="cold evicts it before each run")
     load.add_argument("--clients", type=int, default=128, help="connections, over all compute nodes")
+    load.add_argument("--threads", type=int, help="threads of the rust driver; one per 128 clients if absent")
     load.add_argument("--rate", type=int, help="transactions per second to offer, open-loop; closed-loop if absent")
     load.add_argument("--duration", type=int, default=30, help="seconds per run")
     load.add_argument("--warmup", type=int, default=5, help="seconds of load before the first run")
@@ -92,21 +90,6 @@ def run_alternately(arguments: argparse.Namespace, cluster: Cluster, peer: Peer 
                 peer.measure(warmup_options)
             record_measurement(peer.measure(options))
     return measurements
-
-
-def run_rust_client(arguments: argparse.Namespace, cluster: Cluster) -> str:
-    """Prints the details of one run of `bench/client`, and returns its result in the form of `format_result`."""
-    cluster.tier(evict=arguments.history == "cold")
-    thread_count = max(1, arguments.clients // CLIENTS_PER_THREAD)
-    *details, result = run_process(
-        WATERLINE_BINARY.with_name("waterline-client-bench"),
-        *(f"--config={cluster.config_path}", f"--orders={arguments.orders}", f"--mix={arguments.mix}"),
-        *(f"--threads={thread_count}", f"--concurrency={arguments.clients // thread_count}"),
-        *(f"--seconds={arguments.duration}", f"--warmup-seconds={arguments.warmup}"),
-        *([f"--rate={arguments.rate}"] if arguments.rate else []),
-    ).splitlines()
-    print("\n".join(details))
-    return "{tps} transactions/s, p99 {p99_ms} ms".format(**dict(field.split("=") for field in result.split()))
 
 
 def run_pgbench(arguments: argparse.Namespace, cluster: Cluster, peer: Peer | None) -> str:

@@ -53,14 +53,7 @@ class Measurement:
             if len(latencies := self.get_latencies_ms(index)):
                 columns = "".join(f"{value:12.2f}" for value in numpy.percentile(latencies, PERCENTILES))
                 lines.append(f"  {name:<14}{len(latencies):12,}{columns}")
-        lines.append(f"  {'per transaction':<14}{'CPU us':>11}{'disk bytes':>12}")
-        roles = sorted({role for role, _ in self.usage})
-        for label, selected_roles in [*((role, [role]) for role in roles), ("all", roles)]:
-            cpu_seconds, written_bytes = (
-                sum(self.usage.get((role, name), 0) for role in selected_roles) / len(self.transactions)
-                for name in ("cpu_seconds", "written_bytes")
-            )
-            lines.append(f"  {label:<14}{cpu_seconds * 1e6:12.1f}{written_bytes:12.0f}")
+        lines.append(format_usage(self.usage, len(self.transactions)))
         if lags := [sample.lag_seconds for sample in self.lag_samples]:
             lines.append(f"  analytics lag: median {numpy.median(lags):.1f} s, maximum {max(lags):.1f} s")
         if durations := self.query_durations:
@@ -77,18 +70,34 @@ def get_cluster_usage(cluster: Cluster) -> Usage:
     return usage
 
 
+def add_client_usage(usage: Usage) -> Usage:
+    children = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return {**usage, ("load generator", "cpu_seconds"): children.ru_utime + children.ru_stime}
+
+
+def subtract_usage(usage: Usage, old_usage: Usage) -> Usage:
+    return {key: value - old_usage[key] for key, value in usage.items()}
+
+
+def format_usage(usage: Usage, transaction_count: int) -> str:
+    lines = [f"  {'per transaction':<14}{'CPU us':>11}{'disk bytes':>12}"]
+    roles = sorted({role for role, _ in usage})
+    for label, selected_roles in [*((role, [role]) for role in roles), ("all", roles)]:
+        cpu_seconds, written_bytes = (
+            sum(usage.get((role, name), 0) for role in selected_roles) / transaction_count
+            for name in ("cpu_seconds", "written_bytes")
+        )
+        lines.append(f"  {label:<14}{cpu_seconds * 1e6:12.1f}{written_bytes:12.0f}")
+    return "\n".join(lines)
+
+
 def measure_load(
     system: str, endpoints: Sequence[Mapping[str, str]], options: LoadOptions, get_usage: Callable[[], Usage]
 ) -> Measurement:
-    def get_usage_with_clients() -> Usage:
-        children = resource.getrusage(resource.RUSAGE_CHILDREN)
-        return {**get_usage(), ("load generator", "cpu_seconds"): children.ru_utime + children.ru_stime}
-
-    old_usage = get_usage_with_clients()
+    old_usage = add_client_usage(get_usage())
     with PgbenchRun(endpoints, options) as run:
         transactions = run.wait_for_transactions()
-    usage = {key: value - old_usage[key] for key, value in get_usage_with_clients().items()}
-    return Measurement(system, options, transactions, usage)
+    return Measurement(system, options, transactions, subtract_usage(add_client_usage(get_usage()), old_usage))
 
 
 def measure_cluster(cluster: Cluster, options: LoadOptions, analyst_count: int) -> Measurement:

@@ -157,10 +157,16 @@ def check_acknowledged_rows(
     cluster: Cluster, old_counts: Mapping[str, int], mix: str, transactions: pyarrow.Table
 ) -> None:
     """Checks that the tables grew from `old_counts` by exactly one row per acknowledged order or refund."""
-    expected_counts = dict(old_counts)
     script_names = list(MIXES[mix])
-    for entry in transactions["script_index"].value_counts().to_pylist():
-        if table := INSERTED_TABLES.get(script_names[entry["values"]]):
-            expected_counts[table] += entry["counts"]
+    entries = transactions["script_index"].value_counts().to_pylist()
+    check_row_growth(cluster, old_counts, {script_names[entry["values"]]: entry["counts"] for entry in entries})
+
+
+def check_row_growth(cluster: Cluster, old_counts: Mapping[str, int], acknowledged_counts: Mapping[str, int]) -> None:
+    """`acknowledged_counts` has the number of acknowledged transactions by script name."""
+    expected_counts = dict(old_counts)
+    for script_name, count in acknowledged_counts.items():
+        if table := INSERTED_TABLES.get(script_name):
+            expected_counts[table] += count
     if (counts := count_rows(cluster)) != expected_counts:
         raise AssertionError(f"row counts are {counts}, but the acknowledged transactions give {expected_counts}")

@@ -56,6 +56,8 @@ struct Options {
 #[derive(Default)]
 struct Measurements {
     latencies_us: BTreeMap<Kind, Histogram<u64>>,
+    /// Includes the warm-up.
+    acknowledged_counts: BTreeMap<Kind, u64>,
     failure_count: u64,
 }
 
@@ -67,6 +69,9 @@ impl Measurements {
     fn merge_from(&mut self, other: Self) {
         for (kind, latencies) in other.latencies_us {
             *self.latencies_us.entry(kind).or_insert_with(create_histogram) += latencies;
+        }
+        for (kind, count) in other.acknowledged_counts {
+            *self.acknowledged_counts.entry(kind).or_default() += count;
         }
         self.failure_count += other.failure_count;
     }
@@ -86,6 +91,7 @@ async fn run_client(mut client: SimulatedClient, options: Options, start: Instan
         let kind = client.choose_kind();
         let result = client.run_transaction(kind).await;
         let now = Instant::now();
+        *measurements.acknowledged_counts.entry(kind).or_default() += u64::from(result.is_ok());
         match result {
             Ok(()) if (measurement_start..end).contains(&now) => {
                 let latency_us = now.saturating_duration_since(scheduled_start).as_micros() as u64;
@@ -144,10 +150,16 @@ fn main() -> anyhow::Result<()> {
     let mut all_latencies = create_histogram();
     for (kind, latencies) in &total.latencies_us {
         let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|quantile| get_milliseconds(latencies, quantile));
-        println!("{kind:?}: count={} p50_ms={p50:.2} p99_ms={p99:.2} p999_ms={p999:.2}", latencies.len());
+        println!(
+            "{}: count={} p50_ms={p50:.2} p99_ms={p99:.2} p999_ms={p999:.2}",
+            kind.get_script_name(),
+            latencies.len()
+        );
         all_latencies += latencies;
     }
     println!("serialization_failures={}", total.failure_count);
+    let counts = total.acknowledged_counts.iter().map(|(kind, count)| format!("{}={count}", kind.get_script_name()));
+    println!("{}", counts.collect::<Vec<_>>().join(" "));
     println!("tps={} p99_ms={:.2}", all_latencies.len() / options.seconds, get_milliseconds(&all_latencies, 0.99));
     Ok(())
 }

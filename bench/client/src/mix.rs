@@ -26,6 +26,17 @@ pub enum Kind {
     OldRefund,
 }
 
+impl Kind {
+    pub fn get_script_name(self) -> &'static str {
+        match self {
+            Self::PlaceOrder => "place_order",
+            Self::UpdateStatus => "update_status",
+            Self::RecentRefund => "refund",
+            Self::OldRefund => "old_refund",
+        }
+    }
+}
+
 pub struct SimulatedClient {
     pub system: OrderSystem,
     pub random: SmallRng,
