@@ -7,6 +7,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
 
 import duckdb
 import psycopg
@@ -148,6 +149,38 @@ def test_slow_transcoder_slows_writes_to_the_rate_of_folding(start_cluster):
         # Several budgets' worth of rows fit only if the writers wait for the folds.
         writers.wait_for_bytes(4 * DISK_BUDGET_BYTES)
         cluster.set_object_store_faults({})
+
+
+def measure_staging_files(pid):
+    """Staging files have no name, so only the process's descriptors lead to them."""
+    byte_count = 0
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            byte_count += path.stat().st_size if str(path.readlink()).endswith("(deleted)") else 0
+    return byte_count
+
+
+def test_transcoder_keeps_its_disk_budget(start_cluster):
+    cluster = start_cluster({"transcoder.disk_budget": DISK_BUDGET_BYTES})
+    create_events_table(cluster)
+    insert = "INSERT INTO events SELECT id, repeat('x', 1000)::bytea FROM generate_series({} + 1, {}) AS id"
+    with pytest.raises(psycopg.errors.DiskFull, match="transcoder"):
+        cluster.query(insert.format(0, 70_000))
+
+    # The transcoder returns to a backlog of three times its budget.
+    cluster.pause_node("transcoder-0")
+    for start in range(0, 200_000, 20_000):
+        cluster.query(insert.format(start, start + 20_000))
+    pid = next(node["pid"] for node in cluster.get_status()["nodes"] if node["name"] == "transcoder-0")
+    cluster.resume_node("transcoder-0")
+    with ThreadPoolExecutor(1) as executor:
+        tiering, peak_bytes = executor.submit(cluster.tier), 0
+        while not tiering.done():
+            peak_bytes = max(peak_bytes, measure_staging_files(pid))
+            time.sleep(0.005)
+        tiering.result()
+    assert 0 < peak_bytes <= DISK_BUDGET_BYTES
+    assert cluster.query("SELECT count(*) FROM events WHERE id > 0", "duckdb") == [(200_000,)]
 
 
 def test_object_store_outage_stops_only_what_needs_it(start_cluster, is_full_size):

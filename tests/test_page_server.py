@@ -85,6 +85,21 @@ def test_transaction_larger_than_the_disk_budget_commits(start_replica_pair):
     assert all("cannot store a large transaction" in cluster.read_log(f"pageserver-{index}") for index in range(2))
 
 
+def test_owner_with_stalled_replay_loses_its_locks(start_replica_pair):
+    cluster = start_replica_pair(FAST_FOLDS | {"pageserver-0.disk_budget": "16MiB"})
+    create_items(cluster)
+    cluster.pause_node("transcoder-0")
+    # pageserver-0 cannot store these rows, so its replay waits for the transcoder while its heartbeats continue.
+    insert_items(cluster, range(100_000))
+    update = f"UPDATE items SET quantity = 1 WHERE id < {SPREAD_ID_COUNT} RETURNING quantity"
+    rows = wait_until(lambda: cluster.query(update), ignored_errors=(psycopg.errors.SerializationFailure,))
+
+    assert rows == [(1,)] * SPREAD_ID_COUNT
+    stalled_lsn, current_lsn = get_metric(cluster, "waterline_pageserver_applied_lsn")
+    assert stalled_lsn < current_lsn
+    cluster.resume_node("transcoder-0")
+
+
 def test_page_server_without_a_usable_disk_serves_from_memory(start_replica_pair):
     cluster = start_replica_pair(FAST_FOLDS | {"pageserver.memory_budget": "128MiB"})
     create_items(cluster)

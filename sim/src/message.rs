@@ -102,11 +102,11 @@ impl Host {
         }
     }
 
-    pub async fn send_heartbeat(&self, process: &ProcessId, role: Role, ready_shards: ShardSet) {
+    pub async fn send_heartbeat(&self, process: &ProcessId, role: Role, applied_lsn: Lsn, ready_shards: ShardSet) {
         let heartbeat = NodeHeartbeat {
             process: process.clone(),
             role,
-            applied_lsn: Lsn::ZERO,
+            applied_lsn,
             ready_shards,
             untiered_bytes: 0,
             disk_budget_bytes: 0,

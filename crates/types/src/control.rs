@@ -95,6 +95,8 @@ pub struct SlotOutcome {
 pub struct OpenIntents {
     pub first_lsn: Lsn,
     pub count: u32,
+    /// The size of their writes.
+    pub byte_count: u64,
 }
 
 /// What the leader does with a proposed record.
@@ -244,8 +246,10 @@ impl ControlState {
         match record {
             Record::Commit(commit) => self.apply_commit(commit),
             Record::Intent(intent) => {
-                let first_intent = OpenIntents { first_lsn: lsn, count: 0 };
-                self.open_intents.entry(intent.transaction).or_insert(first_intent).count = intent.index + 1;
+                let first_intent = OpenIntents { first_lsn: lsn, count: 0, byte_count: 0 };
+                let intents = self.open_intents.entry(intent.transaction).or_insert(first_intent);
+                intents.count = intent.index + 1;
+                intents.byte_count += intent.writes.as_bytes().len() as u64;
             }
             Record::Abort { transaction, reason } => self.decide_transaction(*transaction, Err(reason.clone())),
             Record::OpenSession { client_name } => {

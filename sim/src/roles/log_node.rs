@@ -51,6 +51,7 @@ pub fn start_log_node(
         coordinator: CoordinatorOptions {
             page_servers: host.world.list_machines("pageserver").into_iter().map(to_site).collect(),
             session_timeout_ms: 2000,
+            max_open_intent_bytes: settings.disk_budget.0 / 4,
         },
     };
     let node = LogNode::new(options, disk.recover_log(), disk.clone());

@@ -26,7 +26,8 @@ pub fn start_page_server(host: Host, mut inbox: Inbox) {
             let process = heartbeat_server.borrow().process.clone();
             let closed_shards = heartbeat_server.borrow_mut().locks.close_idle_shards();
             let ready_shards = ShardId::iter_all().filter(|&shard| !closed_shards.contains(shard)).collect();
-            heartbeat_host.send_heartbeat(&process, Role::Pageserver, ready_shards).await;
+            let applied_lsn = heartbeat_server.borrow().replica.control.lsn;
+            heartbeat_host.send_heartbeat(&process, Role::Pageserver, applied_lsn, ready_shards).await;
         }
     });
     host.spawn_task(replay_log(host.clone(), server.clone()));

@@ -5,18 +5,20 @@
 //! not blame the others for the heartbeats that it missed.
 
 mod placement;
+mod replay_lag;
 mod shards;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use waterline_protocol::Role;
 use waterline_protocol::log::{HEARTBEAT_INTERVAL, NodeHeartbeat};
 use waterline_types::record::SingletonRole;
-use waterline_types::{ControlState, NodeName, ProcessId, Record, Result, SessionId, error};
+use waterline_types::{ControlState, Lsn, NodeName, ProcessId, Record, Result, SessionId, error};
 
 pub use self::placement::PageServerSite;
+use self::replay_lag::ReplayState;
 use crate::consensus::TICK_MS;
 use crate::node::DiskUsage;
 
@@ -26,7 +28,7 @@ const NODE_TIMEOUT_TICKS: u64 = 1800 / TICK_MS;
 const SUSPICION_TICKS: u64 = HEARTBEAT_INTERVAL.as_millis() as u64 * 5 / 4 / TICK_MS;
 /// The time that others get to find a new leader.
 const DISCOVERY_TICKS: u64 = 1000 / TICK_MS;
-/// How long a process that timed out and returned must stay alive before it gets its shards back.
+/// How long a process that timed out or stalled must work again before it gets its shards back.
 const PROBATION_TICKS: u64 = 10_000 / TICK_MS;
 /// How long a hand-over keeps duties from a process that does not restart after all.
 const HAND_OVER_TICKS: u64 = 60_000 / TICK_MS;
@@ -37,12 +39,15 @@ const PAGE_SERVER_LIMIT_PERCENT: u64 = 80;
 pub struct CoordinatorOptions {
     pub page_servers: Vec<PageServerSite>,
     pub session_timeout_ms: u64,
+    /// The room on a transcoder's disk for the intents of undecided transactions.
+    pub max_open_intent_bytes: u64,
 }
 
 struct NodeRecord {
     heartbeat: NodeHeartbeat,
     heard_tick: u64,
     is_refusing_connections: bool,
+    replay: ReplayState,
     /// Until this tick the process takes duties only from dead ones.
     probation_end_tick: u64,
     /// Until this tick the process gives up its duties.
@@ -59,6 +64,8 @@ pub(crate) struct Coordinator {
     ideal_replicas: Vec<Vec<NodeName>>,
     /// When a shard last began to drain.
     drain_start_tick: u64,
+    /// The committed position at each recent tick, newest first.
+    committed_lsns: VecDeque<Lsn>,
 }
 
 impl Coordinator {
@@ -71,6 +78,7 @@ impl Coordinator {
             placed_servers: Vec::new(),
             ideal_replicas: Vec::new(),
             drain_start_tick: 0,
+            committed_lsns: VecDeque::new(),
         }
     }
 
@@ -80,8 +88,15 @@ impl Coordinator {
 
     pub fn record_heartbeat(&mut self, heartbeat: NodeHeartbeat) {
         let name = heartbeat.process.node.clone();
-        let (probation_end_tick, hand_over_end_tick) = match self.get_record(&heartbeat.process) {
-            Some(record) if self.is_alive(&name) => (record.probation_end_tick, record.hand_over_end_tick),
+        let previous = self.get_record(&heartbeat.process);
+        // A server that is still starting has no shards to be late for.
+        let is_serving = !heartbeat.ready_shards.is_empty();
+        let replay =
+            if is_serving { self.assess_replay(heartbeat.applied_lsn, previous) } else { ReplayState::default() };
+        let (probation_end_tick, hand_over_end_tick) = match previous {
+            Some(record) if self.is_alive(&name) && !replay.is_stalled => {
+                (record.probation_end_tick, record.hand_over_end_tick)
+            }
             Some(record) => (self.tick_count + PROBATION_TICKS, record.hand_over_end_tick),
             None => (0, 0),
         };
@@ -90,6 +105,7 @@ impl Coordinator {
             heartbeat,
             heard_tick,
             is_refusing_connections: false,
+            replay,
             probation_end_tick,
             hand_over_end_tick,
         };

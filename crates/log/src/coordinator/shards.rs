@@ -99,9 +99,13 @@ impl Coordinator {
             record.filter(|record| !self.is_handing_over(record))
         };
         let can_keep_shard = |owner: &&ProcessId| self.can_keep_duty(owner) && self.is_owner_working(shard, placement);
-        let successor = match placement.owner.as_ref().filter(can_keep_shard) {
-            Some(_) => get_candidate(preferred).filter(|record| record.probation_end_tick <= self.tick_count),
-            None => placement.replicas.iter().find_map(get_candidate),
+        let is_proven = |record: &&NodeRecord| record.probation_end_tick <= self.tick_count;
+        let candidates = placement.replicas.iter().filter_map(get_candidate);
+        let successor = match placement.owner.as_ref() {
+            Some(owner) if can_keep_shard(&owner) => get_candidate(preferred).filter(is_proven),
+            // Replicas often stall for one reason, and the first to recover must not take every shard.
+            Some(owner) if self.is_stalled(owner) && self.can_keep_duty(owner) => { candidates }.find(is_proven),
+            _ => candidates.min_by_key(|record| record.replay.is_stalled),
         };
         successor.map(|record| &record.heartbeat.process).or(placement.owner.as_ref())
     }
@@ -109,11 +113,15 @@ impl Coordinator {
     /// Whether transactions may hold locks that a change of owner would void.
     fn is_owner_working(&self, shard: ShardId, placement: &ShardPlacement) -> bool {
         placement.owner.as_ref().is_some_and(|owner| {
-            let is_ready = |NodeRecord { heartbeat, .. }: &NodeRecord| {
-                heartbeat.process == *owner && heartbeat.ready_shards.contains(shard)
+            let is_ready = |NodeRecord { heartbeat, replay, .. }: &NodeRecord| {
+                heartbeat.process == *owner && heartbeat.ready_shards.contains(shard) && !replay.is_stalled
             };
             self.is_alive(&owner.node) && self.nodes.get(&owner.node).is_none_or(is_ready)
         })
+    }
+
+    fn is_stalled(&self, process: &ProcessId) -> bool {
+        self.get_record(process).is_some_and(|record| record.replay.is_stalled)
     }
 
     /// Returns a live server for a shard that has lost all its replicas.

@@ -23,19 +23,26 @@ struct Fixture {
     warming_up: BTreeSet<NodeName>,
     /// Keeps every shard from draining.
     has_locks: bool,
+    /// The positions of the page servers that have not applied the whole log.
+    applied_lsns: BTreeMap<NodeName, Lsn>,
 }
 
 impl Fixture {
     fn new(page_server_count: usize) -> Self {
         let page_servers = build_sites(&vec![""; page_server_count]);
         let running = page_servers.iter().map(|site| (site.name.clone(), (Role::Pageserver, 1))).collect();
-        let coordinator = Coordinator::new(CoordinatorOptions { page_servers, session_timeout_ms: 3000 });
+        let coordinator = Coordinator::new(CoordinatorOptions {
+            page_servers,
+            session_timeout_ms: 3000,
+            max_open_intent_bytes: u64::MAX,
+        });
         let mut fixture = Self {
             coordinator,
             state: ControlState::default(),
             running,
             warming_up: BTreeSet::new(),
             has_locks: false,
+            applied_lsns: BTreeMap::new(),
         };
         fixture.advance_ms(200);
         fixture
@@ -54,17 +61,24 @@ impl Fixture {
                 self.coordinator.record_heartbeat(NodeHeartbeat {
                     process: ProcessId { node: node.clone(), incarnation },
                     role,
-                    applied_lsn: Lsn::ZERO,
+                    applied_lsn: self.applied_lsns.get(node).copied().unwrap_or(self.state.lsn),
                     ready_shards: ShardId::iter_all().filter(is_ready).collect::<ShardSet>(),
                     untiered_bytes: 0,
                     disk_budget_bytes: 0,
                     problem: None,
                 });
             }
+            self.coordinator.record_committed_lsn(self.state.lsn);
             for record in self.coordinator.tick(&self.state) {
                 self.state.apply(self.state.lsn.next(), &record);
             }
         }
+    }
+
+    /// Stops the replay of `node`, and appends records that it then lacks.
+    fn stall_replay(&mut self, node: &str) {
+        self.applied_lsns.insert(node.into(), self.state.lsn);
+        self.state.lsn.0 += 100;
     }
 
     fn count_owned_shards(&self, node: &str) -> usize {
@@ -107,6 +121,49 @@ fn a_short_silence_moves_nothing_and_a_long_one_moves_the_locks() {
     assert_eq!(fixture.count_owned_shards("pageserver-0"), 0);
     fixture.advance_ms(6000);
     assert_eq!(fixture.count_owned_shards("pageserver-0"), 128);
+}
+
+#[test]
+fn a_stalled_owner_loses_its_locks_until_it_has_caught_up() {
+    let mut fixture = Fixture::new(2);
+    fixture.stall_replay("pageserver-0");
+    fixture.advance_ms(1900);
+    assert_eq!(fixture.count_owned_shards("pageserver-0"), 128);
+    assert_eq!(fixture.coordinator.find_slow_owner(&fixture.state.layout), None);
+    fixture.advance_ms(200);
+    assert_eq!(fixture.count_owned_shards("pageserver-0"), 0);
+    fixture.advance_ms(20_000);
+    assert_eq!(fixture.count_owned_shards("pageserver-0"), 0);
+    fixture.applied_lsns.clear();
+    fixture.advance_ms(11_000);
+    assert_eq!(fixture.count_owned_shards("pageserver-0"), 128);
+}
+
+#[test]
+fn replicas_that_stall_together_keep_their_locks() {
+    let mut fixture = Fixture::new(2);
+    let layout_lsn = fixture.state.layout.lsn;
+    fixture.stall_replay("pageserver-0");
+    fixture.stall_replay("pageserver-1");
+    fixture.advance_ms(5000);
+    fixture.applied_lsns.remove("pageserver-0");
+    fixture.advance_ms(1000);
+    fixture.applied_lsns.clear();
+    fixture.advance_ms(15_000);
+    assert_eq!(fixture.state.layout.lsn, layout_lsn);
+}
+
+#[test]
+fn a_slow_owner_delays_writes() {
+    let mut fixture = Fixture::new(2);
+    fixture.stall_replay("pageserver-0");
+    fixture.advance_ms(600);
+    fixture.applied_lsns.values_mut().for_each(|lsn| *lsn = lsn.next());
+    fixture.advance_ms(TICK_MS);
+    assert_eq!(fixture.coordinator.find_slow_owner(&fixture.state.layout), Some(&"pageserver-0".into()));
+    fixture.applied_lsns.clear();
+    fixture.advance_ms(TICK_MS);
+    assert_eq!(fixture.coordinator.find_slow_owner(&fixture.state.layout), None);
 }
 
 #[test]

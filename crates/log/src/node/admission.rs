@@ -3,7 +3,7 @@
 //! Once a disk is half full, the admitted rate is its remaining room divided by [`SLOW_FILL_SECONDS`]. The rate settles
 //! where it equals the rate of folding. If folding has stopped, the room runs out and writes are refused.
 
-use waterline_types::{Error, NodeName, Record, error};
+use waterline_types::{ControlState, Error, NodeName, Record, error};
 
 use crate::consensus::TICK_MS;
 
@@ -63,6 +63,21 @@ pub(super) fn get_metered_bytes(record: &Record) -> Option<usize> {
     record.get_writes().map(|writes| writes.as_bytes().len()).filter(|&byte_count| byte_count > 0)
 }
 
+/// The transcoder keeps undecided intents on its disk, and no fold can free them. Returns the abort record that
+/// replaces `record` if it is a new intent that would take them above `max_bytes`.
+pub(super) fn limit_open_intents(state: &ControlState, record: &Record, max_bytes: u64) -> Option<Record> {
+    let Record::Intent(intent) = record else { return None };
+    let is_resent = state.open_intents.get(&intent.transaction).is_some_and(|intents| intent.index < intents.count);
+    let open_bytes: u64 = state.open_intents.values().map(|intents| intents.byte_count).sum();
+    (!is_resent && open_bytes + intent.writes.as_bytes().len() as u64 > max_bytes).then(|| Record::Abort {
+        transaction: intent.transaction,
+        reason: error!(
+            DiskFull,
+            "the disk budget of the transcoder is too small: uncommitted large transactions exceed {max_bytes} bytes"
+        ),
+    })
+}
+
 impl Admission {
     /// Called once per tick, with at least one disk. `tiering_delay` says why data would not be tiered.
     pub fn update(&mut self, disks: &[DiskUsage], tiering_delay: &str) {
@@ -76,6 +91,11 @@ impl Admission {
             true => format!("untiered data is filling the disk budget of {}: {tiering_delay}", fullest_disk.node),
             false => format!("the disk budget of {} is too small for the writes", fullest_disk.node),
         };
+    }
+
+    /// Delays all writes until the next update.
+    pub fn delay_all(&mut self, cause: String) {
+        (self.allowance_bytes, self.is_slowed, self.cause) = (self.allowance_bytes.min(0), true, cause);
     }
 
     /// Refuses all writes until the next update.

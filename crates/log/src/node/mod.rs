@@ -18,6 +18,7 @@ use waterline_protocol::log::{NodeHeartbeat, ReadPosition, Receipt};
 use waterline_types::{ControlState, Error, Lsn, NodeName, Record, Result, SessionId, error};
 
 pub(crate) use self::admission::DiskUsage;
+use self::admission::limit_open_intents;
 pub use self::budget::DiskBudget;
 use self::read_index::ReadIndex;
 use self::retention::Retention;
@@ -144,12 +145,17 @@ impl<S, R> LogNode<S, R> {
         self.update_admission();
         let Some(Leadership { sequencer, coordinator, .. }) = &mut self.leadership else { return };
         sequencer.tick();
+        coordinator.record_committed_lsn(self.state.lsn);
         for record in coordinator.tick(&sequencer.state) {
             sequencer.append(record).expect("the coordinator makes no abort records");
         }
     }
 
     pub fn submit(&mut self, token: S, record: Record, attempt: Attempt) {
+        let max_bytes = self.coordinator_options.max_open_intent_bytes;
+        let abort =
+            self.leadership.as_ref().and_then(|term| limit_open_intents(&term.sequencer.state, &record, max_bytes));
+        let record = abort.unwrap_or(record);
         let sequencer = self.get_leadership().map(|leadership| &mut leadership.sequencer);
         match sequencer.and_then(|sequencer| sequencer.check_capacity(&record, attempt).map(|()| sequencer)) {
             Ok(sequencer) => sequencer.submit(token, record),
@@ -239,6 +245,9 @@ impl<S, R> LogNode<S, R> {
             limit_bytes: self.disk_budget.get_max_log_bytes(),
         });
         sequencer.admission.update(&disks, &coordinator.describe_tiering_delay(&sequencer.state));
+        if let Some(node) = coordinator.find_slow_owner(&sequencer.state.layout) {
+            sequencer.admission.delay_all(format!("{node} replays the log more slowly than it is written"));
+        }
         if let Some(node) = self.consensus.find_blocking_full_disk() {
             sequencer.admission.refuse_all(format!("the file system of {node} has no space for the log"));
         }

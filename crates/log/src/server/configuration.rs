@@ -45,6 +45,7 @@ pub(super) fn build_coordinator_options(config: &ClusterConfig) -> CoordinatorOp
     CoordinatorOptions {
         page_servers: config.iter_nodes(Role::Pageserver).map(to_site).collect(),
         session_timeout_ms: config.settings.session_timeout_ms,
+        max_open_intent_bytes: config.get_max_staged_bytes(),
     }
 }
 

@@ -9,6 +9,9 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use waterline_types::NodeName;
 
+/// The rest of a transcoder's disk budget absorbs the intents that are in flight when the limit is reached.
+const STAGING_LIMIT_PERCENT: u64 = 70;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterConfig {
@@ -237,6 +240,12 @@ impl ClusterConfig {
 
     pub fn get_node(&self, name: &str) -> Option<&NodeConfig> {
         self.nodes.iter().find(|node| &*node.name == name)
+    }
+
+    /// Returns the size of the intents that every transcoder has room for.
+    pub fn get_max_staged_bytes(&self) -> u64 {
+        let budgets = self.iter_nodes(Role::Transcoder).map(|node| node.disk_budget.as_u64());
+        budgets.min().unwrap_or(u64::MAX) / 100 * STAGING_LIMIT_PERCENT
     }
 
     pub fn iter_nodes(&self, role: Role) -> impl Iterator<Item = &NodeConfig> {

@@ -40,6 +40,10 @@ impl FoldInput {
         self.commits.len() + self.staged_commits.len()
     }
 
+    pub fn get_staged_bytes(&self) -> u64 {
+        self.staged_commits.iter().map(|(_, intents)| intents.get_size_bytes()).sum()
+    }
+
     pub fn to_edit(&self, files: NewFiles) -> FoldEdit {
         FoldEdit { files, ..self.edit.clone() }
     }
@@ -83,8 +87,12 @@ impl Accumulator {
     }
 
     pub fn get_staged_bytes(&self) -> u64 {
-        let committed_intents = self.input.staged_commits.iter().map(|(_, intents)| intents);
-        self.open_intents.values().chain(committed_intents).map(StagedIntents::get_size_bytes).sum()
+        self.open_intents.values().map(StagedIntents::get_size_bytes).sum::<u64>() + self.input.get_staged_bytes()
+    }
+
+    /// Returns whether a fold would free disk space.
+    pub fn has_staged_commits(&self) -> bool {
+        !self.input.staged_commits.is_empty()
     }
 
     pub fn apply_record(&mut self, lsn: Lsn, record: &Record) -> Result<()> {

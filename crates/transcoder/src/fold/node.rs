@@ -103,16 +103,24 @@ impl Transcoder {
         let (mut batches, _feed_task) = self.start_feed(published.restart_lsn);
         let interval = Duration::from_millis(context.config.settings.fold_interval_ms);
         let mut due_time = Instant::now();
+        let max_staged_bytes = context.config.get_max_staged_bytes();
+        // The intents on disk that belong to the fold in progress.
+        let mut folding_bytes = 0;
         drop(manifest);
         while assignment.borrow().epoch.is_some() {
             self.answer_requests(published, assignment.borrow().position.watermark_lsn);
-            let is_full = accumulator.get_memory_bytes() >= self.max_fold_bytes;
+            let staged_bytes = accumulator.get_staged_bytes() + folding_bytes;
+            // The log leader limits the undecided intents, so only committed ones can take the disk further.
+            let is_disk_full =
+                staged_bytes >= max_staged_bytes && (folding_bytes > 0 || accumulator.has_staged_commits());
+            let is_full = is_disk_full || accumulator.get_memory_bytes() >= self.max_fold_bytes;
             let foldable_range = accumulator.get_base_watermark().next()..=accumulator.get_lsn();
             let is_requested = self.waiting_requests.iter().any(|(lsn, _)| foldable_range.contains(lsn));
             let is_due = due_time <= Instant::now();
             if self.folds.is_empty() && (is_full || is_requested || is_due && accumulator.has_changes()) {
                 due_time = Instant::now() + interval;
                 let (publisher, input) = (self.publisher.clone(), accumulator.take_fold());
+                folding_bytes = input.get_staged_bytes();
                 self.folds.spawn_blocking(move || publisher.publish_fold(&input));
                 continue;
             }
@@ -125,10 +133,11 @@ impl Transcoder {
                     }
                 }
                 Some(result) = self.folds.join_next() => {
+                    folding_bytes = 0;
                     published = result.map_err(|cause| error!(Internal, "the fold panicked: {cause}"))??;
                 }
                 Some(request) = self.requests.recv() => self.waiting_requests.push(request),
-                Ok(()) = assignment.changed() => context.status.lock().disk_used_bytes = accumulator.get_staged_bytes(),
+                Ok(()) = assignment.changed() => context.status.lock().disk_used_bytes = staged_bytes,
                 () = tokio::time::sleep_until(due_time), if !is_due => {}
             }
         }
