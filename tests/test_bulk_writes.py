@@ -44,7 +44,7 @@ def test_first_duplicate_of_a_bulk_insert_is_reported(shared_cluster: Cluster, d
 @pytest.mark.parametrize("ending", ["COMMIT", "ROLLBACK"])
 def test_bulk_insert_waits_for_a_concurrent_insert(shared_cluster: Cluster, ending: str) -> None:
     with Oracle.connect(shared_cluster) as oracle, ThreadPoolExecutor() as executor:
-        loader, other = oracle.stored, oracle.other_nodes[0]
+        loader, other = oracle.stored, oracle.nodes[1]
         loader.execute("CREATE TABLE items (id int PRIMARY KEY)")
         other.execute("BEGIN; INSERT INTO items VALUES (10000)")
         load = executor.submit(loader.execute, f"INSERT INTO items SELECT generate_series(1, {ROW_COUNT})")
