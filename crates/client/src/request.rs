@@ -9,8 +9,11 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use waterline_protocol::log::{ReadPosition, Receipt};
 use waterline_protocol::page::LockTarget;
+use waterline_types::footprint::CachedReads;
 use waterline_types::record::CatalogChange;
-use waterline_types::{ControlState, Direction, KeyRange, Lsn, Record, Result, RowVersion, TableId, WriteBatch};
+use waterline_types::{
+    ColumnMask, ControlState, Direction, KeyRange, Lsn, Record, Result, RowVersion, TableId, WriteBatch,
+};
 
 use crate::{RowBatch, RowCache};
 
@@ -43,6 +46,8 @@ pub enum Request {
     /// Starts an attempt at the request's insert checks, which never waits for a lock, and replies at once.
     StartChecks(LockRequest),
     FinishChecks,
+    /// Locks one row without ending a speculation, together with the noted locks and the insert checks.
+    LockInSpeculation(Validation, LockRequest),
     /// Validates a speculation together with its insert checks.
     Validate(Validation, LockRequest),
     /// Takes a shared lock on every key of a table, present or absent.
@@ -152,6 +157,8 @@ pub struct CommitRequest {
     pub tables: SmallVec<[TableId; 6]>,
     pub schema_lsn: Lsn,
     pub writes: WriteBatch,
+    /// One for each of `writes` that replaces a row.
+    pub changed_columns: SmallVec<[ColumnMask; 4]>,
     pub catalog_changes: Vec<CatalogChange>,
 }
 
@@ -162,21 +169,14 @@ pub struct ReadSet {
     pub ranges: Vec<(TableId, KeyRange)>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Validation {
-    pub schema_lsn: Lsn,
-    pub reads: Vec<SpeculativeRead>,
-    pub has_read_after_lock: bool,
-    /// Each with the version that it must find.
-    pub locks: Vec<(LockTarget, Lsn)>,
-}
+/// A lock that a speculation has not taken yet, and the version that it must find.
+pub type NotedLock = (LockTarget, Lsn);
 
-/// A row that was live at `valid_lsn`.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct SpeculativeRead {
-    pub table: TableId,
-    pub key_hash: u32,
-    pub valid_lsn: Lsn,
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Validation {
+    pub reads: CachedReads,
+    pub locks: Vec<NotedLock>,
+    pub has_read_after_lock: bool,
 }
 
 /// Executes a request and destructures the expected reply.

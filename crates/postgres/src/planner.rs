@@ -24,7 +24,6 @@ const POINT_READ_COST: Cost = 1.0;
 const RANGE_START_COST: Cost = 10.0;
 /// A row that a secondary index refers to is read by key, in a batch.
 const INDEXED_ROW_COST: Cost = 0.5;
-const MAX_UNPROJECTED_ROWS: f64 = 16.0;
 
 static NEXT_PLANNER_HOOK: BackendLocal<Cell<pg_sys::planner_hook_type>> = BackendLocal::new(Cell::new(None));
 static NEXT_RELATION_HOOK: BackendLocal<Cell<pg_sys::get_relation_info_hook_type>> = BackendLocal::new(Cell::new(None));
@@ -145,11 +144,9 @@ unsafe extern "C-unwind" fn adjust_paths(
     }
     // The planner lets a scan output all columns unless a system column is needed. Then its target list would not show
     // which columns to fetch.
-    if (*info).rows > MAX_UNPROJECTED_ROWS {
-        let needed_by =
-            (*info).attr_needed.add((pg_sys::TableOidAttributeNumber - i32::from((*info).min_attr)) as usize);
-        *needed_by = pg_sys::bms_add_member(*needed_by, 0);
-    }
+
+    let needed_by = (*info).attr_needed.add((pg_sys::TableOidAttributeNumber - i32::from((*info).min_attr)) as usize);
+    *needed_by = pg_sys::bms_add_member(*needed_by, 0);
 }
 
 /// Returns whether `expression` compares the order of a `tid` with a value from the client, who expects it to name pages.

@@ -7,6 +7,7 @@ use std::mem::MaybeUninit;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, ItemPointerData, TupleTableSlot};
 use waterline_client::{LockMode, Origin, RowRef};
+use waterline_types::ColumnMask;
 
 use crate::codec::{RowCodec, ValueMemory};
 use crate::error::raise_unsupported;
@@ -20,6 +21,8 @@ pub struct ScanHints {
     pub skips_handles: bool,
     /// The plan node, if only the columns that it refers to are needed.
     pub read_only_node: *mut pg_sys::Scan,
+    /// The columns that a point read must return as they are in the snapshot, or `None` for the exact version.
+    pub read_columns: Option<ColumnMask>,
     pub can_reverse: bool,
     pub expected_row_count: Option<u32>,
     /// The lock that the executor is certain to take on the row that a scan for one key finds, if it may read that

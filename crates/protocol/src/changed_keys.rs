@@ -1,30 +1,36 @@
-//! The invalidations that keep the row caches of compute nodes exact. They travel with read positions.
+//! The recent changes to rows. The log leader validates cached reads against them, and sends them to compute nodes to
+//! keep their row caches exact.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use waterline_types::footprint::CachedRead;
 use waterline_types::key::hash_table_key;
-use waterline_types::{Lsn, Record, Replaced, TableId, varint};
+use waterline_types::{ColumnMask, Commit, Lsn, Replaced, TableId, varint};
 
-/// About five seconds of a burst. A client that is further behind empties its cache.
-const MAX_RECENT_CHANGES: usize = 1 << 20;
+const CHAIN_COUNT: usize = 1 << 16;
+/// Bounds a look-up of a hot key from an old position.
+const MAX_VISITED_ITEMS: usize = 4096;
 
-/// A read index that also returns what changed in `(after, position]`, or `None` if the leader no longer knows.
+/// Returns a committed position and what changed in `(after, position]`, or `None` if the leader no longer knows.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct GetReadPositionWithChanges {
+pub struct GetRecentChanges {
     pub after: Lsn,
+    /// Whether the position must be a read position, which takes a round trip to a majority.
+    pub is_read_index: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ChangedItem {
     /// The [`hash_table_key`] of a replaced or deleted row. Inserts are not listed.
-    Key(u32),
+    Key(u32, ColumnMask),
     /// A table that a large transaction wrote to.
     Table(TableId),
 }
 
-/// Per item: a varint of the LSN's increase and the item's kind, then four bytes.
+/// Per item: a varint of the LSN's increase, the hash or the table in four bytes, and a varint of the changed columns,
+/// which is 0 for a table.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ChangedKeys(Bytes);
 
@@ -32,61 +38,128 @@ impl ChangedKeys {
     pub fn iter(&self) -> impl Iterator<Item = (Lsn, ChangedItem)> {
         let (mut rest, mut lsn) = (&self.0[..], 0u64);
         std::iter::from_fn(move || {
-            let tagged_increase = varint::read_u64(&mut rest)?;
+            lsn = lsn.saturating_add(varint::read_u64(&mut rest)?);
             let value = u32::from_le_bytes(rest.split_off(..4)?.try_into().ok()?);
-            lsn = lsn.saturating_add(tagged_increase >> 1);
-            let item =
-                if tagged_increase & 1 == 0 { ChangedItem::Key(value) } else { ChangedItem::Table(TableId(value)) };
+            let item = match varint::read_u64(&mut rest)? as u32 {
+                0 => ChangedItem::Table(TableId(value)),
+                bits => ChangedItem::Key(value, ColumnMask(bits)),
+            };
             Some((Lsn(lsn), item))
         })
     }
 }
 
-/// The changes of the most recent committed records.
-#[derive(Debug, Default)]
+struct Entry {
+    lsn: Lsn,
+    item: ChangedItem,
+    /// How many entries back the previous one of the same chain is, or 0.
+    chain_distance: u32,
+}
+
 pub struct RecentChanges {
-    /// Every change in `(base_lsn, last_lsn]` is in `items`.
+    capacity: usize,
+    /// Every change above this position is in `entries`.
     base_lsn: Lsn,
-    last_lsn: Lsn,
-    items: VecDeque<(Lsn, ChangedItem)>,
+    entries: VecDeque<Entry>,
+    /// Entries are numbered from 1. This is the number of the last.
+    last_number: u64,
+    /// By key hash, the number of the newest entry.
+    chain_heads: Vec<u64>,
+    /// The newest [`ChangedItem::Table`] of each table in `entries`.
+    table_lsns: BTreeMap<TableId, Lsn>,
 }
 
 impl RecentChanges {
-    /// Adds the committed record at `lsn`. A gap before it discards the earlier changes.
-    pub fn push_record(&mut self, lsn: Lsn, record: &Record) {
-        if lsn != self.last_lsn.next() {
-            self.items.clear();
-            self.base_lsn = Lsn(lsn.0 - 1);
-        }
-        self.last_lsn = lsn;
-        let Record::Commit(commit) = record else { return };
+    /// Keeps up to `capacity` of the changes above `base_lsn`.
+    pub fn new(base_lsn: Lsn, capacity: usize) -> Self {
+        let (entries, chain_heads) = (VecDeque::new(), vec![0; CHAIN_COUNT.min(capacity)]);
+        Self { capacity, base_lsn, entries, last_number: 0, chain_heads, table_lsns: BTreeMap::new() }
+    }
+
+    /// `changed_columns` is that of the commit's footprint.
+    pub fn push_commit(&mut self, lsn: Lsn, commit: &Commit, changed_columns: &[ColumnMask]) {
         if commit.intent_count > 0 {
-            self.items.extend(commit.tables.iter().map(|&table| (lsn, ChangedItem::Table(table))));
+            commit.tables.iter().for_each(|&table| self.push_item(lsn, ChangedItem::Table(table)));
         }
-        let replacing_writes = commit.writes.iter().filter(|write| write.replaced != Replaced::Nothing);
-        self.items
-            .extend(replacing_writes.map(|write| (lsn, ChangedItem::Key(hash_table_key(write.table, write.key)))));
-        while let Some((oldest_lsn, _)) = self.items.front().filter(|_| self.items.len() > MAX_RECENT_CHANGES) {
-            self.base_lsn = *oldest_lsn;
-            self.items.pop_front();
+        for (index, write) in commit.writes.iter().filter(|write| write.replaced != Replaced::Nothing).enumerate() {
+            let columns = changed_columns.get(index).filter(|&&columns| columns != ColumnMask::EMPTY);
+            let columns = columns.copied().unwrap_or(ColumnMask::ALL);
+            self.push_item(lsn, ChangedItem::Key(hash_table_key(write.table, write.key), columns));
         }
+    }
+
+    /// `lsn` must not decrease.
+    pub fn push_item(&mut self, lsn: Lsn, item: ChangedItem) {
+        if self.entries.len() == self.capacity
+            && let Some(oldest) = self.entries.pop_front()
+        {
+            self.base_lsn = oldest.lsn;
+            if let ChangedItem::Table(_) = oldest.item {
+                self.table_lsns.retain(|_, table_lsn| *table_lsn > oldest.lsn);
+            }
+        }
+        self.last_number += 1;
+        let chain_distance = match item {
+            ChangedItem::Key(hash, _) => {
+                let chain_index = self.get_chain_index(hash);
+                let previous_number = std::mem::replace(&mut self.chain_heads[chain_index], self.last_number);
+                u32::try_from(self.last_number - previous_number).unwrap_or(0)
+            }
+            ChangedItem::Table(table) => {
+                self.table_lsns.insert(table, lsn);
+                0
+            }
+        };
+        self.entries.push_back(Entry { lsn, item, chain_distance });
+    }
+
+    fn get_chain_index(&self, hash: u32) -> usize {
+        hash as usize % self.chain_heads.len()
+    }
+
+    /// Returns at least the columns of the row that changed above `after`.
+    pub fn get_changed_columns(&self, table: TableId, key_hash: u32, after: Lsn) -> ColumnMask {
+        if after < self.base_lsn || self.table_lsns.get(&table).is_some_and(|&lsn| lsn > after) {
+            return ColumnMask::ALL;
+        }
+        let mut changed_columns = ColumnMask::EMPTY;
+        let mut age = self.last_number - self.chain_heads[self.get_chain_index(key_hash)];
+        for _ in 0..MAX_VISITED_ITEMS {
+            let entry = self.entries.len().checked_sub(age as usize + 1).map(|index| &self.entries[index]);
+            let Some(entry) = entry.filter(|entry| entry.lsn > after) else { return changed_columns };
+            if let ChangedItem::Key(hash, columns) = entry.item
+                && hash == key_hash
+            {
+                changed_columns |= columns;
+            }
+            if entry.chain_distance == 0 {
+                return changed_columns;
+            }
+            age += u64::from(entry.chain_distance);
+        }
+        ColumnMask::ALL
+    }
+
+    pub fn is_unchanged(&self, read: &CachedRead) -> bool {
+        !self.get_changed_columns(read.table, read.key_hash, read.valid_lsn).intersects(read.columns)
     }
 
     /// Returns the changes in `(after, through]`, or `None` if some may be missing.
     pub fn get_changes(&self, after: Lsn, through: Lsn) -> Option<ChangedKeys> {
-        if after < through && (after < self.base_lsn || through > self.last_lsn) {
+        if after < through && after < self.base_lsn {
             return None;
         }
-        let first_index = self.items.partition_point(|&(lsn, _)| lsn <= after);
+        let first_index = self.entries.partition_point(|entry| entry.lsn <= after);
         let (mut bytes, mut previous_lsn) = (Vec::new(), Lsn::ZERO);
-        for &(lsn, item) in self.items.range(first_index..).take_while(|&&(lsn, _)| lsn <= through) {
-            let (kind, value) = match item {
-                ChangedItem::Key(hash) => (0, hash),
-                ChangedItem::Table(table) => (1, table.0),
+        for entry in self.entries.range(first_index..).take_while(|entry| entry.lsn <= through) {
+            let (value, columns) = match entry.item {
+                ChangedItem::Key(hash, columns) => (hash, columns),
+                ChangedItem::Table(table) => (table.0, ColumnMask::EMPTY),
             };
-            varint::write_u64(&mut bytes, (lsn.0 - previous_lsn.0) << 1 | kind);
+            varint::write_u64(&mut bytes, entry.lsn.0 - previous_lsn.0);
             bytes.extend(value.to_le_bytes());
-            previous_lsn = lsn;
+            varint::write_u64(&mut bytes, columns.0.into());
+            previous_lsn = entry.lsn;
         }
         Some(ChangedKeys(bytes.into()))
     }
@@ -94,27 +167,53 @@ impl RecentChanges {
 
 #[cfg(test)]
 mod tests {
-    use waterline_types::{Commit, Write};
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+    use waterline_types::Write;
 
     use super::*;
 
+    const TABLE: TableId = TableId(100);
+
     #[test]
     fn changes_are_complete_or_refused() {
-        let table = TableId(100);
         let writes =
-            [Write::new(table, b"a", Replaced::Nothing, None), Write::new(table, b"b", Replaced::Unknown, None)];
-        let small_commit = Record::Commit(Commit { writes: writes.into_iter().collect(), ..Commit::default() });
-        let large_commit = Record::Commit(Commit { intent_count: 2, tables: [table][..].into(), ..Commit::default() });
-        let mut recent = RecentChanges::default();
-        for (lsn, record) in [(1, &small_commit), (7, &small_commit), (8, &large_commit), (9, &small_commit)] {
-            recent.push_record(Lsn(lsn), record);
-        }
+            [Write::new(TABLE, b"a", Replaced::Nothing, None), Write::new(TABLE, b"b", Replaced::Unknown, None)];
+        let small_commit = Commit { writes: writes.into_iter().collect(), ..Commit::default() };
+        let large_commit = Commit { intent_count: 2, tables: [TABLE][..].into(), ..Commit::default() };
+        let mut recent = RecentChanges::new(Lsn::ZERO, 3);
+        recent.push_commit(Lsn(6), &small_commit, &[]);
+        recent.push_commit(Lsn(7), &small_commit, &[]);
+        recent.push_commit(Lsn(8), &large_commit, &[]);
+        recent.push_commit(Lsn(9), &small_commit, &[ColumnMask(5)]);
         let list_changes =
             |after, through| Some(recent.get_changes(Lsn(after), Lsn(through))?.iter().collect::<Vec<_>>());
-        let key = ChangedItem::Key(hash_table_key(table, b"b"));
-        assert_eq!(list_changes(6, 8), Some(vec![(Lsn(7), key), (Lsn(8), ChangedItem::Table(table))]));
-        assert_eq!(list_changes(8, 9), Some(vec![(Lsn(9), key)]));
+        let hash = hash_table_key(TABLE, b"b");
+        let expected = vec![(Lsn(7), ChangedItem::Key(hash, ColumnMask::ALL)), (Lsn(8), ChangedItem::Table(TABLE))];
+        assert_eq!(list_changes(6, 8), Some(expected));
+        assert_eq!(list_changes(8, 9), Some(vec![(Lsn(9), ChangedItem::Key(hash, ColumnMask(5)))]));
         assert_eq!(list_changes(5, 9), None);
-        assert_eq!(list_changes(6, 10), None);
+        assert_eq!(recent.get_changed_columns(TABLE, 1, Lsn(7)), ColumnMask::ALL);
+        assert_eq!(recent.get_changed_columns(TABLE, hash, Lsn(8)), ColumnMask(5));
+    }
+
+    #[test]
+    fn changed_columns_are_exact_within_the_capacity() {
+        const CAPACITY: usize = 64;
+        let (mut random, mut recent) = (StdRng::seed_from_u64(1), RecentChanges::new(Lsn::ZERO, CAPACITY));
+        let mut history = Vec::new();
+        for lsn in 1..5000 {
+            // Four hashes share each chain that is used.
+            let mut draw_hash = || random.random_range(0..16) * 16;
+            let (changed_hash, read_hash) = (draw_hash(), draw_hash());
+            let columns = ColumnMask(1 << random.random_range(0..32));
+            history.push((changed_hash, columns));
+            recent.push_item(Lsn(lsn), ChangedItem::Key(changed_hash, columns));
+            let later_changes = &history[random.random_range(history.len().saturating_sub(80)..=history.len())..];
+            let mut expected = if later_changes.len() > CAPACITY { ColumnMask::ALL } else { ColumnMask::EMPTY };
+            later_changes.iter().filter(|(hash, _)| *hash == read_hash).for_each(|(_, columns)| expected |= *columns);
+            let after = Lsn(lsn - later_changes.len() as u64);
+            assert_eq!(recent.get_changed_columns(TABLE, read_hash, after), expected);
+        }
     }
 }

@@ -8,7 +8,7 @@ use waterline_types::control::Layout;
 use waterline_types::record::SequenceRange;
 use waterline_types::{ControlState, Lsn, NodeName, ProcessId, Record, SessionId, ShardSet};
 
-use crate::changed_keys::{ChangedKeys, GetReadPositionWithChanges};
+use crate::changed_keys::{ChangedKeys, GetRecentChanges};
 use crate::{Role, define_service};
 
 define_service! {
@@ -16,7 +16,7 @@ define_service! {
         Submit -> Receipt,
         SubmitOnce -> Receipt,
         GetReadPosition -> ReadPosition,
-        GetReadPositionWithChanges -> PositionWithChanges,
+        GetRecentChanges -> PositionWithChanges,
         GetLayout -> Layout,
         GetControlState -> ControlState,
         SessionHeartbeat -> ReadPosition,

@@ -2,6 +2,7 @@
 
 pub mod control;
 pub mod error;
+pub mod footprint;
 pub mod ids;
 pub mod key;
 pub mod record;
@@ -13,6 +14,7 @@ pub mod write_batch;
 
 pub use control::ControlState;
 pub use error::{Error, ErrorKind, Result};
+pub use footprint::{ColumnMask, Footprint};
 pub use ids::{Epoch, Lsn, NodeName, ProcessId, SequenceId, SessionId, TableId, TransactionId};
 pub use key::{Direction, KeyBuilder, KeyRange, SortOrder};
 pub use record::{Commit, Intent, Record};

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Epoch, Error, Lsn, NodeName, ProcessId, SequenceId, SessionId, ShardId, ShardSet, TableDescriptor, TableId,
-    TransactionId, WriteBatch,
+    Epoch, Error, Footprint, Lsn, NodeName, ProcessId, SequenceId, SessionId, ShardId, ShardSet, TableDescriptor,
+    TableId, TransactionId, WriteBatch,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +93,8 @@ pub struct Commit {
     pub catalog_changes: Vec<CatalogChange>,
     /// The transaction that handed over a row. The commit is rejected unless that one has committed.
     pub predecessor: Option<TransactionId>,
+    /// The leader removes it before it appends the record.
+    pub footprint: Option<Box<Footprint>>,
 }
 
 /// Part of the writes of a large transaction. They take effect at the LSN of its commit, or never.

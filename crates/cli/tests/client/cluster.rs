@@ -1,4 +1,4 @@
-//! A local cluster without compute nodes, and a table with one integer key and one binary value.
+//! A local cluster without compute nodes, and a table with one integer key and two binary values.
 
 use std::net::TcpListener;
 use std::process::Command;
@@ -35,7 +35,7 @@ impl Cluster {
             database: "postgres".into(),
             namespace: "public".into(),
             name: "items".into(),
-            columns: vec![Column::new("value", ColumnType::Binary)],
+            columns: ["value", "other_value"].map(|name| Column::new(name, ColumnType::Binary)).into(),
             ..TableDescriptor::default()
         }));
         cluster.schema_lsn = transaction.commit(Lsn::ZERO).await.unwrap().unwrap();
@@ -65,7 +65,7 @@ pub fn encode_key(id: i64) -> Bytes {
 }
 
 pub fn encode_row(value: impl AsRef<[u8]>) -> Bytes {
-    RowBuilder::new().push(Value::Bytes(value.as_ref())).to_bytes()
+    RowBuilder::new().push(Value::Bytes(value.as_ref())).push(Value::Null).to_bytes()
 }
 
 pub async fn scan_rows(

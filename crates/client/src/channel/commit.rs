@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::task::JoinHandle;
-use waterline_types::{Commit, ErrorKind, Lsn, Record, Result, error};
+use waterline_types::{Commit, ErrorKind, Footprint, Lsn, Record, Result, error};
 
 use super::{Channel, OpenTransaction};
 use crate::request::{CommitRequest, Reply};
@@ -21,14 +21,26 @@ pub(crate) enum Prepared {
 impl Channel {
     /// Takes the remaining locks. This may wait for other transactions, and can be canceled.
     pub(crate) async fn prepare_commit(&mut self, request: CommitRequest) -> Result<Prepared> {
-        let CommitRequest { locks, validation, serializable_reads, tables, schema_lsn, writes, catalog_changes } =
-            request;
+        let CommitRequest {
+            locks,
+            validation,
+            serializable_reads,
+            tables,
+            schema_lsn,
+            writes,
+            changed_columns,
+            catalog_changes,
+        } = request;
         // The insert checks must see the rows that their table was created with. `Lsn::MAX` accepts any schema.
         if schema_lsn != Lsn::MAX {
             self.client.0.router.observe_schema_change(schema_lsn);
         }
+        let mut footprint = Footprint { cached_reads: None, changed_columns };
         if let Some(validation) = validation {
-            self.validate_speculation(validation, locks).await?;
+            self.client.0.router.observe_schema_change(validation.reads.schema_lsn);
+            self.take_noted_locks(validation.locks, locks).await?;
+            self.client.request_cache_refresh();
+            footprint.cached_reads = Some(validation.reads);
         } else if !locks.checks.is_empty()
             && let Reply::Violation(index) = self.acquire_locks(locks).await?
         {
@@ -60,6 +72,7 @@ impl Channel {
             intent_count,
             catalog_changes,
             predecessor: transaction.predecessor,
+            footprint: Some(Box::new(footprint)),
         }))
     }
 
@@ -73,8 +86,17 @@ impl Channel {
         transaction.is_submitted = true;
         let changes_schema = !commit.catalog_changes.is_empty();
         let writes = commit.writes.clone();
+        let cached_reads = commit.footprint.as_ref().and_then(|footprint| footprint.cached_reads.clone());
         let hand_over = async { transaction.hand_over_rows(client, &writes) };
         let (outcome, ()) = tokio::join!(biased; client.0.log.submit(Record::Commit(commit)), hand_over);
+        if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::SerializationFailure) {
+            // The conflicts that this records keep later speculations from failing in the same way.
+            if let Some((client, reads)) = cached_reads.map(|reads| (client.clone(), reads)) {
+                tokio::spawn(async move { client.validate_cached_reads(&reads).await });
+            }
+            self.end_decided_transaction();
+            return outcome.map(Reply::Receipt);
+        }
         let receipt = outcome.map_err(|cause| match cause.kind {
             ErrorKind::Unavailable | ErrorKind::SessionFenced => {
                 error!(OutcomeUnknown, "the outcome of the commit is unknown: {cause}")
@@ -92,11 +114,16 @@ impl Channel {
         if changes_schema {
             client.0.router.observe_schema_change(receipt.lsn);
         }
+        self.end_decided_transaction();
+        Ok(Reply::Receipt(receipt))
+    }
+
+    /// The log has the transaction's outcome, which releases its locks.
+    fn end_decided_transaction(&mut self) {
         if let Some(transaction) = self.open_transaction.take() {
             self.client.0.session.release_slot(transaction.slot);
         }
         self.end_reads();
-        Ok(Reply::Receipt(receipt))
     }
 
     pub(super) async fn rollback(&mut self) -> Result<Reply> {

@@ -8,6 +8,7 @@ use waterline_types::{Result, TableId, WriteBatch, error};
 use super::{Channel, OpenTransaction};
 use crate::Client;
 use crate::request::Request;
+use crate::row_cache::Conflict;
 
 /// A transaction that contends for more rows is too slow for a hand-over to matter.
 const MAX_CONTENDED_KEY_COUNT: usize = 8;
@@ -20,7 +21,7 @@ impl OpenTransaction {
         if let ([target], true) = (targets, reply.is_contended && self.contended_keys.len() < MAX_CONTENDED_KEY_COUNT) {
             self.contended_keys.push((target.table, target.key.clone()));
             if let Some(cache) = &client.0.row_cache {
-                cache.record_conflict(hash_table_key(target.table, &target.key));
+                cache.record_conflict(hash_table_key(target.table, &target.key), Conflict::Lock);
             }
         }
     }

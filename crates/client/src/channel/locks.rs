@@ -97,21 +97,36 @@ impl OpenTransaction {
         }
     }
 
+    /// Returns an attempt to lock `targets` without waiting. It yields them again, with the reply.
+    pub(super) fn create_lock_attempt(
+        &mut self,
+        client: Client,
+        request_number: u32,
+        targets: Vec<LockTarget>,
+        min_lsn: Lsn,
+    ) -> impl Future<Output = (Vec<LockTarget>, Result<LockReply>)> + use<> {
+        self.record_request(request_number, iter_shards(&targets));
+        let transaction = self.id;
+        async move {
+            let call =
+                LockCall { router: &client.0.router, transaction, request_number, min_lsn, accepts_hand_over: false };
+            let result = call.lock_targets(&targets, WaitPolicy::NoWait).await;
+            (targets, result)
+        }
+    }
+
     /// Returns an attempt to lock the checks of `request` without waiting. It yields the epochs if all keys are absent.
     pub(super) fn create_check_attempt(
         &mut self,
         client: Client,
         LockRequest { request_number, checks, .. }: LockRequest,
     ) -> impl Future<Output = Result<Option<ShardEpochs>>> + use<> {
-        let checks: Vec<LockTarget> = checks.into_iter().map(build_check_target).collect();
-        self.record_request(request_number, iter_shards(&checks));
-        let transaction = self.id;
+        let checks = checks.into_iter().map(build_check_target).collect();
+        let attempt = self.create_lock_attempt(client.clone(), request_number, checks, Lsn::ZERO);
         async move {
             // The position shows the schema that the owners must have applied.
             client.fetch_read_position().await?;
-            let router = &client.0.router;
-            let call = LockCall { router, transaction, request_number, min_lsn: Lsn::ZERO, accepts_hand_over: false };
-            let reply = call.lock_targets(&checks, WaitPolicy::NoWait).await?;
+            let reply = attempt.await.1?;
             Ok(reply.versions.iter().all(Option::is_none).then_some(reply.epochs))
         }
     }
@@ -139,7 +154,7 @@ impl OpenTransaction {
     }
 }
 
-fn build_check_target((table, key): (TableId, Bytes)) -> LockTarget {
+pub(super) fn build_check_target((table, key): (TableId, Bytes)) -> LockTarget {
     LockTarget { table, key, mode: LockMode::Update, returns_row: false }
 }
 
@@ -262,26 +277,6 @@ impl Channel {
             transaction.unconfirmed_release = Some(number);
         }
         Ok(Reply::Locked { versions: reply.versions, applied_lsn: reply.applied_lsn })
-    }
-
-    /// Locks the targets and the checks without waiting. The versions are in that order.
-    pub(super) async fn try_lock_all(&mut self, request: LockRequest) -> Result<LockReply> {
-        let LockRequest { request_number, checks, mut targets, min_lsn, .. } = request;
-        targets.extend(checks.into_iter().map(build_check_target));
-        if targets.is_empty() {
-            return Ok(LockReply::default());
-        }
-        let (client, transaction) = self.get_or_begin_transaction();
-        transaction.record_request(request_number, iter_shards(&targets));
-        let call = LockCall {
-            router: &client.0.router,
-            transaction: transaction.id,
-            request_number,
-            min_lsn,
-            accepts_hand_over: false,
-        };
-        let reply = call.lock_targets(&targets, WaitPolicy::NoWait).await?;
-        transaction.record_epochs(&reply.epochs).map(|()| reply)
     }
 
     pub(super) async fn validate_reads(&mut self, reads: ReadSet) -> Result<()> {

@@ -109,10 +109,8 @@ impl Storage for Channel {
             Request::Lock(request) => self.acquire_confirmed_locks(request).await,
             Request::StartChecks(request) => Ok(self.start_checks(request)),
             Request::FinishChecks => Box::pin(self.finish_checks()).await,
-            Request::Validate(validation, locks) => {
-                let (lsn, applied_lsn) = Box::pin(self.validate_speculation(validation, locks)).await?;
-                Ok(Reply::Validated { lsn, applied_lsn })
-            }
+            Request::LockInSpeculation(validation, locks) => self.lock_in_speculation(validation, locks).await,
+            Request::Validate(validation, locks) => Box::pin(self.validate_speculation(validation, locks)).await,
             Request::LockTable { table, request_number } => Box::pin(self.lock_table(table, request_number)).await,
             Request::Release(request_numbers) => Box::pin(self.release_requests(request_numbers)).await,
             Request::WriteIntent(writes) => Box::pin(self.write_intent(writes)).await,

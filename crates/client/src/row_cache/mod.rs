@@ -1,8 +1,8 @@
 //! A cache of rows in memory that all processes of a compute node share. The client writes it; readers take no lock.
 //!
-//! **Invariant.** An entry in the index is its key's live version from its own LSN through the cache's position.
-//! The writer removes the keys that changed before it advances the position, and discards a fill that is older than
-//! a change that it has already processed.
+//! **Invariant.** From an entry's version through the cache's position, its key's live row has had the entry's values,
+//! except in the entry's changed columns. The writer adds to those before it advances the position, and gives a late
+//! fill the changes that it has already processed.
 //!
 //! Entries are appended to a ring, so the oldest is overwritten first. A reader copies an entry and then checks that
 //! the ring's head has not passed over it.
@@ -13,7 +13,7 @@ use std::fs::File;
 use std::sync::atomic::{AtomicU64, Ordering, fence};
 
 use waterline_types::key::hash_table_key;
-use waterline_types::{Lsn, Result, RowVersion, TableId};
+use waterline_types::{ColumnMask, Lsn, Result, RowVersion, TableId};
 
 pub(crate) use self::writer::RowCacheWriter;
 
@@ -26,17 +26,19 @@ const HEAD_INDEX: usize = 8;
 /// Per hash of a table: entries read below this LSN are invalid.
 const TABLE_FLOORS_INDEX: usize = 16;
 const TABLE_FLOOR_COUNT: usize = 1024;
-/// Per hash of a key: the position of the last speculation that lost a race for the key.
+/// Per hash of a key and kind of conflict: the position of the last one.
 const CONFLICTS_INDEX: usize = TABLE_FLOORS_INDEX + TABLE_FLOOR_COUNT;
-const CONFLICT_COUNT: usize = 16 * 1024;
+const CONFLICT_COUNT: usize = 32 * 1024;
 const HEADER_WORDS: usize = CONFLICTS_INDEX + CONFLICT_COUNT;
 
-/// A bucket is one cache line: the LSN of the last change to any of its keys, then slots.
+/// A bucket is one cache line of slots.
 const BUCKET_WORDS: usize = 8;
 /// A slot is the high 16 bits of the key's hash, above the entry's offset. Offsets count words and never wrap.
 const OFFSET_BITS: u32 = 48;
-/// An entry is its table and lengths, its version, the position at which it was read, then the key and the row.
-const ENTRY_HEADER_WORDS: u64 = 3;
+/// An entry is its table and lengths, its version, the position at which it was read, the columns that have changed
+/// since, then the key and the row.
+const ENTRY_HEADER_WORDS: u64 = 4;
+const CHANGED_COLUMNS_OFFSET: u64 = 3;
 const MAX_ENTRY_BYTES: usize = 8 * 1024;
 /// The ring has this many words per word of the index.
 const RING_TO_INDEX_RATIO: usize = 8;
@@ -48,6 +50,15 @@ pub struct RowCache {
     bucket_count: usize,
 }
 
+/// How a speculation lost a race for a row.
+#[derive(Clone, Copy)]
+pub(crate) enum Conflict {
+    /// Another transaction changed a column that it had read.
+    Read,
+    /// Another transaction held the lock, or had replaced the version to be locked.
+    Lock,
+}
+
 #[derive(Clone, Copy)]
 struct EntryHeader {
     table: TableId,
@@ -55,12 +66,13 @@ struct EntryHeader {
     row_bytes: usize,
     version_lsn: Lsn,
     read_lsn: Lsn,
+    changed_columns: ColumnMask,
 }
 
 impl EntryHeader {
     fn to_words(self) -> [u64; ENTRY_HEADER_WORDS as usize] {
         let lengths = (self.key_bytes as u64) << 16 | self.row_bytes as u64;
-        [u64::from(self.table.0) << 32 | lengths, self.version_lsn.0, self.read_lsn.0]
+        [u64::from(self.table.0) << 32 | lengths, self.version_lsn.0, self.read_lsn.0, self.changed_columns.0.into()]
     }
 }
 
@@ -87,10 +99,9 @@ impl RowCache {
         unsafe { std::slice::from_raw_parts(self.mapping.as_ptr().cast(), self.mapping.len() / WORD_BYTES) }
     }
 
-    /// Returns the LSN of the last change in the bucket, and its slots.
-    fn get_bucket(&self, hash: u32) -> (&AtomicU64, &[AtomicU64]) {
+    fn get_bucket(&self, hash: u32) -> &[AtomicU64] {
         let start = HEADER_WORDS + (hash as usize & (self.bucket_count - 1)) * BUCKET_WORDS;
-        (&self.get_words()[start], &self.get_words()[start + 1..start + BUCKET_WORDS])
+        &self.get_words()[start..start + BUCKET_WORDS]
     }
 
     fn get_ring(&self) -> &[AtomicU64] {
@@ -106,8 +117,8 @@ impl RowCache {
         &self.get_words()[TABLE_FLOORS_INDEX + table.0 as usize % TABLE_FLOOR_COUNT]
     }
 
-    fn get_conflict(&self, hash: u32) -> &AtomicU64 {
-        &self.get_words()[CONFLICTS_INDEX + hash as usize % CONFLICT_COUNT]
+    fn get_conflict(&self, hash: u32, conflict: Conflict) -> &AtomicU64 {
+        &self.get_words()[CONFLICTS_INDEX + (2 * hash as usize + conflict as usize) % CONFLICT_COUNT]
     }
 
     /// Returns the position through which changes have been applied.
@@ -120,17 +131,31 @@ impl RowCache {
         Lsn(self.get_words()[SCHEMA_LSN_INDEX].load(Ordering::Acquire))
     }
 
-    /// Returns the version of `key` at `lsn`, if the cache can prove it.
-    pub(crate) fn get_version_at(&self, table: TableId, key: &[u8], lsn: Lsn) -> Option<RowVersion> {
-        let (version, valid_lsn) = self.get_newest_version(table, key)?;
+    /// Returns a version of `key` whose `columns` are as at `lsn`, if the cache can prove it.
+    pub(crate) fn get_version_at(
+        &self,
+        table: TableId,
+        key: &[u8],
+        columns: ColumnMask,
+        lsn: Lsn,
+    ) -> Option<RowVersion> {
+        let (version, valid_lsn) = self.get_newest_version(table, key, columns)?;
         (version.lsn <= lsn && lsn <= valid_lsn).then_some(version)
     }
 
-    /// Returns the cached version of `key` and the newest position at which it is known to be live.
-    pub(crate) fn get_newest_version(&self, table: TableId, key: &[u8]) -> Option<(RowVersion, Lsn)> {
-        // The position is loaded first: every removal at or below it is then visible.
+    /// Returns the cached version of `key` and the newest position at which its `columns` are known to be current.
+    pub(crate) fn get_newest_version(
+        &self,
+        table: TableId,
+        key: &[u8],
+        columns: ColumnMask,
+    ) -> Option<(RowVersion, Lsn)> {
+        // The position is loaded first: every change at or below it is then visible.
         let position = self.get_position();
         let (_, header, offset) = self.find_entry(table, key, hash_table_key(table, key))?;
+        if header.changed_columns.intersects(columns) {
+            return None;
+        }
         let row_offset = offset + ENTRY_HEADER_WORDS + key.len().div_ceil(WORD_BYTES) as u64;
         let mut row = vec![0; header.row_bytes];
         for (chunk, word_offset) in row.chunks_mut(WORD_BYTES).zip(row_offset..) {
@@ -142,9 +167,9 @@ impl RowCache {
         is_valid.then(|| (RowVersion { lsn: header.version_lsn, row: row.into() }, position.max(header.read_lsn)))
     }
 
-    /// Returns whether a speculation on `key` has recently failed.
-    pub(crate) fn is_contended(&self, table: TableId, key: &[u8]) -> bool {
-        let conflict_lsn = self.get_conflict(hash_table_key(table, key)).load(Ordering::Relaxed);
+    /// Returns whether `key` has recently had such a conflict.
+    pub(crate) fn is_contended(&self, table: TableId, key: &[u8], conflict: Conflict) -> bool {
+        let conflict_lsn = self.get_conflict(hash_table_key(table, key), conflict).load(Ordering::Relaxed);
         conflict_lsn != 0 && self.get_position().0 < conflict_lsn + CONTENTION_WINDOW
     }
 
@@ -162,14 +187,14 @@ impl RowCache {
     }
 
     fn iter_tagged_slots(&self, hash: u32) -> impl Iterator<Item = (&AtomicU64, u64)> {
-        self.get_bucket(hash).1.iter().filter_map(move |slot| {
+        self.get_bucket(hash).iter().filter_map(move |slot| {
             let value = slot.load(Ordering::Acquire);
             (value != 0 && value >> OFFSET_BITS == get_tag(hash)).then_some((slot, get_offset(value)))
         })
     }
 
     fn read_header(&self, offset: u64) -> EntryHeader {
-        let [identity, version_lsn, read_lsn] =
+        let [identity, version_lsn, read_lsn, changed_columns] =
             std::array::from_fn(|index| self.get_ring_word(offset + index as u64).load(Ordering::Relaxed));
         EntryHeader {
             table: TableId((identity >> 32) as u32),
@@ -177,6 +202,7 @@ impl RowCache {
             row_bytes: usize::from(identity as u16),
             version_lsn: Lsn(version_lsn),
             read_lsn: Lsn(read_lsn),
+            changed_columns: ColumnMask(changed_columns as u32),
         }
     }
 

@@ -10,6 +10,13 @@ use super::*;
 const TABLE: TableId = TableId(100);
 const KEY_COUNT: u32 = 300;
 
+const COLUMN_COUNT: usize = 3;
+
+/// The record at `lsn` changes only this column.
+fn get_changed_column(lsn: u64) -> ColumnMask {
+    ColumnMask(1 << (lsn as usize % COLUMN_COUNT))
+}
+
 fn build_row(key: u32, version_lsn: Lsn) -> Vec<u8> {
     [key as u8, version_lsn.0 as u8].repeat(1 + version_lsn.0 as usize % 150)
 }
@@ -28,15 +35,18 @@ impl History {
 
 /// Fills arrive late and early, the ring wraps, and readers run on another mapping throughout.
 #[test]
-fn every_hit_is_the_version_at_the_requested_position() {
+fn every_hit_has_the_columns_at_the_requested_position() {
     let mut random = StdRng::seed_from_u64(1);
     let history = History((0..60_000).map(|_| random.random_range(0..KEY_COUNT)).collect());
     let writer = RowCacheWriter::create(0).unwrap();
     let check_read = |cache: &RowCache, random: &mut StdRng| {
         let lsn = (cache.get_position().0 + random.random_range(0..25)).saturating_sub(20);
         let key = random.random_range(0..KEY_COUNT);
-        let version = cache.get_version_at(TABLE, &key.to_be_bytes(), Lsn(lsn))?;
-        assert_eq!(version.lsn, history.get_version_lsn(key, lsn));
+        let columns = ColumnMask(random.random_range(1..1 << COLUMN_COUNT));
+        let version = cache.get_version_at(TABLE, &key.to_be_bytes(), columns, Lsn(lsn))?;
+        assert!(version.lsn.0 <= lsn);
+        let mut later_changes = (version.lsn.0 + 1..=lsn).filter(|&lsn| history.0[lsn as usize - 1] == key);
+        assert!(later_changes.all(|lsn| !get_changed_column(lsn).intersects(columns)));
         assert_eq!(version.row, build_row(key, version.lsn));
         Some(())
     };
@@ -52,12 +62,12 @@ fn every_hit_is_the_version_at_the_requested_position() {
         let _stop_reader = StopOnDrop(&is_done);
         for lsn in (10..59_000).step_by(10) {
             let position = ReadPosition { lsn: Lsn(lsn), ..ReadPosition::default() };
-            let changes = (lsn - 9..=lsn)
-                .map(|lsn| (Lsn(lsn), hash_table_key(TABLE, &history.0[lsn as usize - 1].to_be_bytes())));
-            match random.random_range(0..200) {
-                0 => writer.reset_to(&position),
-                _ => writer.advance_to(&position, changes.map(|(lsn, hash)| (lsn, ChangedItem::Key(hash)))),
-            }
+            // Pipelined replies overlap.
+            let changes = (lsn.saturating_sub(random.random_range(9..30)).max(1)..=lsn).map(|lsn| {
+                let hash = hash_table_key(TABLE, &history.0[lsn as usize - 1].to_be_bytes());
+                (Lsn(lsn), ChangedItem::Key(hash, get_changed_column(lsn)))
+            });
+            writer.advance_to(&position, (random.random_range(0..200) > 0).then_some(changes));
             for _ in 0..20 {
                 let (key, read_lsn) =
                     (random.random_range(0..KEY_COUNT), (lsn + random.random_range(0..100)).saturating_sub(70));

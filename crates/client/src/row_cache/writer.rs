@@ -5,24 +5,34 @@ use std::sync::atomic::{Ordering, fence};
 
 use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, memfd_create};
-use waterline_protocol::changed_keys::ChangedItem;
+use waterline_protocol::changed_keys::{ChangedItem, RecentChanges};
 use waterline_protocol::log::ReadPosition;
+use waterline_types::footprint::CachedRead;
 use waterline_types::key::hash_table_key;
-use waterline_types::{Lsn, Result, TableId, WriteBatch};
+use waterline_types::{ColumnMask, Lsn, Result, TableId, WriteBatch};
 
 use super::{
-    BUCKET_WORDS, ENTRY_HEADER_WORDS, EntryHeader, HEAD_INDEX, HEADER_WORDS, MAX_ENTRY_BYTES, OFFSET_BITS,
-    POSITION_INDEX, RING_TO_INDEX_RATIO, RowCache, SCHEMA_LSN_INDEX, TABLE_FLOOR_COUNT, WORD_BYTES, get_offset,
-    get_tag, iter_padded_words,
+    BUCKET_WORDS, CHANGED_COLUMNS_OFFSET, Conflict, ENTRY_HEADER_WORDS, EntryHeader, HEAD_INDEX, HEADER_WORDS,
+    MAX_ENTRY_BYTES, OFFSET_BITS, POSITION_INDEX, RING_TO_INDEX_RATIO, RowCache, SCHEMA_LSN_INDEX, TABLE_FLOOR_COUNT,
+    WORD_BYTES, get_offset, get_tag, iter_padded_words,
 };
 
 const MIN_BUCKET_COUNT: usize = 64;
+/// About half a second of a burst. An older fill is discarded, and an older read fails its validation.
+const MAX_RECENT_CHANGES: usize = 1 << 17;
 
 pub(crate) struct RowCacheWriter {
     pub cache: RowCache,
     pub file: File,
-    /// Per hash of a table: whether it has had point reads. The lock serializes all changes to the cache.
-    read_tables: Mutex<[bool; TABLE_FLOOR_COUNT]>,
+    /// The lock serializes all changes to the cache.
+    state: Mutex<WriterState>,
+}
+
+struct WriterState {
+    /// Per hash of a table: whether it has had point reads.
+    read_tables: [bool; TABLE_FLOOR_COUNT],
+    /// Through the cache's position.
+    changes: RecentChanges,
 }
 
 impl RowCacheWriter {
@@ -35,36 +45,54 @@ impl RowCacheWriter {
         let cache = RowCache::map_file(&file)?;
         // Offset 0 is unused, so that 0 is the empty slot.
         cache.get_words()[HEAD_INDEX].store(1, Ordering::Relaxed);
-        Ok(Self { cache, file, read_tables: Mutex::new([false; TABLE_FLOOR_COUNT]) })
+        let changes = RecentChanges::new(Lsn::ZERO, MAX_RECENT_CHANGES);
+        Ok(Self { cache, file, state: Mutex::new(WriterState { read_tables: [false; TABLE_FLOOR_COUNT], changes }) })
+    }
+
+    /// Makes commits cache the rows that they write in `table`.
+    pub fn record_point_read(&self, table: TableId) {
+        self.state.lock().read_tables[table.0 as usize % TABLE_FLOOR_COUNT] = true;
     }
 
     /// Caches a version that was live at `read_lsn`.
     pub fn insert_read(&self, table: TableId, key: &[u8], version_lsn: Lsn, row: &[u8], read_lsn: Lsn) {
-        let mut read_tables = self.read_tables.lock();
-        read_tables[table.0 as usize % TABLE_FLOOR_COUNT] = true;
-        self.insert_entry(table, key, version_lsn, row, read_lsn);
+        self.record_point_read(table);
+        self.insert_entry(&self.state.lock(), table, key, version_lsn, row, read_lsn);
     }
 
     /// Caches the rows of a commit, in the tables that have had point reads.
     pub fn insert_writes(&self, writes: &WriteBatch, commit_lsn: Lsn) {
-        let read_tables = self.read_tables.lock();
-        for write in writes.iter().filter(|write| read_tables[write.table.0 as usize % TABLE_FLOOR_COUNT]) {
+        let state = self.state.lock();
+        for write in writes.iter().filter(|write| state.read_tables[write.table.0 as usize % TABLE_FLOOR_COUNT]) {
             if let Some(row) = write.row {
-                self.insert_entry(write.table, write.key, commit_lsn, row, commit_lsn);
+                self.insert_entry(&state, write.table, write.key, commit_lsn, row, commit_lsn);
             }
         }
     }
 
-    fn insert_entry(&self, table: TableId, key: &[u8], version_lsn: Lsn, row: &[u8], read_lsn: Lsn) {
+    fn insert_entry(
+        &self,
+        state: &WriterState,
+        table: TableId,
+        key: &[u8],
+        version_lsn: Lsn,
+        row: &[u8],
+        read_lsn: Lsn,
+    ) {
         let (cache, hash) = (&self.cache, hash_table_key(table, key));
-        if key.len() + row.len() > MAX_ENTRY_BYTES || !self.is_unchanged_since(table, hash, read_lsn) {
+        let changed_columns = if read_lsn < cache.get_position() {
+            state.changes.get_changed_columns(table, hash, read_lsn)
+        } else {
+            ColumnMask::EMPTY
+        };
+        if key.len() + row.len() > MAX_ENTRY_BYTES || changed_columns == ColumnMask::ALL {
             return;
         }
         let slot = match cache.find_entry(table, key, hash) {
             Some((_, existing, _)) if existing.read_lsn >= read_lsn => return,
             Some((slot, _, _)) => slot,
             None => {
-                let slots = cache.get_bucket(hash).1.iter();
+                let slots = cache.get_bucket(hash).iter();
                 slots.min_by_key(|slot| get_offset(slot.load(Ordering::Relaxed))).expect("a bucket has slots")
             }
         };
@@ -74,7 +102,8 @@ impl RowCacheWriter {
         // A reader that loads one of the new words also sees the new head.
         head.store(offset + word_count, Ordering::Relaxed);
         fence(Ordering::Release);
-        let header = EntryHeader { table, key_bytes: key.len(), row_bytes: row.len(), version_lsn, read_lsn };
+        let (key_bytes, row_bytes) = (key.len(), row.len());
+        let header = EntryHeader { table, key_bytes, row_bytes, version_lsn, read_lsn, changed_columns };
         let words = header.to_words().into_iter().chain(iter_padded_words(key)).chain(iter_padded_words(row));
         for (word, word_offset) in words.zip(offset..) {
             cache.get_ring_word(word_offset).store(word, Ordering::Relaxed);
@@ -82,41 +111,52 @@ impl RowCacheWriter {
         slot.store(get_tag(hash) << OFFSET_BITS | offset, Ordering::Release);
     }
 
-    /// Returns true only if a key with `hash` that was live at `lsn` has not changed up to the cache's position.
-    pub fn is_unchanged_since(&self, table: TableId, hash: u32, lsn: Lsn) -> bool {
-        let last_change_lsn = self.cache.get_bucket(hash).0.load(Ordering::Relaxed);
-        last_change_lsn.max(self.cache.get_table_floor(table).load(Ordering::Relaxed)) <= lsn.0
+    /// Returns whether all of `reads` hold through the cache's position, and records a conflict for each that does not.
+    pub fn validate_reads(&self, reads: &[CachedRead]) -> bool {
+        let state = self.state.lock();
+        let changed_reads = reads.iter().filter(|read| !state.changes.is_unchanged(read));
+        changed_reads.inspect(|read| self.record_conflict(read.key_hash, Conflict::Read)).count() == 0
     }
 
-    pub fn record_conflict(&self, hash: u32) {
-        self.cache.get_conflict(hash).store(self.cache.get_position().0, Ordering::Relaxed);
+    pub fn record_conflict(&self, hash: u32, conflict: Conflict) {
+        self.cache.get_conflict(hash, conflict).store(self.cache.get_position().0, Ordering::Relaxed);
     }
 
-    /// Applies every change between the cache's position and `position`.
-    pub fn advance_to(&self, position: &ReadPosition, changes: impl Iterator<Item = (Lsn, ChangedItem)>) {
-        let (_guard, cache) = (self.read_tables.lock(), &self.cache);
-        for (lsn, item) in changes {
-            let hash = match item {
-                ChangedItem::Key(hash) => hash,
-                ChangedItem::Table(table) => {
-                    cache.get_table_floor(table).fetch_max(lsn.0, Ordering::Relaxed);
-                    continue;
+    /// `changes` are those from at most the cache's position through `position`, or `None` if they are not known.
+    pub fn advance_to(&self, position: &ReadPosition, changes: Option<impl Iterator<Item = (Lsn, ChangedItem)>>) {
+        let (mut state, cache) = (self.state.lock(), &self.cache);
+        let previous_lsn = cache.get_position();
+        match changes {
+            _ if position.lsn <= previous_lsn => return,
+            Some(changes) => {
+                for (lsn, item) in changes.filter(|&(lsn, _)| lsn > previous_lsn) {
+                    state.changes.push_item(lsn, item);
+                    self.apply_change(lsn, item);
                 }
-            };
-            cache.get_bucket(hash).0.fetch_max(lsn.0, Ordering::Relaxed);
-            for (slot, offset) in cache.iter_tagged_slots(hash) {
-                if cache.read_header(offset).read_lsn < lsn {
-                    slot.store(0, Ordering::Relaxed);
+            }
+            None => {
+                state.changes = RecentChanges::new(position.lsn, MAX_RECENT_CHANGES);
+                for index in 0..TABLE_FLOOR_COUNT as u32 {
+                    self.apply_change(position.lsn, ChangedItem::Table(TableId(index)));
                 }
             }
         }
-        cache.get_words()[SCHEMA_LSN_INDEX].fetch_max(position.schema_lsn.0, Ordering::Release);
-        cache.get_words()[POSITION_INDEX].fetch_max(position.lsn.0, Ordering::Release);
+        cache.get_words()[SCHEMA_LSN_INDEX].store(position.schema_lsn.0, Ordering::Release);
+        cache.get_words()[POSITION_INDEX].store(position.lsn.0, Ordering::Release);
     }
 
-    /// Advances to `position` when the changes are not known, by invalidating every table.
-    pub fn reset_to(&self, position: &ReadPosition) {
-        let all_tables = (0..TABLE_FLOOR_COUNT as u32).map(|index| (position.lsn, ChangedItem::Table(TableId(index))));
-        self.advance_to(position, all_tables);
+    fn apply_change(&self, lsn: Lsn, item: ChangedItem) {
+        let cache = &self.cache;
+        let (hash, columns) = match item {
+            ChangedItem::Key(hash, columns) => (hash, columns),
+            ChangedItem::Table(table) => return cache.get_table_floor(table).store(lsn.0, Ordering::Relaxed),
+        };
+        for (slot, offset) in cache.iter_tagged_slots(hash) {
+            if !cache.is_intact(offset) {
+                slot.store(0, Ordering::Relaxed);
+            } else if cache.read_header(offset).read_lsn < lsn {
+                cache.get_ring_word(offset + CHANGED_COLUMNS_OFFSET).fetch_or(columns.0.into(), Ordering::Relaxed);
+            }
+        }
     }
 }

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 use waterline_types::record::CatalogChange;
 use waterline_types::{
-    Direction, KeyRange, Lsn, Replaced, Result, TableId, Write, WriteBatch, WriteBatchBuilder, error,
+    ColumnMask, Direction, KeyRange, Lsn, Replaced, Result, TableId, Write, WriteBatch, WriteBatchBuilder, error,
 };
 
 use super::{Speculation, Transaction};
@@ -41,6 +41,7 @@ impl<S: Storage> Transaction<S> {
         self.finish_started_checks().await?;
         let locks = self.build_lock_request(Vec::new(), WaitPolicy::Block);
         let writes = self.stream_intents(&mut tables).await?;
+        let changed_columns = self.list_changed_columns(&writes);
         let reads = self.serializable_reads.take().filter(|_| self.has_writes());
         self.request_number += 1;
         let request = CommitRequest {
@@ -50,6 +51,7 @@ impl<S: Storage> Transaction<S> {
             tables,
             schema_lsn,
             writes,
+            changed_columns,
             catalog_changes: std::mem::take(&mut self.catalog_changes),
         };
         match self.storage.execute(Request::Commit(request)).await? {
@@ -104,6 +106,16 @@ impl<S: Storage> Transaction<S> {
         Ok(builder.finish())
     }
 
+    /// Compares each replacing write with the version that its lock returned.
+    fn list_changed_columns(&self, writes: &WriteBatch) -> SmallVec<[ColumnMask; 4]> {
+        let compare_rows = |write: Write<'_>| {
+            let old_version = self.get_locked_version(write.table, &writes.as_bytes().slice_ref(write.key))?;
+            Some(ColumnMask::for_update(&old_version.row, write.row?))
+        };
+        let replacing_writes = writes.iter().filter(|write| write.replaced != Replaced::Nothing);
+        replacing_writes.map(|write| compare_rows(write).unwrap_or(ColumnMask::ALL)).collect()
+    }
+
     fn reset_state(&mut self) {
         self.writes.clear();
         self.pending_checks.clear();
@@ -113,7 +125,7 @@ impl<S: Storage> Transaction<S> {
         self.catalog_changes.clear();
         self.closed_cursors.clear();
         (self.speculation, self.min_snapshot_lsn) = (None, Lsn::ZERO);
-        self.hand_over.end_transaction();
+        self.hand_over.end_speculation();
         (self.violation, self.serializable_reads, self.request_number) = (None, None, 0);
     }
 }

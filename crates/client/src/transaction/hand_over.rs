@@ -3,24 +3,26 @@
 //! Only a speculation may, because its caller withholds all output and can run it again. After taking such a row it can
 //! only write and commit, and the log commits it only if the previous holder committed. Anything else fails it.
 
-use waterline_types::{Lsn, Result, RowVersion, error};
+use waterline_types::{Lsn, Result, RowVersion, TableId, error};
 
-/// The number of lock requests that decline a hand-over after one turned out not to be its transaction's last request.
-const BACKOFF_REQUEST_COUNT: u32 = 256;
+/// The number of lock requests on a table that decline a hand-over after one turned out not to be its transaction's
+/// last request.
+const BACKOFF_REQUEST_COUNT: u32 = 1024;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum State {
     #[default]
     Disallowed,
     Allowed,
-    HasUncommittedRow,
+    Requested(TableId),
+    HasUncommittedRow(TableId),
 }
 
 #[derive(Default)]
 pub(super) struct HandOver {
     state: State,
-    /// Outlives the transaction.
-    remaining_backoff_count: u32,
+    /// The remaining requests by table. They outlive the transaction.
+    backoffs: foldhash::HashMap<TableId, u32>,
 }
 
 impl HandOver {
@@ -34,30 +36,33 @@ impl HandOver {
         }
     }
 
-    pub fn disallow(&mut self) -> Result<()> {
-        self.check_no_uncommitted_row().map(|()| self.state = State::Disallowed)
-    }
-
-    pub fn should_accept(&mut self) -> bool {
-        self.remaining_backoff_count = self.remaining_backoff_count.saturating_sub(1);
-        self.state == State::Allowed && self.remaining_backoff_count == 0
+    /// Returns whether the next lock request, which is on `table`, accepts a hand-over.
+    pub fn begin_request(&mut self, table: TableId) -> bool {
+        if !matches!(self.state, State::Allowed | State::Requested(_)) {
+            return false;
+        }
+        match self.backoffs.get_mut(&table) {
+            Some(remaining_count @ 1..) => (*remaining_count, self.state) = (*remaining_count - 1, State::Allowed),
+            _ => self.state = State::Requested(table),
+        }
+        self.state != State::Allowed
     }
 
     pub fn record_grant(&mut self, versions: &[Option<RowVersion>]) {
-        if matches!(versions, [Some(version)] if version.lsn == Lsn::MAX) {
-            self.state = State::HasUncommittedRow;
+        if let (State::Requested(table), [Some(RowVersion { lsn: Lsn::MAX, .. })]) = (self.state, versions) {
+            self.state = State::HasUncommittedRow(table);
         }
     }
 
     pub fn check_no_uncommitted_row(&mut self) -> Result<()> {
-        if self.state == State::HasUncommittedRow {
-            self.remaining_backoff_count = BACKOFF_REQUEST_COUNT;
+        if let State::HasUncommittedRow(table) = self.state {
+            self.backoffs.insert(table, BACKOFF_REQUEST_COUNT);
             return Err(error!(SerializationFailure, "the speculation depends on a row that is not committed yet"));
         }
         Ok(())
     }
 
-    pub fn end_transaction(&mut self) {
+    pub fn end_speculation(&mut self) {
         self.state = State::Disallowed;
     }
 }

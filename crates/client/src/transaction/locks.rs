@@ -107,7 +107,7 @@ impl<S: Storage> Transaction<S> {
         self.finish_started_checks().await?;
         let targets = vec![LockTarget { table, key: key.clone(), mode, returns_row: true }];
         let request = LockRequest { requires_absence: true, ..self.build_lock_request(targets, wait_policy) };
-        Ok(self.send_lock_request(request).await?.pop().flatten().map(Row::from))
+        Ok(self.send_lock_request(Request::Lock(request)).await?.pop().flatten().map(Row::from))
     }
 
     /// Locks `keys` in no particular order, with at most one request. `requires_row` takes effect only if all the
@@ -141,14 +141,14 @@ impl<S: Storage> Transaction<S> {
         if targets.is_empty() {
             return Ok(rows);
         }
-        let speculative_version = match &targets[..] {
+        let speculative_versions = match &targets[..] {
             [target] if self.speculation.is_some() => {
-                self.lock_speculatively(table, &target.key, mode, wait_policy).await?
+                self.lock_speculatively(target, wait_policy, requires_row).await?
             }
             _ => None,
         };
-        let versions = match speculative_version {
-            Some(version) => vec![Some(version)],
+        let versions = match speculative_versions {
+            Some(versions) => versions,
             None => self.request_locks(targets, wait_policy, requires_row).await?,
         };
         for ((index, is_own_write), version) in row_indexes.into_iter().zip(versions) {
@@ -272,13 +272,23 @@ impl<S: Storage> Transaction<S> {
         self.hand_over.check_no_uncommitted_row()?;
         self.validate_cached_reads().await?;
         self.finish_started_checks().await?;
-        let accepts_hand_over = wait_policy == WaitPolicy::Block && self.hand_over.should_accept();
-        let request = LockRequest { requires_row, accepts_hand_over, ..self.build_lock_request(targets, wait_policy) };
-        self.send_lock_request(request).await
+        let request = self.build_target_request(targets, wait_policy, requires_row);
+        self.send_lock_request(Request::Lock(request)).await
     }
 
-    async fn send_lock_request(&mut self, request: LockRequest) -> Result<Vec<Option<RowVersion>>> {
-        match self.storage.execute(Request::Lock(request)).await? {
+    pub(super) fn build_target_request(
+        &mut self,
+        targets: Vec<LockTarget>,
+        wait_policy: WaitPolicy,
+        requires_row: bool,
+    ) -> LockRequest {
+        let accepts_hand_over = wait_policy == WaitPolicy::Block
+            && matches!(&targets[..], [target] if self.hand_over.begin_request(target.table));
+        LockRequest { requires_row, accepts_hand_over, ..self.build_lock_request(targets, wait_policy) }
+    }
+
+    pub(super) async fn send_lock_request(&mut self, request: Request) -> Result<Vec<Option<RowVersion>>> {
+        match self.storage.execute(request).await? {
             Reply::Locked { versions, applied_lsn } => {
                 self.pending_checks.clear();
                 self.observe_lsn(applied_lsn);

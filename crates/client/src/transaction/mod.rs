@@ -18,7 +18,7 @@ use waterline_protocol::log::{ReadPosition, Receipt};
 use waterline_types::key::MAX_KEY_BYTES;
 use waterline_types::record::CatalogChange;
 use waterline_types::row::MAX_ROW_BYTES;
-use waterline_types::{ControlState, KeyRange, Lsn, Record, Replaced, Result, RowVersion, TableId, error};
+use waterline_types::{ColumnMask, ControlState, KeyRange, Lsn, Record, Replaced, Result, RowVersion, TableId, error};
 
 use self::hand_over::HandOver;
 use self::locks::HeldLock;
@@ -174,6 +174,17 @@ impl<S: Storage> Transaction<S> {
 
     /// Reads `keys` with at most one request.
     pub async fn get_many(&mut self, table: TableId, keys: &[Bytes], snapshot: Snapshot) -> Result<Vec<Option<Row>>> {
+        self.get_columns(table, keys, ColumnMask::ALL, snapshot).await
+    }
+
+    /// Like `get_many`, but a row's origin and its values outside `columns` may be those of an earlier version.
+    pub async fn get_columns(
+        &mut self,
+        table: TableId,
+        keys: &[Bytes],
+        columns: ColumnMask,
+        snapshot: Snapshot,
+    ) -> Result<Vec<Option<Row>>> {
         let mut rows = vec![None; keys.len()];
         let mut remote_indexes = Vec::new();
         for (index, key) in keys.iter().enumerate() {
@@ -181,7 +192,7 @@ impl<S: Storage> Transaction<S> {
                 rows[index] = write.into_row();
             } else if !self.new_tables.contains(&table) {
                 self.track_read(table, snapshot.lsn, || KeyRange::for_key(key));
-                match self.get_local_version(table, key, snapshot.lsn).await? {
+                match self.get_local_version(table, key, columns, snapshot.lsn).await? {
                     Some(version) => rows[index] = Some(version.into()),
                     None => remote_indexes.push(index),
                 }
@@ -199,16 +210,22 @@ impl<S: Storage> Transaction<S> {
     }
 
     /// Returns the committed version of `key` from a held lock, a speculation or the row cache.
-    async fn get_local_version(&mut self, table: TableId, key: &Bytes, lsn: Lsn) -> Result<Option<RowVersion>> {
+    async fn get_local_version(
+        &mut self,
+        table: TableId,
+        key: &Bytes,
+        columns: ColumnMask,
+        lsn: Lsn,
+    ) -> Result<Option<RowVersion>> {
         self.hand_over.check_no_uncommitted_row()?;
         let max_lsn = if self.speculation.is_some() { Lsn::MAX } else { lsn.max(self.min_snapshot_lsn) };
         if let Some(version) = self.get_locked_version(table, key).filter(|version| version.lsn <= max_lsn) {
             return Ok(Some(version.clone()));
         }
         if self.speculation.is_some() {
-            return self.read_speculatively(table, key).await;
+            return self.read_speculatively(table, key, columns).await;
         }
-        Ok(self.storage.get_row_cache().and_then(|cache| cache.get_version_at(table, key, max_lsn)))
+        Ok(self.storage.get_row_cache().and_then(|cache| cache.get_version_at(table, key, columns, max_lsn)))
     }
 
     /// Returns the command and the row of the transaction's newest write of `key`. The row of a delete is `None`.

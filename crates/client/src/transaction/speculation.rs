@@ -1,59 +1,60 @@
 //! Speculation: running a READ COMMITTED transaction on the row cache, and validating it afterwards.
 //!
-//! While it speculates, a transaction reads the newest cached versions without a read position, and only notes the
-//! locks that it needs. Validation takes a read position, checks that every row read is still live there, and takes
-//! the locks on exactly the versions read. It travels with the commit, so the whole transaction waits once.
+//! While it speculates, a transaction reads the newest cached values without a read position. It only notes the lock on
+//! a row whose current version is cached, and takes it with its next request, on exactly that version. The log leader
+//! checks at the commit that no column read has changed since, so the transaction acts as if it ran at its commit's LSN.
+//! One that cannot go on speculating validates its reads at a read position instead.
 //!
 //! **Invariant.** The caller shows nothing that it computed, not even an error, until `validate_speculation` or
 //! `commit` has succeeded. If either fails, it rolls back and runs the transaction again without speculation.
 
 use bytes::Bytes;
 use waterline_protocol::page::{LockMode, LockTarget};
+use waterline_types::footprint::{CachedRead, CachedReads};
 use waterline_types::key::hash_table_key;
-use waterline_types::{Lsn, Result, RowVersion, TableId, error};
+use waterline_types::{ColumnMask, Lsn, Result, RowVersion, TableId, error};
 
 use super::Transaction;
-use crate::request::{Reply, Request, SpeculativeRead, Validation, execute};
+use crate::request::{Reply, Request, Validation, execute};
+use crate::row_cache::Conflict;
 use crate::{Storage, WaitPolicy};
 
-/// A transaction that reads more is validated there and continues with locks.
-const MAX_SPECULATIVE_READS: usize = 256;
+/// A transaction that reads and locks more rows is validated there and continues with locks.
+const MAX_SPECULATIVE_ROWS: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Speculation {
-    schema_lsn: Lsn,
-    /// Rows that were read and not locked afterwards.
-    reads: Vec<NotedRead>,
-    locks: Vec<(LockTarget, Lsn)>,
+    validation: Validation,
     /// A validation was attempted and did not succeed, or writes were undone. Later validations fail too, so a caller
     /// that swallows the error cannot commit.
     pub has_failed: bool,
 }
 
-struct NotedRead {
-    table: TableId,
-    key: Bytes,
-    version_lsn: Lsn,
-    valid_lsn: Lsn,
-    follows_lock: bool,
-}
-
 impl Speculation {
+    /// Returns all reads and the locks that are still to be taken. The speculation counts as failed from here on.
     pub fn take_validation(&mut self) -> Result<Validation> {
         if std::mem::replace(&mut self.has_failed, true) {
             return Err(error!(SerializationFailure, "the speculation has already failed"));
         }
-        let to_request = |read: &NotedRead| SpeculativeRead {
-            table: read.table,
-            key_hash: hash_table_key(read.table, &read.key),
-            valid_lsn: read.valid_lsn,
-        };
-        Ok(Validation {
-            schema_lsn: self.schema_lsn,
-            reads: self.reads.iter().map(to_request).collect(),
-            has_read_after_lock: self.reads.iter().any(|read| read.follows_lock),
-            locks: std::mem::take(&mut self.locks),
-        })
+        let Validation { reads, locks, has_read_after_lock } = &mut self.validation;
+        let has_read_after_lock = std::mem::take(has_read_after_lock);
+        Ok(Validation { reads: reads.clone(), locks: std::mem::take(locks), has_read_after_lock })
+    }
+
+    fn is_full(&self) -> bool {
+        self.validation.reads.rows.len() + self.validation.locks.len() >= MAX_SPECULATIVE_ROWS
+    }
+
+    fn note_read(&mut self, read: CachedRead) {
+        let Validation { reads, locks, has_read_after_lock } = &mut self.validation;
+        *has_read_after_lock |= !locks.is_empty();
+        match reads.rows.iter_mut().find(|noted| (noted.table, noted.key_hash) == (read.table, read.key_hash)) {
+            Some(noted) => {
+                noted.columns |= read.columns;
+                noted.valid_lsn = noted.valid_lsn.min(read.valid_lsn);
+            }
+            None => reads.rows.push(read),
+        }
     }
 }
 
@@ -67,23 +68,29 @@ impl<S: Storage> Transaction<S> {
             return None;
         }
         self.observe_lsn(lsn);
-        self.speculation = Some(Speculation { schema_lsn, ..Speculation::default() });
+        let reads = CachedReads { schema_lsn, ..CachedReads::default() };
+        let validation = Validation { reads, ..Validation::default() };
+        self.speculation = Some(Speculation { validation, has_failed: false });
+        self.hand_over.allow();
         Some((self.newest_known_lsn, schema_lsn))
     }
 
     pub fn is_speculating(&self) -> bool {
-        self.speculation.is_some() || self.hand_over.is_allowed()
+        self.hand_over.is_allowed()
     }
 
     /// Ends the speculation, if any. All snapshots then read at or above the validated position.
     pub async fn validate_speculation(&mut self) -> Result<()> {
-        self.hand_over.disallow()?;
-        self.validate_cached_reads().await
+        self.hand_over.check_no_uncommitted_row()?;
+        self.validate_cached_reads().await?;
+        self.hand_over.end_speculation();
+        Ok(())
     }
 
     /// Starts or continues a READ COMMITTED transaction with a read position and locks. It may accept a hand-over, so
     /// its caller has the same duties as in any speculation.
     pub async fn speculate_without_cache(&mut self) -> Result<()> {
+        self.hand_over.check_no_uncommitted_row()?;
         self.validate_cached_reads().await?;
         self.hand_over.allow();
         Ok(())
@@ -105,16 +112,21 @@ impl<S: Storage> Transaction<S> {
         Ok(())
     }
 
-    /// Returns the newest version of `key`, or `None` if the transaction does not speculate, or no longer does.
-    pub(super) async fn read_speculatively(&mut self, table: TableId, key: &Bytes) -> Result<Option<RowVersion>> {
+    /// Returns a version of `key` whose `columns` are the newest, or `None` if the transaction does not speculate, or
+    /// no longer does.
+    pub(super) async fn read_speculatively(
+        &mut self,
+        table: TableId,
+        key: &Bytes,
+        columns: ColumnMask,
+    ) -> Result<Option<RowVersion>> {
         let (Some(speculation), Some(cache)) = (&self.speculation, self.storage.get_row_cache()) else {
             return Ok(None);
         };
-        if cache.is_contended(table, key) {
+        if speculation.is_full() || cache.is_contended(table, key, Conflict::Read) {
             return self.speculate_without_cache().await.map(|()| None);
         }
-        let found = match cache.get_newest_version(table, key) {
-            _ if speculation.reads.len() + speculation.locks.len() >= MAX_SPECULATIVE_READS => None,
+        let found = match cache.get_newest_version(table, key, columns) {
             None => {
                 let lsn = self.newest_known_lsn.max(cache.get_position());
                 let request = Request::Read { table, keys: vec![key.clone()], lsn };
@@ -127,33 +139,39 @@ impl<S: Storage> Transaction<S> {
         let (Some((version, valid_lsn)), Some(speculation)) = (found, &mut self.speculation) else {
             return self.validate_speculation().await.map(|()| None);
         };
-        let follows_lock = !speculation.locks.is_empty();
-        speculation.reads.push(NotedRead {
-            table,
-            key: key.clone(),
-            version_lsn: version.lsn,
-            valid_lsn,
-            follows_lock,
-        });
+        speculation.note_read(CachedRead { table, key_hash: hash_table_key(table, key), columns, valid_lsn });
         Ok(Some(version))
     }
 
-    /// Returns the version that the validation will lock, or `None` as `read_speculatively` does.
+    /// Returns the version that is or will be locked, or `None` if the transaction has to validate and then lock.
     pub(super) async fn lock_speculatively(
         &mut self,
-        table: TableId,
-        key: &Bytes,
-        mode: LockMode,
+        target: &LockTarget,
         wait_policy: WaitPolicy,
-    ) -> Result<Option<RowVersion>> {
-        if wait_policy == WaitPolicy::NoWait {
-            self.validate_speculation().await?;
+        requires_row: bool,
+    ) -> Result<Option<Vec<Option<RowVersion>>>> {
+        self.hand_over.check_no_uncommitted_row()?;
+        let LockTarget { table, ref key, mode, .. } = *target;
+        // This mode does not exclude updates, so the version is a read as well.
+        let read_version = match mode {
+            LockMode::KeyShare => self.read_speculatively(table, key, ColumnMask::ALL).await?,
+            _ => None,
+        };
+        let (Some(speculation), Some(cache)) = (&mut self.speculation, self.storage.get_row_cache()) else {
+            return Ok(None);
+        };
+        if wait_policy == WaitPolicy::NoWait || speculation.is_full() {
+            return self.validate_speculation().await.map(|()| None);
         }
-        let version = self.read_speculatively(table, key).await?;
-        if let (Some(version), Some(speculation)) = (&version, &mut self.speculation) {
-            speculation.reads.retain(|read| (read.version_lsn, read.table, &read.key) != (version.lsn, table, key));
-            speculation.locks.push((LockTarget { table, key: key.clone(), mode, returns_row: false }, version.lsn));
+        let version = read_version.or_else(|| Some(cache.get_newest_version(table, key, ColumnMask::ALL)?.0));
+        if let Some(version) = version.filter(|_| !cache.is_contended(table, key, Conflict::Lock)) {
+            speculation.validation.locks.push((LockTarget { returns_row: false, ..target.clone() }, version.lsn));
+            return Ok(Some(vec![Some(version)]));
         }
-        Ok(version)
+        let validation = speculation.take_validation()?;
+        let request = self.build_target_request(vec![target.clone()], wait_policy, requires_row);
+        let versions = self.send_lock_request(Request::LockInSpeculation(validation, request)).await?;
+        self.speculation.iter_mut().for_each(|speculation| speculation.has_failed = false);
+        Ok(Some(versions))
     }
 }

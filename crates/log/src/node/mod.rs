@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use waterline_protocol::batch::{BatchHeader, decode_batch};
-use waterline_protocol::log::{NodeHeartbeat, ReadPosition, Receipt};
+use waterline_protocol::log::{NodeHeartbeat, PositionWithChanges, ReadPosition, Receipt};
 use waterline_types::{ControlState, Error, Lsn, NodeName, Record, Result, SessionId, error};
 
 pub(crate) use self::admission::DiskUsage;
@@ -171,6 +171,12 @@ impl<S, R> LogNode<S, R> {
             Ok(leadership) => leadership.reads.add_request(token),
             Err(error) => self.output.failed_reads.push((token, error)),
         }
+    }
+
+    /// Returns the committed position and the changes above `after`. It is a read position only for a confirmed read.
+    pub fn get_recent_changes(&mut self, after: Lsn) -> Result<PositionWithChanges> {
+        let position = ReadPosition::from(&self.state);
+        Ok((position, self.get_leadership()?.sequencer.changes.get_changes(after, position.lsn)))
     }
 
     pub fn renew_session(&mut self, session: SessionId) -> Result<ReadPosition> {

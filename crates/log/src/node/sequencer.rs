@@ -7,9 +7,10 @@
 use std::collections::VecDeque;
 
 use waterline_protocol::batch::BatchEncoder;
+use waterline_protocol::changed_keys::RecentChanges;
 use waterline_protocol::log::Receipt;
 use waterline_types::control::Verdict;
-use waterline_types::{ControlState, Error, Record, Result, error};
+use waterline_types::{Commit, ControlState, Error, Record, Result, error};
 
 use super::admission::{Admission, Decision, get_metered_bytes};
 use crate::consensus::{Consensus, TICK_MS};
@@ -22,6 +23,9 @@ const MAX_BATCH_BYTES: usize = 512 << 10;
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
 /// A write that backpressure has delayed for this long is refused.
 const MAX_DELAY_TICKS: u64 = 5000 / TICK_MS;
+
+/// A few seconds of a burst. A row cache that is further behind is emptied.
+const MAX_RECENT_CHANGES: usize = 1 << 19;
 
 /// Whether another copy of a submission may have reached, or may yet reach, a leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +57,8 @@ pub(super) struct Sequencer<S> {
     /// Includes the records that are not committed yet.
     pub state: ControlState,
     pub admission: Admission,
+    /// Also includes uncommitted records.
+    pub changes: RecentChanges,
     encoder: BatchEncoder,
     open_batch: Batch<S>,
     /// With their entry indexes.
@@ -67,6 +73,7 @@ impl<S> Sequencer<S> {
     pub fn new(state: ControlState) -> Self {
         Self {
             encoder: BatchEncoder::new(state.lsn),
+            changes: RecentChanges::new(state.lsn, MAX_RECENT_CHANGES),
             state,
             admission: Admission::default(),
             open_batch: Batch::default(),
@@ -95,8 +102,24 @@ impl<S> Sequencer<S> {
         Ok(())
     }
 
+    fn validate_record(&self, record: &Record) -> Verdict {
+        match (self.state.validate(record), record) {
+            (Verdict::Append, Record::Commit(commit)) if !self.are_cached_reads_current(commit) => Verdict::Abort(
+                commit.transaction,
+                error!(SerializationFailure, "a cached row or the schema has changed"),
+            ),
+            (verdict, _) => verdict,
+        }
+    }
+
+    fn are_cached_reads_current(&self, commit: &Commit) -> bool {
+        commit.footprint.as_ref().and_then(|footprint| footprint.cached_reads.as_ref()).is_none_or(|reads| {
+            reads.schema_lsn == self.state.schema_lsn && reads.rows.iter().all(|read| self.changes.is_unchanged(read))
+        })
+    }
+
     pub fn submit(&mut self, token: S, record: Record) {
-        let verdict = self.state.validate(&record);
+        let verdict = self.validate_record(&record);
         let Some(byte_count) = get_metered_bytes(&record).filter(|_| verdict == Verdict::Append) else {
             return self.execute_verdict(token, record, verdict);
         };
@@ -120,7 +143,7 @@ impl<S> Sequencer<S> {
                 return self.delayed_writes.push_front(write);
             }
             self.delayed_bytes -= write.byte_count;
-            match self.state.validate(&write.record) {
+            match self.validate_record(&write.record) {
                 Verdict::Append if decision != Decision::Admit => self.abort_write(write.token, write.record),
                 verdict => self.execute_verdict(write.token, write.record, verdict),
             }
@@ -147,8 +170,16 @@ impl<S> Sequencer<S> {
     }
 
     /// Appends a valid record, and returns the reply that is due once it commits.
-    pub fn append(&mut self, record: Record) -> Result<Receipt> {
+    pub fn append(&mut self, mut record: Record) -> Result<Receipt> {
         let lsn = self.state.lsn.next();
+        if let Record::Commit(commit) = &mut record {
+            let footprint = commit.footprint.take();
+            self.changes.push_commit(
+                lsn,
+                commit,
+                footprint.as_ref().map_or(&[], |footprint| &footprint.changed_columns),
+            );
+        }
         let receipt = Receipt { lsn, sequence_range: self.state.apply(lsn, &record) };
         let byte_count = self.encoder.push_record(lsn, &record);
         if get_metered_bytes(&record).is_some() {

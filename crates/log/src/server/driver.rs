@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::MissedTickBehavior;
-use waterline_protocol::changed_keys::RecentChanges;
+
 use waterline_protocol::log::{LogRequest, LogStatus, PositionWithChanges, ReadPosition, Receipt};
 use waterline_protocol::transport::Responder;
 use waterline_protocol::{NodeContext, Role};
@@ -24,6 +24,8 @@ const MAX_EVENTS_PER_STEP: usize = 4096;
 /// A reader holds back truncation for between one and two of these periods after its last request.
 const READER_PERIOD_TICKS: u64 = 3000 / TICK_MS;
 
+type Node = LogNode<(Responder<Receipt>, Instant), Read>;
+
 /// A request that is answered from the state once the leadership is confirmed.
 pub(super) enum Read {
     Position(Responder<ReadPosition>),
@@ -33,14 +35,14 @@ pub(super) enum Read {
 }
 
 impl Read {
-    fn reply(self, state: Result<&ControlState>, changes: &RecentChanges) {
+    fn reply(self, node: Result<&mut Node>) {
         match self {
             Self::PositionWithChanges(after, responder) => {
-                responder.send(state.map(|state| (state.into(), changes.get_changes(after, state.lsn))));
+                responder.send(node.and_then(|node| node.get_recent_changes(after)));
             }
-            Self::Position(responder) => responder.send(state.map(ReadPosition::from)),
-            Self::Layout(responder) => responder.send(state.map(|state| state.layout.clone())),
-            Self::ControlState(responder) => responder.send(state.cloned()),
+            Self::Position(responder) => responder.send(node.map(|node| node.get_state().into())),
+            Self::Layout(responder) => responder.send(node.map(|node| node.get_state().layout.clone())),
+            Self::ControlState(responder) => responder.send(node.map(|node| node.get_state().clone())),
         }
     }
 }
@@ -68,15 +70,14 @@ impl CommitMetrics {
 
 pub(super) struct Driver {
     pub context: NodeContext,
-    pub node: LogNode<(Responder<Receipt>, Instant), Read>,
+    pub node: Node,
     pub feed: Arc<Feed>,
     pub peers: Peers,
     pub disk: mpsc::Sender<Vec<DiskWrite>>,
     pub spares: Arc<SparePool>,
     /// The lowest position that was fetched in the previous and in the current period.
     pub reader_lsns: [Lsn; 2],
-    /// Filled only while this node leads.
-    pub recent_changes: RecentChanges,
+
     pub tick_count: u64,
     pub metrics: CommitMetrics,
 }
@@ -125,9 +126,10 @@ impl Driver {
                 Err(error) => tracing::warn!(%error, "dropped a malformed consensus message"),
             },
             LogRequest::GetReadPosition(_, responder) => node.request_read(Read::Position(responder)),
-            LogRequest::GetReadPositionWithChanges(request, responder) => {
+            LogRequest::GetRecentChanges(request, responder) if request.is_read_index => {
                 node.request_read(Read::PositionWithChanges(request.after, responder));
             }
+            LogRequest::GetRecentChanges(request, responder) => responder.send(node.get_recent_changes(request.after)),
             LogRequest::GetLayout(_, responder) => node.request_read(Read::Layout(responder)),
             LogRequest::GetControlState(_, responder) => node.request_read(Read::ControlState(responder)),
             LogRequest::SessionHeartbeat(heartbeat, responder) => responder.send(node.renew_session(heartbeat.0)),
@@ -166,17 +168,14 @@ impl Driver {
             }
         }
         self.feed.publish_events(&output.feed_events);
-        let (state, changes) = (self.node.get_state(), &self.recent_changes);
-        output.confirmed_reads.into_iter().for_each(|read| read.reply(Ok(state), changes));
-        output.failed_reads.into_iter().for_each(|(read, error)| read.reply(Err(error), changes));
+
+        output.confirmed_reads.into_iter().for_each(|read| read.reply(Ok(&mut self.node)));
+        output.failed_reads.into_iter().for_each(|(read, error)| read.reply(Err(error)));
         Ok(())
     }
 
     fn observe_batch(&mut self, batch: &CommittedBatch) {
         if self.node.get_consensus().is_leader() {
-            for (lsn, record) in (batch.header.after.0 + 1..).zip(&batch.records) {
-                self.recent_changes.push_record(Lsn(lsn), record);
-            }
             let commits = batch.records.iter().filter(|record| matches!(record, Record::Commit(_)));
             self.metrics.commits.increment(commits.count() as u64);
         }

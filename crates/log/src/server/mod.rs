@@ -100,7 +100,6 @@ async fn serve_incarnation(context: &NodeContext, transport: &Transport) -> anyh
         disk: disk_sender,
         spares: writer.get_spare_pool(),
         reader_lsns: [Lsn::MAX; 2],
-        recent_changes: Default::default(),
         tick_count: 0,
         metrics: CommitMetrics::register(),
     };

@@ -5,9 +5,10 @@ use std::ffi::{c_int, c_void};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, NodeTag, PlanState, QueryDesc};
 use waterline_client::LockMode;
+use waterline_types::ColumnMask;
 
 use crate::slot::{self, ScanHints};
-use crate::{ffi, handle, snapshot, speculation};
+use crate::{ffi, handle, scan, snapshot, speculation};
 
 /// A scan that is expected to return more rows than this is treated as reading its whole range.
 const MAX_EXPECTED_ROWS: f64 = 10_000.0;
@@ -66,6 +67,10 @@ unsafe fn set_hints(node: *mut PlanState, mut context: HintContext) {
             slot.hints = ScanHints {
                 skips_handles,
                 read_only_node: if skips_handles { state.plan.cast() } else { std::ptr::null_mut() },
+                read_columns: (skips_handles && state.type_ == NodeTag::T_IndexScanState)
+                    .then(|| scan::get_needed_columns(state.plan.cast()))
+                    .flatten()
+                    .map(|positions| ColumnMask::for_columns(positions.into_iter().map(usize::from))),
                 can_reverse: context.can_reverse,
                 expected_row_count: (is_bounded && row_count <= MAX_EXPECTED_ROWS).then_some(row_count as u32),
                 ..ScanHints::default()

@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use pgrx::pg_sys::{self, Relation, ScanDirection, TupleTableSlot};
 use waterline_client::ScanOptions;
-use waterline_types::{Direction, KeyRange};
+use waterline_types::{ColumnMask, Direction, KeyRange};
 
 use self::lookahead::Lookahead;
 pub use self::reader::{KeySet, RowReader};
@@ -44,7 +44,7 @@ struct Pass {
 }
 
 /// Returns the positions of the columns that `node` refers to, or `None` for all.
-unsafe fn get_needed_columns(node: *mut pg_sys::Scan) -> Option<Vec<u16>> {
+pub unsafe fn get_needed_columns(node: *mut pg_sys::Scan) -> Option<Vec<u16>> {
     let index_conditions = match (*node).plan.type_ {
         pg_sys::NodeTag::T_IndexScan => (*node.cast::<pg_sys::IndexScan>()).indexqualorig,
         _ => std::ptr::null_mut(),
@@ -96,7 +96,8 @@ impl SlotScan {
         let options = ScanOptions { direction, columns, row_count_hint: hints.expected_row_count };
         let is_bulk = self.is_exact && !(keys.are_points && keys.ranges.len() <= 1);
         let lookahead = hints.modified_node.filter(|_| is_bulk).and_then(|(node, mode)| Lookahead::new(node, mode));
-        let reader = RowReader::new(self.layout.id, self.index.clone(), keys, storage_snapshot, options);
+        let mut reader = RowReader::new(self.layout.id, self.index.clone(), keys, storage_snapshot, options);
+        reader.read_columns = hints.read_columns.unwrap_or(ColumnMask::ALL);
         Pass { reader, codec: self.layout.get_slot_codec(slot), hints, lookahead, current_key: None }
     }
 

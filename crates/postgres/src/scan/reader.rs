@@ -7,7 +7,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use waterline_client::gateway::block_on;
 use waterline_client::{Row, RowBatch, RowRef, Scan, ScanOptions, Snapshot};
-use waterline_types::{Direction, KeyRange, TableId, error};
+use waterline_types::{ColumnMask, Direction, KeyRange, TableId, error};
 
 use crate::error::raise_error;
 use crate::index::IndexLayout;
@@ -53,6 +53,8 @@ pub struct RowReader {
     index: Option<Rc<IndexLayout>>,
     snapshot: Snapshot,
     options: ScanOptions,
+    /// The other columns of a row that is read by key may be outdated.
+    pub read_columns: ColumnMask,
     /// The ranges that have not been started, the next one last.
     keys: KeySet,
     scan: Option<Scan>,
@@ -83,6 +85,7 @@ impl RowReader {
             index,
             snapshot,
             options,
+            read_columns: ColumnMask::ALL,
             keys,
             scan: None,
             batch: RowBatch::default(),
@@ -143,7 +146,8 @@ impl RowReader {
     }
 
     fn read_keys(&self, table: TableId, keys: &[Bytes]) -> Vec<Option<Row>> {
-        transaction::with(|transaction| block_on(transaction.get_many(table, keys, self.snapshot)))
+        let columns = if table == self.table { self.read_columns } else { ColumnMask::ALL };
+        transaction::with(|transaction| block_on(transaction.get_columns(table, keys, columns, self.snapshot)))
     }
 
     /// Reads the next points or index entries into `fetched_rows`. Returns false if none were left.
