@@ -33,6 +33,8 @@ enum Command {
     BenchShapes(Forwarded),
     /// Inject faults under load and check the promises; see `cargo xtask fault-test --help`
     FaultTest(Forwarded),
+    /// Check concurrent transactions for anomalies; see `cargo xtask isolation-test --help`
+    IsolationTest(Forwarded),
     /// Install a release build that needs no checkout
     Install {
         #[arg(long, value_name = "DIR")]
@@ -80,6 +82,7 @@ fn main() -> Result<()> {
             run_python_module(shell, Profile::Release, "bench.shapes", &forwarded.arguments)
         }
         Command::FaultTest(forwarded) => run_python_module(shell, Profile::Dev, "faults", &forwarded.arguments),
+        Command::IsolationTest(forwarded) => run_python_module(shell, Profile::Dev, "histories", &forwarded.arguments),
         Command::Install { prefix } => install::install_release(shell, &std::path::absolute(prefix)?),
         Command::Archive { prefix } => install::write_archive(shell, &std::path::absolute(prefix)?),
         Command::Audit => audit_dependencies(shell),
