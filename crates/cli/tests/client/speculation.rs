@@ -62,10 +62,10 @@ async fn only_a_change_of_a_column_that_was_read_fails_the_commit() {
     let (_cluster, client, other_client) = start_cluster().await;
     for target_id in [0, 1] {
         let change_other_column = async {
-commit_row(&other_client, 0, ["first", &format!("before {target_id}")]).await;
-// Otherwise the lock on row 0 could be noted for the replaced version.
-client.fetch_read_position().await.unwrap();
-};
+            commit_row(&other_client, 0, ["first", &format!("before {target_id}")]).await;
+            // Otherwise the lock on row 0 could be noted for the replaced version.
+            client.fetch_read_position().await.unwrap();
+        };
         assert_eq!(copy_value(&client, 0, target_id, change_other_column).await.unwrap(), "first");
     }
     assert_conflict(copy_value(&client, 2, 3, commit_row(&other_client, 2, ["second", "first"])).await);
