@@ -9,31 +9,26 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from bench.measurement import Measurement, measure_cluster
+from bench.options import add_load_arguments, build_load_options
 from bench.peer import Peer, start_peer
 from bench.plots import plot_measurements
 from bench.rust_client import run_rust_client
 from harness import Cluster, workload
 from harness.command import run_main
-from harness.workload import LoadOptions
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         "cargo xtask bench", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
-    load = parser.add_argument_group("load")
-    load.add_argument("--mix", choices=workload.MIXES, default="standard", help="the transactions to run")
-    load.add_argument("--driver", choices=["pgbench", "rust"], default="pgbench", help="rust bypasses PostgreSQL")
-    load.add_argument("--form", choices=workload.FORMS, default="function", help="one call, or separate statements")
-    load.add_argument("--orders", type=int, default=1_000_000, help="orders in the history")
-    load.add_argument("--history", choices=["warm", "cold"], default="warm", help="cold evicts it before each run")
-    load.add_argument("--clients", type=int, default=128, help="connections, over all compute nodes")
-    load.add_argument("--threads", type=int, help="threads of the rust driver; one per 128 clients if absent")
-    load.add_argument("--rate", type=int, help="transactions per second to offer, open-loop; closed-loop if absent")
-    load.add_argument("--duration", type=int, default=30, help="seconds per run")
-    load.add_argument("--warmup", type=int, default=5, help="seconds of load before the first run")
-    load.add_argument("--runs", type=int, default=1, help="the last line has their medians")
-    load.add_argument("--analysts", type=int, default=0, help="clients that run reports and invariants meanwhile")
+    add_load_arguments(parser)
+    runs = parser.add_argument_group("runs")
+    runs.add_argument("--driver", choices=["pgbench", "rust"], default="pgbench", help="rust bypasses PostgreSQL")
+    runs.add_argument("--threads", type=int, help="threads of the rust driver; one per 128 clients if absent")
+    runs.add_argument("--history", choices=["warm", "cold"], default="warm", help="cold evicts it before each run")
+    runs.add_argument("--warmup", type=int, default=5, help="seconds of load at the start of each run")
+    runs.add_argument("--runs", type=int, default=1, help="the last line has their medians")
+    runs.add_argument("--analysts", type=int, default=0, help="clients that run reports and invariants meanwhile")
     existing = parser.add_argument_group("an existing cluster, which is loaded unless it has an orders table")
     existing.add_argument("--dir", type=Path, help="the directory of a local cluster")
     existing.add_argument("--config", type=Path, help="the configuration file of a cluster")
@@ -67,10 +62,7 @@ def load_history_if_absent(cluster: Cluster, order_count: int) -> None:
 
 
 def run_alternately(arguments: argparse.Namespace, cluster: Cluster, peer: Peer | None) -> list[Measurement]:
-    options = LoadOptions(
-        arguments.orders, arguments.duration, arguments.mix, arguments.form, arguments.clients, arguments.rate
-    )
-    warmup_options = dataclasses.replace(options, duration_seconds=arguments.warmup)
+    options = dataclasses.replace(build_load_options(arguments), warmup_seconds=arguments.warmup)
     measurements = []
 
     def record_measurement(measurement: Measurement) -> None:
@@ -78,16 +70,10 @@ def run_alternately(arguments: argparse.Namespace, cluster: Cluster, peer: Peer 
         measurements.append(measurement)
 
     for run_index in range(arguments.runs):
-        is_cold = arguments.history == "cold"
-        cluster.tier(evict=is_cold)
-        if arguments.warmup and (run_index == 0 or is_cold):
-            print("Warming up", flush=True)
-            measure_cluster(cluster, warmup_options, analyst_count=0)
+        cluster.tier(evict=arguments.history == "cold")
         print(f"Run {run_index + 1} of {arguments.runs}", flush=True)
         record_measurement(measure_cluster(cluster, options, arguments.analysts))
         if peer:
-            if arguments.warmup and run_index == 0:
-                peer.measure(warmup_options)
             record_measurement(peer.measure(options))
     return measurements
 
@@ -120,10 +106,8 @@ def run_benchmark() -> None:
         peer = stack.enter_context(start_peer(work_directory, arguments.orders)) if arguments.peer else None
         is_rust = arguments.driver == "rust"
         result = run_rust_client(arguments, cluster) if is_rust else run_pgbench(arguments, cluster, peer)
-        cluster.tier()
-        workload.check_invariants(cluster, "duckdb")
-        workload.compare_reports(cluster, ("query-server", "duckdb"))
-    print(f"The invariants hold, and the query server and DuckDB give equal reports.\n{result}")
+        workload.check_final_state(cluster)
+    print(result)
 
 
 run_main(run_benchmark)

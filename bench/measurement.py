@@ -1,23 +1,21 @@
 """One timed run of a mix, and its figures."""
 
-import itertools
+import dataclasses
+import math
 import resource
-import threading
+import time
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
-from typing import Any
 
-import numpy
-import pyarrow
+import psutil
 
-from bench.monitor import LagSample, run_analyst, sample_lag
-from harness import Cluster, Engine, workload
+from bench.histogram import Histogram
+from bench.monitor import Observations, observe_cluster
+from harness import Cluster, workload
 from harness.workload import LoadOptions, PgbenchRun
 
 PERCENTILES = (50, 99, 99.9)
-ANALYST_ENGINES: tuple[Engine, ...] = ("duckdb", "query-server")
 # Cumulative resource use by (role, resource). The resources are "cpu_seconds" and "written_bytes".
 Usage = Mapping[tuple[str, str], float]
 
@@ -26,39 +24,28 @@ Usage = Mapping[tuple[str, str], float]
 class Measurement:
     system: str
     options: LoadOptions
-    transactions: pyarrow.Table
+    transactions: Histogram
     usage: Usage
-    lag_samples: list[LagSample] = field(default_factory=list)
-    query_durations: list[float] = field(default_factory=list)
-
-    def get_end_times(self) -> Any:
-        return self.transactions["end_seconds"].to_numpy() + self.transactions["end_microseconds"].to_numpy() / 1e6
-
-    def get_latencies_ms(self, script_index: int | None = None) -> Any:
-        """In an open-loop run, pgbench measures from each transaction's scheduled start."""
-        latencies = self.transactions["latency_us"].to_numpy() / 1000
-        is_selected = self.transactions["script_index"].to_numpy() == script_index
-        return latencies if script_index is None else latencies[is_selected]
+    observations: Observations = field(default_factory=Observations)
+    # By script, with the transactions of the warm-up.
+    acknowledged_counts: Mapping[str, int] = field(default_factory=dict)
 
     def compute_rate(self) -> float:
-        end_times = self.get_end_times()
-        return float(len(end_times) / (end_times.max() - (end_times - self.get_latencies_ms() / 1000).min()))
+        return self.transactions.compute_rate()
 
     def compute_p99_ms(self) -> float:
-        return float(numpy.percentile(self.get_latencies_ms(), 99))
+        return self.transactions.compute_percentile_ms(99)
 
     def format_details(self) -> str:
         lines = [f"  {'transaction':<14}{'count':>12}" + "".join(f"{f'p{rank} ms':>12}" for rank in PERCENTILES)]
-        for index, name in [*enumerate(workload.MIXES[self.options.mix]), (None, "all")]:
-            if len(latencies := self.get_latencies_ms(index)):
-                columns = "".join(f"{value:12.2f}" for value in numpy.percentile(latencies, PERCENTILES))
-                lines.append(f"  {name:<14}{len(latencies):12,}{columns}")
-        lines.append(format_usage(self.usage, len(self.transactions)))
-        if lags := [sample.lag_seconds for sample in self.lag_samples]:
-            lines.append(f"  analytics lag: median {numpy.median(lags):.1f} s, maximum {max(lags):.1f} s")
-        if durations := self.query_durations:
-            lines.append(f"  analyst queries: {len(durations)}, median {numpy.median(durations):.2f} s")
-        return "\n".join(lines)
+        counts = self.transactions.count_by_script()
+        for label, names in [*((name, [name]) for name in counts), ("all", list(counts))]:
+            columns = "".join(f"{self.transactions.compute_percentile_ms(rank, names):12.2f}" for rank in PERCENTILES)
+            lines.append(f"  {label:<14}{sum(counts[name] for name in names):12,}{columns}")
+        lines.append(f"  longest pause: {self.transactions.compute_longest_pause_seconds():.2f} s")
+        if self.usage:
+            lines.append(format_usage(self.usage, len(self.transactions)))
+        return "\n".join([*lines, *self.observations.format_lines()])
 
 
 def get_cluster_usage(cluster: Cluster) -> Usage:
@@ -70,9 +57,10 @@ def get_cluster_usage(cluster: Cluster) -> Usage:
     return usage
 
 
-def add_client_usage(usage: Usage) -> Usage:
+def add_client_usage(usage: Usage, running_pids: Sequence[int] = ()) -> Usage:
     children = resource.getrusage(resource.RUSAGE_CHILDREN)
-    return {**usage, ("load generator", "cpu_seconds"): children.ru_utime + children.ru_stime}
+    running_seconds = sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in running_pids)
+    return {**usage, ("load generator", "cpu_seconds"): children.ru_utime + children.ru_stime + running_seconds}
 
 
 def subtract_usage(usage: Usage, old_usage: Usage) -> Usage:
@@ -94,26 +82,23 @@ def format_usage(usage: Usage, transaction_count: int) -> str:
 def measure_load(
     system: str, endpoints: Sequence[Mapping[str, str]], options: LoadOptions, get_usage: Callable[[], Usage]
 ) -> Measurement:
-    old_usage = add_client_usage(get_usage())
-    with PgbenchRun(endpoints, options) as run:
-        transactions = run.wait_for_transactions()
-    return Measurement(system, options, transactions, subtract_usage(add_client_usage(get_usage()), old_usage))
+    """The warm-up uses the same connections, because a new backend has empty caches."""
+    run_options = dataclasses.replace(options, duration_seconds=options.warmup_seconds + options.duration_seconds)
+    start_second = math.ceil(time.time() + options.warmup_seconds) if options.warmup_seconds else 0
+    with PgbenchRun(endpoints, run_options) as run:
+        time.sleep(max(0, start_second - time.time()))
+        old_usage = add_client_usage(get_usage(), [process.pid for process in run.processes])
+        histogram = Histogram.from_log(run.wait_for_transactions(), list(workload.MIXES[options.mix]))
+    usage = subtract_usage(add_client_usage(get_usage()), old_usage)
+    transactions = histogram.select_seconds(start_second, histogram.get_end_unix_second())
+    return Measurement(system, options, transactions, usage, acknowledged_counts=histogram.count_by_script())
 
 
 def measure_cluster(cluster: Cluster, options: LoadOptions, analyst_count: int) -> Measurement:
     """Runs the load beside the analysts, then checks that exactly the acknowledged rows were added."""
     old_counts = workload.count_rows(cluster)
     endpoints = [cluster.get_postgres_environment(index) for index in range(len(cluster.get_node_names("compute")))]
-    stop_event = threading.Event()
-    with ThreadPoolExecutor(analyst_count + 1) as executor:
-        sampler = executor.submit(sample_lag, cluster, stop_event, max(2, options.duration_seconds // 10))
-        engines = itertools.islice(itertools.cycle(ANALYST_ENGINES), analyst_count)
-        analysts = [executor.submit(run_analyst, cluster, stop_event, engine) for engine in engines]
-        try:
-            measurement = measure_load("waterline", endpoints, options, lambda: get_cluster_usage(cluster))
-        finally:
-            stop_event.set()
-    measurement.lag_samples = sampler.result()
-    measurement.query_durations = [duration for analyst in analysts for duration in analyst.result()]
-    workload.check_acknowledged_rows(cluster, old_counts, options.mix, measurement.transactions)
-    return measurement
+    with observe_cluster(cluster, analyst_count, options.duration_seconds) as observations:
+        measurement = measure_load("waterline", endpoints, options, lambda: get_cluster_usage(cluster))
+    workload.check_row_growth(cluster, old_counts, measurement.acknowledged_counts)
+    return dataclasses.replace(measurement, observations=observations)

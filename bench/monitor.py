@@ -3,18 +3,57 @@
 import itertools
 import threading
 import time
-from dataclasses import dataclass
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+
+import numpy
 
 from harness import Cluster, Engine
 from harness.workload import INVARIANTS, REPORTS
 
 SAMPLE_INTERVAL_SECONDS = 1
+ANALYST_ENGINES: tuple[Engine, ...] = ("duckdb", "query-server")
 
 
 @dataclass(frozen=True)
 class LagSample:
     unix_seconds: float
     lag_seconds: float
+
+
+@dataclass
+class Observations:
+    lag_samples: list[LagSample] = field(default_factory=list)
+    query_durations: list[float] = field(default_factory=list)
+
+    def select_seconds(self, start_unix_second: int, end_unix_second: int) -> "Observations":
+        samples = [sample for sample in self.lag_samples if start_unix_second <= sample.unix_seconds < end_unix_second]
+        return Observations(samples, self.query_durations)
+
+    def format_lines(self) -> Iterator[str]:
+        if lags := [sample.lag_seconds for sample in self.lag_samples]:
+            median, p99, maximum = numpy.percentile(lags, [50, 99, 100])
+            yield f"  analytics lag: median {median:.1f} s, p99 {p99:.1f} s, maximum {maximum:.1f} s"
+        if durations := self.query_durations:
+            yield f"  analyst queries: {len(durations)}, median {numpy.median(durations):.2f} s"
+
+
+@contextmanager
+def observe_cluster(cluster: Cluster, analyst_count: int, duration_seconds: int) -> Iterator[Observations]:
+    """Runs the sampler and the analysts during the block. The value is filled at its end."""
+    observations, stop_event = Observations(), threading.Event()
+    with ThreadPoolExecutor(analyst_count + 1) as executor:
+        sampler = executor.submit(sample_lag, cluster, stop_event, max(2, duration_seconds // 10))
+        engines = itertools.islice(itertools.cycle(ANALYST_ENGINES), analyst_count)
+        analysts = [executor.submit(run_analyst, cluster, stop_event, engine) for engine in engines]
+        try:
+            yield observations
+        finally:
+            stop_event.set()
+    observations.lag_samples = sampler.result()
+    observations.query_durations = [duration for analyst in analysts for duration in analyst.result()]
 
 
 def sample_lag(cluster: Cluster, stop_event: threading.Event, progress_interval_seconds: int) -> list[LagSample]:

@@ -2,7 +2,6 @@
 
 from pathlib import Path
 
-import numpy
 from matplotlib.figure import Figure
 
 from bench.measurement import Measurement
@@ -15,16 +14,17 @@ def plot_measurements(measurements: list[Measurement], path: Path) -> None:
     figure = Figure(figsize=(8, 7), layout="constrained")
     rate_axes, latency_axes, lag_axes = figure.subplots(3, sharex=True)
     for index, measurement in enumerate(measurements):
-        end_times = measurement.get_end_times()
-        seconds = (end_times - end_times.min()).astype(int)
-        counts = numpy.bincount(seconds)[:-1]
-        groups = numpy.split(measurement.get_latencies_ms()[seconds.argsort()], counts.cumsum())[:-1]
+        histogram, samples = measurement.transactions, measurement.observations.lag_samples
+        seconds = range(histogram.start_unix_second, histogram.get_end_unix_second() - 1)
+        groups = [histogram.select_seconds(second, second + 1) for second in seconds]
         color = SYSTEM_COLORS[measurement.system]
         is_first_run = all(earlier.system != measurement.system for earlier in measurements[:index])
-        rate_axes.plot(counts, color=color, label=measurement.system if is_first_run else None)
-        latency_axes.plot([numpy.percentile(group, 99) if len(group) else numpy.nan for group in groups], color=color)
-        lag_times = [sample.unix_seconds - end_times.min() for sample in measurement.lag_samples]
-        lag_axes.plot(lag_times, [sample.lag_seconds for sample in measurement.lag_samples], color=color)
+        rate_axes.plot(
+            [len(group) for group in groups], color=color, label=measurement.system if is_first_run else None
+        )
+        latency_axes.plot([group.compute_percentile_ms(99) for group in groups], color=color)
+        lag_times = [sample.unix_seconds - histogram.start_unix_second for sample in samples]
+        lag_axes.plot(lag_times, [sample.lag_seconds for sample in samples], color=color)
 
     options = measurements[0].options
     load = f"{options.rate:,}/s offered" if options.rate else "closed loop"

@@ -23,6 +23,7 @@ MIXES = {
     "returns": {"place_order": 65, "update_status": 25, "old_refund": 10},
     "flash-sale": {"flash_sale": 1},
 }
+SCRIPT_NAMES = tuple(dict.fromkeys(name for weights in MIXES.values() for name in weights))
 INSERTED_TABLES = {"place_order": "orders", "flash_sale": "orders", "refund": "refunds", "old_refund": "refunds"}
 LOG_COLUMNS = ["client", "number", "latency_us", "script_index", "end_seconds", "end_microseconds"]
 
@@ -65,6 +66,13 @@ def compare_reports(cluster: Cluster, engines: Sequence[Engine] = ENGINES) -> li
     return reports
 
 
+def check_final_state(cluster: Cluster) -> None:
+    cluster.tier()
+    check_invariants(cluster, "duckdb")
+    compare_reports(cluster, ("query-server", "duckdb"))
+    print("The invariants hold, and the query server and DuckDB give equal reports.", flush=True)
+
+
 @dataclass(frozen=True)
 class LoadOptions:
     order_count: int
@@ -75,6 +83,8 @@ class LoadOptions:
     client_count: int = 16
     rate: int | None = None
     extra_arguments: Sequence[str] = field(default_factory=tuple)
+    # Benchmarks run this much longer, and leave it out of their figures.
+    warmup_seconds: int = 0
 
 
 class PgbenchRun:
@@ -130,23 +140,35 @@ class PgbenchRun:
     def is_running(self) -> bool:
         return any(process.poll() is None for process in self.processes)
 
-    def wait_for_transactions(self) -> pyarrow.Table:
-        """Returns one row of `LOG_COLUMNS` per transaction. Fails if any client aborted or any transaction failed."""
+    def wait_for_errors(self) -> list[str]:
+        """Returns the output of each process in which a client aborted or a transaction failed."""
+        errors = []
         for index, process in enumerate(self.processes):
             exit_status = process.wait()
             output = self.get_output_path(index).read_text()
             if exit_status != 0 or "\nnumber of failed transactions: 0 " not in output:
-                raise CommandError(f"pgbench {index} exited with status {exit_status}:\n{output[:4000]}")
+                errors.append(f"pgbench {index} exited with status {exit_status}:\n{output[:4000]}")
+        return errors
+
+    def wait_for_transactions(self) -> pyarrow.Table:
+        if errors := self.wait_for_errors():
+            raise CommandError(errors[0])
+        return self.read_transactions()
+
+    def read_transactions(self) -> pyarrow.Table:
+        """Returns one row of `LOG_COLUMNS` per acknowledged transaction."""
+        log_fields = [f"f{index}" for index in range(len(LOG_COLUMNS))]
         tables = [
             pyarrow.csv.read_csv(
                 path,
                 pyarrow.csv.ReadOptions(autogenerate_column_names=True),
                 pyarrow.csv.ParseOptions(delimiter=" "),
+                pyarrow.csv.ConvertOptions(null_values=["failed"], include_columns=log_fields),
             )
             for path in Path(self.log_directory.name).glob("pgbench_log.*")
             if path.stat().st_size > 0
         ]
-        return pyarrow.concat_tables(tables).select(range(len(LOG_COLUMNS))).rename_columns(LOG_COLUMNS)
+        return pyarrow.concat_tables(tables).rename_columns(LOG_COLUMNS).drop_null()
 
 
 def count_rows(cluster: Cluster, engine: Engine = "query-server") -> dict[str, int]:
@@ -163,10 +185,16 @@ def check_acknowledged_rows(
 
 
 def check_row_growth(cluster: Cluster, old_counts: Mapping[str, int], acknowledged_counts: Mapping[str, int]) -> None:
+    compare_row_counts(old_counts, count_rows(cluster), acknowledged_counts)
+
+
+def compare_row_counts(
+    old_counts: Mapping[str, int], counts: Mapping[str, int], acknowledged_counts: Mapping[str, int]
+) -> None:
     """`acknowledged_counts` has the number of acknowledged transactions by script name."""
     expected_counts = dict(old_counts)
     for script_name, count in acknowledged_counts.items():
         if table := INSERTED_TABLES.get(script_name):
             expected_counts[table] += count
-    if (counts := count_rows(cluster)) != expected_counts:
+    if counts != expected_counts:
         raise AssertionError(f"row counts are {counts}, but the acknowledged transactions give {expected_counts}")

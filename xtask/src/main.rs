@@ -27,6 +27,8 @@ enum Command {
     Lint,
     /// Benchmark a release build; see `cargo xtask bench --help`
     Bench(Forwarded),
+    /// Benchmark a cluster from several machines; see `cargo xtask bench-distributed --help`
+    BenchDistributed(Forwarded),
     /// Measure the cold tier of a running cluster; see `cargo xtask bench-cold-tier --help`
     BenchColdTier(Forwarded),
     /// Time other shapes of work against stock PostgreSQL; see `cargo xtask bench-shapes --help`
@@ -73,6 +75,9 @@ fn main() -> Result<()> {
         Command::Test(forwarded) => run_tests(shell, &forwarded.arguments),
         Command::Lint => run_linters(shell),
         Command::Bench(forwarded) => run_python_module(shell, Profile::Release, "bench", &forwarded.arguments),
+        Command::BenchDistributed(forwarded) => {
+            run_python_module(shell, Profile::Release, "bench.distributed", &forwarded.arguments)
+        }
         Command::BenchColdTier(forwarded) => {
             install_build_tools(shell)?;
             create_cargo_command(shell).args(["build", "--workspace", "--release", "--example", "cold_tier"]).run()?;
