@@ -4,13 +4,15 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import urllib.error
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import psutil
 import pytest
 
-from harness import Cluster, CommandError, reserve_ports, wait_until, workload
+from harness import REPOSITORY_DIRECTORY, Cluster, CommandError, reserve_ports, wait_until, workload
 from harness.cluster import run_process
 from harness.paths import WATERLINE_BINARY
 from harness.workload import LoadOptions, PgbenchRun
@@ -69,6 +71,26 @@ def test_main_job_runs_over_tls_and_nodes_are_restarted(deployment):
     assert not psutil.wait_procs(children, timeout=30)[1]
     assert "log-2 does not answer" in " ".join(cluster.get_status()["problems"])
     workload.check_invariants(cluster, "postgres")
+
+
+def test_stress_test_checks_the_records_of_two_client_machines(deployment):
+    cluster, _ = deployment
+
+    def run_step(*arguments):
+        environment = os.environ | {"PYTHONPATH": str(REPOSITORY_DIRECTORY / "tests")}
+        command = [sys.executable, "-m", "stress", *arguments, "--config", cluster.config_path]
+        return run_process(*command, environment=environment)
+
+    def record_machine(index):
+        path = cluster.directory / f"{index}.zip"
+        load = ["--duration=8", "--connections=6", "--processes=1", "--rate=200", "--snapshot-interval=1"]
+        run_step("record", f"--machine={index}", f"--output={path}", *load, "--readers", "postgres", "catalog")
+        return path
+
+    run_step("prepare", "--orders=1000")
+    with ThreadPoolExecutor() as executor:
+        paths = list(executor.map(record_machine, range(2)))
+    assert "No promise was broken" in run_step("check", *paths)
 
 
 def test_reload_starts_added_nodes_and_stops_removed_ones(deployment):

@@ -2,8 +2,8 @@
 
 import pytest
 
-from faults.injector import DISK_LOSSES, KINDS, PARTITIONS
-from faults.runner import CLUSTER_OPTIONS, CLUSTER_SETTINGS, Schedule, run_schedule, summarize_history
+from faults.injector import DISK_LOSSES, KINDS, PARTITIONS, Schedule
+from faults.runner import CLUSTER_OPTIONS, CLUSTER_SETTINGS, run_schedule, summarize_history
 
 KIND_GROUPS = {"process": ["kill", "pause"], "network": list(PARTITIONS), "disk": DISK_LOSSES}
 

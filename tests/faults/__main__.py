@@ -9,9 +9,9 @@ import time
 from pathlib import Path
 
 from faults.history import History
-from faults.injector import KINDS, ROLES
+from faults.injector import KINDS, ROLES, Schedule
 from faults.recorder import record_history
-from faults.runner import CLUSTER_OPTIONS, CLUSTER_SETTINGS, Schedule, run_schedule, summarize_history
+from faults.runner import CLUSTER_OPTIONS, CLUSTER_SETTINGS, run_schedule, summarize_history
 from harness import Cluster
 from harness.command import run_main
 

@@ -4,12 +4,12 @@ import os
 import random
 import shutil
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Protocol
 
-from faults.recorder import Recorder
-from harness.cluster import run_process
+from harness.cluster import Cluster, run_process
 from harness.network import Network
 
 ROLES = ("log", "pageserver", "compute", "transcoder", "metadata", "compactor", "query", "object-store")
@@ -28,6 +28,26 @@ class Fault:
 
     def __str__(self) -> str:
         return f"{self.kind} {self.node_name}"
+
+
+@dataclass(frozen=True)
+class Schedule:
+    seed: int
+    # Each kind is injected alone into each role.
+    roles: Sequence[str] = ROLES
+    kinds: Sequence[str] = KINDS
+    # The number of random combinations. If there are any, a crash of every node follows them.
+    combination_count: int = 0
+
+
+class ServiceMonitor(Protocol):
+    """The clients' view of the cluster."""
+
+    def record_event(self, description: str) -> None: ...
+
+    def wait_for_commits(self, compute_indexes: set[int], timeout_seconds: float) -> None: ...
+
+    def wait_for_full_service(self) -> None: ...
 
 
 def is_tolerated(role: str, kind: str) -> bool:
@@ -50,8 +70,8 @@ def damage_files(directory: Path, seed: float) -> None:
 
 
 class Injector:
-    def __init__(self, recorder: Recorder, network: Network, seed: int) -> None:
-        self.recorder, self.cluster, self.network = recorder, recorder.cluster, network
+    def __init__(self, cluster: Cluster, monitor: ServiceMonitor, network: Network, seed: int) -> None:
+        self.cluster, self.monitor, self.network = cluster, monitor, network
         self.generator = random.Random(seed)
 
     def choose_node(self, role: str, leader_probability: float) -> str:
@@ -60,7 +80,13 @@ class Injector:
         is_leader_chosen = self.generator.random() < leader_probability
         return leader if leader and (is_leader_chosen or not other_names) else self.generator.choice(other_names)
 
-    def generate_single_faults(self, roles: list[str], kinds: list[str]) -> Iterator[list[Fault]]:
+    def generate_rounds(self, schedule: Schedule) -> Iterator[list[Fault]]:
+        yield from self.generate_single_faults(schedule.roles, schedule.kinds)
+        yield from self.generate_combinations(schedule.combination_count)
+        if schedule.combination_count:
+            yield self.list_total_crash()
+
+    def generate_single_faults(self, roles: Sequence[str], kinds: Sequence[str]) -> Iterator[list[Fault]]:
         """Yields each kind on each role: on its leader if it has one, and for the log also on a follower."""
         for role in roles:
             for kind in (kind for kind in kinds if is_tolerated(role, kind)):
@@ -89,7 +115,7 @@ class Injector:
         self.copy_old_disks([fault.node_name for fault in faults if fault.kind == "old-disk"])
         active_faults: list[Fault] = []
         if faults == self.list_total_crash():
-            self.recorder.record_event("kill every node")
+            self.monitor.record_event("kill every node")
             self.cluster.kill_node(*(fault.node_name for fault in faults))
             active_faults += faults
         for fault in faults[len(active_faults) :]:
@@ -104,7 +130,7 @@ class Injector:
             active_faults.remove(fault)
             self.repair_fault(fault, active_faults)
             time.sleep(self.generator.choice((0, 0.1, 0.5)))
-        self.recorder.wait_for_full_service()
+        self.monitor.wait_for_full_service()
 
     def copy_old_disks(self, node_names: list[str]) -> None:
         for name in node_names:
@@ -114,7 +140,7 @@ class Injector:
             )
             self.cluster.resume_node(name)
         if node_names:
-            self.recorder.wait_for_full_service()
+            self.monitor.wait_for_full_service()
             time.sleep(OLD_DISK_AGE_SECONDS)
 
     def update_partitions(self, active_faults: list[Fault]) -> None:
@@ -124,7 +150,7 @@ class Injector:
         )
 
     def inject_fault(self, fault: Fault, active_faults: list[Fault]) -> None:
-        self.recorder.record_event(str(fault))
+        self.monitor.record_event(str(fault))
         if fault.kind in PARTITIONS:
             self.update_partitions(active_faults)
         elif fault.kind == "pause":
@@ -139,7 +165,7 @@ class Injector:
             shutil.move(self.cluster.directory / f"{fault.node_name}.old", self.cluster.directory / fault.node_name)
 
     def repair_fault(self, fault: Fault, active_faults: list[Fault]) -> None:
-        self.recorder.record_event(f"repair {fault.node_name}")
+        self.monitor.record_event(f"repair {fault.node_name}")
         if fault.kind in PARTITIONS:
             self.update_partitions(active_faults)
         elif fault.kind == "pause":
@@ -155,5 +181,5 @@ class Injector:
             return
         compute_names = self.cluster.get_node_names("compute")
         indexes = {index for index, name in enumerate(compute_names) if name != fault.node_name}
-        self.recorder.wait_for_commits(indexes, FAILOVER_TIMEOUT_SECONDS)
-        self.recorder.wait_for_fold(FAILOVER_TIMEOUT_SECONDS)
+        self.monitor.wait_for_commits(indexes, FAILOVER_TIMEOUT_SECONDS)
+        self.cluster.wait_for_fold(FAILOVER_TIMEOUT_SECONDS)

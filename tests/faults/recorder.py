@@ -40,7 +40,7 @@ RECOVERY_COMMIT_COUNT = 100
 class Recorder:
     def __init__(self, cluster: Cluster, seed: int) -> None:
         self.cluster, self.generator = cluster, random.Random(seed)
-        self.history = History(cluster.get_config().get("settings", {}).get("max_staleness_seconds", 60))
+        self.history = History(cluster.get_max_staleness_seconds())
         self.compute_count = len(cluster.get_node_names("compute"))
         self.stop_event = threading.Event()
         self.futures: list[Future[None]] = []
@@ -94,20 +94,13 @@ class Recorder:
 
         wait_until(has_commits, f"commits on the compute nodes {sorted(compute_indexes)}", timeout_seconds)
 
-    def wait_for_fold(self, timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS) -> None:
-        commit_lsn = wait_until(lambda: self.cluster.get_status()["commit_lsn"], "a log leader", timeout_seconds)
-        wait_until(lambda: (self.cluster.get_status()["watermark_lsn"] or 0) >= commit_lsn, "a fold", timeout_seconds)
-
     def wait_for_full_service(self) -> None:
         """Waits until every node is ready, every compute node commits, and every engine serves a new commit."""
 
-        def is_healthy() -> bool:
-            return all(node["state"] == "running" for node in self.cluster.get_status()["nodes"])
-
-        wait_until(is_healthy, "every node to be ready", RECOVERY_TIMEOUT_SECONDS)
+        wait_until(self.cluster.is_healthy, "every node to be ready", RECOVERY_TIMEOUT_SECONDS)
         first_index = len(self.history.snapshots)
         self.wait_for_commits(set(range(self.compute_count)))
-        self.wait_for_fold()
+        self.cluster.wait_for_fold(RECOVERY_TIMEOUT_SECONDS)
         wait_until(
             lambda: {snapshot.engine for snapshot in self.history.snapshots[first_index:]} == set(ENGINES),
             "a snapshot from every engine",

@@ -3,11 +3,9 @@
 import itertools
 import time
 from collections import Counter
-from collections.abc import Sequence
-from dataclasses import dataclass
 
 from faults.history import History
-from faults.injector import KINDS, ROLES, Injector
+from faults.injector import Injector, Schedule
 from faults.recorder import record_history
 from harness import Cluster
 from harness.network import create_network
@@ -23,25 +21,11 @@ CLUSTER_SETTINGS = {
 CLUSTER_OPTIONS = {"transcoders": 2, "metadata_services": 2, "object_store_latency_ms": 2}
 
 
-@dataclass(frozen=True)
-class Schedule:
-    seed: int
-    # Each kind is injected alone into each role.
-    roles: Sequence[str] = ROLES
-    kinds: Sequence[str] = KINDS
-    # The number of random combinations. If there are any, a crash of every node follows them.
-    combination_count: int = 0
-
-
 def run_schedule(cluster: Cluster, schedule: Schedule) -> History:
     """Fails with `AssertionError` if a promise is broken, and with `TimeoutError` if service does not return."""
     with create_network(cluster) as network, record_history(cluster, schedule.seed) as recorder:
-        injector = Injector(recorder, network, schedule.seed)
-        for faults in itertools.chain(
-            injector.generate_single_faults(list(schedule.roles), list(schedule.kinds)),
-            injector.generate_combinations(schedule.combination_count),
-            [injector.list_total_crash()] if schedule.combination_count else [],
-        ):
+        injector = Injector(cluster, recorder, network, schedule.seed)
+        for faults in injector.generate_rounds(schedule):
             start_time = time.monotonic()
             print(f"{start_time:.1f} {', '.join(map(str, faults))}: ", end="", flush=True)
             injector.run_round(faults)

@@ -19,6 +19,7 @@ import psycopg
 from harness import engines
 from harness.engines import Engine, Row
 from harness.paths import POSTGRES_BIN_DIRECTORY, WATERLINE_BINARY
+from harness.polling import wait_until
 from harness.ports import reserve_ports
 
 COMMAND_TIMEOUT_SECONDS = 3600
@@ -153,6 +154,16 @@ class Cluster:
     def get_status(self) -> dict[str, Any]:
         status: dict[str, Any] = json.loads(self.run_command("status", "--json"))
         return status
+
+    def is_healthy(self) -> bool:
+        return all(node["state"] == "running" for node in self.get_status()["nodes"])
+
+    def wait_for_fold(self, timeout_seconds: float) -> None:
+        commit_lsn = wait_until(lambda: self.get_status()["commit_lsn"], "a log leader", timeout_seconds)
+        wait_until(lambda: (self.get_status()["watermark_lsn"] or 0) >= commit_lsn, "a fold", timeout_seconds)
+
+    def get_max_staleness_seconds(self) -> int:
+        return int(self.get_config().get("settings", {}).get("max_staleness_seconds", 60))
 
     def get_leader(self, role: str = "log") -> str | None:
         nodes = self.get_status()["nodes"]
