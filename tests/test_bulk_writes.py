@@ -11,13 +11,6 @@ from harness.oracle import Oracle
 ROW_COUNT = 40_000
 
 
-def check_statements(oracle: Oracle, *statements: str) -> None:
-    for statement in statements:
-        actual, expected = oracle.run_on_both(statement)
-        assert actual == expected, statement
-        assert not (expected.sqlstate or "").startswith("42"), expected.message
-
-
 def count_lock_waiters(cluster: Cluster) -> float:
     return sum(
         cluster.get_metrics(name)["waterline_pageserver_lock_waiters"] for name in cluster.get_node_names("pageserver")
@@ -29,8 +22,7 @@ def test_first_duplicate_of_a_bulk_insert_is_reported(shared_cluster: Cluster, d
     insert = f"INSERT INTO items SELECT n, md5(n::text) FROM generate_series(1, {ROW_COUNT}) AS n"
     with Oracle.connect(shared_cluster) as oracle:
         oracle.stored.execute("SET waterline.transaction_memory = '1MB'")
-        check_statements(
-            oracle,
+        oracle.check_statements(
             "CREATE TABLE items (id int PRIMARY KEY, code text UNIQUE)",
             f"INSERT INTO items VALUES ({duplicate_id}, 'old'), (-1, md5('{duplicate_id + 9000}'))",
             *("BEGIN", "SAVEPOINT point", insert, "ROLLBACK TO point"),
@@ -57,3 +49,109 @@ def test_bulk_insert_waits_for_a_concurrent_insert(shared_cluster: Cluster, endi
                 load.result()
         else:
             assert load.result().rowcount == ROW_COUNT
+
+
+FOREIGN_KEY_TABLES = (
+    "CREATE TABLE parents (id bigint, region text, label text, PRIMARY KEY (region, id))",
+    "CREATE TABLE children (id int PRIMARY KEY, parent_id int, region text, "
+    "FOREIGN KEY (parent_id, region) REFERENCES parents (id, region) DEFERRABLE)",
+    "INSERT INTO parents SELECT n, 'north' FROM generate_series(1, 100) AS n",
+)
+
+
+def format_children(parent_id: str) -> str:
+    return f"INSERT INTO children SELECT n, {parent_id}, 'north' FROM generate_series(1, {ROW_COUNT}) AS n"
+
+
+def test_foreign_keys_of_a_bulk_insert_match_heap(shared_cluster: Cluster) -> None:
+    insert = format_children("nullif(1 + n % 100, 7)")
+    with Oracle.connect(shared_cluster) as oracle:
+        oracle.check_statements(
+            *FOREIGN_KEY_TABLES,
+            format_children("CASE WHEN n IN (30000, 35000) THEN n ELSE 1 + n % 100 END"),
+            *("BEGIN", "DELETE FROM parents WHERE id = 50", insert, "ROLLBACK"),
+            *("BEGIN", "SET CONSTRAINTS ALL DEFERRED", insert, "DELETE FROM parents WHERE id = 50", "COMMIT"),
+            *("BEGIN", "SET CONSTRAINTS ALL DEFERRED", format_children("1 + n % 101")),
+            *("INSERT INTO parents VALUES (101, 'north')", "COMMIT"),
+            "SELECT count(*), sum(parent_id) FROM children",
+            "DELETE FROM children",
+            """CREATE FUNCTION delete_parent() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+                   SET LOCAL session_replication_role = replica; DELETE FROM parents WHERE id = 60;
+                   SET LOCAL session_replication_role = origin; RETURN NULL; END $$""",
+            "CREATE TRIGGER late AFTER INSERT ON children FOR EACH ROW WHEN (NEW.id = 10) "
+            "EXECUTE FUNCTION delete_parent()",
+            insert,
+        )
+
+
+@pytest.mark.parametrize("ending", ["COMMIT", "ROLLBACK"])
+def test_bulk_insert_waits_for_a_deleted_parent(shared_cluster: Cluster, ending: str) -> None:
+    with Oracle.connect(shared_cluster) as oracle, ThreadPoolExecutor() as executor:
+        loader, other = oracle.stored, oracle.nodes[1]
+        loader.execute("; ".join(FOREIGN_KEY_TABLES).encode())
+        other.execute("BEGIN; DELETE FROM parents WHERE id = 50")
+        load = executor.submit(loader.execute, format_children("least(n, 100)").encode())
+        wait_until(lambda: count_lock_waiters(shared_cluster) > 0)
+        other.execute("SELECT FROM parents WHERE id > 50 FOR UPDATE NOWAIT")
+        other.execute(ending)
+        if ending == "COMMIT":
+            with pytest.raises(psycopg.errors.ForeignKeyViolation, match=r"\(50, north\)"):
+                load.result()
+        else:
+            assert load.result().rowcount == ROW_COUNT
+
+
+def test_parents_are_locked_again_after_a_rollback_to_a_savepoint(shared_cluster: Cluster) -> None:
+    with Oracle.connect(shared_cluster) as oracle:
+        loader, other = oracle.stored, oracle.nodes[1]
+        loader.execute("; ".join(FOREIGN_KEY_TABLES).encode())
+        loader.execute("BEGIN; SET CONSTRAINTS ALL DEFERRED")
+        loader.execute(
+            "INSERT INTO children SELECT n, nullif(n, 3) + (n = 2)::int * 99, 'north' FROM generate_series(1, 90) n"
+        )
+        with pytest.raises(psycopg.errors.ForeignKeyViolation):
+            loader.execute("SAVEPOINT point; SET CONSTRAINTS ALL IMMEDIATE")
+        loader.execute("ROLLBACK TO point; INSERT INTO parents VALUES (101, 'north'); SET CONSTRAINTS ALL IMMEDIATE")
+        assert other.execute("SELECT FROM parents FOR UPDATE SKIP LOCKED").rowcount == 12
+
+
+JOIN_TABLES = (
+    "CREATE TABLE items (id int PRIMARY KEY, owner_id int, amount int, code text UNIQUE)",
+    "CREATE TABLE owners (id int, bonus int)",
+    "INSERT INTO items SELECT n, n % 100, 0, nullif(n, 5) FROM generate_series(1, 5000) AS n",
+    "INSERT INTO owners SELECT n % 60, n % 60 FROM generate_series(1, 70) AS n",
+    "ANALYZE items, owners",
+)
+JOIN_UPDATE = "UPDATE items SET amount = amount + bonus FROM owners WHERE owners.id = owner_id"
+
+
+@pytest.mark.parametrize("disabled_joins", ["hashjoin mergejoin", "hashjoin nestloop", "mergejoin nestloop"])
+def test_changes_with_joins_match_heap(shared_cluster: Cluster, disabled_joins: str) -> None:
+    with Oracle.connect(shared_cluster) as oracle:
+        oracle.check_statements(
+            *JOIN_TABLES,
+            *(f"SET enable_{kind} = off" for kind in disabled_joins.split()),
+            f"{JOIN_UPDATE} RETURNING items.id, old.amount, new.amount, bonus",
+            "DELETE FROM items USING owners WHERE owners.id = owner_id AND bonus > 20 RETURNING items.*",
+            "CREATE FUNCTION count_marked() RETURNS bigint LANGUAGE plpgsql AS "
+            "$$ BEGIN RETURN (SELECT count(*) FROM items WHERE amount < 0); END $$",
+            "UPDATE items SET amount = -1 - count_marked() FROM owners WHERE owners.id = owner_id AND bonus = 15",
+            "SELECT amount, count(*) FROM items GROUP BY 1",
+            "DELETE FROM items WHERE id % 3 > 0 OR amount < 0",
+            "INSERT INTO items SELECT n, 0, 0, n FROM generate_series(1, 5000) AS n ON CONFLICT (code) DO NOTHING",
+            "SELECT * FROM items",
+        )
+
+
+def test_update_with_a_join_rechecks_a_concurrent_change(shared_cluster: Cluster) -> None:
+    with Oracle.connect(shared_cluster) as oracle, ThreadPoolExecutor() as executor:
+        updater, other = oracle.stored, oracle.nodes[1]
+        updater.execute("; ".join(JOIN_TABLES).encode())
+        other.execute(
+            "BEGIN; UPDATE items SET amount = 1000 WHERE id = 30; UPDATE items SET owner_id = 99 WHERE id = 31"
+        )
+        update = executor.submit(updater.execute, JOIN_UPDATE.encode())
+        wait_until(lambda: count_lock_waiters(shared_cluster) > 0)
+        other.execute("COMMIT")
+        assert update.result().rowcount == 2999
+        assert other.execute("SELECT amount FROM items WHERE id IN (30, 31) ORDER BY id").fetchall() == [(1030,), (0,)]

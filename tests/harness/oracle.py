@@ -81,6 +81,13 @@ class Oracle:
         """Returns the outcomes on `self.stored`, which is one of `self.nodes`, and on the stock server."""
         return run_statement(self.stored, sql), run_statement(self.heap, sql)
 
+    def check_statements(self, *statements: str) -> None:
+        for statement in statements:
+            actual, expected = self.run_on_both(statement)
+            assert actual == expected, f"{statement}\n  actual:   {actual!s:.600}\n  expected: {expected!s:.600}"
+            # Class 42 means that the statement itself is wrong.
+            assert not (expected.sqlstate or "").startswith("42"), expected.message
+
     def check_on_all_nodes(self, query: str) -> None:
         expected = run_statement(self.heap, query)
         for connection in self.nodes:

@@ -11,11 +11,9 @@ use waterline_protocol::log::{ReadPosition, Receipt};
 use waterline_protocol::page::LockTarget;
 use waterline_types::footprint::CachedReads;
 use waterline_types::record::CatalogChange;
-use waterline_types::{
-    ColumnMask, ControlState, Direction, KeyRange, Lsn, Record, Result, RowVersion, TableId, WriteBatch,
-};
+use waterline_types::{ColumnMask, ControlState, KeyRange, Lsn, Record, Result, RowVersion, TableId, WriteBatch};
 
-use crate::{RowBatch, RowCache};
+use crate::{RowBatch, RowCache, ScanOptions};
 
 /// Executes the requests of one transaction at a time.
 pub trait Storage {
@@ -42,6 +40,9 @@ pub enum Request {
         closed_cursors: Vec<CursorId>,
     },
     ContinueScan(CursorId),
+    CreateSharedScan {
+        closed_ids: Vec<SharedScanId>,
+    },
     Lock(LockRequest),
     /// Starts an attempt at the request's insert checks, which never waits for a lock, and replies at once.
     StartChecks(LockRequest),
@@ -79,6 +80,7 @@ pub enum Reply {
         rows: RowBatch,
         cursor: Option<CursorId>,
     },
+    SharedScan(SharedScanId),
     Locked {
         versions: Vec<Option<RowVersion>>,
         applied_lsn: Lsn,
@@ -104,15 +106,14 @@ pub struct KeySample {
 }
 
 pub type CursorId = u32;
+pub type SharedScanId = u64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ScanSpec {
     pub table: TableId,
     pub range: KeyRange,
-    pub direction: Direction,
     pub lsn: Lsn,
-    pub columns: Option<Vec<u16>>,
-    pub row_count_hint: Option<u32>,
+    pub options: ScanOptions,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

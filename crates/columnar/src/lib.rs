@@ -23,7 +23,7 @@ pub use format::schema::{
     DELETE_FILE_PATH_FIELD_ID, DELETE_POSITION_FIELD_ID, Projection, get_arrow_schema, get_arrow_type, get_field_id,
 };
 pub use interval_tree::OverlappingFiles;
-pub use read::{FileReader, Row, Scan, ScanOptions, View};
+pub use read::{FileReader, OrderedScanOptions, Row, Scan, ScanOptions, SortedRows, View};
 pub use statistics::{ColumnRange, ColumnStatistics, Scalar, Statistics};
 pub use store::ColumnStore;
 pub use table_files::TableFiles;

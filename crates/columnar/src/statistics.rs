@@ -71,6 +71,7 @@ impl Scalar {
         }
     }
 
+    #[inline]
     fn compare_with(&self, value: Value<'_>) -> Option<Ordering> {
         match (self, value) {
             (Self::Int(left), Value::Int(right)) => Some(left.cmp(&right.into())),
@@ -94,14 +95,18 @@ impl ColumnRange {
     /// Returns false only if none of the `row_count` rows that `statistics` describes satisfies the range.
     pub fn may_match(&self, statistics: &Statistics, row_count: u64) -> bool {
         let Some(column) = statistics.get_column(self.position) else { return true };
+        column.null_count < row_count && self.may_overlap(column.min, column.max)
+    }
+
+    /// Returns false only if no value from `min` to `max` is in the range.
+    #[inline]
+    pub(crate) fn may_overlap(&self, min: Value<'_>, max: Value<'_>) -> bool {
         let excludes = |bound: &Bound<Scalar>, value, outside: Ordering| match bound {
             Bound::Included(scalar) => scalar.compare_with(value) == Some(outside),
             Bound::Excluded(scalar) => scalar.compare_with(value).is_some_and(|order| order != outside.reverse()),
             Bound::Unbounded => false,
         };
-        column.null_count < row_count
-            && !excludes(&self.lower, column.max, Ordering::Greater)
-            && !excludes(&self.upper, column.min, Ordering::Less)
+        !excludes(&self.lower, max, Ordering::Greater) && !excludes(&self.upper, min, Ordering::Less)
     }
 }
 

@@ -20,6 +20,7 @@ use crate::local::BackendLocal;
 use crate::transaction::SPILL_DIRECTORY;
 
 const MAX_BUFFERED_BYTES: usize = 8 * 1024 * 1024;
+const READ_WINDOW_BYTES: usize = 4096;
 const MAX_RETAINED_BYTES: usize = 64 * 1024;
 /// A check word, the table, the origin's kind and value, and the lengths of the key and the row.
 const HEADER_BYTES: usize = 4 + 4 + 1 + 8 + 4 + 4;
@@ -47,6 +48,8 @@ struct HandleStore {
     file: Option<File>,
     file_length: u64,
     buffer: Vec<u8>,
+    /// A copy of the file from an offset. Triggers read their handles in the order of creation.
+    read_window: (u64, Vec<u8>),
     /// Present once the session has used `ctid` in SQL, where one version must have one identifier.
     positions_by_version: Option<HashMap<(TableId, Origin, Bytes), u64>>,
 }
@@ -56,6 +59,7 @@ static STORE: BackendLocal<RefCell<HandleStore>> = BackendLocal::new(RefCell::ne
     file: None,
     file_length: 0,
     buffer: Vec::new(),
+    read_window: (0, Vec::new()),
     positions_by_version: None,
 }));
 
@@ -106,10 +110,17 @@ impl HandleStore {
     }
 
     /// Returns false if the bytes are not all in the file or all in the buffer, as those of a handle are.
-    fn read_bytes(&self, position: u64, output: &mut [u8]) -> Result<bool> {
+    fn read_bytes(&mut self, position: u64, output: &mut [u8]) -> Result<bool> {
         let Some(offset) = position.checked_sub(self.start_position) else { return Ok(false) };
         if let Some(file) = self.file.as_ref().filter(|_| offset + output.len() as u64 <= self.file_length) {
-            file.read_exact_at(output, offset)?;
+            let (window_offset, window) = &mut self.read_window;
+            if offset < *window_offset || offset + output.len() as u64 > *window_offset + window.len() as u64 {
+                let mut bytes = std::mem::take(window);
+                bytes.resize(output.len().max(READ_WINDOW_BYTES).min((self.file_length - offset) as usize), 0);
+                file.read_exact_at(&mut bytes, offset)?;
+                (*window_offset, *window) = (offset, bytes);
+            }
+            output.copy_from_slice(&window[(offset - *window_offset) as usize..][..output.len()]);
             return Ok(true);
         }
         let bytes = offset
@@ -118,7 +129,7 @@ impl HandleStore {
         Ok(bytes.map(|bytes| output.copy_from_slice(bytes)).is_some())
     }
 
-    fn read_handle(&self, position: u64) -> Result<Option<Handle>> {
+    fn read_handle(&mut self, position: u64) -> Result<Option<Handle>> {
         let mut header_bytes = [0; HEADER_BYTES];
         let is_in_range = self.read_bytes(position, &mut header_bytes)?;
         let mut header = &header_bytes[..];
@@ -171,9 +182,20 @@ pub fn create_handle(table: TableId, row: RowRef<'_>) -> ItemPointerData {
 }
 
 pub fn get_handle(identifier: ItemPointerData) -> Handle {
-    let handle = STORE.borrow().read_handle(get_position(identifier));
+    let handle = STORE.borrow_mut().read_handle(get_position(identifier));
     handle.or_raise().unwrap_or_else(|| {
         raise_unsupported("a ctid that the current transaction did not read", "Identify rows by their primary key.")
+    })
+}
+
+/// Iterates over the handle that `identifier` names and those created after it, each with its position.
+pub fn iter_handles_from(identifier: ItemPointerData) -> impl Iterator<Item = (u64, Handle)> {
+    let mut next_position = get_position(identifier);
+    std::iter::from_fn(move || {
+        let (position, handle) = (next_position, STORE.borrow_mut().read_handle(next_position));
+        let handle = handle.or_raise()?;
+        next_position += (HEADER_BYTES + handle.key.len() + handle.row.len()) as u64;
+        Some((position, handle))
     })
 }
 
@@ -189,7 +211,7 @@ pub fn are_identifiers_exposed() -> bool {
 pub fn clear_handles() {
     let mut store = STORE.borrow_mut();
     store.start_position = Some(store.get_end_position()).filter(|&end| end < MAX_START_POSITION).unwrap_or(0);
-    (store.file, store.file_length) = (None, 0);
+    (store.file, store.file_length, store.read_window) = Default::default();
     store.buffer.clear();
     store.buffer.shrink_to(MAX_RETAINED_BYTES);
     if let Some(positions) = &mut store.positions_by_version {

@@ -15,6 +15,7 @@ mod functions;
 mod handle;
 mod index;
 pub mod local;
+mod parallel;
 mod planner;
 pub mod relation;
 mod scan;
@@ -36,8 +37,10 @@ pub unsafe extern "C-unwind" fn _PG_init() {
         error::Report::new("55000", "waterline must be listed in shared_preload_libraries").raise();
     }
     settings::define_settings();
+    parallel::define_settings();
     slot::initialize_operations();
     table::initialize_routine();
+    table::install_hooks();
     index::install_hooks();
     relation::install_hooks();
     transaction::install_hooks();

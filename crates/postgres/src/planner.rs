@@ -42,8 +42,6 @@ unsafe extern "C-unwind" fn plan_query(
     options: c_int,
     parameters: pg_sys::ParamListInfo,
 ) -> *mut pg_sys::PlannedStmt {
-    // A parallel worker would see neither this backend's snapshots nor its writes.
-    let options = options & !(pg_sys::CURSOR_OPT_PARALLEL_OK as c_int);
     let statement = match NEXT_PLANNER_HOOK.get() {
         Some(hook) => ffi::call_guarded!(hook(query, text, options, parameters)),
         None => pg_sys::standard_planner(query, text, options, parameters),

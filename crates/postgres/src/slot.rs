@@ -17,6 +17,8 @@ use crate::{executor, ffi};
 /// What the executor will do with the rows that a scan stores in a slot. The default assumes nothing.
 #[derive(Clone, Copy, Default)]
 pub struct ScanHints {
+    /// Null outside a query.
+    pub node: *mut pg_sys::ScanState,
     /// The executor does not come back to the rows.
     pub skips_handles: bool,
     /// The plan node, if only the columns that it refers to are needed.

@@ -15,7 +15,7 @@ use waterline_types::{Lsn, TableId};
 
 use crate::error::Report;
 use crate::local::BackendLocal;
-use crate::{ddl, ffi, settings, transaction};
+use crate::{ddl, ffi, parallel, settings, transaction};
 
 const UNNUMBERED: u32 = 0;
 /// Marks `GetLatestSnapshot`'s static, and so its copies until they are numbered.
@@ -144,7 +144,7 @@ unsafe fn assign_number(snapshot: pg_sys::Snapshot) -> Option<u32> {
 }
 
 unsafe fn get_snapshot_lsn(snapshot: pg_sys::Snapshot) -> Lsn {
-    if let Some(lsn) = get_history_lsn() {
+    if let Some(lsn) = parallel::get_position().or_else(get_history_lsn) {
         return lsn;
     }
     if (*snapshot).snapshot_type != pg_sys::SnapshotType::SNAPSHOT_MVCC {
@@ -168,7 +168,7 @@ unsafe fn get_snapshot_lsn(snapshot: pg_sys::Snapshot) -> Lsn {
 /// Numbers the snapshot of a query that is starting. A cursor's or a transaction's snapshot outlives the client's
 /// message, so it gets its position at once.
 pub unsafe fn register_query(snapshot: pg_sys::Snapshot, is_cursor: bool) {
-    if snapshot.is_null() || (*snapshot).snapshot_type != pg_sys::SnapshotType::SNAPSHOT_MVCC {
+    if snapshot.is_null() || (*snapshot).snapshot_type != pg_sys::SnapshotType::SNAPSHOT_MVCC || parallel::is_worker() {
         return;
     }
     let is_transaction_snapshot = assign_number(snapshot).is_none();

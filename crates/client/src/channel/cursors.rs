@@ -1,28 +1,39 @@
 //! The open scans of a transaction. Each reads one batch ahead of its caller.
 
+use std::sync::Arc;
+
 use foldhash::HashMap;
 use tokio_util::task::AbortOnDropHandle;
 use waterline_types::{Result, error};
 
-use crate::cluster::RangeScan;
-use crate::request::{CursorId, Reply, ScanSpec};
+use crate::cluster::{RangeScan, SharedScan};
+use crate::request::{CursorId, Reply, ScanSpec, SharedScanId};
 use crate::{Client, RowBatch};
 
-type Prefetch = AbortOnDropHandle<Result<(RangeScan, RowBatch)>>;
+enum Source {
+    Own(Box<RangeScan>),
+    Shared(Arc<SharedScan>, Client, ScanSpec),
+}
+
+/// Rows, and their source unless they are its last.
+type Batch = (RowBatch, Option<Source>);
+type Prefetch = AbortOnDropHandle<Result<Batch>>;
 
 pub(super) struct Cursors {
     runtime: tokio::runtime::Handle,
     last_id: CursorId,
     prefetches: HashMap<CursorId, Prefetch>,
+    created_scans: Vec<Arc<SharedScan>>,
 }
 
 impl Cursors {
     pub fn new(runtime: tokio::runtime::Handle) -> Self {
-        Self { runtime, last_id: 0, prefetches: HashMap::default() }
+        Self { runtime, last_id: 0, prefetches: HashMap::default(), created_scans: Vec::new() }
     }
 
     pub fn clear(&mut self) {
         self.prefetches.clear();
+        self.created_scans.clear();
     }
 
     pub fn close_cursors(&mut self, cursors: &[CursorId]) {
@@ -31,40 +42,52 @@ impl Cursors {
         }
     }
 
+    pub fn create_shared_scan(&mut self, closed_ids: &[SharedScanId]) -> Reply {
+        self.created_scans.retain(|scan| !closed_ids.contains(&scan.id));
+        Reply::SharedScan(self.created_scans.push_mut(SharedScan::create()).id)
+    }
+
     pub async fn open_cursor(&mut self, client: Client, spec: ScanSpec) -> Result<Reply> {
         self.last_id = self.last_id.wrapping_add(1);
-        let is_narrow = spec.range.get_single_shard().is_some();
-        let first_batch = async move { read_batch(RangeScan::open(client, spec).await?).await };
+        let is_narrow = spec.range.get_single_shard().is_some() && spec.options.shared_id.is_none();
+        let first_batch = async move {
+            let source = match spec.options.shared_id {
+                Some(id) => Source::Shared(SharedScan::find(id)?, client, spec),
+                None => Source::Own(Box::new(RangeScan::open(client, spec).await?)),
+            };
+            read_batch(source).await
+        };
         // A wide scan can decode many files, which must not delay the requests of other transactions.
-        let (scan, rows) = if is_narrow { first_batch.await? } else { join_task(self.spawn_task(first_batch)).await? };
-        Ok(self.build_reply(self.last_id, scan, rows))
+        let batch = if is_narrow { first_batch.await? } else { join_task(self.spawn_task(first_batch)).await? };
+        Ok(self.build_reply(self.last_id, batch))
     }
 
     pub async fn continue_cursor(&mut self, cursor: CursorId) -> Result<Reply> {
         let prefetch =
             self.prefetches.remove(&cursor).ok_or_else(|| error!(Internal, "cursor {cursor} is not open"))?;
-        let (scan, rows) = join_task(prefetch).await?;
-        Ok(self.build_reply(cursor, scan, rows))
+        let batch = join_task(prefetch).await?;
+        Ok(self.build_reply(cursor, batch))
     }
 
-    fn build_reply(&mut self, cursor: CursorId, scan: RangeScan, rows: RowBatch) -> Reply {
-        if scan.is_complete() {
-            return Reply::Rows { rows, cursor: None };
-        }
-        self.prefetches.insert(cursor, self.spawn_task(read_batch(scan)));
+    fn build_reply(&mut self, cursor: CursorId, (rows, source): Batch) -> Reply {
+        let Some(source) = source else { return Reply::Rows { rows, cursor: None } };
+        self.prefetches.insert(cursor, self.spawn_task(read_batch(source)));
         Reply::Rows { rows, cursor: Some(cursor) }
     }
 
-    fn spawn_task(&self, task: impl Future<Output = Result<(RangeScan, RowBatch)>> + Send + 'static) -> Prefetch {
+    fn spawn_task(&self, task: impl Future<Output = Result<Batch>> + Send + 'static) -> Prefetch {
         AbortOnDropHandle::new(self.runtime.spawn(task))
     }
 }
 
-async fn read_batch(mut scan: RangeScan) -> Result<(RangeScan, RowBatch)> {
-    let rows = scan.read_batch().await?;
-    Ok((scan, rows))
+async fn read_batch(mut source: Source) -> Result<Batch> {
+    let (rows, is_complete) = match &mut source {
+        Source::Own(scan) => (scan.read_batch().await?, scan.is_complete()),
+        Source::Shared(scan, client, spec) => scan.clone().read_batch(client.clone(), spec.clone()).await?,
+    };
+    Ok((rows, (!is_complete).then_some(source)))
 }
 
-async fn join_task(task: Prefetch) -> Result<(RangeScan, RowBatch)> {
+async fn join_task(task: Prefetch) -> Result<Batch> {
     task.await.map_err(|cause| error!(Internal, "scan task failed: {cause}"))?
 }

@@ -106,6 +106,7 @@ impl Storage for Channel {
                 Box::pin(self.cursors.open_cursor(self.client.clone(), spec)).await
             }
             Request::ContinueScan(cursor) => self.cursors.continue_cursor(cursor).await,
+            Request::CreateSharedScan { closed_ids } => Ok(self.cursors.create_shared_scan(&closed_ids)),
             Request::Lock(request) => self.acquire_confirmed_locks(request).await,
             Request::StartChecks(request) => Ok(self.start_checks(request)),
             Request::FinishChecks => Box::pin(self.finish_checks()).await,

@@ -7,6 +7,7 @@ mod reads;
 mod router;
 mod sampling;
 mod session;
+mod shared_scan;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +25,7 @@ pub(crate) use self::range_scan::RangeScan;
 use self::read_index::ReadIndex;
 pub(crate) use self::router::{Router, Target};
 pub(crate) use self::session::{Session, Slot};
+pub(crate) use self::shared_scan::SharedScan;
 use crate::row_cache::RowCacheWriter;
 use crate::{Channel, Transaction};
 

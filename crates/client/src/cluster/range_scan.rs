@@ -4,11 +4,12 @@
 //! in (B, L]. Any B from the eviction horizon to the watermark is correct. The horizon avoids object storage while a
 //! range is hot; the watermark spares the page servers a large scan.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
-use waterline_columnar::{Projection, Row as ColdRow};
+use waterline_columnar::{OrderedScanOptions, Projection, SortedRows};
 use waterline_protocol::page::{Change, GetChanges};
 use waterline_types::{ErrorKind, KeyRange, Lsn, Result, ShardSet};
 
@@ -16,7 +17,7 @@ use super::reads::{MAX_CHANGES_PER_REQUEST, get_range_shards};
 use super::{Client, SnapshotGuard};
 use crate::request::ScanSpec;
 use crate::row_batch::RowBatchBuilder;
-use crate::{Origin, RowBatch, RowRef};
+use crate::{Origin, RowBatch, RowRef, ScanOptions};
 
 const MAX_BATCH_ROWS: u32 = 16 * 1024;
 const MAX_BATCH_BYTES: usize = 1024 * 1024;
@@ -26,13 +27,14 @@ const LARGE_SCAN_ROWS: u64 = 100_000;
 
 pub(crate) struct RangeScan {
     client: Client,
-    projection: Projection,
+    cold_options: OrderedScanOptions,
     /// Its range starts after the last buffered change.
     request: GetChanges,
     changes: VecDeque<Change>,
     has_more_changes: bool,
     cold_source: ColdSource,
-    cold_rows: VecDeque<ColdRow>,
+    cold_rows: SortedRows,
+    cold_index: usize,
     batch_rows: u32,
     /// Holds the position of the column files, which may be below the scan's.
     view_guard: Option<SnapshotGuard>,
@@ -40,13 +42,14 @@ pub(crate) struct RangeScan {
 
 enum ColdSource {
     Unopened,
-    Open(BoxStream<'static, Result<Vec<ColdRow>>>),
+    Open(BoxStream<'static, Result<SortedRows>>),
     Exhausted,
 }
 
 impl RangeScan {
     pub async fn open(client: Client, spec: ScanSpec) -> Result<Self> {
-        let ScanSpec { table, range, direction, lsn, columns, row_count_hint } = spec;
+        let ScanSpec { table, range, lsn, options } = spec;
+        let ScanOptions { direction, columns, row_count_hint, column_ranges, reads_ahead, .. } = options;
         let shards = get_range_shards(&range);
         let store = client.get_column_store();
         let mut base_lsn = None;
@@ -61,16 +64,25 @@ impl RangeScan {
         }
         Ok(Self {
             client,
-            projection: columns
-                .map_or(Projection::All, |columns| Projection::Columns(columns.into_iter().map(usize::from).collect())),
+            cold_options: OrderedScanOptions {
+                key_range: range.clone(),
+                direction,
+                projection: columns.map_or(Projection::All, |columns| {
+                    Projection::Columns(columns.into_iter().map(usize::from).collect())
+                }),
+                ranges: column_ranges,
+                is_long: reads_ahead,
+            },
             request: GetChanges { table, range, shards, base_lsn, lsn, direction, max_count: 0 },
             changes: VecDeque::new(),
             has_more_changes: true,
             cold_source: ColdSource::Unopened,
-            cold_rows: VecDeque::new(),
+            cold_rows: SortedRows::default(),
+            cold_index: 0,
             view_guard: None,
             batch_rows: row_count_hint
-                .map_or(DEFAULT_FIRST_BATCH_ROWS, |row_count| row_count.clamp(16, MAX_BATCH_ROWS)),
+                .unwrap_or(if reads_ahead { MAX_BATCH_ROWS } else { DEFAULT_FIRST_BATCH_ROWS })
+                .clamp(16, MAX_BATCH_ROWS),
         })
     }
 
@@ -78,7 +90,11 @@ impl RangeScan {
         !self.has_more_changes
             && matches!(self.cold_source, ColdSource::Exhausted)
             && self.changes.is_empty()
-            && self.cold_rows.is_empty()
+            && !self.has_cold_rows()
+    }
+
+    fn has_cold_rows(&self) -> bool {
+        self.cold_index < self.cold_rows.get_row_count()
     }
 
     /// Returns the next rows. The batch is empty only if the scan is complete.
@@ -89,39 +105,47 @@ impl RangeScan {
             if self.changes.is_empty() && self.has_more_changes {
                 self.fetch_changes().await?;
             }
-            while self.cold_rows.is_empty()
+            while !self.has_cold_rows()
                 && let ColdSource::Open(stream) = &mut self.cold_source
             {
                 match stream.try_next().await? {
-                    Some(rows) => self.cold_rows = rows.into(),
+                    Some(rows) => (self.cold_rows, self.cold_index) = (rows, 0),
                     None => self.cold_source = ColdSource::Exhausted,
                 }
             }
             if self.is_complete() {
                 break;
             }
-            row_count += u32::from(self.merge_next_key(&mut builder));
+            row_count += self.merge_buffered_rows(&mut builder, self.batch_rows - row_count);
         }
         self.batch_rows = (self.batch_rows * 4).min(MAX_BATCH_ROWS);
         Ok(builder.finish())
     }
 
-    /// Consumes the next key. Returns whether it has a row.
-    fn merge_next_key(&mut self, builder: &mut RowBatchBuilder) -> bool {
-        let order = match (self.changes.front(), self.cold_rows.front()) {
-            (Some(change), Some(cold_row)) => self.request.direction.compare_keys(&change.key, &cold_row.key),
-            (Some(_), None) => std::cmp::Ordering::Less,
-            (None, _) => std::cmp::Ordering::Greater,
-        };
-        let cold_row = self.cold_rows.pop_front_if(|_| order.is_ge());
-        let (key, lsn, row) = match (self.changes.pop_front_if(|_| order.is_le()), cold_row) {
-            (Some(Change { key, lsn, row: Some(row) }), _) | (None, Some(ColdRow { key, lsn, row, .. })) => {
-                (key, lsn, row)
+    /// Merges until a source must be refilled or `builder` is full. Returns the number of rows added.
+    fn merge_buffered_rows(&mut self, builder: &mut RowBatchBuilder, max_row_count: u32) -> u32 {
+        let has_more_cold_rows = matches!(self.cold_source, ColdSource::Open(_));
+        let mut row_count = 0;
+        while row_count < max_row_count && builder.get_byte_count() < MAX_BATCH_BYTES {
+            let (change, cold_row) = (self.changes.front(), self.cold_rows.get_row(self.cold_index));
+            let order = match (change, cold_row) {
+                (Some(change), Some((key, ..))) => self.request.direction.compare_keys(&change.key, key),
+                (Some(_), None) if !has_more_cold_rows => Ordering::Less,
+                (None, Some(_)) if !self.has_more_changes => Ordering::Greater,
+                _ => break,
+            };
+            let newest_row = match change.filter(|_| order.is_le()) {
+                Some(Change { key, lsn, row }) => row.as_ref().map(|row| (&key[..], *lsn, &row[..])),
+                None => cold_row,
+            };
+            if let Some((key, lsn, row)) = newest_row {
+                builder.push(RowRef { key, origin: Origin::Committed(lsn), row });
+                row_count += 1;
             }
-            _ => return false,
-        };
-        builder.push(RowRef { key: &key, origin: Origin::Committed(lsn), row: &row });
-        true
+            self.cold_index += usize::from(order.is_ge());
+            self.changes.pop_front_if(|_| order.is_le());
+        }
+        row_count
     }
 
     /// Reads the next page of changes. Every key before the page has been consumed from both sources.
@@ -145,7 +169,7 @@ impl RangeScan {
                         return Err(error);
                     }
                     (self.request.base_lsn, self.cold_source) = (base_lsn, ColdSource::Unopened);
-                    self.cold_rows.clear();
+                    self.cold_rows = SortedRows::default();
                 }
                 Err(error) => return Err(error),
             }
@@ -156,8 +180,8 @@ impl RangeScan {
         Ok(())
     }
 
-    async fn open_cold_source(&mut self, range: KeyRange) -> Result<()> {
-        let GetChanges { table, lsn, direction, base_lsn, .. } = self.request;
+    async fn open_cold_source(&mut self, key_range: KeyRange) -> Result<()> {
+        let GetChanges { table, lsn, base_lsn, .. } = self.request;
         self.cold_source = match base_lsn {
             None | Some(Lsn::ZERO) => ColdSource::Exhausted,
             Some(base_lsn) => {
@@ -165,7 +189,9 @@ impl RangeScan {
                 store.advance_to(base_lsn).await?;
                 let view = store.view_at(lsn).await?.with_max_commit_lsn(base_lsn);
                 self.view_guard = Some(self.client.hold_snapshot(view.get_lsn()));
-                ColdSource::Open(view.scan_rows(table, range, direction, self.projection.clone()))
+                ColdSource::Open(
+                    view.scan_sorted_rows(table, OrderedScanOptions { key_range, ..self.cold_options.clone() }),
+                )
             }
         };
         Ok(())

@@ -227,15 +227,20 @@ impl<S: Storage> Transaction<S> {
         self.held_locks.get(&(table, key.clone())).filter(|lock| lock.mode >= mode)
     }
 
+    /// Makes room, so that the next `lock_count` locks do not displace each other and have to be requested again.
+    pub fn reserve_cached_locks(&mut self, lock_count: usize) {
+        if self.held_locks.len() + lock_count > MAX_CACHED_LOCKS {
+            self.held_locks.clear();
+        }
+    }
+
     fn cache_lock(&mut self, table: TableId, key: &Bytes, mode: LockMode, version: &Option<RowVersion>) {
         if mode == LockMode::KeyShare
             || version.as_ref().is_some_and(|version| version.row.len() > MAX_CACHED_ROW_BYTES)
         {
             return;
         }
-        if self.held_locks.len() >= MAX_CACHED_LOCKS {
-            self.held_locks.clear();
-        }
+        self.reserve_cached_locks(1);
         let lock = HeldLock { mode, version: version.clone(), request_number: self.request_number };
         self.held_locks.insert((table, key.clone()), lock);
     }

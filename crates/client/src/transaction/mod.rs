@@ -26,7 +26,7 @@ pub use self::locks::Violation;
 use self::read_set::ReadTracker;
 pub use self::scan::{Scan, ScanOptions};
 use self::speculation::Speculation;
-use crate::request::{CursorId, KeySample, Reply, Request, execute};
+use crate::request::{CursorId, KeySample, Reply, Request, SharedScanId, execute};
 use crate::write_set::{OwnWrite, WriteSet};
 use crate::{CommandId, Origin, Row, Storage};
 
@@ -66,6 +66,7 @@ pub struct Transaction<S> {
     catalog_changes: Vec<CatalogChange>,
     serializable_reads: Option<ReadTracker>,
     closed_cursors: Vec<CursorId>,
+    closed_shared_scans: Vec<SharedScanId>,
     newest_known_lsn: Lsn,
     speculation: Option<Speculation>,
     hand_over: HandOver,
@@ -93,6 +94,7 @@ impl<S: Storage> Transaction<S> {
             catalog_changes: Vec::new(),
             serializable_reads: None,
             closed_cursors: Vec::new(),
+            closed_shared_scans: Vec::new(),
             newest_known_lsn: Lsn::ZERO,
             speculation: None,
             hand_over: HandOver::default(),

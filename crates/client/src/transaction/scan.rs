@@ -1,25 +1,32 @@
 //! Ordered scans: the committed rows from storage, overlaid with the transaction's own writes.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use waterline_types::key::get_successor;
-use waterline_types::{Direction, KeyRange, Result, TableId};
+use waterline_types::{Direction, KeyRange, Lsn, Result, TableId};
 
 use super::{Snapshot, Transaction};
-use crate::request::{CursorId, Reply, Request, ScanSpec, execute};
+use crate::request::{CursorId, Reply, Request, ScanSpec, SharedScanId, execute};
 use crate::row_batch::RowBatchBuilder;
 use crate::write_set::WrittenKey;
-use crate::{CommandId, Origin, RowBatch, RowRef, Storage};
+use crate::{ColumnRange, CommandId, Origin, RowBatch, RowRef, Storage};
 
 const MAX_OWN_KEYS_PER_BATCH: usize = 4096;
 const MAX_OWN_BYTES_PER_BATCH: usize = 4 * 1024 * 1024;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ScanOptions {
     pub direction: Direction,
     /// The column positions that the caller reads, ascending. Other columns may come back as null.
     pub columns: Option<Vec<u16>>,
     /// How many rows the caller expects to read. `None` means the whole range.
     pub row_count_hint: Option<u32>,
+    /// Rows outside these may be left out. Their columns must be among `columns`.
+    pub column_ranges: Vec<ColumnRange>,
+    /// Fetch and decode far ahead from the first row on, which is wasted if the caller stops early.
+    pub reads_ahead: bool,
+    /// Divide the rows among all scans that have this id. They must have equal ranges, positions and options.
+    pub shared_id: Option<SharedScanId>,
 }
 
 enum Source {
@@ -42,19 +49,12 @@ pub struct Scan {
 impl<S: Storage> Transaction<S> {
     /// Makes no request until the first `next_batch`.
     pub fn open_scan(&mut self, table: TableId, range: KeyRange, snapshot: Snapshot, options: ScanOptions) -> Scan {
-        let ScanOptions { direction, columns, row_count_hint } = options;
+        let direction = options.direction;
         let source = if range.is_empty() || self.new_tables.contains(&table) {
             Source::Exhausted
         } else {
             self.track_read(table, snapshot.lsn, || range.clone());
-            Source::Unopened(ScanSpec {
-                table,
-                range: range.clone(),
-                direction,
-                lsn: snapshot.lsn,
-                columns,
-                row_count_hint,
-            })
+            Source::Unopened(ScanSpec { table, range: range.clone(), lsn: snapshot.lsn, options })
         };
         Scan { table, range, direction, command: snapshot.command, source, committed_rows: RowBatch::default() }
     }
@@ -64,6 +64,24 @@ impl<S: Storage> Transaction<S> {
         if let Source::Open(cursor) = scan.source {
             self.closed_cursors.push(cursor);
         }
+    }
+
+    /// Returns the position at which another transaction reads the same rows as this one does at `lsn`, if there is
+    /// one and if those reads need no validation.
+    pub fn get_shareable_lsn(&self, lsn: Lsn) -> Option<Lsn> {
+        let is_private = self.has_writes() || self.serializable_reads.is_some() || self.speculation.is_some();
+        (!is_private).then(|| lsn.max(self.min_snapshot_lsn))
+    }
+
+    /// Returns a value for [`ScanOptions::shared_id`]. It is valid, in all transactions of the same client or gateway,
+    /// until it is closed or this transaction ends.
+    pub async fn create_shared_scan(&mut self) -> Result<SharedScanId> {
+        let request = Request::CreateSharedScan { closed_ids: std::mem::take(&mut self.closed_shared_scans) };
+        execute!(self.storage, request, Reply::SharedScan(id) => Ok(id))
+    }
+
+    pub fn close_shared_scan(&mut self, id: SharedScanId) {
+        self.closed_shared_scans.push(id);
     }
 
     /// Returns the next rows, or `None` at the end. After an error the scan can only be closed.

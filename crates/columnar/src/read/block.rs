@@ -9,15 +9,16 @@ use arrow::compute::FilterBuilder;
 use arrow::datatypes::{Int64Type, SchemaRef};
 use bytes::Bytes;
 use futures::future::try_join;
-use waterline_types::{Column, KeyRange, Lsn, Result, error};
+use waterline_types::{Column, Direction, KeyRange, Lsn, Result, error};
 
 use super::View;
 use super::decode::ColumnDecoder;
+use super::packed_rows::{PackedRow, PackedRows};
 use super::row_group::{RowGroupReader, count_keys_below};
 use crate::format::arrays_to_rows::{ValueReader, encode_row};
 use crate::format::rows_to_arrays::{build_batch, build_missing_array};
 use crate::format::schema::HiddenColumn;
-use crate::{FileKind, Projection, RowLocation};
+use crate::{ColumnRange, FileKind, Projection, RowLocation};
 
 const BLOCK_ROW_COUNT: usize = 8192;
 
@@ -38,6 +39,8 @@ pub(super) struct Selection {
     pub key_range: KeyRange,
     /// Sorted keys to leave out.
     pub masked_keys: Arc<[Bytes]>,
+    /// Keep the pages that `fetch_blocks` reads in the cache, still compressed.
+    pub caches_pages: bool,
 }
 
 /// Whether a scan yields whole rows, or only the projected columns.
@@ -93,7 +96,7 @@ impl Selection {
         Ok(Some(self.build_block(group, rows.clone(), arrays.collect::<Result<_>>()?, &deleted_positions)))
     }
 
-    /// Fetches a non-empty run of rows without caching it. The result decodes it block by block.
+    /// Fetches a non-empty run of rows. The result decodes it block by block.
     pub async fn fetch_blocks(
         self: Arc<Self>,
         group: RowGroupReader,
@@ -102,7 +105,7 @@ impl Selection {
     ) -> Result<Blocks> {
         let columns = self.choose_columns(&group, output);
         let (decoders, deleted_positions) = try_join(
-            group.fetch_columns(&columns, rows.clone(), BLOCK_ROW_COUNT),
+            group.fetch_columns(&columns, rows.clone(), BLOCK_ROW_COUNT, self.caches_pages),
             self.view.read_deleted_positions(group.file.name, &[group.to_positions(&rows)]),
         )
         .await?;
@@ -199,17 +202,23 @@ impl Block {
         Some(self.get_array(self.value_column_count + column as usize)?.as_primitive::<Int64Type>().values())
     }
 
-    /// Returns the visible rows in ascending key order. The block must have been read for `Output::Rows`.
-    pub fn to_rows(&self) -> Result<Vec<Row>> {
+    /// Returns the visible rows that may satisfy `ranges`. The block must have been read for `Output::Rows`.
+    pub fn pack_rows(&self, ranges: &[ColumnRange], direction: Direction) -> Result<PackedRows> {
         let keys = self.get_keys().expect("rows need keys");
         let lsns = self.get_lsns(HiddenColumn::Lsn).expect("rows need LSNs");
         let create_reader = |column| self.get_array(column).map_or(ValueReader::NULL, |array| ValueReader::new(array));
         let readers: Vec<_> = (0..self.value_column_count).map(create_reader).collect();
         let exceptional = create_reader(self.value_column_count + HiddenColumn::Exceptional as usize);
-        let row_count = self.visible.count_set_bits();
-        let mut buffer = Vec::with_capacity(row_count * (16 + self.value_column_count + 6 * self.arrays.len()));
-        let mut offsets = Vec::with_capacity(row_count);
-        for index in self.visible.set_indices() {
+        let mut selected = self.visible.clone();
+        // A null is left to the caller, because it may stand for an exceptional value or for a column outside the file.
+        for (range, reader) in ranges.iter().filter_map(|range| Some((range, readers.get(range.position)?))) {
+            let may_match = |index| range.may_overlap(reader.get_value(index), reader.get_value(index));
+            selected = &selected & &BooleanBuffer::collect_bool(selected.len(), may_match);
+        }
+        let row_count = selected.count_set_bits();
+        let mut buffer = Vec::with_capacity(row_count * (self.value_column_count + 8 * self.arrays.len()));
+        let mut rows = Vec::with_capacity(row_count);
+        for index in selected.set_indices() {
             let key_start = buffer.len();
             buffer.extend_from_slice(keys.value(index));
             let row_start = buffer.len();
@@ -218,16 +227,19 @@ impl Block {
                 exceptional.get_value(index),
                 &mut buffer,
             )?;
-            offsets.push((index, key_start, row_start, buffer.len()));
+            let (lsn, position) = (Lsn(lsns[index] as u64), self.first_location.position + index as u64);
+            rows.push(PackedRow { key_start, row_start, row_end: buffer.len(), lsn, position });
         }
-        let buffer = Bytes::from(buffer);
-        let build_row = |(index, key_start, row_start, row_end): (usize, usize, usize, usize)| Row {
-            key: buffer.slice(key_start..row_start),
-            lsn: Lsn(lsns[index] as u64),
-            row: buffer.slice(row_start..row_end),
-            location: RowLocation { position: self.first_location.position + index as u64, ..self.first_location },
-        };
-        Ok(offsets.into_iter().map(build_row).collect())
+        if direction == Direction::Backward {
+            rows.reverse();
+        }
+        Ok(PackedRows { file: self.first_location.file, buffer: buffer.into(), rows })
+    }
+
+    /// Returns the visible rows in ascending key order.
+    pub fn to_rows(&self) -> Result<Vec<Row>> {
+        let packed = self.pack_rows(&[], Direction::Forward)?;
+        Ok(packed.rows.iter().map(|row| packed.to_row(row)).collect())
     }
 
     /// Returns the visible rows of `columns`, which are the scan's projection with their positions.

@@ -196,6 +196,28 @@ impl FileReader {
         self.0.page_cache.insert((file.name.id, extent.offset), CacheEntry::Page(array));
     }
 
+    pub(super) fn get_page_cache_capacity(&self) -> u64 {
+        self.0.page_cache.capacity()
+    }
+
+    /// Like [`Self::fetch_extents`], through the cache. A page's offset names its decoded form, and the next its bytes.
+    pub(super) async fn load_stored_pages(&self, file: &FileInfo, extents: &[Extent]) -> Result<Vec<Bytes>> {
+        let get_key = |extent: &Extent| (file.name.id, extent.offset + 1);
+        let entries: Vec<_> = extents.iter().map(|extent| (extent, self.0.page_cache.get(&get_key(extent)))).collect();
+        let missing: Vec<_> = entries.iter().filter(|(_, entry)| entry.is_none()).map(|(extent, _)| **extent).collect();
+        let mut fetched = self.fetch_extents(file, &missing).await?.into_iter();
+        let get_bytes = |(extent, entry)| match entry {
+            Some(CacheEntry::Bytes(bytes)) => bytes,
+            Some(_) => unreachable!("no page starts one byte after another"),
+            None => {
+                let bytes = Bytes::copy_from_slice(&fetched.next().expect("each missing page was fetched"));
+                self.0.page_cache.insert(get_key(extent), CacheEntry::Bytes(bytes.clone()));
+                bytes
+            }
+        };
+        Ok(entries.into_iter().map(get_bytes).collect())
+    }
+
     /// Returns the verified bytes of `extents`, which must ascend, in one round of parallel requests.
     pub(super) async fn fetch_extents(&self, file: &FileInfo, extents: &[Extent]) -> Result<Vec<Bytes>> {
         if extents.is_empty() {

@@ -8,11 +8,14 @@ mod file_reader;
 mod insert_checks;
 mod lookup;
 mod ordered_scan;
+mod packed_rows;
 mod row_group;
 mod scan;
 mod view;
 
 pub use block::Row;
 pub use file_reader::FileReader;
+pub use ordered_scan::OrderedScanOptions;
+pub use packed_rows::SortedRows;
 pub use scan::{Scan, ScanOptions};
 pub use view::View;

@@ -8,18 +8,44 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use waterline_types::{Direction, KeyRange, Result, TableId};
 
 use super::block::Selection;
-use super::cursor::Cursor;
-use super::{Row, View};
-use crate::{DataFile, Projection};
+use super::cursor::{Cursor, CursorPlan};
+use super::scan::may_match;
+use super::{Row, SortedRows, View};
+use crate::{ColumnRange, DataFile, Projection};
 
-/// Bounds the sum of all cursors' reads. Each cursor holds two: the one it decodes and the next.
+/// Bounds the sum of all cursors' reads in flight. Each also holds the read that it is consuming.
 const MAX_TOTAL_READ_BYTES: u64 = 32 << 20;
+const MIN_READ_BYTES: u64 = 16 << 10;
+/// A scan opens at most this many files before it reaches them.
+const MAX_EARLY_FILE_COUNT: usize = 16;
+/// A long scan opens files early until the open ones have this many rows.
+const MAX_EARLY_ROW_COUNT: u64 = 1 << 20;
+/// A scan caches its pages if the whole table would fill at most this share of the cache.
+const CACHED_TABLE_DIVISOR: u64 = 2;
 
 type FileQueue = Peekable<Box<dyn Iterator<Item = Arc<DataFile>> + Send>>;
+
+#[derive(Clone, Debug)]
+pub struct OrderedScanOptions {
+    pub key_range: KeyRange,
+    pub direction: Direction,
+    /// Other columns may be null.
+    pub projection: Projection,
+    /// Rows outside them may be left out.
+    pub ranges: Vec<ColumnRange>,
+    /// The caller expects to read many rows, so the scan reads and decodes ahead from its start, on several cores.
+    pub is_long: bool,
+}
+
+impl OrderedScanOptions {
+    fn new(key_range: KeyRange, direction: Direction, projection: Projection) -> Self {
+        Self { key_range, direction, projection, ranges: Vec::new(), is_long: false }
+    }
+}
 
 impl View {
     /// Returns the visible rows in `range`, in non-empty batches. Columns outside `projection` may be null.
@@ -30,12 +56,24 @@ impl View {
         direction: Direction,
         projection: Projection,
     ) -> BoxStream<'static, Result<Vec<Row>>> {
+        let batches = self.scan_sorted_rows(table, OrderedScanOptions::new(range, direction, projection));
+        batches.map_ok(|rows| rows.to_rows()).boxed()
+    }
+
+    /// Returns the visible rows, in non-empty batches.
+    pub fn scan_sorted_rows(
+        &self,
+        table: TableId,
+        options: OrderedScanOptions,
+    ) -> BoxStream<'static, Result<SortedRows>> {
         let Some(files) = self.get_table_files(table) else { return stream::empty().boxed() };
-        let data_files = files.iter_overlapping_files(range.clone(), direction);
+        let range = &options.key_range;
+        let data_files = files.iter_overlapping_files(range.clone(), options.direction);
         let history_files =
             self.iter_history_files(table).filter(|file| range.overlaps_bounds(&file.min_key, &file.max_key));
         let history_files: Vec<_> = history_files.cloned().collect();
-        let mut merge = Merge::new(self, Box::new(data_files), range, direction, projection);
+        let caches_pages = files.get_data_bytes() <= self.get_reader().get_page_cache_capacity() / CACHED_TABLE_DIVISOR;
+        let mut merge = Merge::new(self, Box::new(data_files), options, caches_pages);
         history_files.into_iter().for_each(|file| merge.open_cursor(file));
         merge.into_stream()
     }
@@ -66,13 +104,16 @@ impl View {
     ) -> BoxStream<'static, Result<Vec<Row>>> {
         files.retain(|file| range.overlaps_bounds(&file.min_key, &file.max_key));
         files.sort_by(|left, right| left.min_key.cmp(&right.min_key));
-        Merge::new(self, Box::new(files.into_iter()), range, Direction::Forward, projection).into_stream()
+        let options = OrderedScanOptions::new(range, Direction::Forward, projection);
+        Merge::new(self, Box::new(files.into_iter()), options, false)
+            .into_stream()
+            .map_ok(|rows| rows.to_rows())
+            .boxed()
     }
 }
 
 struct Merge {
-    selection: Arc<Selection>,
-    direction: Direction,
+    plan: Arc<CursorPlan>,
     /// In the order in which the scan reaches them.
     unopened_files: FileQueue,
     cursors: Vec<Cursor>,
@@ -84,27 +125,30 @@ impl Merge {
     fn new(
         view: &View,
         files: Box<dyn Iterator<Item = Arc<DataFile>> + Send>,
-        key_range: KeyRange,
-        direction: Direction,
-        projection: Projection,
+        OrderedScanOptions { key_range, direction, projection, ranges, is_long }: OrderedScanOptions,
+        caches_pages: bool,
     ) -> Self {
-        let selection = Arc::new(Selection { view: view.clone(), projection, key_range, masked_keys: Arc::default() });
-        Self { selection, direction, unopened_files: files.peekable(), cursors: Vec::new(), finished_file_count: 0 }
+        let selection =
+            Selection { view: view.clone(), projection, key_range, masked_keys: Arc::default(), caches_pages };
+        let plan = Arc::new(CursorPlan { selection: Arc::new(selection), direction, ranges, is_long });
+        Self { plan, unopened_files: files.peekable(), cursors: Vec::new(), finished_file_count: 0 }
     }
 
-    fn into_stream(self) -> BoxStream<'static, Result<Vec<Row>>> {
+    fn into_stream(self) -> BoxStream<'static, Result<SortedRows>> {
         stream::try_unfold(self, |mut merge| async { Ok(merge.read_batch().await?.map(|rows| (rows, merge))) }).boxed()
     }
 
     fn open_cursor(&mut self, file: Arc<DataFile>) {
-        if self.selection.view.needs_file(&file) {
-            self.cursors.push(Cursor::new(self.selection.clone(), self.direction, file));
+        if self.plan.selection.view.needs_file(&file)
+            && may_match(&self.plan.ranges, &file.statistics, file.info.row_count, file.has_exceptional_values)
+        {
+            self.cursors.push(Cursor::new(self.plan.clone(), file));
         }
     }
 
     /// Opens the files that may have a key at or before `bound`.
     fn open_cursors_through(&mut self, bound: &[u8]) {
-        let direction = self.direction;
+        let direction = self.plan.direction;
         let is_reached = |file: &Arc<DataFile>| {
             let first_key = if direction == Direction::Forward { &file.min_key } else { &file.max_key };
             direction.compare_keys(first_key, bound).is_le()
@@ -114,57 +158,59 @@ impl Merge {
         }
     }
 
-    /// Returns the key through which every open cursor has its rows buffered.
-    fn get_buffered_bound(&self) -> Option<Bytes> {
-        let last_keys = self.cursors.iter().filter_map(|cursor| Some(&cursor.rows.back()?.key));
-        last_keys.min_by(|left, right| self.direction.compare_keys(left, right)).cloned()
+    /// Opens the next files together, so that their first requests overlap.
+    fn open_next_cursors(&mut self) {
+        let (is_long, short_scan_count) = (self.plan.is_long, self.finished_file_count.clamp(1, MAX_EARLY_FILE_COUNT));
+        while self.cursors.len() < if is_long { MAX_EARLY_FILE_COUNT } else { short_scan_count }
+            && (!is_long || self.count_open_rows() < MAX_EARLY_ROW_COUNT)
+            && let Some(file) = self.unopened_files.next()
+        {
+            self.open_cursor(file);
+        }
     }
 
-    async fn read_batch(&mut self) -> Result<Option<Vec<Row>>> {
-        let range = &self.selection.key_range;
-        let range_start = if self.direction == Direction::Forward { &range.start } else { &range.end }.clone();
+    fn count_open_rows(&self) -> u64 {
+        self.cursors.iter().map(|cursor| cursor.file.info.row_count).sum()
+    }
+
+    /// Returns the key through which every open cursor has its rows buffered.
+    fn get_buffered_bound(&self) -> Option<Bytes> {
+        let last_keys = self.cursors.iter().filter_map(Cursor::get_last_buffered_key);
+        last_keys.min_by(|left, right| self.plan.direction.compare_keys(left, right)).map(Bytes::copy_from_slice)
+    }
+
+    async fn read_batch(&mut self) -> Result<Option<SortedRows>> {
+        let (range, direction) = (&self.plan.selection.key_range, self.plan.direction);
+        let range_start = if direction == Direction::Forward { &range.start } else { &range.end }.clone();
         self.open_cursors_through(&range_start);
+        if self.plan.is_long && self.finished_file_count == 0 {
+            self.open_next_cursors();
+        }
         loop {
             if self.cursors.is_empty() {
-                for _ in 0..self.finished_file_count.clamp(1, 16) {
-                    self.unopened_files.next().into_iter().for_each(|file| self.open_cursor(file));
-                }
-                if self.cursors.is_empty() && self.unopened_files.peek().is_none() {
+                self.open_next_cursors();
+                if self.cursors.is_empty() {
                     return Ok(None);
                 }
             }
-            let max_read_bytes = MAX_TOTAL_READ_BYTES / self.cursors.len().max(1) as u64;
-            let empty_cursors = self.cursors.iter_mut().filter(|cursor| cursor.rows.is_empty());
-            try_join_all(empty_cursors.map(|cursor| cursor.fill_buffer(max_read_bytes).boxed()).collect::<Vec<_>>())
-                .await?;
+            // A larger file is consumed faster, so it gets a larger share.
+            let bytes_per_row = MAX_TOTAL_READ_BYTES as f64 / self.count_open_rows() as f64;
+            let fills = self.cursors.iter_mut().filter(|cursor| !cursor.has_rows()).map(|cursor| {
+                let budget_bytes = (cursor.file.info.row_count as f64 * bytes_per_row) as u64;
+                cursor.fill_buffer(budget_bytes.max(MIN_READ_BYTES)).boxed()
+            });
+            try_join_all(fills.collect::<Vec<_>>()).await?;
             let cursor_count = self.cursors.len();
-            self.cursors.retain(|cursor| !cursor.rows.is_empty());
+            self.cursors.retain(Cursor::has_rows);
             self.finished_file_count += cursor_count - self.cursors.len();
             let Some(bound) = self.get_buffered_bound() else { continue };
             self.open_cursors_through(&bound);
-            if self.cursors.iter().all(|cursor| !cursor.rows.is_empty()) {
-                return Ok(Some(self.take_rows_through(&bound)));
+            if self.cursors.iter().all(Cursor::has_rows) {
+                let mut rows = SortedRows::default();
+                self.cursors.iter_mut().for_each(|cursor| cursor.take_rows_through(&bound, &mut rows));
+                rows.sort(direction);
+                return Ok(Some(rows));
             }
         }
-    }
-
-    fn take_rows_through(&mut self, bound: &[u8]) -> Vec<Row> {
-        let direction = self.direction;
-        let mut rows = Vec::new();
-        let mut run_count = 0;
-        for cursor in &mut self.cursors {
-            let row_count = cursor.rows.partition_point(|row| direction.compare_keys(&row.key, bound).is_le());
-            run_count += usize::from(row_count > 0);
-            if rows.is_empty() && row_count == cursor.rows.len() {
-                rows = std::mem::take(&mut cursor.rows).into();
-            } else {
-                rows.extend(cursor.rows.drain(..row_count));
-            }
-        }
-        if run_count > 1 {
-            // A stable sort merges the sorted runs.
-            rows.sort_by(|left, right| direction.compare_keys(&left.key, &right.key));
-        }
-        rows
     }
 }

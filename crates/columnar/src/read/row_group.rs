@@ -162,15 +162,20 @@ impl RowGroupReader {
         first_row + count_keys_below(keys, &range.start)..first_row + count_keys_below(keys, &range.end)
     }
 
-    /// Fetches `rows` of `columns`, which must ascend, and returns a decoder for each column. Nothing is cached.
+    /// Fetches `rows` of `columns`, which must ascend, and returns a decoder for each column.
     pub async fn fetch_columns(
         &self,
         columns: &[usize],
         rows: Range<usize>,
         batch_row_count: usize,
+        caches_pages: bool,
     ) -> Result<Vec<ColumnDecoder>> {
         let extents: Vec<_> = self.iter_pages(columns, rows.clone()).map(|id| self.get_page(id).extent).collect();
-        let buffers = self.reader.fetch_extents(&self.file, &extents).await?;
+        let buffers = if caches_pages {
+            self.reader.load_stored_pages(&self.file, &extents).await?
+        } else {
+            self.reader.fetch_extents(&self.file, &extents).await?
+        };
         let mut unused_buffers = &buffers[..];
         let create_decoder = |&column: &usize| {
             let column_pages = &self.page_index.columns[column];

@@ -84,13 +84,19 @@ impl View {
             .collect();
         let tasks = plan_tasks(&files, &projection, partition_count.max(1));
         let partition_count = partition_count.min(tasks.len()).max(1);
-        let selection = Arc::new(Selection { view: self.clone(), projection, key_range, masked_keys });
+        let selection =
+            Arc::new(Selection { view: self.clone(), projection, key_range, masked_keys, caches_pages: false });
         Scan(Arc::new(Plan { selection, ranges, tasks, partition_count }))
     }
 }
 
 /// An exceptional value, such as an infinite timestamp, may satisfy a range that the statistics exclude.
-fn may_match(ranges: &[ColumnRange], statistics: &Statistics, row_count: u64, has_exceptional_values: bool) -> bool {
+pub(super) fn may_match(
+    ranges: &[ColumnRange],
+    statistics: &Statistics,
+    row_count: u64,
+    has_exceptional_values: bool,
+) -> bool {
     has_exceptional_values || ranges.iter().all(|range| range.may_match(statistics, row_count))
 }
 

@@ -10,6 +10,8 @@ use crate::ffi::{self, Datums};
 pub struct RowCodec {
     /// `None` for a dropped column.
     columns: Vec<Option<ValueCodec>>,
+    /// Of the tuple. The columns beyond `columns` are decoded as null.
+    column_count: usize,
 }
 
 /// Returns the value of a column in the rows that were written before it was added.
@@ -24,7 +26,14 @@ impl RowCodec {
         let columns = ffi::get_attributes(descriptor).iter().map(|attribute| {
             (!attribute.attisdropped).then(|| ValueCodec::for_type(attribute.atttypid, attribute.atttypmod))
         });
-        Self { columns: columns.collect() }
+        Self { columns: columns.collect(), column_count: (*descriptor).natts as usize }
+    }
+
+    /// Returns a codec that decodes only the columns at `positions`, and the others as null. It cannot encode.
+    pub fn project(&self, positions: &[u16]) -> Self {
+        let mut columns = vec![None; positions.iter().max().map_or(0, |&position| usize::from(position) + 1)];
+        positions.iter().map(|&position| usize::from(position)).for_each(|index| columns[index] = self.columns[index]);
+        Self { columns, column_count: self.column_count }
     }
 
     /// Describes the columns for storage. A virtual generated column has no stored value, so it counts as dropped.
@@ -74,6 +83,9 @@ impl RowCodec {
             };
             *datums.add(position) = datum.unwrap_or(Datum::null());
             *null_flags.add(position) = datum.is_none();
+        }
+        if self.columns.len() < self.column_count {
+            null_flags.add(self.columns.len()).write_bytes(1, self.column_count - self.columns.len());
         }
     }
 }

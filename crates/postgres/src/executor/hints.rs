@@ -65,6 +65,7 @@ unsafe fn set_hints(node: *mut PlanState, mut context: HintContext) {
                 state.type_ == NodeTag::T_IndexScanState || context.row_limit.is_finite() && state.qual.is_null();
             let row_count = (*state.plan).plan_rows.min(context.row_limit);
             slot.hints = ScanHints {
+                node: node.cast(),
                 skips_handles,
                 read_only_node: if skips_handles { state.plan.cast() } else { std::ptr::null_mut() },
                 read_columns: (skips_handles && state.type_ == NodeTag::T_IndexScanState)
@@ -105,6 +106,12 @@ unsafe fn set_lock_hints(root: *mut PlanState) {
     let node = (*root).lefttree.cast::<pg_sys::ScanState>();
     let is_scan =
         node.as_ref().is_some_and(|node| matches!(node.ps.type_, NodeTag::T_IndexScanState | NodeTag::T_SeqScanState));
+    if !is_scan
+        && (*root).type_ == NodeTag::T_ModifyTableState
+        && let Some(mode) = get_lock_mode(root)
+    {
+        return crate::scan::install_join_lookahead(root.cast(), mode);
+    }
     let Some(slot) = is_scan.then(|| slot::as_row_slot((*node).ss_ScanTupleSlot)).flatten() else { return };
     let Some(mode) = get_lock_mode(root).filter(|_| !slot.hints.skips_handles) else { return };
     // A row that has moved to another partition must be found by the snapshot, to raise an error.

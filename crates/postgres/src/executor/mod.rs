@@ -12,7 +12,7 @@ use pgrx::pg_sys::panic::CaughtError;
 use pgrx::pg_sys::{self, QueryDesc};
 
 use crate::local::BackendLocal;
-use crate::{ffi, snapshot, speculation, transaction};
+use crate::{ffi, parallel, snapshot, speculation, transaction};
 
 static NEXT_START_HOOK: BackendLocal<Cell<pg_sys::ExecutorStart_hook_type>> = BackendLocal::new(Cell::new(None));
 static NEXT_RUN_HOOK: BackendLocal<Cell<pg_sys::ExecutorRun_hook_type>> = BackendLocal::new(Cell::new(None));
@@ -139,8 +139,10 @@ unsafe extern "C-unwind" fn run_query(query: *mut QueryDesc, direction: pg_sys::
         QUERY_DEPTH.get() == 0 && row_count == 0 && direction == pg_sys::ScanDirection::ForwardScanDirection;
     run_statement_step(StatementKind::from_query(query), || match NEXT_RUN_HOOK.get() {
         _ if is_whole_statement && speculation::try_run(query) => {}
-        Some(hook) => ffi::call_guarded!(hook(query, direction, row_count)),
-        None => pg_sys::standard_ExecutorRun(query, direction, row_count),
+        hook => parallel::run_with_position(query, || match hook {
+            Some(hook) => ffi::call_guarded!(hook(query, direction, row_count)),
+            None => pg_sys::standard_ExecutorRun(query, direction, row_count),
+        }),
     });
 }
 

@@ -88,8 +88,9 @@ unsafe fn start_scan(descriptor: &mut pg_sys::IndexScanDescData) -> IndexScan {
     }
     let unique_key =
         (keys.are_points && keys.ranges.len() == 1 && !needs_recheck).then(|| keys.ranges[0].start.clone());
-    let rows =
+    let mut rows =
         SlotScan::new(layout.clone(), (index.kind != IndexKind::RowKey).then(|| index.clone()), keys, !needs_recheck);
+    rows.is_repeated = descriptor.instrument.as_ref().is_some_and(|instrumentation| instrumentation.nsearches > 1);
     let direction = ScanDirection::ForwardScanDirection;
     IndexScan { layout, index, rows, unique_key, direction, has_reached_end: false, is_answered: false }
 }

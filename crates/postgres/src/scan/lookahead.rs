@@ -1,21 +1,19 @@
 //! Locks the rows of a bulk UPDATE or DELETE in batches, instead of waiting for one request a row.
 //!
 //! The scan evaluates its own filter ahead of the executor, so it locks only rows that the statement would lock anyway.
-//! A batch never waits: its keys are locked in no particular order, which could deadlock where scan order does not.
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use pgrx::pg_sys::{self, ItemPointerData};
-use waterline_client::gateway::block_on;
-use waterline_client::{LockMode, WaitPolicy};
-use waterline_types::{ErrorKind, TableId};
+use waterline_client::LockMode;
+use waterline_types::TableId;
 
 use super::RowReader;
+use super::batch_locks::{MAX_BATCH_ROWS, lock_target_rows};
 use crate::codec::RowCodec;
-use crate::{ffi, handle, slot, snapshot, transaction};
+use crate::{ffi, handle, slot};
 
-const MAX_BATCH_ROWS: usize = 1024;
+const MAX_BATCH_BYTES: usize = 4 * 1024 * 1024;
 
 pub struct Lookahead {
     node: *mut pg_sys::ScanState,
@@ -39,8 +37,9 @@ impl Lookahead {
     ) -> Option<ItemPointerData> {
         if self.identifiers.is_empty() {
             let (slot, context) = ((*self.node).ss_ScanTupleSlot, (*self.node).ps.ps_ExprContext);
-            let mut keys = Vec::new();
-            while keys.len() < MAX_BATCH_ROWS
+            let mut byte_count = 0;
+            while self.identifiers.len() < MAX_BATCH_ROWS
+                && byte_count < MAX_BATCH_BYTES
                 && let Some((_, row)) = reader.next_row()
             {
                 if !(*self.node).ps.qual.is_null() {
@@ -49,28 +48,11 @@ impl Lookahead {
                         continue;
                     }
                 }
-                keys.push(Bytes::copy_from_slice(row.key));
+                byte_count += row.row.len();
                 self.identifiers.push_back(handle::create_handle(table, row));
             }
-            if keys.len() > 1 {
-                lock_if_free(table, &keys, self.mode);
-            }
+            lock_target_rows((*self.node).ss_currentRelation, self.identifiers.make_contiguous(), self.mode);
         }
         self.identifiers.pop_front()
     }
-}
-
-fn lock_if_free(table: TableId, keys: &[Bytes], mode: LockMode) {
-    snapshot::check_writable();
-    // The request must carry no insert checks, because all its locks may be released again.
-    transaction::check_inserts();
-    transaction::with(|transaction| {
-        let first_request_number = transaction.get_request_number() + 1;
-        match block_on(transaction.lock_many(table, keys, mode, WaitPolicy::NoWait, false)) {
-            Err(error) if error.kind == ErrorKind::LockNotAvailable => {
-                block_on(transaction.release_locks(first_request_number..=transaction.get_request_number()))
-            }
-            result => result.map(drop),
-        }
-    });
 }

@@ -1,5 +1,8 @@
 //! The scan that table scans and index scans share: it reads key ranges into slots, in either direction.
 
+mod batch_locks;
+mod filters;
+mod join_lookahead;
 mod lookahead;
 mod reader;
 mod state;
@@ -8,8 +11,11 @@ use std::rc::Rc;
 
 use pgrx::pg_sys::{self, Relation, ScanDirection, TupleTableSlot};
 use waterline_client::ScanOptions;
+use waterline_client::request::SharedScanId;
 use waterline_types::{ColumnMask, Direction, KeyRange};
 
+pub use self::batch_locks::lock_if_free;
+pub use self::join_lookahead::install_join_lookahead;
 use self::lookahead::Lookahead;
 pub use self::reader::{KeySet, RowReader};
 pub use self::state::{StateBox, free_all_states};
@@ -22,6 +28,13 @@ use crate::{ffi, handle, snapshot};
 /// A scan that is expected to return no more rows than this reads whole rows, and skips finding its columns.
 const MAX_UNPROJECTED_ROWS: u32 = 16;
 
+/// What the processes of a parallel scan share. The gateway gives each batch of rows to one of them.
+#[repr(C)]
+pub struct SharedScanState {
+    base: pg_sys::ParallelTableScanDescData,
+    pub id: SharedScanId,
+}
+
 pub struct SlotScan {
     layout: Rc<TableLayout>,
     /// The secondary index whose keys `keys` are. Without one they are row keys.
@@ -29,6 +42,10 @@ pub struct SlotScan {
     keys: KeySet,
     /// Every row in `keys` satisfies the index conditions.
     is_exact: bool,
+    /// A scan that is repeated often stops early, so it does not read far ahead.
+    pub is_repeated: bool,
+    /// Null unless the scan is parallel. A restart changes its id after it has restarted the scan.
+    shared_state: *const SharedScanState,
     pass: Option<Pass>,
     row_count: u64,
 }
@@ -62,11 +79,21 @@ pub unsafe fn get_needed_columns(node: *mut pg_sys::Scan) -> Option<Vec<u16>> {
 
 impl SlotScan {
     pub fn new(layout: Rc<TableLayout>, index: Option<Rc<IndexLayout>>, keys: KeySet, is_exact: bool) -> Self {
-        Self { layout, index, keys, is_exact, pass: None, row_count: 0 }
+        Self {
+            layout,
+            index,
+            keys,
+            is_exact,
+            is_repeated: false,
+            shared_state: std::ptr::null(),
+            pass: None,
+            row_count: 0,
+        }
     }
 
-    pub unsafe fn for_table(table: Relation) -> Self {
-        Self::new(relation::get_layout(table), None, KeySet::from_ranges([KeyRange::ALL]), true)
+    pub unsafe fn for_table(table: Relation, shared_state: *const SharedScanState, is_repeated: bool) -> Self {
+        let keys = KeySet::from_ranges([KeyRange::ALL]);
+        Self { is_repeated, shared_state, ..Self::new(relation::get_layout(table), None, keys, true) }
     }
 
     unsafe fn start_pass(
@@ -93,12 +120,23 @@ impl SlotScan {
             && !keys.are_points
             && hints.expected_row_count.is_none_or(|count| count > MAX_UNPROJECTED_ROWS);
         let columns = if is_projected { get_needed_columns(hints.read_only_node) } else { None };
-        let options = ScanOptions { direction, columns, row_count_hint: hints.expected_row_count };
+        let codec = self.layout.get_slot_codec(slot);
+        let codec = columns.as_ref().map_or(codec.clone(), |columns| Rc::new(codec.project(columns)));
+        let is_long = hints.expected_row_count.is_none() && !keys.are_points;
+        let has_filters = is_long && self.index.is_none() && !hints.node.is_null();
+        let options = ScanOptions {
+            direction,
+            columns,
+            row_count_hint: hints.expected_row_count,
+            column_ranges: if has_filters { filters::find_column_ranges(hints.node) } else { Vec::new() },
+            reads_ahead: is_long && !self.is_repeated,
+            shared_id: self.shared_state.as_ref().map(|state| state.id),
+        };
         let is_bulk = self.is_exact && !(keys.are_points && keys.ranges.len() <= 1);
         let lookahead = hints.modified_node.filter(|_| is_bulk).and_then(|(node, mode)| Lookahead::new(node, mode));
         let mut reader = RowReader::new(self.layout.id, self.index.clone(), keys, storage_snapshot, options);
         reader.read_columns = hints.read_columns.unwrap_or(ColumnMask::ALL);
-        Pass { reader, codec: self.layout.get_slot_codec(slot), hints, lookahead, current_key: None }
+        Pass { reader, codec, hints, lookahead, current_key: None }
     }
 
     /// Stores the next row in `slot`, or clears it and returns false at the end.

@@ -97,7 +97,8 @@ impl RowReader {
 
     /// Reads all rows of `table`.
     pub fn for_table(table: TableId, snapshot: Snapshot) -> Self {
-        Self::new(table, None, KeySet::from_ranges([KeyRange::ALL]), snapshot, ScanOptions::default())
+        let options = ScanOptions { reads_ahead: true, ..ScanOptions::default() };
+        Self::new(table, None, KeySet::from_ranges([KeyRange::ALL]), snapshot, options)
     }
 
     pub fn get_direction(&self) -> Direction {

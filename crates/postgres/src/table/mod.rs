@@ -2,6 +2,7 @@
 
 mod analyze;
 mod fetch;
+mod foreign_keys;
 mod lock;
 mod modify;
 mod moves;
@@ -14,6 +15,7 @@ use std::mem::MaybeUninit;
 
 use pgrx::pg_sys::{self, TableAmRoutine};
 
+pub use self::foreign_keys::install_hooks;
 pub use self::lock::{has_own_write_since, lock_if_absent, lock_key, remember_lock};
 pub use self::storage::{declare_new_storage, forget_new_storage, is_new_storage, renew_storage};
 use crate::local::BackendLocal;
@@ -26,7 +28,7 @@ pub fn get_routine() -> *const TableAmRoutine {
     ROUTINE.as_ptr().cast()
 }
 
-/// The entry points that are left out belong to parallel, bitmap and TID range scans, TOAST tables and btree pages,
+/// The entry points that are left out belong to bitmap and TID range scans, TOAST tables and btree pages,
 /// none of which a stored table has.
 pub fn initialize_routine() {
     ROUTINE.set(MaybeUninit::new(TableAmRoutine {
@@ -36,6 +38,9 @@ pub fn initialize_routine() {
         scan_end: Some(scan::end_scan),
         scan_rescan: Some(scan::restart_scan),
         scan_getnextslot: Some(scan::store_next_row),
+        parallelscan_estimate: Some(scan::get_shared_state_size),
+        parallelscan_initialize: Some(scan::initialize_shared_state),
+        parallelscan_reinitialize: Some(scan::restart_shared_scan),
         scan_analyze_next_block: Some(analyze::start_next_block),
         scan_analyze_next_tuple: Some(analyze::supply_next_row),
         scan_sample_next_block: Some(scan::refuse_sampling),

@@ -4,11 +4,13 @@ use std::ffi::c_int;
 
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Relation, ScanDirection, TableScanDesc, TupleTableSlot};
+use waterline_client::gateway::block_on;
+use waterline_client::request::SharedScanId;
 
 use super::analyze::Sampler;
 use crate::error::raise_unsupported;
-use crate::ffi;
-use crate::scan::{SlotScan, StateBox};
+use crate::scan::{SharedScanState, SlotScan, StateBox};
+use crate::{ffi, parallel, transaction};
 
 #[repr(C)]
 pub struct ScanDescriptor {
@@ -20,6 +22,8 @@ pub struct ScanState {
     rows: SlotScan,
     /// Takes the place of `rows` in ANALYZE.
     pub sampler: Option<Sampler>,
+    /// In the leader of a parallel scan, the first id. Shared memory is gone when the scan ends.
+    created_id: Option<SharedScanId>,
 }
 
 #[pg_guard]
@@ -31,19 +35,28 @@ pub unsafe extern "C-unwind" fn begin_scan(
     parallel_scan: pg_sys::ParallelTableScanDesc,
     flags: u32,
 ) -> TableScanDesc {
-    assert!(key_count == 0 && parallel_scan.is_null(), "only catalogs and heaps get scan keys and parallel scans");
-    let base = pg_sys::TableScanDescData { rs_rd: table, rs_snapshot: snapshot, rs_flags: flags, ..Default::default() };
+    assert!(key_count == 0, "only catalogs get scan keys");
+    let base = pg_sys::TableScanDescData {
+        rs_rd: table,
+        rs_snapshot: snapshot,
+        rs_flags: flags,
+        rs_parallel: parallel_scan,
+        ..Default::default()
+    };
+    let rows = SlotScan::for_table(table, parallel_scan.cast(), false);
+    let created_id =
+        parallel_scan.cast::<SharedScanState>().as_ref().filter(|_| !parallel::is_worker()).map(|state| state.id);
     let descriptor = ffi::allocate_zeroed::<ScanDescriptor>();
-    descriptor.write(ScanDescriptor {
-        base,
-        state: StateBox::new(ScanState { rows: SlotScan::for_table(table), sampler: None }),
-    });
+    descriptor.write(ScanDescriptor { base, state: StateBox::new(ScanState { rows, sampler: None, created_id }) });
     descriptor.cast()
 }
 
 #[pg_guard]
 pub unsafe extern "C-unwind" fn end_scan(descriptor: TableScanDesc) {
     let ScanDescriptor { base, state } = descriptor.cast::<ScanDescriptor>().read();
+    if let Some(id) = state.get().created_id {
+        transaction::with_active(|transaction| transaction.close_shared_scan(id));
+    }
     state.free();
     if base.rs_flags & pg_sys::ScanOptions::SO_TEMP_SNAPSHOT != 0 {
         pg_sys::UnregisterSnapshot(base.rs_snapshot);
@@ -60,7 +73,28 @@ pub unsafe extern "C-unwind" fn restart_scan(
     _allows_synchronization: bool,
     _allows_page_mode: bool,
 ) {
-    (*descriptor.cast::<ScanDescriptor>()).state.get().rows = SlotScan::for_table((*descriptor).rs_rd);
+    let ScanDescriptor { base, state } = &*descriptor.cast::<ScanDescriptor>();
+    state.get().rows = SlotScan::for_table(base.rs_rd, base.rs_parallel.cast(), true);
+}
+
+pub unsafe extern "C-unwind" fn get_shared_state_size(_table: Relation) -> usize {
+    size_of::<SharedScanState>()
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn initialize_shared_state(
+    table: Relation,
+    state: pg_sys::ParallelTableScanDesc,
+) -> usize {
+    ((*state).phs_locator, (*state).phs_syncscan) = ((*table).rd_locator, false);
+    (*state.cast::<SharedScanState>()).id = transaction::with(|transaction| block_on(transaction.create_shared_scan()));
+    size_of::<SharedScanState>()
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn restart_shared_scan(table: Relation, state: pg_sys::ParallelTableScanDesc) {
+    transaction::with_active(|transaction| transaction.close_shared_scan((*state.cast::<SharedScanState>()).id));
+    initialize_shared_state(table, state);
 }
 
 #[pg_guard]
