@@ -38,6 +38,10 @@ pub struct Handle {
 }
 
 impl Handle {
+    fn copy_from(table: TableId, RowRef { key, origin, row }: RowRef<'_>) -> Self {
+        Self { table, origin, key: Bytes::copy_from_slice(key), row: Bytes::copy_from_slice(row) }
+    }
+
     pub fn as_row(&self) -> RowRef<'_> {
         RowRef { key: &self.key, origin: self.origin, row: &self.row }
     }
@@ -109,31 +113,26 @@ impl HandleStore {
         Ok(position)
     }
 
-    /// Returns false if the bytes are not all in the file or all in the buffer, as those of a handle are.
-    fn read_bytes(&mut self, position: u64, output: &mut [u8]) -> Result<bool> {
-        let Some(offset) = position.checked_sub(self.start_position) else { return Ok(false) };
-        if let Some(file) = self.file.as_ref().filter(|_| offset + output.len() as u64 <= self.file_length) {
-            let (window_offset, window) = &mut self.read_window;
-            if offset < *window_offset || offset + output.len() as u64 > *window_offset + window.len() as u64 {
-                let mut bytes = std::mem::take(window);
-                bytes.resize(output.len().max(READ_WINDOW_BYTES).min((self.file_length - offset) as usize), 0);
-                file.read_exact_at(&mut bytes, offset)?;
-                (*window_offset, *window) = (offset, bytes);
-            }
-            output.copy_from_slice(&window[(offset - *window_offset) as usize..][..output.len()]);
-            return Ok(true);
+    /// Returns `None` if the bytes are not all in the file or all in the buffer, as those of a handle are.
+    fn read_bytes(&mut self, position: u64, length: usize) -> Result<Option<&[u8]>> {
+        let Some(offset) = position.checked_sub(self.start_position) else { return Ok(None) };
+        let Some(file) = self.file.as_ref().filter(|_| offset + length as u64 <= self.file_length) else {
+            let start = offset.checked_sub(self.file_length);
+            return Ok(start.and_then(|start| self.buffer.get(start as usize..)?.get(..length)));
+        };
+        let (window_offset, window) = &mut self.read_window;
+        if offset < *window_offset || offset + length as u64 > *window_offset + window.len() as u64 {
+            let mut bytes = std::mem::take(window);
+            bytes.resize(length.max(READ_WINDOW_BYTES).min((self.file_length - offset) as usize), 0);
+            file.read_exact_at(&mut bytes, offset)?;
+            (*window_offset, *window) = (offset, bytes);
         }
-        let bytes = offset
-            .checked_sub(self.file_length)
-            .and_then(|start| self.buffer.get(start as usize..)?.get(..output.len()));
-        Ok(bytes.map(|bytes| output.copy_from_slice(bytes)).is_some())
+        Ok(Some(&window[(offset - *window_offset) as usize..][..length]))
     }
 
-    fn read_handle(&mut self, position: u64) -> Result<Option<Handle>> {
-        let mut header_bytes = [0; HEADER_BYTES];
-        let is_in_range = self.read_bytes(position, &mut header_bytes)?;
-        let mut header = &header_bytes[..];
-        if !is_in_range || header.get_u32_ne() != get_check_word(position) {
+    fn read_handle(&mut self, position: u64) -> Result<Option<(TableId, RowRef<'_>)>> {
+        let Some(mut header) = self.read_bytes(position, HEADER_BYTES)? else { return Ok(None) };
+        if header.get_u32_ne() != get_check_word(position) {
             return Ok(None);
         }
         let table = TableId(header.get_u32_ne());
@@ -142,12 +141,8 @@ impl HandleStore {
             (_, command) => Origin::Own(command as u32),
         };
         let (key_length, row_length) = (header.get_u32_ne() as usize, header.get_u32_ne() as usize);
-        let mut payload = vec![0; key_length + row_length];
-        if !self.read_bytes(position + HEADER_BYTES as u64, &mut payload)? {
-            return Ok(None);
-        }
-        let mut row = Bytes::from(payload);
-        Ok(Some(Handle { table, origin, key: row.split_to(key_length), row }))
+        let payload = self.read_bytes(position + HEADER_BYTES as u64, key_length + row_length)?;
+        Ok(payload.map(|payload| (table, RowRef { key: &payload[..key_length], origin, row: &payload[key_length..] })))
     }
 }
 
@@ -181,19 +176,29 @@ pub fn create_handle(table: TableId, row: RowRef<'_>) -> ItemPointerData {
     to_identifier(position.or_raise())
 }
 
-pub fn get_handle(identifier: ItemPointerData) -> Handle {
-    let handle = STORE.borrow_mut().read_handle(get_position(identifier));
-    handle.or_raise().unwrap_or_else(|| {
+/// `visit` must not use handles.
+#[inline]
+pub fn visit_handle<T>(identifier: ItemPointerData, visit: impl FnOnce(TableId, RowRef<'_>) -> T) -> T {
+    visit_position(get_position(identifier), visit).unwrap_or_else(|| {
         raise_unsupported("a ctid that the current transaction did not read", "Identify rows by their primary key.")
     })
+}
+
+#[inline]
+fn visit_position<T>(position: u64, visit: impl FnOnce(TableId, RowRef<'_>) -> T) -> Option<T> {
+    let result = STORE.borrow_mut().read_handle(position).map(|handle| handle.map(|(table, row)| visit(table, row)));
+    result.or_raise()
+}
+
+pub fn get_handle(identifier: ItemPointerData) -> Handle {
+    visit_handle(identifier, Handle::copy_from)
 }
 
 /// Iterates over the handle that `identifier` names and those created after it, each with its position.
 pub fn iter_handles_from(identifier: ItemPointerData) -> impl Iterator<Item = (u64, Handle)> {
     let mut next_position = get_position(identifier);
     std::iter::from_fn(move || {
-        let (position, handle) = (next_position, STORE.borrow_mut().read_handle(next_position));
-        let handle = handle.or_raise()?;
+        let (position, handle) = (next_position, visit_position(next_position, Handle::copy_from)?);
         next_position += (HEADER_BYTES + handle.key.len() + handle.row.len()) as u64;
         Some((position, handle))
     })

@@ -31,19 +31,22 @@ pub(super) struct HeldLock {
 impl<S: Storage> Transaction<S> {
     /// Buffers an insert. If `key` exists, this or a later call fails with `UniqueViolation`, at the latest `commit`.
     pub async fn insert<B: AsRef<[u8]>>(&mut self, table: TableId, key: B, row: B, command: CommandId) -> Result<()> {
-        let key = Bytes::copy_from_slice(key.as_ref());
-        let is_present = match self.writes.get(table, &key, CommandId::MAX)? {
+        let key = key.as_ref();
+        let is_present = match self.writes.get(table, key, CommandId::MAX)? {
             Some(write) => Some(write.row.is_some()),
             None if self.new_tables.contains(&table) => Some(false),
-            None => self.get_held_lock(table, &key, LockMode::Update).map(|lock| lock.version.is_some()),
+            None if self.held_locks.is_empty() => None,
+            None => self
+                .get_held_lock(table, &Bytes::copy_from_slice(key), LockMode::Update)
+                .map(|lock| lock.version.is_some()),
         };
         if is_present == Some(true) {
             self.check_inserts().await?;
-            return Err(self.report_violation(Violation { table, key }));
+            return Err(self.report_violation(Violation { table, key: Bytes::copy_from_slice(key) }));
         }
-        self.write(table, &key[..], Replaced::Nothing, Some(row.as_ref()), command)?;
+        self.write(table, key, Replaced::Nothing, Some(row.as_ref()), command)?;
         if is_present.is_none() {
-            self.pending_checks.push((table, key));
+            self.pending_checks.push((table, Bytes::copy_from_slice(key)));
             self.start_due_checks().await?;
         }
         Ok(())

@@ -1,5 +1,7 @@
 //! Converts whole tuples. A value's position in a row is its attribute number minus one.
 
+use std::rc::Rc;
+
 use pgrx::pg_sys::{self, Datum};
 use waterline_types::{Column, ColumnType, RowReader, Value};
 
@@ -30,10 +32,13 @@ impl RowCodec {
     }
 
     /// Returns a codec that decodes only the columns at `positions`, and the others as null. It cannot encode.
-    pub fn project(&self, positions: &[u16]) -> Self {
+    /// `None` stands for all columns.
+    #[inline]
+    pub fn project(self: &Rc<Self>, positions: Option<&[u16]>) -> Rc<Self> {
+        let Some(positions) = positions else { return self.clone() };
         let mut columns = vec![None; positions.iter().max().map_or(0, |&position| usize::from(position) + 1)];
         positions.iter().map(|&position| usize::from(position)).for_each(|index| columns[index] = self.columns[index]);
-        Self { columns, column_count: self.column_count }
+        Rc::new(Self { columns, column_count: self.column_count })
     }
 
     /// Describes the columns for storage. A virtual generated column has no stored value, so it counts as dropped.

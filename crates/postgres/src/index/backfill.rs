@@ -82,7 +82,8 @@ impl Backfill {
         let (mut entries, mut unique_keys) = (BTreeMap::new(), Vec::new());
         self.visit_rows(keys, &rows, |row_key, values| {
             let key = self.layout.encode_values(values);
-            let (entry_key, entry_row) = self.layout.build_entry(&key, row_key);
+            let entry = self.layout.build_entry(&key, row_key);
+            let (entry_key, entry_row) = (Bytes::copy_from_slice(&entry.key), Bytes::from(entry.row));
             if self.layout.kind == IndexKind::Unique && key.is_constrained {
                 unique_keys.push(entry_key.clone());
             }

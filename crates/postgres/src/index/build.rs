@@ -1,6 +1,5 @@
 //! Builds indexes. The entries are ordinary writes of the transaction, to storage that it has just created.
 
-use bytes::Bytes;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Relation};
 use waterline_client::gateway::block_on;
@@ -44,13 +43,16 @@ pub unsafe extern "C-unwind" fn build_index(
 }
 
 /// Calls `visit` for each row in `source` that `index` covers. Returns the counts of all rows and of visited rows.
+/// If `columns` is set, the others may be null.
 unsafe fn visit_rows(
     table: Relation,
     index: Relation,
-    mut source: RowReader,
+    source: (TableId, Snapshot),
+    columns: Option<Vec<u16>>,
     mut visit: impl FnMut(RowRef<'_>, Datums),
 ) -> (u64, u64) {
-    let codec = relation::get_layout(table).codec.clone();
+    let codec = relation::get_layout(table).codec.project(columns.as_deref());
+    let mut source = RowReader::for_columns(source.0, source.1, columns);
     let (mut row_count, mut visit_count) = (0, 0);
     slot::with_slot(table, |slot| {
         Evaluator::with(index, |evaluator| {
@@ -68,7 +70,7 @@ unsafe fn insert_distinct(
     index: Relation,
     values: Datums,
     target: TableId,
-    (key, row): (Bytes, Bytes),
+    (key, row): (&[u8], &[u8]),
     command: CommandId,
 ) {
     match transaction::try_with(|transaction| block_on(transaction.insert(target, key, row, command))) {
@@ -80,13 +82,14 @@ unsafe fn insert_distinct(
 
 unsafe fn write_entries(table: Relation, index: Relation, layout: &IndexLayout, snapshot: Snapshot) -> (u64, u64) {
     let command = get_build_command();
-    visit_rows(table, index, RowReader::for_table(relation::get_storage_id(table), snapshot), |row, values| {
+    let columns = layout.referenced_columns.as_ref().map(|all| all.iter().map(|&position| position as u16).collect());
+    visit_rows(table, index, (relation::get_storage_id(table), snapshot), columns, |row, values| {
         let key = layout.encode_values(values);
         let entry = layout.build_entry(&key, row.key);
         if layout.kind == IndexKind::Unique && key.is_constrained {
-            return insert_distinct(index, values, layout.id, entry, command);
+            return insert_distinct(index, values, layout.id, (&entry.key, &entry.row), command);
         }
-        write::write_unconstrained_entry(layout, entry, command);
+        write::write_unconstrained_entry(layout, &entry, command);
         if key.is_constrained && write::has_duplicates(layout, &key, snapshot) {
             violation::raise_duplicate_in_build(index, values);
         }
@@ -103,9 +106,9 @@ unsafe fn rekey_table(table: Relation, index: Relation, layout: &IndexLayout, sn
     pg_sys::LockRelationOid((*table).rd_id, pg_sys::AccessExclusiveLock as pg_sys::LOCKMODE);
     let new_id = table::renew_storage(table);
     let command = get_build_command();
-    let counts = visit_rows(table, index, RowReader::for_table(old_id, snapshot), |row, values| {
-        let key = layout.encode_values(values).values.to_bytes();
-        insert_distinct(index, values, new_id, (key, Bytes::copy_from_slice(row.row)), command);
+    let counts = visit_rows(table, index, (old_id, snapshot), None, |row, values| {
+        let key = layout.encode_values(values).values;
+        insert_distinct(index, values, new_id, (key.as_bytes(), row.row), command);
     });
     for other in &relation::get_layout(table).secondary_indexes {
         if !pg_sys::ReindexIsProcessingIndex(other.oid) {

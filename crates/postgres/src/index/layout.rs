@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use pgrx::pg_sys::{self, Datum, Oid, Relation, TupleTableSlot};
+use smallvec::SmallVec;
 use waterline_types::key::skip_components;
-use waterline_types::{KeyBuilder, RowBuilder, RowReader, SortOrder, TableId, Value, error};
+use waterline_types::{KeyBuilder, RowReader, SortOrder, TableId, Value, error};
 
 use crate::codec::KeyCodec;
 use crate::error::{raise_error, raise_unsupported};
@@ -54,6 +55,11 @@ pub struct IndexKey {
     pub values: KeyBuilder,
     /// No other entry may have the same values.
     pub is_constrained: bool,
+}
+
+pub struct IndexEntry {
+    pub key: SmallVec<[u8; 64]>,
+    pub row: Vec<u8>,
 }
 
 unsafe fn describe_column(index: Relation, column_index: usize) -> KeyColumn {
@@ -144,13 +150,16 @@ impl IndexLayout {
         })
     }
 
-    /// Returns the key and the row of an entry.
-    pub fn build_entry(&self, key: &IndexKey, row_key: &[u8]) -> (Bytes, Bytes) {
+    #[inline]
+    pub fn build_entry(&self, key: &IndexKey, row_key: &[u8]) -> IndexEntry {
+        let mut entry = IndexEntry { key: SmallVec::from_slice(key.values.as_bytes()), row: Vec::new() };
         if self.kind == IndexKind::Unique && key.is_constrained {
-            (key.values.to_bytes(), RowBuilder::new().push(Value::Bytes(row_key)).to_bytes())
+            entry.row.reserve(row_key.len() + 4);
+            Value::Bytes(row_key).encode(&mut entry.row);
         } else {
-            ([key.values.as_bytes(), row_key].concat().into(), Bytes::new())
+            entry.key.extend_from_slice(row_key);
         }
+        entry
     }
 
     pub fn get_row_key(&self, entry_key: &Bytes, entry_row: &Bytes) -> Bytes {

@@ -95,21 +95,20 @@ pub unsafe fn raise_deferred_violation(violation: Violation) {
 
 /// Inserts a table row or a unique index entry. A duplicate raises an error now or at the next check.
 #[inline]
-pub unsafe fn insert_unique_key(table: TableId, key: &Bytes, row: &Bytes, command: CommandId) {
+pub unsafe fn insert_unique_key(table: TableId, key: &[u8], row: &[u8], command: CommandId) {
     let mut user = (Oid::INVALID, 0);
     pg_sys::GetUserIdAndSecContext(&mut user.0, &mut user.1);
     if user != INSERTING_USER.get() {
         transaction::check_inserts();
         INSERTING_USER.set(user);
     }
-    let result =
-        transaction::try_with(|transaction| block_on(transaction.insert(table, key.clone(), row.clone(), command)));
+    let result = transaction::try_with(|transaction| block_on(transaction.insert(table, key, row, command)));
     let Err(error) = result else { return };
     if error.kind == ErrorKind::UniqueViolation
         && let Some(violation) = transaction::with_active(|transaction| transaction.take_violation()).flatten()
     {
         if violation.table == table && violation.key == key {
-            raise_violation(&violation, Some(row.clone()));
+            raise_violation(&violation, Some(Bytes::copy_from_slice(row)));
         } else {
             raise_deferred_violation(violation);
         }

@@ -2,13 +2,12 @@
 
 use std::cell::RefCell;
 
-use bytes::Bytes;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, IndexUniqueCheck, ItemPointerData, Oid, Relation};
 use waterline_client::{CommandId, LockMode, Origin, ScanOptions, Snapshot};
 use waterline_types::{KeyRange, Replaced, error};
 
-use super::layout::{IndexKey, IndexKind, IndexLayout};
+use super::layout::{IndexEntry, IndexKey, IndexKind, IndexLayout};
 use super::violation;
 use crate::error::raise_error;
 use crate::ffi::Datums;
@@ -54,7 +53,8 @@ pub unsafe fn delete_entries<'a>(
 }
 
 unsafe fn delete_entry(index: &IndexLayout, key: &IndexKey, row_key: &[u8], command: CommandId) {
-    let (entry_key, entry_row) = index.build_entry(key, row_key);
+    let IndexEntry { key: entry_key, row: entry_row } = index.build_entry(key, row_key);
+    let entry_key = &entry_key[..];
     let locked_entry = key.is_constrained.then(|| lock_key(index.id, &key.values.to_bytes(), LockMode::Update, false));
     transaction::with(|transaction| match (index.kind, locked_entry) {
         (IndexKind::Unique, Some(entry))
@@ -70,8 +70,10 @@ unsafe fn delete_entry(index: &IndexLayout, key: &IndexKey, row_key: &[u8], comm
     });
 }
 
-pub fn write_unconstrained_entry(index: &IndexLayout, entry: (Bytes, Bytes), command: CommandId) {
-    transaction::with(|transaction| transaction.write(index.id, entry.0, Replaced::Nothing, Some(entry.1), command));
+pub fn write_unconstrained_entry(index: &IndexLayout, entry: &IndexEntry, command: CommandId) {
+    transaction::with(|transaction| {
+        transaction.write(index.id, &entry.key[..], Replaced::Nothing, Some(&entry.row), command)
+    });
 }
 
 /// Returns whether several entries of a `Deferrable` index have the values `key`, at the position `snapshot`.
@@ -116,15 +118,14 @@ pub unsafe extern "C-unwind" fn insert_tuple(
         }
         return true;
     }
-    let row = handle::get_handle(*identifier);
-    let Origin::Own(command) = row.origin else {
+    let (origin, entry) = handle::visit_handle(*identifier, |_, row| (row.origin, index.build_entry(&key, row.key)));
+    let Origin::Own(command) = origin else {
         raise_error(error!(Internal, "index {} got an entry for a row that the transaction did not write", index.id))
     };
-    let entry = index.build_entry(&key, &row.key);
     if index.kind == IndexKind::Unique && key.is_constrained {
-        violation::insert_unique_key(index.id, &entry.0, &entry.1, command);
+        violation::insert_unique_key(index.id, &entry.key, &entry.row, command);
     } else {
-        write_unconstrained_entry(index, entry, command);
+        write_unconstrained_entry(index, &entry, command);
     }
     !is_deferred
 }

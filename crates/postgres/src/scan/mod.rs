@@ -120,8 +120,7 @@ impl SlotScan {
             && !keys.are_points
             && hints.expected_row_count.is_none_or(|count| count > MAX_UNPROJECTED_ROWS);
         let columns = if is_projected { get_needed_columns(hints.read_only_node) } else { None };
-        let codec = self.layout.get_slot_codec(slot);
-        let codec = columns.as_ref().map_or(codec.clone(), |columns| Rc::new(codec.project(columns)));
+        let codec = self.layout.get_slot_codec(slot).project(columns.as_deref());
         let is_long = hints.expected_row_count.is_none() && !keys.are_points;
         let has_filters = is_long && self.index.is_none() && !hints.node.is_null();
         let options = ScanOptions {

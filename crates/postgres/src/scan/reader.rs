@@ -97,7 +97,12 @@ impl RowReader {
 
     /// Reads all rows of `table`.
     pub fn for_table(table: TableId, snapshot: Snapshot) -> Self {
-        let options = ScanOptions { reads_ahead: true, ..ScanOptions::default() };
+        Self::for_columns(table, snapshot, None)
+    }
+
+    /// Like `for_table`. If `columns` is set, the others may be null.
+    pub fn for_columns(table: TableId, snapshot: Snapshot, columns: Option<Vec<u16>>) -> Self {
+        let options = ScanOptions { columns, reads_ahead: true, ..ScanOptions::default() };
         Self::new(table, None, KeySet::from_ranges([KeyRange::ALL]), snapshot, options)
     }
 

@@ -11,7 +11,7 @@ use pgrx::pg_sys::{
 };
 use smallvec::SmallVec;
 use waterline_client::{CommandId, LockMode, Origin, RowRef};
-use waterline_types::{Replaced, RowReader};
+use waterline_types::{KeyBuilder, Replaced, RowReader};
 
 use super::lock::{self, Outcome};
 use super::moves::{self, Destination};
@@ -46,8 +46,13 @@ impl ChangedColumns {
     }
 }
 
-/// Returns the row in `slot`, and its key if the table has a primary key.
-unsafe fn encode_slot(layout: &TableLayout, slot: *mut TupleTableSlot) -> (Option<Bytes>, Bytes) {
+/// Calls `visit` with the key of the row in `slot`, if the table has a primary key, and with the row.
+#[inline]
+unsafe fn with_encoded_row<T>(
+    layout: &TableLayout,
+    slot: *mut TupleTableSlot,
+    visit: impl FnOnce(Option<&[u8]>, &[u8]) -> T,
+) -> T {
     let datums = Datums::from_slot(slot);
     if ENCODING_CONTEXT.get().is_null() {
         ENCODING_CONTEXT.set(ffi::create_context(pg_sys::TopMemoryContext, c"Waterline row encoding"));
@@ -55,16 +60,16 @@ unsafe fn encode_slot(layout: &TableLayout, slot: *mut TupleTableSlot) -> (Optio
     let switch = ffi::ContextSwitch::new(ENCODING_CONTEXT.get());
     let mut buffer = ROW_BUFFER.take();
     layout.codec.encode(datums, &mut buffer);
-    let key = layout.primary_key.as_ref().map(|index| index.encode_row(datums).values.to_bytes());
-    let row = Bytes::copy_from_slice(&buffer);
-    buffer.clear();
-    buffer.shrink_to(MAX_RETAINED_ROW_BYTES);
-    ROW_BUFFER.replace(buffer);
+    let key = layout.primary_key.as_ref().map(|index| index.encode_row(datums).values);
     drop(switch);
     if !(*ENCODING_CONTEXT.get()).isReset {
         pg_sys::MemoryContextReset(ENCODING_CONTEXT.get());
     }
-    (key, row)
+    let result = visit(key.as_ref().map(KeyBuilder::as_bytes), &buffer);
+    buffer.clear();
+    buffer.shrink_to(MAX_RETAINED_ROW_BYTES);
+    ROW_BUFFER.replace(buffer);
+    result
 }
 
 /// Gives the version that was written from `slot` its identifier.
@@ -83,25 +88,29 @@ unsafe fn identify_written_row(table: Relation, layout: &TableLayout, mut row: R
     }
 }
 
-pub unsafe fn insert_encoded_row(layout: &TableLayout, key: Option<Bytes>, row: &Bytes, command: CommandId) -> Bytes {
+/// Inserts a row into a table that has no primary key, and returns the key that it got.
+pub unsafe fn insert_unkeyed_row(layout: &TableLayout, row: &[u8], command: CommandId) -> Bytes {
     snapshot::check_writable();
-    if let Some(key) = key {
-        index::insert_unique_key(layout.id, &key, row, command);
-        return key;
-    }
     let key = row_id::generate_key();
-    transaction::with(|transaction| {
-        transaction.write(layout.id, key.clone(), Replaced::Nothing, Some(row.clone()), command)
-    });
+    transaction::with(|transaction| transaction.write(layout.id, &key[..], Replaced::Nothing, Some(row), command));
     key
 }
 
 unsafe fn insert_slots(table: Relation, slots: &[*mut TupleTableSlot], command: CommandId) {
     let layout = relation::get_layout(table);
+    snapshot::check_writable();
     for &slot in slots {
-        let (key, row) = encode_slot(&layout, slot);
-        let key = insert_encoded_row(&layout, key, &row, command);
-        identify_written_row(table, &layout, RowRef { key: &key, origin: Origin::Own(command), row: &row }, slot);
+        with_encoded_row(&layout, slot, |key, row| {
+            let generated_key;
+            let key = if let Some(key) = key {
+                index::insert_unique_key(layout.id, key, row, command);
+                key
+            } else {
+                generated_key = insert_unkeyed_row(&layout, row, command);
+                &generated_key
+            };
+            identify_written_row(table, &layout, RowRef { key, origin: Origin::Own(command), row }, slot);
+        });
     }
     pg_sys::pgstat_count_heap_insert(table, slots.len() as i64);
 }
@@ -172,8 +181,8 @@ unsafe fn lock_for_write(
     }
 }
 
-fn replace_version(old: &Handle, new_row: Option<Bytes>, command: CommandId) {
-    transaction::with(|transaction| transaction.update(old.table, old.key.clone(), old.origin, new_row, command));
+fn replace_version(old: &Handle, new_row: Option<&[u8]>, command: CommandId) {
+    transaction::with(|transaction| transaction.update(old.table, &old.key[..], old.origin, new_row, command));
 }
 
 #[pg_guard]
@@ -218,8 +227,9 @@ pub unsafe extern "C-unwind" fn update_row(
 ) -> TM_Result::Type {
     let old_identifier = *identifier;
     let (layout, old) = (relation::get_layout(table), handle::get_handle(old_identifier));
-    let (key, row) = encode_slot(&layout, slot);
-    let new_key = key.filter(|key| *key != old.key);
+    let (new_key, row) = with_encoded_row(&layout, slot, |key, row| {
+        (key.filter(|&key| key != old.key).map(Bytes::copy_from_slice), Bytes::copy_from_slice(row))
+    });
     let changes = ChangedColumns::compare(&old.row, &row);
     let is_key_update = changes.contains_any(&layout.key_columns);
     *lock_mode = if is_key_update { LockTupleMode::LockTupleExclusive } else { LockTupleMode::LockTupleNoKeyExclusive };
@@ -240,7 +250,7 @@ pub unsafe extern "C-unwind" fn update_row(
         moves::record_move(layout.id, &old.key, Destination::Key(new_key.clone()), command);
         index::insert_unique_key(layout.id, new_key, &row, command);
     } else {
-        replace_version(&old, Some(row.clone()), command);
+        replace_version(&old, Some(&row), command);
     }
     let written_row = RowRef { key: new_key.as_ref().unwrap_or(&old.key), origin: Origin::Own(command), row: &row };
     identify_written_row(table, &layout, written_row, slot);

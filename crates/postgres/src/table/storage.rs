@@ -3,7 +3,6 @@
 use std::cell::RefCell;
 use std::ffi::{c_char, c_void};
 
-use bytes::Bytes;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, BlockNumber, MultiXactId, Relation, TransactionId};
 use waterline_types::TableId;
@@ -87,7 +86,7 @@ pub unsafe extern "C-unwind" fn copy_rows(
             crate::slot::store_row(slot, &old_layout.codec, row, crate::handle::get_placeholder(0));
             let mut new_row = Vec::new();
             old_layout.codec.encode(ffi::Datums::from_slot(slot), &mut new_row);
-            super::modify::insert_encoded_row(&new_layout, None, &Bytes::from(new_row), command);
+            super::modify::insert_unkeyed_row(&new_layout, &new_row, command);
             *row_count += 1.0;
         }
     });
