@@ -8,6 +8,7 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import Any
 
@@ -22,15 +23,22 @@ from harness.workload import LoadOptions, PgbenchRun, check_invariants, load_his
 
 FAST_FOLDS = {"settings.fold_interval_ms": 100}
 SHORT_RETENTION = {**FAST_FOLDS, "settings.retention_seconds": 1}
+LOAD_CHUNK_ROW_COUNT = 100_000
+SCAN_BATCH_ROW_COUNT = 20_000
 SUMMARY_QUERY = "SELECT count(*), count(DISTINCT id), sum(balance), sum(version) FROM accounts"
 
 
 def create_accounts(cluster: Cluster, row_count: int, payload_hash_count: int = 1) -> None:
-    payload = " || ".join(
-        f"md5((id * {payload_hash_count}::bigint + {index})::text)" for index in range(payload_hash_count)
-    )
-    cluster.query("CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint, version bigint, payload text)")
-    cluster.query(f"INSERT INTO accounts SELECT id, 0, 0, {payload} FROM generate_series(1, {row_count}) AS id")
+    """Each hash adds 64 incompressible bytes to a row."""
+    payload = " || ".join(f"sha512(int8send(id * {payload_hash_count} + {n}))" for n in range(payload_hash_count))
+    cluster.query("CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint, version bigint, payload bytea)")
+
+    def insert_chunk(first_id: int) -> None:
+        ids = f"generate_series({first_id}::bigint, {min(first_id + LOAD_CHUNK_ROW_COUNT - 1, row_count)})"
+        cluster.query(f"INSERT INTO accounts SELECT id, 0, 0, {payload} FROM {ids} AS id")
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(insert_chunk, range(1, row_count + 1, LOAD_CHUNK_ROW_COUNT)))
     cluster.tier()
 
 
@@ -46,9 +54,9 @@ def count_compactions(cluster: Cluster) -> float:
 class Transfers(threading.Thread):
     """Moves money between random accounts. Each transfer keeps the sum of balances and adds 2 to that of versions."""
 
-    def __init__(self, cluster: Cluster, row_count: int) -> None:
+    def __init__(self, cluster: Cluster, account_ids: range) -> None:
         super().__init__()
-        self.cluster, self.row_count = cluster, row_count
+        self.cluster, self.account_ids = cluster, account_ids
         self.commit_count = 0
         self.is_stopping = False
         self.error: Exception | None = None
@@ -59,7 +67,7 @@ class Transfers(threading.Thread):
         try:
             with self.cluster.connect_postgres() as connection:
                 while not self.is_stopping:
-                    payer, payee = random.sample(range(1, self.row_count + 1), 2)
+                    payer, payee = random.sample(self.account_ids, 2)
                     connection.execute(statement, {"payer": payer, "payee": payee})
                     self.commit_count += 1
         except psycopg.Error as error:
@@ -67,9 +75,9 @@ class Transfers(threading.Thread):
 
 
 @contextmanager
-def run_transfers(cluster: Cluster, row_count: int) -> Iterator[Transfers]:
+def run_transfers(cluster: Cluster, row_count: int, account_ids: range | None = None) -> Iterator[Transfers]:
     """Runs transfers during the block. Afterwards every engine must show each of them exactly once."""
-    transfers = Transfers(cluster, row_count)
+    transfers = Transfers(cluster, account_ids or range(1, row_count + 1))
     transfers.start()
     try:
         yield transfers
@@ -94,12 +102,12 @@ def wait_for_compactions(cluster: Cluster, count: int) -> None:
     wait_until(lambda: count_compactions(cluster) >= expected_count, f"{count} compactions", timeout_seconds=1800)
 
 
-def wait_until_only_live_files_remain(cluster: Cluster) -> None:
+def wait_until_only_live_files_remain(cluster: Cluster, timeout_seconds: int = 300) -> None:
     def has_no_garbage() -> bool:
         stored_names = {path.name for path in cluster.list_objects("*.parquet")}
         return stored_names == {file["path"].rsplit("/", 1)[1] for file in list_files(cluster)}
 
-    wait_until(has_no_garbage, "garbage collection", timeout_seconds=300)
+    wait_until(has_no_garbage, "garbage collection", timeout_seconds=timeout_seconds)
 
 
 @pytest.mark.parametrize("role", ["transcoder", "metadata"])
@@ -178,52 +186,67 @@ def test_crashes_during_compaction_change_no_answer_and_leave_no_garbage(start_c
     cluster.run_command("verify")
 
 
+def read_scans(cursors: list[Any], row_count: int, scan_seconds: int, is_replaced: threading.Event) -> None:
+    """Reads each cursor at an even pace and checks it. The second half is read only once `is_replaced` is set."""
+    totals: list[Counter[str]] = [Counter() for _ in cursors]
+    batch_count = row_count // SCAN_BATCH_ROW_COUNT + 1
+    start_time = time.monotonic()
+    for index in range(batch_count):
+        if index == batch_count // 2 or scan_seconds == 0:
+            assert is_replaced.wait(1800)
+        time.sleep(max(0, start_time + scan_seconds * (index + 1) / batch_count - time.monotonic()))
+        for cursor, total in zip(cursors, totals, strict=True):
+            rows = cursor.fetchmany(SCAN_BATCH_ROW_COUNT)
+            total.update(count=len(rows), ids=sum(row[0] for row in rows), changes=sum(row[1] for row in rows))
+    assert totals == [Counter(count=row_count, ids=row_count * (row_count + 1) // 2, changes=0)] * len(cursors)
+
+
 def test_long_scans_survive_compaction_and_collection(start_cluster, is_full_size):
-    """F3: each engine reads the first row, then waits until all its files are replaced and garbage is collected."""
-    row_count, hash_count, scan_seconds = (20_000_000, 32, 1800) if is_full_size else (400_000, 2, 0)
-    max_scan_seconds = scan_seconds + (900 if is_full_size else 60)
-    settings = {"settings.max_scan_seconds": max_scan_seconds, "settings.target_file_size": "10GB"}
-    cluster = start_cluster({**SHORT_RETENTION, **settings})
+    """F3: each engine scans files that are updated, replaced by compaction and past retention before it finishes."""
+    row_count, hash_count, scan_seconds = (19_500_000, 8, 1800) if is_full_size else (400_000, 1, 0)
+    max_scan_seconds = scan_seconds + (300 if is_full_size else 60)
+    settings = {"settings.max_scan_seconds": max_scan_seconds, "settings.target_file_size": "1GiB"}
+    cluster = start_cluster({**SHORT_RETENTION, **settings, "pageserver.disk_budget": "1GiB"})
     create_accounts(cluster, row_count, hash_count)
-    cluster.tier(evict=True)
-    scanned_paths = {file["path"] for file in list_files(cluster, "--table", "accounts")}
-    scan_query = "SELECT id, balance + version, payload FROM accounts"
+    if is_full_size:
+        # Files that were written for a tenth of the target are in one size tier, so a single job merges them.
+        cluster.run_command("tier", "--compact")
+        cluster.stop()
+        cluster.start({"settings.target_file_size": "10GiB"})
+    cluster.run_command("tier", "--compact", "--evict")
+    scanned_files = {file["path"]: file["size_bytes"] for file in list_files(cluster, "--table", "accounts")}
+    print(time.strftime("%T"), "scanning files of", sorted(scanned_files.values()), "bytes", flush=True)
+    assert not is_full_size or max(scanned_files.values()) > 9e9
 
     postgres, flight, duckdb = cluster.connect_postgres(1), cluster.connect_query_server(), cluster.connect_duckdb()
     with postgres, postgres.transaction(), flight, flight.cursor() as flight_cursor, duckdb:
         cursors = [postgres.cursor("scan"), flight_cursor, duckdb]
-        first_rows = []
         for cursor in cursors:
-            cursor.execute(scan_query)
-            first_rows.append(cursor.fetchmany(1))
-        end_time = time.monotonic() + scan_seconds
-
-        with run_transfers(cluster, row_count):
-            wait_for_compactions(cluster, 2)
-            time.sleep(max(0, end_time - time.monotonic() - scan_seconds / 2))
-        cluster.query("DELETE FROM accounts WHERE id % 5 < 3")
-        wait_until(
-            lambda: scanned_paths.isdisjoint(file["path"] for file in list_files(cluster)),
-            "compaction of the scanned files",
-            timeout_seconds=1800,
-        )
-        # Several times the retention period.
-        time.sleep(max(5, end_time - time.monotonic()))
-
-        for cursor, rows in zip(cursors, first_rows, strict=True):
-            totals: Counter[str] = Counter()
-            while rows:
-                totals.update(
-                    count=len(rows), ids=sum(row[0] for row in rows), changes=sum(row[1] != 0 for row in rows)
+            cursor.execute("SELECT id, abs(balance) + version, payload FROM accounts")
+        is_replaced = threading.Event()
+        with ThreadPoolExecutor(1) as executor:
+            scans = executor.submit(read_scans, cursors, row_count, scan_seconds, is_replaced)
+            # Compaction rewrites a file once a tenth of its rows are deleted, or half in its first minute.
+            deleted_fifths = 1 if is_full_size else 3
+            cluster.query(f"DELETE FROM accounts WHERE id % 5 BETWEEN 1 AND {deleted_fifths}")
+            with run_transfers(cluster, row_count - row_count // 5 * deleted_fifths, range(5, row_count + 1, 5)):
+                wait_until(
+                    lambda: scanned_files.keys().isdisjoint(file["path"] for file in list_files(cluster)),
+                    "compaction of the scanned files",
+                    timeout_seconds=1800,
                 )
-                rows = cursor.fetchmany(20_000)
-            assert totals == Counter(count=row_count, ids=row_count * (row_count + 1) // 2, changes=0), cursor
-    wait_until_only_live_files_remain(cluster)
+                print(time.strftime("%T"), "the scanned files are replaced", flush=True)
+                # Several times the retention period.
+                time.sleep(5)
+                is_replaced.set()
+                scans.result()
+                print(time.strftime("%T"), "the scans are exact", flush=True)
+    wait_until_only_live_files_remain(cluster, timeout_seconds=max_scan_seconds + 300)
 
 
-def sample_sizes(cluster: Cluster) -> dict[str, int]:
+def sample_sizes(cluster: Cluster) -> dict[str, float]:
     files = list_files(cluster)
-    sizes = {
+    sizes: dict[str, float] = {
         "files": len(files),
         # Rewrites span the whole key range, so a cold look-up checks the filter of each.
         "rewrite files of orders": sum(
@@ -234,21 +257,46 @@ def sample_sizes(cluster: Cluster) -> dict[str, int]:
         "checkpoint KiB": int(cluster.get_metrics("metadata-0").get("waterline_manifest_checkpoint_bytes", 0)) >> 10,
     }
     for node in cluster.get_status()["nodes"]:
-        if node["role"] in ("metadata", "transcoder", "compactor"):
-            sizes[f"{node['role']} MiB"] = psutil.Process(node["pid"]).memory_info().rss >> 20
+        if node["role"] in ("metadata", "transcoder", "compactor", "pageserver", "log"):
+            sizes[f"{node['name']} MiB"] = psutil.Process(node["pid"]).memory_info().rss >> 20
     return sizes
+
+
+def sample_look_up_cost(cluster: Cluster, order_count: int) -> dict[str, float]:
+    """Reads random orders just after every cache is emptied, so each file's index and filter is fetched again."""
+
+    def sum_metric(name: str) -> float:
+        return sum(cluster.get_metrics(node_name).get(name, 0) for node_name in cluster.get_node_names("pageserver"))
+
+    names = "waterline_column_get_seconds_count", "waterline_pageserver_cold_keys_total"
+    latencies = []
+    with cluster.connect_postgres() as connection:
+        cluster.tier(evict=True)
+        old_counts = [sum_metric(name) for name in names]
+        for order_id in random.sample(range(1, order_count + 1), 20):
+            start_time = time.monotonic()
+            assert connection.execute("SELECT * FROM orders WHERE order_id = %s", [order_id]).rowcount == 1
+            latencies.append(time.monotonic() - start_time)
+    get_count, key_count = (sum_metric(name) - old_count for name, old_count in zip(names, old_counts, strict=True))
+    return {
+        "GETs per cold key": round(get_count / max(1, key_count), 1),
+        "look-up ms": round(statistics.median(latencies) * 1000, 1),
+    }
 
 
 def test_counts_level_off_under_steady_load(start_cluster, is_full_size):
     """Folds are 15 times as frequent as by default, so 8 minutes make as many as two hours."""
     duration_seconds = int(os.environ.get("WATERLINE_SOAK_SECONDS", 7200 if is_full_size else 80))
-    settings = {"settings.fold_interval_ms": 200, "settings.retention_seconds": 8, "settings.max_scan_seconds": 8}
-    cluster = start_cluster({**settings, "transcoder.memory_budget": "512MiB"})
-    load_history(cluster, 100_000)
+    order_count, retention_seconds = (500_000, 60) if is_full_size else (100_000, 8)
+    retention = {f"settings.{name}_seconds": retention_seconds for name in ("retention", "max_scan")}
+    budgets = {f"{role}.memory_budget": "512MiB" for role in ("transcoder", "pageserver")}
+    cluster = start_cluster({"settings.fold_interval_ms": 200, **retention, **budgets})
+    load_history(cluster, order_count)
     samples = []
-    with PgbenchRun.start(cluster, LoadOptions(100_000, duration_seconds, mix="returns", rate=300)) as run:
+    with PgbenchRun.start(cluster, LoadOptions(order_count, duration_seconds, mix="returns", rate=300)) as run:
         while run.is_running():
-            samples.append(sample_sizes(cluster))
+            samples.append(sample_sizes(cluster) | sample_look_up_cost(cluster, order_count))
+            print(time.strftime("%T"), json.dumps(samples[-1]), flush=True)
             time.sleep(duration_seconds / 100)
         run.wait_for_transactions()
     quarters = [samples[len(samples) * index // 4 : len(samples) * (index + 1) // 4] for index in range(4)]
@@ -256,7 +304,7 @@ def test_counts_level_off_under_steady_load(start_cluster, is_full_size):
     print(f"{cluster.get_metrics('transcoder-0')['waterline_fold_seconds_count']:.0f} folds; medians by quarter:")
     print(*(f"{name}: {values}" for name, values in medians.items()), sep="\n")
     # Linear growth would make the last quarter's median 2.3 times the second's. Caches fill up to their budgets.
-    counts = {name: values for name, values in medians.items() if not name.endswith("MiB")}
+    counts = {name: values for name, values in medians.items() if not name.endswith(("MiB", "ms"))}
     assert {name: values for name, values in counts.items() if values[3] > 1.5 * values[1] + 8} == {}
     assert max(values[3] for name, values in medians.items() if name.endswith("MiB")) < 512
     cluster.tier()

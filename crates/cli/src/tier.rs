@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use futures::future::try_join_all;
-use waterline_columnar::manifest::rpc::{FoldThrough, TranscoderRequest};
+use waterline_columnar::manifest::rpc::{FoldThrough, GetTieringState, MetadataRequest, TranscoderRequest};
 use waterline_protocol::page::{Evict, PageRequest};
 use waterline_protocol::singleton::SingletonClient;
 use waterline_protocol::transport::{Peer, Transport};
@@ -21,6 +21,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub struct TierArguments {
     #[command(flatten)]
     target: Target,
+    /// Also wait until no compaction is running or planned
+    #[arg(long)]
+    compact: bool,
     /// Also drop every cached row and column page
     #[arg(long)]
     evict: bool,
@@ -40,6 +43,11 @@ pub async fn tier_commits(arguments: &TierArguments) -> Result<()> {
     let served_lsn = tokio::time::timeout(timeout, fold_and_serve).await.map_err(|_| {
         anyhow!("the catalog did not reach LSN {commit_lsn} within {timeout:?}; run `waterline status` for the cause")
     })??;
+    if arguments.compact {
+        tokio::time::timeout(timeout, wait_for_compactions(&config, &transport)).await.map_err(|_| {
+            anyhow!("compactions are still pending after {timeout:?}; run `waterline status` for the cause")
+        })??;
+    }
     if arguments.evict {
         evict_caches(&config, &transport, served_lsn, timeout).await?;
     }
@@ -74,6 +82,17 @@ async fn wait_for_catalog(config: &ClusterConfig, commit_lsn: Lsn) -> Result<Lsn
             return Ok(served_lsn);
         }
         tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn wait_for_compactions(config: &ClusterConfig, transport: &Transport) -> Result<()> {
+    let metadata = SingletonClient::<MetadataRequest>::new(config, transport, Role::Metadata);
+    loop {
+        match metadata.call_active(&GetTieringState).await {
+            Ok(state) if !state.has_pending_compaction => return Ok(()),
+            Err(error) if error.kind != ErrorKind::Unavailable => return Err(error.into()),
+            _ => tokio::time::sleep(POLL_INTERVAL).await,
+        }
     }
 }
 
