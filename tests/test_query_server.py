@@ -150,6 +150,11 @@ def test_integer_operators_fail_on_overflow_and_bigint_sums_are_exact(cluster: C
     assert output.splitlines()[0] == "extremes.id + Int64(1),sum(extremes.wide)"
 
 
+def test_optimizer_may_change_the_nullability_of_a_result(cluster: Cluster) -> None:
+    sql = "SELECT DISTINCT ON (n % 3) n FROM generate_series(1, 10) AS numbers(n) ORDER BY n % 3, n DESC"
+    assert cluster.query(sql, "query-server") == [(9,), (10,), (8,)]
+
+
 def test_command_prints_csv_with_a_header(cluster: Cluster) -> None:
     output = cluster.run_command("query", "--format=csv", "SELECT 'a,;b' AS x, 1.50 AS y; SELECT 1 AS z WHERE false;")
     assert output == 'x,y\n"a,;b",1.50\nz\n'

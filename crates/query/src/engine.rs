@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::runtime::SpawnedTask;
 use datafusion::config::{Dialect, SpillCompression};
 use datafusion::error::{DataFusionError, Result};
@@ -79,12 +79,14 @@ impl Drop for RunningStatement {
     }
 }
 
-/// Type coercion can change a column's type, for example by widening the argument of `sum` to `bigint`.
+/// Type coercion can change a column's type, for example by widening the argument of `sum` to `bigint`. Optimization
+/// can change its nullability, as for `DISTINCT ON`, so every column is declared nullable.
 fn resolve_result_schema(frame: &DataFrame) -> SchemaRef {
     let (state, plan) = frame.clone().into_parts();
     // Analysis can fail while parameters are unbound. Execution repeats it and reports any error.
     let analyzed = state.analyzer().execute_and_check(plan, state.config_options(), |_, _| ());
-    analyzed.as_ref().unwrap_or(frame.logical_plan()).schema().inner().clone()
+    let fields = analyzed.as_ref().unwrap_or(frame.logical_plan()).schema().fields().iter();
+    Arc::new(Schema::new(fields.map(|field| field.as_ref().clone().with_nullable(true)).collect::<Vec<_>>()))
 }
 
 pub struct Engine {
@@ -162,8 +164,10 @@ impl Engine {
             started => started?,
         };
         // A failed send means that the client has gone, and this task is about to be aborted.
-        drop(header.send((snapshot.lsn, schema)));
+        drop(header.send((snapshot.lsn, schema.clone())));
         while let Some(batch) = next_batch {
+            let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+            let batch = RecordBatch::try_new_with_options(schema.clone(), batch.into_parts().1, &options)?;
             output.send_timeout(batch, STALLED_CLIENT_TIMEOUT).await.map_err(|_| {
                 wrap_storage_error(error!(LimitExceeded, "the client fetched no rows for {STALLED_CLIENT_TIMEOUT:?}"))
             })?;
