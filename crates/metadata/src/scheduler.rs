@@ -12,14 +12,14 @@ use waterline_columnar::manifest::Manifest;
 use waterline_columnar::manifest::rpc::{ClaimCompaction, CompactionJob};
 use waterline_types::{Lsn, Result, error};
 
-use crate::planner::{PlannedJob, Policy};
+use crate::planner::PlannedJob;
 
 const TURN_TIMEOUT: Duration = Duration::from_secs(2);
 const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A plan is made again after this long even if the manifest is unchanged, because files age.
 const PLAN_LIFETIME: Duration = Duration::from_secs(5);
-/// Planning takes time in proportion to the number of files, and folds wait for it, so large manifests are planned
-/// less often: one of 100,000 files every 10 s.
+/// Planning takes time in proportion to the number of files, so large manifests are planned less often: one of 100,000
+/// files every 10 s.
 const PLAN_INTERVAL_PER_FILE: Duration = Duration::from_micros(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,8 +49,8 @@ struct RunningJob {
     turn: Turn,
 }
 
+#[derive(Default)]
 pub struct Scheduler {
-    policy: Policy,
     fold: Option<RunningFold>,
     jobs: BTreeMap<FileId, RunningJob>,
     /// Jobs with disjoint inputs, cheapest last.
@@ -58,14 +58,10 @@ pub struct Scheduler {
     plan_manifest_number: u64,
     /// `None` before the first plan.
     plan_time: Option<Duration>,
+    is_planning: bool,
 }
 
 impl Scheduler {
-    pub fn new(policy: Policy) -> Self {
-        let (jobs, plan) = Default::default();
-        Self { policy, fold: None, jobs, plan, plan_manifest_number: 0, plan_time: None }
-    }
-
     fn remove_expired_leases(&mut self, now: Duration) {
         self.jobs.retain(|_, job| now < job.lease_expiry);
         self.fold.take_if(|fold| fold.lease_expiry <= now);
@@ -112,28 +108,27 @@ impl Scheduler {
         self.jobs.remove(&job_id);
     }
 
-    fn refresh_plan(&mut self, manifest: &Manifest, now: Duration, now_unix_ms: u64) {
+    /// If a new plan is due, returns the files that it must leave out. No job is handed out until `finish_plan`.
+    pub fn begin_plan(&mut self, manifest: &Manifest, now: Duration) -> Option<BTreeSet<FileId>> {
         self.remove_expired_leases(now);
         let min_interval = PLAN_INTERVAL_PER_FILE * manifest.get_file_count() as u32;
         let is_current = manifest.number == self.plan_manifest_number;
         let interval = if is_current { min_interval.max(PLAN_LIFETIME) } else { min_interval };
-        if self.plan_time.is_none_or(|plan_time| plan_time + interval <= now) {
-            let reserved: BTreeSet<FileId> = self.jobs.values().flat_map(|job| job.inputs.iter().copied()).collect();
-            self.plan = self.policy.plan_jobs(manifest, &reserved, now_unix_ms);
-            self.plan.sort_by_key(|job| std::cmp::Reverse(job.input_bytes));
-            (self.plan_manifest_number, self.plan_time) = (manifest.number, Some(now));
+        if self.is_planning || self.plan_time.is_some_and(|plan_time| now < plan_time + interval) {
+            return None;
         }
+        self.plan.clear();
+        (self.plan_manifest_number, self.plan_time, self.is_planning) = (manifest.number, Some(now), true);
+        Some(self.jobs.values().flat_map(|job| job.inputs.iter().copied()).collect())
+    }
+
+    pub fn finish_plan(&mut self, mut jobs: Vec<PlannedJob>) {
+        jobs.sort_by_key(|job| std::cmp::Reverse(job.input_bytes));
+        (self.plan, self.is_planning) = (jobs, false);
     }
 
     /// A claim with no size limit takes the largest job, so that a stream of small jobs cannot starve it.
-    pub fn claim_job(
-        &mut self,
-        claim: ClaimCompaction,
-        manifest: &Manifest,
-        now: Duration,
-        now_unix_ms: u64,
-    ) -> Option<CompactionJob> {
-        self.refresh_plan(manifest, now, now_unix_ms);
+    pub fn claim_job(&mut self, claim: ClaimCompaction, manifest: &Manifest, now: Duration) -> Option<CompactionJob> {
         let index = match claim.max_input_bytes {
             u64::MAX => (!self.plan.is_empty()).then_some(0),
             limit => self.plan.iter().rposition(|job| job.input_bytes <= limit),
@@ -145,9 +140,9 @@ impl Scheduler {
         Some(job)
     }
 
-    pub fn has_pending_compaction(&mut self, manifest: &Manifest, now: Duration, now_unix_ms: u64) -> bool {
-        self.refresh_plan(manifest, now, now_unix_ms);
-        !self.plan.is_empty() || !self.jobs.is_empty() || self.plan_manifest_number != manifest.number
+    pub fn has_pending_compaction(&self, manifest: &Manifest) -> bool {
+        let is_planned = !self.is_planning && self.plan_manifest_number == manifest.number;
+        !is_planned || !self.plan.is_empty() || !self.jobs.is_empty()
     }
 
     /// Returns a bound below every file that a running fold or compaction may still publish.

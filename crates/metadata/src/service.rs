@@ -77,8 +77,7 @@ pub async fn serve_epoch(node: Arc<Node>, epoch: Epoch, requests: &mut mpsc::Rec
     tracing::info!(%epoch, manifest = writer.get_head().number, "took over the manifest");
     node.set_latest(writer.get_head().clone());
     let (publications, queue) = mpsc::channel(PUBLICATION_QUEUE_LENGTH);
-    let policy = Policy { target_file_bytes: node.context.config.settings.target_file_size.as_u64() };
-    let scheduler = Mutex::new(Scheduler::new(policy));
+    let scheduler = Mutex::default();
     let service = Arc::new(ActiveService { node, scheduler, publications, start_time: Instant::now() });
     let mut tasks = tokio::task::JoinSet::new();
     tasks.spawn(maintenance::announce_manifests(service.node.clone()));
@@ -128,9 +127,9 @@ impl ActiveService {
                 responder.send(result);
             }
             MetadataRequest::ClaimCompaction(claim, responder) => {
-                responder.send(Ok(self.use_scheduler(|scheduler, manifest, now| {
-                    scheduler.claim_job(claim, manifest, now, get_unix_ms())
-                })))
+                self.refresh_plan().await;
+                responder
+                    .send(Ok(self.use_scheduler(|scheduler, manifest, now| scheduler.claim_job(claim, manifest, now))));
             }
             MetadataRequest::RenewCompaction(renew, responder) => {
                 responder.send(self.use_scheduler(|scheduler, _, now| scheduler.renew_job(renew.0, now)));
@@ -152,12 +151,25 @@ impl ActiveService {
                 responder.send(Ok(()));
             }
             MetadataRequest::GetTieringState(_, responder) => {
-                responder.send(Ok(self.use_scheduler(|scheduler, manifest, now| TieringState {
+                self.refresh_plan().await;
+                responder.send(Ok(self.use_scheduler(|scheduler, manifest, _| TieringState {
                     watermark: manifest.to_watermark(),
-                    has_pending_compaction: scheduler.has_pending_compaction(manifest, now, get_unix_ms()),
+                    has_pending_compaction: scheduler.has_pending_compaction(manifest),
                 })));
             }
         }
+    }
+
+    /// Plans on another thread and without the scheduler's lock, so that folds do not wait.
+    async fn refresh_plan(&self) {
+        let Some((reserved, manifest)) = self
+            .use_scheduler(|scheduler, manifest, now| Some((scheduler.begin_plan(manifest, now)?, manifest.clone())))
+        else {
+            return;
+        };
+        let policy = Policy { target_file_bytes: self.node.context.config.settings.target_file_size.as_u64() };
+        let jobs = tokio::task::spawn_blocking(move || policy.plan_jobs(&manifest, &reserved, get_unix_ms())).await;
+        self.scheduler.lock().finish_plan(jobs.unwrap_or_default());
     }
 
     async fn wait_for_turn(

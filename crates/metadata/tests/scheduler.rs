@@ -34,11 +34,16 @@ fn build_manifest() -> Manifest {
 }
 
 fn claim_job(scheduler: &mut Scheduler, job_id: FileId, now: Duration) -> bool {
-    scheduler.claim_job(ClaimCompaction { job_id, max_input_bytes: u64::MAX }, &build_manifest(), now, 0).is_some()
+    let (manifest, claim) = (build_manifest(), ClaimCompaction { job_id, max_input_bytes: u64::MAX });
+    if let Some(reserved) = scheduler.begin_plan(&manifest, now) {
+        assert!(scheduler.claim_job(claim, &manifest, now).is_none() && scheduler.has_pending_compaction(&manifest));
+        scheduler.finish_plan(Policy { target_file_bytes: 1 << 20 }.plan_jobs(&manifest, &reserved, 0));
+    }
+    scheduler.claim_job(claim, &manifest, now).is_some()
 }
 
 fn create_scheduler_with_two_jobs() -> Scheduler {
-    let mut scheduler = Scheduler::new(Policy { target_file_bytes: 1 << 20 });
+    let mut scheduler = Scheduler::default();
     assert_eq!(JOBS.map(|job_id| claim_job(&mut scheduler, job_id, START)), [true, true, false]);
     scheduler
 }
