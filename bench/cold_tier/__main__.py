@@ -11,13 +11,17 @@ from bench.cold_tier.large_manifest import measure_large_manifest
 from bench.cold_tier.layouts import compare_layouts
 from bench.cold_tier.long_history import load_history, measure_history
 from bench.cold_tier.reports import compare_reports
+from bench.cold_tier.written_bytes import compare_written_bytes
 from harness import Cluster
 from harness.command import run_main
+from harness.workload import LoadOptions
+
+MEASUREMENTS = ["storage", "reports", "layouts", "written-bytes", "large-manifest", "load-long-history", "long-history"]
 
 
 def print_storage(cluster: Cluster) -> None:
     """Prints the size of the files that the newest manifest names, which is what remains after retention."""
-    cluster.tier()
+    cluster.run_command("tier", "--compact")
     tables = [table for table in run_tool(cluster, "describe-tables")["tables"] if table["live_row_count"] > 0]
     order_count = next(table["live_row_count"] for table in tables if table["name"] == "orders")
     print(f"{'table':<32}{'live rows':>14}{'deleted':>9}{'data files':>12}{'delete files':>14}{'B/order':>9}")
@@ -33,13 +37,13 @@ def print_storage(cluster: Cluster) -> None:
 
 def run_measurement() -> None:
     parser = argparse.ArgumentParser("cargo xtask bench-cold-tier", description=__doc__)
-    parser.add_argument(
-        "measurement", choices=["storage", "reports", "layouts", "large-manifest", "load-long-history", "long-history"]
-    )
+    parser.add_argument("measurement", choices=MEASUREMENTS)
     parser.add_argument("--dir", type=Path, required=True, help="the directory of a running local cluster")
     parser.add_argument("--orders", type=int, default=1_000_000, help="orders in the history")
     parser.add_argument("--max-load-seconds", type=int, default=86_400, help="ends load-long-history early")
     parser.add_argument("--runs", type=int, default=3, help="figures are the median and range of this many runs")
+    parser.add_argument("--rate", type=int, help="transactions per second for written-bytes; closed-loop if absent")
+    parser.add_argument("--duration", type=int, default=30, help="seconds per run of written-bytes")
     arguments = parser.parse_args()
     cluster = Cluster(arguments.dir)
     match arguments.measurement:
@@ -49,6 +53,9 @@ def run_measurement() -> None:
             compare_reports(cluster, arguments.runs)
         case "layouts":
             compare_layouts(cluster, arguments.runs)
+        case "written-bytes":
+            options = LoadOptions(arguments.orders, arguments.duration, client_count=128, rate=arguments.rate)
+            compare_written_bytes(cluster, options, arguments.runs)
         case "large-manifest":
             measure_large_manifest(cluster, arguments.orders, arguments.runs)
         case "load-long-history":
