@@ -1,5 +1,6 @@
 """Folding, compaction and garbage collection on real processes: failover, object store faults and long scans."""
 
+import functools
 import json
 import os
 import random
@@ -182,6 +183,65 @@ def test_crashes_during_compaction_change_no_answer_and_leave_no_garbage(start_c
             cluster.kill_node(node_name)
             cluster.restart_node(node_name)
             check_column_files(cluster, 2000)
+    wait_until_only_live_files_remain(cluster)
+    cluster.run_command("verify")
+
+
+def hold_next_request(cluster: Cluster, action: str, method: str, key: str) -> None:
+    rule = {"action": action, "methods": [method], "key_contains": key, "count": 1, "delay_ms": 600_000}
+    cluster.set_object_store_faults({"rules": [rule]})
+
+
+def is_request_held(cluster: Cluster) -> bool:
+    return bool(json.loads(cluster.send_object_store_request("/_faults"))["rules"][0]["count"] == 0)
+
+
+def interrupt_compaction(cluster: Cluster, node_name: str, action: str, method: str, key: str) -> bool:
+    """Kills a node during a request of a compaction. Returns false if the job had no need for that request."""
+    cluster.run_command("tier", "--compact")
+    cluster.kill_node("compactor-0")
+    cluster.query("DROP TABLE IF EXISTS accounts")
+    create_accounts(cluster, 50_000)
+    [input_path] = [file["path"] for file in list_files(cluster, "--table", "accounts")]
+    table_prefix = input_path.rsplit("/", 2)[0]
+    cluster.query("DELETE FROM accounts WHERE id % 5 < 3")
+    cluster.tier()
+    # Rows are deleted from the input while the job runs, so it has deletes to carry.
+    hold_next_request(cluster, "hang", "PUT", f"{table_prefix}/data/")
+    cluster.restart_node("compactor-0")
+    wait_until(lambda: is_request_held(cluster), "the output of the compaction")
+    with run_transfers(cluster, 20_000, range(4, 50_000, 5)) as transfers:
+        wait_until(lambda: transfers.commit_count > 0, "a transfer")
+        cluster.tier()
+        hold_next_request(cluster, action, method, key.format(table_prefix))
+
+        def has_skipped_request() -> bool:
+            return key == "{}/deletes/" and input_path not in (file["path"] for file in list_files(cluster))
+
+        wait_until(lambda: is_request_held(cluster) or has_skipped_request(), f"{method} {key}")
+        is_interrupted = is_request_held(cluster)
+        cluster.kill_node(node_name)
+        cluster.set_object_store_faults({})
+        assert cluster.query(SUMMARY_QUERY, "query-server")[0][:3] == (20_000, 20_000, 0)
+        cluster.restart_node(node_name)
+    return is_interrupted
+
+
+@pytest.mark.parametrize("node_name", ["compactor-0", "metadata-0"])
+@pytest.mark.parametrize("action", ["hang", "delay_reply"], ids=["before", "after"])
+def test_kill_at_each_write_of_a_compaction_changes_no_answer(start_cluster, node_name, action):
+    settings = {"settings.fold_interval_ms": 3_600_000, "settings.retention_seconds": 1, "settings.max_scan_seconds": 5}
+    cluster = start_cluster(settings)
+    requests = [("PUT", "{}/data/"), ("PUT", "{}/deletes/"), ("PUT", "manifest/deltas/")]
+    if node_name == "metadata-0":
+        # The steps of garbage collection. The POST is a batch of deletes.
+        requests += [("PUT", "manifest/checkpoints/"), ("POST", "")]
+    for method, key in requests:
+        wait_until(functools.partial(interrupt_compaction, cluster, node_name, action, method, key), key, 600)
+    # The inputs of a compaction become garbage with the next fold.
+    cluster.stop()
+    cluster.start(FAST_FOLDS)
+    cluster.run_command("tier", "--compact")
     wait_until_only_live_files_remain(cluster)
     cluster.run_command("verify")
 
