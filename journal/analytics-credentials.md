@@ -17,3 +17,8 @@ not per user, so all users share the cache and the policy stays inside AWS's 2,0
 
 `credential_vending = "none"` exists for stores without STS. It is off by default because the engines' own keys then decide
 what they can read. The catalog never falls back to handing out the permanent key.
+
+**Trino 434** takes no credentials from a catalog, and `waterline connect` first gave it `object_store.read_only`, which reads
+the password hashes. A session would expire within 12 hours, and Trino reads its properties once. So there is a third permanent
+key, and system tables moved to `tables/system/`, where one fixed policy can deny them. Indexes keep the prefix of tables: a
+file's name does not say that its table is an index, and an index holds nothing that its table does not.

@@ -11,6 +11,7 @@ import pyarrow.fs
 import pytest
 
 from harness import Cluster, CommandError, wait_until
+from harness.bucket import check_engine_key
 from harness.engines import create_duckdb
 from harness.readers import attach_engine
 
@@ -181,6 +182,11 @@ def test_tokens_see_only_granted_tables(granting_cluster: Cluster) -> None:
             assert reader.read_rows("numbers") == [(1,)]
             with pytest.raises(Exception, match=r"does not exist|not found"):
                 reader.read_rows("salaries")
+
+
+def test_engine_key_reads_no_system_table_and_no_manifest(granting_cluster: Cluster) -> None:
+    granting_cluster.query("SELECT * FROM numbers", "duckdb")
+    check_engine_key(granting_cluster)
 
 
 def test_vended_credentials_read_only_the_objects_of_their_table(granting_cluster: Cluster) -> None:

@@ -1,5 +1,6 @@
 """The main job on an independent S3 implementation, with a key prefix and MinIO's own STS."""
 
+import json
 import os
 import subprocess
 from collections import Counter
@@ -11,11 +12,24 @@ from minio import MinioAdmin
 from minio.credentials import StaticProvider
 
 from harness import ENGINES, TOOLS_DIRECTORY, Cluster, reserve_ports, wait_until, workload
+from harness.bucket import check_engine_key, list_bucket
+from harness.paths import REPOSITORY_DIRECTORY
+from harness.random_history import RandomHistory
 from harness.readers import attach_engine
 from harness.workload import LoadOptions, PgbenchRun
 
 ORDER_COUNT = 20_000
-WRITER, READER, SECRET_KEY = "minio-root", "minio-reader", "minio-password"
+WRITER, READER, ENGINE, SECRET_KEY = "minio-root", "minio-reader", "minio-engine", "minio-password"
+PREFIX = "clusters/one"
+
+
+def read_documented_policy() -> dict[str, object]:
+    text = (REPOSITORY_DIRECTORY / "docs/analytics.md").read_text().split("```json\n")[1].split("```")[0]
+    return dict(json.loads(text.replace("BUCKET/PREFIX", f"waterline/{PREFIX}")))
+
+
+def format_key(user: str) -> str:
+    return f'{{access_key_id = "{user}", secret_access_key = "{SECRET_KEY}"}}'
 
 
 @pytest.fixture(scope="module")
@@ -36,18 +50,28 @@ def minio_endpoint(tmp_path_factory) -> Iterator[str]:
                 )
                 admin.user_add(READER, SECRET_KEY)
                 admin.policy_set("readonly", user=READER)
+                admin.user_add(ENGINE, SECRET_KEY)
+                admin.policy_add("engine", policy=read_documented_policy())
+                admin.policy_set("engine", user=ENGINE)
                 yield endpoint
             finally:
                 process.kill()
 
 
+def list_store_settings(endpoint: str, prefix: str) -> list[str]:
+    store = [
+        f'endpoint="{endpoint}"',
+        f'prefix="{prefix}"',
+        f"read_write={format_key(WRITER)}",
+        f"read_only={format_key(READER)}",
+    ]
+    return [*(f"object_store.{key}" for key in store), f"analytics.engine_key={format_key(ENGINE)}"]
+
+
 @pytest.fixture(scope="module")
 def cluster(minio_endpoint: str, start_shared_cluster) -> Cluster:
-    store = [f'endpoint="{minio_endpoint}"', 'prefix="clusters/one"']
-    for name, user in (("read_write", WRITER), ("read_only", READER)):
-        store.append(f'{name}={{access_key_id = "{user}", secret_access_key = "{SECRET_KEY}"}}')
     cluster: Cluster = start_shared_cluster(
-        ["settings.fold_interval_ms=500", *(f"object_store.{key}" for key in store)]
+        ["settings.fold_interval_ms=500", *list_store_settings(minio_endpoint, PREFIX)]
     )
     workload.load_history(cluster, ORDER_COUNT)
     cluster.tier(evict=True)
@@ -77,3 +101,35 @@ def test_main_job_survives_the_loss_of_every_cache(cluster: Cluster) -> None:
 def test_engine_reads_with_vended_credentials(cluster: Cluster, engine: str) -> None:
     with attach_engine(cluster, engine) as reader:
         assert Counter(reader.read_rows("orders")) == Counter(cluster.query("SELECT * FROM orders"))
+
+
+def test_documented_policy_restricts_the_engine_key(cluster: Cluster) -> None:
+    cluster.query("SELECT count(*) FROM orders", "duckdb")
+    check_engine_key(cluster)
+
+
+def test_every_position_equals_the_model(cluster: Cluster) -> None:
+    history = RandomHistory(cluster, seed=2)
+    history.run_folds(9)
+    cluster.run_command("tier", "--compact", "--evict")
+    history.check_every_position()
+
+
+def test_compaction_uploads_in_parts_and_its_inputs_are_collected(minio_endpoint: str, start_cluster) -> None:
+    retention = ["settings.retention_seconds=1", "settings.max_scan_seconds=5"]
+    cluster = start_cluster([*retention, *list_store_settings(minio_endpoint, "clusters/two")])
+    cluster.query("CREATE TABLE hashes (id bigint PRIMARY KEY, hash bytea)")
+    for batch in range(8):
+        ids = f"generate_series({batch * 50_000 + 1}::bigint, {(batch + 1) * 50_000})"
+        cluster.query(f"INSERT INTO hashes SELECT id, sha512(int8send(id)) FROM {ids} AS id")
+        cluster.tier()
+    cluster.run_command("tier", "--compact", "--evict")
+
+    def list_sizes() -> list[int]:
+        objects = list_bucket(cluster)
+        return [size for key, size in objects.items() if key.startswith("tables/") and "/system/" not in key]
+
+    wait_until(lambda: len(list_sizes()) == 1, "garbage collection")
+    assert list_sizes()[0] > 16 << 20
+    for engine in ENGINES:
+        assert cluster.query("SELECT count(DISTINCT hash), max(id) FROM hashes", engine) == [(400_000, 400_000)]

@@ -26,6 +26,9 @@ pub fn create_base_config() -> Table {
         bucket = "waterline"
         read_write = { access_key_id = "waterline-read-write", secret_access_key = (generate_secret()) }
         read_only = { access_key_id = "waterline-read-only", secret_access_key = (generate_secret()) }
+
+        [analytics]
+        engine_key = { access_key_id = "waterline-engine", secret_access_key = (generate_secret()) }
     }
 }
 

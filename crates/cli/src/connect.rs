@@ -19,7 +19,7 @@ pub struct ConnectArguments {
     /// Use the token of this [[analytics.user]] instead of the one that reads every table
     #[arg(long)]
     user: Option<String>,
-    /// For a Trino that cannot take credentials from the catalog: include the key that reads the whole bucket
+    /// For a Trino that cannot take credentials from the catalog: include analytics.engine_key
     #[arg(long, conflicts_with = "user")]
     object_store_key: bool,
 }
@@ -74,11 +74,11 @@ pub async fn print_connection_settings(arguments: &ConnectArguments) -> Result<(
         Engine::Pyiceberg => connection.format_pyiceberg(),
         Engine::Polars => format!("import polars\n{}\n\n{POLARS_FUNCTION}", connection.format_pyiceberg()),
         Engine::Clickhouse => connection.format_clickhouse(&store.endpoint, &store.bucket),
-        Engine::Trino => connection.format_trino(
-            &store.endpoint,
-            &store.region,
-            arguments.object_store_key.then_some(&store.read_only),
-        ),
+        Engine::Trino => {
+            let key = arguments.object_store_key.then_some(config.analytics.engine_key.as_ref());
+            let key = key.map(|key| key.context("--object-store-key needs analytics.engine_key in the configuration"));
+            connection.format_trino(&store.endpoint, &store.region, key.transpose()?)
+        }
         Engine::Adbc => connection.format_adbc(),
     };
     print!("{settings}");

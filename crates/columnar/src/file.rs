@@ -17,6 +17,18 @@ use crate::Statistics;
 /// The key prefix of all column files.
 pub const TABLES_PREFIX: &str = "tables";
 
+/// The key prefix of the Iceberg metadata that the catalog writes.
+pub const ICEBERG_PREFIX: &str = "iceberg";
+/// The key prefix of the files of system tables, which hold password hashes. Analytics keys must not read it.
+pub const SYSTEM_TABLES_PREFIX: &str = "tables/system";
+/// PostgreSQL's `FirstNormalObjectId`.
+const FIRST_USER_TABLE: TableId = TableId(16_384);
+
+/// Returns the key prefix of the files of `table`, with a trailing slash.
+pub fn get_table_prefix(table: TableId) -> String {
+    format!("{}/{table}/", if table < FIRST_USER_TABLE { SYSTEM_TABLES_PREFIX } else { TABLES_PREFIX })
+}
+
 /// Unique among all files ever written. The paths of one table's data files sort in the order of their ids.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -86,7 +98,7 @@ impl FileName {
 
     /// The inverse of [`to_path`](Self::to_path). Returns `None` for objects that are not column files.
     pub fn parse_path(path: &Path) -> Option<Self> {
-        let [TABLES_PREFIX, table, kind, id] = path.as_ref().split('/').collect::<Vec<_>>()[..] else { return None };
+        let [.., table, kind, id] = path.as_ref().split('/').collect::<Vec<_>>()[..] else { return None };
         let name = Self {
             table: TableId(table.parse().ok()?),
             kind: FileKind::ALL.into_iter().find(|candidate| candidate.get_name() == kind)?,
@@ -98,7 +110,7 @@ impl FileName {
 
 impl fmt::Display for FileName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{TABLES_PREFIX}/{}/{}/{}.parquet", self.table, self.kind.get_name(), self.id)
+        write!(formatter, "{}{}/{}.parquet", get_table_prefix(self.table), self.kind.get_name(), self.id)
     }
 }
 

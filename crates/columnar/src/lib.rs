@@ -16,7 +16,8 @@ mod write;
 
 pub use bucket::{convert_store_error, get_root_uri, open_object_store};
 pub use file::{
-    DataFile, DeleteFile, Extent, FileId, FileInfo, FileKind, FileName, PositionDelete, RowLocation, TABLES_PREFIX,
+    DataFile, DeleteFile, Extent, FileId, FileInfo, FileKind, FileName, ICEBERG_PREFIX, PositionDelete, RowLocation,
+    SYSTEM_TABLES_PREFIX, TABLES_PREFIX, get_table_prefix,
 };
 pub use format::rows_to_arrays::convert_rows;
 pub use format::schema::{

@@ -30,6 +30,7 @@ impl Fixture {
             bucket: "bucket".to_owned(),
             read_write_key: build_key("writer"),
             read_only_key: build_key("reader"),
+            restricted_key: None,
             latency_ms: 0,
         });
         let (server, listener) = (server.unwrap(), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());

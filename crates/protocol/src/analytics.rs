@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use waterline_types::{TableDescriptor, TableId};
 
 use crate::ClusterConfig;
-use crate::config::Secret;
+use crate::config::{AccessKey, Secret};
 
 pub const DEFAULT_DATABASE: &str = "postgres";
 
@@ -24,6 +24,8 @@ pub struct AnalyticsConfig {
     pub sts_endpoint: Option<String>,
     /// The role that `AssumeRole` names. AWS requires it.
     pub role_arn: Option<String>,
+    /// For engines that cannot take credentials from the catalog. It reads every table's files but no system table.
+    pub engine_key: Option<AccessKey>,
 }
 
 /// What the catalog gives an engine to read a table's files with.

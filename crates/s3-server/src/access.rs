@@ -10,7 +10,7 @@ use s3s::route::S3Route;
 use s3s::{Body, S3Request, S3Response, S3Result, s3_error};
 
 use crate::sessions::{SESSION_KEY_PREFIX, SessionAuthority};
-use crate::{AccessKey, ServerOptions};
+use crate::{AccessKey, RestrictedKey, ServerOptions};
 
 const OBJECT_READ_OPERATIONS: [&str; 2] = ["GetObject", "HeadObject"];
 const BUCKET_READ_OPERATIONS: [&str; 3] = ["HeadBucket", "GetBucketLocation", "ListObjectsV2"];
@@ -31,12 +31,17 @@ impl AccessControl {
     fn find_permanent_key(&self, access_key_id: &str) -> Option<&AccessKey> {
         [&self.options.read_write_key, &self.options.read_only_key].into_iter().find(|key| key.id == access_key_id)
     }
+
+    fn find_restricted_key(&self, access_key_id: &str) -> Option<&RestrictedKey> {
+        self.options.restricted_key.as_ref().filter(|restricted| restricted.key.id == access_key_id)
+    }
 }
 
 #[async_trait::async_trait]
 impl S3Auth for AccessControl {
     async fn get_secret_key(&self, access_key_id: &str) -> S3Result<SecretKey> {
-        match self.find_permanent_key(access_key_id) {
+        let restricted_key = self.find_restricted_key(access_key_id).map(|restricted| &restricted.key);
+        match self.find_permanent_key(access_key_id).or(restricted_key) {
             Some(key) => Ok(key.secret.as_str().into()),
             None if access_key_id.starts_with(SESSION_KEY_PREFIX) => {
                 Ok(self.sessions.derive_secret_key(access_key_id).into())
@@ -59,6 +64,13 @@ impl S3Access for AccessControl {
             (Some(key), _) if key.id == self.options.read_write_key.id => Ok(()),
             (Some(_), _) if is_object_read || BUCKET_READ_OPERATIONS.contains(&operation) => Ok(()),
             (None, Some(object_key)) if is_object_read => {
+                if let Some(key) = self.find_restricted_key(access_key_id) {
+                    let is_allowed = key.allowed_prefixes.iter().any(|prefix| object_key.starts_with(prefix))
+                        && !object_key.starts_with(&key.denied_prefix);
+                    return is_allowed
+                        .then_some(())
+                        .ok_or_else(|| s3_error!(AccessDenied, "this key cannot read {object_key}"));
+                }
                 let token = context.headers().get("x-amz-security-token").and_then(|token| token.to_str().ok());
                 self.sessions.authorize_read(access_key_id, token.unwrap_or_default(), object_key)
             }
@@ -76,7 +88,7 @@ impl S3Route for AccessControl {
 
     async fn call(&self, mut request: S3Request<Body>) -> S3Result<S3Response<Body>> {
         if request.credentials.is_none_or(|credentials| self.find_permanent_key(&credentials.access_key).is_none()) {
-            return Err(s3_error!(AccessDenied, "AssumeRole requires a permanent access key"));
+            return Err(s3_error!(AccessDenied, "AssumeRole requires the read-write or the read-only key"));
         }
         let form = request.input.store_all_limited(MAX_STS_BODY_BYTES).await;
         let form = form.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;

@@ -12,6 +12,7 @@ mod storage;
 
 use std::path::PathBuf;
 
+use waterline_columnar::{ICEBERG_PREFIX, SYSTEM_TABLES_PREFIX, TABLES_PREFIX};
 use waterline_protocol::NodeContext;
 use waterline_protocol::transport::StreamListener;
 
@@ -24,12 +25,21 @@ pub struct AccessKey {
     pub secret: String,
 }
 
+/// A key that can only get objects whose names start with an allowed prefix and not with the denied one.
+#[derive(Clone)]
+pub struct RestrictedKey {
+    pub key: AccessKey,
+    pub allowed_prefixes: Vec<String>,
+    pub denied_prefix: String,
+}
+
 #[derive(Clone)]
 pub struct ServerOptions {
     pub data_directory: PathBuf,
     pub bucket: String,
     pub read_write_key: AccessKey,
     pub read_only_key: AccessKey,
+    pub restricted_key: Option<RestrictedKey>,
     /// Added to every request; see [`Latency::with_default_tail`].
     pub latency_ms: u64,
 }
@@ -41,11 +51,19 @@ pub fn run(context: NodeContext) -> anyhow::Result<()> {
         id: key.access_key_id.clone(),
         secret: key.secret_access_key.0.clone(),
     };
+    let to_absolute =
+        |prefix: &str| format!("{}/{prefix}/", store.prefix.trim_matches('/')).trim_start_matches('/').to_owned();
+    let restricted_key = context.config.analytics.engine_key.as_ref().map(|key| RestrictedKey {
+        key: convert_key(key),
+        allowed_prefixes: [TABLES_PREFIX, ICEBERG_PREFIX].map(to_absolute).into(),
+        denied_prefix: to_absolute(SYSTEM_TABLES_PREFIX),
+    });
     let server = Server::open(ServerOptions {
         data_directory: context.node.data_directory.clone(),
         bucket: store.bucket.clone(),
         read_write_key: convert_key(&store.read_write),
         read_only_key: convert_key(&store.read_only),
+        restricted_key,
         latency_ms: context.node.injected_latency_ms,
     })?;
     let tls = context.config.tls.as_ref().filter(|_| store.endpoint.starts_with("https://"));

@@ -24,6 +24,7 @@ fn build_options(directory: &TempDir) -> ServerOptions {
         bucket: "bucket".to_owned(),
         read_write_key: build_key("writer"),
         read_only_key: build_key("reader"),
+        restricted_key: None,
         latency_ms: 0,
     }
 }

@@ -101,6 +101,7 @@ fn create_config(arguments: &CreateArguments) -> Result<()> {
             let placeholder = format!("REPLACE_WITH_{}_KEY", key.to_uppercase());
             store[key] = toml! { access_key_id = (placeholder) secret_access_key = "REPLACE_WITH_SECRET" }.into();
         }
+        table.remove("analytics");
     }
     table.extend(toml! {
         [tls]

@@ -27,6 +27,8 @@ pub struct Options {
     row_group_rows: usize,
     #[arg(long)]
     page_rows: usize,
+    #[arg(long)]
+    page_copy_percent: u8,
     /// The positions of the columns to scan
     #[arg(long, value_delimiter = ',')]
     scan_columns: Vec<usize>,
@@ -62,6 +64,7 @@ async fn copy_table(source: &Source, options: &Options) -> anyhow::Result<(DataF
     let layout = WriterOptions {
         row_group_row_count: options.row_group_rows,
         page_row_count: options.page_rows,
+        page_copy_percent: options.page_copy_percent,
         ..Default::default()
     };
     let mut writer =

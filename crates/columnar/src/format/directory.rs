@@ -81,7 +81,12 @@ pub(crate) struct ColumnPages {
     pub dictionary: Bytes,
     /// Empty if every value is null, and for the columns of a delete file that only Iceberg readers use.
     pub pages: Vec<Page>,
+    /// Empty, or for each page the offset of its copy among the other copied pages of the same rows.
+    pub copy_offsets: Vec<u64>,
 }
+
+/// A column index and the index of a page in that column. They sort in file order.
+pub(crate) type PageId = (usize, usize);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Page {
@@ -105,6 +110,13 @@ impl ColumnPages {
 }
 
 impl PageIndex {
+    /// Returns the extent of a page's copy, or of the page if it has none.
+    pub fn get_copy_extent(&self, (column, page): PageId) -> Extent {
+        let (extent, copy_offset) =
+            (self.columns[column].pages[page].extent, self.columns[column].copy_offsets.get(page));
+        Extent { offset: copy_offset.copied().unwrap_or(extent.offset), ..extent }
+    }
+
     /// Returns the indexes of the key pages that may hold keys in `range`.
     pub fn find_key_pages(&self, range: &KeyRange, has_unique_keys: bool) -> Range<usize> {
         // Versions of one key may begin on the page before the one that starts with that key.
@@ -120,7 +132,10 @@ impl PageIndex {
 
     pub fn estimate_memory_bytes(&self) -> usize {
         let get_size = |column: &ColumnPages| {
-            size_of::<ColumnPages>() + column.dictionary.len() + column.pages.len() * size_of::<Page>()
+            size_of::<ColumnPages>()
+                + column.dictionary.len()
+                + size_of_val(&column.pages[..])
+                + size_of_val(&column.copy_offsets[..])
         };
         let key_bytes: usize = self.first_keys.iter().map(|key| 32 + key.len()).sum();
         key_bytes + self.columns.iter().map(get_size).sum::<usize>()

@@ -291,7 +291,8 @@ async fn limit_wait(file: &FileInfo, load: impl Future<Output = Result<CacheEntr
     result.map_err(|_| error!(ObjectStore, "object store did not return {} within {LOAD_TIMEOUT:?}", file.name))?
 }
 
-fn coalesce_extents(extents: &[Extent]) -> Vec<Range<u64>> {
+/// Returns the range of each request that fetching `extents` takes.
+pub(super) fn coalesce_extents(extents: &[Extent]) -> Vec<Range<u64>> {
     let mut ranges: Vec<Range<u64>> = Vec::new();
     for next in extents.iter().map(Extent::get_range) {
         match ranges.last_mut() {

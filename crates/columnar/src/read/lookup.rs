@@ -15,9 +15,9 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, poll, stream};
 use waterline_types::{KeyRange, Lsn, Result, RowVersion, TableId, Value};
 
 use super::View;
-use super::row_group::{DecodedPages, PageId, RowGroupReader, find_key};
+use super::row_group::{DecodedPages, RowGroupReader, find_key};
 use crate::format::arrays_to_rows::{ValueReader, encode_row};
-use crate::format::directory::Directory;
+use crate::format::directory::{Directory, PageId};
 use crate::format::key_filter::{get_filter_size, may_contain_key};
 use crate::format::schema::HiddenColumn;
 use crate::{DataFile, Extent, FileId, Projection, RowLocation, TableFiles};

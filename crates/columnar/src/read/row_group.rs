@@ -10,15 +10,14 @@ use waterline_types::{Error, KeyRange, Result, error};
 
 use super::FileReader;
 use super::decode::ColumnDecoder;
-use crate::format::directory::{Directory, Page, PageIndex, RowGroup};
+use super::file_reader::coalesce_extents;
+use crate::format::directory::{Directory, Page, PageId, PageIndex, RowGroup};
 use crate::format::schema::{HiddenColumn, get_arrow_type};
-use crate::{FileInfo, FileKind};
+use crate::{Extent, FileInfo, FileKind};
 
 /// Value pages up to this size are fetched together with their key page, before the row is known.
 const MAX_SPECULATIVE_BYTES: u64 = 1 << 20;
 
-/// A column index and the index of a page in that column. They sort in file order.
-pub(super) type PageId = (usize, usize);
 pub(super) type DecodedPages = BTreeMap<PageId, ArrayRef>;
 
 #[derive(Clone)]
@@ -120,12 +119,21 @@ impl RowGroupReader {
             return Ok(());
         }
         metrics::counter!("waterline_column_page_misses_total").increment(missing.len() as u64);
-        let extents: Vec<_> = missing.iter().map(|&id| self.get_page(id).extent).collect();
+        let (missing, extents) = self.choose_extents(&missing);
         let buffers = Box::pin(self.reader.fetch_extents(&self.file, &extents)).await?;
         for (id, bytes) in missing.into_iter().zip(buffers) {
             pages.insert(id, self.decode_page(id, bytes)?);
         }
         Ok(())
+    }
+
+    /// Returns the pages in file order with their extents, which are those of their copies if that takes fewer requests.
+    fn choose_extents(&self, ids: &BTreeSet<PageId>) -> (Vec<PageId>, Vec<Extent>) {
+        let originals = ids.iter().map(|&id| (id, self.get_page(id).extent)).unzip();
+        let mut copies: Vec<_> = ids.iter().map(|&id| (id, self.page_index.get_copy_extent(id))).collect();
+        copies.sort_unstable_by_key(|(_, extent)| extent.offset);
+        let count_requests = |(_, extents): &(Vec<PageId>, Vec<Extent>)| coalesce_extents(extents).len();
+        std::cmp::min_by_key(originals, copies.into_iter().unzip(), count_requests)
     }
 
     /// Also adds the result to the cache.

@@ -14,9 +14,9 @@ use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 use waterline_types::{Direction, KeyRange, Result, TableDescriptor, TableId, error};
 
+use super::View;
 use super::block::{Block, Blocks, Output, Selection};
 use super::row_group::RowGroupReader;
-use super::{Row, View};
 use crate::{ColumnRange, DataFile, Projection, Statistics, get_arrow_schema};
 
 /// The stored bytes that one task fetches, as estimated from the file's size and the projection.
@@ -153,20 +153,14 @@ impl Scan {
             Err(error) => return stream::iter([Err(error)]).boxed(),
         };
         let schema = get_arrow_schema(table, projection);
-        let batches = self.read_blocks(partition, Output::Batches).map(move |block| block?.to_batch(&schema, &columns));
+        let batches = self.read_blocks(partition).map(move |block| block?.to_batch(&schema, &columns));
         batches.try_filter(|batch| ready(batch.num_rows() > 0)).boxed()
     }
 
-    /// Returns non-empty batches of exact rows. Columns outside the projection may be null.
-    pub fn read_rows(&self, partition: usize) -> BoxStream<'static, Result<Vec<Row>>> {
-        let batches = self.read_blocks(partition, Output::Rows).map(|block| block?.to_rows());
-        batches.try_filter(|rows| ready(!rows.is_empty())).boxed()
-    }
-
-    fn read_blocks(&self, partition: usize, output: Output) -> impl Stream<Item = Result<Block>> + Send + use<> {
+    fn read_blocks(&self, partition: usize) -> impl Stream<Item = Result<Block>> + Send + use<> {
         let plan = self.0.clone();
         let next_task = if partition < plan.partition_count { partition } else { plan.tasks.len() };
-        let reader = PartitionReader { plan, output, next_task, fetches: VecDeque::new() };
+        let reader = PartitionReader { plan, next_task, fetches: VecDeque::new() };
         stream::try_unfold(reader, |mut reader| async {
             Result::<_>::Ok(reader.take_fetched_task().await?.map(|runs| (runs, reader)))
         })
@@ -184,7 +178,6 @@ type Fetch = AbortOnDropHandle<Result<Vec<Blocks>>>;
 
 struct PartitionReader {
     plan: Arc<Plan>,
-    output: Output,
     next_task: usize,
     fetches: VecDeque<(Fetch, Option<OwnedSemaphorePermit>)>,
 }
@@ -199,7 +192,7 @@ impl PartitionReader {
             if permit.is_none() && !self.fetches.is_empty() {
                 break;
             }
-            let fetch = tokio::spawn(self.plan.clone().fetch_task(self.next_task, self.output));
+            let fetch = tokio::spawn(self.plan.clone().fetch_task(self.next_task));
             self.fetches.push_back((AbortOnDropHandle::new(fetch), permit));
             self.next_task += self.plan.partition_count;
         }
@@ -209,12 +202,12 @@ impl PartitionReader {
 }
 
 impl Plan {
-    async fn fetch_task(self: Arc<Self>, task: usize, output: Output) -> Result<Vec<Blocks>> {
-        let fetches: Vec<_> = self.tasks[task].iter().map(|segment| self.fetch_segment(segment, output)).collect();
+    async fn fetch_task(self: Arc<Self>, task: usize) -> Result<Vec<Blocks>> {
+        let fetches: Vec<_> = self.tasks[task].iter().map(|segment| self.fetch_segment(segment)).collect();
         Ok(try_join_all(fetches).await?.into_iter().flatten().collect())
     }
 
-    async fn fetch_segment(&self, segment: &Segment, output: Output) -> Result<Vec<Blocks>> {
+    async fn fetch_segment(&self, segment: &Segment) -> Result<Vec<Blocks>> {
         let (reader, file) = (self.selection.view.get_reader(), &segment.file.info);
         let directory = &reader.load_directory(file).await?;
         let key_range = &self.selection.key_range;
@@ -236,7 +229,7 @@ impl Plan {
                 if rows.is_empty() {
                     return Ok(None);
                 }
-                self.selection.clone().fetch_blocks(group, rows, output).await.map(Some)
+                self.selection.clone().fetch_blocks(group, rows, Output::Batches).await.map(Some)
             });
         }
         Ok(try_join_all(fetches).await?.into_iter().flatten().collect())

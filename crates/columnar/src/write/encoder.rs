@@ -14,6 +14,7 @@ use waterline_types::Lsn;
 
 use super::WriterOptions;
 use super::encodings::choose_properties;
+use super::page_copies::select_page_copies;
 use crate::format::directory::{ColumnPages, Directory, Page, PageIndex, RowGroup, encode_section};
 use crate::format::key_filter::{build_filter, get_filter_size};
 use crate::format::schema::{FileSchema, HiddenColumn, build_parquet_schema};
@@ -156,6 +157,7 @@ impl FileEncoder {
             let is_indexed = !is_unused && null_count != Some(group.row_count as u64);
             columns.push(if is_indexed { self.index_pages(chunk, locations) } else { ColumnPages::default() });
         }
+        self.write_page_copies(&mut columns)?;
         let key_column = self.schema.get_column_index(HiddenColumn::Key);
         let first_keys = select_first_keys(&group.keys, &columns[key_column].pages);
         let page_index = self.write_section(&PageIndex { columns, first_keys })?;
@@ -196,11 +198,16 @@ impl FileEncoder {
         Ok((metadata, page_locations))
     }
 
-    /// The chunk must have been flushed and not yet taken. Offsets in `locations` are not final, so only sizes are used.
-    fn index_pages(&self, chunk: &ColumnChunkMetaData, locations: &[PageLocation]) -> ColumnPages {
+    /// The bytes must have been flushed and not yet taken.
+    fn get_written_bytes(&self, start: usize, end: usize) -> &[u8] {
         let buffer = self.writer.inner();
         let buffer_offset = self.writer.bytes_written() - buffer.len();
-        let get_bytes = |start: usize, end: usize| &buffer[start - buffer_offset..end - buffer_offset];
+        &buffer[start - buffer_offset..end - buffer_offset]
+    }
+
+    /// Offsets in `locations` are not final, so only sizes are used.
+    fn index_pages(&self, chunk: &ColumnChunkMetaData, locations: &[PageLocation]) -> ColumnPages {
+        let get_bytes = |start, end| self.get_written_bytes(start, end);
         let mut offset = chunk.data_page_offset() as usize;
         let dictionary = chunk.dictionary_page_offset().map_or(&[][..], |start| get_bytes(start as usize, offset));
         let end_rows = locations.iter().skip(1).map(|location| location.first_row_index).chain([chunk.num_values()]);
@@ -213,7 +220,17 @@ impl FileEncoder {
                 extent: build_extent(start, get_bytes(start, offset)),
             }
         });
-        ColumnPages { dictionary: Bytes::copy_from_slice(dictionary), pages: pages.collect() }
+        ColumnPages { dictionary: Bytes::copy_from_slice(dictionary), pages: pages.collect(), copy_offsets: Vec::new() }
+    }
+
+    fn write_page_copies(&mut self, columns: &mut [ColumnPages]) -> Result<()> {
+        let mut copy = Vec::new();
+        for (column, page) in select_page_copies(columns, self.options.page_copy_percent) {
+            let range = columns[column].pages[page].extent.get_range();
+            self.get_written_bytes(range.start as usize, range.end as usize).clone_into(&mut copy);
+            columns[column].copy_offsets.push(self.write_extent(&copy)?.offset);
+        }
+        Ok(())
     }
 
     fn write_key_filter(&mut self, group: &OpenRowGroup, key_column_bytes: usize) -> Result<Option<Extent>> {

@@ -4,6 +4,7 @@ mod data_file;
 mod delete_file;
 mod encoder;
 mod encodings;
+mod page_copies;
 mod upload;
 
 pub use data_file::DataFileWriter;
@@ -19,12 +20,20 @@ pub struct WriterOptions {
     pub row_group_bytes: usize,
     /// A point read fetches and decodes one page of each column.
     pub page_row_count: usize,
+    /// How much of a row group's size may be added for copies of pages in row order, which save point reads requests.
+    pub page_copy_percent: u8,
     /// The Zstandard level.
     pub compression_level: i32,
 }
 
 impl Default for WriterOptions {
     fn default() -> Self {
-        Self { row_group_row_count: 1 << 20, row_group_bytes: 96 << 20, page_row_count: 4096, compression_level: 1 }
+        Self {
+            row_group_row_count: 1 << 20,
+            row_group_bytes: 96 << 20,
+            page_row_count: 4096,
+            page_copy_percent: 0,
+            compression_level: 1,
+        }
     }
 }

@@ -19,7 +19,7 @@ use waterline_types::{
 
 use crate::recording_store::RecordingStore;
 
-pub const TABLE: TableId = TableId(100);
+pub const TABLE: TableId = TableId(20_000);
 pub const ROOT_URI: &str = "s3://bucket/prefix";
 pub const CACHE_BYTES: u64 = 64 << 20;
 

@@ -118,14 +118,6 @@ async fn check_ordered_scans(view: &View, expected: &Rows, range: KeyRange, rand
 async fn check_unordered_scans(database: &Database, view: &View, expected: &Rows, options: ScanOptions) {
     let is_selected = |key: &Bytes| options.key_range.contains(key) && !options.masked_keys.contains(key);
     let expected_rows = select_rows(expected, is_selected);
-    let scan = view.plan_scan(TABLE, ScanOptions { ranges: Vec::new(), ..options.clone() });
-    let mut rows = Vec::new();
-    for partition in 0..scan.get_partition_count() {
-        rows.extend(to_pairs(scan.read_rows(partition).try_concat().await.unwrap()));
-    }
-    rows.sort_by(|left, right| left.0.cmp(&right.0));
-    assert!(rows == expected_rows, "unordered rows with {options:?}");
-
     let bounds = (options.ranges[0].lower.clone(), options.ranges[0].upper.clone());
     let is_in_bounds = |id: &i64| std::ops::RangeBounds::contains(&bounds, &Scalar::Int((*id).into()));
     let scan = view.plan_scan(TABLE, ScanOptions { projection: Projection::Columns([3, 0].into()), ..options.clone() });
@@ -195,14 +187,20 @@ async fn reads_of_tiny_pages_equal_the_model_at_every_lsn() {
 async fn reads_of_wide_rows_equal_the_model_at_every_lsn() {
     let shape = Shape { key_count: 6000, commit_count: 20, max_write_count: 5000, max_payload_bytes: 1500 };
     for seed in 0..get_seed_count(2) {
-        check_history(seed, &shape, WriterOptions::default()).await;
+        check_history(seed, &shape, WriterOptions { page_copy_percent: 100 * (seed % 2) as u8, ..Default::default() })
+            .await;
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn reads_of_long_files_equal_the_model_at_every_lsn() {
     let shape = Shape { key_count: 200_000, commit_count: 8, max_write_count: 200_000, max_payload_bytes: 8 };
-    let options = WriterOptions { row_group_row_count: 100_000, page_row_count: 1000, ..Default::default() };
+    let options = WriterOptions {
+        row_group_row_count: 100_000,
+        page_row_count: 1000,
+        page_copy_percent: 50,
+        ..Default::default()
+    };
     for seed in 0..get_seed_count(2) {
         check_history(seed, &shape, options).await;
     }

@@ -14,7 +14,11 @@ const ROW_COUNT: i64 = 400_000;
 
 /// Returns one file of even ids, in four row groups.
 async fn create_database() -> Database {
-    let options = WriterOptions { row_group_row_count: 100_000, ..Default::default() };
+    create_database_with_copies(0).await
+}
+
+async fn create_database_with_copies(page_copy_percent: u8) -> Database {
+    let options = WriterOptions { row_group_row_count: 100_000, page_copy_percent, ..Default::default() };
     let mut database = Database::new(&[ColumnType::Int64, ColumnType::Int64, ColumnType::Uuid], options);
     let mut random = StdRng::seed_from_u64(0);
     database.commit((0..ROW_COUNT).map(|index| {
@@ -45,6 +49,23 @@ async fn point_read_fetches_one_page_of_each_column_once() {
     assert!(view.get_rows(TABLE, &[encode_key(100_002)]).await.unwrap()[0].is_some());
     assert!(!view.may_contain_key(TABLE, &encode_key(100_001)));
     assert_eq!(take_cost(&database).0, 0);
+}
+
+#[tokio::test]
+async fn page_copies_save_requests_within_their_share_of_the_file() {
+    let mut costs = Vec::new();
+    for percent in [0, 40, 100] {
+        let database = create_database_with_copies(percent).await;
+        let view = database.get_cold_view();
+        view.get_rows(TABLE, &[encode_key(0)]).await.unwrap();
+        take_cost(&database);
+        let key = encode_key(100_000);
+        let expected = database.get_expected_rows(database.lsn).remove(&key);
+        assert_eq!(view.get_rows(TABLE, &[key]).await.unwrap(), [expected]);
+        costs.push((take_cost(&database).0, database.manifest.tables[&TABLE].get_data_bytes()));
+        assert!(costs[costs.len() - 1].1 <= costs[0].1 * (100 + u64::from(percent)) / 100, "{costs:?}");
+    }
+    assert!(costs[0].0 > costs[1].0 && costs[1].0 > costs[2].0 && costs[2].0 == 1, "{costs:?}");
 }
 
 #[tokio::test]

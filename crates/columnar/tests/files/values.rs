@@ -132,9 +132,12 @@ async fn pruning_keeps_every_row_that_equals_the_bound() {
                 _ => unreachable!(),
             });
             let ranges = vec![ColumnRange { position: 0, lower: bound.clone(), upper: bound }];
-            let scan = database.get_view().plan_scan(TABLE, ScanOptions { ranges, ..Default::default() });
-            let found = scan.read_rows(0).try_concat().await.unwrap();
-            assert!(found.iter().any(|found| found.row == row), "{value:?} as {column_type:?}");
+            let found = read_batch(&database, ScanOptions { ranges, ..Default::default() }).await;
+            let expected = convert_rows(&table, &Projection::All, [&row[..]]).unwrap();
+            assert!(
+                (0..found.num_rows()).any(|index| found.slice(index, 1) == expected),
+                "{value:?} as {column_type:?}"
+            );
         }
     }
 }
@@ -147,8 +150,7 @@ async fn infinite_timestamp_is_null_for_analytics_and_never_pruned() {
     assert!(batch.column(0).is_valid(0) && batch.column(0).is_null(1));
 
     let ranges = vec![ColumnRange { position: 0, lower: Bound::Excluded(Scalar::Int(100)), upper: Bound::Unbounded }];
-    let scan = database.get_view().plan_scan(TABLE, ScanOptions { ranges, ..Default::default() });
-    assert!(scan.read_rows(0).try_concat().await.unwrap().iter().any(|row| row.row == rows[1]));
+    assert_eq!(read_batch(&database, ScanOptions { ranges, ..Default::default() }).await.column(0).null_count(), 1);
 }
 
 #[tokio::test]
@@ -230,7 +232,7 @@ async fn delete_file_has_the_columns_that_iceberg_specifies() {
     let delete_file = database.manifest.tables[&TABLE].get_delete_files().values().next().unwrap().clone();
     let (field_ids, batch) = read_as_parquet(&database, delete_file.info.name).await;
     assert_eq!(field_ids[..2], [2_147_483_546, 2_147_483_545]);
-    let expected_path = format!("{ROOT_URI}/tables/100/data/{}.parquet", database.get_data_files()[0].get_id());
+    let expected_path = format!("{ROOT_URI}/tables/20000/data/{}.parquet", database.get_data_files()[0].get_id());
     assert!(batch["file_path"].as_string::<i32>().iter().all(|path| path == Some(&expected_path)));
     assert_eq!(batch["pos"].as_primitive::<Int64Type>().values()[..], [1, 3]);
     let deletes = database.store.get_reader().read_deletes(&delete_file, None).await.unwrap();

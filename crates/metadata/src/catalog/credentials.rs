@@ -10,12 +10,11 @@ use object_store::client::{HttpClient, HttpConnector, HttpRequestBody, ReqwestCo
 use quick_cache::sync::Cache;
 use serde::Deserialize;
 use serde_json::json;
-use waterline_columnar::TABLES_PREFIX;
+use waterline_columnar::{ICEBERG_PREFIX, get_table_prefix};
 use waterline_protocol::ClusterConfig;
 use waterline_protocol::analytics::CredentialVending;
 use waterline_types::{Result, error};
 
-use super::publisher::METADATA_PREFIX;
 use super::table::TableSource;
 
 /// Credentials are handed out for this long, and then still outlast the longest scan.
@@ -53,8 +52,8 @@ pub struct CredentialVendor {
 
 /// Returns the key prefixes, relative to the cluster's, that reading the table needs.
 pub fn list_key_prefixes(source: &TableSource) -> Vec<String> {
-    let file_prefixes = source.iter_partition_ids().map(|id| format!("{TABLES_PREFIX}/{id}/"));
-    file_prefixes.chain([format!("{METADATA_PREFIX}/{}/", source.descriptor.id)]).collect()
+    let file_prefixes = source.iter_partition_ids().map(get_table_prefix);
+    file_prefixes.chain([format!("{ICEBERG_PREFIX}/{}/", source.descriptor.id)]).collect()
 }
 
 impl CredentialVendor {

@@ -11,6 +11,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use quick_cache::sync::Cache;
+use waterline_columnar::ICEBERG_PREFIX;
 use waterline_columnar::convert_store_error;
 use waterline_types::{Lsn, Result, TableDescriptor, TableId, error};
 
@@ -18,7 +19,6 @@ use super::avro::{ManifestEntry, encode_manifest, encode_manifest_list};
 use super::schema::build_schema;
 use super::table::{FileGroup, PublishedTable, TableSource};
 
-pub const METADATA_PREFIX: &str = "iceberg";
 const CACHED_TABLE_COUNT: usize = 1024;
 const CACHED_MANIFEST_COUNT: usize = 32 * 1024;
 const CONCURRENT_WRITE_COUNT: usize = 32;
@@ -141,7 +141,7 @@ impl Publisher {
     /// Deletes the objects that no scan can need at `now`.
     pub async fn collect_garbage(&self, now: SystemTime) -> Result<()> {
         let cutoff = now - (self.get_reuse_period() + self.max_scan_duration + CLOCK_SKEW_ALLOWANCE);
-        let objects = self.store.list(Some(&METADATA_PREFIX.into()));
+        let objects = self.store.list(Some(&ICEBERG_PREFIX.into()));
         let expired = objects.try_filter(move |object| future::ready(SystemTime::from(object.last_modified) < cutoff));
         let deleted = self.store.delete_stream(expired.map_ok(|object| object.location).boxed());
         let result = deleted.try_for_each(|_| future::ok(())).await;
@@ -150,5 +150,5 @@ impl Publisher {
 }
 
 fn generate_path(table: TableId, stem: &str, extension: &str) -> Path {
-    format!("{METADATA_PREFIX}/{table}/{stem}-{}.{extension}", uuid::Uuid::from_u128(rand::random())).into()
+    format!("{ICEBERG_PREFIX}/{table}/{stem}-{}.{extension}", uuid::Uuid::from_u128(rand::random())).into()
 }

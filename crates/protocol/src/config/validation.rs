@@ -94,6 +94,12 @@ fn check_credentials(config: &ClusterConfig) -> Result<(), Mistake> {
         require(seen_secrets.insert(&secret.0), &path, "must differ from the other credentials")?;
     }
     let store = &config.object_store;
+    let engine_key_id = config.analytics.engine_key.as_ref().map(|key| &key.access_key_id);
+    require(
+        [&store.read_write, &store.read_only].iter().all(|key| Some(&key.access_key_id) != engine_key_id),
+        "analytics.engine_key.access_key_id",
+        "must differ from the keys of [object_store], which can read system tables",
+    )?;
     require(
         store.read_only.access_key_id != store.read_write.access_key_id,
         "object_store.read_only.access_key_id",

@@ -131,7 +131,11 @@ impl Compactor {
     fn get_writer_options(&self) -> WriterOptions {
         let job_bytes = (self.context.node.memory_budget.as_u64() / MIN_WORKER_COUNT).min(JOB_MEMORY_BYTES);
         let defaults = WriterOptions::default();
-        WriterOptions { row_group_bytes: defaults.row_group_bytes.min(job_bytes as usize / 4), ..defaults }
+        WriterOptions {
+            row_group_bytes: defaults.row_group_bytes.min(job_bytes as usize / 4),
+            page_copy_percent: self.context.config.settings.page_copy_percent,
+            ..defaults
+        }
     }
 
     async fn publish_data_merge(&self, job_id: FileId, mut merge: DataMerge) -> Result<Arc<CompactionEdit>> {
