@@ -78,6 +78,8 @@ pub struct Model {
     failed_transactions: BTreeSet<TransactionId>,
     /// The key and the uncommitted row that a transaction was handed.
     pub handed_rows: BTreeMap<TransactionId, (Bytes, Bytes)>,
+    /// The key and the row that a transaction read from its cache, without a lock.
+    pub cached_rows: BTreeMap<TransactionId, (Bytes, Bytes)>,
     /// The ids of the manifests in the one true chain.
     pub manifest_ids: BTreeSet<u128>,
     pub watermark: Lsn,
@@ -88,6 +90,10 @@ pub struct Model {
 impl Model {
     pub fn get_lsn(&self) -> Lsn {
         Lsn(self.log.len() as u64)
+    }
+
+    pub fn get_replica(&self) -> &Replica {
+        &self.replica
     }
 
     pub fn count_event(&mut self, name: &'static str) {
@@ -111,6 +117,13 @@ impl Model {
             let live_row = self.replica.accounts.get(&key).map(|(_, row)| row);
             assert_eq!(live_row, Some(&row), "dirty read: the commit at LSN {lsn} was handed a row that is not live");
             self.count_event("commits after a hand-over");
+        }
+        if let Record::Commit(commit) = record
+            && let Some((key, row)) = self.cached_rows.remove(&commit.transaction)
+        {
+            let live_row = self.replica.accounts.get(&key).map(|(_, row)| row);
+            assert_eq!(live_row, Some(&row), "stale cached read: the commit at LSN {lsn} read a row that is not live");
+            self.count_event("commits after a cached read");
         }
         for key in self.replica.apply_record(lsn, record) {
             let account = self.replica.accounts.get(&key).cloned();

@@ -26,6 +26,7 @@ pub enum PlantedFault {
     DropPositionDelete,
     ReadFromDeposedOwner,
     IgnorePredecessor,
+    OmitCachedRead,
 }
 
 /// Equal for equal seeds.

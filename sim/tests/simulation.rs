@@ -16,6 +16,7 @@ fn quick_seeds_keep_every_promise() {
         "fenced sessions",
         "refused writes",
         "commits after a hand-over",
+        "commits after a cached read",
     ] {
         assert!(reports.iter().any(|report| report.event_counts.contains_key(event)), "no seed has {event}");
     }
@@ -61,6 +62,11 @@ fn reading_from_a_deposed_lock_owner_is_caught() {
 #[test]
 fn committing_after_an_aborted_predecessor_is_caught() {
     assert_fault_is_caught(PlantedFault::IgnorePredecessor, "dirty read");
+}
+
+#[test]
+fn committing_with_an_unvalidated_cached_read_is_caught() {
+    assert_fault_is_caught(PlantedFault::OmitCachedRead, "stale cached read");
 }
 
 const THREE_NODES: Bounds = Bounds { node_count: 3, max_term: 3, max_campaigns: 2, max_restarts: 2, omit: None };

@@ -59,6 +59,7 @@ struct Measurements {
     /// Includes the warm-up.
     acknowledged_counts: BTreeMap<Kind, u64>,
     failure_count: u64,
+    rerun_count: u64,
 }
 
 fn create_histogram() -> Histogram<u64> {
@@ -74,6 +75,7 @@ impl Measurements {
             *self.acknowledged_counts.entry(kind).or_default() += count;
         }
         self.failure_count += other.failure_count;
+        self.rerun_count += other.rerun_count;
     }
 }
 
@@ -106,7 +108,7 @@ async fn run_client(mut client: SimulatedClient, options: Options, start: Instan
             Err(error) => return Err(error.into()),
         }
         if now >= end {
-            return Ok(measurements);
+            return Ok(Measurements { rerun_count: client.rerun_count, ..measurements });
         }
         if mean_interval.is_none() {
             scheduled_start = now;
@@ -157,7 +159,7 @@ fn main() -> anyhow::Result<()> {
         );
         all_latencies += latencies;
     }
-    println!("serialization_failures={}", total.failure_count);
+    println!("serialization_failures={} speculation_reruns={}", total.failure_count, total.rerun_count);
     let counts = total.acknowledged_counts.iter().map(|(kind, count)| format!("{}={count}", kind.get_script_name()));
     println!("{}", counts.collect::<Vec<_>>().join(" "));
     println!("tps={} p99_ms={:.2}", all_latencies.len() / options.seconds, get_milliseconds(&all_latencies, 0.99));

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
-use waterline_types::Result;
+use waterline_types::{ErrorKind, Result};
 
 use crate::transactions::{Cart, OrderSystem, PRODUCT_COUNT};
 
@@ -40,6 +40,7 @@ impl Kind {
 pub struct SimulatedClient {
     pub system: OrderSystem,
     pub random: SmallRng,
+    pub rerun_count: u64,
     mix: Mix,
     order_count: i64,
     recent_orders: VecDeque<i64>,
@@ -47,7 +48,14 @@ pub struct SimulatedClient {
 
 impl SimulatedClient {
     pub fn new(system: OrderSystem, mix: Mix, order_count: i64, seed: u64) -> Self {
-        Self { system, random: SmallRng::seed_from_u64(seed), mix, order_count, recent_orders: VecDeque::new() }
+        Self {
+            system,
+            random: SmallRng::seed_from_u64(seed),
+            rerun_count: 0,
+            mix,
+            order_count,
+            recent_orders: VecDeque::new(),
+        }
     }
 
     pub fn choose_kind(&mut self) -> Kind {
@@ -79,7 +87,23 @@ impl SimulatedClient {
         }
     }
 
+    /// Like a compute node, runs the transaction on the row cache first, and again with locks if that fails.
     pub async fn run_transaction(&mut self, kind: Kind) -> Result<()> {
+        let arguments_random = self.random.clone();
+        if self.system.transaction.begin_speculation().is_some() {
+            match self.run_attempt(kind).await {
+                Err(error) if error.kind == ErrorKind::SerializationFailure => {
+                    self.system.transaction.rollback().await?
+                }
+                result => return result,
+            }
+            self.random = arguments_random;
+            self.rerun_count += 1;
+        }
+        self.run_attempt(kind).await
+    }
+
+    async fn run_attempt(&mut self, kind: Kind) -> Result<()> {
         let order_id = match kind {
             Kind::PlaceOrder => {
                 let cart = self.generate_cart();

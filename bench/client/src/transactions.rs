@@ -7,8 +7,8 @@ use smallvec::SmallVec;
 use waterline_client::{Channel, LockMode, Origin, Row, Snapshot, Transaction, WaitPolicy};
 use waterline_types::record::SequenceDefinition;
 use waterline_types::{
-    ControlState, KeyBuilder, Lsn, Record, Replaced, Result, RowBuilder, RowReader, SequenceId, SortOrder, TableId,
-    Value, error,
+    ColumnMask, ControlState, KeyBuilder, Lsn, Record, Replaced, Result, RowBuilder, RowReader, SequenceId, SortOrder,
+    TableId, Value, error,
 };
 
 pub const PRODUCT_COUNT: i64 = 20_000;
@@ -159,13 +159,17 @@ impl OrderSystem {
 
     /// Inserts the cart's lines and returns their subtotal.
     async fn insert_lines(&mut self, order_id: i64, cart: Cart) -> Result<i64> {
-        let snapshot = Snapshot::at(self.transaction.fetch_read_position().await?.lsn);
+        let snapshot = Snapshot::at(match self.transaction.is_speculating() {
+            true => self.transaction.get_newest_known_lsn(),
+            false => self.transaction.fetch_read_position().await?.lsn,
+        });
         let get_product_id = |index| 1 + (cart.first_product_id - 1 + index * (cart.seed % 19_999 + 1)) % PRODUCT_COUNT;
         let keys: SmallVec<[Bytes; 5]> =
             (0..cart.line_count).map(|index| encode_key(&[get_product_id(index)])).collect();
         let mut subtotal = 0;
-        for (line_number, product) in (1..).zip(self.transaction.get_many(self.tables.products, &keys, snapshot).await?)
-        {
+        let columns = ColumnMask::for_columns([products::PRICE]);
+        let products = self.transaction.get_columns(self.tables.products, &keys, columns, snapshot).await?;
+        for (line_number, product) in (1..).zip(products) {
             let product_id = get_product_id(line_number - 1);
             let product = product.ok_or_else(|| error!(InvalidInput, "product {product_id} does not exist"))?;
             let price = get_int(&decode_row(&product)?, products::PRICE)?;
@@ -182,9 +186,7 @@ impl OrderSystem {
         let (tables, order_id) = (self.tables, self.allocate_id().await?);
         let subtotal = self.insert_lines(order_id, cart).await?;
         let (tax, now) = (compute_percentage(subtotal, 8), get_current_time());
-        if !cart.is_flash_sale {
-            self.transaction.speculate_without_cache().await?;
-        }
+
         let customer_row = self.lock_row(tables.customers, cart.customer_id).await?;
         let mut customer = decode_row(&customer_row)?;
         let payment_reference = format!("pay_{:x}", cart.seed);
@@ -200,7 +202,6 @@ impl OrderSystem {
         add_int(&mut customer, customers::LIFETIME_SPENT, subtotal + tax)?;
         self.update_row(tables.customers, cart.customer_id, customer_row.origin, &customer)?;
         if cart.is_flash_sale {
-            self.transaction.speculate_without_cache().await?;
             let product_row = self.lock_row(tables.products, cart.first_product_id).await?;
             let mut product = decode_row(&product_row)?;
             add_int(&mut product, products::STOCK, -(1 + (cart.seed >> 8) % 3))?;

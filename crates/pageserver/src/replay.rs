@@ -80,7 +80,7 @@ impl Replayer {
         let tiered_count = batch.records.partition_point(|(lsn, _)| *lsn <= self.control.lsn);
         let (tiered_records, mut records) = batch.records.split_at(tiered_count);
         for (_, record) in tiered_records {
-            if let Record::Intent(intent) = &**record
+            if let Record::Intent(intent) = record
                 && self.control.open_intents.contains_key(&intent.transaction)
             {
                 block_in_place(|| self.write_intent(intent));
@@ -90,7 +90,7 @@ impl Replayer {
             let (step, rest) = records.split_at(self.apply_step(records).await);
             let lsn = if rest.is_empty() { batch.through_lsn } else { self.control.lsn };
             self.server.publish_applied_lsn(lsn, |locks| {
-                step.iter().for_each(|(lsn, record)| update_locks(locks, *lsn, record))
+                step.iter().for_each(|(lsn, record)| update_locks(locks, *lsn, record, &self.fetched_shards))
             });
             if self.control.layout.lsn == self.control.lsn {
                 self.update_ownership();
@@ -109,18 +109,23 @@ impl Replayer {
     }
 
     /// Applies a run of plain commits, or one other record, to the store. Returns the number of records.
-    async fn apply_step(&mut self, records: &[(Lsn, Arc<Record>)]) -> usize {
+    async fn apply_step(&mut self, records: &[(Lsn, Record)]) -> usize {
         let mut commits: Vec<(Lsn, &WriteBatch)> = Vec::with_capacity(records.len().min(64));
         let mut byte_count = 0;
         for (lsn, record) in records {
-            let Record::Commit(commit) = &**record else { break };
+            let Record::Commit(commit) = record else { break };
             if commit.intent_count > 0 || byte_count >= STEP_BYTES {
                 break;
             }
             byte_count += commit.writes.as_bytes().len();
             commits.push((*lsn, &commit.writes));
-            self.apply_catalog_changes(commit);
-            self.control.apply(*lsn, record);
+            if commit.is_plain() {
+                // Such a commit changes only parts of the control state that a filtered feed leaves incomplete anyway.
+                self.control.lsn = *lsn;
+            } else {
+                self.apply_catalog_changes(commit);
+                self.control.apply(*lsn, record);
+            }
         }
         if !commits.is_empty() {
             self.server.store.apply_commits(&commits, &self.replayed_shards);
@@ -128,7 +133,7 @@ impl Replayer {
         }
         let (lsn, record) = &records[0];
         self.control.apply(*lsn, record);
-        match &**record {
+        match record {
             Record::Commit(commit) => self.commit_intents(*lsn, commit).await,
             Record::Intent(intent) => block_in_place(|| self.write_intent(intent)),
             Record::Abort { transaction, .. } => drop(self.intents.remove(transaction)),
@@ -236,9 +241,9 @@ impl Replayer {
     }
 }
 
-fn update_locks(locks: &mut Locks, lsn: Lsn, record: &Record) {
+fn update_locks(locks: &mut Locks, lsn: Lsn, record: &Record, shards: &ShardSet) {
     match record {
-        Record::Commit(commit) => locks.apply_outcome(commit.transaction),
+        Record::Commit(commit) if commit.has_lock_in(shards) => locks.apply_outcome(commit.transaction),
         Record::Abort { transaction, .. } => locks.apply_abort(*transaction),
         Record::OpenSession { .. } => locks.open_session(waterline_types::SessionId(lsn.0)),
         Record::FenceSession(session) => locks.fence_session(*session),

@@ -6,11 +6,14 @@ pub mod changed_keys;
 pub mod config;
 pub mod log;
 pub mod log_client;
+mod log_feed;
 pub mod node;
 pub mod page;
+pub mod rate;
 pub mod singleton;
 pub mod transport;
 
 pub use config::{ClusterConfig, NodeConfig, Role};
-pub use log_client::{LogClient, LogFeed};
+pub use log_client::LogClient;
+pub use log_feed::LogFeed;
 pub use node::NodeContext;

@@ -1,7 +1,5 @@
 //! Requests that log nodes serve. Unless stated otherwise they go to the leader; other nodes reply `WrongNode`.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waterline_types::control::Layout;
@@ -108,10 +106,10 @@ pub struct NodeHeartbeat {
     pub problem: Option<String>,
 }
 
-/// The longest time for which a node holds a `Fetch` that has nothing to return.
+/// The longest time for which a node answers one `Fetch`.
 pub const MAX_FETCH_WAIT: std::time::Duration = std::time::Duration::from_millis(500);
 
-/// Any node returns the committed records above `after`, as soon as its committed position is above it.
+/// Any node streams the committed records above `after`, as they commit, for [`MAX_FETCH_WAIT`] or `max_bytes`.
 ///
 /// A node that is not in contact with a leader replies `Unavailable`, and one that has truncated those records
 /// replies `LogTruncated`.
@@ -119,8 +117,10 @@ pub const MAX_FETCH_WAIT: std::time::Duration = std::time::Duration::from_millis
 pub struct Fetch {
     pub after: Lsn,
     pub filter: FeedFilter,
-    /// A soft limit: the reply has at least one record if there is one.
+    /// A soft limit on all replies together, before filtering and compression.
     pub max_bytes: u32,
+    /// The pause after a reply that reached the committed position. A longer one makes fewer, larger replies.
+    pub pause_ms: u32,
 }
 
 /// Records other than commits and intents are never filtered.
@@ -137,12 +137,13 @@ pub struct FetchReply {
     /// Consecutive, in the format of [`crate::batch`]. The first may start below the requested position.
     pub batches: Vec<Bytes>,
     pub committed_lsn: Lsn,
+    pub is_last: bool,
 }
 
-/// A decoded [`FetchReply`].
+/// The records of consecutive [`FetchReply`]s.
 #[derive(Clone, Debug)]
 pub struct RecordBatch {
-    pub records: Vec<(Lsn, Arc<Record>)>,
+    pub records: Vec<(Lsn, Record)>,
     /// The batch covers the log through this position, including omitted records.
     pub through_lsn: Lsn,
     /// The committed position of the node that replied.

@@ -1,4 +1,4 @@
-//! Leader discovery, retries and the record feed: how every role talks to the log.
+//! Leader discovery and retries: how every role talks to the log.
 //!
 //! A request to a slow leader is not resent. While it waits, the client asks every node who leads, and resends only
 //! if that has changed or the connection has failed. So overload causes no duplicates and failover needs no timeout.
@@ -9,24 +9,18 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use waterline_types::{Error, ErrorKind, Lsn, NodeName, Record, Result, error};
+use waterline_types::{Error, ErrorKind, NodeName, Record, Result, error};
 
-use crate::batch::decode_batch;
-use crate::log::{
-    FeedFilter, Fetch, GetLogStatus, GetReadPosition, LogRequest, LogStatus, MAX_FETCH_WAIT, ReadPosition, Receipt,
-    RecordBatch, Submit, SubmitOnce,
-};
+use crate::log::{GetLogStatus, GetReadPosition, LogRequest, LogStatus, ReadPosition, Receipt, Submit, SubmitOnce};
 use crate::transport::{Call, Peer, Transport};
 use crate::{ClusterConfig, Role};
 
 /// How often a client with a waiting request asks who leads.
 const SURVEY_INTERVAL: Duration = Duration::from_millis(60);
 const MIN_CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
-const MAX_CONNECTION_TIMEOUT: Duration = Duration::from_secs(12);
+pub(crate) const MAX_CONNECTION_TIMEOUT: Duration = Duration::from_secs(12);
 /// The delay after every node has refused once.
-const RETRY_INTERVAL: Duration = Duration::from_millis(20);
-const FETCH_TIMEOUT: Duration = MAX_FETCH_WAIT.saturating_add(Duration::from_millis(500));
-const MAX_FETCH_BYTES: u32 = 4 * 1024 * 1024;
+pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// Counts every log node that a client learns of in its lifetime.
 const MAX_NODE_COUNT: usize = 64;
 
@@ -53,19 +47,19 @@ impl ConnectionTimeout {
     }
 }
 
-struct LogNode {
+pub(crate) struct LogNode {
     name: NodeName,
-    peer: Peer<LogRequest>,
+    pub peer: Peer<LogRequest>,
     /// When the next survey may start, or `None` while one is in progress.
     next_survey: Mutex<Option<(Instant, ConnectionTimeout)>>,
 }
 
 pub struct LogClient {
-    directory: Arc<Directory>,
+    pub(crate) directory: Arc<Directory>,
     retry_timeout: Duration,
 }
 
-struct Directory {
+pub(crate) struct Directory {
     transport: Transport,
     /// Filled from the front and never emptied, so calls take no lock.
     nodes: [OnceLock<LogNode>; MAX_NODE_COUNT],
@@ -74,20 +68,20 @@ struct Directory {
     leader_term: Mutex<u64>,
 }
 
-fn is_retryable(error: &Error) -> bool {
+pub(crate) fn is_retryable(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::Unavailable | ErrorKind::WrongNode)
 }
 
 impl Directory {
-    fn iter_nodes(&self) -> impl Iterator<Item = &LogNode> {
+    pub fn iter_nodes(&self) -> impl Iterator<Item = &LogNode> {
         self.nodes.iter().map_while(OnceLock::get)
     }
 
-    fn get_node(&self, index: usize) -> &LogNode {
+    pub fn get_node(&self, index: usize) -> &LogNode {
         self.nodes[index].get().expect("the index is that of a known node")
     }
 
-    fn get_leader_index(&self) -> usize {
+    pub fn get_leader_index(&self) -> usize {
         self.leader_index.load(Ordering::Relaxed)
     }
 
@@ -102,7 +96,7 @@ impl Directory {
     }
 
     /// Asks each node for its status in the background, unless it was just asked.
-    fn survey_nodes(self: &Arc<Self>) {
+    pub fn survey_nodes(self: &Arc<Self>) {
         let now = Instant::now();
         for (index, node) in self.iter_nodes().enumerate() {
             if let Some((_, timeout)) = node.next_survey.lock().take_if(|(start, _)| *start <= now) {
@@ -208,76 +202,5 @@ impl LogClient {
                 return Err(error!(Unavailable, "{} did not reply", node.name));
             }
         }
-    }
-}
-
-/// Reads the committed log in order, from a follower if one answers.
-pub struct LogFeed {
-    client: Arc<LogClient>,
-    request: Fetch,
-    node_index: usize,
-    /// Until then the feed stays with the leader, because the followers failed it.
-    follower_retry_time: Instant,
-}
-
-impl LogFeed {
-    pub fn new(client: Arc<LogClient>, after: Lsn, filter: FeedFilter) -> Self {
-        let node_index = rand::random_range(0..client.directory.iter_nodes().count());
-        let request = Fetch { after, filter, max_bytes: MAX_FETCH_BYTES };
-        Self { client, request, node_index, follower_retry_time: Instant::now() }
-    }
-
-    pub fn get_position(&self) -> Lsn {
-        self.request.after
-    }
-
-    pub fn set_filter(&mut self, filter: FeedFilter) {
-        self.request.filter = filter;
-    }
-
-    /// Returns the next batch, which is empty if the log is idle. Fails with `LogTruncated` if no node that answers
-    /// has the records, and otherwise retries without limit. Cancel safe.
-    pub async fn read_batch(&mut self) -> Result<RecordBatch> {
-        const FOLLOWER_RETRY_INTERVAL: Duration = Duration::from_secs(30);
-        let directory = self.client.directory.clone();
-        if self.node_index == directory.get_leader_index() && Instant::now() >= self.follower_retry_time {
-            self.node_index = (self.node_index + rand::random_range(1..=2)) % directory.iter_nodes().count();
-        }
-        let mut timeout = FETCH_TIMEOUT;
-        loop {
-            let (mut final_error, node_count, round_start) = (None, directory.iter_nodes().count(), Instant::now());
-            for _ in 0..node_count {
-                match self.fetch_batch(&directory.get_node(self.node_index).peer, timeout).await {
-                    Ok(batch) => return Ok(batch),
-                    Err(error) if is_retryable(&error) => {}
-                    Err(error) => final_error = Some(error),
-                }
-                self.node_index = (self.node_index + 1) % node_count;
-                self.follower_retry_time = Instant::now() + FOLLOWER_RETRY_INTERVAL;
-                directory.survey_nodes();
-            }
-            final_error.map_or(Ok(()), Err)?;
-            // The next batch may be too large for the timeout.
-            timeout = timeout.max(round_start.elapsed() * 5 / 4).min(MAX_CONNECTION_TIMEOUT);
-            tokio::time::sleep(RETRY_INTERVAL).await;
-        }
-    }
-
-    async fn fetch_batch(&mut self, peer: &Peer<LogRequest>, timeout: Duration) -> Result<RecordBatch> {
-        let (reply, after) = (peer.call_with_timeout(&self.request, timeout).await?, self.request.after);
-        let mut batch = RecordBatch { records: Vec::new(), through_lsn: after, committed_lsn: reply.committed_lsn };
-        for encoded_batch in &reply.batches {
-            let header = decode_batch(encoded_batch, |lsn, record| {
-                if lsn > after {
-                    batch.records.push((lsn, Arc::new(record)));
-                }
-            })?;
-            if header.after > batch.through_lsn {
-                return Err(error!(Corrupt, "{} skipped the records above {}", peer.get_address(), batch.through_lsn));
-            }
-            batch.through_lsn = batch.through_lsn.max(header.get_through_lsn());
-        }
-        self.request.after = batch.through_lsn;
-        Ok(batch)
     }
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
-use waterline_protocol::config::Secret;
+use waterline_protocol::config::{RequestBatching, Secret};
 use waterline_protocol::define_service;
 use waterline_protocol::log::{FetchReply, Submit};
 use waterline_protocol::page::{GetChanges, Lock};
@@ -25,8 +25,11 @@ struct Echo {
 #[derive(Serialize, Deserialize)]
 struct Discard;
 
+#[derive(Serialize, Deserialize)]
+struct CountTo(u32);
+
 define_service! {
-    enum TestRequest { Echo -> String, Discard -> () }
+    enum TestRequest { Echo -> String, CountTo -> u32, Discard -> () }
 }
 
 fn create_transport(secret: &str) -> Transport {
@@ -41,6 +44,10 @@ async fn start_server(address: &str) -> (String, JoinHandle<()>) {
             tokio::time::sleep(Duration::from_millis(echo.delay_ms)).await;
             responder.send(Ok(echo.text));
         })),
+        TestRequest::CountTo(CountTo(last), responder) => {
+            (1..last).for_each(|number| responder.send_partial(&number).unwrap());
+            responder.send(Ok(last));
+        }
         TestRequest::Discard(Discard, responder) => drop(responder),
     };
     (address, tokio::spawn(listener.serve(handler)))
@@ -58,6 +65,38 @@ async fn replies_reach_their_callers_in_any_order() {
     let calls = texts.iter().zip((0..20).rev().cycle()).map(|(text, delay_ms)| peer.call(&build_echo(text, delay_ms)));
     assert_eq!(try_join_all(calls).await.unwrap(), texts);
     assert_eq!(peer.call(&Discard).await.unwrap_err().kind, ErrorKind::Unavailable);
+}
+
+#[tokio::test]
+async fn a_stream_delivers_its_replies_in_order_and_fails_with_the_connection() {
+    let (address, _server) = start_server("127.0.0.1:0").await;
+    let peer = Peer::<TestRequest>::new(&create_transport("secret"), &address);
+    drop(peer.call_stream(&CountTo(10)).unwrap());
+    let mut replies = peer.call_stream(&CountTo(1000)).unwrap();
+    for number in 1..=1000 {
+        assert_eq!(replies.receive_reply().await.unwrap(), number);
+    }
+    assert_eq!(replies.try_receive_reply().unwrap(), None);
+    peer.disconnect();
+    assert_eq!(replies.receive_reply().await.unwrap_err().kind, ErrorKind::Unavailable);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_batching_connection_delivers_every_call() {
+    let (address, _server) = start_server("127.0.0.1:0").await;
+    let transport = create_transport("secret").with_request_batching(RequestBatching::Always);
+    let peer = &Peer::<TestRequest>::new(&transport, &address);
+    let run_caller = async |caller_index: usize| {
+        for index in 0..50 {
+            let text = "x".repeat((caller_index * index) % 7 * 100);
+            assert_eq!(peer.call(&build_echo(&text, 0)).await?, text);
+            if caller_index == 0 {
+                peer.send(&Discard)?;
+            }
+        }
+        waterline_types::Result::<()>::Ok(())
+    };
+    try_join_all((0..100).map(run_caller)).await.unwrap();
 }
 
 #[tokio::test]

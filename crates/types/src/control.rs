@@ -17,6 +17,8 @@ use crate::{
     ShardSet, TableDescriptor, TableId, TransactionId, error,
 };
 
+const MAX_SLOT_COUNT: u32 = 1 << 17;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ControlState {
     /// The last record applied.
@@ -78,8 +80,14 @@ pub struct ShardPlacement {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Session {
     pub client_name: String,
-    /// The last decided transaction of each slot.
-    pub outcomes: BTreeMap<u32, SlotOutcome>,
+    /// The last decided transaction of each slot, by slot.
+    outcomes: Vec<Option<SlotOutcome>>,
+}
+
+impl Session {
+    fn get_outcome(&self, slot: u32) -> Option<&SlotOutcome> {
+        self.outcomes.get(slot as usize)?.as_ref()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,7 +152,11 @@ impl ControlState {
             // The fence discarded the session's outcomes, so an earlier attempt may have committed.
             return Verdict::Reply(Err(error!(SessionFenced, "session {} is fenced", transaction.session)));
         };
-        match session.outcomes.get(&transaction.slot) {
+        match session.get_outcome(transaction.slot) {
+            None if transaction.slot >= MAX_SLOT_COUNT => Verdict::Reply(Err(error!(
+                LimitExceeded,
+                "a session runs at most {MAX_SLOT_COUNT} transactions at once"
+            ))),
             Some(outcome) if outcome.sequence == transaction.sequence => Verdict::Reply(outcome.result.clone()),
             Some(outcome) if outcome.sequence > transaction.sequence => {
                 Verdict::Reply(Err(error!(OutcomeUnknown, "transaction {transaction} was superseded in its slot")))
@@ -196,10 +208,14 @@ impl ControlState {
         }
     }
 
+    /// Returns whether a commit of `transaction` could still be appended.
+    pub fn is_undecided(&self, transaction: TransactionId) -> bool {
+        self.validate_transaction(transaction, || Verdict::Append) == Verdict::Append
+    }
+
     /// Also returns false if the outcome is no longer known.
     fn has_committed(&self, transaction: TransactionId) -> bool {
-        let outcome =
-            self.sessions.get(&transaction.session).and_then(|session| session.outcomes.get(&transaction.slot));
+        let outcome = self.sessions.get(&transaction.session).and_then(|session| session.get_outcome(transaction.slot));
         outcome.is_some_and(|outcome| {
             let age = outcome.sequence.checked_sub(transaction.sequence);
             age.is_some_and(|age| age < u64::BITS.into() && outcome.commit_bits >> age & 1 == 1)
@@ -253,7 +269,7 @@ impl ControlState {
             }
             Record::Abort { transaction, reason } => self.decide_transaction(*transaction, Err(reason.clone())),
             Record::OpenSession { client_name } => {
-                let session = Session { client_name: client_name.clone(), outcomes: BTreeMap::new() };
+                let session = Session { client_name: client_name.clone(), outcomes: Vec::new() };
                 self.sessions.insert(SessionId(lsn.0), session);
             }
             Record::FenceSession(session) => {
@@ -340,11 +356,14 @@ impl ControlState {
         self.open_intents.remove(&transaction);
         if let Some(session) = self.sessions.get_mut(&transaction.session) {
             let TransactionId { slot, sequence, .. } = transaction;
-            let earlier_bits = session.outcomes.get(&slot).and_then(|previous| {
+            if session.outcomes.len() <= slot as usize {
+                session.outcomes.resize(slot as usize + 1, None);
+            }
+            let earlier_bits = session.get_outcome(slot).and_then(|previous| {
                 previous.commit_bits.checked_shl(sequence.checked_sub(previous.sequence)?.try_into().ok()?)
             });
             let commit_bits = earlier_bits.unwrap_or(0) | u64::from(result.is_ok());
-            session.outcomes.insert(slot, SlotOutcome { sequence, result, commit_bits });
+            session.outcomes[slot as usize] = Some(SlotOutcome { sequence, result, commit_bits });
         }
     }
 }

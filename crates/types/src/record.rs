@@ -97,6 +97,17 @@ pub struct Commit {
     pub footprint: Option<Box<Footprint>>,
 }
 
+impl Commit {
+    pub fn has_lock_in(&self, shards: &ShardSet) -> bool {
+        self.lock_epochs.iter().any(|&(shard, _)| shards.contains(shard))
+    }
+
+    /// Returns whether `writes` is all that the commit changes.
+    pub fn is_plain(&self) -> bool {
+        self.intent_count == 0 && self.catalog_changes.is_empty()
+    }
+}
+
 /// Part of the writes of a large transaction. They take effect at the LSN of its commit, or never.
 /// Across a transaction's intents, (table, key) is strictly ascending.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

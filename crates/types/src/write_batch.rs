@@ -88,7 +88,14 @@ impl WriteBatch {
 
     #[must_use]
     pub fn filter_by_shard(&self, shards: &ShardSet) -> WriteBatch {
-        self.iter().filter(|write| shards.contains(write.shard)).collect()
+        let (mut rest, mut bytes) = (&self.0[..], Vec::new());
+        while let (start, Some(write)) = (rest, Write::decode(&mut rest)) {
+            if shards.contains(write.shard) {
+                bytes.reserve(start.len());
+                bytes.extend_from_slice(&start[..start.len() - rest.len()]);
+            }
+        }
+        WriteBatch(bytes.into())
     }
 }
 

@@ -7,10 +7,12 @@ use std::rc::Rc;
 use bytes::Bytes;
 use waterline_protocol::page::{HandOverRow, Lock, LockMode, LockTarget, Release};
 use waterline_types::control::Layout;
+use waterline_types::footprint::{CachedRead, CachedReads, Footprint};
+use waterline_types::key::hash_table_key;
 use waterline_types::record::CatalogChange;
 use waterline_types::{
-    Column, ColumnType, Commit, ErrorKind, Intent, Lsn, NodeName, Record, Replaced, Result, SessionId, ShardId,
-    TableDescriptor, TransactionId, Write, WriteBatch, error,
+    Column, ColumnMask, ColumnType, Commit, ErrorKind, Intent, Lsn, NodeName, Record, Replaced, Result, SessionId,
+    ShardId, TableDescriptor, TransactionId, Write, WriteBatch, error,
 };
 
 use crate::PlantedFault;
@@ -70,7 +72,7 @@ impl Client {
         for sequence in 1.. {
             self.host.sleep_ms(self.host.world.draw_number(1..60)).await;
             let transaction = TransactionId { session: self.session.get(), slot, sequence };
-            let commit = Commit { transaction, ..Default::default() };
+            let commit = Commit { transaction, tables: [TABLE][..].into(), schema_lsn: Lsn::MAX, ..Default::default() };
             let mut progress = Progress { commit, owners: BTreeSet::new(), is_submitted: false };
             let result = self.run_transaction(&mut progress).await;
             match &result {
@@ -108,6 +110,9 @@ impl Client {
         let (world, transaction) = (&self.host.world, progress.commit.transaction);
         let keys: BTreeSet<Bytes> =
             (0..world.draw_number(1..4)).map(|_| encode_key(world.draw_number(0..ACCOUNT_COUNT))).collect();
+        if world.draw_chance(0.2) {
+            self.read_without_lock(&mut progress.commit, encode_key(world.draw_number(0..ACCOUNT_COUNT)));
+        }
         let mut batches: Vec<WriteBatch> = Vec::new();
         let uses_intents = world.draw_chance(0.2);
         for key in &keys {
@@ -132,6 +137,19 @@ impl Client {
         progress.is_submitted = true;
         self.hand_over_rows(&progress.commit);
         Ok(self.host.submit_record(Record::Commit(progress.commit.clone())).await?.lsn)
+    }
+
+    /// Reads a committed row as a row cache would, and leaves it to the log leader to notice a later change.
+    fn read_without_lock(&self, commit: &mut Commit, key: Bytes) {
+        let mut model = self.host.world.model.borrow_mut();
+        let Some((_, row)) = model.get_replica().accounts.get(&key).cloned() else { return };
+        let (key_hash, valid_lsn) = (hash_table_key(TABLE, &key), model.get_lsn());
+        let rows = [CachedRead { table: TABLE, key_hash, columns: ColumnMask::for_columns([0]), valid_lsn }];
+        let reads = CachedReads { schema_lsn: model.get_replica().control.schema_lsn, rows: rows[..].into() };
+        if self.host.world.planted_fault != Some(PlantedFault::OmitCachedRead) {
+            commit.footprint = Some(Footprint { cached_reads: Some(reads), ..Default::default() }.into());
+        }
+        model.cached_rows.insert(commit.transaction, (key, row));
     }
 
     /// The messages race with the commit, and may be lost.

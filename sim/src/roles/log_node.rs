@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use waterline_log::consensus::{ConsensusOptions, TICK_MS};
-use waterline_log::node::{CoordinatorOptions, DiskBudget, FeedEvent, LogNode, NodeOptions, PageServerSite};
+use waterline_log::node::{
+    CoordinatorOptions, DiskBudget, FeedEvent, LeaderWork, LogNode, NodeOptions, PageServerSite,
+};
 use waterline_types::{Lsn, NodeName, error};
 
 use crate::PlantedFault;
@@ -141,6 +143,9 @@ impl LogProcess {
     }
 
     fn deliver_output(&mut self) {
+        // The real driver paces entries and read rounds by the clock.
+        let [has_entry, has_read_round] = [(); 2].map(|()| self.host.world.draw_chance(0.2));
+        self.node.hold_work(LeaderWork { has_entry, has_read_round });
         let (output, world) = (self.node.take_output().expect("the disk is readable"), self.host.world.clone());
         if self.acknowledges_before_sync() {
             self.node.confirm_writes(output.writes.len());

@@ -6,6 +6,7 @@
 mod administration;
 mod admission;
 mod budget;
+mod dependents;
 mod read_index;
 mod retention;
 mod sequencer;
@@ -20,6 +21,7 @@ use waterline_types::{ControlState, Error, Lsn, NodeName, Record, Result, Sessio
 pub(crate) use self::admission::DiskUsage;
 use self::admission::limit_open_intents;
 pub use self::budget::DiskBudget;
+use self::dependents::{Dependents, Submission};
 use self::read_index::ReadIndex;
 use self::retention::Retention;
 pub use self::sequencer::Attempt;
@@ -82,10 +84,18 @@ impl<S, R> Default for NodeOutput<S, R> {
     }
 }
 
+/// What a leader can start. The caller may hold it back, so that more requests share it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LeaderWork {
+    pub has_entry: bool,
+    pub has_read_round: bool,
+}
+
 /// What a node keeps for one term as the leader.
 struct Leadership<S, R> {
     term: u64,
     sequencer: Sequencer<S>,
+    dependents: Dependents<S>,
     reads: ReadIndex<R>,
     coordinator: Coordinator,
 }
@@ -96,6 +106,7 @@ pub struct LogNode<S, R> {
     /// As of the last applied entry.
     state: ControlState,
     leadership: Option<Leadership<S, R>>,
+    held_work: LeaderWork,
     retention: Retention,
     disk_budget: DiskBudget,
     coordinator_options: CoordinatorOptions,
@@ -108,6 +119,7 @@ impl<S, R> LogNode<S, R> {
             consensus: Consensus::new(options.consensus, recovered, source),
             state: ControlState::default(),
             leadership: None,
+            held_work: LeaderWork::default(),
             retention: Retention::new(options.disk_budget, Lsn::ZERO),
             disk_budget: options.disk_budget,
             coordinator_options: options.coordinator,
@@ -143,6 +155,8 @@ impl<S, R> LogNode<S, R> {
         }
         self.update_leadership();
         self.update_admission();
+        let expired = self.leadership.as_mut().map(|leadership| leadership.dependents.take_expired());
+        expired.into_iter().flatten().for_each(|submission| self.sequence_chain(submission));
         let Some(Leadership { sequencer, coordinator, .. }) = &mut self.leadership else { return };
         sequencer.tick();
         coordinator.record_committed_lsn(self.state.lsn);
@@ -152,6 +166,26 @@ impl<S, R> LogNode<S, R> {
     }
 
     pub fn submit(&mut self, token: S, record: Record, attempt: Attempt) {
+        let submission = Submission { token, record, attempt };
+        let submission = match &mut self.leadership {
+            Some(Leadership { dependents, sequencer, .. }) => dependents.hold_if_early(submission, &sequencer.state),
+            None => Some(submission),
+        };
+        submission.into_iter().for_each(|submission| self.sequence_chain(submission));
+    }
+
+    /// Sequences a record, and then the commits that were held for it.
+    fn sequence_chain(&mut self, first: Submission<S>) {
+        let mut next = Some(first);
+        while let Some(submission) = next.take() {
+            if let (Record::Commit(commit), Some(leadership)) = (&submission.record, &mut self.leadership) {
+                next = leadership.dependents.take_successor(commit.transaction);
+            }
+            self.sequence_record(submission);
+        }
+    }
+
+    fn sequence_record(&mut self, Submission { token, record, attempt }: Submission<S>) {
         let max_bytes = self.coordinator_options.max_open_intent_bytes;
         let abort =
             self.leadership.as_ref().and_then(|term| limit_open_intents(&term.sequencer.state, &record, max_bytes));
@@ -195,6 +229,18 @@ impl<S, R> LogNode<S, R> {
         Ok((&self.state).into())
     }
 
+    pub fn get_waiting_work(&self) -> LeaderWork {
+        self.leadership.as_ref().map_or_else(LeaderWork::default, |leadership| LeaderWork {
+            has_entry: leadership.sequencer.has_open_batch(),
+            has_read_round: leadership.reads.has_waiting_requests(),
+        })
+    }
+
+    /// Keeps [`Self::take_output`] from starting `work`, until the next call. A full batch starts regardless.
+    pub fn hold_work(&mut self, work: LeaderWork) {
+        self.held_work = work;
+    }
+
     /// Whether [`Self::take_output`] has more to apply without further input.
     pub fn has_backlog(&self) -> bool {
         self.consensus.has_committed_entries()
@@ -206,10 +252,16 @@ impl<S, R> LogNode<S, R> {
         self.apply_committed()?;
         self.update_leadership();
         if let Some(leadership) = &mut self.leadership {
-            leadership.sequencer.propose_batch(&mut self.consensus);
+            if !self.held_work.has_entry {
+                leadership.sequencer.propose_batch(&mut self.consensus);
+            }
             // Followers may already serve what is committed, so a read position must cover all of it.
             if !self.consensus.has_committed_entries() {
-                leadership.reads.advance(&mut self.consensus, &mut self.output.confirmed_reads);
+                leadership.reads.advance(
+                    &mut self.consensus,
+                    self.held_work.has_read_round,
+                    &mut self.output.confirmed_reads,
+                );
             }
         }
         let consensus_output = self.consensus.take_output()?;
@@ -231,13 +283,20 @@ impl<S, R> LogNode<S, R> {
             tracing::info!(term = ended.term, "lost the leadership");
             let error = error!(Unavailable, "{} lost the leadership", self.consensus.get_name());
             self.output.receipts.extend(ended.sequencer.fail_submissions(&error));
+            self.output.receipts.extend(ended.dependents.into_tokens().map(|token| (token, Err(error.clone()))));
             self.output.failed_reads.extend(ended.reads.into_requests().map(|token| (token, error.clone())));
         }
         if self.leadership.is_none() && self.consensus.is_established_leader() {
             tracing::info!(term, lsn = %self.state.lsn, "became the leader");
             let sequencer = Sequencer::new(self.state.clone());
             let coordinator = Coordinator::new(self.coordinator_options.clone());
-            self.leadership = Some(Leadership { term, sequencer, reads: ReadIndex::new(), coordinator });
+            self.leadership = Some(Leadership {
+                term,
+                sequencer,
+                dependents: Dependents::new(),
+                reads: ReadIndex::new(),
+                coordinator,
+            });
             self.update_admission();
         }
     }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use crate::consensus::Consensus;
 
 /// Requests that arrive while this many rounds are open share the next one.
-const MAX_OPEN_ROUNDS: usize = 2;
+const MAX_OPEN_ROUNDS: usize = 32;
 
 pub(super) struct ReadIndex<R> {
     waiting: Vec<R>,
@@ -24,10 +24,14 @@ impl<R> ReadIndex<R> {
         self.waiting.push(token);
     }
 
-    /// Starts a round if one is due, and moves the requests of the confirmed rounds to `confirmed`.
-    pub fn advance(&mut self, consensus: &mut Consensus, confirmed: &mut Vec<R>) {
+    pub fn has_waiting_requests(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// Starts a round if one is due and not held back, and moves the requests of the confirmed rounds to `confirmed`.
+    pub fn advance(&mut self, consensus: &mut Consensus, is_held: bool, confirmed: &mut Vec<R>) {
         loop {
-            if !self.waiting.is_empty() && self.rounds.len() < MAX_OPEN_ROUNDS {
+            if !is_held && self.has_waiting_requests() && self.rounds.len() < MAX_OPEN_ROUNDS {
                 self.rounds.push_back((consensus.start_read_round(), std::mem::take(&mut self.waiting)));
             }
             match self.rounds.pop_front_if(|(round, _)| *round <= consensus.get_confirmed_read_round()) {

@@ -16,7 +16,7 @@ use super::admission::{Admission, Decision, get_metered_bytes};
 use crate::consensus::{Consensus, TICK_MS};
 
 /// Records that arrive while this many entries are uncommitted wait and share the next one.
-const MAX_PIPELINED_ENTRIES: usize = 2;
+const MAX_PIPELINED_ENTRIES: usize = 32;
 /// A batch of this size is proposed without waiting.
 const MAX_BATCH_BYTES: usize = 512 << 10;
 /// Submissions fail while this many bytes are uncommitted, or this many are delayed.
@@ -196,11 +196,14 @@ impl<S> Sequencer<S> {
         self.open_batch.byte_count >= MAX_BATCH_BYTES
     }
 
+    pub fn has_open_batch(&self) -> bool {
+        !self.open_batch.records.is_empty() || !self.open_batch.receipts.is_empty()
+    }
+
     /// Proposes the open batch unless it should grow further.
     pub fn propose_batch(&mut self, consensus: &mut Consensus) {
-        let is_empty = self.open_batch.records.is_empty() && self.open_batch.receipts.is_empty();
         let is_due = self.proposed_batches.len() < MAX_PIPELINED_ENTRIES || self.is_batch_full();
-        if !is_empty && is_due && consensus.can_propose() {
+        if self.has_open_batch() && is_due && consensus.can_propose() {
             let batch = std::mem::take(&mut self.open_batch);
             self.proposed_batches.push_back((consensus.propose(self.encoder.finish_batch(self.state.lsn)), batch));
         }

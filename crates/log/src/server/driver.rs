@@ -3,7 +3,7 @@
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::time::MissedTickBehavior;
 
 use waterline_protocol::log::{LogRequest, LogStatus, PositionWithChanges, ReadPosition, Receipt};
@@ -15,6 +15,7 @@ use waterline_types::{ControlState, Lsn, Record, Result};
 use super::Event;
 use super::configuration::build_coordinator_options;
 use super::feed::Feed;
+use super::pacer::Pacer;
 use super::peers::Peers;
 use crate::consensus::{DiskWrite, TICK_MS};
 use crate::node::{Attempt, CommittedBatch, FeedEvent, LogNode};
@@ -73,6 +74,7 @@ pub(super) struct Driver {
     pub node: Node,
     pub feed: Arc<Feed>,
     pub peers: Peers,
+    pub events: UnboundedSender<Event>,
     pub disk: mpsc::Sender<Vec<DiskWrite>>,
     pub spares: Arc<SparePool>,
     /// The lowest position that was fetched in the previous and in the current period.
@@ -80,6 +82,7 @@ pub(super) struct Driver {
 
     pub tick_count: u64,
     pub metrics: CommitMetrics,
+    pub pacer: Pacer,
 }
 
 impl Driver {
@@ -90,6 +93,7 @@ impl Driver {
         timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut events = Vec::new();
         loop {
+            self.pace_work();
             self.process_output()?;
             tokio::select! {
                 biased;
@@ -98,7 +102,23 @@ impl Driver {
                 () = tokio::task::yield_now(), if self.node.has_backlog() => {}
             }
             let now = Instant::now();
+            let is_submission =
+                |event: &&Event| matches!(event, Event::Request(LogRequest::Submit(..) | LogRequest::SubmitOnce(..)));
+            self.pacer.count_submissions(events.iter().filter(is_submission).count() as u64, now);
             events.drain(..).try_for_each(|event| self.handle_event(event, now))?;
+        }
+    }
+
+    fn pace_work(&mut self) {
+        let (held_work, alarm_time) = self.pacer.schedule_work(self.node.get_waiting_work(), Instant::now());
+        self.node.hold_work(held_work);
+        if let Some(alarm_time) = alarm_time {
+            // The runtime's timers count whole milliseconds.
+            let events = self.events.clone();
+            tokio::task::spawn_blocking(move || {
+                std::thread::sleep(alarm_time.saturating_duration_since(Instant::now()));
+                drop(events.send(Event::Alarm));
+            });
         }
     }
 
@@ -112,6 +132,7 @@ impl Driver {
                 self.context.config = config;
             }
             Event::DeadNode(name) => self.node.report_dead_node(&name),
+            Event::Alarm => {}
         }
         Ok(())
     }

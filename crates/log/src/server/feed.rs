@@ -3,13 +3,17 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use waterline_protocol::batch::{BatchEncoder, BatchHeader, decode_batch};
-use waterline_protocol::log::{FeedFilter, Fetch, FetchReply, MAX_FETCH_WAIT};
-use waterline_types::{Error, ErrorKind, Lsn, Record, Result, SHARD_COUNT, ShardSet, error};
+use waterline_protocol::batch::BatchHeader;
+use waterline_protocol::log::{Fetch, FetchReply, MAX_FETCH_WAIT};
+use waterline_protocol::transport::Responder;
+use waterline_types::{Error, ErrorKind, Lsn, Result, error};
+
+use super::filter::filter_batches;
 
 use crate::consensus::EntrySource;
 use crate::entry::Payload;
@@ -17,13 +21,13 @@ use crate::node::{CommittedBatch, FeedEvent};
 
 /// The distance between the entries whose LSN is kept in memory.
 const POSITION_INTERVAL_BYTES: usize = 128 << 10;
-const MAX_DISK_READ_BYTES: usize = 1 << 20;
-/// A reader of more shards than this gets the stored batches, since filtering would cost more than it saves.
-const MAX_FILTERED_SHARD_COUNT: usize = SHARD_COUNT * 3 / 8;
+/// Small enough that a reader decodes one reply while the next is read and sent.
+const MAX_REPLY_BYTES: usize = 1 << 20;
 
-struct StoredBatch {
-    header: BatchHeader,
-    payload: Bytes,
+#[derive(Clone)]
+pub(super) struct StoredBatch {
+    pub header: BatchHeader,
+    pub payload: Bytes,
 }
 
 impl StoredBatch {
@@ -49,7 +53,7 @@ struct FeedState {
 }
 
 enum Lookup {
-    Recent(Vec<Bytes>),
+    Recent(Vec<StoredBatch>),
     OnDisk { first_index: u64, end_index: u64 },
 }
 
@@ -108,38 +112,71 @@ impl Feed {
         self.advanced.notify_waiters();
     }
 
-    pub async fn fetch_batches(self: Arc<Self>, request: Fetch) -> Result<FetchReply> {
-        self.reader_lsn.fetch_min(request.after.0, Ordering::Relaxed);
-        let wait_for_records = async {
-            loop {
-                let advanced = self.advanced.notified();
-                if !self.state.lock().should_wait(request.after) {
-                    return;
-                }
-                advanced.await;
+    /// Answers `request` with one reply for each advance of the log.
+    pub async fn stream_batches(self: Arc<Self>, mut request: Fetch, responder: Responder<FetchReply>) {
+        let mut expiry = std::pin::pin!(tokio::time::sleep(MAX_FETCH_WAIT));
+        let mut byte_count = 0;
+        let last_reply = loop {
+            self.reader_lsn.fetch_min(request.after.0, Ordering::Relaxed);
+            tokio::select! {
+                biased;
+                () = self.wait_for_records(request.after) => {}
+                () = &mut expiry => {}
+            }
+            let (batches, committed_lsn) = match self.find_batches(request.after).await {
+                Ok(found) => found,
+                Err(error) => break Err(error),
+            };
+            byte_count += batches.iter().map(|batch| batch.header.body_bytes).sum::<usize>();
+            let through_lsn = batches.last().map_or(request.after, |batch| batch.header.get_through_lsn());
+            let is_last = batches.is_empty() || byte_count >= request.max_bytes as usize || expiry.is_elapsed();
+            let reply = filter_batches(&request, batches).map(|batches| FetchReply { batches, committed_lsn, is_last });
+            match reply {
+                Ok(reply) if !is_last => match responder.send_partial(&reply) {
+                    Ok(()) => request.after = through_lsn,
+                    Err(error) => break Err(error),
+                },
+                reply => break reply,
+            }
+            if request.pause_ms > 0 && through_lsn >= committed_lsn {
+                tokio::time::sleep(Duration::from_millis(request.pause_ms.into())).await;
             }
         };
-        // On a timeout the reply is empty.
-        let _ = tokio::time::timeout(MAX_FETCH_WAIT, wait_for_records).await;
-        let (lookup, committed_lsn) = {
-            let state = self.state.lock();
-            (state.look_up_batches(&request)?, state.committed_lsn)
-        };
-        let batches = match lookup {
-            Lookup::Recent(batches) => filter_batches(&request, batches)?,
-            Lookup::OnDisk { first_index, end_index } => {
-                let read = move || filter_batches(&request, self.read_batches(&request, first_index, end_index)?);
-                tokio::task::spawn_blocking(read).await.map_err(|cause| error!(Unavailable, "{cause}"))??
-            }
-        };
-        Ok(FetchReply { batches, committed_lsn })
+        responder.send(last_reply);
     }
 
-    /// Reads entries from `first_index` until one has a record above the requested position.
-    fn read_batches(&self, request: &Fetch, mut first_index: u64, end_index: u64) -> Result<Vec<Bytes>> {
+    async fn wait_for_records(&self, after: Lsn) {
+        loop {
+            let advanced = self.advanced.notified();
+            if !self.state.lock().should_wait(after) {
+                return;
+            }
+            advanced.await;
+        }
+    }
+
+    /// Returns the next batches that have a record above `after`, and the committed position.
+    async fn find_batches(self: &Arc<Self>, after: Lsn) -> Result<(Vec<StoredBatch>, Lsn)> {
+        let (lookup, committed_lsn) = {
+            let state = self.state.lock();
+            (state.look_up_batches(after)?, state.committed_lsn)
+        };
+        let batches = match lookup {
+            Lookup::Recent(batches) => batches,
+            Lookup::OnDisk { first_index, end_index } => {
+                let feed = self.clone();
+                let read = tokio::task::spawn_blocking(move || feed.read_batches(after, first_index, end_index));
+                read.await.map_err(|cause| error!(Unavailable, "{cause}"))??
+            }
+        };
+        Ok((batches, committed_lsn))
+    }
+
+    /// Reads entries from `first_index` until one has a record above `after`.
+    fn read_batches(&self, after: Lsn, mut first_index: u64, end_index: u64) -> Result<Vec<StoredBatch>> {
         let mut batches = Vec::new();
         while batches.is_empty() && first_index < end_index {
-            let entries = self.source.read_entries(first_index, end_index, MAX_DISK_READ_BYTES).map_err(|error| {
+            let entries = self.source.read_entries(first_index, end_index, MAX_REPLY_BYTES).map_err(|error| {
                 // Unless a concurrent truncation has reused the file.
                 if error.kind == ErrorKind::Corrupt && self.state.lock().positions[0].1 <= first_index {
                     *self.disk_error.lock() = Some(error.clone());
@@ -149,13 +186,13 @@ impl Feed {
             for entry in entries {
                 first_index = entry.index + 1;
                 if let Payload::Batch(header) = Payload::decode(&entry.payload)?
-                    && header.get_through_lsn() > request.after.max(header.after)
+                    && header.get_through_lsn() > after.max(header.after)
                 {
                     batches.push(StoredBatch { header, payload: entry.payload });
                 }
             }
         }
-        Ok(take_batches(batches.iter(), request.max_bytes))
+        Ok(batches)
     }
 }
 
@@ -186,8 +223,7 @@ impl FeedState {
         self.is_confirmed && self.has_leader && self.committed_lsn <= after
     }
 
-    fn look_up_batches(&self, request: &Fetch) -> Result<Lookup> {
-        let after = request.after;
+    fn look_up_batches(&self, after: Lsn) -> Result<Lookup> {
         if !self.is_confirmed {
             return Err(error!(Unavailable, "the log node is catching up"));
         }
@@ -205,52 +241,17 @@ impl FeedState {
             let (_, first_index) = self.positions[self.positions.partition_point(|(lsn, _)| *lsn <= after) - 1];
             return Ok(Lookup::OnDisk { first_index, end_index: self.end_index });
         }
-        Ok(Lookup::Recent(take_batches(self.recent_batches.range(started_count - 1..), request.max_bytes)))
+        Ok(Lookup::Recent(take_batches(self.recent_batches.range(started_count - 1..))))
     }
 }
 
-/// Takes batches until their records reach `max_bytes`, and at least one.
-fn take_batches<'a>(batches: impl Iterator<Item = &'a StoredBatch>, max_bytes: u32) -> Vec<Bytes> {
+/// Takes batches until their records reach [`MAX_REPLY_BYTES`], and at least one.
+fn take_batches<'a>(batches: impl Iterator<Item = &'a StoredBatch>) -> Vec<StoredBatch> {
     let mut byte_count = 0;
     let has_room = |batch: &&StoredBatch| {
         let previous_byte_count = byte_count;
         byte_count += batch.header.body_bytes;
-        previous_byte_count <= max_bytes as usize
+        previous_byte_count < MAX_REPLY_BYTES
     };
-    batches.take_while(has_room).map(|batch| batch.payload.clone()).collect()
-}
-
-fn filter_batches(request: &Fetch, batches: Vec<Bytes>) -> Result<Vec<Bytes>> {
-    let shards = match request.filter {
-        FeedFilter::Shards(shards) if shards.len() <= MAX_FILTERED_SHARD_COUNT && !batches.is_empty() => shards,
-        _ => return Ok(batches),
-    };
-    let (mut encoder, mut through_lsn) = (BatchEncoder::new(request.after), request.after);
-    for batch in &batches {
-        let header = decode_batch(batch, |lsn, mut record| {
-            if lsn > request.after && filter_record(&mut record, &shards) {
-                encoder.push_record(lsn, &record);
-            }
-        })?;
-        through_lsn = header.get_through_lsn();
-    }
-    Ok(vec![encoder.finish_batch(through_lsn)])
-}
-
-/// Removes the writes of other shards. Returns whether the reader needs the record.
-fn filter_record(record: &mut Record, shards: &ShardSet) -> bool {
-    match record {
-        Record::Commit(commit) => {
-            commit.writes = commit.writes.filter_by_shard(shards);
-            !commit.writes.is_empty()
-                || commit.lock_epochs.iter().any(|(shard, _)| shards.contains(*shard))
-                || commit.intent_count > 0
-                || !commit.catalog_changes.is_empty()
-        }
-        Record::Intent(intent) => {
-            intent.writes = intent.writes.filter_by_shard(shards);
-            true
-        }
-        _ => true,
-    }
+    batches.take_while(has_room).cloned().collect()
 }

@@ -6,29 +6,37 @@
 mod configuration;
 mod driver;
 mod feed;
+mod filter;
+mod pacer;
 mod peers;
 
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use waterline_protocol::log::LogRequest;
 use waterline_protocol::node::NodeStatus;
-use waterline_protocol::transport::{Listener, Transport};
+use waterline_protocol::transport::{Listener, Transport, is_loopback_address};
 use waterline_protocol::{ClusterConfig, NodeConfig, NodeContext};
 use waterline_types::{ControlState, Error, ErrorKind, Lsn, NodeName, Result};
 
 use self::configuration::{build_node_options, build_storage_options, watch_config_file};
 use self::driver::{CommitMetrics, Driver};
 use self::feed::Feed;
+use self::filter::get_filtered_shards;
+use self::pacer::Pacer;
 use self::peers::Peers;
 use crate::consensus::DiskWrite;
 use crate::entry::{Checkpoint, append_encoded};
 use crate::node::LogNode;
 use crate::storage::LogWriter;
 
-const WORKER_THREAD_COUNT: usize = 2;
+/// Between machines, TLS and the kernel's network code would not fit on the driver's thread.
+const NETWORK_THREAD_COUNT: usize = 2;
+/// Filtering costs about a microsecond for each commit and reader, so it must not delay acknowledgements.
+const FILTER_THREAD_COUNT: usize = 4;
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 
 #[allow(clippy::large_enum_variant, reason = "boxing would allocate for every commit")]
@@ -36,14 +44,21 @@ enum Event {
     Request(LogRequest),
     WritesSynced(Result<usize>),
     DeadNode(NodeName),
+    /// Work that the pacer held back is due.
+    Alarm,
     Reconfigure(Arc<ClusterConfig>),
 }
 
 /// Runs a log node until the process ends. Returns only errors that a restart cannot clear.
 pub fn run(context: NodeContext) -> anyhow::Result<()> {
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let runtime = builder.worker_threads(WORKER_THREAD_COUNT).thread_name("log").enable_all().build()?;
-    runtime.block_on(runtime.spawn(serve(context)))?
+    let filter_runtime = build_runtime("log-filter", FILTER_THREAD_COUNT)?;
+    let default_thread_count = if is_loopback_address(&context.node.address) { 1 } else { NETWORK_THREAD_COUNT };
+    let runtime = build_runtime("log", context.config.settings.log_threads.map_or(default_thread_count, usize::from))?;
+    runtime.block_on(runtime.spawn(serve(context, filter_runtime.handle().clone())))?
+}
+
+fn build_runtime(thread_name: &str, thread_count: usize) -> std::io::Result<Runtime> {
+    Builder::new_multi_thread().worker_threads(thread_count).thread_name(thread_name).enable_all().build()
 }
 
 /// Prepares the empty data directory of a log node so that the log continues from `control`.
@@ -59,10 +74,10 @@ pub fn seed_directory(config: &ClusterConfig, node: &NodeConfig, control: &Contr
         .with_context(|| format!("cannot write to {directory}"))
 }
 
-async fn serve(context: NodeContext) -> anyhow::Result<()> {
+async fn serve(context: NodeContext, filter_runtime: Handle) -> anyhow::Result<()> {
     let transport = Transport::new(&context.config)?;
     loop {
-        let Err(error) = serve_incarnation(&context, &transport).await else { return Ok(()) };
+        let Err(error) = serve_incarnation(&context, &transport, filter_runtime.clone()).await else { return Ok(()) };
         let is_disk_error =
             |error: &Error| matches!(error.kind, ErrorKind::Io | ErrorKind::DiskFull | ErrorKind::Corrupt);
         if !error.downcast_ref().is_some_and(is_disk_error) {
@@ -74,7 +89,7 @@ async fn serve(context: NodeContext) -> anyhow::Result<()> {
     }
 }
 
-async fn serve_incarnation(context: &NodeContext, transport: &Transport) -> anyhow::Result<()> {
+async fn serve_incarnation(context: &NodeContext, transport: &Transport, filter_runtime: Handle) -> anyhow::Result<()> {
     let options = build_node_options(&context.config, &context.node);
     let storage_options = build_storage_options(&options);
     let directory = &context.node.data_directory;
@@ -98,10 +113,12 @@ async fn serve_incarnation(context: &NodeContext, transport: &Transport) -> anyh
         feed: feed.clone(),
         peers: Peers::new(context.config.clone(), transport.clone(), event_sender.clone()),
         disk: disk_sender,
+        events: event_sender.clone(),
         spares: writer.get_spare_pool(),
         reader_lsns: [Lsn::MAX; 2],
         tick_count: 0,
         metrics: CommitMetrics::register(),
+        pacer: Pacer::new(Instant::now()),
     };
     tokio::spawn(watch_config_file(context.clone(), event_sender.clone()));
     let disk_events = event_sender.clone();
@@ -110,8 +127,8 @@ async fn serve_incarnation(context: &NodeContext, transport: &Transport) -> anyh
         .spawn(move || perform_writes(writer, &disk_receiver, &disk_events))?;
     let handle_request = move |request| match request {
         LogRequest::Fetch(fetch, responder) => {
-            let reply = feed.clone().fetch_batches(fetch);
-            tokio::spawn(async move { responder.send(reply.await) });
+            let runtime = if get_filtered_shards(&fetch).is_some() { &filter_runtime } else { &Handle::current() };
+            runtime.spawn(feed.clone().stream_batches(fetch, responder));
         }
         // If the driver has ended, dropping the request replies `Unavailable`.
         request => drop(event_sender.send(Event::Request(request))),

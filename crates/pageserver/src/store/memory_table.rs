@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry as HashEntry;
+
 use parking_lot::{Mutex, RwLock};
 use waterline_types::{Lsn, TableId};
 
 use super::filter::KeyHash;
+use super::key_index::KeyIndex;
 use super::memory_scan::OrderedIndex;
 use super::page::Entry;
 use super::{KeyRead, Probe, Version};
@@ -22,19 +22,6 @@ const KEY_HEADER_BYTES: usize = 12;
 const VERSION_HEADER_BYTES: usize = 16;
 /// The memory of a key in the hash index and the ordered index.
 const INDEX_BYTES_PER_KEY: usize = 64;
-
-#[derive(Clone, Copy)]
-struct Slot {
-    /// Kept so that growing the hash index does not read the arena.
-    short_hash: u32,
-    key_offset: u32,
-}
-
-impl Slot {
-    fn expand_hash(short_hash: u32) -> u64 {
-        u64::from(short_hash) << 32 | u64::from(short_hash)
-    }
-}
 
 #[derive(Default)]
 pub struct Arena(Vec<u8>);
@@ -98,7 +85,7 @@ impl Arena {
 #[derive(Default)]
 pub struct Contents {
     pub arena: Arena,
-    slots: HashTable<Slot>,
+    index: KeyIndex,
     /// The key records of each table, in insertion order.
     pub key_offsets: BTreeMap<TableId, Vec<u32>>,
     pub max_lsn: Lsn,
@@ -107,41 +94,32 @@ pub struct Contents {
 }
 
 impl Contents {
-    /// Adds the newest version of a key.
-    #[inline]
-    pub fn insert_version(&mut self, table: TableId, entry: Entry<'_>) {
-        let Self { arena, slots, .. } = self;
-        let short_hash = KeyHash::new(table, entry.key).0 as u32;
-        let is_match =
-            |slot: &Slot| slot.short_hash == short_hash && arena.is_key_equal(slot.key_offset, table, entry.key);
-        let get_hash = |slot: &Slot| Slot::expand_hash(slot.short_hash);
-        let key_offset = match slots.entry(Slot::expand_hash(short_hash), is_match, get_hash) {
-            HashEntry::Occupied(slot) => slot.get().key_offset,
-            HashEntry::Vacant(slot) => {
-                let key_offset = arena.push_key(table, entry.key);
-                slot.insert(Slot { short_hash, key_offset });
+    /// Adds the newest version of each key, in order.
+    pub fn insert_versions(&mut self, versions: &[(TableId, KeyHash, Entry<'_>)]) {
+        self.index.prefetch_slots(versions.iter().map(|&(_, hash, _)| hash));
+        for &(table, hash, entry) in versions {
+            let key_offset = self.find_key(table, entry.key, hash).unwrap_or_else(|| {
+                let key_offset = self.arena.push_key(table, entry.key);
+                self.index.insert_offset(hash, key_offset);
                 self.key_offsets.entry(table).or_default().push(key_offset);
                 key_offset
-            }
-        };
-        arena.push_version(key_offset, entry);
-        self.max_lsn = self.max_lsn.max(entry.lsn);
+            });
+            self.arena.push_version(key_offset, entry);
+            self.max_lsn = self.max_lsn.max(entry.lsn);
+        }
     }
 
     #[inline]
     pub fn find_key(&self, table: TableId, key: &[u8], hash: KeyHash) -> Option<u32> {
-        let short_hash = hash.0 as u32;
-        let is_match =
-            |slot: &Slot| slot.short_hash == short_hash && self.arena.is_key_equal(slot.key_offset, table, key);
-        self.slots.find(Slot::expand_hash(short_hash), is_match).map(|slot| slot.key_offset)
+        self.index.find_offset(hash, |key_offset| self.arena.is_key_equal(key_offset, table, key))
     }
 
     pub fn get_key_count(&self) -> usize {
-        self.slots.len()
+        self.index.get_key_count()
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.arena.0.len() + self.slots.len() * INDEX_BYTES_PER_KEY
+        self.arena.0.len() + self.index.get_key_count() * INDEX_BYTES_PER_KEY
     }
 
     pub fn list_tables(&self) -> Vec<TableId> {
@@ -159,8 +137,8 @@ pub struct MemoryTable {
 impl MemoryTable {
     /// Reserving the expected sizes keeps reallocation out of replay.
     pub fn with_capacity(byte_count: usize, key_count: usize) -> Self {
-        let (arena, slots) = (Arena(Vec::with_capacity(byte_count)), HashTable::with_capacity(key_count));
-        let contents = Contents { arena, slots, ..Contents::default() };
+        let (arena, index) = (Arena(Vec::with_capacity(byte_count)), KeyIndex::with_capacity(key_count));
+        let contents = Contents { arena, index, ..Contents::default() };
         Self { contents: RwLock::new(contents), ordered_indexes: Mutex::default(), capacity_bytes: byte_count }
     }
 

@@ -8,6 +8,7 @@
 mod cursor;
 mod disk;
 mod filter;
+mod key_index;
 mod layer;
 mod layer_writer;
 mod maintenance;
@@ -93,14 +94,17 @@ impl Store {
 
     /// Adds the writes of `commits` that are in `shards`. Commits are applied by one thread, in LSN order.
     pub fn apply_commits(&self, commits: &[(Lsn, &WriteBatch)], shards: &ShardSet) {
+        let mut versions = Vec::with_capacity(4 * commits.len());
+        for &(lsn, writes) in commits {
+            for write in writes.iter().filter(|write| shards.contains(write.shard)) {
+                let entry = Entry { key: write.key, lsn, row: write.row };
+                versions.push((write.table, KeyHash::new(write.table, write.key), entry));
+            }
+        }
         // Holding the view's lock keeps the memory table from being frozen.
         let view = self.view.read();
         let mut contents = view.active.contents.write();
-        for &(lsn, writes) in commits {
-            for write in writes.iter().filter(|write| shards.contains(write.shard)) {
-                contents.insert_version(write.table, Entry { key: write.key, lsn, row: write.row });
-            }
-        }
+        contents.insert_versions(&versions);
         let is_full = view.active.is_full(&contents);
         drop(contents);
         drop(view);

@@ -240,8 +240,9 @@ impl View {
     fn cache_version(&self, table: TableId, entry: Entry<'_>) {
         let mut contents = self.active.contents.write();
         let has_room = !contents.is_frozen && !self.active.is_full(&contents);
-        if has_room && contents.find_key(table, entry.key, KeyHash::new(table, entry.key)).is_none() {
-            contents.insert_version(table, entry);
+        let hash = KeyHash::new(table, entry.key);
+        if has_room && contents.find_key(table, entry.key, hash).is_none() {
+            contents.insert_versions(&[(table, hash, entry)]);
         }
     }
 

@@ -119,6 +119,23 @@ pub struct Settings {
     /// The threads of a page server that answer requests and replay the log. More threads cost more CPU for each
     /// request, so raise this only if one is saturated; see journal/page-server-threads.md.
     pub page_server_request_threads: std::num::NonZeroUsize,
+    /// The threads of a log node that sequence records and serve connections: by default one on a loopback address,
+    /// otherwise two. More threads cost more CPU for each commit, so raise this only if they are saturated.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub log_threads: Option<std::num::NonZeroUsize>,
+    pub request_batching: RequestBatching,
+}
+
+/// Which busy connections hold their calls for up to a millisecond, to send them in fewer packets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum RequestBatching {
+    /// Saves CPU on one machine too, but there the delay is longer than the round trip and slows few clients and hot
+    /// rows. Use it when many clients saturate the CPU; see journal/batching.md.
+    Always,
+    /// Connections to other machines.
+    Remote,
+    Never,
 }
 
 impl Default for Settings {
@@ -135,6 +152,8 @@ impl Default for Settings {
             resident_tables: Vec::new(),
             max_resident_table_rows: 2_000_000,
             page_server_request_threads: std::num::NonZeroUsize::MIN,
+            log_threads: None,
+            request_batching: RequestBatching::Remote,
         }
     }
 }

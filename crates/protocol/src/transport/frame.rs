@@ -1,5 +1,7 @@
 //! Frame reading, and the output queue that batches frames into writes.
 
+use std::time::{Duration, Instant};
+
 use bytes::{Buf, Bytes, BytesMut};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -7,12 +9,18 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 use waterline_types::{Result, error};
 
+use crate::rate::RateMeter;
+
 /// Holds a row of the maximum size beside a full batch of other rows.
 pub const MAX_FRAME_BYTES: usize = 384 * 1024 * 1024;
 const HEADER_BYTES: usize = size_of::<u32>();
 const READ_BYTES: usize = 64 * 1024;
 /// A larger output buffer is freed after its write.
 const MAX_RETAINED_BYTES: usize = 4 * 1024 * 1024;
+
+/// Below this rate, waiting for a millisecond would save few packets.
+const BUSY_FRAMES_PER_SECOND: u64 = 1500;
+const FULL_BATCH_BYTES: usize = 32 * 1024;
 
 /// Appends one frame. On an error, `output` is unchanged.
 pub(super) fn encode_frame(output: &mut Vec<u8>, payload: &impl Serialize) -> Result<()> {
@@ -60,38 +68,65 @@ impl FrameReader {
 
 #[derive(Default)]
 pub(super) struct OutputQueue {
-    buffer: Mutex<Vec<u8>>,
+    frames: Mutex<QueuedFrames>,
     has_frames: Notify,
+    /// Ends the writer's wait for more frames.
+    is_urgent: Notify,
+}
+
+#[derive(Default)]
+struct QueuedFrames {
+    bytes: Vec<u8>,
+    frame_count: u64,
+    is_urgent: bool,
 }
 
 impl OutputQueue {
+    /// Queues a frame that may wait for others, if the writer batches.
     pub fn push_frame(&self, payload: &impl Serialize) -> Result<()> {
-        let mut buffer = self.buffer.lock();
-        let was_empty = buffer.is_empty();
-        encode_frame(&mut buffer, payload)?;
-        drop(buffer);
-        if was_empty {
+        self.push_frame_with_urgency(payload, false)
+    }
+
+    pub fn push_frame_with_urgency(&self, payload: &impl Serialize, is_urgent: bool) -> Result<()> {
+        let mut frames = self.frames.lock();
+        encode_frame(&mut frames.bytes, payload)?;
+        frames.frame_count += 1;
+        let is_first = frames.frame_count == 1;
+        let becomes_urgent = !frames.is_urgent && (is_urgent || frames.bytes.len() >= FULL_BATCH_BYTES);
+        frames.is_urgent |= becomes_urgent;
+        drop(frames);
+        if is_first {
             self.has_frames.notify_one();
+        } else if becomes_urgent {
+            self.is_urgent.notify_waiters();
         }
         Ok(())
     }
 
     pub fn get_byte_count(&self) -> usize {
-        self.buffer.lock().len()
+        self.frames.lock().bytes.len()
     }
 
-    /// Writes queued frames until the stream fails.
-    pub async fn run_writer(&self, mut stream: impl AsyncWrite + Unpin) -> Result<()> {
-        let mut batch = Vec::new();
+    /// Writes queued frames until the stream fails. With `is_batching`, a busy connection writes once per millisecond.
+    pub async fn run_writer(&self, mut stream: impl AsyncWrite + Unpin, is_batching: bool) -> Result<()> {
+        let (mut batch, mut rate, mut is_busy) = (QueuedFrames::default(), RateMeter::new(Instant::now()), false);
         loop {
             self.has_frames.notified().await;
-            // Tasks that are already runnable add their frames to this write.
-            tokio::task::yield_now().await;
-            std::mem::swap(&mut batch, &mut self.buffer.lock());
-            stream.write_all(&batch).await?;
+            let urgency = self.is_urgent.notified();
+            if is_busy && !self.frames.lock().is_urgent {
+                // The runtime rounds the deadline up to its next millisecond, at which all connections write together.
+                let _ = tokio::time::timeout(Duration::from_nanos(1), urgency).await;
+            } else {
+                // Tasks that are already runnable add their frames to this write.
+                tokio::task::yield_now().await;
+            }
+            std::mem::swap(&mut batch, &mut self.frames.lock());
+            stream.write_all(&batch.bytes).await?;
             stream.flush().await?;
-            batch.clear();
-            batch.shrink_to(MAX_RETAINED_BYTES);
+            is_busy = is_batching && rate.add_events(batch.frame_count, Instant::now()) >= BUSY_FRAMES_PER_SECOND;
+            batch.bytes.clear();
+            batch.bytes.shrink_to(MAX_RETAINED_BYTES);
+            (batch.frame_count, batch.is_urgent) = (0, false);
         }
     }
 }

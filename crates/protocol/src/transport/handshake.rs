@@ -14,7 +14,7 @@ use waterline_types::{Error, Result, error};
 
 use super::frame::{FrameReader, encode_frame};
 use crate::ClusterConfig;
-use crate::config::{Secret, TlsConfig};
+use crate::config::{RequestBatching, Secret, TlsConfig};
 
 pub const PROTOCOL_VERSION: u32 = 1;
 const MAGIC: [u8; 4] = *b"WTRL";
@@ -29,17 +29,35 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 pub struct Transport {
     secret: Secret,
     tls: Option<(TlsConnector, TlsAcceptor)>,
+    request_batching: RequestBatching,
 }
 
 impl Transport {
     pub fn new(config: &ClusterConfig) -> Result<Self> {
         let tls = config.tls.as_ref().map(load_tls).transpose()?;
-        Ok(Self { secret: config.credentials.cluster_secret.clone(), tls })
+        Ok(Self {
+            secret: config.credentials.cluster_secret.clone(),
+            tls,
+            request_batching: config.settings.request_batching,
+        })
     }
 
     /// Returns a transport that is restricted to loopback.
     pub fn without_tls(secret: Secret) -> Self {
-        Self { secret, tls: None }
+        Self { secret, tls: None, request_batching: RequestBatching::Remote }
+    }
+
+    #[must_use]
+    pub fn with_request_batching(self, request_batching: RequestBatching) -> Self {
+        Self { request_batching, ..self }
+    }
+
+    pub(super) fn should_batch_requests(&self, address: &str) -> bool {
+        match self.request_batching {
+            RequestBatching::Always => true,
+            RequestBatching::Remote => !is_loopback_address(address),
+            RequestBatching::Never => false,
+        }
     }
 
     /// Fails if the secret and the data would cross a network in plain text.
@@ -94,6 +112,10 @@ impl Transport {
         }
         Ok(())
     }
+}
+
+pub fn is_loopback_address(address: &str) -> bool {
+    address.parse().is_ok_and(|address: std::net::SocketAddr| address.ip().is_loopback())
 }
 
 async fn write_frame(stream: &mut Box<dyn Stream>, payload: &impl Serialize) -> Result<()> {

@@ -2,7 +2,8 @@
 //!
 //! A frame is a little-endian `u32` length and a postcard payload: a request id and a request, or the same id and a
 //! result. Frames that are queued while a write is in progress leave in the next write, so a busy connection batches
-//! without delay. Requests on one connection arrive in order; replies may come in any order.
+//! without delay. A busy connection to another machine also holds its calls for up to a millisecond, because packets
+//! run out long before bytes do. Requests on one connection arrive in order; replies may come in any order.
 
 mod frame;
 mod handshake;
@@ -11,8 +12,9 @@ mod server;
 mod stream_listener;
 
 pub use frame::MAX_FRAME_BYTES;
-pub use handshake::{PROTOCOL_VERSION, Transport};
-pub use peer::Peer;
+
+pub use handshake::{PROTOCOL_VERSION, Transport, is_loopback_address};
+pub use peer::{Peer, ReplyStream};
 pub use server::UntypedResponder;
 pub use server::{Listener, Responder};
 #[doc(hidden)]

@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use serde::de::DeserializeOwned;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
 use waterline_types::{Error, ErrorKind, Result, error};
 
@@ -40,7 +41,62 @@ struct Connection {
 struct PendingCalls {
     last_id: u64,
     senders: HashMap<u64, oneshot::Sender<Bytes>>,
+    stream_senders: HashMap<u64, mpsc::UnboundedSender<Bytes>>,
     failure: Option<Error>,
+}
+
+impl Connection {
+    /// `register` receives the request's id before the request is queued.
+    fn register_call(&self, register: impl FnOnce(&mut PendingCalls, u64)) -> Result<u64> {
+        let mut calls = self.calls.lock();
+        calls.failure.clone().map_or(Ok(()), Err)?;
+        calls.last_id += 1;
+        let request_id = calls.last_id;
+        register(&mut calls, request_id);
+        Ok(request_id)
+    }
+
+    fn deliver_reply(&self, request_id: u64, reply: Bytes) {
+        let mut calls = self.calls.lock();
+        if let Some(sender) = calls.senders.remove(&request_id) {
+            drop(calls);
+            let _ = sender.send(reply);
+        } else if let Some(sender) = calls.stream_senders.get(&request_id) {
+            let _ = sender.send(reply);
+        }
+    }
+
+    fn get_failure(&self) -> Error {
+        self.calls.lock().failure.clone().expect("set before senders are dropped")
+    }
+}
+
+/// The replies to one request. There is no flow control, so the request must bound them, and a reply must say when it
+/// is the last.
+pub struct ReplyStream<R> {
+    connection: Arc<Connection>,
+    request_id: u64,
+    receiver: mpsc::UnboundedReceiver<Bytes>,
+    reply_type: PhantomData<fn() -> R>,
+}
+
+impl<R: DeserializeOwned> ReplyStream<R> {
+    /// Cancel safe.
+    pub async fn receive_reply(&mut self) -> Result<R> {
+        postcard::from_bytes(&self.receiver.recv().await.ok_or_else(|| self.connection.get_failure())?)?
+    }
+
+    /// Returns a reply that has already arrived.
+    pub fn try_receive_reply(&mut self) -> Result<Option<R>> {
+        let Ok(reply) = self.receiver.try_recv() else { return Ok(None) };
+        postcard::from_bytes::<Result<R>>(&reply)?.map(Some)
+    }
+}
+
+impl<R> Drop for ReplyStream<R> {
+    fn drop(&mut self) {
+        self.connection.calls.lock().stream_senders.remove(&self.request_id);
+    }
 }
 
 /// Unregisters a call that is dropped before its reply.
@@ -81,7 +137,7 @@ impl<S: Service> Peer<S> {
             let mut call = pending_call?;
             match (&mut call.receiver).await {
                 Ok(reply) => postcard::from_bytes(&reply)?,
-                Err(_) => Err(call.connection.calls.lock().failure.clone().expect("set before senders are dropped")),
+                Err(_) => Err(call.connection.get_failure()),
             }
         }
     }
@@ -91,9 +147,17 @@ impl<S: Service> Peer<S> {
         reply.map_err(|_| error!(Unavailable, "{} did not reply within {timeout:?}", self.address))?
     }
 
-    /// Queues a request whose reply is not sent. It is lost if the connection fails.
+    /// Queues a request that has several replies.
+    pub fn call_stream<C: Call<S>>(&self, request: &C) -> Result<ReplyStream<C::Reply>> {
+        let (connection, (sender, receiver)) = (self.get_connection()?, mpsc::unbounded_channel());
+        let request_id = connection.register_call(|calls, id| drop(calls.stream_senders.insert(id, sender)))?;
+        let stream = ReplyStream { connection, request_id, receiver, reply_type: PhantomData };
+        stream.connection.output.push_frame(&(request_id, C::NAME_HASH, request)).map(|()| stream)
+    }
+
+    /// Queues a request whose reply is not sent. It never waits for a batch, and is lost if the connection fails.
     pub fn send<C: Call<S>>(&self, request: &C) -> Result<()> {
-        self.get_connection()?.output.push_frame(&(ONE_WAY_ID, C::NAME_HASH, request))
+        self.get_connection()?.output.push_frame_with_urgency(&(ONE_WAY_ID, C::NAME_HASH, request), true)
     }
 
     /// Fails all pending calls and closes the connection. After a partition, a new connection recovers sooner than
@@ -107,14 +171,7 @@ impl<S: Service> Peer<S> {
     fn start_call<C: Call<S>>(&self, request: &C) -> Result<PendingCall> {
         let connection = self.get_connection()?;
         let (sender, receiver) = oneshot::channel();
-        let request_id = {
-            let mut calls = connection.calls.lock();
-            calls.failure.clone().map_or(Ok(()), Err)?;
-            calls.last_id += 1;
-            let request_id = calls.last_id;
-            calls.senders.insert(request_id, sender);
-            request_id
-        };
+        let request_id = connection.register_call(|calls, id| drop(calls.senders.insert(id, sender)))?;
         let call = PendingCall { connection, request_id, receiver };
         call.connection.output.push_frame(&(request_id, C::NAME_HASH, request))?;
         Ok(call)
@@ -167,16 +224,13 @@ impl ConnectionTask {
             loop {
                 let frame = reader.read_frame(&mut input, MAX_FRAME_BYTES).await?;
                 let (request_id, reply) = postcard::take_from_bytes::<u64>(&frame)?;
-                let sender = self.connection.calls.lock().senders.remove(&request_id);
-                if let Some(sender) = sender {
-                    let _ = sender.send(frame.slice_ref(reply));
-                }
+                self.connection.deliver_reply(request_id, frame.slice_ref(reply));
             }
         };
         tokio::select! {
             biased;
             result = read_replies => result,
-            result = self.connection.output.run_writer(output) => result,
+            result = self.connection.output.run_writer(output, transport.should_batch_requests(&self.address)) => result,
         }
     }
 }
@@ -189,5 +243,6 @@ impl Drop for ConnectionTask {
         let mut calls = self.connection.calls.lock();
         calls.failure = Some(Error::new(kind, format!("{}: {cause}", self.address)));
         calls.senders.clear();
+        calls.stream_senders.clear();
     }
 }

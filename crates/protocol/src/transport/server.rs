@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::{TcpListener, TcpStream};
-use waterline_types::{Result, error};
+use waterline_types::{Error, Result, error};
 
 use super::frame::{MAX_FRAME_BYTES, OutputQueue};
 use super::handshake::HANDSHAKE_TIMEOUT;
@@ -61,6 +61,12 @@ impl<R: Serialize> Responder<R> {
     /// Sends a borrowed or pre-encoded value that serializes exactly as `R` does.
     pub fn send_equivalent(mut self, reply: &impl Serialize) {
         self.inner.send(Ok(reply));
+    }
+
+    /// Sends one of the replies to a [`Peer::call_stream`](super::Peer::call_stream). [`Self::send`] sends the last.
+    pub fn send_partial(&self, reply: &R) -> Result<()> {
+        let output = self.inner.output.upgrade().ok_or_else(|| error!(Unavailable, "connection closed"))?;
+        output.push_frame(&(self.inner.request_id, Ok::<_, Error>(reply)))
     }
 
     pub fn is_disconnected(&self) -> bool {
@@ -126,6 +132,6 @@ async fn serve_connection<S: Service>(transport: &Transport, socket: TcpStream, 
     tokio::select! {
         biased;
         result = read_requests => result,
-        result = output.run_writer(output_stream) => result,
+        result = output.run_writer(output_stream, false) => result,
     }
 }

@@ -22,6 +22,8 @@ use crate::TargetStore;
 const WORKER_THREAD_COUNT: usize = 4;
 const RESTART_INTERVAL: Duration = Duration::from_millis(500);
 const PREFETCHED_BATCH_COUNT: usize = 2;
+/// Folds are seconds apart, so the feed need not wake the process for every log entry.
+const FEED_PAUSE_MS: u32 = 10;
 const REQUEST_QUEUE_LENGTH: usize = 256;
 /// The memory budget has this many equal shares: the records being collected, those being folded, the partitions being
 /// encoded, the cache of key pages, and slack for the allocator.
@@ -147,7 +149,7 @@ impl Transcoder {
     /// Fetches and decodes the next batches while the current one is applied.
     fn start_feed(&self, after: Lsn) -> (mpsc::Receiver<Result<RecordBatch>>, TaskGuard) {
         let (sender, receiver) = mpsc::channel(PREFETCHED_BATCH_COUNT);
-        let mut feed = LogFeed::new(self.log.clone(), after, FeedFilter::All);
+        let mut feed = LogFeed::new(self.log.clone(), after, FeedFilter::All).with_pause_ms(FEED_PAUSE_MS);
         let task = tokio::spawn(async move { while sender.send(feed.read_batch().await).await.is_ok() {} });
         (receiver, TaskGuard::new(task))
     }

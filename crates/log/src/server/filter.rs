@@ -1,0 +1,89 @@
+//! Reduces batches to what a reader of some shards needs.
+
+use bytes::Bytes;
+use waterline_protocol::batch::{BatchEncoder, decode_batch};
+use waterline_protocol::log::{FeedFilter, Fetch};
+use waterline_types::{Record, Result, SHARD_COUNT, ShardSet};
+
+use super::feed::StoredBatch;
+
+/// A reader of more shards than this gets the stored batches, since filtering would cost more than it saves.
+const MAX_FILTERED_SHARD_COUNT: usize = SHARD_COUNT * 3 / 8;
+
+/// Returns the shards to which the replies to `request` are reduced, if they are.
+pub(super) fn get_filtered_shards(request: &Fetch) -> Option<&ShardSet> {
+    match &request.filter {
+        FeedFilter::Shards(shards) if shards.len() <= MAX_FILTERED_SHARD_COUNT => Some(shards),
+        _ => None,
+    }
+}
+
+pub(super) fn filter_batches(request: &Fetch, batches: Vec<StoredBatch>) -> Result<Vec<Bytes>> {
+    let (Some(shards), Some(last)) = (get_filtered_shards(request), batches.last()) else {
+        return Ok(batches.into_iter().map(|batch| batch.payload).collect());
+    };
+    let mut encoder = BatchEncoder::new(request.after);
+    for batch in &batches {
+        decode_batch(&batch.payload, |lsn, mut record| {
+            if lsn > request.after && filter_record(&mut record, shards) {
+                encoder.push_record(lsn, &record);
+            }
+        })?;
+    }
+    Ok(vec![encoder.finish_batch(last.header.get_through_lsn())])
+}
+
+/// Removes the writes of other shards. Returns whether the reader needs the record.
+fn filter_record(record: &mut Record, shards: &ShardSet) -> bool {
+    match record {
+        Record::Commit(commit) => {
+            commit.writes = commit.writes.filter_by_shard(shards);
+            !commit.writes.is_empty() || commit.has_lock_in(shards) || !commit.is_plain()
+        }
+        Record::Intent(intent) => {
+            intent.writes = intent.writes.filter_by_shard(shards);
+            true
+        }
+        _ => true,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use waterline_protocol::batch::BatchHeader;
+    use waterline_types::{Commit, Epoch, Lsn, Replaced, ShardId, TableId, Write};
+
+    use super::*;
+
+    #[test]
+    fn a_reader_gets_its_writes_its_locks_and_all_control_records() {
+        let build_write =
+            |shard| Write { shard: ShardId(shard), ..Write::new(TableId(100), b"a", Replaced::Nothing, None) };
+        let build_commit =
+            |shards: &[u8]| Commit { writes: shards.iter().copied().map(build_write).collect(), ..Commit::default() };
+        let lock_epochs = [(ShardId(1), Epoch(1))][..].into();
+        let (locking_commit, large_commit) =
+            (Commit { lock_epochs, ..Commit::default() }, Commit { intent_count: 1, ..Commit::default() });
+        let commits = [
+            build_commit(&[1]),
+            build_commit(&[1, 2]),
+            locking_commit.clone(),
+            large_commit.clone(),
+            build_commit(&[2]),
+        ];
+        let mut encoder = BatchEncoder::new(Lsn::ZERO);
+        for (lsn, commit) in (1..).zip(commits) {
+            encoder.push_record(Lsn(lsn), &Record::Commit(commit));
+        }
+        let payload = encoder.finish_batch(Lsn(5));
+        let batch = StoredBatch { header: BatchHeader::decode(&payload).unwrap().0, payload };
+        let filter = FeedFilter::Shards([ShardId(1)].into_iter().collect());
+        let filtered =
+            filter_batches(&Fetch { after: Lsn(1), filter, max_bytes: 0, pause_ms: 0 }, vec![batch]).unwrap();
+
+        let mut records = Vec::new();
+        let header = decode_batch(&filtered[0], |lsn, record| records.push((lsn.0, record))).unwrap();
+        let expected = (2..).zip([build_commit(&[1]), locking_commit, large_commit].map(Record::Commit));
+        assert_eq!((header.after, header.get_through_lsn(), records), (Lsn(1), Lsn(5), expected.collect()));
+    }
+}

@@ -1,0 +1,130 @@
+//! Reads the committed log in order, from a follower if one answers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use waterline_types::{Lsn, Result, error};
+
+use crate::LogClient;
+use crate::batch::decode_batch;
+use crate::log::{FeedFilter, Fetch, FetchReply, MAX_FETCH_WAIT, RecordBatch};
+use crate::log_client::{MAX_CONNECTION_TIMEOUT, RETRY_INTERVAL, is_retryable};
+use crate::transport::{ReplyStream, is_loopback_address};
+
+const FETCH_TIMEOUT: Duration = MAX_FETCH_WAIT.saturating_add(Duration::from_millis(500));
+/// The log node waits for the next request after this much, which bounds what a stalled reader buffers.
+const MAX_FETCH_BYTES: u32 = 4 * 1024 * 1024;
+/// Replies that have already arrived join a batch until it has this many plain bytes.
+const FULL_BATCH_BYTES: usize = 256 * 1024;
+const FOLLOWER_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+
+pub struct LogFeed {
+    client: Arc<LogClient>,
+    request: Fetch,
+    node_index: usize,
+    /// The remaining replies to the last request.
+    replies: Option<ReplyStream<FetchReply>>,
+    /// Until then the feed stays with the leader, because the followers failed it.
+    follower_retry_time: Instant,
+}
+
+impl LogFeed {
+    pub fn new(client: Arc<LogClient>, after: Lsn, filter: FeedFilter) -> Self {
+        let node_index = rand::random_range(0..client.directory.iter_nodes().count());
+        let request = Fetch { after, filter, max_bytes: MAX_FETCH_BYTES, pause_ms: 0 };
+        Self { client, request, node_index, replies: None, follower_retry_time: Instant::now() }
+    }
+
+    /// For a reader that can wait: records are collected for up to `pause_ms` instead of being sent as they commit.
+    #[must_use]
+    pub fn with_pause_ms(mut self, pause_ms: u32) -> Self {
+        self.request.pause_ms = pause_ms;
+        self
+    }
+
+    pub fn get_position(&self) -> Lsn {
+        self.request.after
+    }
+
+    pub fn set_filter(&mut self, filter: FeedFilter) {
+        if std::mem::replace(&mut self.request.filter, filter) != filter {
+            self.replies = None;
+        }
+    }
+
+    /// Returns the next batch, which is empty if the log is idle. Fails with `LogTruncated` if no node that answers
+    /// has the records, and otherwise retries without limit. Cancel safe.
+    pub async fn read_batch(&mut self) -> Result<RecordBatch> {
+        let directory = self.client.directory.clone();
+        if self.replies.is_none()
+            && self.node_index == directory.get_leader_index()
+            && Instant::now() >= self.follower_retry_time
+        {
+            self.node_index = (self.node_index + rand::random_range(1..=2)) % directory.iter_nodes().count();
+        }
+        let mut timeout = FETCH_TIMEOUT;
+        loop {
+            let (mut final_error, node_count, round_start) = (None, directory.iter_nodes().count(), Instant::now());
+            for _ in 0..node_count {
+                match tokio::time::timeout(timeout, self.receive_batch()).await {
+                    Ok(Ok(batch)) => return Ok(batch),
+                    Ok(Err(error)) if !is_retryable(&error) => final_error = Some(error),
+                    _ => {}
+                }
+                self.node_index = (self.node_index + 1) % node_count;
+                self.follower_retry_time = Instant::now() + FOLLOWER_RETRY_INTERVAL;
+                directory.survey_nodes();
+            }
+            final_error.map_or(Ok(()), Err)?;
+            // The next batch may be too large for the timeout.
+            timeout = timeout.max(round_start.elapsed() * 5 / 4).min(MAX_CONNECTION_TIMEOUT);
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// After an error or a cancellation, the next call sends a new request.
+    async fn receive_batch(&mut self) -> Result<RecordBatch> {
+        let peer = &self.client.directory.get_node(self.node_index).peer;
+        let mut replies = match self.replies.take() {
+            Some(replies) => replies,
+            // Filtering saves bytes at the cost of the log node's CPU, which is a loss on one machine.
+            None if is_loopback_address(peer.get_address()) => {
+                peer.call_stream(&Fetch { filter: FeedFilter::All, ..self.request })?
+            }
+            None => peer.call_stream(&self.request)?,
+        };
+        let mut reply = replies.receive_reply().await?;
+        let mut batch = RecordBatch { records: Vec::new(), through_lsn: self.request.after, committed_lsn: Lsn::ZERO };
+        let mut byte_count = append_reply(&mut batch, &reply)?;
+        while !reply.is_last
+            && byte_count < FULL_BATCH_BYTES
+            && let Some(next_reply) = replies.try_receive_reply()?
+        {
+            reply = next_reply;
+            byte_count += append_reply(&mut batch, &reply)?;
+        }
+        (self.request.after, self.replies) = (batch.through_lsn, (!reply.is_last).then_some(replies));
+        Ok(batch)
+    }
+}
+
+/// Returns the plain size of the reply's records.
+fn append_reply(batch: &mut RecordBatch, reply: &FetchReply) -> Result<usize> {
+    batch.committed_lsn = reply.committed_lsn;
+    let mut byte_count = 0;
+    for encoded_batch in &reply.batches {
+        let after = batch.through_lsn;
+        let header = decode_batch(encoded_batch, |lsn, record| {
+            if lsn > after {
+                batch.records.push((lsn, record));
+            }
+        })?;
+        if header.after > after {
+            return Err(error!(Corrupt, "a log node skipped the records above LSN {after}"));
+        }
+        batch.through_lsn = after.max(header.get_through_lsn());
+        byte_count += header.body_bytes;
+    }
+    Ok(byte_count)
+}
