@@ -155,3 +155,44 @@ def test_update_with_a_join_rechecks_a_concurrent_change(shared_cluster: Cluster
         other.execute("COMMIT")
         assert update.result().rowcount == 2999
         assert other.execute("SELECT amount FROM items WHERE id IN (30, 31) ORDER BY id").fetchall() == [(1030,), (0,)]
+
+
+UPSERT_TABLE = (
+    "CREATE TABLE items (id int PRIMARY KEY, amount int); INSERT INTO items SELECT generate_series(0, 9000, 3)"
+)
+
+
+def format_upsert(action: str) -> str:
+    return f"INSERT INTO items SELECT n, n FROM generate_series(1, 5000) AS n ON CONFLICT (id) DO {action}"
+
+
+def test_bulk_upserts_match_heap(shared_cluster: Cluster) -> None:
+    update = "UPDATE SET amount = coalesce(items.amount, 0) + excluded.amount"
+    with Oracle.connect(shared_cluster) as oracle:
+        oracle.check_statements(
+            UPSERT_TABLE,
+            *("BEGIN", format_upsert("NOTHING RETURNING *"), "SAVEPOINT point", format_upsert(update)),
+            *("ROLLBACK TO point", "DELETE FROM items WHERE id % 5 = 0"),
+            *(format_upsert(f"{update} WHERE items.id > 9 RETURNING old.*, new.*"), "COMMIT"),
+            f"INSERT INTO items VALUES (-1, 1), (-2, 1), (-1, 2) ON CONFLICT (id) DO {update}",
+            "INSERT INTO items VALUES (-1, 1), (-2, 1), (-1, 2), (3, 0) ON CONFLICT DO NOTHING",
+            "INSERT INTO items VALUES (-3, 1), (NULL, 1) ON CONFLICT DO NOTHING",
+            "SELECT * FROM items",
+        )
+
+
+def test_bulk_insert_leaves_skipped_rows_unlocked(shared_cluster: Cluster) -> None:
+    with Oracle.connect(shared_cluster) as oracle:
+        loader, other = oracle.stored, oracle.nodes[1]
+        loader.execute(UPSERT_TABLE.encode())
+        loader.execute(f"BEGIN; {format_upsert('NOTHING')}".encode())
+        assert other.execute("SELECT FROM items FOR UPDATE NOWAIT").rowcount == 3001
+
+
+def test_rows_are_locked_again_after_a_rollback_of_a_bulk_update(shared_cluster: Cluster) -> None:
+    with Oracle.connect(shared_cluster) as oracle:
+        updater, other = oracle.stored, oracle.nodes[1]
+        updater.execute(UPSERT_TABLE.encode())
+        updater.execute("BEGIN; SAVEPOINT point; UPDATE items SET amount = 1 WHERE id < 100; ROLLBACK TO point")
+        updater.execute("UPDATE items SET amount = 2 WHERE id = 3 AND amount IS NULL")
+        assert other.execute("SELECT FROM items FOR UPDATE SKIP LOCKED").rowcount == 3000

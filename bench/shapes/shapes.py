@@ -144,6 +144,11 @@ SHAPES: dict[str, Shape] = {
     "update-join": Change(
         CHILDREN, "UPDATE children SET status = o.status FROM owners AS o WHERE o.id = owner_id AND o.quantity < 100"
     ),
+    "upsert": Change(
+        PLAIN,
+        "INSERT INTO plain SELECT 2 * id, owner_id, created_at, quantity, amount, status, reference FROM plain "
+        "WHERE quantity < 100 ON CONFLICT (id) DO UPDATE SET amount = excluded.amount",
+    ),
     "delete-half": Change(PLAIN, "DELETE FROM plain WHERE quantity < 500", OWNER_SUM),
     "delete-6-indexes": Change(INDEXED, "DELETE FROM indexed WHERE quantity < 100"),
     "delete-cascade": Change(CHILDREN, "DELETE FROM owners WHERE quantity < 50"),
@@ -172,6 +177,24 @@ SHAPES: dict[str, Shape] = {
         PLAIN,
         check_read("SELECT count(*) AS actual, sum(amount) FROM plain WHERE owner_id = :owner", str(ROWS_PER_OWNER)),
         count_per_client=1000,
+    ),
+    "read-20-owners": Transactions(
+        PLAIN,
+        check_read(
+            "SELECT count(*) AS actual, sum(amount) FROM plain WHERE owner_id = ANY ("
+            "ARRAY(SELECT generate_series(1 + :owner / 2, 20 + :owner / 2)))",
+            str(20 * ROWS_PER_OWNER),
+        ),
+        count_per_client=100,
+    ),
+    "read-50-with-join": Transactions(
+        CHILDREN,
+        check_read(
+            "SELECT sum(o.id - owner_id) + count(*) AS actual FROM (SELECT * FROM children WHERE id >= :n ORDER BY id "
+            "LIMIT 50) AS page JOIN owners AS o ON o.id = owner_id",
+            "50",
+        ),
+        count_per_client=200,
     ),
     "scan-count": Query("SELECT count(*) FROM plain WHERE quantity < 500", (PLAIN,)),
     "scan-all-columns": Query(PLAIN.format_checksum(), (PLAIN,)),

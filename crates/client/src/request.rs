@@ -35,8 +35,8 @@ pub enum Request {
         keys: Vec<Bytes>,
         lsn: Lsn,
     },
-    OpenScan {
-        spec: ScanSpec,
+    OpenScans {
+        specs: SmallVec<[ScanSpec; 1]>,
         closed_cursors: Vec<CursorId>,
     },
     ContinueScan(CursorId),
@@ -75,11 +75,8 @@ pub enum Reply {
     Done,
     Position(ReadPosition),
     Versions(Vec<Option<RowVersion>>),
-    /// `cursor` is `None` at the end of the scan, and otherwise `rows` is not empty.
-    Rows {
-        rows: RowBatch,
-        cursor: Option<CursorId>,
-    },
+    /// One for each scan of the request.
+    Rows(SmallVec<[ScanBatch; 1]>),
     SharedScan(SharedScanId),
     Locked {
         versions: Vec<Option<RowVersion>>,
@@ -107,6 +104,13 @@ pub struct KeySample {
 
 pub type CursorId = u32;
 pub type SharedScanId = u64;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ScanBatch {
+    pub rows: RowBatch,
+    /// `None` at the end of the scan. Otherwise `rows` is not empty.
+    pub cursor: Option<CursorId>,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ScanSpec {

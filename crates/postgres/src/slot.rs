@@ -19,6 +19,8 @@ use crate::{executor, ffi};
 pub struct ScanHints {
     /// Null outside a query.
     pub node: *mut pg_sys::ScanState,
+    /// The nested loop whose inner side the scan is, or null.
+    pub join: *mut pg_sys::PlanState,
     /// The executor does not come back to the rows.
     pub skips_handles: bool,
     /// The plan node, if only the columns that it refers to are needed.

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use futures::future::try_join_all;
+use smallvec::{SmallVec, smallvec};
 use tokio_util::task::AbortOnDropHandle;
 use waterline_types::{Result, error};
 
 use crate::cluster::{RangeScan, SharedScan};
-use crate::request::{CursorId, Reply, ScanSpec, SharedScanId};
+use crate::request::{CursorId, Reply, ScanBatch, ScanSpec, SharedScanId};
 use crate::{Client, RowBatch};
 
 enum Source {
@@ -47,8 +49,16 @@ impl Cursors {
         Reply::SharedScan(self.created_scans.push_mut(SharedScan::create()).id)
     }
 
-    pub async fn open_cursor(&mut self, client: Client, spec: ScanSpec) -> Result<Reply> {
-        self.last_id = self.last_id.wrapping_add(1);
+    pub async fn open_cursors(&mut self, client: &Client, specs: SmallVec<[ScanSpec; 1]>) -> Result<Reply> {
+        let batches = try_join_all(specs.into_iter().map(|spec| self.read_first_batch(client.clone(), spec))).await?;
+        let register_batch = |batch| {
+            self.last_id = self.last_id.wrapping_add(1);
+            self.start_prefetch(self.last_id, batch)
+        };
+        Ok(Reply::Rows(batches.into_iter().map(register_batch).collect()))
+    }
+
+    async fn read_first_batch(&self, client: Client, spec: ScanSpec) -> Result<Batch> {
         let is_narrow = spec.range.get_single_shard().is_some() && spec.options.shared_id.is_none();
         let first_batch = async move {
             let source = match spec.options.shared_id {
@@ -58,21 +68,20 @@ impl Cursors {
             read_batch(source).await
         };
         // A wide scan can decode many files, which must not delay the requests of other transactions.
-        let batch = if is_narrow { first_batch.await? } else { join_task(self.spawn_task(first_batch)).await? };
-        Ok(self.build_reply(self.last_id, batch))
+        if is_narrow { first_batch.await } else { join_task(self.spawn_task(first_batch)).await }
     }
 
     pub async fn continue_cursor(&mut self, cursor: CursorId) -> Result<Reply> {
         let prefetch =
             self.prefetches.remove(&cursor).ok_or_else(|| error!(Internal, "cursor {cursor} is not open"))?;
         let batch = join_task(prefetch).await?;
-        Ok(self.build_reply(cursor, batch))
+        Ok(Reply::Rows(smallvec![self.start_prefetch(cursor, batch)]))
     }
 
-    fn build_reply(&mut self, cursor: CursorId, (rows, source): Batch) -> Reply {
-        let Some(source) = source else { return Reply::Rows { rows, cursor: None } };
+    fn start_prefetch(&mut self, cursor: CursorId, (rows, source): Batch) -> ScanBatch {
+        let Some(source) = source else { return ScanBatch { rows, cursor: None } };
         self.prefetches.insert(cursor, self.spawn_task(read_batch(source)));
-        Reply::Rows { rows, cursor: Some(cursor) }
+        ScanBatch { rows, cursor: Some(cursor) }
     }
 
     fn spawn_task(&self, task: impl Future<Output = Result<Batch>> + Send + 'static) -> Prefetch {

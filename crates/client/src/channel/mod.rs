@@ -100,10 +100,10 @@ impl Storage for Channel {
                 self.snapshot_guard.hold(lsn);
                 self.client.read_rows(table, &keys, lsn).await.map(Reply::Versions)
             }
-            Request::OpenScan { spec, closed_cursors } => {
-                self.snapshot_guard.hold(spec.lsn);
+            Request::OpenScans { specs, closed_cursors } => {
+                specs.iter().for_each(|spec| self.snapshot_guard.hold(spec.lsn));
                 self.cursors.close_cursors(&closed_cursors);
-                Box::pin(self.cursors.open_cursor(self.client.clone(), spec)).await
+                Box::pin(self.cursors.open_cursors(&self.client, specs)).await
             }
             Request::ContinueScan(cursor) => self.cursors.continue_cursor(cursor).await,
             Request::CreateSharedScan { closed_ids } => Ok(self.cursors.create_shared_scan(&closed_ids)),

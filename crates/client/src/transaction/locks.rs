@@ -215,6 +215,7 @@ impl<S: Storage> Transaction<S> {
         if request_numbers.is_empty() {
             return Ok(());
         }
+        self.locked_versions = None;
         self.held_locks.retain(|_, lock| !request_numbers.contains(&lock.request_number));
         execute!(self.storage, Request::Release(request_numbers), Reply::Done => Ok(()))
     }
@@ -271,7 +272,7 @@ impl<S: Storage> Transaction<S> {
         self.report_violation(Violation { table, key })
     }
 
-    async fn request_locks(
+    pub(super) async fn request_locks(
         &mut self,
         targets: Vec<LockTarget>,
         wait_policy: WaitPolicy,

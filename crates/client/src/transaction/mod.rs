@@ -9,6 +9,7 @@ mod locks;
 mod read_set;
 mod scan;
 mod speculation;
+mod version_locks;
 
 use std::path::PathBuf;
 
@@ -62,6 +63,8 @@ pub struct Transaction<S> {
     held_locks: HashMap<(TableId, Bytes), HeldLock>,
     /// The last request number used. It is 0 while the transaction can hold no lock.
     request_number: u32,
+    /// Also a cache.
+    locked_versions: Option<version_locks::LockedVersions>,
     new_tables: HashSet<TableId>,
     catalog_changes: Vec<CatalogChange>,
     serializable_reads: Option<ReadTracker>,
@@ -90,6 +93,7 @@ impl<S: Storage> Transaction<S> {
             violation: None,
             held_locks: HashMap::default(),
             request_number: 0,
+            locked_versions: None,
             new_tables: HashSet::default(),
             catalog_changes: Vec::new(),
             serializable_reads: None,

@@ -6,7 +6,7 @@ use waterline_types::key::get_successor;
 use waterline_types::{Direction, KeyRange, Lsn, Result, TableId};
 
 use super::{Snapshot, Transaction};
-use crate::request::{CursorId, Reply, Request, ScanSpec, SharedScanId, execute};
+use crate::request::{CursorId, Reply, Request, ScanBatch, ScanSpec, SharedScanId, execute};
 use crate::row_batch::RowBatchBuilder;
 use crate::write_set::WrittenKey;
 use crate::{ColumnRange, CommandId, Origin, RowBatch, RowRef, Storage};
@@ -44,6 +44,12 @@ pub struct Scan {
     command: CommandId,
     source: Source,
     committed_rows: RowBatch,
+}
+
+impl Scan {
+    fn is_unopened(&self) -> bool {
+        matches!(self.source, Source::Unopened(_))
+    }
 }
 
 impl<S: Storage> Transaction<S> {
@@ -98,18 +104,33 @@ impl<S: Storage> Transaction<S> {
         Ok(None)
     }
 
+    /// Fetches the first rows of those `scans` that have not started, in one request.
+    pub async fn start_scans(&mut self, scans: &mut [Scan]) -> Result<()> {
+        if !scans.iter().any(Scan::is_unopened) {
+            return Ok(());
+        }
+        self.validate_speculation().await?;
+        let specs = scans.iter().filter_map(|scan| match &scan.source {
+            Source::Unopened(spec) => Some(ScanSpec { lsn: spec.lsn.max(self.min_snapshot_lsn), ..spec.clone() }),
+            _ => None,
+        });
+        let request =
+            Request::OpenScans { specs: specs.collect(), closed_cursors: std::mem::take(&mut self.closed_cursors) };
+        self.receive_batches(request, scans.iter_mut().filter(|scan| scan.is_unopened())).await
+    }
+
     async fn fetch_committed_rows(&mut self, scan: &mut Scan) -> Result<()> {
-        let request = match &scan.source {
-            Source::Unopened(spec) => {
-                self.validate_speculation().await?;
-                let spec = ScanSpec { lsn: spec.lsn.max(self.min_snapshot_lsn), ..spec.clone() };
-                Request::OpenScan { spec, closed_cursors: std::mem::take(&mut self.closed_cursors) }
-            }
-            Source::Open(cursor) => Request::ContinueScan(*cursor),
-            Source::Exhausted => return Ok(()),
-        };
-        let (rows, cursor) = execute!(self.storage, request, Reply::Rows { rows, cursor } => (rows, cursor));
-        (scan.committed_rows, scan.source) = (rows, cursor.map_or(Source::Exhausted, Source::Open));
+        match scan.source {
+            Source::Open(cursor) => self.receive_batches(Request::ContinueScan(cursor), std::iter::once(scan)).await,
+            _ => self.start_scans(std::slice::from_mut(scan)).await,
+        }
+    }
+
+    async fn receive_batches(&mut self, request: Request, scans: impl Iterator<Item = &mut Scan>) -> Result<()> {
+        let batches = execute!(self.storage, request, Reply::Rows(batches) => batches);
+        for (scan, ScanBatch { rows, cursor }) in scans.zip(batches) {
+            (scan.committed_rows, scan.source) = (rows, cursor.map_or(Source::Exhausted, Source::Open));
+        }
         Ok(())
     }
 

@@ -51,7 +51,7 @@ impl<'a> ValueReader<'a> {
         Self { values, nulls: array.nulls() }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_value(&self, index: usize) -> Value<'a> {
         if self.nulls.is_some_and(|nulls| nulls.is_null(index)) {
             return Value::Null;

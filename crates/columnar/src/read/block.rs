@@ -212,7 +212,10 @@ impl Block {
         let mut selected = self.visible.clone();
         // A null is left to the caller, because it may stand for an exceptional value or for a column outside the file.
         for (range, reader) in ranges.iter().filter_map(|range| Some((range, readers.get(range.position)?))) {
-            let may_match = |index| range.may_overlap(reader.get_value(index), reader.get_value(index));
+            let may_match = |index| {
+                let value = reader.get_value(index);
+                range.may_overlap(value, value)
+            };
             selected = &selected & &BooleanBuffer::collect_bool(selected.len(), may_match);
         }
         let row_count = selected.count_set_bits();

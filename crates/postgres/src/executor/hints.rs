@@ -93,6 +93,15 @@ unsafe fn set_hints(node: *mut PlanState, mut context: HintContext) {
     }
     set_hints(state.lefttree, context);
     set_hints(state.righttree, context);
+    if state.type_ == NodeTag::T_NestLoopState {
+        let inner = state.righttree;
+        let inner = if (*inner).type_ == NodeTag::T_MemoizeState { (*inner).lefttree } else { inner };
+        if (*inner).type_ == NodeTag::T_IndexScanState
+            && let Some(slot) = slot::as_row_slot((*inner.cast::<pg_sys::ScanState>()).ss_ScanTupleSlot)
+        {
+            slot.hints.join = node;
+        }
+    }
 }
 
 #[pg_guard]
@@ -106,11 +115,8 @@ unsafe fn set_lock_hints(root: *mut PlanState) {
     let node = (*root).lefttree.cast::<pg_sys::ScanState>();
     let is_scan =
         node.as_ref().is_some_and(|node| matches!(node.ps.type_, NodeTag::T_IndexScanState | NodeTag::T_SeqScanState));
-    if !is_scan
-        && (*root).type_ == NodeTag::T_ModifyTableState
-        && let Some(mode) = get_lock_mode(root)
-    {
-        return crate::scan::install_join_lookahead(root.cast(), mode);
+    if (*root).type_ == NodeTag::T_ModifyTableState && !(is_scan && get_lock_mode(root).is_some()) {
+        return scan::install_input_lookahead(root.cast(), get_lock_mode(root));
     }
     let Some(slot) = is_scan.then(|| slot::as_row_slot((*node).ss_ScanTupleSlot)).flatten() else { return };
     let Some(mode) = get_lock_mode(root).filter(|_| !slot.hints.skips_handles) else { return };

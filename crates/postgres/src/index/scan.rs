@@ -15,7 +15,7 @@ use super::bounds;
 use super::layout::{IndexKind, IndexLayout};
 use crate::executor::{self, StatementKind};
 use crate::relation::{self, TableLayout};
-use crate::scan::{SlotScan, StateBox};
+use crate::scan::{Probes, SlotScan, StateBox};
 use crate::{ffi, handle, slot, table};
 
 /// The table's side of an index scan.
@@ -39,17 +39,21 @@ struct IndexScan {
     is_answered: bool,
 }
 
-type ScanState = StateBox<Option<IndexScan>>;
+type ScanState = StateBox<(Option<IndexScan>, Probes)>;
 
 unsafe fn get_state<'a>(descriptor: IndexScanDesc) -> &'a mut Option<IndexScan> {
-    (*(*descriptor).opaque.cast::<ScanState>()).get()
+    &mut (*(*descriptor).opaque.cast::<ScanState>()).get().0
+}
+
+pub unsafe fn get_slot_scan<'a>(descriptor: IndexScanDesc) -> Option<&'a SlotScan> {
+    Some(&get_state(descriptor.as_mut()?).as_ref()?.rows)
 }
 
 #[pg_guard]
 pub unsafe extern "C-unwind" fn begin_scan(index: Relation, key_count: c_int, order_by_count: c_int) -> IndexScanDesc {
     let descriptor = pg_sys::RelationGetIndexScan(index, key_count, order_by_count);
     let state = ffi::allocate_zeroed::<ScanState>();
-    state.write(StateBox::new(None));
+    state.write(StateBox::new(Default::default()));
     (*descriptor).opaque = state.cast();
     descriptor
 }
@@ -91,6 +95,7 @@ unsafe fn start_scan(descriptor: &mut pg_sys::IndexScanDescData) -> IndexScan {
     let mut rows =
         SlotScan::new(layout.clone(), (index.kind != IndexKind::RowKey).then(|| index.clone()), keys, !needs_recheck);
     rows.is_repeated = descriptor.instrument.as_ref().is_some_and(|instrumentation| instrumentation.nsearches > 1);
+    rows.probes = Some((&raw mut (*descriptor.opaque.cast::<ScanState>()).get().1, Rc::as_ptr(&index)));
     let direction = ScanDirection::ForwardScanDirection;
     IndexScan { layout, index, rows, unique_key, direction, has_reached_end: false, is_answered: false }
 }

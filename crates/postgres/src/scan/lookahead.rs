@@ -9,11 +9,9 @@ use waterline_client::LockMode;
 use waterline_types::TableId;
 
 use super::RowReader;
-use super::batch_locks::{MAX_BATCH_ROWS, lock_target_rows};
+use super::batch_locks::{MAX_BATCH_BYTES, MAX_BATCH_ROWS, lock_target_rows};
 use crate::codec::RowCodec;
 use crate::{ffi, handle, slot};
-
-const MAX_BATCH_BYTES: usize = 4 * 1024 * 1024;
 
 pub struct Lookahead {
     node: *mut pg_sys::ScanState,

@@ -2,8 +2,9 @@
 
 mod batch_locks;
 mod filters;
-mod join_lookahead;
+mod input_lookahead;
 mod lookahead;
+mod probes;
 mod reader;
 mod state;
 
@@ -15,15 +16,16 @@ use waterline_client::request::SharedScanId;
 use waterline_types::{ColumnMask, Direction, KeyRange};
 
 pub use self::batch_locks::lock_if_free;
-pub use self::join_lookahead::install_join_lookahead;
+pub use self::input_lookahead::install_input_lookahead;
 use self::lookahead::Lookahead;
+pub use self::probes::Probes;
 pub use self::reader::{KeySet, RowReader};
 pub use self::state::{StateBox, free_all_states};
 use crate::codec::RowCodec;
 use crate::index::IndexLayout;
 use crate::relation::{self, TableLayout};
 use crate::slot::{self, ScanHints};
-use crate::{ffi, handle, snapshot};
+use crate::{ffi, handle, snapshot, speculation};
 
 /// A scan that is expected to return no more rows than this reads whole rows, and skips finding its columns.
 const MAX_UNPROJECTED_ROWS: u32 = 16;
@@ -46,6 +48,8 @@ pub struct SlotScan {
     pub is_repeated: bool,
     /// Null unless the scan is parallel. A restart changes its id after it has restarted the scan.
     shared_state: *const SharedScanState,
+    /// Of an index scan, with its index. Both outlive this value.
+    pub probes: Option<(*mut Probes, *const IndexLayout)>,
     pass: Option<Pass>,
     row_count: u64,
 }
@@ -86,6 +90,7 @@ impl SlotScan {
             is_exact,
             is_repeated: false,
             shared_state: std::ptr::null(),
+            probes: None,
             pass: None,
             row_count: 0,
         }
@@ -135,6 +140,13 @@ impl SlotScan {
         let lookahead = hints.modified_node.filter(|_| is_bulk).and_then(|(node, mode)| Lookahead::new(node, mode));
         let mut reader = RowReader::new(self.layout.id, self.index.clone(), keys, storage_snapshot, options);
         reader.read_columns = hints.read_columns.unwrap_or(ColumnMask::ALL);
+        // Reads that must be validated are not made on a guess.
+        if let Some((probes, index)) = self.probes.filter(|_| !hints.join.is_null() && direction == Direction::Forward)
+            && pg_sys::XactIsoLevel != pg_sys::XACT_SERIALIZABLE as i32
+            && !speculation::is_speculating()
+        {
+            (*probes).answer_probe(hints.join, hints.node, &*index, &mut reader);
+        }
         Pass { reader, codec, hints, lookahead, current_key: None }
     }
 

@@ -16,6 +16,10 @@ use crate::transaction;
 /// Point reads start with the expected number of rows and double up to this, so a LIMIT wastes little.
 const MAX_KEYS_PER_READ: usize = 1024;
 const MIN_KEYS_PER_READ: usize = 32;
+/// Several ranges are started together, in growing numbers and with a small first batch each.
+const MIN_SCANS_PER_REQUEST: usize = 16;
+const MAX_SCANS_PER_REQUEST: usize = 256;
+const MAX_FIRST_ROWS_PER_REQUEST: usize = 16 * 1024;
 
 /// Ascending, disjoint key ranges.
 #[derive(Clone, Default)]
@@ -42,10 +46,11 @@ impl KeySet {
     }
 }
 
-struct FetchedRow {
-    scan_key: Bytes,
+#[derive(Clone)]
+pub(super) struct FetchedRow {
+    pub scan_key: Bytes,
     key: Bytes,
-    row: Row,
+    pub row: Row,
 }
 
 pub struct RowReader {
@@ -57,8 +62,10 @@ pub struct RowReader {
     pub read_columns: ColumnMask,
     /// The ranges that have not been started, the next one last.
     keys: KeySet,
-    scan: Option<Scan>,
-    /// Rows or index entries from `scan`.
+    /// The ranges that have been started, the current one last.
+    scans: SmallVec<[Scan; 1]>,
+    scans_per_request: usize,
+    /// Rows or index entries from the current scan.
     batch: RowBatch,
     keys_per_read: usize,
     fetched_rows: VecDeque<FetchedRow>,
@@ -87,7 +94,8 @@ impl RowReader {
             options,
             read_columns: ColumnMask::ALL,
             keys,
-            scan: None,
+            scans: SmallVec::new(),
+            scans_per_request: MIN_SCANS_PER_REQUEST,
             batch: RowBatch::default(),
             keys_per_read: expected_row_count.clamp(MIN_KEYS_PER_READ, MAX_KEYS_PER_READ),
             fetched_rows: VecDeque::new(),
@@ -117,13 +125,60 @@ impl RowReader {
     /// Returns the next row, and its key in the table or index that is scanned.
     #[inline]
     pub fn next_row(&mut self) -> Option<(&[u8], RowRef<'_>)> {
-        if self.index.is_none() && !self.keys.are_points {
+        if self.is_direct() && self.fetched_rows.is_empty() {
             return self.fill_batch().then(|| self.batch.next_row()).flatten().map(|row| (row.key, row));
         }
         while self.fetched_rows.is_empty() && self.fetch_rows() {}
         self.current_row = self.fetched_rows.pop_front();
         let FetchedRow { scan_key, key, row } = self.current_row.as_ref()?;
         Some((scan_key, RowRef { key, origin: row.origin, row: &row.row }))
+    }
+
+    /// Returns whether `batch` holds the rows themselves.
+    #[inline]
+    fn is_direct(&self) -> bool {
+        self.index.is_none() && !self.keys.are_points
+    }
+
+    pub(super) fn take_next_row(&mut self) -> Option<FetchedRow> {
+        if !self.is_direct() {
+            self.next_row()?;
+            return self.current_row.take();
+        }
+        let buffer = self.fill_batch().then(|| self.batch.as_bytes().clone())?;
+        let RowRef { key, origin, row } = self.batch.next_row()?;
+        let key = buffer.slice_ref(key);
+        Some(FetchedRow { scan_key: key.clone(), key, row: Row { origin, row: buffer.slice_ref(row) } })
+    }
+
+    /// Visits up to `max_count` of the next rows, as far as they need no request.
+    pub(super) fn visit_buffered_rows(&self, max_count: usize, mut visit: impl FnMut(RowRef<'_>)) {
+        let fetched_rows = self.fetched_rows.iter().take(max_count);
+        fetched_rows.for_each(|FetchedRow { key, row, .. }| visit(RowRef { key, origin: row.origin, row: &row.row }));
+        if self.is_direct() {
+            let mut batch = self.batch.clone();
+            _ = (0..max_count).try_for_each(|_| batch.next_row().map(&mut visit));
+        }
+    }
+
+    pub(super) fn get_keys(&self) -> &KeySet {
+        &self.keys
+    }
+
+    /// Returns a reader of all of `keys`, with the same snapshot and columns.
+    pub(super) fn create_similar(&self, keys: KeySet) -> Self {
+        let options = ScanOptions { row_count_hint: None, reads_ahead: false, ..self.options.clone() };
+        // Column ranges may depend on the parameters of one probe.
+        let options = ScanOptions { column_ranges: Vec::new(), ..options };
+        let mut reader = Self::new(self.table, self.index.clone(), keys, self.snapshot, options);
+        (reader.read_columns, reader.scans_per_request) = (self.read_columns, MAX_SCANS_PER_REQUEST);
+        reader
+    }
+
+    /// Makes a reader that has not started return `rows`, which are those of its keys.
+    pub(super) fn replace_keys_with_rows(&mut self, rows: &[FetchedRow]) {
+        self.keys.ranges.clear();
+        self.fetched_rows.extend(rows.iter().cloned());
     }
 
     fn get_scanned_table(&self) -> TableId {
@@ -135,20 +190,34 @@ impl RowReader {
     fn fill_batch(&mut self) -> bool {
         while self.batch.is_empty() {
             pgrx::check_for_interrupts!();
-            if let Some(scan) = &mut self.scan {
+            if let Some(scan) = self.scans.last_mut() {
                 match transaction::with(|transaction| block_on(transaction.next_batch(scan))) {
                     Some(batch) => self.batch = batch,
-                    None => self.scan = None,
+                    None => drop(self.scans.pop()),
                 }
+            } else if self.keys.ranges.is_empty() {
+                return false;
             } else {
-                let Some(range) = self.keys.ranges.pop() else { return false };
-                let (table, options) = (self.get_scanned_table(), self.options.clone());
-                self.scan = Some(transaction::with(|transaction| {
-                    Ok(transaction.open_scan(table, range, self.snapshot, options))
-                }));
+                self.start_next_ranges();
             }
         }
         true
+    }
+
+    fn start_next_ranges(&mut self) {
+        let (table, mut options) = (self.get_scanned_table(), self.options.clone());
+        let scan_count = self.keys.ranges.len().min(self.scans_per_request);
+        self.scans_per_request = (2 * self.scans_per_request).min(MAX_SCANS_PER_REQUEST);
+        if scan_count > 1 {
+            let max_row_count = (MAX_FIRST_ROWS_PER_REQUEST / scan_count).min(MAX_KEYS_PER_READ) as u32;
+            options.row_count_hint = Some(options.row_count_hint.unwrap_or(u32::MAX).min(max_row_count));
+            options.reads_ahead = false;
+        }
+        let ranges = self.keys.ranges.drain(self.keys.ranges.len() - scan_count..);
+        transaction::with(|transaction| {
+            self.scans.extend(ranges.map(|range| transaction.open_scan(table, range, self.snapshot, options.clone())));
+            block_on(transaction.start_scans(&mut self.scans))
+        });
     }
 
     fn read_keys(&self, table: TableId, keys: &[Bytes]) -> Vec<Option<Row>> {
@@ -170,16 +239,14 @@ impl RowReader {
             let found_rows = keys.into_iter().zip(rows).filter_map(|(key, row)| Some((key, row?)));
             self.fetched_rows.extend(found_rows.map(|(key, row)| FetchedRow { scan_key: key.clone(), key, row }));
         } else if self.fill_batch() {
-            let buffer = self.batch.as_bytes().clone();
             while self.fetched_rows.len() < key_count
-                && let Some(entry) = self.batch.next_row()
+                && (!self.batch.is_empty() || self.scans.len() > 1 && self.fill_batch())
             {
+                let buffer = self.batch.as_bytes().clone();
+                let entry = self.batch.next_row().expect("the batch is not empty");
                 let row = Row { origin: entry.origin, row: buffer.slice_ref(entry.row) };
-                self.fetched_rows.push_back(FetchedRow {
-                    scan_key: buffer.slice_ref(entry.key),
-                    key: Bytes::new(),
-                    row,
-                });
+                let scan_key = buffer.slice_ref(entry.key);
+                self.fetched_rows.push_back(FetchedRow { scan_key, key: Bytes::new(), row });
             }
         } else {
             return false;
@@ -208,7 +275,7 @@ impl RowReader {
 
 impl Drop for RowReader {
     fn drop(&mut self) {
-        if let Some(scan) = self.scan.take() {
+        for scan in self.scans.drain(..) {
             transaction::with_active(|transaction| transaction.close_scan(scan));
         }
     }

@@ -13,15 +13,14 @@ use foldhash::HashSet;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, Oid, Relation, TriggerData};
 use waterline_client::{LockMode, Origin};
-use waterline_types::{KeyBuilder, SortOrder, TableId};
+use waterline_types::{KeyBuilder, TableId};
 
 use crate::builtin::{self, BuiltinFunction};
-use crate::codec::KeyCodec;
 use crate::error::OrRaise;
-use crate::ffi::{self, Datums};
 use crate::handle::{self, Handle};
+use crate::index::{KeyColumn, KeyProjection};
 use crate::local::BackendLocal;
-use crate::{relation, scan, slot, snapshot, speculation, transaction};
+use crate::{ffi, relation, scan, slot, snapshot, speculation, transaction};
 
 /// Of the rows' handles.
 const MAX_BATCH_BYTES: u64 = 1024 * 1024;
@@ -148,8 +147,7 @@ impl Checks {
 /// A foreign key to the primary key of a stored table.
 struct Reference {
     parent_table: TableId,
-    /// For each column of the parent's key: the position of the referring column, and its encoding.
-    columns: Vec<(usize, KeyCodec, SortOrder)>,
+    projection: KeyProjection,
 }
 
 /// Returns the positions in the array `attribute` of a constraint's catalog row.
@@ -175,33 +173,20 @@ impl Reference {
         let primary_key = layout.primary_key.as_ref().filter(|index| index.oid == definition.tgconstrindid)?;
         let positions = read_positions(definition.tgconstraint, CONKEY_ATTRIBUTE);
         let parent_positions = read_positions(definition.tgconstraint, CONFKEY_ATTRIBUTE);
-        let get_type = |table: Relation, position: usize| ffi::get_attributes((*table).rd_att)[position].atttypid;
-        let columns = primary_key.columns.iter().map(|column| {
-            let position = positions[parent_positions.iter().position(|&other| Some(other) == column.position)?];
-            let codec = match (get_type(trigger.tg_relation, position), get_type(parent.as_ptr(), column.position?)) {
-                (own_type, parent_type) if own_type == parent_type => column.codec.clone(),
-                (pg_sys::INT4OID, pg_sys::INT8OID) => KeyCodec::Int32,
-                (pg_sys::INT8OID, pg_sys::INT4OID) => KeyCodec::Int64,
-                _ => return None,
-            };
-            Some((position, codec, column.order))
-        });
-        Some(Self { parent_table: layout.id, columns: columns.collect::<Option<_>>()? })
+        let find_position = |column: &KeyColumn| {
+            Some(positions[parent_positions.iter().position(|&other| Some(other) == column.position)?])
+        };
+        let positions: Vec<_> = primary_key.columns.iter().map(find_position).collect::<Option<_>>()?;
+        let projection = KeyProjection::new(trigger.tg_relation, &positions, parent.as_ptr(), primary_key)?;
+        Some(Self { parent_table: layout.id, projection })
     }
 
     /// Returns the position and the parent's key of each row that has no null in the referring columns.
     unsafe fn build_keys(&self, table: Relation, rows: &[(u64, Handle)]) -> Vec<(u64, Bytes)> {
-        let positions: Vec<_> = self.columns.iter().map(|column| column.0 as u16).collect();
-        let codec = relation::get_layout(table).codec.project(Some(&positions));
-        let mut key = KeyBuilder::new();
+        let (codec, mut buffer) = (self.projection.get_row_codec(table), KeyBuilder::new());
         slot::with_slot(table, |slot| {
-            let build_key = |(handle_position, row): &(u64, Handle)| {
-                slot::store_row(slot, &codec, row.as_row(), handle::get_placeholder(0));
-                key.clear();
-                for (position, codec, order) in &self.columns {
-                    codec.encode(Some(Datums::from_slot(slot).get(*position)?), *order, &mut key);
-                }
-                Some((*handle_position, key.to_bytes()))
+            let build_key = |(position, row): &(u64, Handle)| {
+                Some((*position, self.projection.build_key(slot, &codec, row.as_row(), &mut buffer)?))
             };
             rows.iter().filter_map(build_key).collect()
         })

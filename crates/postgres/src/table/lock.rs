@@ -88,6 +88,11 @@ pub unsafe fn lock_version(
     is_waiting: bool,
     command: CommandId,
 ) -> Outcome {
+    if let Origin::Committed(lsn) = row.origin
+        && transaction::with(|transaction| transaction.holds_version(layout.id, &row.key, lsn, mode))
+    {
+        return Outcome::Current;
+    }
     let Some(newest) = request_lock(is_waiting, async |transaction, policy| {
         transaction.lock(layout.id, &row.key, mode, policy, true).await
     }) else {

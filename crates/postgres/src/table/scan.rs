@@ -26,6 +26,10 @@ pub struct ScanState {
     created_id: Option<SharedScanId>,
 }
 
+pub unsafe fn get_slot_scan<'a>(descriptor: TableScanDesc) -> Option<&'a SlotScan> {
+    Some(&descriptor.cast::<ScanDescriptor>().as_ref()?.state.get().rows)
+}
+
 #[pg_guard]
 pub unsafe extern "C-unwind" fn begin_scan(
     table: Relation,

@@ -1,0 +1,61 @@
+//! Builds keys of one table's index from the columns of another table's rows, as joins and foreign keys need.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use pgrx::pg_sys::{self, Relation, TupleTableSlot};
+use waterline_client::RowRef;
+use waterline_types::{KeyBuilder, SortOrder};
+
+use super::IndexLayout;
+use crate::codec::{KeyCodec, RowCodec};
+use crate::ffi::{self, Datums};
+use crate::{handle, relation, slot};
+
+/// For each leading column of the index: the position of its source, and the encoding.
+pub struct KeyProjection(Vec<(usize, KeyCodec, SortOrder)>);
+
+impl KeyProjection {
+    /// Returns `None` unless the columns of `source` at `positions` have the types of the leading columns of `index`,
+    /// which belongs to `target`. Integers of all widths have one encoding.
+    pub unsafe fn new(source: Relation, positions: &[usize], target: Relation, index: &IndexLayout) -> Option<Self> {
+        let get_type = |table: Relation, position: usize| ffi::get_attributes((*table).rd_att)[position].atttypid;
+        let columns = positions.iter().enumerate().map(|(column_index, &position)| {
+            let column = index.columns.get(column_index)?;
+            let codec = match (get_type(source, position), get_type(target, column.position?)) {
+                (source_type, target_type) if source_type == target_type => column.codec.clone(),
+                (pg_sys::INT4OID, pg_sys::INT8OID) => KeyCodec::Int32,
+                (pg_sys::INT8OID, pg_sys::INT4OID) => KeyCodec::Int64,
+                _ => return None,
+            };
+            Some((position, codec, column.order))
+        });
+        columns.collect::<Option<_>>().map(Self)
+    }
+
+    pub fn get_column_count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Returns a codec that decodes only what `build_key` needs.
+    pub unsafe fn get_row_codec(&self, source: Relation) -> Rc<RowCodec> {
+        let positions: Vec<_> = self.0.iter().map(|column| column.0 as u16).collect();
+        relation::get_layout(source).codec.project(Some(&positions))
+    }
+
+    /// Returns `None` if a column is null. Overwrites `slot` and `buffer`.
+    pub unsafe fn build_key(
+        &self,
+        slot: *mut TupleTableSlot,
+        codec: &RowCodec,
+        row: RowRef<'_>,
+        buffer: &mut KeyBuilder,
+    ) -> Option<Bytes> {
+        slot::store_row(slot, codec, row, handle::get_placeholder(0));
+        buffer.clear();
+        for (position, codec, order) in &self.0 {
+            codec.encode(Some(Datums::from_slot(slot).get(*position)?), *order, buffer);
+        }
+        Some(buffer.to_bytes())
+    }
+}

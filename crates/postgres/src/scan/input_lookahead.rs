@@ -1,0 +1,171 @@
+//! Locks in batches the rows of an UPDATE or DELETE with a join, and the keys of INSERT ... ON CONFLICT, by running the
+//! statement's input ahead of its changes.
+
+use std::cell::RefCell;
+use std::ffi::c_void;
+
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, ItemPointerData, NodeTag, PlanState, TupleTableSlot};
+use waterline_client::LockMode;
+
+use super::batch_locks::{MAX_BATCH_BYTES, MAX_BATCH_ROWS, lock_conflict_keys, lock_target_rows};
+use crate::ffi::{self, Datums};
+use crate::index::IndexKind;
+use crate::local::BackendLocal;
+use crate::{relation, slot};
+
+type NodeFunction = unsafe extern "C-unwind" fn(*mut PlanState) -> *mut TupleTableSlot;
+
+#[derive(Clone, Copy)]
+enum Purpose {
+    Change(LockMode),
+    Upsert { updates_rows: bool },
+}
+
+/// Lives in the query's memory.
+#[repr(C)]
+struct InputLookahead {
+    reset_callback: pg_sys::MemoryContextCallback,
+    node: *mut PlanState,
+    run_node: NodeFunction,
+    target: *mut pg_sys::ResultRelInfo,
+    purpose: Purpose,
+    slots: [*mut TupleTableSlot; MAX_BATCH_ROWS],
+    slot_context: pg_sys::MemoryContext,
+    buffered_count: usize,
+    returned_count: usize,
+    has_reached_end: bool,
+}
+
+static LOOKAHEADS: BackendLocal<RefCell<Vec<*mut InputLookahead>>> = BackendLocal::new(RefCell::new(Vec::new()));
+
+/// Makes the input of `statement` run ahead, if that cannot change its rows. An UPDATE or DELETE locks each in `mode`.
+pub unsafe fn install_input_lookahead(statement: *mut pg_sys::ModifyTableState, mode: Option<LockMode>) {
+    let (node, target) = ((*statement).ps.lefttree, (*statement).resultRelInfo);
+    if (*(*node).plan).plan_rows < 2.0 || (*statement).mt_nrels != 1 || !relation::is_stored((*target).ri_RelationDesc)
+    {
+        return;
+    }
+    let purpose = mode.map(Purpose::Change).or_else(|| describe_upsert(statement));
+    let Some(purpose) = purpose.filter(|_| !may_see_changes(node, std::ptr::null_mut())) else { return };
+    let context = (*(*node).state).es_query_cxt;
+    let lookahead = pg_sys::MemoryContextAllocZero(context, size_of::<InputLookahead>()).cast::<InputLookahead>();
+    let run_node = (*node).ExecProcNodeReal.replace(return_next_row).expect("an initialized node can run");
+    (&raw mut (*lookahead).run_node).write(run_node);
+    (&raw mut (*lookahead).purpose).write(purpose);
+    ((*lookahead).node, (*lookahead).target) = (node, target);
+    (*lookahead).slot_context = ffi::create_context(context, c"Waterline lookahead");
+    (*lookahead).reset_callback.func = Some(forget_lookahead);
+    (*lookahead).reset_callback.arg = lookahead.cast();
+    pg_sys::MemoryContextRegisterResetCallback(context, lookahead.cast());
+    LOOKAHEADS.borrow_mut().push(lookahead);
+}
+
+/// Returns `None` unless `statement` looks for conflicts on the primary key alone, as its input supplies it.
+unsafe fn describe_upsert(statement: *mut pg_sys::ModifyTableState) -> Option<Purpose> {
+    let plan = &*(*statement).ps.plan.cast::<pg_sys::ModifyTable>();
+    let is_upsert = plan.onConflictAction != pg_sys::OnConflictAction::ONCONFLICT_NONE;
+    let layout = is_upsert.then(|| relation::get_layout((*(*statement).resultRelInfo).ri_RelationDesc))?;
+    let primary_key = layout.primary_key.as_ref().filter(|_| !layout.has_user_triggers)?;
+    let has_one_arbiter = if plan.arbiterIndexes.is_null() {
+        layout.secondary_indexes.iter().all(|index| index.kind == IndexKind::NonUnique)
+    } else {
+        ffi::iter_oids(plan.arbiterIndexes).eq([primary_key.oid])
+    };
+    let updates_rows = plan.onConflictAction == pg_sys::OnConflictAction::ONCONFLICT_UPDATE;
+    has_one_arbiter.then_some(Purpose::Upsert { updates_rows })
+}
+
+unsafe extern "C-unwind" fn forget_lookahead(lookahead: *mut c_void) {
+    LOOKAHEADS.borrow_mut().retain(|&other| other != lookahead.cast());
+}
+
+/// A volatile function sees the rows that the statement has already changed. An unlisted kind of node may call one.
+#[pg_guard]
+unsafe extern "C-unwind" fn may_see_changes(node: *mut PlanState, _context: *mut c_void) -> bool {
+    let plan = (*node).plan;
+    let other_expressions = match (*plan).type_ {
+        NodeTag::T_NestLoop | NodeTag::T_HashJoin | NodeTag::T_MergeJoin => (*plan.cast::<pg_sys::Join>()).joinqual,
+        NodeTag::T_ValuesScan => (*plan.cast::<pg_sys::ValuesScan>()).values_lists,
+        NodeTag::T_FunctionScan => (*plan.cast::<pg_sys::FunctionScan>()).functions,
+        NodeTag::T_Result => (*plan.cast::<pg_sys::Result>()).resconstantqual.cast(),
+        NodeTag::T_SeqScan
+        | NodeTag::T_ProjectSet
+        | NodeTag::T_IndexScan
+        | NodeTag::T_SubqueryScan
+        | NodeTag::T_Hash
+        | NodeTag::T_Sort
+        | NodeTag::T_Agg
+        | NodeTag::T_Unique
+        | NodeTag::T_Material
+        | NodeTag::T_Memoize => std::ptr::null_mut(),
+        _ => return true,
+    };
+    let is_volatile = |expressions: &*mut pg_sys::List| pg_sys::contain_volatile_functions(expressions.cast());
+    [(*plan).targetlist, (*plan).qual, other_expressions].iter().any(is_volatile)
+        || pg_sys::planstate_tree_walker(node, Some(may_see_changes), std::ptr::null_mut())
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn return_next_row(node: *mut PlanState) -> *mut TupleTableSlot {
+    let lookahead = LOOKAHEADS.borrow().iter().copied().rfind(|&lookahead| (*lookahead).node == node);
+    let lookahead = &mut *lookahead.expect("a lookahead is registered for as long as its node exists");
+    if lookahead.returned_count == lookahead.buffered_count {
+        lookahead.fill_buffer();
+    }
+    if lookahead.buffered_count == 0 {
+        return std::ptr::null_mut();
+    }
+    lookahead.returned_count += 1;
+    lookahead.slots[lookahead.returned_count - 1]
+}
+
+impl InputLookahead {
+    unsafe fn fill_buffer(&mut self) {
+        let (node, run_node) = (self.node, self.run_node);
+        self.slots[..self.buffered_count].iter().for_each(|&slot| slot::clear_slot(slot));
+        (self.buffered_count, self.returned_count) = (0, 0);
+        let memory_limit_bytes = (*self.slot_context).mem_allocated + MAX_BATCH_BYTES;
+        while self.buffered_count < MAX_BATCH_ROWS
+            && (*self.slot_context).mem_allocated < memory_limit_bytes
+            && !self.has_reached_end
+        {
+            let row = ffi::call_guarded!(run_node(node));
+            self.has_reached_end = row.is_null() || u32::from((*row).tts_flags) & pg_sys::TTS_FLAG_EMPTY != 0;
+            if self.has_reached_end {
+                break;
+            }
+            let slot = &mut self.slots[self.buffered_count];
+            if slot.is_null() {
+                let _switch = ffi::ContextSwitch::new(self.slot_context);
+                *slot = pg_sys::ExecInitExtraTupleSlot((*node).state, (*row).tts_tupleDescriptor, (*row).tts_ops);
+            }
+            let (slot, copy_row) = (*slot, (*(*row).tts_ops).copyslot.expect("every slot can be copied"));
+            ffi::call_guarded!(copy_row(slot, row));
+            self.buffered_count += 1;
+        }
+        self.lock_buffered_rows();
+    }
+
+    unsafe fn lock_buffered_rows(&self) {
+        let (table, rows) = ((*self.target).ri_RelationDesc, self.slots[..self.buffered_count].iter());
+        let rows = rows.map(|&slot| Datums::from_slot(slot));
+        match self.purpose {
+            Purpose::Change(mode) => {
+                let identifiers = rows.filter_map(|row| row.get((*self.target).ri_RowIdAttNo as usize - 1));
+                let identifiers: Vec<ItemPointerData> = identifiers.map(|datum| *datum.cast_mut_ptr()).collect();
+                lock_target_rows(table, &identifiers, mode);
+            }
+            Purpose::Upsert { updates_rows } => {
+                let layout = relation::get_layout(table);
+                let primary_key = layout.primary_key.as_ref().expect("the statement's arbiter is the primary key");
+                // A generated column is still null, and so is left to the executor.
+                let keys = ffi::with_temporary_context(|| {
+                    let keys = rows.map(|row| primary_key.encode_row(row)).filter(|key| key.is_constrained);
+                    keys.map(|key| key.values.to_bytes()).collect()
+                });
+                lock_conflict_keys(layout.id, keys, updates_rows);
+            }
+        }
+    }
+}
