@@ -9,6 +9,7 @@ pub mod gateway;
 pub mod request;
 mod row_batch;
 mod row_cache;
+mod shared_memory;
 mod transaction;
 mod write_set;
 

@@ -1,23 +1,25 @@
 //! The blocking side of a gateway connection. It starts no threads.
 
-use std::io::{ErrorKind as IoErrorKind, IoSliceMut, Read, Write};
+use std::fs::File;
+use std::io::{ErrorKind as IoErrorKind, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures::FutureExt;
-use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recv, recvmsg};
 use waterline_types::{Error, ErrorKind, Result, error};
 
-use super::{Message, encode_frame, get_payload};
+use super::doorbell::Doorbell;
+use super::mailbox::Mailbox;
+use super::{Message, SHARED_FILE_COUNT, encode_frame, get_payload};
 use crate::request::{Reply, Request};
 use crate::{RowCache, Storage};
 
-/// A read with a timeout is also interrupted by any signal, whether or not its handler has `SA_RESTART`.
+/// A wait with a timeout is also interrupted by any signal, whether or not its handler has `SA_RESTART`.
 const INTERRUPT_POLL_INTERVAL: Duration = Duration::from_millis(100);
-const BUFFER_BYTES: usize = 16 * 1024;
+
 const MAX_RETAINED_BYTES: usize = 4 * 1024 * 1024;
 
 /// Runs a call on a `Transaction<Connection>`, whose futures block instead of yielding.
@@ -25,107 +27,121 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> T {
     future.now_or_never().expect("a gateway connection never yields")
 }
 
-/// After a socket error every request fails, because the gateway has rolled the transaction back.
+/// After an error of the connection every request fails, because the gateway has rolled the transaction back.
 pub struct Connection {
     socket: UnixStream,
     path: PathBuf,
     is_interrupted: fn() -> bool,
+    client_index: usize,
+    mailbox: Mailbox,
+    doorbell: Doorbell,
+    row_cache: RowCache,
     output: Vec<u8>,
     input: Vec<u8>,
     has_reads: bool,
-    /// Received ahead of the first reply.
-    row_cache: Option<RowCache>,
+    is_closed: bool,
+}
+
+/// Waits until the gateway has accepted the connection, which it does once it has a session.
+fn receive_shared_files(
+    socket: &UnixStream,
+    is_interrupted: fn() -> bool,
+) -> Result<(usize, [File; SHARED_FILE_COUNT])> {
+    socket.set_read_timeout(Some(INTERRUPT_POLL_INTERVAL))?;
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(SHARED_FILE_COUNT))];
+    let (mut control, mut index_bytes) = (RecvAncillaryBuffer::new(&mut space), [0; _]);
+    while let Err(cause) =
+        recvmsg(socket, &mut [IoSliceMut::new(&mut index_bytes)], &mut control, RecvFlags::CMSG_CLOEXEC)
+    {
+        if !matches!(cause.kind(), IoErrorKind::Interrupted | IoErrorKind::WouldBlock) || is_interrupted() {
+            return Err(std::io::Error::from(cause).into());
+        }
+    }
+    let files = match control.drain().next() {
+        Some(RecvAncillaryMessage::ScmRights(descriptors)) => descriptors.map(File::from).collect(),
+        _ => Vec::new(),
+    };
+    Ok((usize::from_ne_bytes(index_bytes), files.try_into().map_err(|_| error!(Unavailable, "connection closed"))?))
 }
 
 impl Connection {
     /// A request is canceled when `is_interrupted` returns true while it waits.
     pub fn connect(path: &Path, is_interrupted: fn() -> bool) -> Result<Self> {
-        let socket = UnixStream::connect(path)
-            .map_err(|cause| error!(Unavailable, "cannot connect to the gateway at {}: {cause}", path.display()))?;
-        socket.set_read_timeout(Some(INTERRUPT_POLL_INTERVAL))?;
-        let input = vec![0; BUFFER_BYTES];
+        Self::open(path, is_interrupted)
+            .map_err(|cause| error!(Unavailable, "cannot connect to the gateway at {}: {cause}", path.display()))
+    }
+
+    fn open(path: &Path, is_interrupted: fn() -> bool) -> Result<Self> {
+        let socket = UnixStream::connect(path)?;
+        let (client_index, [row_cache, mailbox, doorbell, event]) = receive_shared_files(&socket, is_interrupted)?;
         Ok(Self {
             socket,
             path: path.into(),
             is_interrupted,
+            client_index,
+            mailbox: Mailbox::map_file(&mailbox)?,
+            doorbell: Doorbell::map_file(&doorbell, event)?,
+            row_cache: RowCache::map_file(&row_cache)?,
             output: Vec::new(),
-            input,
+            input: Vec::new(),
             has_reads: false,
-            row_cache: None,
+            is_closed: false,
         })
     }
 
+    fn check_gateway_alive(&self) -> Result<()> {
+        match recv(&self.socket, &mut [0], RecvFlags::DONTWAIT) {
+            Err(rustix::io::Errno::AGAIN) => Ok(()),
+            _ => Err(error!(Unavailable, "connection closed")),
+        }
+    }
+
     fn send_message(&mut self, message: &Message) -> Result<()> {
+        if self.is_closed {
+            return Err(error!(Unavailable, "connection closed"));
+        }
         encode_frame(&mut self.output, message)?;
-        self.socket.write_all(&self.output)?;
+        let (requests, mut rest) = (self.mailbox.get_requests(), &self.output[..]);
+        while !rest.is_empty() {
+            if requests.try_write(&mut rest) {
+                self.doorbell.ring(self.client_index)?;
+            } else if !requests.wait_until_writable(INTERRUPT_POLL_INTERVAL) {
+                self.check_gateway_alive()?;
+            }
+        }
         self.output.clear();
         self.output.shrink_to(MAX_RETAINED_BYTES);
         Ok(())
     }
 
     fn receive_reply(&mut self) -> Result<Result<Reply>> {
-        let (mut length, mut is_canceled) = (0, false);
+        let mut is_canceled = false;
         loop {
-            if let Some(payload) = get_payload(&self.input[..length]) {
+            if let Some(payload) = get_payload(&self.input) {
                 let reply = postcard::from_bytes(payload)?;
-                self.input.truncate(MAX_RETAINED_BYTES);
+                self.input.clear();
                 self.input.shrink_to(MAX_RETAINED_BYTES);
                 return Ok(reply);
             }
-            if length == self.input.len() {
-                self.input.resize(2 * length, 0);
-            }
-            if self.row_cache.is_none() {
-                self.receive_row_cache()?;
-            }
-            match self.wait_for_input().and_then(|()| self.socket.read(&mut self.input[length..])) {
-                Ok(0) => return Err(error!(Unavailable, "connection closed")),
-                Ok(byte_count) => length += byte_count,
-                Err(cause) if matches!(cause.kind(), IoErrorKind::Interrupted | IoErrorKind::WouldBlock) => {
+            let replies = self.mailbox.get_replies();
+            match replies.try_read(&mut self.input) {
+                Some(true) => self.doorbell.ring(self.client_index)?,
+                Some(false) => {}
+                None if replies.wait_until_readable(INTERRUPT_POLL_INTERVAL) => {}
+                None => {
+                    self.check_gateway_alive()?;
+
                     if !is_canceled && (self.is_interrupted)() {
                         is_canceled = true;
                         self.send_message(&Message::Cancel)?;
                     }
                 }
-                Err(cause) => return Err(cause.into()),
             }
         }
     }
 
-    /// A process that sleeps in `read` on a Unix socket is also woken when its peer consumes the request, which doubles
-    /// its context switches. `poll` wakes it only for input.
-    #[allow(unsafe_code)]
-    fn wait_for_input(&self) -> std::io::Result<()> {
-        let mut descriptor = libc::pollfd { fd: self.socket.as_raw_fd(), events: libc::POLLIN, revents: 0 };
-        // SAFETY: `descriptor` is one valid `pollfd`.
-        match unsafe { libc::poll(&mut descriptor, 1, INTERRUPT_POLL_INTERVAL.as_millis() as libc::c_int) } {
-            0 => Err(IoErrorKind::WouldBlock.into()),
-            1 => Ok(()),
-            _ => Err(std::io::Error::last_os_error()),
-        }
-    }
-
-    /// Waits until the gateway has accepted the connection, which it does once it has a session.
-    fn receive_row_cache(&mut self) -> Result<()> {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-        let mut control = RecvAncillaryBuffer::new(&mut space);
-        while let Err(cause) =
-            recvmsg(&self.socket, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::CMSG_CLOEXEC)
-        {
-            if !matches!(cause.kind(), IoErrorKind::Interrupted | IoErrorKind::WouldBlock) || (self.is_interrupted)() {
-                return Err(std::io::Error::from(cause).into());
-            }
-        }
-        let descriptor = match control.drain().next() {
-            Some(RecvAncillaryMessage::ScmRights(mut descriptors)) => descriptors.next(),
-            _ => None,
-        };
-        let file = descriptor.ok_or_else(|| error!(Unavailable, "connection closed"))?.into();
-        self.row_cache = Some(RowCache::map_file(&file)?);
-        Ok(())
-    }
-
-    fn close_after_error(&self, cause: &Error, kind: ErrorKind) -> Error {
+    fn close_after_error(&mut self, cause: &Error, kind: ErrorKind) -> Error {
+        self.is_closed = true;
         let _ = self.socket.shutdown(std::net::Shutdown::Both);
         Error::new(kind, format!("lost the gateway at {}: {cause}", self.path.display()))
     }
@@ -142,7 +158,7 @@ impl Storage for Connection {
     }
 
     fn get_row_cache(&self) -> Option<&RowCache> {
-        self.row_cache.as_ref()
+        Some(&self.row_cache)
     }
 
     fn end_reads(&mut self) {

@@ -1,12 +1,16 @@
 //! Shares one client among the single-threaded processes of a machine, such as PostgreSQL's backends.
 //!
-//! Each process has a blocking [`Connection`] over a Unix socket. The gateway executes its requests, and batches them
-//! with those of all other processes on one TCP connection per server. A frame is a little-endian `u32` length and a
-//! postcard payload. The gateway first sends one byte with the file descriptor of its row cache. Access is controlled
-//! by the permissions of the socket.
+//! Each process has a blocking [`Connection`]. The gateway executes its requests, and batches them with those of all
+//! other processes on one TCP connection per server. A frame is a little-endian `u32` length and a postcard payload.
+//!
+//! Frames travel through shared memory. A Unix socket controls access by its permissions, carries the descriptors of
+//! that memory, and shows each side when the other has ended.
 
 mod connection;
+mod doorbell;
+mod mailbox;
 mod server;
+mod stream;
 
 use serde::{Deserialize, Serialize};
 use waterline_types::Result;
@@ -16,6 +20,8 @@ pub use self::server::run;
 use crate::request::Request;
 
 const HEADER_BYTES: usize = size_of::<u32>();
+/// The row cache, the mailbox, and the doorbell's memory and event.
+const SHARED_FILE_COUNT: usize = 4;
 
 #[derive(Debug, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant)]

@@ -1,23 +1,17 @@
 //! The serving side of the gateway: one task and one [`Channel`] per connection.
 
-use std::io::IoSlice;
-use std::mem::MaybeUninit;
-use std::os::fd::AsFd;
+use std::sync::Arc;
 
-use bytes::{Buf, BytesMut};
-use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{UnixListener, UnixStream};
+use tokio::net::UnixListener;
 use tokio::runtime::{Builder, Handle};
 use waterline_protocol::NodeContext;
 use waterline_types::{Result, error};
 
-use super::{HEADER_BYTES, Message, encode_frame, get_payload};
+use super::Message;
+use super::stream::{Dispatcher, MessageStream};
 use crate::request::{Reply, Request};
 use crate::{Channel, Client, Storage};
 
-const READ_BYTES: usize = 4096;
-const MAX_RETAINED_BYTES: usize = 64 * 1024;
 const CORES_PER_REQUEST_THREAD: usize = 8;
 /// The row cache and the caches of column files each get this share of the node's memory budget.
 const CACHE_DIVISOR: u64 = 4;
@@ -33,18 +27,22 @@ pub fn run(context: &NodeContext, listener: std::os::unix::net::UnixListener) ->
     listener.set_nonblocking(true)?;
     runtime.block_on(async {
         let client = connect_client(context).await?;
-        let listener = UnixListener::from_std(listener)?;
-        loop {
-            match listener.accept().await {
-                Ok((socket, _)) => {
-                    drop(tokio::spawn(serve_connection(client.clone(), scan_runtime.handle().clone(), socket)))
-                }
-                Err(error) => {
+        let (listener, dispatcher) = (UnixListener::from_std(listener)?, Arc::new(Dispatcher::new()?));
+let mut dispatch_task = tokio::spawn(dispatcher.clone().dispatch_rings());
+let row_cache_file = &client.0.row_cache.as_ref().expect("the gateway has a row cache").file;
+loop {
+ let socket = tokio::select! {
+   accepted = listener.accept() => accepted.map(|(socket, _)| socket).map_err(Into::into),
+   result = &mut dispatch_task => return result.map_err(|cause| error!(Internal, "the gateway failed: {cause}"))?,
+ };
+ match socket.and_then(|socket| MessageStream::open(&dispatcher, socket, row_cache_file)) {
+   Ok(stream) => drop(tokio::spawn(serve_connection(client.clone(), scan_runtime.handle().clone(), stream))),
+   Err(error) => {
                     tracing::warn!(%error, "cannot accept a gateway connection");
                     tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
-                }
-            }
-        }
+   }
+ }
+}
     })
 }
 
@@ -60,53 +58,14 @@ async fn connect_client(context: &NodeContext) -> Result<Client> {
     }
 }
 
-struct MessageStream {
-    socket: UnixStream,
-    input: BytesMut,
-}
-
-impl MessageStream {
-    /// Cancel safe.
-    async fn read_message(&mut self) -> Result<Message> {
-        loop {
-            if let Some(payload) = get_payload(&self.input) {
-                let (message, length) = (postcard::from_bytes(payload)?, payload.len());
-                self.input.advance(HEADER_BYTES + length);
-                if length > MAX_RETAINED_BYTES {
-                    self.input = BytesMut::from(&self.input[..]);
-                }
-                return Ok(message);
-            }
-            self.input.reserve(READ_BYTES);
-            if self.socket.read_buf(&mut self.input).await? == 0 {
-                return Err(error!(Unavailable, "connection closed"));
-            }
-        }
-    }
-}
-
-/// A new socket has room for one byte, so this does not block.
-fn send_row_cache(client: &Client, socket: &UnixStream) -> Result<()> {
-    let descriptors = [client.0.row_cache.as_ref().expect("the gateway has a row cache").file.as_fd()];
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-    let mut control = SendAncillaryBuffer::new(&mut space);
-    control.push(SendAncillaryMessage::ScmRights(&descriptors));
-    sendmsg(socket, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL).map_err(std::io::Error::from)?;
-    Ok(())
-}
-
-async fn serve_connection(client: Client, scan_runtime: Handle, socket: UnixStream) -> Result<()> {
-    send_row_cache(&client, &socket)?;
+async fn serve_connection(client: Client, scan_runtime: Handle, mut stream: MessageStream) -> Result<()> {
     let mut channel = Channel::new(client, scan_runtime);
-    let mut stream = MessageStream { socket, input: BytesMut::new() };
-    let mut output = Vec::new();
+
     loop {
         match stream.read_message().await? {
             Message::Execute(request) => {
-                encode_frame(&mut output, &execute_until_canceled(&mut channel, request, &mut stream).await)?;
-                stream.socket.write_all(&output).await?;
-                output.clear();
-                output.shrink_to(MAX_RETAINED_BYTES);
+                let reply = execute_until_canceled(&mut channel, request, &mut stream).await;
+                stream.write_message(&reply).await?;
             }
             Message::EndReads => channel.end_reads(),
             // The request finished first.

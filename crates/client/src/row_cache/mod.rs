@@ -16,8 +16,7 @@ use waterline_types::key::hash_table_key;
 use waterline_types::{ColumnMask, Lsn, Result, RowVersion, TableId};
 
 pub(crate) use self::writer::RowCacheWriter;
-
-const WORD_BYTES: usize = size_of::<u64>();
+use crate::shared_memory::{SharedMemory, WORD_BYTES, append_words, iter_padded_words};
 
 // The header, in words. Values that change often have their own cache line.
 const POSITION_INDEX: usize = 0;
@@ -46,7 +45,7 @@ const RING_TO_INDEX_RATIO: usize = 8;
 const CONTENTION_WINDOW: u64 = 20_000;
 
 pub struct RowCache {
-    mapping: memmap2::MmapRaw,
+    memory: SharedMemory,
     bucket_count: usize,
 }
 
@@ -87,16 +86,13 @@ fn get_offset(slot: u64) -> u64 {
 impl RowCache {
     /// Maps a file that `RowCacheWriter` created.
     pub(crate) fn map_file(file: &File) -> Result<Self> {
-        let mapping = memmap2::MmapRaw::map_raw(file)?;
-        let bucket_count = (mapping.len() / WORD_BYTES - HEADER_WORDS) / (BUCKET_WORDS * (1 + RING_TO_INDEX_RATIO));
-        Ok(Self { mapping, bucket_count })
+        let memory = SharedMemory::map_file(file)?;
+        let bucket_count = (memory.get_words().len() - HEADER_WORDS) / (BUCKET_WORDS * (1 + RING_TO_INDEX_RATIO));
+        Ok(Self { memory, bucket_count })
     }
 
-    #[allow(unsafe_code)]
     fn get_words(&self) -> &[AtomicU64] {
-        // SAFETY: the mapping is page-aligned, lives as long as `self` and is never resized, and every process
-        // accesses it through atomics only.
-        unsafe { std::slice::from_raw_parts(self.mapping.as_ptr().cast(), self.mapping.len() / WORD_BYTES) }
+        self.memory.get_words()
     }
 
     fn get_bucket(&self, hash: u32) -> &[AtomicU64] {
@@ -157,11 +153,12 @@ impl RowCache {
             return None;
         }
         let row_offset = offset + ENTRY_HEADER_WORDS + key.len().div_ceil(WORD_BYTES) as u64;
-        let mut row = vec![0; header.row_bytes];
-        for (chunk, word_offset) in row.chunks_mut(WORD_BYTES).zip(row_offset..) {
-            chunk
-                .copy_from_slice(&self.get_ring_word(word_offset).load(Ordering::Relaxed).to_le_bytes()[..chunk.len()]);
-        }
+        let mut row = Vec::new();
+        append_words(
+            &mut row,
+            (row_offset..).map(|offset| self.get_ring_word(offset).load(Ordering::Relaxed)),
+            header.row_bytes,
+        );
         let is_valid =
             self.is_intact(offset) && header.read_lsn.0 >= self.get_table_floor(table).load(Ordering::Relaxed);
         is_valid.then(|| (RowVersion { lsn: header.version_lsn, row: row.into() }, position.max(header.read_lsn)))
@@ -211,14 +208,6 @@ impl RowCache {
         fence(Ordering::Acquire);
         self.get_words()[HEAD_INDEX].load(Ordering::Relaxed) - offset <= self.get_ring().len() as u64
     }
-}
-
-fn iter_padded_words(bytes: &[u8]) -> impl Iterator<Item = u64> {
-    bytes.chunks(WORD_BYTES).map(|chunk| {
-        let mut word = [0; WORD_BYTES];
-        word[..chunk.len()].copy_from_slice(chunk);
-        u64::from_le_bytes(word)
-    })
 }
 
 #[cfg(test)]

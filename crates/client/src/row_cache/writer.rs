@@ -4,7 +4,7 @@ use std::fs::File;
 use std::sync::atomic::{Ordering, fence};
 
 use parking_lot::Mutex;
-use rustix::fs::{MemfdFlags, memfd_create};
+
 use waterline_protocol::changed_keys::{ChangedItem, RecentChanges};
 use waterline_protocol::log::ReadPosition;
 use waterline_types::footprint::CachedRead;
@@ -14,8 +14,9 @@ use waterline_types::{ColumnMask, Lsn, Result, TableId, WriteBatch};
 use super::{
     BUCKET_WORDS, CHANGED_COLUMNS_OFFSET, Conflict, ENTRY_HEADER_WORDS, EntryHeader, HEAD_INDEX, HEADER_WORDS,
     MAX_ENTRY_BYTES, OFFSET_BITS, POSITION_INDEX, RING_TO_INDEX_RATIO, RowCache, SCHEMA_LSN_INDEX, TABLE_FLOOR_COUNT,
-    WORD_BYTES, get_offset, get_tag, iter_padded_words,
+    get_offset, get_tag,
 };
+use crate::shared_memory::{SharedMemory, WORD_BYTES, iter_padded_words};
 
 const MIN_BUCKET_COUNT: usize = 64;
 /// About half a second of a burst. An older fill is discarded, and an older read fails its validation.
@@ -40,8 +41,7 @@ impl RowCacheWriter {
     pub fn create(byte_count: u64) -> Result<Self> {
         let words_per_bucket = BUCKET_WORDS * (1 + RING_TO_INDEX_RATIO);
         let bucket_count = 1 << (byte_count as usize / WORD_BYTES / words_per_bucket).max(MIN_BUCKET_COUNT).ilog2();
-        let file = File::from(memfd_create("waterline-row-cache", MemfdFlags::CLOEXEC).map_err(std::io::Error::from)?);
-        file.set_len(((HEADER_WORDS + bucket_count * words_per_bucket) * WORD_BYTES) as u64)?;
+        let file = SharedMemory::create_file("waterline-row-cache", HEADER_WORDS + bucket_count * words_per_bucket)?;
         let cache = RowCache::map_file(&file)?;
         // Offset 0 is unused, so that 0 is the empty slot.
         cache.get_words()[HEAD_INDEX].store(1, Ordering::Relaxed);

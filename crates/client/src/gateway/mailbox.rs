@@ -1,0 +1,133 @@
+//! A byte stream in each direction between one client and the gateway, in shared memory.
+//!
+//! A direction holds one chunk at a time, always at the start of its buffer, so small messages reuse the same cache lines.
+
+use std::fs::File;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::time::Duration;
+
+use rustix::thread::futex;
+use waterline_types::Result;
+
+use crate::shared_memory::{SharedMemory, WORD_BYTES, append_words, iter_padded_words};
+
+/// A state word, then the chunk.
+const DIRECTION_WORDS: usize = 32 * 1024;
+const MAX_CHUNK_BYTES: usize = (DIRECTION_WORDS - 1) * WORD_BYTES;
+/// The state is the length of the unread chunk, or 0. This bit means that the writer waits for it to be read.
+const WRITER_WAITS: u32 = 1 << 31;
+
+pub(super) struct Mailbox(SharedMemory);
+
+/// It has one writer and one reader. Each must notify the other where the methods say so.
+#[derive(Clone, Copy)]
+pub(super) struct Direction<'a> {
+    state: &'a AtomicU32,
+    chunk: &'a [AtomicU64],
+}
+
+impl Mailbox {
+    pub fn create_file() -> Result<File> {
+        SharedMemory::create_file("waterline-mailbox", 2 * DIRECTION_WORDS)
+    }
+
+    pub fn map_file(file: &File) -> Result<Self> {
+        SharedMemory::map_file(file).map(Self)
+    }
+
+    pub fn get_requests(&self) -> Direction<'_> {
+        Direction::new(&self.0.get_words()[..DIRECTION_WORDS])
+    }
+
+    pub fn get_replies(&self) -> Direction<'_> {
+        Direction::new(&self.0.get_words()[DIRECTION_WORDS..])
+    }
+}
+
+impl<'a> Direction<'a> {
+    #[allow(unsafe_code)]
+    fn new(words: &'a [AtomicU64]) -> Self {
+        // SAFETY: the word is aligned and shared for `'a`, and is only ever accessed as this futex-sized atomic.
+        Self { state: unsafe { AtomicU32::from_ptr(words[0].as_ptr().cast()) }, chunk: &words[1..] }
+    }
+
+    /// Moves a chunk out of `input`, after which the reader must be notified. Returns false if the last one is unread.
+    pub fn try_write(self, input: &mut &[u8]) -> bool {
+        let mark_waiting = |state| (state != 0).then_some(state | WRITER_WAITS);
+        if self.state.fetch_update(Ordering::Acquire, Ordering::Acquire, mark_waiting).is_ok() {
+            return false;
+        }
+        let (bytes, rest) = input.split_at(input.len().min(MAX_CHUNK_BYTES));
+        iter_padded_words(bytes).zip(self.chunk).for_each(|(word, target)| target.store(word, Ordering::Relaxed));
+        self.state.store(bytes.len() as u32, Ordering::SeqCst);
+        *input = rest;
+        true
+    }
+
+    /// Appends the unread chunk to `output`, and returns whether the writer must be notified. `None` if there is none.
+    pub fn try_read(self, output: &mut Vec<u8>) -> Option<bool> {
+        let byte_count = std::num::NonZero::new(self.state.load(Ordering::SeqCst) & !WRITER_WAITS)?.get() as usize;
+        append_words(output, self.chunk.iter().map(|word| word.load(Ordering::Relaxed)), byte_count);
+        Some(self.state.swap(0, Ordering::SeqCst) & WRITER_WAITS != 0)
+    }
+
+    /// Blocks after a failed `try_read`. Returns false on a signal or after `timeout`.
+    pub fn wait_until_readable(self, timeout: Duration) -> bool {
+        self.wait_for_change(0, timeout)
+    }
+
+    /// Blocks after a failed `try_write`. Returns false on a signal or after `timeout`.
+    pub fn wait_until_writable(self, timeout: Duration) -> bool {
+        let state = self.state.load(Ordering::Relaxed);
+        state == 0 || self.wait_for_change(state, timeout)
+    }
+
+    fn wait_for_change(self, state: u32, timeout: Duration) -> bool {
+        let timeout = timeout.try_into().expect("the timeout is short");
+        matches!(
+            futex::wait(self.state, futex::Flags::empty(), state, Some(&timeout)),
+            Ok(()) | Err(rustix::io::Errno::AGAIN)
+        )
+    }
+
+    pub fn wake_blocked_peer(self) {
+        futex::wake(self.state, futex::Flags::empty(), 1).expect("the futex is mapped");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_of_any_length_arrive_whole_and_in_order() {
+        let file = Mailbox::create_file().unwrap();
+        let (writer, reader) = (Mailbox::map_file(&file).unwrap(), Mailbox::map_file(&file).unwrap());
+        let (output, input) = (writer.get_requests(), reader.get_requests());
+        let lengths = (1..2000).chain([MAX_CHUNK_BYTES - 1, MAX_CHUNK_BYTES, 5 * MAX_CHUNK_BYTES + 1]);
+        let messages: Vec<Vec<u8>> =
+            lengths.map(|length| (0..length).map(|index| (index * 7 + length) as u8).collect()).collect();
+        let (expected, mut received) = (messages.concat(), Vec::new());
+        let timeout = Duration::from_secs(60);
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                for mut rest in messages.iter().map(Vec::as_slice) {
+                    while !rest.is_empty() {
+                        match output.try_write(&mut rest) {
+                            true => output.wake_blocked_peer(),
+                            false => assert!(output.wait_until_writable(timeout), "the writer missed a notification"),
+                        }
+                    }
+                }
+            });
+            while received.len() < expected.len() {
+                match input.try_read(&mut received) {
+                    Some(true) => input.wake_blocked_peer(),
+                    Some(false) => {}
+                    None => assert!(input.wait_until_readable(timeout), "the reader missed a notification"),
+                }
+            }
+        });
+        assert!(received == expected);
+    }
+}
