@@ -68,7 +68,11 @@ def create_history():
             create_snapshot("postgres", 9, [0, 1, 2, 3]),
         ],
         point_reads=[PointRead(7, 8, AccountState(1, 2, -40), outgoing_count=2)],
-        errors=[ClientError(8, "Writer", "08007", "outcome unknown")],
+        errors=[
+            ClientError(8, "Writer", "08007", "outcome unknown"),
+            ClientError(61, "SnapshotReader", None, "timed out (DeadlineExceeded; DoGet)"),
+        ],
+        events=[(1, "pause query-0"), (2, "repair query-0"), (20, "pause log-0")],
         final_rows={engine: list(rows) for engine in ENGINES},
         keys_in_files=[row.key for row in rows],
     )
@@ -81,6 +85,10 @@ def edit_final_rows(history, edit):
 
 def add_snapshot(*arguments, **options):
     return lambda history: history.snapshots.append(create_snapshot(*arguments, **options))
+
+
+def add_error(time, message):
+    return lambda history: history.errors.append(ClientError(time, "SnapshotReader", None, message))
 
 
 def set_last_row(**fields):
@@ -117,6 +125,8 @@ DEFECTS = {
         history.transfers[4], "written_states", [AccountState(3, 1, -5)]
     ),
     "P6: no fault explains": lambda history: history.errors.append(ClientError(8, "Writer", "23505", "duplicate")),
+    "P6: no fault explains ClientError(time=70": add_error(70, "timed out (DeadlineExceeded; DoGet)"),
+    "P6: no fault explains ClientError(time=9": add_error(9, "INTERNAL: a bug (Internal; Prepare)"),
 }
 
 

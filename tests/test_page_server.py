@@ -109,13 +109,20 @@ def test_page_server_without_a_usable_disk_serves_from_memory(start_replica_pair
     with pytest.raises(psycopg.errors.DiskFull, match="pageserver-0"):
         for start in range(0, 60_000, 100):
             insert_items(cluster, range(start, start + 100))
+    assert start > 0
+    assert "cannot flush a memory table" in cluster.read_log("pageserver-0")
+    assert cluster.query("SELECT count(*) FROM items") == [(start,)]
     check_items(cluster, range(0, start, 199))
 
     # Rows that total several times the memory tables pass through without a disk, once they can be tiered.
     cluster.resume_node("transcoder-0")
     for first_id in range(start, 120_000, 3000):
         insert_items_when_admitted(cluster, range(first_id, first_id + 3000))
+    # Only the server without a disk is left to answer.
+    cluster.kill_node("pageserver-1")
     check_items(cluster, range(0, 120_000, 499))
+    assert cluster.query("SELECT count(*) FROM items") == [(first_id + 3000,)]
+    cluster.restart_node("pageserver-1")
 
     layer_directory.mkdir()
     wait_until(lambda: get_metric(cluster, "waterline_pageserver_unflushed_bytes")[0] == 0, "the flush")

@@ -33,6 +33,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def record_deployed_cluster(arguments: argparse.Namespace, directory: Path) -> History:
     with record_history(Cluster(directory, arguments.config), arguments.seed) as recorder:
+        recorder.history.has_external_faults = True
         print(f"Recording for {arguments.duration} s", flush=True)
         time.sleep(arguments.duration)
     return recorder.history

@@ -5,6 +5,7 @@ The final rows decide which transfers committed. The other checks compare each r
 
 import bisect
 import itertools
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
@@ -13,16 +14,20 @@ from faults.history import (
     BULK_ACCOUNT,
     BULK_ROW_COUNT,
     AccountState,
+    ClientError,
     History,
     SessionSummary,
     Snapshot,
     Transfer,
     TransferRow,
 )
+from harness.engines import UNEXPECTED_ERROR_PATTERN
 
-# What a fault may cause: a lost connection or an unknown outcome, a conflict, exhausted resources, a shutdown or a
-# cancellation, an unavailable role, an expired snapshot, and a checksum failure.
-EXPECTED_SQLSTATE_PREFIXES = ("08", "40001", "53", "57", "58", "72000", "XX001")
+# What a fault may cause: a lost connection or an unknown outcome, a conflict, backpressure, a shutdown, an unavailable
+# role or object store, and an expired snapshot. A damaged page or log segment must be repaired without an error.
+EXPECTED_SQLSTATE_PREFIXES = ("08", "40001", "53100", "57P0", "58000", "58030", "72000")
+# A query server that loses power never replies, so its clients need a timeout.
+FLIGHT_TIMEOUT_SECONDS = 60
 NEVER = float("inf")
 
 
@@ -46,9 +51,24 @@ def describe_snapshot(snapshot: Snapshot) -> str:
 
 
 def check_errors(history: History) -> Iterator[str]:
-    for error in history.errors:
-        if error.sqlstate and not error.sqlstate.startswith(EXPECTED_SQLSTATE_PREFIXES):
-            yield f"P6: no fault explains {error}"
+    yield from (f"P6: no fault explains {error}" for error in history.errors if not is_explained(error, history))
+
+
+def is_explained(error: ClientError, history: History) -> bool:
+    if error.sqlstate:
+        return error.sqlstate.startswith(EXPECTED_SQLSTATE_PREFIXES)
+    if "DeadlineExceeded" in error.message:
+        # While another node is down, a query must fail by itself after `retry_timeout_ms`.
+        return history.has_external_faults or has_query_server_fault(history, error.time)
+    return not re.search(UNEXPECTED_ERROR_PATTERN, error.message)
+
+
+def has_query_server_fault(history: History, timeout_time: float) -> bool:
+    """Returns whether a query server was faulty during the request that timed out at `timeout_time`."""
+    events = [(time, text) for time, text in history.events if " query-" in text and time < timeout_time]
+    return bool(events) and (
+        not events[-1][1].startswith("repair") or events[-1][0] > timeout_time - FLIGHT_TIMEOUT_SECONDS
+    )
 
 
 def check_outcomes(history: History) -> Iterator[str]:

@@ -1,12 +1,10 @@
 """Stock DuckDB in a child process, which exchanges one line of JSON per request.
 
-DuckDB aborts its process if the catalog refuses to refresh a table's credentials in the middle of a scan. That is an
-error for this client, and must not end the test.
+If DuckDB aborts, the test fails with its history written and its cluster stopped.
 """
 
 import json
 import os
-import signal
 import subprocess
 import sys
 from contextlib import suppress
@@ -28,18 +26,13 @@ class DuckDbProcess:
             text=True,
         )
 
-    def is_alive(self) -> bool:
-        return self.process.poll() is None
-
     def send_request(self, **request: object) -> Any:
         """`metadata_index` attaches that catalog. `sql` returns rows from the last attachment."""
         assert self.process.stdin is not None and self.process.stdout is not None
-        print(json.dumps(request), file=self.process.stdin, flush=True)
+        with suppress(BrokenPipeError):
+            print(json.dumps(request), file=self.process.stdin, flush=True)
         if not (line := self.process.stdout.readline()):
-            status = self.process.wait()
-            # DuckDB aborts on an exception in a credential refresh. Any other exit fails the run.
-            error_class = ChildProcessError if status == -signal.SIGABRT else AssertionError
-            raise error_class(f"DuckDB exited with status {status}")
+            raise AssertionError(f"DuckDB exited with status {self.process.wait()}")
         reply = json.loads(line)
         if "error" in reply:
             raise duckdb.Error(reply["error"])

@@ -100,6 +100,8 @@ class ClientError:
 @dataclass
 class History:
     max_staleness_seconds: float
+    # The faults are injected from outside, so `events` is empty.
+    has_external_faults: bool = False
     transfers: list[Transfer] = field(default_factory=list)
     snapshots: list[Snapshot] = field(default_factory=list)
     point_reads: list[PointRead] = field(default_factory=list)

@@ -14,7 +14,7 @@ import duckdb
 import psycopg
 import pyarrow.parquet
 
-from faults.checker import check_history
+from faults.checker import FLIGHT_TIMEOUT_SECONDS, check_history
 from faults.clients import (
     SNAPSHOT_QUERY,
     CatalogReader,
@@ -154,8 +154,7 @@ def record_history(cluster: Cluster, seed: int = 0) -> Iterator[Recorder]:
     variables = [f"--variable=account_count={ACCOUNT_COUNT}", f"--variable=bulk_row_count={BULK_ROW_COUNT}"]
     cluster.run_psql(*variables, f"--file={Path(__file__).with_name('schema.sql')}")
     cluster.tier()
-    # A query server that loses power never replies.
-    cluster.flight_timeout_seconds = RECOVERY_TIMEOUT_SECONDS // 2
+    cluster.flight_timeout_seconds = FLIGHT_TIMEOUT_SECONDS
     recorder = Recorder(cluster, seed)
     clients = list(recorder.create_clients())
     executor = ThreadPoolExecutor(len(clients) + 2)

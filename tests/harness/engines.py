@@ -11,6 +11,12 @@ import duckdb
 Engine = Literal["postgres", "query-server", "duckdb"]
 ENGINES: tuple[Engine, ...] = ("postgres", "query-server", "duckdb")
 Row = tuple[Any, ...]
+# Matches the errors of ADBC and DuckDB that a valid query must not get, whichever nodes fail. The drivers report an
+# error in the middle of a stream with the same text, but without its class.
+UNEXPECTED_ERROR_PATTERN = (
+    r"(\(|code = )(Internal|InvalidArgument|DataLoss|Unimplemented|Unauthenticated)\b"
+    r"|^(INTERNAL|Binder|Catalog|Conversion|Invalid Input) Error|InternalServerError|Forbidden|NoSuchKey"
+)
 
 
 def quote_literal(text: str) -> str:

@@ -1,6 +1,7 @@
 """Readers that record a summary of every table, in one statement, from one engine."""
 
 import random
+import re
 from collections import deque
 from multiprocessing.synchronize import Event
 
@@ -9,7 +10,7 @@ import duckdb
 import psycopg
 
 from harness import Cluster, Engine
-from harness.engines import Row
+from harness.engines import UNEXPECTED_ERROR_PATTERN, Row
 from stress.records import Machine, RecordWriter
 
 READERS = ("postgres", "query-server", "position", "catalog", "old-attachment")
@@ -102,7 +103,8 @@ class SnapshotReader:
         except psycopg.Error as error:
             self.writer.add_error("postgres", error.sqlstate or "08006", str(error))
         except (duckdb.Error, adbc_driver_manager.Error, OSError) as error:
-            self.writer.add_error("analytics", type(error).__name__, str(error))
+            code = "unexpected" if re.search(UNEXPECTED_ERROR_PATTERN, str(error)) else type(error).__name__
+            self.writer.add_error("analytics", code, str(error))
 
 
 def run_reader(cluster: Cluster, machine: Machine, name: str, interval_seconds: float, stop_event: Event) -> None:
