@@ -16,22 +16,31 @@ use waterline_protocol::config::ObjectStoreConfig;
 use waterline_types::{Error, Result, error};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// The longest wait for a response, or for the next bytes of its body.
-const READ_TIMEOUT: Duration = Duration::from_secs(4);
-/// No attempt starts later than this after the first.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(6);
-/// Replaces `READ_TIMEOUT` for large uploads, whose response arrives only after the whole body is sent.
-const UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 const LARGE_UPLOAD_BYTES: usize = 1 << 20;
+/// A statement may be waiting, so an outage must become an error within seconds.
+const DEFAULT_LIMITS: RequestLimits =
+    RequestLimits { read_timeout: Duration::from_secs(4), max_retries: 5, retry_timeout: Duration::from_secs(6) };
+/// The response to a large upload arrives only after the whole body is sent. One failed part discards the whole file,
+/// so a part is sent again after a timeout, and outlasts some seconds of S3's `SlowDown`.
+const UPLOAD_LIMITS: RequestLimits =
+    RequestLimits { read_timeout: Duration::from_secs(60), max_retries: 20, retry_timeout: Duration::from_secs(90) };
+
+struct RequestLimits {
+    /// The longest wait for a response, or for the next bytes of its body.
+    read_timeout: Duration,
+    max_retries: usize,
+    /// No attempt starts later than this after the first.
+    retry_timeout: Duration,
+}
 
 /// Returns the cluster's store, with paths relative to `config.prefix`. It uses only the credentials in `config`.
 ///
-/// In an outage a request fails within 10 s, or 70 s for a large upload. Requests are retried, so a conditional put
+/// In an outage a request fails within 10 s, or 150 s for a large upload. Requests are retried, so a conditional put
 /// can report a conflict with its own first attempt.
 pub fn open_object_store(config: &ObjectStoreConfig) -> Result<Arc<dyn ObjectStore>> {
     let clients = S3Clients {
-        default_client: build_client(config, READ_TIMEOUT)?,
-        upload_client: build_client(config, UPLOAD_TIMEOUT)?,
+        default_client: build_client(config, DEFAULT_LIMITS)?,
+        upload_client: build_client(config, UPLOAD_LIMITS)?,
     };
     let prefix = Path::parse(&config.prefix)
         .map_err(|cause| error!(InvalidInput, "object_store.prefix {:?} is invalid: {cause}", config.prefix))?;
@@ -53,7 +62,8 @@ pub fn convert_store_error(operation: impl std::fmt::Display, cause: &object_sto
     }
 }
 
-fn build_client(config: &ObjectStoreConfig, read_timeout: Duration) -> Result<AmazonS3> {
+fn build_client(config: &ObjectStoreConfig, limits: RequestLimits) -> Result<AmazonS3> {
+    let RequestLimits { read_timeout, max_retries, retry_timeout } = limits;
     let is_plain_http = config.endpoint.starts_with("http://");
     let options = ClientOptions::new()
         .with_allow_http(is_plain_http)
@@ -64,7 +74,7 @@ fn build_client(config: &ObjectStoreConfig, read_timeout: Duration) -> Result<Am
         BackoffConfig { init_backoff: Duration::from_millis(50), max_backoff: Duration::from_secs(1), base: 3.0 };
     AmazonS3Builder::new()
         .with_client_options(options)
-        .with_retry(RetryConfig { backoff, max_retries: 5, retry_timeout: RETRY_TIMEOUT })
+        .with_retry(RetryConfig { backoff, max_retries, retry_timeout })
         .with_endpoint(&config.endpoint)
         .with_region(&config.region)
         .with_bucket_name(&config.bucket)

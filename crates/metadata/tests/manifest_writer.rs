@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use futures::StreamExt;
 use object_store::aws::AmazonS3Builder;
 use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
 use serde_json::json;
-use waterline_columnar::FileId;
 use waterline_columnar::manifest::format::{CheckpointName, get_delta_path, list_deltas};
 use waterline_columnar::manifest::{Edit, FoldEdit, Manifest, ManifestReader};
+use waterline_columnar::{FileId, open_object_store};
 use waterline_metadata::collector::Collector;
 use waterline_metadata::writer::{ManifestWriter, write_checkpoint};
 use waterline_s3_server::{AccessKey, Server, ServerOptions};
@@ -16,6 +17,7 @@ use waterline_types::{ControlState, Epoch, ErrorKind, Lsn, Result};
 
 struct Fixture {
     server: Arc<Server>,
+    endpoint: String,
     store: Arc<dyn ObjectStore>,
     error_count: Arc<AtomicUsize>,
     _directory: tempfile::TempDir,
@@ -34,15 +36,22 @@ impl Fixture {
             latency_ms: 0,
         });
         let (server, listener) = (server.unwrap(), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
         let client = AmazonS3Builder::new()
-            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_endpoint(&endpoint)
             .with_allow_http(true)
             .with_bucket_name("bucket")
             .with_access_key_id("writer")
             .with_secret_access_key("secret")
             .with_retry(RetryConfig { max_retries: 0, ..Default::default() });
         tokio::spawn(server.clone().serve_connections(listener));
-        Self { server, store: Arc::new(client.build().unwrap()), error_count: Arc::default(), _directory: directory }
+        Self {
+            server,
+            endpoint,
+            store: Arc::new(client.build().unwrap()),
+            error_count: Arc::default(),
+            _directory: directory,
+        }
     }
 
     fn create_reader(&self) -> Arc<ManifestReader> {
@@ -91,6 +100,28 @@ async fn put_with_an_unknown_outcome_commits_exactly_once() {
     fixture.server.set_faults(Default::default());
     assert_eq!(list_deltas(&*fixture.store, 0).await.unwrap(), [1, 2, 3, 4, 5]);
     assert_eq!(&fixture.create_reader().load_latest().await.unwrap(), writer.get_head());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn store_that_ignores_the_put_condition_is_refused() {
+    let fixture = Fixture::start().await;
+    fixture.server.set_faults(serde_json::from_value(json!({ "rules": [{ "action": "ignore_condition" }] })).unwrap());
+    assert_eq!(fixture.take_over(1).await.err().unwrap().kind, ErrorKind::Unsupported);
+    assert!(fixture.store.list(None).next().await.is_none());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_upload_outlasts_throttling() {
+    let fixture = Fixture::start().await;
+    let key = json!({ "access_key_id": "writer", "secret_access_key": "secret" });
+    let config = json!({
+        "endpoint": fixture.endpoint, "region": "us-east-1", "bucket": "bucket", "read_write": key, "read_only": key,
+    });
+    let store = open_object_store(&serde_json::from_value(config).unwrap()).unwrap();
+    let mut upload = store.put_multipart(&"file".into()).await.unwrap();
+    fixture.server.set_faults(serde_json::from_value(json!({ "rules": [{ "action": "fail", "count": 8 }] })).unwrap());
+    upload.put_part("part".into()).await.unwrap();
+    upload.complete().await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -45,6 +45,8 @@ pub enum FaultAction {
     DelayReply,
     /// Closes the connection without a reply and executes the request `delay_ms` later.
     ApplyLate,
+    /// Executes a PUT as if it had no `If-None-Match` header.
+    IgnoreCondition,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
 use crate::body::{receive_body, run_blocking, send_file};
+use crate::faults::FaultAction;
 use crate::multipart::Uploads;
 use crate::storage::{Storage, WriteCondition, convert_io_error};
 
@@ -34,6 +35,7 @@ impl S3 for Operations {
 
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
         let PutObjectInput { key, body, if_match, if_none_match, .. } = request.input;
+        let if_none_match = if_none_match.filter(|_| request.extensions.get() != Some(&FaultAction::IgnoreCondition));
         let staged = receive_body(&self.storage, body).await?;
         let (storage, condition) = (self.storage.clone(), WriteCondition { if_match, if_none_match });
         let version = run_blocking(move || storage.commit_object(&key, staged, &condition)).await?;

@@ -119,6 +119,10 @@ impl Server {
                 sleep(delay).await;
                 return response;
             }
+            Some((FaultAction::IgnoreCondition, _)) => {
+                request.extensions_mut().insert(FaultAction::IgnoreCondition);
+                return self.execute_request(request).await;
+            }
             Some((FaultAction::Hang, _)) => faults_replaced.await,
             Some((FaultAction::DropReply, _)) => drop(self.execute_request(request).await),
             Some((FaultAction::ApplyLate, delay)) => {

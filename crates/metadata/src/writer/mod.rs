@@ -4,6 +4,7 @@
 //! its predecessor's next put conflicts, and the predecessor finds the higher epoch and stops.
 
 mod attempt;
+mod probe;
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -42,6 +43,7 @@ impl ManifestWriter {
         epoch: Epoch,
         observe_error: ErrorObserver,
     ) -> Result<Self> {
+        probe::check_conditional_put(&*store).await?;
         let mut writer = Self { store, reader, epoch, head: Arc::default(), observe_error };
         loop {
             writer.head = writer.reader.load_latest().await?;
