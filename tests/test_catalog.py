@@ -184,6 +184,20 @@ def test_tokens_see_only_granted_tables(granting_cluster: Cluster) -> None:
                 reader.read_rows("salaries")
 
 
+def test_table_with_more_partitions_than_one_session_policy_holds_is_readable(start_cluster) -> None:
+    user = f'{{name = "ana", token = "{ANALYST_TOKEN}", grants = [{{database = "postgres", table = "events"}}]}}'
+    cluster: Cluster = start_cluster([f"analytics.user=[{user}]"], computes=1)
+    partitions = (f"CREATE TABLE events_{index} PARTITION OF events FOR VALUES IN ({index});" for index in range(100))
+    cluster.query(f"CREATE TABLE events (id int PRIMARY KEY) PARTITION BY LIST (id); {' '.join(partitions)}")
+    cluster.query("INSERT INTO events SELECT generate_series(0, 99)")
+    cluster.tier()
+    for engine, options in (("duckdb", ["--user=ana"]), ("duckdb", []), ("pyiceberg", [])):
+        with attach_engine(cluster, engine, *options) as reader:
+            assert sorted(reader.read_rows("events")) == [(index,) for index in range(100)]
+    table = call_catalog(cluster, f"{attach_warehouse(cluster)}/public/tables/events", ANALYST_TOKEN)[1]
+    assert len(table["storage-credentials"]) == 101
+
+
 def test_engine_key_reads_no_system_table_and_no_manifest(granting_cluster: Cluster) -> None:
     granting_cluster.query("SELECT * FROM numbers", "duckdb")
     check_engine_key(granting_cluster)

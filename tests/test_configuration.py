@@ -58,6 +58,8 @@ MISTAKES = [
     ("fold_interval_ms", "fold_interval", "line 14, settings.fold_interval: unknown field"),
     ("= 1000", '= "1s"', "line 14, settings.fold_interval_ms: invalid type"),
     ("= 1000", "= 0", "line 14, settings.fold_interval_ms: must be greater than 0"),
+    ("fold_interval_ms = 1000", "max_scan_seconds = 50000", "line 14, settings.max_scan_seconds: vended credentials"),
+    ("\nbucket =", '\nprefix = "a*"\nbucket =', "object_store.prefix: *, ? and $ are special"),
     (f'"{SECRET}-1"', f'"{SECRET}-1', "line 2"),
     (f"{SECRET}-3", f"{SECRET}-1", "line 4, credentials.analytics_token: must differ"),
     (f"{SECRET}-2", "short", "line 3, credentials.postgres_password: needs at least 16"),

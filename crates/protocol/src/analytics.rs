@@ -10,6 +10,10 @@ use crate::ClusterConfig;
 use crate::config::{AccessKey, Secret};
 
 pub const DEFAULT_DATABASE: &str = "postgres";
+/// Vended credentials are handed out for this long, and then still outlast the longest scan.
+pub const CREDENTIAL_REUSE_SECONDS: u64 = 900;
+/// STS limits a session to 12 hours.
+pub const MAX_SCAN_SECONDS_WITH_STS: u64 = 12 * 3600 - CREDENTIAL_REUSE_SECONDS;
 
 pub type Tables = BTreeMap<TableId, Arc<TableDescriptor>>;
 
@@ -74,6 +78,10 @@ impl Principal {
         }
         let user = config.analytics.users.iter().find(|user| user.token.matches(token))?;
         Some(Self { grants: Some(user.grants.as_slice().into()) })
+    }
+
+    pub fn can_read_all_tables(&self) -> bool {
+        self.grants.is_none()
     }
 
     pub fn can_read_table(&self, table: &TableDescriptor) -> bool {

@@ -12,6 +12,7 @@ use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 
 pub const SESSION_KEY_PREFIX: &str = "ASIA";
+const MAX_POLICY_BYTES: usize = 2048;
 const DURATION_SECONDS_RANGE: std::ops::RangeInclusive<u64> = 900..=43_200;
 
 #[derive(Serialize, Deserialize)]
@@ -51,6 +52,9 @@ impl SessionAuthority {
         let duration_seconds = duration_seconds
             .filter(|seconds| DURATION_SECONDS_RANGE.contains(seconds))
             .ok_or_else(|| s3_error!(InvalidArgument, "DurationSeconds must be in {DURATION_SECONDS_RANGE:?}"))?;
+        if form.get("Policy").is_some_and(|policy| policy.len() > MAX_POLICY_BYTES) {
+            return Err(s3_error!(InvalidArgument, "Policy must have at most {MAX_POLICY_BYTES} bytes"));
+        }
         let key_prefixes = form.get("Policy").and_then(|policy| self.parse_policy(policy)).ok_or_else(|| {
             s3_error!(MalformedPolicy, "Policy must only allow [s3:GetObject] on key prefixes of this bucket")
         })?;

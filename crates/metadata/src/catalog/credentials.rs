@@ -4,23 +4,21 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ClientOptions;
 use object_store::aws::{AwsAuthorizer, AwsCredential};
 use object_store::client::{HttpClient, HttpConnector, HttpRequestBody, ReqwestConnector};
 use quick_cache::sync::Cache;
 use serde::Deserialize;
-use serde_json::json;
-use waterline_columnar::{ICEBERG_PREFIX, get_table_prefix};
+use waterline_columnar::get_root_uri;
 use waterline_protocol::ClusterConfig;
-use waterline_protocol::analytics::CredentialVending;
+use waterline_protocol::analytics::{CREDENTIAL_REUSE_SECONDS, CredentialVending};
 use waterline_types::{Result, error};
 
+use super::session_policy::PolicyFormatter;
 use super::table::TableSource;
 
-/// Credentials are handed out for this long, and then still outlast the longest scan.
-const REUSE_PERIOD: Duration = Duration::from_secs(900);
-/// The limit of STS.
-const MAX_SESSION_SECONDS: u64 = 43_200;
+const CONCURRENT_REQUEST_COUNT: usize = 8;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const CACHED_SESSION_COUNT: usize = 4096;
 
@@ -44,16 +42,16 @@ struct Session {
     session_token: String,
 }
 
+/// The settings with which an engine reads the objects under `key_prefixes`.
+pub struct StorageScope {
+    pub key_prefixes: Vec<String>,
+    pub properties: BTreeMap<&'static str, String>,
+}
+
 pub struct CredentialVendor {
     config: Arc<ClusterConfig>,
     client: HttpClient,
     sessions: Cache<Vec<String>, (Session, Instant)>,
-}
-
-/// Returns the key prefixes, relative to the cluster's, that reading the table needs.
-pub fn list_key_prefixes(source: &TableSource) -> Vec<String> {
-    let file_prefixes = source.iter_partition_ids().map(get_table_prefix);
-    file_prefixes.chain([format!("{ICEBERG_PREFIX}/{}/", source.descriptor.id)]).collect()
 }
 
 impl CredentialVendor {
@@ -63,7 +61,20 @@ impl CredentialVendor {
         Ok(Self { config, client, sessions: Cache::new(CACHED_SESSION_COUNT) })
     }
 
-    pub async fn get_storage_properties(&self, key_prefixes: &Vec<String>) -> Result<BTreeMap<&'static str, String>> {
+    fn create_policy_formatter(&self) -> PolicyFormatter {
+        PolicyFormatter::new(&get_root_uri(&self.config.object_store), self.config.analytics.role_arn.as_deref())
+    }
+
+    /// Returns at least one scope. The first covers the Iceberg metadata.
+    pub async fn get_scopes(&self, source: &TableSource, can_read_all_tables: bool) -> Result<Vec<StorageScope>> {
+        let groups = self.create_policy_formatter().group_key_prefixes(source, can_read_all_tables);
+        let scopes = stream::iter(groups).map(|key_prefixes| async move {
+            Ok(StorageScope { properties: self.get_storage_properties(&key_prefixes).await?, key_prefixes })
+        });
+        scopes.buffered(CONCURRENT_REQUEST_COUNT).try_collect().await
+    }
+
+    async fn get_storage_properties(&self, key_prefixes: &Vec<String>) -> Result<BTreeMap<&'static str, String>> {
         let store = &self.config.object_store;
         let mut properties = BTreeMap::from([
             ("s3.endpoint", store.endpoint.clone()),
@@ -74,7 +85,8 @@ impl CredentialVendor {
         if self.config.analytics.credential_vending == CredentialVending::None {
             return Ok(properties);
         }
-        self.sessions.remove_if(key_prefixes, |(_, requested_at)| requested_at.elapsed() >= REUSE_PERIOD);
+        self.sessions
+            .remove_if(key_prefixes, |(_, requested_at)| requested_at.elapsed().as_secs() >= CREDENTIAL_REUSE_SECONDS);
         let create_session = async {
             let requested_at = Instant::now();
             let session = self.assume_role(key_prefixes).await;
@@ -91,16 +103,17 @@ impl CredentialVendor {
 
     async fn assume_role(&self, key_prefixes: &[String]) -> anyhow::Result<Session> {
         let (store, analytics) = (&self.config.object_store, &self.config.analytics);
-        let root_arn = waterline_columnar::get_root_uri(store).replacen("s3://", "arn:aws:s3:::", 1);
-        let resources: Vec<_> = key_prefixes.iter().map(|prefix| format!("{root_arn}/{prefix}*")).collect();
-        let statement = json!({ "Effect": "Allow", "Action": ["s3:GetObject"], "Resource": resources });
-        let duration_seconds =
-            (self.config.settings.max_scan_seconds + REUSE_PERIOD.as_secs()).min(MAX_SESSION_SECONDS);
+        let is_aws = store.endpoint.contains(".amazonaws.com");
+        anyhow::ensure!(
+            !is_aws || (analytics.sts_endpoint.is_some() && analytics.role_arn.is_some()),
+            "AWS requires analytics.sts_endpoint and analytics.role_arn"
+        );
+        let duration_seconds = self.config.settings.max_scan_seconds + CREDENTIAL_REUSE_SECONDS;
         let form = form_urlencoded::Serializer::new(String::new())
             .extend_pairs([("Action", "AssumeRole"), ("Version", "2011-06-15"), ("RoleSessionName", "waterline")])
             .extend_pairs(analytics.role_arn.iter().map(|arn| ("RoleArn", arn)))
             .append_pair("DurationSeconds", &duration_seconds.to_string())
-            .append_pair("Policy", &json!({ "Version": "2012-10-17", "Statement": [statement] }).to_string())
+            .append_pair("Policy", &self.create_policy_formatter().format_policy(key_prefixes))
             .finish();
         let endpoint = analytics.sts_endpoint.as_ref().unwrap_or(&store.endpoint);
         let mut request = axum::http::Request::post(format!("{}/", endpoint.trim_end_matches('/')))

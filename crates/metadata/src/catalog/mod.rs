@@ -13,6 +13,7 @@ mod positions;
 mod publisher;
 mod rest;
 mod schema;
+mod session_policy;
 mod table;
 
 use std::sync::Arc;

@@ -18,7 +18,6 @@ use waterline_protocol::transport::{AcceptedStream, StreamListener};
 use waterline_types::{Error, ErrorKind, Lsn, TableDescriptor, error};
 
 use super::Catalog;
-use super::credentials::list_key_prefixes;
 use super::names::{Position, Warehouse, WarehouseKind};
 use super::positions::{ReadKind, ResolvedPosition};
 use super::table::TableSource;
@@ -260,20 +259,22 @@ async fn load_table(
     let namespace = Namespace::resolve(&catalog, &principal, &prefix, &namespace).await?;
     namespace.check_freshness(&catalog)?;
     let source = TableSource::new(&namespace.position.manifest, namespace.find_table(&table)?)?;
-    let key_prefixes = list_key_prefixes(&source);
-    let ((), published, properties) = tokio::try_join!(
+    let ((), published, scopes) = tokio::try_join!(
         catalog.positions.lease_position(&namespace.position),
         catalog.publisher.publish_table(&source, namespace.position.manifest.number),
-        catalog.credentials.get_storage_properties(&key_prefixes),
+        catalog.credentials.get_scopes(&source, principal.can_read_all_tables()),
     )?;
     // The object store or the log may have taken seconds.
     namespace.check_freshness(&catalog)?;
     let root_uri = get_root_uri(&catalog.config.object_store);
-    let scope_properties = |prefix| json!({ "prefix": format!("{root_uri}/{prefix}"), "config": properties });
+    let credentials = scopes.iter().flat_map(|scope| {
+        let build_entry = |prefix| json!({ "prefix": format!("{root_uri}/{prefix}"), "config": scope.properties });
+        scope.key_prefixes.iter().map(build_entry)
+    });
     Ok(Json(json!({
         "metadata-location": published.metadata_location,
         "metadata": published.metadata,
-        "config": properties,
-        "storage-credentials": key_prefixes.iter().map(scope_properties).collect::<Vec<_>>(),
+        "config": scopes[0].properties,
+        "storage-credentials": credentials.collect::<Vec<_>>(),
     })))
 }

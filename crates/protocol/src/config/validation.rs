@@ -7,6 +7,7 @@ use bytesize::ByteSize;
 use toml::de::{DeTable, DeValue};
 
 use super::{ClusterConfig, NodeConfig, Role, is_loopback_host, split_address};
+use crate::analytics::{CredentialVending, MAX_SCAN_SECONDS_WITH_STS};
 
 const MIN_SECRET_LENGTH: usize = 16;
 /// A smaller budget is most likely a number without its unit.
@@ -61,6 +62,14 @@ fn check_config(config: &ClusterConfig) -> Result<(), Mistake> {
     require(is_url, "object_store.endpoint", "expected a URL that starts with https:// or http://")?;
     let is_bucket_name = !store.bucket.is_empty() && !store.bucket.contains('/');
     require(is_bucket_name, "object_store.bucket", "expected a bucket name; a path belongs in object_store.prefix")?;
+    let has_policy_syntax = store.prefix.contains(['*', '?', '$']);
+    require(!has_policy_syntax, "object_store.prefix", "*, ? and $ are special in access policies")?;
+    require(
+        config.analytics.credential_vending != CredentialVending::Sts
+            || settings.max_scan_seconds <= MAX_SCAN_SECONDS_WITH_STS,
+        "settings.max_scan_seconds",
+        format!("vended credentials allow at most {MAX_SCAN_SECONDS_WITH_STS}"),
+    )?;
     for (key, value) in [
         ("fold_interval_ms", settings.fold_interval_ms),
         ("max_staleness_seconds", settings.max_staleness_seconds),
