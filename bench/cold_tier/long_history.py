@@ -7,9 +7,13 @@ import random
 import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
-from bench.cold_tier.common import measure_seconds, run_tool
+import psycopg
+
+from bench.cold_tier.common import count_get_requests, measure_seconds, run_tool
 from harness import Cluster
+from harness.engines import Row
 
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS order_history (
@@ -31,6 +35,7 @@ REFUND = """
 WITH refunded AS (UPDATE order_history SET refunded_amount = refunded_amount + 1.25 WHERE order_id = %s RETURNING 1)
 INSERT INTO ledger SELECT 0, 0, 1.25 FROM refunded
 """
+LAST_ID = "SELECT order_id FROM order_history WHERE order_id BETWEEN %s AND %s ORDER BY order_id DESC LIMIT 1"
 HISTORY_TOTALS = "SELECT count(*), sum(total_amount), sum(refunded_amount) FROM order_history"
 LEDGER_TOTALS = "SELECT sum(order_count), sum(total_amount), sum(refunded_amount) FROM ledger"
 CHUNK_ROW_COUNT = 500_000
@@ -40,18 +45,28 @@ REFUND_SECONDS = 15
 POSTGRES_SCAN_ROW_COUNT = 10_000_000
 
 
+def execute_with_retries(connection: psycopg.Connection[Row], sql: str, parameters: list[int]) -> int:
+    """Returns the row count. A failover of a page server aborts the transactions that hold its locks."""
+    while True:
+        with suppress(psycopg.errors.SerializationFailure):
+            return connection.execute(sql, parameters).rowcount
+
+
 def load_history(cluster: Cluster, row_count: int, max_seconds: int) -> None:
-    """Extends the history to `row_count` orders, or as far as `max_seconds` allow."""
+    """Extends the history to `row_count` orders, or as far as `max_seconds` allow. A later call continues it."""
     cluster.query(SCHEMA)
     old_row_count = count_orders(cluster)
-    first_ids = iter(range(old_row_count + 1, row_count + 1, CHUNK_ROW_COUNT))
+    first_ids = iter(range(1, row_count + 1, CHUNK_ROW_COUNT))
     compute_count = len(cluster.get_node_names("compute"))
     start_time = time.monotonic()
 
     def insert_chunks(session_index: int) -> None:
         with cluster.connect_postgres(session_index % compute_count) as connection:
             while time.monotonic() < start_time + max_seconds and (first_id := next(first_ids, None)):
-                connection.execute(INSERT_CHUNK, [first_id, min(first_id + CHUNK_ROW_COUNT - 1, row_count)])
+                last_id = min(first_id + CHUNK_ROW_COUNT - 1, row_count)
+                [loaded_id] = connection.execute(LAST_ID, [first_id, last_id]).fetchone() or [first_id - 1]
+                if loaded_id < last_id:
+                    execute_with_retries(connection, INSERT_CHUNK, [loaded_id + 1, last_id])
 
     with ThreadPoolExecutor(LOAD_SESSION_COUNT) as executor:
         list(executor.map(insert_chunks, range(LOAD_SESSION_COUNT)))
@@ -64,6 +79,7 @@ def count_orders(cluster: Cluster) -> int:
 
 def refund_random_orders(cluster: Cluster, row_count: int) -> None:
     compute_count = len(cluster.get_node_names("compute"))
+    old_request_count = count_get_requests(cluster)
     end_time = time.monotonic() + REFUND_SECONDS
 
     def run_refunds(session_index: int) -> list[float]:
@@ -71,7 +87,7 @@ def refund_random_orders(cluster: Cluster, row_count: int) -> None:
         with cluster.connect_postgres(session_index % compute_count) as connection:
             while (start_time := time.monotonic()) < end_time:
                 order_id = random.randint(1, row_count)
-                if connection.execute(REFUND, [order_id]).rowcount != 1:
+                if execute_with_retries(connection, REFUND, [order_id]) != 1:
                     raise AssertionError(f"order {order_id} is missing")
                 latencies.append(time.monotonic() - start_time)
         return latencies
@@ -80,6 +96,7 @@ def refund_random_orders(cluster: Cluster, row_count: int) -> None:
         latencies = [value for values in executor.map(run_refunds, range(REFUND_SESSION_COUNT)) for value in values]
     percentiles = statistics.quantiles(latencies, n=100)
     print(f"{len(latencies):,} cold refunds: p50 {percentiles[49] * 1000:.0f} ms, p99 {percentiles[98] * 1000:.0f} ms")
+    print(f"{(count_get_requests(cluster) - old_request_count) / len(latencies):.1f} GETs per refund, by all roles")
 
 
 def check_scans(cluster: Cluster, row_count: int) -> None:
