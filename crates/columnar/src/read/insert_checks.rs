@@ -28,7 +28,7 @@ impl View {
     }
 
     /// Returns whether `file` may contain `key`, or `None` if the cache does not tell.
-    fn check_cached_file(&self, file: &DataFile, key: &[u8]) -> Option<bool> {
+    pub(super) fn check_cached_file(&self, file: &DataFile, key: &[u8]) -> Option<bool> {
         let (reader, file) = (self.get_reader(), &file.info);
         let directory = reader.get_cached_directory(file)?;
         let Some(group) = directory.find_row_group(key).map(|index| &directory.row_groups[index]) else {

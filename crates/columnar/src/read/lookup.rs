@@ -3,6 +3,9 @@
 //! At most one version of a key is visible, so the files whose bounds contain it can be searched in any order. The
 //! small ones go first, because their filters are usually cached. The largest is searched for the keys that they lack,
 //! or alongside them if they need a request.
+//!
+//! Files of rewritten rows span the whole key range, and in a long history each takes a request to rule out. Most old
+//! rows were never rewritten, so a read of rows leaves those files for last.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -89,15 +92,15 @@ impl View {
         Ok(matches.into_iter().map(|found| Some(found?.location)).collect())
     }
 
-    async fn find_matches(
-        &self,
+    async fn find_matches<'a>(
+        &'a self,
         table: TableId,
-        keys: Vec<(&Bytes, Option<Lsn>)>,
+        keys: Vec<(&'a Bytes, Option<Lsn>)>,
         purpose: Purpose,
     ) -> Result<Vec<Option<Match>>> {
         let mut matches = vec![None; keys.len()];
         let Some(files) = self.get_table_files(table) else { return Ok(matches) };
-        let (mut smaller_files, mut largest_files) = (ProbesByFile::default(), ProbesByFile::default());
+        let [mut smaller_files, mut largest_files, mut deferred_files] = <[ProbesByFile; 3]>::default();
         let mut candidates: Vec<&DataFile> = Vec::new();
         for (index, &(key, known_lsn)) in keys.iter().enumerate() {
             files.visit_files_containing(key, |file| {
@@ -107,10 +110,24 @@ impl View {
                     candidates.push(file);
                 }
             });
+            let add_probe = |round: &mut ProbesByFile<'a>, file: &'a DataFile| {
+                round.entry(file.get_id()).or_insert((file, Vec::new())).1.push(Probe { index, key, known_lsn });
+            };
+            if purpose == Purpose::Rows && candidates.iter().any(|file| !file.is_rewrite) {
+                candidates.retain(|&file| {
+                    let may_contain = if file.is_rewrite { self.check_cached_file(file, key) } else { Some(true) };
+                    may_contain.unwrap_or_else(|| {
+                        add_probe(&mut deferred_files, file);
+                        false
+                    })
+                });
+            }
             let largest_id = candidates.iter().max_by_key(|file| file.info.row_count).map(|file| file.get_id());
             for file in candidates.drain(..) {
-                let round = if Some(file.get_id()) == largest_id { &mut largest_files } else { &mut smaller_files };
-                round.entry(file.get_id()).or_insert((file, Vec::new())).1.push(Probe { index, key, known_lsn });
+                add_probe(
+                    if Some(file.get_id()) == largest_id { &mut largest_files } else { &mut smaller_files },
+                    file,
+                );
             }
         }
         let search = Search { view: self, purpose, expects_absence: true };
@@ -119,15 +136,17 @@ impl View {
         let (smaller_matches, largest_matches) = match poll!(&mut smaller_search) {
             Poll::Ready(smaller_matches) => {
                 smaller_matches?.into_iter().for_each(|(index, found)| matches[index] = Some(found));
-                largest_files.retain(|_, (_, probes)| {
-                    probes.retain(|probe| matches[probe.index].is_none());
-                    !probes.is_empty()
-                });
+                remove_matched_probes(&mut largest_files, &matches);
                 (Vec::new(), largest_search.search_files(largest_files).await?)
             }
             Poll::Pending => try_join(smaller_search, largest_search.search_files(largest_files)).await?,
         };
         smaller_matches.into_iter().chain(largest_matches).for_each(|(index, found)| matches[index] = Some(found));
+        remove_matched_probes(&mut deferred_files, &matches);
+        if !deferred_files.is_empty() {
+            let deferred_matches = Box::pin(search.search_files(deferred_files)).await?;
+            deferred_matches.into_iter().for_each(|(index, found)| matches[index] = Some(found));
+        }
         if self.iter_history_files(table).next().is_some() {
             let unmatched = matches.iter_mut().zip(&keys).filter(|(found, _)| found.is_none());
             let searches: Vec<_> = unmatched.map(|(found, key)| self.search_history(table, key.0, found)).collect();
@@ -287,6 +306,13 @@ impl Search<'_> {
         }
         Ok(())
     }
+}
+
+fn remove_matched_probes(files: &mut ProbesByFile<'_>, matches: &[Option<Match>]) {
+    files.retain(|_, (_, probes)| {
+        probes.retain(|probe| matches[probe.index].is_none());
+        !probes.is_empty()
+    });
 }
 
 async fn collect_matches(searches: Vec<impl Future<Output = Result<Matches>>>, concurrency: usize) -> Result<Matches> {

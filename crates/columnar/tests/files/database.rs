@@ -121,7 +121,9 @@ impl Database {
             deletes.map(|(location, lsn)| PositionDelete { location: location.unwrap(), lsn }).collect();
         deletes.sort();
         let delete_file = write_delete_file(self.objects.clone(), ROOT_URI, TABLE, FileId::generate(), &deletes).await;
-        let row_files = [data.finish().await.unwrap(), history.finish().await.unwrap()];
+        let is_rewrite = !replaced_keys.is_empty();
+        let row_files =
+            [data.finish().await.unwrap().map(|file| DataFile { is_rewrite, ..file }), history.finish().await.unwrap()];
         let descriptor = Some(Arc::new(self.table.clone()));
         let fold = FoldEdit {
             replaced_sequences: Vec::new(),

@@ -1,5 +1,6 @@
 //! What each kind of read fetches from the object store.
 
+use std::collections::HashSet;
 use std::ops::Bound;
 
 use futures::TryStreamExt;
@@ -66,6 +67,26 @@ async fn page_copies_save_requests_within_their_share_of_the_file() {
         assert!(costs[costs.len() - 1].1 <= costs[0].1 * (100 + u64::from(percent)) / 100, "{costs:?}");
     }
     assert!(costs[0].0 > costs[1].0 && costs[1].0 > costs[2].0 && costs[2].0 == 1, "{costs:?}");
+}
+
+#[tokio::test]
+async fn files_of_rewrites_are_read_only_for_a_row_that_was_rewritten() {
+    let mut database = create_database().await;
+    for offset in 1..=6 {
+        database.commit(
+            (0..ROW_COUNT / 1000)
+                .map(|index| (encode_key(2000 * index + 2 * offset), Some(encode_row(&[Value::Null; 3])))),
+        );
+        database.fold().await;
+    }
+    let expected_rows = database.get_expected_rows(database.lsn);
+    for (id, expected_file_count) in [(100_000, 1), (100_002, 7)] {
+        take_cost(&database);
+        let version = database.get_cold_view().get_rows(TABLE, &[encode_key(id)]).await.unwrap().remove(0);
+        assert_eq!(version.as_ref(), expected_rows.get(&encode_key(id)));
+        let paths: HashSet<_> = database.objects.take_reads().into_iter().map(|(path, _)| path.to_string()).collect();
+        assert_eq!(paths.iter().filter(|path| path.contains("/data/")).count(), expected_file_count, "id {id}");
+    }
 }
 
 #[tokio::test]
