@@ -239,12 +239,6 @@ impl Block {
         Ok(PackedRows { file: self.first_location.file, buffer: buffer.into(), rows })
     }
 
-    /// Returns the visible rows in ascending key order.
-    pub fn to_rows(&self) -> Result<Vec<Row>> {
-        let packed = self.pack_rows(&[], Direction::Forward)?;
-        Ok(packed.rows.iter().map(|row| packed.to_row(row)).collect())
-    }
-
     /// Returns the visible rows of `columns`, which are the scan's projection with their positions.
     pub fn to_batch(&self, schema: &SchemaRef, columns: &[(usize, Column)]) -> Result<RecordBatch> {
         let row_count = self.visible.count_set_bits();
