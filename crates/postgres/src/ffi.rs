@@ -131,6 +131,13 @@ pub unsafe fn allocate_zeroed<T>() -> *mut T {
     pg_sys::palloc0(size_of::<T>()).cast()
 }
 
+/// Copies `items` to the current memory context, which the result must not outlive.
+pub unsafe fn copy_slice<'a, T: Copy>(items: &[T]) -> &'a [T] {
+    let copy = pg_sys::palloc(size_of_val(items)).cast::<T>();
+    copy.copy_from_nonoverlapping(items.as_ptr(), items.len());
+    std::slice::from_raw_parts(copy, items.len())
+}
+
 /// The values of a tuple or an index entry, by position.
 #[derive(Clone, Copy)]
 pub struct Datums {

@@ -14,6 +14,7 @@ static GATEWAY_SOCKET: GucSetting<Option<CString>> = GucSetting::<Option<CString
 static TRANSACTION_MEMORY_KIB: GucSetting<i32> = GucSetting::<i32>::new(64 * 1024);
 static ANALYZE_ROW_LIMIT: GucSetting<i32> = GucSetting::<i32>::new(20_000_000);
 static IS_SPECULATION_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
+static IS_EXECUTOR_REUSE_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static READ_LSN_TEXT: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(Some(c""));
 static READ_LSN: BackendLocal<Cell<Option<Lsn>>> = BackendLocal::new(Cell::new(None));
 
@@ -51,6 +52,14 @@ pub unsafe fn define_settings() {
         c"Runs a statement that is a whole transaction on cached rows, and validates them at its commit.",
         c"A statement whose rows have changed runs again with locks.",
         &IS_SPECULATION_ENABLED,
+        GucContext::Userset,
+        GucFlags::default(),
+    );
+    GucRegistry::define_bool_guc(
+        c"waterline.enable_executor_reuse",
+        c"Keeps the executor of a small prepared statement for its next execution.",
+        c"Each connection keeps up to 64, of about 60 kB each.",
+        &IS_EXECUTOR_REUSE_ENABLED,
         GucContext::Userset,
         GucFlags::default(),
     );
@@ -102,6 +111,10 @@ pub fn get_read_lsn() -> Option<Lsn> {
 
 pub fn is_speculation_enabled() -> bool {
     IS_SPECULATION_ENABLED.get()
+}
+
+pub fn is_executor_reuse_enabled() -> bool {
+    IS_EXECUTOR_REUSE_ENABLED.get()
 }
 
 pub fn get_analyze_row_limit() -> u64 {

@@ -23,6 +23,9 @@ pub use installation::Installation;
 use settings::quote_literal;
 
 /// The extension creates this file in the data directory once its catalog has caught up.
+/// Puts a backend's heap in transparent huge pages. A backend wakes with a cold TLB and cold page tables, so this saves
+/// a tenth of its CPU time for about 2 MiB of memory (`journal/backend-cpu.md`).
+const MALLOC_TUNABLES: &str = "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=4194304:glibc.malloc.mxfast=0";
 const READY_FILE: &str = "waterline.ready";
 /// The extension writes the reason why its catalog cannot catch up to this file.
 const PROBLEM_FILE: &str = "waterline.problem";
@@ -73,7 +76,8 @@ impl Instance {
         self.create_data_directory().await?;
         self.write_configuration()?;
         self.bootstrap_catalog().await?;
-        let postmaster = self.build_command("postgres").stdin(Stdio::null()).spawn()?;
+        let postmaster =
+            self.build_command("postgres").env("GLIBC_TUNABLES", MALLOC_TUNABLES).stdin(Stdio::null()).spawn()?;
         Ok(Server { instance: self, postmaster })
     }
 

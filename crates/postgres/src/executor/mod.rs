@@ -2,6 +2,7 @@
 //! could show that a duplicate was accepted.
 
 mod hints;
+mod reuse;
 
 use std::cell::Cell;
 use std::ffi::{c_char, c_int};
@@ -11,12 +12,14 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::panic::CaughtError;
 use pgrx::pg_sys::{self, QueryDesc};
 
+pub use self::reuse::record_stateful_function;
 use crate::local::BackendLocal;
 use crate::{ffi, parallel, snapshot, speculation, transaction};
 
 static NEXT_START_HOOK: BackendLocal<Cell<pg_sys::ExecutorStart_hook_type>> = BackendLocal::new(Cell::new(None));
 static NEXT_RUN_HOOK: BackendLocal<Cell<pg_sys::ExecutorRun_hook_type>> = BackendLocal::new(Cell::new(None));
 static NEXT_FINISH_HOOK: BackendLocal<Cell<pg_sys::ExecutorFinish_hook_type>> = BackendLocal::new(Cell::new(None));
+static NEXT_END_HOOK: BackendLocal<Cell<pg_sys::ExecutorEnd_hook_type>> = BackendLocal::new(Cell::new(None));
 static NEXT_UTILITY_HOOK: BackendLocal<Cell<pg_sys::ProcessUtility_hook_type>> = BackendLocal::new(Cell::new(None));
 
 /// The number of queries that are running inside one another.
@@ -27,7 +30,9 @@ pub unsafe fn install_hooks() {
     NEXT_START_HOOK.set((&raw mut pg_sys::ExecutorStart_hook).replace(Some(start_query)));
     NEXT_RUN_HOOK.set((&raw mut pg_sys::ExecutorRun_hook).replace(Some(run_query)));
     NEXT_FINISH_HOOK.set((&raw mut pg_sys::ExecutorFinish_hook).replace(Some(finish_query)));
+    NEXT_END_HOOK.set((&raw mut pg_sys::ExecutorEnd_hook).replace(Some(end_query)));
     NEXT_UTILITY_HOOK.set((&raw mut pg_sys::ProcessUtility_hook).replace(Some(run_utility)));
+    reuse::install_hooks();
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -116,21 +121,34 @@ fn is_data_error(error: &CaughtError) -> bool {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
+    let is_explain_only = flags as u32 & pg_sys::EXEC_FLAG_EXPLAIN_ONLY != 0;
+    let is_cursor = pg_sys::ActivePortal
+        .as_ref()
+        .is_some_and(|portal| portal.status == pg_sys::PortalStatus::PORTAL_DEFINED && *portal.name != 0);
+    let may_reuse = !is_explain_only && !is_cursor && NEXT_START_HOOK.get().is_none() && NEXT_END_HOOK.get().is_none();
     let scope = StatementScope::enter(StatementKind::Query);
     match NEXT_START_HOOK.get() {
+        _ if may_reuse => reuse::start_executor(query, flags),
         Some(hook) => ffi::call_guarded!(hook(query, flags)),
         None => pg_sys::standard_ExecutorStart(query, flags),
     }
     drop(scope);
-    if flags as u32 & pg_sys::EXEC_FLAG_EXPLAIN_ONLY != 0 {
+    if is_explain_only {
         return;
     }
-    let is_cursor = pg_sys::ActivePortal
-        .as_ref()
-        .is_some_and(|portal| portal.status == pg_sys::PortalStatus::PORTAL_DEFINED && *portal.name != 0);
     snapshot::register_query((*query).snapshot, is_cursor);
     speculation::check_result_relations((*query).estate);
-    hints::annotate_plan(query, flags, is_cursor);
+    if !may_reuse {
+        hints::annotate_plan(query, flags, is_cursor);
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn end_query(query: *mut QueryDesc) {
+    match NEXT_END_HOOK.get() {
+        Some(hook) => ffi::call_guarded!(hook(query)),
+        None => reuse::end_executor(query),
+    }
 }
 
 #[pg_guard]

@@ -23,7 +23,7 @@ use waterline_client::gateway::block_on;
 use waterline_types::Lsn;
 
 pub use self::sequences::{forget_sequence_values, take_sequence_value};
-pub use self::side_effects::{check_result_relations, install_hooks};
+pub use self::side_effects::{check_result_relations, install_hooks, is_stateless_function};
 use crate::local::BackendLocal;
 use crate::{ddl, ffi, settings, snapshot, transaction};
 
