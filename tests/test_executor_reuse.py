@@ -150,7 +150,9 @@ def test_domain_constraint_takes_effect(connection: Connection) -> None:
     assert run_statement(connection, statement, [1]) == "23514"
 
 
-def test_privileges_and_read_only_mode_take_effect(shared_cluster: Cluster, schema: str, connection: Connection) -> None:
+def test_privileges_and_read_only_mode_take_effect(
+    shared_cluster: Cluster, schema: str, connection: Connection
+) -> None:
     statement = "UPDATE items SET value = 1 WHERE id = $1 RETURNING value"
     user, group = f"user_{schema}", f"group_{schema}"
     shared_cluster.run_psql(

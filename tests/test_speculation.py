@@ -101,3 +101,46 @@ def test_pipeline_is_still_one_transaction(connections: Connections) -> None:
         connections[0].execute("SELECT take_ticket(%s)", [False])
         connections[0].execute("SELECT 1 / %s", [0])
     assert connections[1].execute("SELECT count(*) FROM tickets").fetchall() == [(0,)]
+
+
+def test_statement_in_a_transaction_reads_acknowledged_writes(connections: Connections) -> None:
+    writer, reader = connections[:2]
+    reader.execute("CREATE TABLE copies (id serial PRIMARY KEY, value int CHECK (value >= 0))")
+    statement = "INSERT INTO copies (value) SELECT value - %s FROM counters WHERE id = 1 RETURNING id, value"
+    for value in range(0, ROUND_COUNT, 2):
+        with reader.transaction():
+            for expected in value, value + 1:
+                writer.execute("UPDATE counters SET value = %s WHERE id = 1", [expected])
+                assert reader.execute(statement, [expected]).fetchall() == [(expected + 1, 0)]
+    assert writer.execute("SELECT count(*) FROM copies").fetchall() == [(ROUND_COUNT,)]
+
+
+def test_duplicate_in_a_transaction_belongs_to_its_statement(connections: Connections) -> None:
+    statement = "INSERT INTO tickets SELECT value FROM counters WHERE id = 1"
+    connections[1].execute(statement)
+    for _ in range(3):
+        connections[0].execute("BEGIN")
+        with pytest.raises(psycopg.errors.UniqueViolation, match=r"Key \(value\)=\(0\)"):
+            connections[0].execute(statement)
+        connections[0].execute("ROLLBACK")
+
+
+def test_function_in_a_transaction_holds_its_locks_when_it_returns(connections: Connections) -> None:
+    for ticket in range(1, 21):
+        connection, other = connections[ticket // 3 % 2], connections[2]
+        with connection.transaction():
+            connection.execute("INSERT INTO tickets VALUES (%s)", [-ticket])
+            assert connection.execute("SELECT take_ticket(false)").fetchall() == [(ticket,)]
+            with pytest.raises(psycopg.errors.LockNotAvailable):
+                other.execute("SELECT value FROM counters WHERE id = 2 FOR UPDATE NOWAIT")
+    assert connections[3].execute("SELECT count(*), sum(value) FROM tickets").fetchall() == [(40, 0)]
+
+
+def test_cursor_keeps_its_snapshot_across_a_speculative_statement(connections: Connections) -> None:
+    writer, reader = connections[:2]
+    reader.execute("SELECT expect_value(0)")
+    with reader.transaction():
+        reader.execute("DECLARE old_value CURSOR FOR SELECT value FROM counters WHERE id = 1")
+        writer.execute("UPDATE counters SET value = 1 WHERE id = 1")
+        reader.execute("SELECT expect_value(1)")
+        assert reader.execute("FETCH old_value").fetchall() == [(0,)]

@@ -36,6 +36,7 @@ struct Positions {
     /// The start of the client message in which the log was last asked, and when that was.
     last_request: Option<(pg_sys::TimestampTz, Instant)>,
     is_latest_marked: bool,
+    has_cursor: bool,
 }
 
 static POSITIONS: BackendLocal<RefCell<Positions>> = BackendLocal::new(RefCell::new(Positions {
@@ -45,12 +46,13 @@ static POSITIONS: BackendLocal<RefCell<Positions>> = BackendLocal::new(RefCell::
     leased_history_lsn: None,
     last_request: None,
     is_latest_marked: false,
+    has_cursor: false,
 }));
 
 pub fn end_transaction() {
     let mut positions = POSITIONS.borrow_mut();
     positions.assigned.clear();
-    positions.next_number = FIRST_NUMBER;
+    (positions.next_number, positions.has_cursor) = (FIRST_NUMBER, false);
     (positions.transaction_lsn, positions.leased_history_lsn, positions.last_request) = (None, None, None);
 }
 
@@ -69,6 +71,11 @@ pub fn forget_positions() {
     let mut positions = POSITIONS.borrow_mut();
     positions.assigned.clear();
     positions.last_request = None;
+}
+
+/// Returns whether the transaction has opened a cursor, which reads at its snapshot during later statements.
+pub fn has_cursor() -> bool {
+    POSITIONS.borrow().has_cursor
 }
 
 pub unsafe fn uses_transaction_snapshot() -> bool {
@@ -176,6 +183,7 @@ pub unsafe fn register_query(snapshot: pg_sys::Snapshot, is_cursor: bool) {
         (*pg_sys::GetLatestSnapshot()).speculativeToken = LATEST;
         POSITIONS.borrow_mut().is_latest_marked = true;
     }
+    POSITIONS.borrow_mut().has_cursor |= is_cursor;
     if is_cursor || is_transaction_snapshot {
         get_snapshot_lsn(snapshot);
     }

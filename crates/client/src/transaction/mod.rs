@@ -284,11 +284,15 @@ impl<S: Storage> Transaction<S> {
     pub async fn create_savepoint(&mut self) -> Result<Savepoint> {
         self.validate_speculation().await?;
         self.check_inserts().await?;
-        Ok(Savepoint {
+        Ok(self.get_savepoint())
+    }
+
+    fn get_savepoint(&self) -> Savepoint {
+        Savepoint {
             write_count: self.writes.get_write_count(),
             request_number: self.request_number,
             catalog_change_count: self.catalog_changes.len(),
-        })
+        }
     }
 
     /// Undoes the writes and releases the locks since `savepoint`. An error means only that locks may still be held.

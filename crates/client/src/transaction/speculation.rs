@@ -14,7 +14,7 @@ use waterline_types::footprint::{CachedRead, CachedReads};
 use waterline_types::key::hash_table_key;
 use waterline_types::{ColumnMask, Lsn, Result, RowVersion, TableId, error};
 
-use super::Transaction;
+use super::{Savepoint, Transaction};
 use crate::request::{Reply, Request, Validation, execute};
 use crate::row_cache::Conflict;
 use crate::{Storage, WaitPolicy};
@@ -28,6 +28,8 @@ pub(super) struct Speculation {
     /// A validation was attempted and did not succeed, or writes were undone. Later validations fail too, so a caller
     /// that swallows the error cannot commit.
     pub has_failed: bool,
+    /// The speculation covers one statement of a longer transaction, which cannot depend on an uncommitted row.
+    is_one_statement: bool,
 }
 
 impl Speculation {
@@ -62,21 +64,64 @@ impl<S: Storage> Transaction<S> {
     /// Starts to speculate at the start of a transaction. Returns a position and a schema position that stand in for
     /// a read position, or `None` if the cache is not ready.
     pub fn begin_speculation(&mut self) -> Option<(Lsn, Lsn)> {
+        if self.has_writes() || self.request_number > 0 {
+            return None;
+        }
+        let schema_lsn = self.begin_reading_cache(false)?;
+        self.hand_over.allow();
+        Some((self.newest_known_lsn, schema_lsn))
+    }
+
+    /// Starts to speculate on the next statement, so that its read position travels with its locks and insert checks.
+    /// Returns the schema position and the state before the statement, or `None` if the transaction is not ready.
+    ///
+    /// The transaction must have no savepoint, and must not read again at an earlier snapshot.
+    pub fn begin_statement_speculation(&mut self) -> Option<(Lsn, Savepoint)> {
+        if self.has_pending_checks() || !self.catalog_changes.is_empty() {
+            return None;
+        }
+        Some((self.begin_reading_cache(true)?, self.get_savepoint()))
+    }
+
+    /// Validates the statement that began at `savepoint`, unless it used no row. Later statements need their own positions.
+    pub async fn end_statement_speculation(&mut self, savepoint: Savepoint) -> Result<()> {
+        let has_no_rows = self.speculation.as_ref().is_some_and(|speculation| {
+            !speculation.has_failed
+                && speculation.validation.reads.rows.is_empty()
+                && speculation.validation.locks.is_empty()
+        });
+        if has_no_rows && !self.has_pending_checks() && self.request_number == savepoint.request_number {
+            self.speculation = None;
+        }
+        self.validate_speculation().await?;
+        self.min_snapshot_lsn = Lsn::ZERO;
+        Ok(())
+    }
+
+    /// Undoes a statement whose speculation was not validated.
+    pub async fn undo_statement_speculation(&mut self, savepoint: Savepoint) -> Result<()> {
+        self.speculation = None;
+        // Some of these locks were only noted.
+        self.held_locks.clear();
+        self.rollback_to(savepoint).await
+    }
+
+    /// Returns the cache's schema position.
+    fn begin_reading_cache(&mut self, is_one_statement: bool) -> Option<Lsn> {
         let cache = self.storage.get_row_cache()?;
         let (lsn, schema_lsn) = (cache.get_position(), cache.get_schema_lsn());
-        if lsn == Lsn::ZERO || self.has_writes() || self.request_number > 0 {
+        if lsn == Lsn::ZERO {
             return None;
         }
         self.observe_lsn(lsn);
         let reads = CachedReads { schema_lsn, ..CachedReads::default() };
         let validation = Validation { reads, ..Validation::default() };
-        self.speculation = Some(Speculation { validation, has_failed: false });
-        self.hand_over.allow();
-        Some((self.newest_known_lsn, schema_lsn))
+        self.speculation = Some(Speculation { validation, has_failed: false, is_one_statement });
+        Some(schema_lsn)
     }
 
     pub fn is_speculating(&self) -> bool {
-        self.hand_over.is_allowed()
+        self.speculation.is_some() || self.hand_over.is_allowed()
     }
 
     /// Ends the speculation, if any. All snapshots then read at or above the validated position.
@@ -124,6 +169,9 @@ impl<S: Storage> Transaction<S> {
             return Ok(None);
         };
         if speculation.is_full() || cache.is_contended(table, key, Conflict::Read) {
+            if speculation.is_one_statement {
+                return self.validate_speculation().await.map(|()| None);
+            }
             return self.speculate_without_cache().await.map(|()| None);
         }
         let found = match cache.get_newest_version(table, key, columns) {

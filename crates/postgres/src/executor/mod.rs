@@ -12,7 +12,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::panic::CaughtError;
 use pgrx::pg_sys::{self, QueryDesc};
 
-pub use self::reuse::record_stateful_function;
+pub use self::reuse::forbid_reuse;
 use crate::local::BackendLocal;
 use crate::{ffi, parallel, snapshot, speculation, transaction};
 

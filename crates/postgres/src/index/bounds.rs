@@ -172,6 +172,28 @@ fn append_components(prefixes: Components, components: Components) -> Components
     prefixes.iter().flat_map(|prefix| components.iter().map(move |component| append(prefix, component))).collect()
 }
 
+/// Returns whether `conditions` are one equality for each column, in order, that every argument can be encoded for.
+pub unsafe fn is_point(index: Relation, layout: &IndexLayout, conditions: &[ScanKeyData]) -> bool {
+    let is_equality = |(column_index, condition): (usize, &ScanKeyData)| {
+        let types = [Oid::INVALID, pg_sys::INT2OID, pg_sys::INT4OID, pg_sys::INT8OID];
+        condition.sk_attno as usize == column_index + 1
+            && condition.sk_strategy == EQUAL
+            && condition.sk_flags as u32 & !pg_sys::SK_ISNULL == 0
+            && (types.contains(&condition.sk_subtype)
+                || condition.sk_subtype == *(*index).rd_opcintype.add(column_index))
+    };
+    conditions.len() == layout.columns.len() && conditions.iter().enumerate().all(is_equality)
+}
+
+/// Returns the key for `conditions` that satisfy `is_point`, or `None` if an argument is null.
+pub unsafe fn encode_point(index: Relation, layout: &IndexLayout, conditions: &[ScanKeyData]) -> Option<Bytes> {
+    let (translator, mut key) = (Translator { index, layout }, KeyBuilder::new());
+    let push_condition = |condition: &ScanKeyData| {
+        !has_flag(condition, pg_sys::SK_ISNULL) && translator.push_argument(condition, condition.sk_argument, &mut key)
+    };
+    conditions.iter().all(push_condition).then(|| key.to_bytes())
+}
+
 pub unsafe fn compute_bounds(index: Relation, layout: &IndexLayout, conditions: &[ScanKeyData]) -> Bounds {
     let compares_with_null = |condition: &ScanKeyData| {
         has_flag(condition, pg_sys::SK_ISNULL) && !has_flag(condition, pg_sys::SK_SEARCHNULL | pg_sys::SK_SEARCHNOTNULL)

@@ -8,6 +8,7 @@ mod backfill;
 mod bounds;
 mod build;
 mod layout;
+mod point_scan;
 mod projection;
 mod scan;
 mod violation;
@@ -21,6 +22,7 @@ use pgrx::pg_sys::{self, Datum, IndexAmRoutine, IndexBulkDeleteResult, IndexVacu
 
 pub use self::backfill::fill_index;
 pub use self::layout::{IndexKind, IndexLayout, KeyColumn};
+pub use self::point_scan::{install_point_scan, is_point_scan};
 pub use self::projection::KeyProjection;
 pub use self::scan::{FetchDescriptor, fetch_row, get_slot_scan};
 pub use self::violation::{insert_unique_key, raise_deferred_violation};

@@ -130,34 +130,47 @@ impl IndexScan {
         }
     }
 
-    /// Answers a scan for one key with a lock request, if the executor would lock the row anyway. In READ COMMITTED
-    /// it would then move on to the newest version, which is the one that the lock returns.
-    ///
-    /// Returns `None` if the scan has to read at its snapshot.
+    /// Answers a scan for one key with a lock request. Returns `None` if the scan has to read at its snapshot.
     unsafe fn lock_unique_row(&mut self, snapshot: pg_sys::Snapshot, slot: *mut TupleTableSlot) -> Option<bool> {
         let key = self.unique_key.take()?;
-        let mut lock_mode = None;
-        let locked_row = if (*snapshot).snapshot_type == pg_sys::SnapshotType::SNAPSHOT_DIRTY {
+        let has_row = if (*snapshot).snapshot_type == pg_sys::SnapshotType::SNAPSHOT_DIRTY {
             let no_transaction = pg_sys::InvalidTransactionId;
             ((*snapshot).xmin, (*snapshot).xmax, (*snapshot).speculativeToken) = (no_transaction, no_transaction, 0);
-            self.find_conflict(key)
+            self.find_conflict(key).map(|(key, row)| store_locked_row(&self.layout, &key, &row, slot)).is_some()
         } else {
-            lock_mode = slot::as_row_slot(slot)?.hints.lock_mode.filter(|_| self.index.kind == IndexKind::RowKey);
-            if lock_mode.is_some() && table::has_own_write_since(self.layout.id, &key, (*snapshot).curcid) {
-                return None;
-            }
-            table::lock_key(self.layout.id, &key, lock_mode?, true).map(|row| (key, row))
+            let mode = slot::as_row_slot(slot)?.hints.lock_mode.filter(|_| self.index.kind == IndexKind::RowKey)?;
+            lock_row_by_key(&self.layout, &key, mode, snapshot, slot)?
         };
         self.is_answered = true;
-        let Some((key, row)) = locked_row else { return Some(false) };
-        let row = RowRef { key: &key, origin: row.origin, row: &row.row };
-        let identifier = handle::create_handle(self.layout.id, row);
-        slot::store_row(slot, &self.layout.get_slot_codec(slot), row, identifier);
-        if let (Some(mode), Origin::Committed(_)) = (lock_mode, row.origin) {
-            table::remember_lock(identifier, mode);
-        }
-        Some(true)
+        Some(has_row)
     }
+}
+
+/// Takes the lock that the executor would take anyway, and returns whether the row exists. In READ COMMITTED the
+/// executor would then move on to the newest version, which is the one that the lock returns.
+///
+/// Returns `None` if the scan has to read at its snapshot.
+pub(super) unsafe fn lock_row_by_key(
+    layout: &TableLayout,
+    key: &Bytes,
+    mode: LockMode,
+    snapshot: pg_sys::Snapshot,
+    slot: *mut TupleTableSlot,
+) -> Option<bool> {
+    if table::has_own_write_since(layout.id, key, (*snapshot).curcid) {
+        return None;
+    }
+    let Some(row) = table::lock_key(layout.id, key, mode, true) else { return Some(false) };
+    store_locked_row(layout, key, &row, slot);
+    if let Origin::Committed(_) = row.origin {
+        table::remember_lock((*slot).tts_tid, mode);
+    }
+    Some(true)
+}
+
+unsafe fn store_locked_row(layout: &TableLayout, key: &[u8], row: &Row, slot: *mut TupleTableSlot) {
+    let row = RowRef { key, origin: row.origin, row: &row.row };
+    slot::store_row(slot, &layout.get_slot_codec(slot), row, handle::create_handle(layout.id, row));
 }
 
 /// Stores the next row of the index scan in `slot`.

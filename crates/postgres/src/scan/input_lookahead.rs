@@ -48,6 +48,7 @@ pub unsafe fn install_input_lookahead(statement: *mut pg_sys::ModifyTableState, 
     }
     let purpose = mode.map(Purpose::Change).or_else(|| describe_upsert(statement));
     let Some(purpose) = purpose.filter(|_| !may_see_changes(node, std::ptr::null_mut())) else { return };
+    crate::executor::forbid_reuse();
     let context = (*(*node).state).es_query_cxt;
     let lookahead = pg_sys::MemoryContextAllocZero(context, size_of::<InputLookahead>()).cast::<InputLookahead>();
     let run_node = (*node).ExecProcNodeReal.replace(return_next_row).expect("an initialized node can run");

@@ -230,6 +230,7 @@ unsafe extern "C-unwind" fn set_value(call: FunctionCallInfo) -> Datum {
             store::run_separately(|storage| block_on(storage.submit_record(Record::SetSequence { sequence, state })))
                 .lsn;
         get_state().sequence_ranges.discard_range(sequence, lsn);
+        crate::speculation::forget_sequence_values();
         forget_cluster_state();
         peers::broadcast(&PeerRequest::DiscardSequenceRange { sequence, lsn });
     }

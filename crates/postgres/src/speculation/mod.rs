@@ -5,6 +5,9 @@
 //! is undone. After a conflict it runs once more with locks and its output held back. The last resort is the original
 //! executor.
 //!
+//! A statement in a transaction block runs the same way if it would otherwise wait more than once. It ends with the
+//! validation instead of a commit, and goes straight to the last resort.
+//!
 //! Invariant: the client sees nothing, and nothing happens that cannot be undone or repeated, before the reads are
 //! validated. Whatever might break that calls `validate` first, and the statement then continues as an ordinary one.
 
@@ -19,6 +22,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use pgrx::PgSqlErrorCode;
 use pgrx::pg_sys::panic::CaughtError;
 use pgrx::pg_sys::{self, CmdType, CommandDest, QueryDesc};
+use waterline_client::Savepoint;
 use waterline_client::gateway::block_on;
 use waterline_types::Lsn;
 
@@ -51,13 +55,11 @@ pub fn validate() {
     }
 }
 
-/// Returns whether `query` is all that its transaction does.
-unsafe fn is_whole_transaction(query: &QueryDesc) -> bool {
-    let Some(portal) = pg_sys::ActivePortal.as_ref() else { return false };
+/// Returns whether the statement of `portal` is all that its transaction does.
+unsafe fn is_whole_transaction(portal: &pg_sys::PortalData) -> bool {
     // Only the portal of the simple protocol is hidden from `pg_cursors`.
     let is_commit_next = || !portal.visible || pq_buffer_remaining_data() > 0 && pq_peekbyte() == SYNC_MESSAGE;
-    ffi::iter_pointers(portal.stmts).eq([query.plannedstmt])
-        && pg_sys::MyXactFlags as u32 & pg_sys::XACT_FLAGS_PIPELINING == 0
+    pg_sys::MyXactFlags as u32 & pg_sys::XACT_FLAGS_PIPELINING == 0
         && transaction::with_active(|_| ()).is_none()
         && !pg_sys::IsTransactionBlock()
         && is_commit_next()
@@ -72,12 +74,21 @@ unsafe fn is_worth_speculating(statement: &pg_sys::PlannedStmt) -> bool {
     }
 }
 
+/// A change by key waits only for its lock. An INSERT that reads waits for a position, and then for its checks.
+unsafe fn may_wait_repeatedly(statement: &pg_sys::PlannedStmt) -> bool {
+    match statement.commandType {
+        CmdType::CMD_INSERT => ffi::iter_oids(statement.relationOids).nth(1).is_some(),
+        command => command == CmdType::CMD_SELECT,
+    }
+}
+
 /// Returns true if the query has been executed, and false if the caller has to execute it.
 pub unsafe fn try_run(query: *mut QueryDesc) -> bool {
     let is_destination_undoable = matches!(
         (*(*query).dest).mydest,
         CommandDest::DestNone | CommandDest::DestRemote | CommandDest::DestRemoteExecute | CommandDest::DestTuplestore
     );
+    let Some(portal) = pg_sys::ActivePortal.as_ref() else { return false };
     if !(settings::is_speculation_enabled()
         && is_worth_speculating(&*(*query).plannedstmt)
         && is_destination_undoable
@@ -85,26 +96,49 @@ pub unsafe fn try_run(query: *mut QueryDesc) -> bool {
         && !snapshot::uses_transaction_snapshot()
         && settings::get_read_lsn().is_none()
         && !ddl::holds_advisory_locks()
-        && is_whole_transaction(&*query))
+        && ffi::iter_pointers(portal.stmts).eq([(*query).plannedstmt]))
     {
         return false;
     }
+    if is_whole_transaction(portal) { try_run_transaction(query) } else { try_run_statement(query) }
+}
+
+unsafe fn try_run_statement(query: *mut QueryDesc) -> bool {
+    if !may_wait_repeatedly(&*(*query).plannedstmt)
+        || transaction::is_in_subtransaction()
+        || snapshot::has_cursor()
+        || pg_sys::GetTopTransactionIdIfAny() != pg_sys::InvalidTransactionId
+    {
+        return false;
+    }
+    let Some((schema_lsn, savepoint)) = transaction::with(|transaction| Ok(transaction.begin_statement_speculation()))
+    else {
+        return false;
+    };
+    forget_sequence_values();
+    snapshot::accept_known_position();
+    let has_run = run_attempt(query, schema_lsn, Some(savepoint)).is_ok();
+    snapshot::discard_position();
+    has_run
+}
+
+unsafe fn try_run_transaction(query: *mut QueryDesc) -> bool {
     let Some((_, schema_lsn)) = transaction::with(|transaction| Ok(transaction.begin_speculation())) else {
         return false;
     };
     snapshot::accept_known_position();
-    let Err(error_code) = run_attempt(query, schema_lsn) else { return true };
+    let Err(error_code) = run_attempt(query, schema_lsn, None) else { return true };
     if error_code != PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE as c_int {
         return false;
     }
     // A conflict suggests a hot row. A waiter that cannot accept a hand-over would stall that row for a whole commit.
     snapshot::fetch_newest_lsn();
     transaction::with(|transaction| block_on(transaction.speculate_without_cache()));
-    run_attempt(query, schema_lsn).is_ok()
+    run_attempt(query, schema_lsn, None).is_ok()
 }
 
-/// Returns the error code if the attempt failed and was undone.
-unsafe fn run_attempt(query: *mut QueryDesc, schema_lsn: Lsn) -> Result<(), c_int> {
+/// Returns the error code if the attempt failed and was undone. `savepoint` is `None` for a whole transaction.
+unsafe fn run_attempt(query: *mut QueryDesc, schema_lsn: Lsn, savepoint: Option<Savepoint>) -> Result<(), c_int> {
     let (context, owner) = (pg_sys::CurrentMemoryContext, pg_sys::CurrentResourceOwner);
     let restore_caller_state = || (pg_sys::CurrentMemoryContext, pg_sys::CurrentResourceOwner) = (context, owner);
     pg_sys::BeginInternalSubTransaction(std::ptr::null());
@@ -115,7 +149,12 @@ unsafe fn run_attempt(query: *mut QueryDesc, schema_lsn: Lsn) -> Result<(), c_in
     let result = catch_unwind(AssertUnwindSafe(|| {
         ddl::wait_for_schema(schema_lsn);
         (*(*query).estate).es_processed = execute_copy(query);
-        finish_speculation();
+        match savepoint {
+            Some(savepoint) => {
+                transaction::with(|transaction| block_on(transaction.end_statement_speculation(savepoint)))
+            }
+            None => finish_speculation(),
+        }
     }));
     let was_validated = !is_speculating();
     IS_RUNNING.set(false);
@@ -140,7 +179,10 @@ unsafe fn run_attempt(query: *mut QueryDesc, schema_lsn: Lsn) -> Result<(), c_in
     if was_validated || is_final {
         pg_sys::ReThrowError(error);
     }
-    transaction::roll_back();
+    match savepoint {
+        Some(savepoint) => transaction::with(|transaction| block_on(transaction.undo_statement_speculation(savepoint))),
+        None => transaction::roll_back(),
+    }
     snapshot::forget_positions();
     sequences::rewind_sequence_values();
     if (*(*query).dest).mydest == CommandDest::DestTuplestore {

@@ -80,7 +80,7 @@ pub unsafe fn is_stateless_function(function_oid: Oid) -> bool {
 unsafe fn check_function(function_oid: Oid) {
     let class = get_function_class(function_oid);
     if class != FunctionClass::Stateless {
-        executor::record_stateful_function();
+        executor::forbid_reuse();
     }
     if class == FunctionClass::Unrepeatable {
         super::validate();

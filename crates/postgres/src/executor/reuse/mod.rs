@@ -22,7 +22,7 @@ const MAX_RETAINED_BYTES: usize = 256 * 1024;
 
 /// Counts the invalidations of anything that an executor may depend on.
 static CATALOG_VERSION: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0));
-static STATEFUL_FUNCTION_COUNT: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0));
+static PROHIBITION_COUNT: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0));
 
 unsafe extern "C-unwind" {
     fn GetMemoryChunkContext(pointer: *mut pg_sys::PlannedStmt) -> MemoryContext;
@@ -55,8 +55,8 @@ struct Executor {
     scanned_secondary_indexes: &'static [(Oid, pg_sys::LOCKMODE)],
     /// The slots of `state` that no longer hold a reference to their descriptor.
     released_slot_count: usize,
-    /// The value of `STATEFUL_FUNCTION_COUNT` when the current execution started.
-    stateful_function_count: u64,
+    /// The value of `PROHIBITION_COUNT` when the current execution started.
+    prohibition_count: u64,
     is_writing: bool,
 }
 
@@ -74,10 +74,10 @@ pub unsafe fn install_hooks() {
     }
 }
 
-/// Prevents the reuse of every executor that is running. A function that one of them calls may keep state for the
-/// length of a query, or has to be announced in each execution.
-pub fn record_stateful_function() {
-    STATEFUL_FUNCTION_COUNT.set(STATEFUL_FUNCTION_COUNT.get() + 1);
+/// Prevents the reuse of every executor that is running. A function or node in one of them keeps state for the length
+/// of a query, or has to be announced in each execution.
+pub fn forbid_reuse() {
+    PROHIBITION_COUNT.set(PROHIBITION_COUNT.get() + 1);
 }
 
 impl Environment {
@@ -108,10 +108,10 @@ pub unsafe fn start_executor(query: *mut QueryDesc, flags: c_int) {
         }
         pg_sys::FreeExecutorState((*executor).state);
     }
-    let stateful_function_count = STATEFUL_FUNCTION_COUNT.get();
+    let prohibition_count = PROHIBITION_COUNT.get();
     pg_sys::standard_ExecutorStart(query, flags);
     hints::annotate_plan(query, flags, false);
-    if is_eligible && stateful_function_count == STATEFUL_FUNCTION_COUNT.get() {
+    if is_eligible && prohibition_count == PROHIBITION_COUNT.get() {
         Executor::attach(query, environment, is_writing);
     }
 }
@@ -120,8 +120,8 @@ pub unsafe fn start_executor(query: *mut QueryDesc, flags: c_int) {
 pub unsafe fn end_executor(query: *mut QueryDesc) {
     let Some(executor) = idle::find_executor((*query).estate) else { return pg_sys::standard_ExecutorEnd(query) };
     let state = (*executor).state;
-    let is_reusable = (*executor).stateful_function_count == STATEFUL_FUNCTION_COUNT.get()
-        && (*state).es_trig_target_relations.is_null();
+    let is_reusable =
+        (*executor).prohibition_count == PROHIBITION_COUNT.get() && (*state).es_trig_target_relations.is_null();
     (*executor).release_resources((*query).already_executed);
     if is_reusable && pg_sys::MemoryContextMemAllocated((*state).es_query_cxt, true) <= MAX_RETAINED_BYTES {
         pg_sys::MemoryContextSetParent((*state).es_query_cxt, (*executor).plan_context);
@@ -153,11 +153,12 @@ impl Executor {
             return;
         }
         let _switch = ffi::ContextSwitch::new((*state).es_query_cxt);
-        let stateful_function_count = STATEFUL_FUNCTION_COUNT.get();
+        let prohibition_count = PROHIBITION_COUNT.get();
         let mut scanned_secondary_indexes = Vec::new();
         for &node in &nodes {
             nodes::prepare_node(node, &mut relations, &mut scanned_secondary_indexes);
         }
+        nodes::install_point_scans(&nodes);
         let executor = ffi::allocate_zeroed::<Self>();
         executor.write(Self {
             callback: pg_sys::MemoryContextCallback::default(),
@@ -170,7 +171,7 @@ impl Executor {
             relations: ffi::copy_slice(&relations),
             scanned_secondary_indexes: ffi::copy_slice(&scanned_secondary_indexes),
             released_slot_count: 0,
-            stateful_function_count,
+            prohibition_count,
             is_writing,
         });
         idle::register_executor(executor);
@@ -190,7 +191,7 @@ impl Executor {
         if let Some(hook) = pg_sys::ExecutorCheckPerms_hook {
             ffi::call_guarded!(hook(state.es_range_table, state.es_rteperminfos, true));
         }
-        self.stateful_function_count = STATEFUL_FUNCTION_COUNT.get();
+        self.prohibition_count = PROHIBITION_COUNT.get();
         let query = &mut *query;
         (query.estate, query.planstate, query.tupDesc) = (self.state, self.root, self.result_descriptor);
         (state.es_sourceText, state.es_queryEnv) = (query.sourceText, query.queryEnv);

@@ -5,7 +5,7 @@
 
 use pgrx::pg_sys::{self, CmdType, NodeTag, Oid, PlanState, Relation};
 
-use crate::{ffi, speculation};
+use crate::{ffi, index, speculation};
 
 /// The expressions of a larger VALUES list are compiled row by row in each execution.
 const MAX_COMPILED_ROWS: i32 = 32;
@@ -73,6 +73,14 @@ pub unsafe fn prepare_node(
             }
         }
         _ => {}
+    }
+}
+
+/// Only if all scans are for one key, because the index access method batches the probes of a longer join.
+pub unsafe fn install_point_scans(nodes: &[*mut PlanState]) {
+    let scans = nodes.iter().filter(|&&node| (*node).type_ == NodeTag::T_IndexScanState).map(|node| node.cast());
+    if scans.clone().all(|scan| index::is_point_scan(&*scan)) {
+        scans.for_each(|scan| index::install_point_scan(&mut *scan));
     }
 }
 
