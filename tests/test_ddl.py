@@ -3,13 +3,16 @@
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from decimal import Decimal
+from typing import get_args
 
 import psycopg
 import pytest
 from psycopg import errors
 
-from harness import Cluster
+from harness import Cluster, wait_until
+from harness.engines import Engine
 
 
 @pytest.fixture
@@ -64,6 +67,23 @@ def test_column_changes_keep_rows_in_every_engine(shared_cluster, first, second)
     expected_rows = [(1, Decimal("2.50"), "a", 7), (2, Decimal("1234567.89"), "long label", 7)]
     for engine in ("postgres", "duckdb"):
         assert shared_cluster.query("SELECT id, price, label, stock FROM items ORDER BY id", engine) == expected_rows
+
+
+def test_wider_precision_rewrites_nothing(shared_cluster, first, second):
+    first.execute("CREATE TABLE prices (id int PRIMARY KEY, price numeric(5,2)); INSERT INTO prices VALUES (0, -1.25)")
+    file_query, expected_prices = "SELECT pg_relation_filenode('prices')", [Decimal("-1.25")]
+    old_file = fetch_rows(first, file_query)
+    # Each precision has another physical type in Parquet.
+    for precision in (15, 25):
+        shared_cluster.tier(evict=True)
+        expected_prices.append(Decimal(10 ** (precision - 3)))
+        second.execute(f"ALTER TABLE prices ALTER price TYPE numeric({precision},2)")
+        first.execute(f"INSERT INTO prices VALUES ({precision}, {expected_prices[-1]})")
+    shared_cluster.tier(evict=True)
+    assert fetch_rows(first, file_query) == old_file
+    for engine in get_args(Engine):
+        rows = shared_cluster.query("SELECT price FROM prices WHERE price > -2 ORDER BY id", engine)
+        assert rows == [(price,) for price in expected_prices]
 
 
 def test_binary_compatible_type_change_rewrites_the_stored_form(first, second):
@@ -145,6 +165,11 @@ def test_temporary_objects_stay_in_their_session(shared_cluster, first, second):
         "LISTEN channel",
         "SELECT pg_notify('channel', '')",
         "SELECT lo_create(0)",
+        "SELECT pg_current_snapshot()",
+        "SELECT txid_status(3)",
+        "CREATE TABLE fees (fee numeric(4,2) GENERATED ALWAYS AS (1) STORED); ALTER TABLE fees ALTER fee TYPE numeric",
+        "CREATE EXTENSION amcheck",
+        "CREATE TYPE pair AS (a int); CREATE TABLE pairs (p pair[]); ALTER TYPE pair ADD ATTRIBUTE b int",
         "CREATE PUBLICATION everything FOR ALL TABLES",
         "CREATE TABLE on_one_node (id int) USING local_heap",
         "CREATE DATABASE latin TEMPLATE template0 ENCODING LATIN1 LOCALE_PROVIDER libc LOCALE 'C'",
@@ -194,6 +219,8 @@ def test_writers_on_all_nodes_continue_through_ddl(shared_cluster, first, second
                 first.execute(f"ALTER TABLE busy ALTER extra_{index} TYPE bigint, ADD CHECK (value >= -{index})")
                 second.execute(f"ALTER SEQUENCE busy_id_seq INCREMENT {index + 1}")
                 second.execute(f"CREATE INDEX CONCURRENTLY ON busy (extra_{index}, value)")
+                first.execute("REINDEX TABLE CONCURRENTLY busy")
+            second.execute("DROP INDEX CONCURRENTLY busy_0")
         finally:
             is_done.set()
     expected_count = sum(writer.result() for writer in writers)
@@ -301,3 +328,64 @@ def test_maintenance_runs_index_functions_as_the_owner(first):
         CREATE TABLE owned.items (id int); CREATE INDEX ON owned.items (id) WHERE owned.check_user()""")
     first.execute("RESET ROLE")
     assert first.execute("VACUUM FULL owned.items").statusmessage == "VACUUM"
+
+
+@pytest.mark.parametrize("definition", ["USING gin (words)", "(words)"])
+def test_refused_concurrent_index_leaves_nothing(first, definition):
+    first.execute("DROP TABLE IF EXISTS documents; CREATE TABLE documents (words tsvector)")
+    with pytest.raises(errors.FeatureNotSupported):
+        first.execute(f"CREATE INDEX CONCURRENTLY ON documents {definition}")
+    assert fetch_rows(first, "SELECT 1 FROM pg_indexes WHERE tablename = 'documents'") == []
+    assert fetch_rows(first, "TABLE documents") == []
+
+
+def test_concurrent_index_drop_waits_for_readers_and_blocks_nobody(shared_cluster, first, second):
+    first.execute("""CREATE TABLE tickets (id int PRIMARY KEY, owner int); CREATE INDEX ticket_owner ON tickets (owner);
+        INSERT INTO tickets VALUES (1, 1)""")
+    second.execute("BEGIN; DECLARE reader CURSOR FOR SELECT id FROM tickets WHERE owner = 1")
+    state_query = "SELECT indisvalid, indisready FROM pg_index WHERE indexrelid = 'ticket_owner'::regclass"
+    with ThreadPoolExecutor() as pool:
+        drop = pool.submit(first.execute, "DROP INDEX CONCURRENTLY ticket_owner")
+        wait_until(lambda: shared_cluster.query(state_query, compute_index=1) == [(False, True)])
+        for compute_index in range(2):
+            shared_cluster.query("UPDATE tickets SET owner = owner + 1", compute_index=compute_index)
+        assert fetch_rows(second, "FETCH ALL reader") == [(1,)]
+        assert not drop.done()
+        second.execute("COMMIT")
+        drop.result()
+
+
+def test_older_snapshot_ignores_a_new_index(first, second):
+    first.execute("CREATE TABLE visits AS SELECT generate_series(1, 100) AS page")
+    second.execute("SET enable_seqscan = off; PREPARE find_page AS SELECT page FROM visits WHERE page = 5")
+    second.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    first.execute("DELETE FROM visits WHERE page = 5; CREATE INDEX ON visits (page)")
+    assert fetch_rows(second, "EXECUTE find_page") == [(5,)]
+    second.execute("COMMIT")
+    assert "visits_page_idx" in str(fetch_rows(second, "EXPLAIN EXECUTE find_page"))
+
+
+def test_transaction_ids_are_unique_across_nodes(first, second):
+    prefixes = {fetch_rows(node, "SELECT txid_current() >> 32")[0] for node in (first, second)}
+    assert len(prefixes) == 2
+    first.execute("CREATE TABLE audited (id int)")
+    first.execute("BEGIN; INSERT INTO audited VALUES (1)")
+    [(transaction_id,)] = fetch_rows(first, "SELECT txid_current_if_assigned()")
+    first.execute("COMMIT")
+    assert fetch_rows(first, f"SELECT txid_status({transaction_id}), txid_current_if_assigned()") == [
+        ("committed", None)
+    ]
+
+
+def test_drop_and_grant_race_with_analyze_on_another_node(first, second):
+    def analyze_table() -> None:
+        with suppress(errors.SerializationFailure, errors.UndefinedTable, errors.DeadlockDetected):
+            second.execute("ANALYZE raced")
+
+    with ThreadPoolExecutor() as pool:
+        for statement in ["DROP TABLE raced", "GRANT SELECT ON raced TO PUBLIC"] * 4:
+            first.execute("CREATE TABLE IF NOT EXISTS raced AS SELECT 1 AS id; ANALYZE raced")
+            analysis = pool.submit(analyze_table)
+            with suppress(errors.SerializationFailure, errors.DeadlockDetected):
+                first.execute(statement)
+            analysis.result()

@@ -32,6 +32,9 @@ def check_statement(oracle: Oracle, history: list[str]) -> None:
     sqlstates = [outcome.sqlstate or "" for outcome in (actual, expected)]
     if history[-1].startswith(UNORDERED_COMMANDS) and all(code.startswith(INTEGRITY_ERROR_CLASS) for code in sqlstates):
         return
+    # A type change that fails for two reasons meets them in another order if only Waterline rewrites the table.
+    if " TYPE " in history[-1] and set(sqlstates) == {"23505", "42804"}:
+        return
     if (actual.sqlstate, actual.status, actual.rows) != (expected.sqlstate, expected.status, expected.rows):
         pytest.fail(";\n".join(history) + f"\nactual:   {actual}\nexpected: {expected}", pytrace=False)
 

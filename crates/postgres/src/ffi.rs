@@ -35,6 +35,17 @@ pub unsafe fn get_triggers<'a>(relation: pg_sys::Relation) -> &'a [pg_sys::Trigg
     (*relation).trigdesc.as_ref().map_or(&[], |all| std::slice::from_raw_parts(all.triggers, all.numtriggers as usize))
 }
 
+/// `pgstat_count_heap_scan` and `pgstat_count_index_scan`.
+#[inline]
+pub unsafe fn count_scan(relation: pg_sys::Relation) {
+    if (*relation).pgstat_info.is_null() && (*relation).pgstat_enabled {
+        pg_sys::pgstat_assoc_relation(relation);
+    }
+    if let Some(statistics) = (*relation).pgstat_info.as_mut() {
+        statistics.counts.numscans += 1;
+    }
+}
+
 pub unsafe fn get_relation_name<'a>(relation: pg_sys::Relation) -> &'a CStr {
     CStr::from_ptr((*(*relation).rd_rel).relname.data.as_ptr())
 }

@@ -11,7 +11,7 @@ use pgrx::pg_sys::{self, Cost, IndexOptInfo, NodeTag, Oid, PlannerInfo, RelOptIn
 use crate::error::raise_unsupported;
 use crate::index::{IndexKind, IndexLayout};
 use crate::local::BackendLocal;
-use crate::{ddl, ffi, handle, relation, settings};
+use crate::{ddl, ffi, handle, relation, snapshot};
 
 /// Assumed for a table that was never analyzed or was empty then. Too many rows only cost a small table a few
 /// look-ups, whereas too few would make every statement scan a table that has grown.
@@ -92,25 +92,39 @@ unsafe extern "C-unwind" fn adjust_relation_info(
     if !relation::is_stored(table.as_ptr()) {
         return;
     }
-    let layout = relation::get_layout(table.as_ptr());
     let all_indexes = std::mem::take(&mut (*info).indexlist);
     for index in ffi::iter_pointers::<IndexOptInfo>(all_indexes) {
         let index_relation = relation::open_relation((*index).indexoid);
-        if settings::get_read_lsn().is_none_or(|lsn| ddl::exists_at(index_relation.as_ptr(), lsn)) {
-            restrict_index(&mut *index, layout.get_index((*index).indexoid));
+        if snapshot::get_fixed_lsn().is_none_or(|lsn| ddl::exists_at(index_relation.as_ptr(), lsn)) {
+            restrict_index(&mut *index);
             (*info).indexlist = pg_sys::lappend((*info).indexlist, index.cast());
+        } else {
+            (*(*root).glob).transientPlan = true;
         }
     }
 }
 
-unsafe fn restrict_index(index: &mut IndexOptInfo, layout: &IndexLayout) {
+unsafe fn restrict_index(index: &mut IndexOptInfo) {
     (index.amhasgetbitmap, index.amcanmarkpos, index.amcanparallel) = (false, false, false);
     index.canreturn.write_bytes(0, index.ncolumns as usize);
     // The field is declared without its arguments.
     let estimate: pg_sys::amcostestimate_function = Some(estimate_index_cost);
     (&raw mut index.amcostestimate).cast::<pg_sys::amcostestimate_function>().write(estimate);
-    if !layout.columns.iter().all(|column| column.codec.is_ordered()) {
-        index.sortopfamily = std::ptr::null_mut();
+}
+
+/// Cuts the order that `path` claims at the first column whose keys have another order. The planner has already left
+/// out the columns that equal a constant, so an index on an enum and a time still serves one state in time order.
+unsafe fn truncate_order(path: &mut pg_sys::IndexPath, layout: &IndexLayout) {
+    let index = &*path.indexinfo;
+    let is_unordered = |key: *mut pg_sys::PathKey| {
+        layout.columns.iter().enumerate().any(|(position, column)| {
+            !column.codec.is_ordered()
+                && *index.sortopfamily.add(position) == (*key).pk_opfamily
+                && *index.indexcollations.add(position) == (*(*key).pk_eclass).ec_collation
+        })
+    };
+    if let Some(length) = ffi::iter_pointers(path.path.pathkeys).position(is_unordered) {
+        path.path.pathkeys = pg_sys::list_copy_head(path.path.pathkeys, length as i32);
     }
 }
 
@@ -229,6 +243,7 @@ unsafe extern "C-unwind" fn estimate_index_cost(
     let table = relation::open_relation((**(*root).simple_rte_array.add(table_info.relid as usize)).relid);
     let table_layout = relation::get_layout(table.as_ptr());
     let layout = table_layout.get_index((*index).indexoid);
+    truncate_order(&mut *path, layout);
     let bounding = find_bounding_conditions(root, &*path, layout);
     let conditions = pg_sys::add_predicate_to_index_quals(index, bounding.conditions);
     *selectivity = pg_sys::clauselist_selectivity(

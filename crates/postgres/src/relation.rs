@@ -13,6 +13,7 @@ use waterline_types::schema::IndexDescriptor;
 use waterline_types::{Column, ColumnType, TableDescriptor, TableId};
 
 use crate::codec::RowCodec;
+use crate::error::Report;
 use crate::index::{IndexKind, IndexLayout};
 use crate::local::BackendLocal;
 use crate::{ffi, table};
@@ -130,7 +131,7 @@ impl TableLayout {
     unsafe fn new(table: Relation) -> Self {
         let indexes = ffi::iter_oids(pg_sys::RelationGetIndexList(table))
             .map(|oid| open_relation(oid))
-            .filter(|index| (*index.rd_rel).relam == pg_sys::BTREE_AM_OID)
+            .filter(|index| (*index.rd_rel).relam == pg_sys::BTREE_AM_OID && (*index.rd_index).indisready)
             .map(|index| Rc::new(IndexLayout::new(index.as_ptr())));
         let (mut primary_keys, secondary_indexes): (Vec<_>, Vec<_>) =
             indexes.partition(|index| index.kind == IndexKind::RowKey);
@@ -151,8 +152,15 @@ impl TableLayout {
         self.primary_key.iter().chain(&self.secondary_indexes)
     }
 
+    /// Returns `None` if writers do not maintain the index.
+    pub fn find_index(&self, oid: Oid) -> Option<&Rc<IndexLayout>> {
+        self.iter_indexes().find(|index| index.oid == oid)
+    }
+
+    /// Only a node that DROP INDEX CONCURRENTLY could not wait for loses an index that a statement reads.
     pub fn get_index(&self, oid: Oid) -> &Rc<IndexLayout> {
-        self.iter_indexes().find(|index| index.oid == oid).expect("a table's layout lists all its indexes")
+        self.find_index(oid)
+            .unwrap_or_else(|| Report::new("40001", "an index was dropped on another compute node").raise())
     }
 
     /// ALTER TABLE reads the old rows into a slot that has the old descriptor, after it has changed the relation's.

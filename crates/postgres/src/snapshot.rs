@@ -212,13 +212,21 @@ pub unsafe fn resolve_for_scan(table: pg_sys::Relation, snapshot: pg_sys::Snapsh
     resolved
 }
 
+/// Returns the position of the session's queries, if it is already fixed.
+pub fn get_fixed_lsn() -> Option<Lsn> {
+    settings::get_read_lsn().or(POSITIONS.borrow().transaction_lsn)
+}
+
 /// Raises an error if the table or index was created, truncated or rewritten above `lsn`.
 pub unsafe fn check_existence(relation: pg_sys::Relation, lsn: Lsn) {
     if !ddl::exists_at(relation, lsn) {
         let name = ffi::get_relation_name(relation).to_string_lossy();
         let sqlstate = if settings::get_read_lsn().is_some() { "72000" } else { "40001" };
-        Report::new(sqlstate, format!("relation \"{name}\" was created or rewritten after the snapshot at LSN {lsn}"))
-            .raise();
+        Report::new(
+            sqlstate,
+            format!("relation \"{name}\" was created, rewritten or dropped after the snapshot at LSN {lsn}"),
+        )
+        .raise();
     }
 }
 

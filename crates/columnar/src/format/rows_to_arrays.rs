@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, BinaryViewBuilder, BooleanBuilder, Decimal128Builder, FixedSizeBinaryBuilder, Int32Builder, Int64Builder,
-    RecordBatch, RecordBatchOptions, StringViewBuilder, make_array, new_null_array,
+    ArrayRef, AsArray, BinaryViewBuilder, BooleanBuilder, Decimal128Builder, FixedSizeBinaryBuilder, Int32Builder,
+    Int64Builder, RecordBatch, RecordBatchOptions, StringViewBuilder, make_array, new_null_array,
 };
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::{DataType, Decimal128Type, SchemaRef};
 use waterline_types::{Column, ColumnType, Result, RowReader, TableDescriptor, Value, error};
 
 use super::schema::{Projection, get_arrow_schema, get_arrow_type};
@@ -143,7 +143,17 @@ pub(crate) fn build_missing_array(column: &Column, row_count: usize) -> Result<A
     builder.finish()
 }
 
-pub(crate) fn build_batch(schema: SchemaRef, arrays: Vec<ArrayRef>, row_count: usize) -> Result<RecordBatch> {
+/// A file keeps the precision that a decimal column had when it was written. Its arrays get that of `schema`.
+pub(crate) fn build_batch(schema: SchemaRef, mut arrays: Vec<ArrayRef>, row_count: usize) -> Result<RecordBatch> {
+    for (array, field) in arrays.iter_mut().zip(schema.fields()) {
+        if let (DataType::Decimal128(old_precision, old_scale), DataType::Decimal128(precision, scale)) =
+            (array.data_type(), field.data_type())
+            && old_precision != precision
+            && old_scale == scale
+        {
+            *array = Arc::new(array.as_primitive::<Decimal128Type>().clone().with_data_type(field.data_type().clone()));
+        }
+    }
     RecordBatch::try_new_with_options(schema, arrays, &RecordBatchOptions::new().with_row_count(Some(row_count)))
         .map_err(|cause| error!(Internal, "columns do not match the table's schema: {cause}"))
 }

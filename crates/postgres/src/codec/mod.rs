@@ -3,6 +3,7 @@
 pub mod key;
 mod numeric;
 pub mod row;
+pub mod stable_text;
 mod text_form;
 mod value;
 

@@ -4,6 +4,7 @@ use std::ffi::{CStr, c_int};
 
 use pgrx::pg_sys::{self, Datum, Oid};
 
+use super::stable_text::IS_STORED_VALUE;
 use crate::ffi::with_temporary_context;
 
 unsafe extern "C" {
@@ -25,6 +26,7 @@ struct Settings {
     xml_option: c_int,
     has_array_nulls: bool,
     time_zone: *mut pg_sys::pg_tz,
+    is_stored_value: bool,
 }
 
 impl Settings {
@@ -39,6 +41,7 @@ impl Settings {
             xml_option: (&raw mut xmloption).replace(self.xml_option),
             has_array_nulls: (&raw mut pg_sys::Array_nulls).replace(self.has_array_nulls),
             time_zone: (&raw mut pg_sys::session_timezone).replace(self.time_zone),
+            is_stored_value: IS_STORED_VALUE.replace(self.is_stored_value),
         }
     }
 }
@@ -57,6 +60,7 @@ impl CanonicalSettings {
             xml_option: XMLOPTION_CONTENT,
             has_array_nulls: true,
             time_zone: pg_sys::pg_tzset(c"GMT".as_ptr()),
+            is_stored_value: true,
         };
         Self(settings.install())
     }

@@ -117,6 +117,9 @@ impl ValueCodec {
             }
             pg_sys::NAMEOID => Representation::Name,
             pg_sys::BYTEAOID => Representation::Binary,
+            // A copy of a system catalog has these types, whose input functions reject every value.
+            pg_sys::PG_NODE_TREEOID => Representation::Text,
+            pg_sys::PG_NDISTINCTOID | pg_sys::PG_DEPENDENCIESOID | pg_sys::PG_MCV_LISTOID => Representation::Binary,
             _ if OID_TYPES.contains(&base_type.to_u32()) => Representation::Oid,
             _ => Representation::TextForm,
         };

@@ -80,6 +80,9 @@ unsafe fn apply_to_catalog(changes: &[RowChange], new_sequences: &mut Vec<Oid>) 
         new_tuples.extend((!change.is_deleted).then_some(tuple));
     }
     if catalog.oid == catalog::CLASS {
+        // GRANT takes no lock on its relation. This one makes it wait, and then read the new row.
+        let lock_mode = pg_sys::InplaceUpdateTupleLock as i32;
+        old_tuples.iter().for_each(|&tuple| pg_sys::LockTuple(catalog.relation.0, &raw mut (*tuple).t_self, lock_mode));
         new_sequences.extend(update_files(&old_tuples, &new_tuples));
     }
     old_tuples.into_iter().for_each(|tuple| pg_sys::CatalogTupleDelete(catalog.relation.0, &raw mut (*tuple).t_self));

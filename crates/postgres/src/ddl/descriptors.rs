@@ -107,6 +107,8 @@ unsafe fn get_put_change(relation: &OpenRelation) -> Option<CatalogChange> {
         pg_sys::RELKIND_RELATION | pg_sys::RELKIND_MATVIEW if !is_stored(relation.0) => {
             raise_unsupported("a permanent table with another access method", "Omit the USING clause.")
         }
+        // CREATE INDEX CONCURRENTLY commits the index before its build could refuse it.
+        pg_sys::RELKIND_INDEX => _ = crate::index::describe_columns(relation.0),
         _ => {}
     }
     let has_parent = class.relispartition && class.relkind as u8 != pg_sys::RELKIND_INDEX;

@@ -99,6 +99,13 @@ pub unsafe fn fence_relation(relation: pg_sys::Relation) -> bool {
 /// does not.
 #[inline]
 pub unsafe fn exists_at(relation: pg_sys::Relation, lsn: Lsn) -> bool {
+    if !(*relation).rd_index.is_null() {
+        // DROP INDEX CONCURRENTLY does not wait for a node that it cannot reach.
+        pg_sys::AcceptInvalidationMessages();
+        if !(*(*relation).rd_index).indisready {
+            return false;
+        }
+    }
     if lsn >= super::get_schema_lsn() || has_new_storage(relation) {
         return true;
     }

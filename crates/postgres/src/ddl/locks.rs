@@ -4,7 +4,7 @@
 //! DDL, and DDL takes its locks on every node.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pgrx::pg_sys::{self, LockTagType};
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,8 @@ pub struct HeldLock {
     tag_type: u8,
     fields: (u32, u32, u32, u16),
     pub mode: u32,
+    /// Acquiring it only waits for the transactions that hold a conflicting lock at that moment.
+    is_barrier: bool,
 }
 
 /// Held by the one local transaction that is committing or applying a history entry.
@@ -25,6 +27,9 @@ pub const APPLY_LOCK: HeldLock = HeldLock::for_local_purpose(0, 0);
 
 /// The objects that the current transaction has created, which no other node can lock.
 static CREATED_OIDS: BackendLocal<RefCell<BTreeSet<u32>>> = BackendLocal::new(RefCell::new(BTreeSet::new()));
+
+static BARRIER_HOLDERS: BackendLocal<RefCell<BTreeMap<HeldLock, Vec<pg_sys::VirtualTransactionId>>>> =
+    BackendLocal::new(RefCell::new(BTreeMap::new()));
 
 pub fn record_created_object(oid: u32) {
     CREATED_OIDS.borrow_mut().insert(oid);
@@ -36,12 +41,33 @@ pub fn is_created_object(oid: u32) -> bool {
 
 pub fn end_transaction() {
     CREATED_OIDS.borrow_mut().clear();
+    BARRIER_HOLDERS.borrow_mut().clear();
 }
 
 impl HeldLock {
     /// Returns an exclusive lock that no PostgreSQL object uses.
     pub const fn for_local_purpose(purpose: u32, id: u32) -> Self {
-        Self { tag_type: LockTagType::LOCKTAG_USERLOCK as u8, fields: (0, purpose, id, 0), mode: pg_sys::ExclusiveLock }
+        Self {
+            tag_type: LockTagType::LOCKTAG_USERLOCK as u8,
+            fields: (0, purpose, id, 0),
+            mode: pg_sys::ExclusiveLock,
+            is_barrier: false,
+        }
+    }
+
+    /// Returns a lock that waits for the current users of `table`, and blocks nobody.
+    pub unsafe fn for_barrier(table: pg_sys::Oid) -> Self {
+        let fields = (pg_sys::MyDatabaseId.into(), table.into(), 0, 0);
+        Self {
+            tag_type: LockTagType::LOCKTAG_RELATION as u8,
+            fields,
+            mode: pg_sys::AccessExclusiveLock,
+            is_barrier: true,
+        }
+    }
+
+    pub fn with_mode(self, mode: u32) -> Self {
+        Self { mode, ..self }
     }
 
     pub fn get_relation_oid(&self) -> Option<u32> {
@@ -61,12 +87,27 @@ impl HeldLock {
 
     /// Takes the lock until the transaction ends.
     pub unsafe fn acquire(self) {
+        if self.is_barrier {
+            return self.wait_for_holders();
+        }
         pg_sys::LockAcquire(&self.to_tag(), self.mode as i32, false, false);
     }
 
     pub unsafe fn try_acquire(self) -> bool {
-        pg_sys::LockAcquire(&self.to_tag(), self.mode as i32, false, true)
-            != pg_sys::LockAcquireResult::LOCKACQUIRE_NOT_AVAIL
+        !self.is_barrier
+            && pg_sys::LockAcquire(&self.to_tag(), self.mode as i32, false, true)
+                != pg_sys::LockAcquireResult::LOCKACQUIRE_NOT_AVAIL
+    }
+
+    /// A repeated call waits for the same transactions, so newer ones cannot starve it.
+    unsafe fn wait_for_holders(self) {
+        let holders = BARRIER_HOLDERS.borrow().get(&self).cloned().unwrap_or_else(|| {
+            let mut holder_count = 0;
+            let holders = pg_sys::GetLockConflicts(&self.to_tag(), self.mode as i32, &mut holder_count);
+            std::slice::from_raw_parts(holders, holder_count as usize).to_vec()
+        });
+        BARRIER_HOLDERS.borrow_mut().insert(self, holders.clone());
+        holders.into_iter().for_each(|holder| _ = pg_sys::VirtualXactLock(holder, true));
     }
 
     pub unsafe fn release(self) {
@@ -98,7 +139,12 @@ pub unsafe fn list_ddl_locks() -> Vec<HeldLock> {
             let fields = (tag.locktag_field1, tag.locktag_field2, tag.locktag_field3, tag.locktag_field4);
             let modes = pg_sys::ShareUpdateExclusiveLock..=pg_sys::AccessExclusiveLock;
             let held_modes = modes.filter(|mode| instance.holdMask & (1 << mode) != 0);
-            locks.extend(held_modes.map(|mode| HeldLock { tag_type: tag.locktag_type, fields, mode }));
+            locks.extend(held_modes.map(|mode| HeldLock {
+                tag_type: tag.locktag_type,
+                fields,
+                mode,
+                is_barrier: false,
+            }));
         }
     }
     pg_sys::pfree((*status).locks.cast());

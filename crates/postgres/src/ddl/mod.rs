@@ -15,6 +15,7 @@ mod advisory;
 mod apply;
 mod capture;
 pub mod catalog;
+mod concurrent_index;
 mod databases;
 mod descriptors;
 mod exported_snapshot;
@@ -34,6 +35,8 @@ mod sequence_rewrite;
 pub mod shared;
 mod statements;
 pub mod store;
+mod transaction_ids;
+mod type_changes;
 mod utility;
 
 use std::ffi::{c_char, c_int, c_void};
@@ -67,6 +70,8 @@ pub unsafe fn initialize() {
     }
     utility::install_hooks();
     refusals::install_hooks();
+    transaction_ids::install_hooks();
+    crate::codec::stable_text::install_hooks();
     advisory::install_hooks();
     exported_snapshot::install_hooks();
     launcher::register();

@@ -30,6 +30,8 @@ const DEFINITION: SequenceDefinition = SequenceDefinition {
 /// Protected by `OidGenLock`.
 pub struct ObjectIdLease {
     end: AtomicU32,
+    /// The first OID that the node leased after it started.
+    first: AtomicU32,
     /// The last ranges that the counter passed through without a lease. TOAST values of temporary tables use OIDs
     /// too, and no hook runs when they do.
     overruns: [(AtomicU32, AtomicU32); MAX_OVERRUNS],
@@ -66,9 +68,17 @@ pub unsafe fn renew_lease() -> Result<()> {
             }
             (counter.nextOid, counter.oidCount) = (next.max(first).into(), 0);
             lease.end.store(first + range.count, Relaxed);
+            if old_end == 0 {
+                lease.first.store(first, Relaxed);
+            }
         });
     }
     Ok(())
+}
+
+/// Returns a number that no other start of any node has.
+pub fn get_first_lease_number() -> u32 {
+    get_state().object_ids.first.load(Relaxed) / LEASE_SIZE
 }
 
 /// Fails the transaction if this node assigned one of `oids` without a lease.

@@ -17,7 +17,7 @@ use super::catalog::{self, Catalog, FIRST_USER_OID, RowChange, get_form};
 use super::locks::{self, APPLY_LOCK, HeldLock};
 use super::peers::{self, PeerRequest};
 use super::store::{self, CATALOG_ROWS, HistoryEntry, StoredRow};
-use super::{databases, descriptors, local_objects, object_ids, progress, refusals};
+use super::{concurrent_index, databases, descriptors, local_objects, object_ids, progress, refusals};
 use crate::ffi::with_temporary_context;
 use crate::local::BackendLocal;
 use crate::transaction;
@@ -71,14 +71,19 @@ unsafe fn publish_changes() {
     }
     captured.iter().for_each(|each| refusals::check_catalog(each.catalog.oid));
     let mut changes = encode_changes(&captured);
-    let (ddl_locks, mut cluster_locks) = (locks::list_ddl_locks(), locks::list_cluster_locks());
-    // A weaker lock that no statement has requested from the other nodes is ANALYZE's, which has a lock in storage.
-    cluster_locks.retain(|lock| lock.mode >= pg_sys::ShareLock || peers::is_granted(lock));
+    concurrent_index::observe_index_changes(&captured);
+    let ddl_locks = locks::list_ddl_locks();
+    // A weaker lock that no statement has requested from the other nodes is ANALYZE's, which has a lock in storage. Other
+    // nodes apply its rows under a mode that excludes their DDL, but not their ANALYZE, which waits for that lock.
+    let (mut cluster_locks, weak_locks): (Vec<_>, Vec<_>) = locks::list_cluster_locks()
+        .into_iter()
+        .partition(|lock| lock.mode >= pg_sys::ShareLock || peers::is_granted(lock));
     let invalidated_relations = capture::get_invalidated_relations();
     let writer_locks = ddl_locks.iter().filter(|lock| lock.mode >= pg_sys::ShareLock);
     let altered_relations = writer_locks.filter_map(HeldLock::get_relation_oid);
     let altered_relations = altered_relations.filter(|oid| invalidated_relations.binary_search(oid).is_ok()).collect();
     peers::acquire_locks(&cluster_locks);
+    cluster_locks.extend(weak_locks.into_iter().map(|lock| lock.with_mode(pg_sys::RowExclusiveLock)));
 
     let head = transaction::with(|storage| {
         store::lock_head(storage)?.ok_or_else(|| error!(Corrupt, "the catalog has no head"))

@@ -3,6 +3,7 @@
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, NodeTag};
 
+use super::catalog::to_string;
 use crate::builtin::replace_function;
 use crate::error::{OrRaise, raise_unsupported};
 
@@ -11,6 +12,9 @@ const LARGE_OBJECT_METADATA: u32 = 2995;
 const PUBLICATION: u32 = 6104;
 const REPLICATION_ORIGIN: u32 = 6000;
 const SUBSCRIPTION: u32 = 6100;
+/// They would report a stored relation as corrupt.
+const PAGE_EXTENSIONS: [&str; 7] =
+    ["amcheck", "pageinspect", "pg_freespacemap", "pg_prewarm", "pg_surgery", "pg_visibility", "pgstattuple"];
 
 pub fn install_hooks() {
     replace_function(pg_sys::F_PG_NOTIFY, c"pg_notify", refuse_notify_function).or_raise();
@@ -25,12 +29,24 @@ pub fn check_catalog(oid: u32) {
     }
 }
 
-pub fn check_statement(tag: NodeTag) {
-    match tag {
+pub unsafe fn check_statement(statement: *mut pg_sys::Node) {
+    match (*statement).type_ {
+        NodeTag::T_CreateExtensionStmt => {
+            check_extension(&to_string((*statement.cast::<pg_sys::CreateExtensionStmt>()).extname))
+        }
         NodeTag::T_ListenStmt | NodeTag::T_NotifyStmt => refuse_notifications(),
         NodeTag::T_CreatePublicationStmt | NodeTag::T_CreateSubscriptionStmt => refuse_replication(),
         NodeTag::T_CreateTableSpaceStmt => raise_unsupported("CREATE TABLESPACE", "Waterline places data by itself."),
         _ => {}
+    }
+}
+
+fn check_extension(name: &str) {
+    if PAGE_EXTENSIONS.contains(&name) {
+        raise_unsupported(
+            format_args!("the extension {name}"),
+            "It reads heap and btree pages, which stored tables do not have.",
+        );
     }
 }
 

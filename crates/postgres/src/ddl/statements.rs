@@ -9,9 +9,9 @@ use waterline_client::WaitPolicy;
 
 use super::catalog::{FIRST_USER_OID, OpenRelation, to_string};
 use super::sequence_rewrite::{prepare_sequence_rewrite, require_copied_states};
+use super::type_changes::{check_row_type_is_unused, force_rewrite, rewrite_renamed_labels};
 use super::{databases, fence, locks, peers};
-use crate::codec::ValueCodec;
-use crate::ffi::{allocate_zeroed, iter_oids, iter_pointers};
+use crate::ffi::{iter_oids, iter_pointers};
 use crate::relation::is_stored;
 
 /// The name that the bootstrap script gives to PostgreSQL's own heap.
@@ -38,16 +38,9 @@ pub unsafe fn prepare_statement(statement: *mut Node) {
             let index = &*statement.cast::<pg_sys::IndexStmt>();
             queue_for_relation(index.relation, fence::get_wait_policy());
         }
-        NodeTag::T_DropStmt => (*statement.cast::<pg_sys::DropStmt>()).concurrent = false,
-        NodeTag::T_ReindexStmt => {
-            let reindex = &mut *statement.cast::<pg_sys::ReindexStmt>();
-            if let Some(option) = find_option(reindex.params, c"concurrently") {
-                reindex.params = pg_sys::list_delete_ptr(reindex.params, option.cast());
-            }
-        }
         NodeTag::T_AlterTableStmt => prepare_alter_table(&*statement.cast()),
         NodeTag::T_AlterSeqStmt => prepare_alter_sequence(&*statement.cast()),
-        NodeTag::T_AlterEnumStmt => check_enum_rename(&*statement.cast()),
+
         NodeTag::T_TruncateStmt => iter_pointers((*statement.cast::<pg_sys::TruncateStmt>()).relations)
             .for_each(|name| queue_for_relation(name, fence::get_wait_policy())),
         NodeTag::T_LockStmt => {
@@ -85,6 +78,9 @@ pub unsafe fn prepare_statement(statement: *mut Node) {
 /// Runs after the statement, which `prepare_statement` has seen.
 pub unsafe fn finish_statement(statement: *mut Node) {
     require_copied_states();
+    if (*statement).type_ == NodeTag::T_AlterEnumStmt {
+        rewrite_renamed_labels(&*statement.cast());
+    }
     let cluster_locks = locks::list_cluster_locks();
     let has_new_locks = match (*statement).type_ {
         NodeTag::T_LockStmt if (*statement.cast::<pg_sys::LockStmt>()).nowait => {
@@ -107,7 +103,7 @@ pub unsafe fn finish_statement(statement: *mut Node) {
     }
 }
 
-unsafe fn find_option(options: *mut pg_sys::List, name: &CStr) -> Option<*mut pg_sys::DefElem> {
+pub unsafe fn find_option(options: *mut pg_sys::List, name: &CStr) -> Option<*mut pg_sys::DefElem> {
     iter_pointers::<pg_sys::DefElem>(options).find(|&option| CStr::from_ptr((*option).defname) == name)
 }
 
@@ -127,7 +123,7 @@ unsafe fn route_temporary_table(name: *mut RangeVar, access_method: &mut *mut st
 }
 
 /// Returns the permanent user relation `name`, without locking it.
-unsafe fn find_shared_relation(name: *const RangeVar) -> Option<Oid> {
+pub unsafe fn find_shared_relation(name: *const RangeVar) -> Option<Oid> {
     let flags = pg_sys::RVROption::RVR_MISSING_OK;
     let oid = pg_sys::RangeVarGetRelidExtended(name, pg_sys::NoLock as i32, flags, None, null_mut());
     (oid.to_u32() >= FIRST_USER_OID && !pg_sys::isAnyTempNamespace(pg_sys::get_rel_namespace(oid))).then_some(oid)
@@ -160,61 +156,6 @@ unsafe fn prepare_alter_table(statement: &pg_sys::AlterTableStmt) {
             _ => {}
         }
     }
-}
-
-/// A stored value of a composite type is text with one field per attribute.
-unsafe fn check_row_type_is_unused(relation: &OpenRelation) {
-    let row_type = relation.get_class().reltype;
-    if row_type != Oid::INVALID {
-        pg_sys::find_composite_type_dependencies(row_type, relation.0, std::ptr::null());
-    }
-}
-
-/// A stored enum value is its label.
-unsafe fn check_enum_rename(statement: &pg_sys::AlterEnumStmt) {
-    if !statement.oldVal.is_null() {
-        let type_oid = pg_sys::typenameTypeId(null_mut(), pg_sys::makeTypeNameFromNameList(statement.typeName));
-        pg_sys::find_composite_type_dependencies(type_oid, null_mut(), pg_sys::format_type_be(type_oid));
-    }
-}
-
-/// PostgreSQL skips the rewrite between binary-compatible types, such as `numeric(10,2)` and `numeric`, whose stored
-/// forms differ. Wrapping the conversion in COALESCE hides that compatibility.
-unsafe fn force_rewrite(table: Oid, command: &pg_sys::AlterTableCmd) {
-    let (column_number, definition) =
-        (pg_sys::get_attnum(table, command.name), &mut *command.def.cast::<pg_sys::ColumnDef>());
-    let (mut old_type, mut old_modifier, mut collation) = (Oid::INVALID, 0, Oid::INVALID);
-    let (mut new_type, mut new_modifier) = (Oid::INVALID, 0);
-    let is_table =
-        matches!(pg_sys::get_rel_relkind(table) as u8, pg_sys::RELKIND_RELATION | pg_sys::RELKIND_PARTITIONED_TABLE);
-    if column_number <= 0 || !is_table {
-        return;
-    }
-    pg_sys::get_atttypetypmodcoll(table, column_number, &mut old_type, &mut old_modifier, &mut collation);
-    pg_sys::typenameTypeIdAndMod(null_mut(), definition.typeName, &mut new_type, &mut new_modifier);
-    let get_column_type = |oid, modifier| ValueCodec::for_type(oid, modifier).get_column_type();
-    let is_text = |oid| matches!(pg_sys::getBaseType(oid), pg_sys::TEXTOID | pg_sys::VARCHAROID);
-    let has_same_form = get_column_type(old_type, old_modifier) == get_column_type(new_type, new_modifier)
-        && (pg_sys::getBaseType(old_type) == pg_sys::getBaseType(new_type) || is_text(old_type) && is_text(new_type));
-    let mut conversion = definition.raw_default;
-    if has_same_form || (!conversion.is_null() && (*conversion).type_ == NodeTag::T_A_Const) {
-        return;
-    }
-    if conversion.is_null() {
-        let is_assignable =
-            pg_sys::can_coerce_type(1, &old_type, &new_type, pg_sys::CoercionContext::COERCION_ASSIGNMENT);
-        if !is_assignable || pg_sys::get_attgenerated(table, column_number) != 0 {
-            return;
-        }
-        let column = allocate_zeroed::<pg_sys::ColumnRef>();
-        let fields = pg_sys::lappend(null_mut(), pg_sys::makeString(command.name).cast());
-        *column = pg_sys::ColumnRef { type_: NodeTag::T_ColumnRef, fields, location: -1 };
-        conversion = column.cast();
-    }
-    let coalesce = allocate_zeroed::<pg_sys::CoalesceExpr>();
-    (*coalesce).xpr.type_ = NodeTag::T_CoalesceExpr;
-    ((*coalesce).args, (*coalesce).location) = (pg_sys::lappend(null_mut(), conversion.cast()), -1);
-    definition.raw_default = coalesce.cast();
 }
 
 /// A table is keyed by its primary key, and only a build of that index moves the rows.

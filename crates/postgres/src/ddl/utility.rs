@@ -6,7 +6,7 @@ use std::ffi::{c_char, c_int, c_void};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, NodeTag, Oid};
 
-use super::{locks, object_ids, refusals, statements};
+use super::{concurrent_index, locks, object_ids, refusals, statements};
 use crate::error::OrRaise;
 use crate::ffi::call_guarded;
 use crate::local::BackendLocal;
@@ -115,7 +115,7 @@ unsafe extern "C-unwind" fn process_utility(
         }
         return;
     }
-    refusals::check_statement(tag);
+    refusals::check_statement((*plan).utilityStmt);
     // An index build would start parallel workers before the table access method can refuse it.
     pg_sys::max_parallel_maintenance_workers = 0;
     object_ids::renew_lease().or_raise();
@@ -126,7 +126,12 @@ unsafe extern "C-unwind" fn process_utility(
     if running_statement.0 == StatementKind::Other {
         RUNNING_KIND.set(kind);
     }
-    run_statement(plan, true);
+    if concurrent_index::is_concurrent_build((*plan).utilityStmt) {
+        let is_top_level = context == pg_sys::ProcessUtilityContext::PROCESS_UTILITY_TOPLEVEL;
+        concurrent_index::run_build(plan, is_top_level, |plan| run_statement(plan, true));
+    } else {
+        run_statement(plan, true);
+    }
     if kind == StatementKind::Definition && context != pg_sys::ProcessUtilityContext::PROCESS_UTILITY_SUBCOMMAND {
         statements::finish_statement((*plan).utilityStmt);
     }

@@ -85,14 +85,21 @@ unsafe fn describe_column(index: Relation, column_index: usize) -> KeyColumn {
     }
 }
 
+/// Raises 0A000 if storage cannot hold the index.
+pub unsafe fn describe_columns(index: Relation) -> Vec<KeyColumn> {
+    let (definition, method) = (&*(*index).rd_index, (*(*index).rd_rel).relam);
+    if definition.indisexclusion {
+        raise_unsupported("an exclusion constraint", "Use a unique constraint.");
+    } else if method != pg_sys::BTREE_AM_OID {
+        let method = std::ffi::CStr::from_ptr(pg_sys::get_am_name(method)).to_string_lossy();
+        raise_unsupported(format_args!("an index of type {method}"), "Use a btree index.");
+    }
+    (0..definition.indnkeyatts as usize).map(|column| describe_column(index, column)).collect()
+}
+
 impl IndexLayout {
     pub unsafe fn new(index: Relation) -> Self {
-        let definition = &*(*index).rd_index;
-        if definition.indisexclusion {
-            raise_unsupported("an exclusion constraint", "Use a unique constraint.");
-        }
-        let columns: Vec<_> =
-            (0..definition.indnkeyatts as usize).map(|column| describe_column(index, column)).collect();
+        let (definition, columns) = (&*(*index).rd_index, describe_columns(index));
         let expression_lists = [pg_sys::RelationGetIndexExpressions(index), pg_sys::RelationGetIndexPredicate(index)];
         let mut attributes = std::ptr::null_mut();
         expression_lists.iter().for_each(|list| pg_sys::pull_varattnos(list.cast(), 1, &mut attributes));

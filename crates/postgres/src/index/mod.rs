@@ -21,7 +21,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, IndexAmRoutine, IndexBulkDeleteResult, IndexVacuumInfo, Relation};
 
 pub use self::backfill::fill_index;
-pub use self::layout::{IndexKind, IndexLayout, KeyColumn};
+pub use self::layout::{IndexKind, IndexLayout, KeyColumn, describe_columns};
 pub use self::point_scan::{install_point_scan, is_point_scan};
 pub use self::projection::KeyProjection;
 pub use self::scan::{FetchDescriptor, fetch_row, get_slot_scan};

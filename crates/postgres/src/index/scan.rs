@@ -87,6 +87,7 @@ unsafe fn start_scan(descriptor: &mut pg_sys::IndexScanDescData) -> IndexScan {
     };
     let bounds::Bounds { keys, needs_recheck } = bounds::compute_bounds(descriptor.indexRelation, &index, conditions);
     descriptor.xs_recheck = needs_recheck;
+    ffi::count_scan(descriptor.indexRelation);
     if let Some(instrumentation) = descriptor.instrument.as_mut() {
         instrumentation.nsearches += 1;
     }

@@ -84,7 +84,7 @@ pub fn has_duplicates(index: &IndexLayout, key: &IndexKey, snapshot: Snapshot) -
     entries.next_row().is_some() && entries.next_row().is_some()
 }
 
-/// Returns false if the entry may be a duplicate, which makes PostgreSQL check it again when the constraint is due.
+/// Returns false if the entry is a duplicate, which makes PostgreSQL check it again when the constraint is due.
 #[pg_guard]
 #[allow(clippy::too_many_arguments)]
 pub unsafe extern "C-unwind" fn insert_tuple(
@@ -105,15 +105,17 @@ pub unsafe extern "C-unwind" fn insert_tuple(
         return true;
     }
     let layout = relation::get_layout(table);
-    let index = layout.get_index(definition.indexrelid);
+    // DROP INDEX CONCURRENTLY withdraws an index while statements have it open.
+    let Some(index) = layout.find_index(definition.indexrelid) else { return true };
     let values = Datums { values, null_flags };
     let key = index.encode_values(values);
     let is_deferred = index.kind == IndexKind::Deferrable && key.is_constrained;
     if is_deferred {
         lock_key(index.id, &key.values.to_bytes(), LockMode::Update, false);
     }
+    let is_duplicate = || is_deferred && has_duplicates(index, &key, Snapshot::at(snapshot::get_current_lsn()));
     if is_recheck {
-        if is_deferred && has_duplicates(index, &key, Snapshot::at(snapshot::get_current_lsn())) {
+        if is_duplicate() {
             violation::raise_duplicate(index_relation, violation::describe_values(index_relation, values));
         }
         return true;
@@ -127,5 +129,5 @@ pub unsafe extern "C-unwind" fn insert_tuple(
     } else {
         write_unconstrained_entry(index, &entry, command);
     }
-    !is_deferred
+    !is_duplicate()
 }

@@ -103,7 +103,7 @@ pub unsafe fn run_copy(
     }
     let table = OpenRelation(pg_sys::table_openrv(statement.relation, pg_sys::RowExclusiveLock as i32));
     let has_identity = get_attributes((*table.0).rd_att).iter().any(|column| column.attidentity != 0);
-    let has_row_security = pg_sys::check_enable_rls((*table.0).rd_id, Oid::INVALID, false)
+    let has_row_security = pg_sys::check_enable_rls((*table.0).rd_id, Oid::INVALID, true)
         == pg_sys::CheckEnableRlsResult::RLS_ENABLED as i32;
     // PostgreSQL refuses COPY FROM under row security.
     if !has_identity || has_row_security || (*table.0).rd_islocaltemp {

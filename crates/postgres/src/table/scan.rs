@@ -50,6 +50,9 @@ pub unsafe extern "C-unwind" fn begin_scan(
     let rows = SlotScan::for_table(table, parallel_scan.cast(), false);
     let created_id =
         parallel_scan.cast::<SharedScanState>().as_ref().filter(|_| !parallel::is_worker()).map(|state| state.id);
+    if flags & pg_sys::ScanOptions::SO_TYPE_SEQSCAN != 0 {
+        ffi::count_scan(table);
+    }
     let descriptor = ffi::allocate_zeroed::<ScanDescriptor>();
     descriptor.write(ScanDescriptor { base, state: StateBox::new(ScanState { rows, sampler: None, created_id }) });
     descriptor.cast()

@@ -134,6 +134,6 @@ pub unsafe extern "C-unwind" fn refuse_index_type(
     _callback_state: *mut c_void,
     _scan: pg_sys::TableScanDesc,
 ) -> f64 {
-    let method = std::ffi::CStr::from_ptr(pg_sys::get_am_name((*(*index).rd_rel).relam)).to_string_lossy();
-    raise_unsupported(format_args!("an index of type {method}"), "Use a btree index.")
+    crate::index::describe_columns(index);
+    unreachable!("a btree index on a stored table is built by `index::build`")
 }

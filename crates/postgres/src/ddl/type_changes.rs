@@ -1,0 +1,165 @@
+//! Type changes that keep a heap's datums valid, but not the stored form of values.
+
+use std::collections::BTreeSet;
+use std::ptr::null_mut;
+
+use pgrx::pg_sys::{self, NodeTag, Oid};
+
+use waterline_types::ColumnType;
+
+use super::catalog::{self, OpenRelation, get_form, scan_catalog, to_string};
+use crate::codec::ValueCodec;
+use crate::codec::stable_text::{RenamedLabel, with_renamed_label};
+use crate::error::raise_unsupported;
+use crate::ffi::{allocate_zeroed, call_guarded};
+use crate::relation::is_stored;
+
+const DEPEND_REFERENCE_INDEX: u32 = 2674;
+const REFERENCED_CATALOG_COLUMN: i16 = 4;
+const REFERENCED_OBJECT_COLUMN: i16 = 5;
+
+/// The leading fields of `FormData_pg_depend`.
+#[repr(C)]
+struct Dependent {
+    classid: Oid,
+    objid: Oid,
+    objsubid: i32,
+}
+
+unsafe extern "C-unwind" {
+    /// Closes `table`. `options` is a `ClusterParams`.
+    fn cluster_rel(table: pg_sys::Relation, index: Oid, options: *mut u32);
+}
+
+/// Adds the stored tables with values of `type_oid`, directly or inside another type.
+unsafe fn add_dependent_tables(type_oid: Oid, tables: &mut BTreeSet<u32>) {
+    let dependencies = OpenRelation::open(catalog::DEPEND.into(), pg_sys::AccessShareLock);
+    let columns = [(REFERENCED_CATALOG_COLUMN, pg_sys::TypeRelationId), (REFERENCED_OBJECT_COLUMN, type_oid)];
+    let mut keys = columns.map(|(column, oid)| {
+        let (mut key, strategy) = (pg_sys::ScanKeyData::default(), pg_sys::BTEqualStrategyNumber as u16);
+        pg_sys::ScanKeyInit(&mut key, column, strategy, pg_sys::F_OIDEQ.into(), oid.into());
+        key
+    });
+    for tuple in scan_catalog(&dependencies, DEPEND_REFERENCE_INDEX.into(), &mut keys) {
+        let dependency = get_form::<Dependent>(tuple);
+        if dependency.classid == pg_sys::TypeRelationId {
+            add_dependent_tables(dependency.objid, tables);
+        } else if dependency.classid == pg_sys::RelationRelationId && dependency.objsubid > 0 {
+            let Some(relation) = OpenRelation::try_open(dependency.objid, pg_sys::AccessShareLock) else { continue };
+            if !(*relation.0).rd_index.is_null() {
+                continue;
+            }
+            tables.extend(is_stored(relation.0).then_some(dependency.objid.to_u32()));
+            add_dependent_tables(relation.get_class().reltype, tables);
+        }
+    }
+}
+
+unsafe fn list_dependent_tables(type_oid: Oid) -> BTreeSet<u32> {
+    let mut tables = BTreeSet::new();
+    add_dependent_tables(type_oid, &mut tables);
+    tables
+}
+
+/// A stored value of a composite type is text with one field per attribute.
+pub unsafe fn check_row_type_is_unused(relation: &OpenRelation) {
+    let row_type = relation.get_class().reltype;
+    if row_type != Oid::INVALID
+        && let Some(&table) = list_dependent_tables(row_type).first()
+    {
+        let [type_name, table_name] =
+            [pg_sys::format_type_be(row_type), pg_sys::get_rel_name(table.into())].map(|name| to_string(name));
+        raise_unsupported(
+            format_args!(
+                "adding or dropping an attribute of {type_name} while table \"{table_name}\" stores that type"
+            ),
+            "Change the column to jsonb or text first, and back afterwards.",
+        );
+    }
+}
+
+/// A stored enum value is its label, so the tables are rewritten after PostgreSQL has renamed it.
+pub unsafe fn rewrite_renamed_labels(statement: &pg_sys::AlterEnumStmt) {
+    if statement.oldVal.is_null() {
+        return;
+    }
+    let enum_type = pg_sys::typenameTypeId(null_mut(), pg_sys::makeTypeNameFromNameList(statement.typeName));
+    pg_sys::LockDatabaseObject(pg_sys::TypeRelationId, enum_type, 0, pg_sys::AccessExclusiveLock as i32);
+    super::peers::acquire_locks(&super::locks::list_cluster_locks());
+    let label = RenamedLabel { enum_type, old_label: statement.oldVal, new_label: statement.newVal };
+    with_renamed_label(label, || {
+        for oid in list_dependent_tables(enum_type) {
+            pg_sys::CommandCounterIncrement();
+            let table = pg_sys::table_open(oid.into(), pg_sys::AccessExclusiveLock as i32);
+            call_guarded!(cluster_rel(table, Oid::INVALID, &mut 0));
+        }
+    });
+}
+
+/// Returns whether the stored values of the old type and modifier are also those of the new ones.
+unsafe fn has_same_stored_form(old: (Oid, i32), new: (Oid, i32)) -> bool {
+    let [old_base, new_base] = [old, new].map(|(oid, _)| pg_sys::getBaseType(oid));
+    let is_text = |oid| matches!(oid, pg_sys::TEXTOID | pg_sys::VARCHAROID);
+    let column_types = [old, new].map(|(oid, modifier)| ValueCodec::for_type(oid, modifier).get_column_type());
+    (old_base == new_base || is_text(old_base) && is_text(new_base))
+        && match column_types {
+            // Iceberg lets a precision grow, and PostgreSQL rewrites the table if it shrinks.
+            [ColumnType::Decimal { scale, .. }, ColumnType::Decimal { scale: new_scale, .. }] => scale == new_scale,
+            [old_type, new_type] => old_type == new_type,
+        }
+}
+
+/// PostgreSQL skips the rewrite between binary-compatible types, such as `numeric(10,2)` and `numeric`, whose stored
+/// forms differ. Wrapping the conversion in COALESCE hides that compatibility.
+pub unsafe fn force_rewrite(table: Oid, command: &pg_sys::AlterTableCmd) {
+    let (column_number, definition) =
+        (pg_sys::get_attnum(table, command.name), &mut *command.def.cast::<pg_sys::ColumnDef>());
+    let (mut old_type, mut old_modifier, mut collation) = (Oid::INVALID, 0, Oid::INVALID);
+    let (mut new_type, mut new_modifier) = (Oid::INVALID, 0);
+    let kind = pg_sys::get_rel_relkind(table) as u8;
+    let reaches_typed_tables =
+        kind == pg_sys::RELKIND_COMPOSITE_TYPE && command.behavior == pg_sys::DropBehavior::DROP_CASCADE;
+    let is_table = reaches_typed_tables || matches!(kind, pg_sys::RELKIND_RELATION | pg_sys::RELKIND_PARTITIONED_TABLE);
+    if column_number <= 0
+        || !is_table
+        || pg_sys::LookupTypeNameOid(null_mut(), definition.typeName, true) == Oid::INVALID
+    {
+        return;
+    }
+    pg_sys::get_atttypetypmodcoll(table, column_number, &mut old_type, &mut old_modifier, &mut collation);
+    pg_sys::typenameTypeIdAndMod(null_mut(), definition.typeName, &mut new_type, &mut new_modifier);
+    let mut conversion = definition.raw_default;
+    if has_same_stored_form((old_type, old_modifier), (new_type, new_modifier))
+        || (!conversion.is_null() && (*conversion).type_ == NodeTag::T_A_Const)
+    {
+        return;
+    }
+    if conversion.is_null() {
+        let generation = pg_sys::get_attgenerated(table, column_number) as u8;
+        if !may_skip_rewrite(old_type, new_type) || generation == pg_sys::ATTRIBUTE_GENERATED_VIRTUAL {
+            return;
+        } else if reaches_typed_tables || generation == pg_sys::ATTRIBUTE_GENERATED_STORED {
+            // These columns accept no USING clause.
+            raise_unsupported(
+                "this type change of a generated column or of a typed table",
+                "Drop the column and add it again.",
+            );
+        }
+        let column = allocate_zeroed::<pg_sys::ColumnRef>();
+        let fields = pg_sys::lappend(null_mut(), pg_sys::makeString(command.name).cast());
+        *column = pg_sys::ColumnRef { type_: NodeTag::T_ColumnRef, fields, location: -1 };
+        conversion = column.cast();
+    }
+    let coalesce = allocate_zeroed::<pg_sys::CoalesceExpr>();
+    (*coalesce).xpr.type_ = NodeTag::T_CoalesceExpr;
+    ((*coalesce).args, (*coalesce).location) = (pg_sys::lappend(null_mut(), conversion.cast()), -1);
+    definition.raw_default = coalesce.cast();
+}
+
+/// Returns whether PostgreSQL may find that the assignment cast between the types changes no datum.
+unsafe fn may_skip_rewrite(old_type: Oid, new_type: Oid) -> bool {
+    let (context, mut function) = (pg_sys::CoercionContext::COERCION_ASSIGNMENT, Oid::INVALID);
+    let path = pg_sys::find_coercion_pathway(new_type, old_type, context, &mut function);
+    path == pg_sys::CoercionPathType::COERCION_PATH_RELABELTYPE
+        || matches!(function.to_u32(), pg_sys::F_TIMESTAMPTZ_TIMESTAMP | pg_sys::F_TIMESTAMP_TIMESTAMPTZ)
+}
