@@ -196,3 +196,41 @@ def test_rows_are_locked_again_after_a_rollback_of_a_bulk_update(shared_cluster:
         updater.execute("BEGIN; SAVEPOINT point; UPDATE items SET amount = 1 WHERE id < 100; ROLLBACK TO point")
         updater.execute("UPDATE items SET amount = 2 WHERE id = 3 AND amount IS NULL")
         assert other.execute("SELECT FROM items FOR UPDATE SKIP LOCKED").rowcount == 3000
+
+
+def format_family(action: str) -> tuple[str, ...]:
+    """Parent 7 has more children than a batch prefetches, and the parents above 600 have none."""
+    return (
+        "CREATE TABLE parents (id int PRIMARY KEY)",
+        f"CREATE TABLE children (id int PRIMARY KEY, parent_id bigint REFERENCES parents ON DELETE {action}, note text)",
+        "CREATE INDEX ON children (parent_id)",
+        "CREATE TABLE toys (child_id int REFERENCES children ON DELETE CASCADE, id int, PRIMARY KEY (child_id, id))",
+        "INSERT INTO parents SELECT generate_series(1, 1000)",
+        "INSERT INTO children SELECT n, CASE WHEN n > 1800 THEN 7 ELSE 1 + n % 600 END FROM generate_series(1, 1900) n",
+        "INSERT INTO toys SELECT id, generate_series(1, id % 3) FROM children",
+    )
+
+
+@pytest.mark.parametrize("action", ["CASCADE", "NO ACTION", "RESTRICT", "SET NULL"])
+def test_bulk_deletes_of_parents_match_heap(shared_cluster: Cluster, action: str) -> None:
+    contents = ("TABLE parents", "TABLE children", "TABLE toys")
+    with Oracle.connect(shared_cluster) as oracle:
+        oracle.check_statements(
+            *format_family(action),
+            *("BEGIN", "INSERT INTO children VALUES (0, 900)", "DELETE FROM parents WHERE id > 600", *contents),
+            *("ROLLBACK", "BEGIN", "DELETE FROM children WHERE parent_id BETWEEN 300 AND 400"),
+            *("UPDATE children SET parent_id = 1 WHERE parent_id > 400", "DELETE FROM parents WHERE id >= 300"),
+            *(*contents, "COMMIT", "DELETE FROM parents WHERE id > 1 AND id % 10 > 0", *contents),
+        )
+
+
+def test_cascading_delete_waits_for_a_child_that_is_moved(shared_cluster: Cluster) -> None:
+    with Oracle.connect(shared_cluster) as oracle, ThreadPoolExecutor() as executor:
+        deleter, other = oracle.stored, oracle.nodes[1]
+        deleter.execute("; ".join(format_family("CASCADE")).encode())
+        other.execute("BEGIN; UPDATE children SET parent_id = 1000 WHERE id = 50")
+        deletion = executor.submit(deleter.execute, "DELETE FROM parents WHERE id <= 600")
+        wait_until(lambda: count_lock_waiters(shared_cluster) > 0)
+        other.execute("UPDATE children SET parent_id = 1000 WHERE id = 60; COMMIT")
+        assert deletion.result().rowcount == 600
+        assert other.execute("SELECT id FROM children ORDER BY id").fetchall() == [(50,), (60,)]

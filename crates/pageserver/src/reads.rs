@@ -120,9 +120,11 @@ impl Server {
     }
 }
 
-/// A short scan within one first key component, such as the lines of one order, costs less than a change of thread.
+/// A short scan, such as one of the lines of an order, costs less than a change of thread. One of all shards above a
+/// base position is not short, because it may skip any number of older versions.
 pub fn send_changes(view: Arc<View>, request: GetChanges, responder: Responder<Changes>) {
-    if request.max_count <= MAX_INLINE_CHANGE_COUNT && request.range.get_single_shard().is_some() {
+    let is_bounded = request.base_lsn.is_none() || request.range.get_single_shard().is_some();
+    if request.max_count <= MAX_INLINE_CHANGE_COUNT && is_bounded {
         match get_changes(&view, &request, DiskAccess::NonBlocking) {
             Err(error) if error.kind == ErrorKind::Unavailable => {}
             result => return responder.send(result),

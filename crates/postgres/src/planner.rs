@@ -92,6 +92,10 @@ unsafe extern "C-unwind" fn adjust_relation_info(
     if !relation::is_stored(table.as_ptr()) {
         return;
     }
+    // Starting workers costs more than scanning a table that only `DEFAULT_ROW_COUNT` makes look large.
+    if (*table.rd_rel).reltuples <= 0.0 && (*info).rel_parallel_workers < 0 {
+        (*info).rel_parallel_workers = 0;
+    }
     let all_indexes = std::mem::take(&mut (*info).indexlist);
     for index in ffi::iter_pointers::<IndexOptInfo>(all_indexes) {
         let index_relation = relation::open_relation((*index).indexoid);

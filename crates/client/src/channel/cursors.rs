@@ -12,6 +12,8 @@ use crate::cluster::{RangeScan, SharedScan};
 use crate::request::{CursorId, Reply, ScanBatch, ScanSpec, SharedScanId};
 use crate::{Client, RowBatch};
 
+const MAX_INLINE_ROW_COUNT: u32 = 256;
+
 enum Source {
     Own(Box<RangeScan>),
     Shared(Arc<SharedScan>, Client, ScanSpec),
@@ -59,7 +61,8 @@ impl Cursors {
     }
 
     async fn read_first_batch(&self, client: Client, spec: ScanSpec) -> Result<Batch> {
-        let is_narrow = spec.range.get_single_shard().is_some() && spec.options.shared_id.is_none();
+        let is_short = spec.options.row_count_hint.is_some_and(|row_count| row_count <= MAX_INLINE_ROW_COUNT);
+        let is_narrow = (is_short || spec.range.get_single_shard().is_some()) && spec.options.shared_id.is_none();
         let first_batch = async move {
             let source = match spec.options.shared_id {
                 Some(id) => Source::Shared(SharedScan::find(id)?, client, spec),

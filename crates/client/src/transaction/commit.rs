@@ -121,7 +121,7 @@ impl<S: Storage> Transaction<S> {
         self.pending_checks.clear();
         self.started_checks = None;
         self.held_locks.clear();
-        self.locked_versions = None;
+        (self.locked_versions, self.offered_range) = (None, None);
         self.new_tables.clear();
         self.catalog_changes.clear();
         self.closed_cursors.clear();

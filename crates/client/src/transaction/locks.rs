@@ -215,7 +215,7 @@ impl<S: Storage> Transaction<S> {
         if request_numbers.is_empty() {
             return Ok(());
         }
-        self.locked_versions = None;
+        (self.locked_versions, self.offered_range) = (None, None);
         self.held_locks.retain(|_, lock| !request_numbers.contains(&lock.request_number));
         execute!(self.storage, Request::Release(request_numbers), Reply::Done => Ok(()))
     }
@@ -224,7 +224,7 @@ impl<S: Storage> Transaction<S> {
         self.get_held_lock(table, key, LockMode::Share)?.version.as_ref()
     }
 
-    fn get_held_lock(&self, table: TableId, key: &Bytes, mode: LockMode) -> Option<&HeldLock> {
+    pub(super) fn get_held_lock(&self, table: TableId, key: &Bytes, mode: LockMode) -> Option<&HeldLock> {
         if self.held_locks.is_empty() {
             return None;
         }

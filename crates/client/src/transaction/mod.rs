@@ -6,6 +6,7 @@ mod background_checks;
 mod commit;
 mod hand_over;
 mod locks;
+mod prefetch;
 mod read_set;
 mod scan;
 mod speculation;
@@ -24,6 +25,7 @@ use waterline_types::{ColumnMask, ControlState, KeyRange, Lsn, Record, Replaced,
 use self::hand_over::HandOver;
 use self::locks::HeldLock;
 pub use self::locks::Violation;
+pub use self::prefetch::PrefetchedRange;
 use self::read_set::ReadTracker;
 pub use self::scan::{Scan, ScanOptions};
 use self::speculation::Speculation;
@@ -68,6 +70,7 @@ pub struct Transaction<S> {
     new_tables: HashSet<TableId>,
     catalog_changes: Vec<CatalogChange>,
     serializable_reads: Option<ReadTracker>,
+    offered_range: Option<PrefetchedRange>,
     closed_cursors: Vec<CursorId>,
     closed_shared_scans: Vec<SharedScanId>,
     newest_known_lsn: Lsn,
@@ -97,6 +100,7 @@ impl<S: Storage> Transaction<S> {
             new_tables: HashSet::default(),
             catalog_changes: Vec::new(),
             serializable_reads: None,
+            offered_range: None,
             closed_cursors: Vec::new(),
             closed_shared_scans: Vec::new(),
             newest_known_lsn: Lsn::ZERO,

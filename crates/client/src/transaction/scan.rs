@@ -47,6 +47,11 @@ pub struct Scan {
 }
 
 impl Scan {
+    /// Returns the committed rows of a scan that has just started, if its first batch has them all.
+    pub(super) fn take_complete_rows(&mut self) -> Option<RowBatch> {
+        matches!(self.source, Source::Exhausted).then(|| std::mem::take(&mut self.committed_rows))
+    }
+
     fn is_unopened(&self) -> bool {
         matches!(self.source, Source::Unopened(_))
     }
@@ -56,13 +61,21 @@ impl<S: Storage> Transaction<S> {
     /// Makes no request until the first `next_batch`.
     pub fn open_scan(&mut self, table: TableId, range: KeyRange, snapshot: Snapshot, options: ScanOptions) -> Scan {
         let direction = options.direction;
-        let source = if range.is_empty() || self.new_tables.contains(&table) {
+        let offered_rows = self.take_offered_rows(table, &range, snapshot.lsn, direction);
+        let source = if offered_rows.is_some() || range.is_empty() || self.new_tables.contains(&table) {
             Source::Exhausted
         } else {
             self.track_read(table, snapshot.lsn, || range.clone());
             Source::Unopened(ScanSpec { table, range: range.clone(), lsn: snapshot.lsn, options })
         };
-        Scan { table, range, direction, command: snapshot.command, source, committed_rows: RowBatch::default() }
+        Scan {
+            table,
+            range,
+            direction,
+            command: snapshot.command,
+            source,
+            committed_rows: offered_rows.unwrap_or_default(),
+        }
     }
 
     /// Frees the resources of an unfinished scan. The end of the transaction does so too.

@@ -17,9 +17,13 @@ pub(super) struct LockedVersions {
 
 impl<S: Storage> Transaction<S> {
     /// Locks `keys` in no particular order, or fails with `LockNotAvailable` at once. `mode` must exclude writers.
-    pub async fn lock_versions(&mut self, table: TableId, keys: Vec<Bytes>, mode: LockMode) -> Result<()> {
+    pub async fn lock_versions(&mut self, table: TableId, mut keys: Vec<Bytes>, mode: LockMode) -> Result<()> {
         assert!(mode >= LockMode::Share, "a row under a {mode:?} lock can change");
         self.validate_speculation().await?;
+        keys.retain(|key| self.get_held_lock(table, key, mode).is_none());
+        if keys.is_empty() {
+            return Ok(());
+        }
         let targets = keys.iter().map(|key| LockTarget { table, key: key.clone(), mode, returns_row: false });
         let versions = self.request_locks(targets.collect(), WaitPolicy::NoWait, false).await?;
         let mut lsns = self.locked_versions.take().map(|batch| batch.lsns).unwrap_or_default();

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
+use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::task::AbortOnDropHandle;
 use waterline_types::{Direction, Result};
 
@@ -48,7 +49,7 @@ pub(super) struct Cursor {
     row_group: Option<(RowGroupReader, Range<usize>)>,
     read_page_count: usize,
     max_read_bytes: u64,
-    prefetches: VecDeque<AbortOnDropHandle<Result<BlockQueue>>>,
+    prefetches: VecDeque<(AbortOnDropHandle<Result<BlockQueue>>, Option<OwnedSemaphorePermit>)>,
     blocks: BlockQueue,
     /// With the index of the next row, which exists.
     buffer: Option<(Arc<PackedRows>, usize)>,
@@ -106,7 +107,7 @@ impl Cursor {
                 self.blocks = Box::new(packed.into_iter());
             } else {
                 self.start_prefetches(prefetch_count).await?;
-                let Some(prefetch) = self.prefetches.pop_front() else { break };
+                let Some((prefetch, _permit)) = self.prefetches.pop_front() else { break };
                 self.blocks = flatten_task_result(prefetch.await)?;
                 self.start_prefetches(prefetch_count).await?;
             }
@@ -117,6 +118,15 @@ impl Cursor {
     /// Starts reading the next pages in the background, until `prefetch_count` reads are in flight or the file ends.
     async fn start_prefetches(&mut self, prefetch_count: u64) -> Result<()> {
         while (self.prefetches.len() as u64) < prefetch_count {
+            // All scans of the process share the budget for reads beyond a cursor's first.
+            let reader = self.plan.selection.view.get_reader();
+            let permit = match self.prefetches.is_empty() {
+                true => None,
+                false => match reader.try_reserve_prefetch(2 * self.max_read_bytes) {
+                    None => break,
+                    permit => permit,
+                },
+            };
             let page_count = match self.plan.direction {
                 Direction::Backward => MAX_BACKWARD_READ_PAGE_COUNT,
                 Direction::Forward if prefetch_count > 1 => LONG_SCAN_READ_PAGE_COUNT,
@@ -125,7 +135,7 @@ impl Cursor {
             };
             let Some((group, key_pages)) = self.take_key_pages(page_count).await? else { break };
             let read = read_pages(self.plan.clone(), group, key_pages, self.max_read_bytes as usize);
-            self.prefetches.push_back(AbortOnDropHandle::new(tokio::spawn(read)));
+            self.prefetches.push_back((AbortOnDropHandle::new(tokio::spawn(read)), permit));
         }
         Ok(())
     }

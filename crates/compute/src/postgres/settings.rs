@@ -16,7 +16,7 @@ const FIXED_SETTINGS: &[(&str, &str)] = &[
     ("max_connections", "1000"),
     // Sessions of other compute nodes use these connections.
     ("superuser_reserved_connections", "20"),
-    ("max_worker_processes", "16"),
+    ("max_worker_processes", "24"),
     ("max_locks_per_transaction", "128"),
     // The data directory is rebuilt at every start, so nothing in it needs to survive a crash.
     ("fsync", "off"),

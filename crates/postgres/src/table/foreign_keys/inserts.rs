@@ -6,7 +6,6 @@
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::VecDeque;
-use std::ffi::c_void;
 
 use bytes::Bytes;
 use foldhash::HashSet;
@@ -15,21 +14,17 @@ use pgrx::pg_sys::{self, Datum, Oid, Relation, TriggerData};
 use waterline_client::{LockMode, Origin};
 use waterline_types::{KeyBuilder, TableId};
 
+use super::{MAX_BATCH_BYTES, get_batchable_trigger, read_column_pairs};
 use crate::builtin::{self, BuiltinFunction};
 use crate::error::OrRaise;
 use crate::handle::{self, Handle};
 use crate::index::{KeyColumn, KeyProjection};
 use crate::local::BackendLocal;
-use crate::{ffi, relation, scan, slot, snapshot, speculation, transaction};
+use crate::{ffi, relation, scan, slot, transaction};
 
-/// Of the rows' handles.
-const MAX_BATCH_BYTES: u64 = 1024 * 1024;
 /// After a batch has met a lock, this many rows are checked one by one.
 const ROWS_BEFORE_RETRY: usize = 256;
 const MAX_LOCKED_PARENTS: usize = 256 * 1024;
-/// The columns of `pg_constraint` that list the referring and the referenced columns.
-const CONKEY_ATTRIBUTE: i16 = 21;
-const CONFKEY_ATTRIBUTE: i16 = 22;
 
 /// The checks of one constraint.
 struct Checks {
@@ -47,41 +42,24 @@ struct Checks {
 static ORIGINAL_TRIGGER: BackendLocal<OnceCell<BuiltinFunction>> = BackendLocal::new(OnceCell::new());
 static CHECKS: BackendLocal<RefCell<Vec<Checks>>> = BackendLocal::new(RefCell::new(Vec::new()));
 
-pub unsafe fn install_hooks() {
+pub fn wrap_trigger() {
     let replace = || builtin::replace_function(pg_sys::F_RI_FKEY_CHECK_INS, c"RI_FKey_check_ins", check_inserted_row);
     ORIGINAL_TRIGGER.get_or_init(|| replace().or_raise());
-    pg_sys::RegisterXactCallback(Some(forget_checks), std::ptr::null_mut());
-    pg_sys::RegisterSubXactCallback(Some(forget_aborted_checks), std::ptr::null_mut());
 }
 
-unsafe extern "C-unwind" fn forget_checks(_event: pg_sys::XactEvent::Type, _argument: *mut c_void) {
+pub fn forget_batches() {
     CHECKS.borrow_mut().clear();
-}
-
-unsafe extern "C-unwind" fn forget_aborted_checks(
-    event: pg_sys::SubXactEvent::Type,
-    _id: pg_sys::SubTransactionId,
-    _parent_id: pg_sys::SubTransactionId,
-    _argument: *mut c_void,
-) {
-    if event == pg_sys::SubXactEvent::SUBXACT_EVENT_ABORT_SUB {
-        CHECKS.borrow_mut().clear();
-    }
 }
 
 #[pg_guard]
 unsafe extern "C-unwind" fn check_inserted_row(call: pg_sys::FunctionCallInfo) -> Datum {
-    let context = (*call).context.as_ref().filter(|node| node.type_ == pg_sys::NodeTag::T_TriggerData);
-    let trigger = context.map(|_| &*(*call).context.cast::<TriggerData>());
-    // A transaction's snapshot must also show the parent, which only the original trigger verifies.
-    let trigger = trigger
-        .filter(|trigger| slot::as_row_slot(trigger.tg_trigslot).is_some() && !snapshot::uses_transaction_snapshot());
+    let trigger = get_batchable_trigger(call);
     if trigger.is_some_and(|trigger| has_passed(trigger)) {
         return Datum::null();
     }
     let original = *ORIGINAL_TRIGGER.get().expect("the trigger is saved when it is replaced");
     let result = ffi::call_guarded!(original(call));
-    if let Some(trigger) = trigger.filter(|_| !speculation::is_speculating()) {
+    if let Some(trigger) = trigger {
         check_next_rows(trigger);
     }
     result
@@ -150,18 +128,6 @@ struct Reference {
     projection: KeyProjection,
 }
 
-/// Returns the positions in the array `attribute` of a constraint's catalog row.
-unsafe fn read_positions(constraint: Oid, attribute: i16) -> Vec<usize> {
-    let cache = pg_sys::SysCacheIdentifier::CONSTROID as i32;
-    let tuple = pg_sys::SearchSysCache1(cache, constraint.into());
-    let numbers = pg_sys::SysCacheGetAttrNotNull(cache, tuple, attribute);
-    let positions = ffi::with_array_elements(numbers, |_, numbers| {
-        numbers.flatten().map(|number| number.value() as i16 as usize - 1).collect()
-    });
-    pg_sys::ReleaseSysCache(tuple);
-    positions
-}
-
 impl Reference {
     /// Returns `None` if the parent's key cannot be computed from the referring columns' bytes.
     unsafe fn describe(trigger: &TriggerData) -> Option<Self> {
@@ -171,11 +137,8 @@ impl Reference {
         let parent = relation::open_relation(definition.tgconstrrelid);
         let layout = relation::is_stored(parent.as_ptr()).then(|| relation::get_layout(parent.as_ptr()))?;
         let primary_key = layout.primary_key.as_ref().filter(|index| index.oid == definition.tgconstrindid)?;
-        let positions = read_positions(definition.tgconstraint, CONKEY_ATTRIBUTE);
-        let parent_positions = read_positions(definition.tgconstraint, CONFKEY_ATTRIBUTE);
-        let find_position = |column: &KeyColumn| {
-            Some(positions[parent_positions.iter().position(|&other| Some(other) == column.position)?])
-        };
+        let pairs = read_column_pairs(definition.tgconstraint);
+        let find_position = |column: &KeyColumn| Some(pairs.iter().find(|pair| Some(pair.1) == column.position)?.0);
         let positions: Vec<_> = primary_key.columns.iter().map(find_position).collect::<Option<_>>()?;
         let projection = KeyProjection::new(trigger.tg_relation, &positions, parent.as_ptr(), primary_key)?;
         Some(Self { parent_table: layout.id, projection })

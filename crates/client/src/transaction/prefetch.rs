@@ -1,0 +1,56 @@
+//! Short ranges that are read together, ahead of the scans that will ask for them one by one.
+
+use waterline_types::{Direction, KeyRange, Lsn, Result, TableId};
+
+use super::{ScanOptions, Snapshot, Transaction};
+use crate::{RowBatch, Storage};
+
+/// All committed rows of a range at `lsn`, in ascending order.
+pub struct PrefetchedRange {
+    table: TableId,
+    range: KeyRange,
+    lsn: Lsn,
+    pub rows: RowBatch,
+}
+
+impl<S: Storage> Transaction<S> {
+    /// Reads `ranges` in one request. The result is `None` for a range that may have more than `max_row_count` rows.
+    pub async fn prefetch_ranges(
+        &mut self,
+        table: TableId,
+        ranges: &[KeyRange],
+        lsn: Lsn,
+        max_row_count: u32,
+    ) -> Result<Vec<Option<PrefetchedRange>>> {
+        let options = ScanOptions { row_count_hint: Some(max_row_count), ..ScanOptions::default() };
+        let open_scan = |range: &KeyRange| self.open_scan(table, range.clone(), Snapshot::at(lsn), options.clone());
+        let mut scans: Vec<_> = ranges.iter().map(open_scan).collect();
+        self.start_scans(&mut scans).await?;
+        let lsn = lsn.max(self.min_snapshot_lsn);
+        let prefetched = scans.into_iter().zip(ranges).map(|(mut scan, range)| {
+            let rows = scan.take_complete_rows();
+            self.close_scan(scan);
+            Some(PrefetchedRange { table, range: range.clone(), lsn, rows: rows? })
+        });
+        Ok(prefetched.collect())
+    }
+
+    /// Lets the next forward scan of exactly this range use its rows, at any position from the one they were read at.
+    /// The caller must hold locks that keep other transactions from changing the range. `None` withdraws the offer.
+    pub fn offer_prefetched_range(&mut self, range: Option<PrefetchedRange>) {
+        self.offered_range = range;
+    }
+
+    pub(super) fn take_offered_rows(
+        &mut self,
+        table: TableId,
+        range: &KeyRange,
+        lsn: Lsn,
+        direction: Direction,
+    ) -> Option<RowBatch> {
+        let is_match = |offer: &mut PrefetchedRange| {
+            direction == Direction::Forward && offer.table == table && offer.range == *range && offer.lsn <= lsn
+        };
+        self.offered_range.take_if(is_match).map(|offer| offer.rows)
+    }
+}

@@ -1,0 +1,153 @@
+//! Finds the children of a statement's deleted rows in batches. The original triggers still run, without waiting.
+//!
+//! Invariant: a range of the children's index is prefetched only if no other transaction can change it. The lock on the
+//! deleted parent keeps new children out, and the range is either empty or its rows are locked for a cascading delete.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::ffi::CStr;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, Datum, FunctionCallInfo, Oid, TriggerData};
+use waterline_client::gateway::block_on;
+use waterline_client::{LockMode, PrefetchedRange};
+use waterline_types::{KeyBuilder, KeyRange, TableId};
+
+use super::{MAX_BATCH_BYTES, get_batchable_trigger, read_column_pairs};
+use crate::builtin::{self, BuiltinFunction};
+use crate::error::OrRaise;
+use crate::handle::{self, Handle};
+use crate::index::{IndexKind, IndexLayout, KeyProjection};
+use crate::local::BackendLocal;
+use crate::{ffi, relation, scan, slot, snapshot, transaction};
+
+const MAX_BATCH_PARENTS: usize = 256;
+/// A parent with more children is left to its trigger.
+const MAX_CHILDREN: u32 = 32;
+
+const TRIGGERS: [(u32, &CStr); 5] = [
+    (pg_sys::F_RI_FKEY_CASCADE_DEL, c"RI_FKey_cascade_del"),
+    (pg_sys::F_RI_FKEY_NOACTION_DEL, c"RI_FKey_noaction_del"),
+    (pg_sys::F_RI_FKEY_RESTRICT_DEL, c"RI_FKey_restrict_del"),
+    (pg_sys::F_RI_FKEY_SETNULL_DEL, c"RI_FKey_setnull_del"),
+    (pg_sys::F_RI_FKEY_SETDEFAULT_DEL, c"RI_FKey_setdefault_del"),
+];
+
+struct Batch {
+    constraint: Oid,
+    /// The handle position of the last parent that was considered.
+    last_position: u64,
+    /// By the parent's handle position, ascending.
+    ranges: VecDeque<(u64, PrefetchedRange)>,
+}
+
+static ORIGINAL_TRIGGERS: BackendLocal<Cell<[Option<BuiltinFunction>; TRIGGERS.len()]>> =
+    BackendLocal::new(Cell::new([None; TRIGGERS.len()]));
+static BATCHES: BackendLocal<RefCell<Vec<Batch>>> = BackendLocal::new(RefCell::new(Vec::new()));
+
+pub fn wrap_triggers() {
+    let wrap = |(oid, name)| Some(builtin::replace_function(oid, name, handle_deleted_row).or_raise());
+    ORIGINAL_TRIGGERS.set(TRIGGERS.map(wrap));
+}
+
+pub fn forget_batches() {
+    BATCHES.borrow_mut().clear();
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn handle_deleted_row(call: FunctionCallInfo) -> Datum {
+    let function_oid = (*(*call).flinfo).fn_oid.to_u32();
+    let original = TRIGGERS.iter().zip(ORIGINAL_TRIGGERS.get()).find(|((oid, _), _)| *oid == function_oid);
+    let original = original.and_then(|(_, function)| function).expect("the wrapper is called under a wrapped OID");
+    let Some(trigger) = get_batchable_trigger(call) else { return ffi::call_guarded!(original(call)) };
+    let (constraint, position) =
+        ((*trigger.tg_trigger).tgconstraint, handle::get_position((*trigger.tg_trigslot).tts_tid));
+    let mut is_batch_due = true;
+    if let Some(batch) = BATCHES.borrow_mut().iter_mut().find(|batch| batch.constraint == constraint) {
+        while batch.ranges.pop_front_if(|range| range.0 < position).is_some() {}
+        let range = batch.ranges.pop_front_if(|range| range.0 == position).map(|(_, range)| range);
+        transaction::with_active(|transaction| transaction.offer_prefetched_range(range));
+        is_batch_due = position >= batch.last_position;
+    }
+    let result = ffi::call_guarded!(original(call));
+    transaction::with_active(|transaction| transaction.offer_prefetched_range(None));
+    if is_batch_due && let Some(batch) = read_next_children(trigger, function_oid == pg_sys::F_RI_FKEY_CASCADE_DEL) {
+        let mut batches = BATCHES.borrow_mut();
+        batches.retain(|other| other.constraint != constraint);
+        batches.push(batch);
+    }
+    result
+}
+
+/// Returns the handles after the trigger's own whose rows this transaction has deleted. They are created in runs.
+unsafe fn list_next_parents(trigger: &TriggerData) -> Vec<(u64, Handle)> {
+    let mut handles = handle::iter_handles_from((*trigger.tg_trigslot).tts_tid);
+    let Some((first_position, Handle { table, .. })) = handles.next() else { return Vec::new() };
+    let is_deleted = |row: &Handle| {
+        matches!(transaction::with(|transaction| transaction.get_own_write(table, &row.key)), Some((_, None)))
+    };
+    let handles = handles.take_while(|(position, row)| {
+        position - first_position < MAX_BATCH_BYTES && row.table == table && is_deleted(row)
+    });
+    handles.take(MAX_BATCH_PARENTS).collect()
+}
+
+/// Returns the children's table, and an index of it that starts with the referring columns and is scanned by range.
+unsafe fn find_child_index(trigger: &TriggerData) -> Option<(TableId, Rc<IndexLayout>, KeyProjection)> {
+    // The original trigger has locked the table.
+    let child = relation::open_relation((*trigger.tg_trigger).tgconstrrelid);
+    let layout = relation::is_stored(child.as_ptr()).then(|| relation::get_layout(child.as_ptr()))?;
+    let pairs = read_column_pairs((*trigger.tg_trigger).tgconstraint);
+    layout.primary_key.iter().chain(&layout.secondary_indexes).find_map(|index| {
+        let is_range = index.kind == IndexKind::NonUnique || index.columns.len() > pairs.len();
+        let columns = index.columns.get(..pairs.len()).filter(|_| is_range && index.is_complete)?;
+        let sources = columns.iter().map(|column| Some(pairs.iter().find(|pair| Some(pair.0) == column.position)?.1));
+        let sources: Vec<_> = sources.collect::<Option<_>>()?;
+        Some((layout.id, index.clone(), KeyProjection::new(trigger.tg_relation, &sources, child.as_ptr(), index)?))
+    })
+}
+
+unsafe fn read_next_children(trigger: &TriggerData, is_cascading: bool) -> Option<Batch> {
+    let parents = list_next_parents(trigger);
+    let (constraint, last_position) = ((*trigger.tg_trigger).tgconstraint, parents.last()?.0);
+    let mut batch = Batch { constraint, last_position, ranges: VecDeque::new() };
+    let Some((child_table, index, projection)) = find_child_index(trigger) else { return Some(batch) };
+    let (codec, mut buffer) = (projection.get_row_codec(trigger.tg_relation), KeyBuilder::new());
+    let (positions, ranges): (Vec<u64>, Vec<KeyRange>) = slot::with_slot(trigger.tg_relation, |slot| {
+        let build_range = |(position, row): &(u64, Handle)| {
+            Some((*position, KeyRange::for_prefix(&projection.build_key(slot, &codec, row.as_row(), &mut buffer)?)))
+        };
+        parents.iter().filter_map(build_range).unzip()
+    });
+    let scanned_table = if index.kind == IndexKind::RowKey { child_table } else { index.id };
+    let read_ranges = || {
+        let lsn = snapshot::get_current_lsn();
+        transaction::with(|transaction| {
+            block_on(transaction.prefetch_ranges(scanned_table, &ranges, lsn, MAX_CHILDREN))
+        })
+    };
+    let list_children = |range: &PrefetchedRange| {
+        let (mut rows, mut keys) = (range.rows.clone(), Vec::new());
+        while let Some(row) = rows.next_row() {
+            let (key, row) = (Bytes::copy_from_slice(row.key), Bytes::copy_from_slice(row.row));
+            keys.push(if index.kind == IndexKind::RowKey { key } else { index.get_row_key(&key, &row) });
+        }
+        keys
+    };
+    let mut prefetched = read_ranges();
+    let children: Vec<Bytes> = prefetched.iter().flatten().flat_map(list_children).collect();
+    transaction::with_active(|transaction| transaction.reserve_cached_locks(children.len()));
+    let are_children_locked =
+        is_cascading && !children.is_empty() && scan::lock_if_free(child_table, &children, LockMode::Update).is_some();
+    if are_children_locked {
+        // A child may have changed before it was locked. None can have been added.
+        prefetched = read_ranges();
+    }
+    let ranges = positions.into_iter().zip(prefetched).filter_map(|(position, range)| Some((position, range?)));
+    let locked_children: foldhash::HashSet<_> = children.into_iter().filter(|_| are_children_locked).collect();
+    batch.ranges =
+        ranges.filter(|(_, range)| list_children(range).iter().all(|key| locked_children.contains(key))).collect();
+    Some(batch)
+}
