@@ -13,6 +13,7 @@ mod executor;
 pub mod ffi;
 mod functions;
 mod handle;
+mod huge_pages;
 mod index;
 pub mod local;
 mod parallel;
@@ -36,6 +37,7 @@ pub unsafe extern "C-unwind" fn _PG_init() {
     if !pg_sys::process_shared_preload_libraries_in_progress {
         error::Report::new("55000", "waterline must be listed in shared_preload_libraries").raise();
     }
+    huge_pages::align_heap();
     settings::define_settings();
     parallel::define_settings();
     slot::initialize_operations();

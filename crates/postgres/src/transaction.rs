@@ -153,6 +153,7 @@ unsafe fn end_transaction() {
     table::forget_new_storage();
     snapshot::end_transaction();
     speculation::forget_sequence_values();
+    crate::huge_pages::count_transaction();
     NESTING_LEVEL.set(TOP_NESTING_LEVEL);
     if HAS_COMMITTED_EARLY.take() {
         // An error has already reset the count.

@@ -16,7 +16,7 @@ use super::{
     MAX_ENTRY_BYTES, OFFSET_BITS, POSITION_INDEX, RING_TO_INDEX_RATIO, RowCache, SCHEMA_LSN_INDEX, TABLE_FLOOR_COUNT,
     get_offset, get_tag,
 };
-use crate::shared_memory::{SharedMemory, WORD_BYTES, iter_padded_words};
+use crate::shared_memory::{HUGE_PAGE_WORDS, SharedMemory, WORD_BYTES, iter_padded_words};
 
 const MIN_BUCKET_COUNT: usize = 64;
 /// About half a second of a burst. An older fill is discarded, and an older read fails its validation.
@@ -36,6 +36,13 @@ struct WriterState {
     changes: RecentChanges,
 }
 
+impl RowCache {
+    /// Returns the huge page that holds `offset` in the ring's first pass, and later an index beyond the memory.
+    fn get_huge_page_index(&self, offset: u64) -> usize {
+        (HEADER_WORDS + self.bucket_count * BUCKET_WORDS + offset as usize) / HUGE_PAGE_WORDS
+    }
+}
+
 impl RowCacheWriter {
     /// Uses between half of `byte_count` and all of it.
     pub fn create(byte_count: u64) -> Result<Self> {
@@ -43,6 +50,7 @@ impl RowCacheWriter {
         let bucket_count = 1 << (byte_count as usize / WORD_BYTES / words_per_bucket).max(MIN_BUCKET_COUNT).ilog2();
         let file = SharedMemory::create_file("waterline-row-cache", HEADER_WORDS + bucket_count * words_per_bucket)?;
         let cache = RowCache::map_file(&file)?;
+        (0..=cache.get_huge_page_index(0)).for_each(|page_index| cache.memory.allocate_huge_page(page_index));
         // Offset 0 is unused, so that 0 is the empty slot.
         cache.get_words()[HEAD_INDEX].store(1, Ordering::Relaxed);
         let changes = RecentChanges::new(Lsn::ZERO, MAX_RECENT_CHANGES);
@@ -99,6 +107,10 @@ impl RowCacheWriter {
         let head = &cache.get_words()[HEAD_INDEX];
         let offset = head.load(Ordering::Relaxed);
         let word_count = ENTRY_HEADER_WORDS + (key.len().div_ceil(WORD_BYTES) + row.len().div_ceil(WORD_BYTES)) as u64;
+        let last_page_index = cache.get_huge_page_index(offset + word_count);
+        if last_page_index != cache.get_huge_page_index(offset) {
+            cache.memory.allocate_huge_page(last_page_index);
+        }
         // A reader that loads one of the new words also sees the new head.
         head.store(offset + word_count, Ordering::Relaxed);
         fence(Ordering::Release);

@@ -35,6 +35,8 @@ const FIXED_SETTINGS: &[(&str, &str)] = &[
     ("dynamic_shared_memory_type", "mmap"),
     ("max_parallel_maintenance_workers", "0"),
     ("jit", "off"),
+    // `pg_stat_activity` shows more, and the title would be rewritten several times for each statement.
+    ("update_process_title", "off"),
     ("autovacuum_naptime", "10s"),
     ("timezone", "UTC"),
     ("log_timezone", "UTC"),

@@ -16,7 +16,7 @@ mod sequences;
 mod side_effects;
 
 use std::cell::Cell;
-use std::ffi::c_int;
+use std::ffi::{CStr, c_int};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use pgrx::PgSqlErrorCode;
@@ -183,6 +183,7 @@ unsafe fn run_attempt(query: *mut QueryDesc, schema_lsn: Lsn, savepoint: Option<
         Some(savepoint) => transaction::with(|transaction| block_on(transaction.undo_statement_speculation(savepoint))),
         None => transaction::roll_back(),
     }
+    pgrx::debug1!("running the statement again: {}", CStr::from_ptr((*error).message).to_string_lossy());
     snapshot::forget_positions();
     sequences::rewind_sequence_values();
     if (*(*query).dest).mydest == CommandDest::DestTuplestore {
