@@ -1,11 +1,13 @@
 """LOCK TABLE and advisory locks exclude the sessions of all compute nodes."""
 
+import itertools
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from psycopg import errors
 
-from harness import Cluster
+from harness import Cluster, wait_until
+from harness.sessions import get_summary, open_sessions
 
 
 def fetch_value(connection, sql: str):
@@ -59,6 +61,85 @@ def test_session_advisory_locks_count_and_share(shared_cluster: Cluster):
         second.execute("SET lock_timeout = '30s'; SELECT pg_advisory_lock(3, 4)")
 
 
+# Statements that take lock 1 or lock 2 of each kind. The second one conflicts with the first.
+LOCKS = {
+    "row": ("UPDATE counters SET value = 1 WHERE id = {}", "UPDATE counters SET value = 2 WHERE id = {}"),
+    "advisory": ("SELECT pg_advisory_xact_lock({})", "SELECT pg_advisory_xact_lock({})"),
+    "table": ("LOCK TABLE table_{}", "TABLE table_{}"),
+    "table in use": ("TABLE table_{}", "LOCK TABLE table_{}"),
+}
+LOCKED_TABLES = """
+    CREATE TABLE counters (id int PRIMARY KEY, value int); INSERT INTO counters SELECT generate_series(1, 64);
+    CREATE TABLE table_1 (); CREATE TABLE table_2 ()"""
+
+
+@pytest.mark.parametrize("second_node", [0, 1])
+@pytest.mark.parametrize("kinds", list(itertools.combinations_with_replacement(LOCKS, 2)), ids=" and ".join)
+def test_deadlock_between_kinds_of_lock_has_one_victim(shared_cluster: Cluster, kinds, second_node: int):
+    with open_sessions(shared_cluster, 0, second_node) as sessions:
+        sessions[0].run_checked(LOCKED_TABLES)
+        for index, session in enumerate(sessions):
+            session.run_checked("BEGIN; " + LOCKS[kinds[index]][0].format(index + 1))
+        requests = [
+            session.start(LOCKS[kinds[1 - index]][1].format(2 - index)) for index, session in enumerate(sessions)
+        ]
+        assert [get_summary(request) for request in requests].count("40P01") == 1
+        assert all(request.result().sqlstate in (None, "40P01") for request in requests)
+
+
+def test_chain_of_waits_is_not_a_deadlock(shared_cluster: Cluster):
+    with open_sessions(shared_cluster, 0, 1, 0, 1) as (first, second, third, fourth):
+        first.run_checked(LOCKED_TABLES)
+        first.run_checked("BEGIN; DELETE FROM counters WHERE id = 1")
+        second.run_checked("BEGIN; SELECT pg_advisory_xact_lock(1)")
+        third.run_checked("BEGIN; TABLE table_1")
+        requests = [
+            second.start_blocked("DELETE FROM counters WHERE id = 1; COMMIT"),
+            third.start_blocked("SELECT pg_advisory_xact_lock(1); COMMIT"),
+            fourth.start_blocked("BEGIN; LOCK TABLE table_1; COMMIT"),
+        ]
+        # Longer than the detection of a deadlock takes.
+        first.run_checked("SELECT pg_sleep(2.5); COMMIT")
+        assert [request.result().sqlstate for request in requests] == [None] * 3
+
+
+def test_rollback_to_savepoint_releases_table_locks_on_all_nodes(shared_cluster: Cluster):
+    with open_sessions(shared_cluster, 0, 1) as (first, second):
+        first.run_checked(LOCKED_TABLES)
+        first.run_checked("BEGIN; LOCK TABLE table_1 IN SHARE MODE; SAVEPOINT point")
+        for _ in range(2):
+            first.run_checked("LOCK TABLE table_1; ALTER TABLE table_2 ADD COLUMN value int")
+            query = second.start_blocked("SELECT * FROM table_1, table_2")
+            first.run_checked("ROLLBACK TO point")
+            assert get_summary(query) == "SELECT 0"
+        insert = second.start_blocked("INSERT INTO table_1 DEFAULT VALUES")
+        first.run_checked("COMMIT")
+        assert get_summary(insert) == "INSERT 0 1"
+
+
+def test_index_build_ignores_row_locks_and_waits_for_writers(shared_cluster: Cluster):
+    """The rows are on all page servers."""
+    with open_sessions(shared_cluster, 0, 1) as (first, second):
+        first.run_checked(LOCKED_TABLES)
+        second.run_checked("BEGIN; SELECT FROM counters WHERE id = 1 FOR UPDATE")
+        first.run_checked("BEGIN; CREATE INDEX ON counters (value)")
+        second.run_checked("SELECT FROM counters FOR UPDATE; ROLLBACK; BEGIN")
+        first.run_checked("COMMIT")
+        second.run_checked("UPDATE counters SET value = 0 WHERE id = 1")
+        build = first.start_blocked("CREATE UNIQUE INDEX ON counters (value)")
+        second.run_checked("UPDATE counters SET value = id; COMMIT")
+        assert get_summary(build) == "CREATE INDEX"
+
+
+def test_advisory_lock_function_works_under_another_name(shared_cluster: Cluster):
+    with open_sessions(shared_cluster, 0, 1) as (first, second):
+        first.run_checked(
+            "CREATE FUNCTION take_lock(bigint) RETURNS void LANGUAGE internal AS 'pg_advisory_xact_lock_int8'"
+        )
+        first.run_checked("BEGIN; SELECT take_lock(9)")
+        assert second.run("SELECT pg_try_advisory_xact_lock(9)") == "f"
+
+
 def test_locks_of_a_paused_node_are_released(cluster: Cluster):
     with cluster.connect_postgres(0) as first, cluster.connect_postgres(1) as second:
         first.execute("CREATE TABLE guarded (id int)")
@@ -79,3 +160,26 @@ def test_write_fails_after_a_failover_took_the_advisory_lock(cluster: Cluster):
             connection.execute("INSERT INTO protected VALUES (1)")
         connection.execute("SELECT pg_advisory_unlock(1), pg_advisory_lock(1); INSERT INTO protected VALUES (2)")
         assert connection.execute("TABLE protected").fetchall() == [(2,)]
+
+
+def test_commit_fails_if_a_failover_takes_the_advisory_lock_during_it(cluster: Cluster):
+    """The commit waits for an uncommitted duplicate, and meanwhile the owner of an advisory lock restarts."""
+    with open_sessions(cluster, 0, 1) as (first, second):
+        first.run_checked("CREATE TABLE protected (id int PRIMARY KEY)")
+        second.run_checked("BEGIN; INSERT INTO protected VALUES (1)")
+
+        def is_free(node_name: str) -> bool:
+            return cluster.get_metrics(node_name)["waterline_pageserver_row_locks"] == 0
+
+        page_servers = cluster.get_node_names("pageserver")
+        wait_until(lambda: sum(map(is_free, page_servers)) == len(page_servers) - 1)
+        other_server = next(filter(is_free, page_servers))
+        first.run_checked("SELECT pg_advisory_lock(key) FROM generate_series(1, 64) AS key")
+        insert = first.start_blocked("INSERT INTO protected VALUES (1)")
+        cluster.restart_node(other_server)
+        wait_until(
+            lambda: second.run("SELECT bool_or(pg_try_advisory_lock(key)) FROM generate_series(1, 64) AS key") == "t"
+        )
+        second.run_checked("ROLLBACK")
+        assert get_summary(insert) == "40001"
+        assert second.run("TABLE protected") == "SELECT 0"

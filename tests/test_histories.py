@@ -7,7 +7,8 @@ from histories import runner
 from histories.checker import check_history
 from histories.model import Level
 
-SEED = 1
+# The tables of seed 4 have no primary keys.
+CASES = [*((mix, 1) for mix in runner.MIXES), ("mixed", 4)]
 STRONGER_LEVELS = {
     "read-committed": (Level.REPEATABLE_READ, "G-single"),
     "repeatable-read": (Level.SERIALIZABLE, "G2"),
@@ -19,9 +20,9 @@ def shared_cluster(start_shared_cluster) -> Cluster:
     return start_shared_cluster(runner.CLUSTER_SETTINGS, **runner.CLUSTER_OPTIONS)
 
 
-@pytest.mark.parametrize("mix", runner.MIXES)
-def test_history_has_no_forbidden_anomaly(shared_cluster: Cluster, mix: str, is_full_size: bool) -> None:
-    history = runner.run_on_cluster(shared_cluster, mix, SEED, 100_000 if is_full_size else 2000)
+@pytest.mark.parametrize(("mix", "seed"), CASES)
+def test_history_has_no_forbidden_anomaly(shared_cluster: Cluster, mix: str, seed: int, is_full_size: bool) -> None:
+    history = runner.run_on_cluster(shared_cluster, mix, seed, 100_000 if is_full_size else 2000)
     anomalies = check_history(history)
     assert not anomalies, runner.format_anomalies(history, anomalies)
     assert runner.count_outcomes(history)["committed"] > len(history.transactions) / 10

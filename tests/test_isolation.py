@@ -2,49 +2,13 @@
 
 import uuid
 from collections.abc import Iterator
-from concurrent.futures import Future, ThreadPoolExecutor, wait
-from contextlib import ExitStack
 
 import pytest
 
 from harness.cluster import Cluster
-from harness.oracle import Outcome, run_statement
+from harness.sessions import Session, get_summary, open_sessions
 
-# A statement that is expected to block has not finished after this long. A slow machine cannot fail the check.
-BLOCKING_CHECK_SECONDS = 0.3
-STATEMENT_TIMEOUT_SECONDS = 60
 LOCK_MODES = ["KEY SHARE", "SHARE", "NO KEY UPDATE", "UPDATE"]
-
-
-class Session:
-    def __init__(self, stack: ExitStack, cluster: Cluster, compute_index: int, schema: str) -> None:
-        self.executor = stack.enter_context(ThreadPoolExecutor(1))
-        self.connection = cluster.connect_postgres(compute_index)
-        stack.callback(self.connection.close)
-        stack.callback(self.connection.cancel_safe)
-        self.connection.execute(f"SET search_path = {schema}".encode())
-
-    def start(self, sql: str) -> Future[Outcome]:
-        return self.executor.submit(run_statement, self.connection, sql)
-
-    def start_blocked(self, sql: str) -> Future[Outcome]:
-        future = self.start(sql)
-        assert not wait([future], BLOCKING_CHECK_SECONDS).done, future.result()
-        return future
-
-    def run(self, sql: str) -> str:
-        return get_summary(self.start(sql))
-
-    def run_checked(self, sql: str) -> None:
-        outcome = self.start(sql).result(STATEMENT_TIMEOUT_SECONDS)
-        assert outcome.sqlstate is None, outcome
-
-
-def get_summary(future: Future[Outcome]) -> str:
-    """Returns the SQLSTATE, or the rows as `1,a 2,b`, or the command tag if there are none."""
-    outcome = future.result(STATEMENT_TIMEOUT_SECONDS)
-    rows = " ".join(",".join((value or b"").decode() for value in row) for row in outcome.rows)
-    return outcome.sqlstate or rows or str(outcome.status)
 
 
 Sessions = tuple[Session, Session]
@@ -52,11 +16,8 @@ Sessions = tuple[Session, Session]
 
 @pytest.fixture
 def sessions(shared_cluster: Cluster) -> Iterator[Sessions]:
-    schema = f"schema_{uuid.uuid4().hex}"
-    with ExitStack() as stack:
-        first, second = (Session(stack, shared_cluster, compute_index, schema) for compute_index in range(2))
-        first.run_checked(f"""
-            CREATE SCHEMA {schema};
+    with open_sessions(shared_cluster, 0, 1) as (first, second):
+        first.run_checked("""
             CREATE TABLE accounts (id int PRIMARY KEY, name text UNIQUE, balance int);
             CREATE TABLE payments (id int PRIMARY KEY, account_id int REFERENCES accounts);
             INSERT INTO accounts VALUES (1, 'a', 100), (2, 'b', 100)""")
@@ -83,6 +44,50 @@ def test_read_committed_waits_and_rechecks(
     update = second.start_blocked(f"UPDATE accounts SET balance = balance + 1 WHERE {condition} RETURNING id, balance")
     first.run_checked("COMMIT")
     assert get_summary(update) == expected
+
+
+BY_KEY_STATEMENTS = {
+    "UPDATE accounts SET balance = 0 WHERE id = {}": "UPDATE 0",
+    "DELETE FROM accounts WHERE id = {}": "DELETE 0",
+    "SELECT id FROM accounts WHERE id = {} FOR UPDATE": "SELECT 0",
+    "INSERT INTO payments VALUES (1, {})": "23503",
+}
+
+
+@pytest.mark.parametrize(("statement", "expected"), BY_KEY_STATEMENTS.items())
+def test_uncommitted_insert_is_not_waited_for(sessions: Sessions, statement: str, expected: str) -> None:
+    first, second = sessions
+    first.run_checked("BEGIN; INSERT INTO accounts VALUES (3)")
+    assert second.run(statement.format(3)) == expected
+
+
+@pytest.mark.parametrize(("statement", "expected"), BY_KEY_STATEMENTS.items())
+def test_row_that_was_deleted_and_inserted_again_is_skipped(sessions: Sessions, statement: str, expected: str) -> None:
+    first, second = sessions
+    first.run_checked("BEGIN; DELETE FROM accounts")
+    waiter = second.start_blocked(statement.format(1))
+    first.run_checked("INSERT INTO accounts VALUES (1); COMMIT")
+    assert get_summary(waiter) == expected
+
+
+@pytest.mark.parametrize("evicts", [False, True])
+def test_row_that_later_transactions_replaced_is_skipped(
+    shared_cluster: Cluster, sessions: Sessions, evicts: bool
+) -> None:
+    first, second = sessions
+    first.run_checked("INSERT INTO accounts VALUES (3, 'c', 100); SELECT pg_advisory_lock(5)")
+    update = second.start_blocked(
+        "UPDATE accounts SET balance = balance + 1 WHERE (SELECT pg_advisory_xact_lock(5) FROM accounts LIMIT 1) "
+        "IS NOT NULL RETURNING id, balance"
+    )
+    first.run_checked("DELETE FROM accounts WHERE id = 2")
+    first.run_checked("INSERT INTO accounts VALUES (2, 'b', 0)")
+    for _ in range(3):
+        first.run_checked("UPDATE accounts SET balance = balance + 10 WHERE id > 1")
+    if evicts:
+        shared_cluster.tier(evict=True)
+    first.run_checked("SELECT pg_advisory_unlock(5)")
+    assert get_summary(update) == "1,101 3,131"
 
 
 @pytest.mark.parametrize(("ending", "expected"), [("COMMIT", "40001"), ("ROLLBACK", "UPDATE 1")])
@@ -114,7 +119,48 @@ def test_only_serializable_prevents_write_skew(sessions: Sessions, change: str, 
     for account_id, session in enumerate(sessions, start=1):
         session.run_checked(f"BEGIN ISOLATION LEVEL {level}; SELECT count(*), sum(balance) FROM accounts")
         session.run_checked(change.format(account_id))
-    assert sorted(session.run("COMMIT") for session in sessions) == sorted(["COMMIT", expected])
+    assert [session.run("COMMIT") for session in sessions] == ["COMMIT", expected]
+
+
+def test_serializable_commit_ignores_writers_that_have_not_committed(sessions: Sessions) -> None:
+    first, second = sessions
+    second.run_checked("BEGIN ISOLATION LEVEL SERIALIZABLE; UPDATE accounts SET balance = 0 WHERE id = 2")
+    first.run_checked("BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE accounts; INSERT INTO payments VALUES (1)")
+    assert [session.run("COMMIT") for session in sessions] == ["COMMIT", "COMMIT"]
+
+
+@pytest.mark.parametrize(
+    ("change", "expected"),
+    [
+        ("UPDATE accounts SET balance = 0 WHERE id = 2", "COMMIT"),
+        ("UPDATE accounts SET balance = 0 WHERE id = 1", "40001"),
+        ("DELETE FROM accounts WHERE id = 1", "40001"),
+        ("INSERT INTO accounts VALUES (0)", "40001"),
+    ],
+)
+def test_serializable_reads_are_validated_after_eviction(
+    shared_cluster: Cluster, sessions: Sessions, change: str, expected: str
+) -> None:
+    first, second = sessions
+    first.run_checked("BEGIN ISOLATION LEVEL SERIALIZABLE; SET LOCAL enable_seqscan = off")
+    first.run_checked("SELECT FROM accounts WHERE id < 2; INSERT INTO payments VALUES (1)")
+    second.run_checked(change)
+    shared_cluster.tier(evict=True)
+    assert first.run("COMMIT") == expected
+
+
+def test_row_lock_wait_names_its_blockers(shared_cluster: Cluster) -> None:
+    with open_sessions(shared_cluster, 0, 0, 1) as (waiter, local_holder, remote_holder):
+        waiter.run_checked("CREATE TABLE counters (id int PRIMARY KEY); INSERT INTO counters VALUES (1)")
+        for holder in (local_holder, remote_holder):
+            holder.run_checked("BEGIN; SELECT FROM counters FOR SHARE")
+        delete = waiter.start_blocked("DELETE FROM counters")
+        sql = f"SELECT wait_event, pg_blocking_pids(pid) FROM pg_stat_activity WHERE pid = {waiter.pid}"
+        assert local_holder.run(sql) == f"transactionid,{{0,{local_holder.pid}}}"
+        for holder in (local_holder, remote_holder):
+            holder.run_checked("COMMIT")
+        assert get_summary(delete) == "DELETE 1"
+        assert local_holder.run(f"SELECT pg_blocking_pids({waiter.pid})") == "{}"
 
 
 def test_lock_modes_conflict_as_in_postgres(sessions: Sessions) -> None:
@@ -176,6 +222,21 @@ def test_insert_waits_for_uncommitted_duplicate(
     insert = second.start_blocked(f"INSERT INTO accounts VALUES {second_row} RETURNING balance")
     first.run_checked(ending)
     assert get_summary(insert) == expected
+
+
+@pytest.mark.parametrize("row", ["(1, 'x')", "(3, 'a')"])
+@pytest.mark.parametrize(("clause", "expected"), [("ON CONFLICT DO NOTHING", "INSERT 0 0"), ("", "23505")])
+def test_duplicate_waits_for_deletes_but_not_for_locks(
+    sessions: Sessions, row: str, clause: str, expected: str
+) -> None:
+    first, second = sessions
+    statement = f"INSERT INTO accounts VALUES {row} {clause}"
+    first.run_checked("BEGIN; SELECT FROM accounts FOR UPDATE")
+    assert second.run(statement) == expected
+    first.run_checked("DELETE FROM accounts")
+    insert = second.start_blocked(statement)
+    first.run_checked("COMMIT")
+    assert get_summary(insert) == "INSERT 0 1"
 
 
 def test_skipped_conflict_leaves_the_row_unlocked(sessions: Sessions) -> None:
@@ -303,3 +364,16 @@ def test_first_lock_in_a_new_table_sees_the_rows_that_were_created_with_it(clust
             )
             assert writer.execute(f"UPDATE t{index} SET n = 1 WHERE id = {index}").statusmessage == "UPDATE 1"
             cluster.resume_node(follower)
+
+
+@pytest.mark.parametrize("action", ["NOTHING", "UPDATE SET count = tags.count + 1"])
+def test_upsert_finds_a_row_that_was_inserted_without_a_lock(sessions: Sessions, action: str) -> None:
+    """The row and its index entry have different lock owners, and either may apply the insert first."""
+    sessions[0].run_checked("CREATE TABLE tags (id int UNIQUE, count int)")
+    for tag_id in range(200):
+        sql = f"INSERT INTO tags VALUES ({tag_id}, 1) ON CONFLICT (id) DO {action}"
+        assert {get_summary(future) for future in [session.start(sql) for session in sessions]} <= {
+            "INSERT 0 0",
+            "INSERT 0 1",
+        }
+    assert sessions[0].run("SELECT count(*), sum(count) FROM tags") == ("200,200" if action == "NOTHING" else "200,400")

@@ -111,4 +111,5 @@ def plan_history(seed: int, transaction_count: int) -> History:
     }
     transactions = [generator.create_transaction(number) for number in range(transaction_count)]
     final_reads = [Operation("scan_lists", Effect.READ, lists), Operation("scan_registers", Effect.READ, registers)]
-    return History(initial_rows, [*transactions, Transaction(transaction_count, Style.INTERACTIVE, final_reads)])
+    transactions.append(Transaction(transaction_count, Style.INTERACTIVE, final_reads))
+    return History(initial_rows, transactions, has_primary_keys=seed % 4 != 0)

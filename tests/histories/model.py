@@ -92,3 +92,5 @@ class History:
     initial_rows: dict[Key, Value]
     # The last one begins after all others have ended, and reads every row.
     transactions: list[Transaction]
+    # Otherwise the ids are only unique, and the rows are stored under hidden keys.
+    has_primary_keys: bool = True

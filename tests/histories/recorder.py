@@ -100,7 +100,7 @@ class Client:
 
 
 def create_tables(connection: Connection, history: History) -> None:
-    connection.execute(SCHEMA)
+    connection.execute(SCHEMA if history.has_primary_keys else SCHEMA.replace("PRIMARY KEY", "UNIQUE"))
     rows = history.initial_rows.items()
     with connection.cursor().copy("COPY lists FROM STDIN") as copy:
         for key, value in (row for row in rows if row[0].table == "lists"):

@@ -21,4 +21,4 @@ pub use row_cache::RowCache;
 pub use transaction::{PrefetchedRange, Savepoint, Scan, ScanOptions, Snapshot, Transaction, Violation};
 pub use waterline_columnar::{ColumnRange, Scalar};
 pub use waterline_protocol::log::ReadPosition;
-pub use waterline_protocol::page::LockMode;
+pub use waterline_protocol::page::{LockMode, Participant, SERIALIZATION_MESSAGE, TraceVersions, WaitEdge};

@@ -8,10 +8,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use waterline_protocol::log::{ReadPosition, Receipt};
-use waterline_protocol::page::LockTarget;
+use waterline_protocol::page::{LockTarget, ReportWaits, ShardEpochs, TraceVersions, WaitEdge};
 use waterline_types::footprint::CachedReads;
 use waterline_types::record::CatalogChange;
-use waterline_types::{ColumnMask, ControlState, KeyRange, Lsn, Record, Result, RowVersion, TableId, WriteBatch};
+use waterline_types::{
+    ColumnMask, ControlState, KeyRange, Lsn, Record, Result, RowVersion, SessionId, ShardSet, TableId, TransactionId,
+    WriteBatch,
+};
 
 use crate::{RowBatch, RowCache, ScanOptions};
 
@@ -55,7 +58,17 @@ pub enum Request {
     LockTable {
         table: TableId,
         request_number: u32,
+        /// The names of the clients whose transactions the lock ignores.
+        exempt_clients: Vec<String>,
     },
+    /// Returns the proof of the transaction's locks in these shards, or fails if they were lost.
+    GetLockProof(ShardSet),
+    /// Makes the commit fail if another transaction's locks are lost before it.
+    RequireLocks(LockProof),
+    /// Finds out whether a key was absent between two of its versions, and meanwhile reads a key of another table.
+    TraceRow(TraceVersions, (TableId, Bytes), Lsn),
+    ListLockWaits,
+    ReportWaits(ReportWaits),
     Release(RangeInclusive<u32>),
     WriteIntent(WriteBatch),
     Commit(CommitRequest),
@@ -92,6 +105,28 @@ pub enum Reply {
     Receipt(Receipt),
     ControlState(Box<ControlState>),
     KeySample(KeySample),
+    LockProof(LockProof),
+    RowTrace {
+        was_absent: bool,
+        version: Option<RowVersion>,
+    },
+    LockWaits(LockWaits),
+    Victims(Vec<WaitEdge>),
+}
+
+/// Locks last as long as their session and their epochs, unless they are released.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LockProof {
+    pub session: SessionId,
+    pub epochs: ShardEpochs,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LockWaits {
+    /// The waits of the client's transactions.
+    pub edges: Vec<WaitEdge>,
+    /// The client's open transactions, each with the process that runs it.
+    pub transactions: Vec<(TransactionId, i32)>,
 }
 
 /// Describes the part of a table that is in column files.
@@ -127,6 +162,8 @@ pub enum WaitPolicy {
     Timeout(Duration),
     /// Fails with `LockNotAvailable` at once.
     NoWait,
+    /// As `Block` or `Timeout`, but fails with `KeyInTransition` instead of waiting for an insert or a delete.
+    WhileKeyIsStable(Option<Duration>),
 }
 
 /// One attempt of a lock request may use this many request numbers.

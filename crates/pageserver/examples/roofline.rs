@@ -10,7 +10,7 @@ use bytes::Bytes;
 use rand::Rng;
 use waterline_pageserver::locks::{LockLimits, LockTable};
 use waterline_pageserver::store::{DiskAccess, KeyRead, Lookup, ScanBounds, Store, StoreOptions};
-use waterline_protocol::page::{Lock, LockMode, LockTarget};
+use waterline_protocol::page::{Lock, LockMode, LockTarget, LockWait};
 use waterline_types::{
     Direction, Epoch, KeyBuilder, KeyRange, Lsn, Replaced, RowBuilder, SHARD_COUNT, SessionId, ShardSet, SortOrder,
     TableId, TransactionId, Value, Write, WriteBatch,
@@ -86,7 +86,7 @@ fn measure_locks() {
             transaction: get_transaction(index),
             request_number: 1,
             targets,
-            is_waiting: true,
+            wait: LockWait::Always,
             accepts_hand_over: false,
             min_lsn: Lsn::ZERO,
         }

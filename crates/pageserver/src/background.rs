@@ -6,19 +6,16 @@ use std::time::{Duration, Instant};
 
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::sleep;
-use waterline_protocol::page::GetWaitEdges;
 use waterline_types::{Lsn, Result};
 
-use crate::locks::DeadlockDetector;
 use crate::node::Node;
 use crate::resident;
 use crate::server::Server;
 use crate::store::StoreUsage;
+use crate::waits::detect_deadlocks;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const FAILURE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
-/// A deadlock is broken within two intervals, which is PostgreSQL's default `deadlock_timeout`.
-const DEADLOCK_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 pub fn spawn_tasks(tasks: &mut JoinSet<Result<()>>, node: &Arc<Node>, server: &Arc<Server>) {
     tasks.spawn(flush_memory_tables(Arc::clone(node), Arc::clone(server)));
@@ -109,23 +106,6 @@ async fn prefetch_key_filters(server: Arc<Server>) -> Result<()> {
             prefetched = current;
         }
         sleep(POLL_INTERVAL).await;
-    }
-}
-
-async fn detect_deadlocks(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
-    let peers = node.connect_to_peers();
-    let mut detector = DeadlockDetector::default();
-    loop {
-        sleep(DEADLOCK_CHECK_INTERVAL).await;
-        let mut edges = server.update_locks(|locks| locks.list_wait_edges());
-        if !edges.is_empty() {
-            // A server that does not answer loses its shards, and its waiters with them.
-            let calls = peers.iter().map(|peer| peer.call_with_timeout(&GetWaitEdges, DEADLOCK_CHECK_INTERVAL));
-            edges.extend(futures::future::join_all(calls).await.into_iter().flatten().flatten());
-        }
-        for victim in detector.find_victims(edges) {
-            server.update_locks(|locks| locks.fail_deadlock_victim(&victim));
-        }
     }
 }
 

@@ -11,5 +11,6 @@ mod resident;
 mod server;
 pub mod store;
 mod usage;
+mod waits;
 
 pub use node::run;

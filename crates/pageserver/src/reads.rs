@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use waterline_protocol::page::{Change, Changes, GetChanges, ValidateReads};
+use waterline_protocol::page::{Change, Changes, GetChanges, SERIALIZATION_MESSAGE, TraceVersions, ValidateReads};
 use waterline_protocol::transport::Responder;
 use waterline_types::{Direction, Error, ErrorKind, Lsn, Result, RowVersion, TableId, error};
 
@@ -167,22 +167,31 @@ fn get_changes(view: &View, request: &GetChanges, disk_access: DiskAccess) -> Re
     Ok(Changes { base_lsn, is_complete: flow.map_err(convert_layer_error)?.is_continue(), changes })
 }
 
-/// Fails if a key in the ranges of `request` has changed above its snapshot.
+/// Stops at the first version that is not in memory.
+pub fn trace_versions(view: &View, request: &TraceVersions) -> Lsn {
+    let TraceVersions { table, ref key, base_lsn, mut lsn } = *request;
+    for _ in 0..MAX_INLINE_KEY_COUNT {
+        if lsn <= base_lsn {
+            break;
+        }
+        match view.read_row(&KeyRead { table, key, lsn: Lsn(lsn.0 - 1), disk_access: DiskAccess::NonBlocking }) {
+            Ok(Lookup::Found(Some(version))) => lsn = version.lsn,
+            _ => break,
+        }
+    }
+    lsn
+}
+
+/// Fails if a key in the ranges of `request` has changed above its snapshot, which must not be below the horizon.
 pub fn check_ranges_unchanged(view: &View, request: &ValidateReads) -> Result<()> {
     let ValidateReads { shards, snapshot_lsn: base_lsn, .. } = *request;
-    if base_lsn < view.get_horizon(&shards)? {
-        return Err(error!(
-            SerializationFailure,
-            "could not serialize access: the changes above LSN {base_lsn} were evicted"
-        ));
-    }
     for (table, range) in request.ranges.iter().filter(|(_, range)| !range.is_empty()).cloned() {
         let (direction, lsn, disk_access) = (Direction::Forward, Lsn::MAX, DiskAccess::Blocking);
         let bounds = ScanBounds { table, range, direction, shards, base_lsn, lsn, retained_lsn: lsn, disk_access };
         if view.scan_versions(&bounds, |_| Ok(ControlFlow::Break(()))).map_err(convert_layer_error)?.is_break() {
             return Err(error!(
                 SerializationFailure,
-                "could not serialize access: a concurrent transaction changed rows that were read in table {table}"
+                "{SERIALIZATION_MESSAGE}: another changed rows that were read in table {table}"
             ));
         }
     }

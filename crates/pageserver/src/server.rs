@@ -6,15 +6,16 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use waterline_protocol::page::{LockReply, PageRequest, ShardEpochs, ValidateReads};
+use waterline_protocol::page::{LockReply, PageRequest, ReadValidation, ValidateReads};
 use waterline_protocol::transport::Responder;
 use waterline_types::{Error, Lsn, Result, RowVersion, error};
 
 use crate::cold::ColdReader;
 use crate::locks::{Completion, Grant, LockTable, Predecessor};
-use crate::reads::{PointRead, check_ranges_unchanged, send_changes};
+use crate::reads::{PointRead, check_ranges_unchanged, send_changes, trace_versions};
 use crate::store::Store;
 use crate::usage::UsageTracker;
+use crate::waits::WaitReports;
 
 /// How long a request waits for replay to reach its position before it fails with `Unavailable`.
 const REPLAY_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -34,6 +35,7 @@ pub struct Server {
     pub cold: ColdReader,
     pub usage: UsageTracker,
     pub background_runtime: Handle,
+    pub wait_reports: Mutex<WaitReports>,
     locks: Mutex<Locks>,
     /// Raised while `locks` is held, after the rows are in the store and before their locks are released.
     applied_lsn: AtomicU64,
@@ -50,6 +52,7 @@ impl Server {
             cold,
             background_runtime: Handle::current(),
             usage: UsageTracker::new(),
+            wait_reports: Mutex::default(),
             locks: Mutex::new(locks),
             applied_lsn: applied_lsn.0.into(),
             is_caught_up: false.into(),
@@ -145,8 +148,12 @@ impl Server {
                 self.background_runtime.spawn(async move { responder.send(server.evict_caches(request.lsn).await) });
             }
             PageRequest::GetBusyTables(_, responder) => responder.send(Ok(self.list_busy_tables())),
-            PageRequest::GetWaitEdges(_, responder) => {
-                responder.send(Ok(self.update_locks(|locks| locks.list_wait_edges())));
+            PageRequest::GetWaitEdges(request, responder) => responder.send(Ok(self.list_wait_edges(request))),
+            PageRequest::ReportWaits(request, responder) => {
+                responder.send(Ok(self.wait_reports.lock().replace_report(request)));
+            }
+            PageRequest::TraceVersions(request, responder) => {
+                responder.send(Ok(trace_versions(&self.store.get_view(), &request)));
             }
         }
     }
@@ -185,19 +192,25 @@ impl Server {
         });
     }
 
-    fn validate_reads(self: &Arc<Self>, request: ValidateReads, responder: Responder<ShardEpochs>) {
+    fn validate_reads(self: &Arc<Self>, request: ValidateReads, responder: Responder<ReadValidation>) {
         let epochs = self.update_locks(|locks| locks.lock_read_ranges(&request));
         let view = self.store.get_view();
         tokio::task::spawn_blocking(move || {
-            responder.send(epochs.and_then(|epochs| check_ranges_unchanged(&view, &request).map(|()| epochs)));
+            responder.send(epochs.and_then(|epochs| {
+                let is_below_horizon = request.snapshot_lsn < view.get_horizon(&request.shards)?;
+                if !is_below_horizon {
+                    check_ranges_unchanged(&view, &request)?;
+                }
+                Ok(ReadValidation { epochs, is_below_horizon })
+            }));
         });
     }
 
     /// Table locks are rare and long, so they poll instead of joining the queues of the row locks.
-    async fn wait_for_writers(self: Arc<Self>, request: ValidateReads, responder: Responder<ShardEpochs>) {
+    async fn wait_for_writers(self: Arc<Self>, request: ValidateReads, responder: Responder<ReadValidation>) {
         while !responder.is_disconnected() {
             if let Some(result) = self.update_locks(|locks| locks.poll_writer_exclusion(&request)).transpose() {
-                return responder.send(result);
+                return responder.send(result.map(|epochs| ReadValidation { epochs, is_below_horizon: false }));
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
@@ -229,6 +242,7 @@ fn get_required_lsn(request: &PageRequest) -> Lsn {
     match request {
         PageRequest::Read(read, _) => read.lsn,
         PageRequest::GetChanges(request, _) => request.lsn,
+        PageRequest::TraceVersions(request, _) => request.lsn,
         PageRequest::Lock(request, _) => request.min_lsn.max(Lsn(request.transaction.session.0)),
         PageRequest::ValidateReads(request, _) if request.snapshot_lsn == Lsn::MAX => {
             Lsn(request.transaction.session.0)
@@ -248,7 +262,8 @@ pub fn reject_request(request: PageRequest, error: Error) {
         PageRequest::Release(_, responder)
         | PageRequest::HandOverRow(_, responder)
         | PageRequest::Evict(_, responder) => responder.send(Err(error)),
-        PageRequest::GetWaitEdges(_, responder) => responder.send(Err(error)),
+        PageRequest::GetWaitEdges(_, responder) | PageRequest::ReportWaits(_, responder) => responder.send(Err(error)),
+        PageRequest::TraceVersions(_, responder) => responder.send(Err(error)),
         PageRequest::GetBusyTables(_, responder) => responder.send(Err(error)),
     }
 }

@@ -7,8 +7,10 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use waterline_pageserver::locks::{DeadlockDetector, LockLimits, LockTable};
-use waterline_protocol::page::LockMode::{self, KeyShare, NoKeyUpdate, Share, Update};
-use waterline_protocol::page::{HandOverRow, Lock, LockTarget, Release, ValidateReads};
+use waterline_protocol::page::LockMode::{self, InsertOrDelete, KeyShare, NoKeyUpdate, Probe, Share, Update};
+use waterline_protocol::page::{
+    HandOverRow, Lock, LockTarget, LockWait, Participant, Release, ValidateReads, WaitEdge, get_commit_lock_table,
+};
 use waterline_types::{
     Epoch, ErrorKind, KeyBuilder, KeyRange, Lsn, SHARD_COUNT, SessionId, ShardId, ShardSet, SortOrder, TableId,
     TransactionId,
@@ -36,7 +38,7 @@ fn build_request(slot: u32, request_number: u32, ids: impl IntoIterator<Item = i
         transaction,
         request_number,
         targets: targets.collect(),
-        is_waiting: true,
+        wait: LockWait::Always,
         accepts_hand_over: false,
         min_lsn: Lsn::ZERO,
     }
@@ -45,7 +47,14 @@ fn build_request(slot: u32, request_number: u32, ids: impl IntoIterator<Item = i
 fn build_range_request(slot: u32, start: i64, end: i64) -> ValidateReads {
     let ranges = vec![(TABLE, KeyRange { start: build_key(start), end: build_key(end) })];
     let transaction = get_transaction(slot);
-    ValidateReads { transaction, request_number: 1, shards: ShardSet::ALL, ranges, snapshot_lsn: Lsn::ZERO }
+    ValidateReads {
+        transaction,
+        request_number: 1,
+        shards: ShardSet::ALL,
+        ranges,
+        snapshot_lsn: Lsn::ZERO,
+        exempt_sessions: Vec::new(),
+    }
 }
 
 struct Owner(LockTable<()>);
@@ -95,7 +104,7 @@ fn modes_conflict_as_in_postgresql() {
         for (mode, expected) in MODES.into_iter().zip(expected_row.chars()) {
             let mut owner = Owner::new();
             owner.lock_row(1, 1, 5, held_mode);
-            let outcome = owner.send_request(Lock { is_waiting: false, ..build_request(2, 1, [5], mode) });
+            let outcome = owner.send_request(Lock { wait: LockWait::Never, ..build_request(2, 1, [5], mode) });
             assert_eq!(outcome, if expected == 'X' { Some(Err(ErrorKind::LockNotAvailable)) } else { GRANTED });
         }
     }
@@ -178,14 +187,20 @@ fn escalated_locks_are_exact_until_the_hash_limit() {
 }
 
 #[test]
-fn read_ranges_exclude_writers_in_both_orders() {
+fn read_ranges_exclude_committing_writers_in_both_orders() {
     let mut owner = Owner::new();
-    owner.lock_row(1, 1, 5, NoKeyUpdate);
+    let build_commit_request = |slot, id| {
+        let mut request = build_request(slot, 1, [id], NoKeyUpdate);
+        request.targets[0].table = get_commit_lock_table(TABLE);
+        request
+    };
+    owner.send_request(build_commit_request(1, 5));
     let error = owner.0.lock_read_ranges(&build_range_request(2, 0, 10)).unwrap_err();
     assert_eq!(error.kind, ErrorKind::SerializationFailure);
+    owner.lock_row(4, 1, 7, Update);
     owner.0.lock_read_ranges(&build_range_request(3, 6, 10)).unwrap();
-    assert_eq!(owner.lock_row(4, 1, 7, Share), GRANTED);
-    assert_eq!(owner.lock_row(5, 1, 8, Update), None);
+    assert_eq!(owner.lock_row(4, 2, 8, Update), GRANTED);
+    assert_eq!(owner.send_request(build_commit_request(5, 9)), None);
     assert_eq!(owner.commit_transaction(3), [(5, Ok(()))]);
 }
 
@@ -217,6 +232,39 @@ fn deadlock_across_servers_has_one_victim_after_two_collections() {
         second.0.fail_deadlock_victim(&victim);
     }
     assert_eq!((first.take_outcomes(), second.take_outcomes()), (vec![(2, Err(ErrorKind::Deadlock))], vec![]));
+}
+
+#[test]
+fn deadlock_through_a_process_fails_a_wait_that_can_fail() {
+    let (process, transaction) =
+        (Participant::Process { node: 1, pid: 1 }, |slot| Participant::Transaction(get_transaction(slot)));
+    let storage_wait = WaitEdge::between_transactions(get_transaction(1), 1, get_transaction(2));
+    let link = |waiter, holder| WaitEdge { waiter, request_number: 0, holder, can_fail: false };
+    let edges = [storage_wait, link(transaction(2), process), link(process, transaction(1))];
+    let mut detector = DeadlockDetector::default();
+    assert_eq!([detector.find_victims(edges), detector.find_victims(edges)], [vec![], vec![storage_wait]]);
+}
+
+#[test]
+fn probe_waits_only_for_inserts_and_deletes_and_holds_nothing() {
+    let mut owner = Owner::new();
+    owner.lock_row(1, 1, 5, Update);
+    assert_eq!(owner.lock_row(2, 1, 5, Probe), GRANTED);
+    assert_eq!(owner.lock_row(1, 2, 5, InsertOrDelete), GRANTED);
+    assert_eq!(owner.lock_row(2, 2, 5, Probe), None);
+    assert_eq!(owner.commit_transaction(1), [(2, Ok(()))]);
+    assert_eq!(owner.0.get_row_lock_count(), 0);
+}
+
+#[test]
+fn wait_for_a_stable_key_ends_when_its_holder_deletes_it() {
+    let mut owner = Owner::new();
+    let build_update = |slot| Lock { wait: LockWait::WhileKeyIsStable, ..build_request(slot, 1, [5], NoKeyUpdate) };
+    owner.lock_row(1, 1, 5, Update);
+    assert_eq!(owner.send_request(build_update(2)), None);
+    owner.lock_row(1, 2, 5, InsertOrDelete);
+    assert_eq!(owner.take_outcomes(), [(2, Err(ErrorKind::KeyInTransition))]);
+    assert_eq!(owner.send_request(build_update(3)), Some(Err(ErrorKind::KeyInTransition)));
 }
 
 impl Owner {
@@ -334,7 +382,7 @@ fn random_histories_keep_mutual_exclusion_and_lose_no_waiter() {
             let edges = owner.0.list_wait_edges();
             for request in clients.iter().filter_map(|client| client.pending_request.as_ref()) {
                 assert!(
-                    edges.iter().any(|edge| edge.waiter == request.transaction),
+                    edges.iter().any(|edge| edge.waiter == Participant::Transaction(request.transaction)),
                     "seed {seed}: nothing blocks {request:?}"
                 );
             }

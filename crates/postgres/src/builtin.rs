@@ -50,6 +50,19 @@ pub fn replace_function(function_oid: u32, name: &CStr, replacement: BuiltinFunc
     Ok(original)
 }
 
+/// Returns the OID of the entry that a call reached. A function in language `internal` is another name for one.
+pub unsafe fn get_builtin_oid(function: pg_sys::Oid) -> u32 {
+    if function.to_u32() < pg_sys::FirstNormalObjectId {
+        return function.into();
+    }
+    let cache = pg_sys::SysCacheIdentifier::PROCOID as i32;
+    let tuple = pg_sys::SearchSysCache1(cache, function.into());
+    let source = pg_sys::SysCacheGetAttrNotNull(cache, tuple, pg_sys::Anum_pg_proc_prosrc as i16);
+    let oid = pg_sys::fmgr_internal_function(pg_sys::text_to_cstring(source.cast_mut_ptr()));
+    pg_sys::ReleaseSysCache(tuple);
+    oid.into()
+}
+
 fn set_page_protection(address: usize, protection: libc::c_int) -> Result<()> {
     // SAFETY: the page belongs to a constant table in the middle of the server's read-only data.
     let status = unsafe {

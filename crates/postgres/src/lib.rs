@@ -27,6 +27,7 @@ pub mod snapshot;
 mod speculation;
 mod table;
 pub mod transaction;
+mod waits;
 
 use pgrx::{pg_guard, pg_sys};
 
@@ -51,4 +52,5 @@ pub unsafe extern "C-unwind" fn _PG_init() {
     speculation::install_hooks();
     ddl::initialize();
     sequence::initialize();
+    waits::initialize();
 }

@@ -128,3 +128,9 @@ pub fn get_gateway_socket() -> PathBuf {
 pub fn get_transaction_memory_bytes() -> usize {
     TRANSACTION_MEMORY_KIB.get() as usize * 1024
 }
+
+pub fn get_lock_timeout() -> Option<std::time::Duration> {
+    // SAFETY: only the backend's own thread changes the setting.
+    let timeout_ms = unsafe { pg_sys::LockTimeout };
+    (timeout_ms > 0).then(|| std::time::Duration::from_millis(timeout_ms as u64))
+}

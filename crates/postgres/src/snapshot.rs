@@ -238,7 +238,7 @@ pub fn check_concurrent_insert(table: TableId, key: &Bytes) {
             && matches!(block_on(transaction.get(table, key, Snapshot { lsn, command: 0 })), Ok(None))
     });
     if is_conflict == Some(true) {
-        Report::new("40001", "could not serialize access due to read/write dependencies among transactions").raise();
+        Report::new("40001", waterline_client::SERIALIZATION_MESSAGE).raise();
     }
 }
 

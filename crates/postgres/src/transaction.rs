@@ -54,9 +54,15 @@ pub fn is_interrupted() -> bool {
     }
 }
 
+/// Opens a connection to the node's gateway.
+pub fn connect() -> Result<StorageTransaction> {
+    let connection = Connection::connect(&settings::get_gateway_socket(), is_interrupted)?;
+    Ok(Transaction::new(connection.with_slow_request_observer(crate::waits::set_storage_wait)))
+}
+
 impl Session {
     fn connect() -> Result<Self> {
-        let transaction = Transaction::new(Connection::connect(&settings::get_gateway_socket(), is_interrupted)?);
+        let transaction = connect()?;
         Ok(Self { transaction, is_active: false, has_connection_error: false, savepoints: Vec::new() })
     }
 
@@ -139,7 +145,14 @@ pub unsafe fn commit_early() {
 fn commit() {
     if with_active(|_| ()).is_some() {
         let schema_lsn = ddl::get_schema_lsn();
-        let commit_lsn = with(|transaction| block_on(transaction.commit(schema_lsn)));
+        let commit_lsn = with(|transaction| {
+            // SAFETY: only the backend's own thread changes the setting.
+            if unsafe { pg_sys::XactIsoLevel } == pg_sys::XACT_SERIALIZABLE as i32 {
+                // COPY can write without a snapshot, and must still be ordered against other commits' reads.
+                transaction.set_serializable(transaction.get_newest_known_lsn());
+            }
+            block_on(transaction.commit(schema_lsn))
+        });
         SESSION.borrow_mut().iter_mut().for_each(|session| session.is_active = false);
         if let Some(lsn) = commit_lsn {
             ddl::record_commit(lsn);

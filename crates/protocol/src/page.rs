@@ -4,7 +4,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use waterline_types::{Direction, Epoch, KeyRange, Lsn, RowVersion, ShardId, ShardSet, TableId, TransactionId};
+use waterline_types::{
+    Direction, Epoch, KeyRange, Lsn, RowVersion, SessionId, ShardId, ShardSet, TableId, TransactionId,
+};
 
 use crate::define_service;
 
@@ -13,12 +15,14 @@ define_service! {
         Read -> Vec<Option<RowVersion>>,
         GetChanges -> Changes,
         Lock -> LockReply,
-        ValidateReads -> ShardEpochs,
+        ValidateReads -> ReadValidation,
         Release -> (),
         HandOverRow -> (),
         Evict -> (),
         GetWaitEdges -> Vec<WaitEdge>,
         GetBusyTables -> Vec<(TableId, u64)>,
+        ReportWaits -> Vec<WaitEdge>,
+        TraceVersions -> Lsn,
     }
 }
 
@@ -64,20 +68,36 @@ pub struct Change {
     pub row: Option<Bytes>,
 }
 
-/// PostgreSQL's row-lock modes, weakest first.
+/// Follows the versions of a key back from the one committed at `lsn`, toward `base_lsn`. Returns a version's LSN since
+/// which the key was never absent. It may stop early.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TraceVersions {
+    pub table: TableId,
+    pub key: Bytes,
+    pub base_lsn: Lsn,
+    pub lsn: Lsn,
+}
+
+/// PostgreSQL's four row-lock modes and one at either end, weakest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LockMode {
+    /// Only waits until it is certain whether the key exists. It is never held.
+    Probe,
     KeyShare,
     Share,
     NoKeyUpdate,
     Update,
+    /// As `Update`, by a transaction that changes whether the key exists.
+    InsertOrDelete,
 }
 
 impl LockMode {
     pub fn conflicts_with(self, other: LockMode) -> bool {
         matches!(
             (self.min(other), self.max(other)),
-            (_, Self::Update) | (Self::Share | Self::NoKeyUpdate, Self::NoKeyUpdate)
+            (_, Self::InsertOrDelete)
+                | (Self::KeyShare | Self::Share | Self::NoKeyUpdate | Self::Update, Self::Update)
+                | (Self::Share | Self::NoKeyUpdate, Self::NoKeyUpdate)
         )
     }
 }
@@ -91,6 +111,16 @@ pub struct LockTarget {
     pub returns_row: bool,
 }
 
+/// What a [`Lock`] request does at a conflict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LockWait {
+    Always,
+    /// Fails with `KeyInTransition` as soon as another transaction holds the key in mode `InsertOrDelete`.
+    WhileKeyIsStable,
+    /// Fails with `LockNotAvailable`.
+    Never,
+}
+
 /// Locks keys, present or absent, and returns their newest committed versions. Locking a held key again is harmless.
 ///
 /// Fails with `Deadlock`, with `LockNotAvailable`, or with `Canceled` if the request was released or its transaction
@@ -101,8 +131,8 @@ pub struct Lock {
     /// Increases with each request of the transaction, from 1. A retry has the same number.
     pub request_number: u32,
     pub targets: Vec<LockTarget>,
-    pub is_waiting: bool,
-    /// The reply may have a predecessor. Applies only to a single target of mode `NoKeyUpdate` or `Update`.
+    pub wait: LockWait,
+    /// The reply may have a predecessor. Applies only to a single target of mode `NoKeyUpdate` or stronger.
     pub accepts_hand_over: bool,
     /// The owner applies this position first. It must cover any commit that wrote a target without locking it and,
     /// if the request does not wait, any commit whose locks the caller expects to be gone.
@@ -133,9 +163,18 @@ pub struct HandOverRow {
     pub row: Bytes,
 }
 
-/// For SERIALIZABLE: takes shared locks on the parts of `ranges` in `shards`, then fails with `SerializationFailure`
-/// if a key in them has changed above `snapshot_lsn` or another transaction holds a write lock on one.
-/// Until the locks are released, writers of keys in the ranges wait.
+/// Returns the table under which a SERIALIZABLE transaction locks the keys that it read and wrote in `table`, while it
+/// commits. A writer that has not begun to commit will follow it in the log, so its row locks must not conflict with
+/// those. If a real table has this id, the conflicts that result are harmless.
+pub fn get_commit_lock_table(table: TableId) -> TableId {
+    TableId(!table.0)
+}
+
+pub const SERIALIZATION_MESSAGE: &str = "could not serialize access due to read/write dependencies among transactions";
+
+/// For SERIALIZABLE: takes shared commit locks on the parts of `ranges` in `shards`, then fails with
+/// `SerializationFailure` if a key in them has changed above `snapshot_lsn` or another transaction is committing one.
+/// Until the locks are released, SERIALIZABLE writers of keys in the ranges wait to commit.
 ///
 /// With a `snapshot_lsn` of `Lsn::MAX` it validates nothing and waits for the current writers instead, as DDL does.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -145,6 +184,15 @@ pub struct ValidateReads {
     pub shards: ShardSet,
     pub ranges: Vec<(TableId, KeyRange)>,
     pub snapshot_lsn: Lsn,
+    /// The ranges neither wait for nor block these sessions, whose writers the caller has excluded by other means.
+    pub exempt_sessions: Vec<SessionId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadValidation {
+    pub epochs: ShardEpochs,
+    /// The ranges are locked, but the caller must check them, because changes above the snapshot were evicted.
+    pub is_below_horizon: bool,
 }
 
 /// Cancels requests and releases their locks. Never sent for a transaction whose commit was submitted.
@@ -169,11 +217,43 @@ pub struct GetBusyTables;
 
 /// Returns the server's part of the wait-for graph. Page servers exchange these to detect deadlocks.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct GetWaitEdges;
+pub struct GetWaitEdges {
+    /// Returns only the waits of this session's transactions.
+    pub session: Option<SessionId>,
+}
+
+/// Adds the waits inside a compute node to the wait-for graph, for a short time or until the node's next report.
+/// Returns those of its previous edges that must fail to break a deadlock.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportWaits {
+    pub node: u32,
+    pub edges: Vec<WaitEdge>,
+}
+
+/// A vertex of the wait-for graph.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Participant {
+    Transaction(TransactionId),
+    /// A process of a compute node. It may run several transactions, and has locks of its own.
+    Process {
+        node: u32,
+        pid: i32,
+    },
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WaitEdge {
-    pub waiter: TransactionId,
+    pub waiter: Participant,
+    /// Tells successive waits of `waiter` apart.
     pub request_number: u32,
-    pub holder: TransactionId,
+    pub holder: Participant,
+    /// Whether the wait can be ended with an error.
+    pub can_fail: bool,
+}
+
+impl WaitEdge {
+    pub fn between_transactions(waiter: TransactionId, request_number: u32, holder: TransactionId) -> Self {
+        let (waiter, holder) = (Participant::Transaction(waiter), Participant::Transaction(holder));
+        Self { waiter, request_number, holder, can_fail: true }
+    }
 }

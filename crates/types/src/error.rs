@@ -46,6 +46,8 @@ pub enum ErrorKind {
     Unsupported,
     Unauthorized,
     Internal,
+    /// Another transaction inserts or deletes the key, and the lock request was not to wait for that.
+    KeyInTransition,
 }
 
 impl ErrorKind {
@@ -55,7 +57,7 @@ impl ErrorKind {
             Self::Unavailable | Self::WrongNode | Self::Stale => "58000",
             Self::SerializationFailure | Self::SessionFenced => "40001",
             Self::Deadlock => "40P01",
-            Self::LockNotAvailable => "55P03",
+            Self::LockNotAvailable | Self::KeyInTransition => "55P03",
             Self::Canceled => "57014",
             Self::OutcomeUnknown => "08007",
             Self::DiskFull => "53100",

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use waterline_protocol::page::{HandOverRow, Lock, LockMode, LockTarget, Release};
+use waterline_protocol::page::{HandOverRow, Lock, LockMode, LockTarget, LockWait, Release};
 use waterline_types::control::Layout;
 use waterline_types::footprint::{CachedRead, CachedReads, Footprint};
 use waterline_types::key::hash_table_key;
@@ -174,7 +174,7 @@ impl Client {
             transaction: progress.commit.transaction,
             request_number: progress.commit.lock_epochs.len() as u32 + 1,
             targets: vec![LockTarget { table: TABLE, key: key.clone(), mode: LockMode::Update, returns_row: true }],
-            is_waiting: true,
+            wait: LockWait::Always,
             accepts_hand_over,
             min_lsn: Lsn::ZERO,
         };

@@ -53,6 +53,7 @@ impl Channel {
         }
         let (client, transaction) = self.get_or_begin_transaction();
         transaction.background.wait_for_intents(0).await?;
+        transaction.adopt_required_locks()?;
         if transaction.id.session != client.0.session.get_id() {
             return Err(error!(SessionFenced, "locks were lost: session {} was fenced", transaction.id.session));
         }

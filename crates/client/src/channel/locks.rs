@@ -4,12 +4,12 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use waterline_protocol::page::{Lock, LockMode, LockReply, LockTarget, Release, ShardEpochs, ValidateReads};
-use waterline_types::{ErrorKind, KeyRange, Lsn, Result, ShardId, ShardSet, TableId, TransactionId, error};
+use waterline_protocol::page::{Lock, LockMode, LockReply, LockTarget, LockWait, Release, ShardEpochs};
+use waterline_types::{ErrorKind, Lsn, Result, ShardId, ShardSet, TableId, TransactionId, error};
 
 use super::{Channel, OpenTransaction};
 use crate::cluster::{Router, Target};
-use crate::request::{LockRequest, NUMBERS_PER_LOCK_ATTEMPT, ReadSet, Reply};
+use crate::request::{LockRequest, NUMBERS_PER_LOCK_ATTEMPT, Reply};
 use crate::{Client, WaitPolicy};
 
 /// One numbered request, which may span several owners.
@@ -22,7 +22,7 @@ struct LockCall<'a> {
 }
 
 /// Rejects a grant by an owner that the routes show to be deposed.
-fn check_epochs(router: &Router, epochs: &ShardEpochs) -> Result<()> {
+pub(super) fn check_epochs(router: &Router, epochs: &ShardEpochs) -> Result<()> {
     match epochs.iter().find(|&&(shard, epoch)| epoch < router.get_epoch(shard)) {
         Some((shard, epoch)) => Err(error!(WrongNode, "epoch {epoch} of shard {shard} has ended")),
         None => Ok(()),
@@ -44,7 +44,11 @@ impl LockCall<'_> {
             transaction: self.transaction,
             request_number: self.request_number,
             targets: select_indexes(*group).map(|index| targets[index].clone()).collect(),
-            is_waiting: wait_policy != WaitPolicy::NoWait,
+            wait: match wait_policy {
+                WaitPolicy::Block | WaitPolicy::Timeout(_) => LockWait::Always,
+                WaitPolicy::WhileKeyIsStable(_) => LockWait::WhileKeyIsStable,
+                WaitPolicy::NoWait => LockWait::Never,
+            },
             accepts_hand_over: self.accepts_hand_over && targets.len() == 1,
             min_lsn: self.min_lsn.max(self.router.get_schema_lsn()),
         };
@@ -60,12 +64,23 @@ impl LockCall<'_> {
         let call =
             self.router.call_shards(shards.iter().copied().collect(), Target::LockOwner, build_request, accept_reply);
         match wait_policy {
-            WaitPolicy::Timeout(timeout) => tokio::time::timeout(timeout, call)
-                .await
-                .map_err(|_| error!(LockNotAvailable, "canceling statement due to lock timeout"))??,
+            WaitPolicy::Timeout(timeout) | WaitPolicy::WhileKeyIsStable(Some(timeout)) => {
+                tokio::time::timeout(timeout, call)
+                    .await
+                    .map_err(|_| error!(LockNotAvailable, "canceling statement due to lock timeout"))??
+            }
             _ => call.await?,
         }
         Ok(merged)
+    }
+
+    /// Reports a duplicate without waiting for the transactions that have only locked or updated it.
+    async fn lock_inserted_key(&self, check: &LockTarget) -> Result<LockReply> {
+        let probe = LockTarget { mode: LockMode::Probe, ..check.clone() };
+        match self.lock_targets(&[probe], WaitPolicy::Block).await? {
+            reply if reply.versions[0].is_some() => Ok(reply),
+            _ => self.lock_targets(std::slice::from_ref(check), WaitPolicy::Block).await,
+        }
     }
 }
 
@@ -74,7 +89,7 @@ fn iter_shards(targets: &[LockTarget]) -> impl Iterator<Item = ShardId> {
 }
 
 impl OpenTransaction {
-    fn record_request(&mut self, request_number: u32, shards: impl Iterator<Item = ShardId>) {
+    pub(super) fn record_request(&mut self, request_number: u32, shards: impl Iterator<Item = ShardId>) {
         let earlier_shards = self.requested_shards;
         shards.for_each(|shard| self.requested_shards.insert(shard));
         if self.requested_shards != earlier_shards {
@@ -155,7 +170,7 @@ impl OpenTransaction {
 }
 
 pub(super) fn build_check_target((table, key): (TableId, Bytes)) -> LockTarget {
-    LockTarget { table, key, mode: LockMode::Update, returns_row: false }
+    LockTarget { table, key, mode: LockMode::InsertOrDelete, returns_row: false }
 }
 
 /// Why the insert checks did not pass at the first attempt.
@@ -228,7 +243,7 @@ impl Channel {
         };
 
         // Only a request that reports a conflict needs an owner that has seen every acknowledged commit.
-        let min_lsn = if wait_policy == WaitPolicy::NoWait { min_lsn } else { Lsn::ZERO };
+        let (known_lsn, min_lsn) = (min_lsn, if wait_policy == WaitPolicy::NoWait { min_lsn } else { Lsn::ZERO });
         let (check_call, mut target_call) =
             (create_call(0, Lsn::ZERO), LockCall { accepts_hand_over, ..create_call(1, min_lsn) });
         let run_checks = async {
@@ -242,7 +257,7 @@ impl Channel {
             }
         };
         let run_targets = async { target_call.lock_targets(&targets, wait_policy).await.map_err(CheckFailure::Error) };
-        let reply = match tokio::try_join!(run_checks, run_targets) {
+        let mut reply = match tokio::try_join!(run_checks, run_targets) {
             Ok((check_reply, target_reply)) => transaction.record_epochs(&check_reply.epochs).map(|()| target_reply)?,
             Err(CheckFailure::Duplicate(index, epochs)) => {
                 return transaction.record_epochs(&epochs).map(|()| Reply::Violation(index));
@@ -251,8 +266,8 @@ impl Channel {
             Err(CheckFailure::Contended) => {
                 let lock_in_order = async {
                     transaction.release_locks(router, Some(request_number..=request_number + 1)).await?;
-                    for (index, check) in checks.chunks(1).enumerate() {
-                        let reply = create_call(2, min_lsn).lock_targets(check, WaitPolicy::Block).await?;
+                    for (index, check) in checks.iter().enumerate() {
+                        let reply = create_call(2, min_lsn).lock_inserted_key(check).await?;
                         transaction.record_epochs(&reply.epochs)?;
                         if reply.versions[0].is_some() {
                             return Ok(Err(index));
@@ -268,6 +283,12 @@ impl Channel {
             }
         };
         transaction.record_epochs(&reply.epochs)?;
+        // A row of a table without a key is inserted without a lock, so an owner that lags reports it as absent.
+        if requires_row && reply.applied_lsn < known_lsn && reply.versions.iter().any(Option::is_none) {
+            target_call.min_lsn = known_lsn;
+            reply = Box::pin(target_call.lock_targets(&targets, wait_policy)).await?;
+            transaction.record_epochs(&reply.epochs)?;
+        }
         transaction.record_contention(client, &targets, &reply);
         if requires_row && reply.versions.iter().all(Option::is_none)
             || requires_absence && reply.versions.iter().all(Option::is_some)
@@ -277,36 +298,6 @@ impl Channel {
             transaction.unconfirmed_release = Some(number);
         }
         Ok(Reply::Locked { versions: reply.versions, applied_lsn: reply.applied_lsn })
-    }
-
-    pub(super) async fn validate_reads(&mut self, reads: ReadSet) -> Result<()> {
-        let ReadSet { request_number, snapshot_lsn, ranges } = reads;
-        let (client, transaction) = self.get_or_begin_transaction();
-        let shards =
-            ranges.iter().map(|(_, range)| range.get_single_shard()).collect::<Option<_>>().unwrap_or(ShardSet::ALL);
-        transaction.record_request(request_number, shards.iter());
-        let (router, id) = (&client.0.router, transaction.id);
-        let build_request = |group: &ShardSet| {
-            let ranges =
-                ranges.iter().filter(|(_, range)| range.get_single_shard().is_none_or(|shard| group.contains(shard)));
-            ValidateReads {
-                transaction: id,
-                request_number,
-                shards: *group,
-                ranges: ranges.cloned().collect(),
-                snapshot_lsn,
-            }
-        };
-        let accept_reply =
-            |_: &ShardSet, epochs| check_epochs(router, &epochs).and_then(|()| transaction.record_epochs(&epochs));
-        router.call_shards(shards, Target::LockOwner, build_request, accept_reply).await
-    }
-
-    /// Replies with a position that covers every writer that was waited for.
-    pub(super) async fn lock_table(&mut self, table: TableId, request_number: u32) -> Result<Reply> {
-        self.validate_reads(ReadSet { request_number, snapshot_lsn: Lsn::MAX, ranges: vec![(table, KeyRange::ALL)] })
-            .await?;
-        self.client.fetch_read_position().await.map(Reply::Position)
     }
 
     pub(super) async fn release_requests(&mut self, request_numbers: RangeInclusive<u32>) -> Result<Reply> {

@@ -4,7 +4,9 @@ mod background;
 mod commit;
 mod cursors;
 mod hand_over;
+mod lock_proof;
 mod locks;
+mod read_ranges;
 mod validation;
 
 use smallvec::SmallVec;
@@ -13,7 +15,7 @@ use waterline_types::{Result, ShardSet, TransactionId};
 
 use self::cursors::Cursors;
 use crate::cluster::Slot;
-use crate::request::{Reply, Request};
+use crate::request::{LockProof, Reply, Request};
 use crate::{Client, RowCache, SnapshotGuard, Storage};
 
 /// The cluster-side state of one transaction at a time. Dropping it rolls the transaction back.
@@ -21,6 +23,8 @@ use crate::{Client, RowCache, SnapshotGuard, Storage};
 /// A request may be canceled by dropping its future. The transaction must then roll back, to a savepoint or wholly.
 pub struct Channel {
     client: Client,
+    /// The process that the gateway serves through this channel, or 0.
+    pub(crate) pid: i32,
     snapshot_guard: SnapshotGuard,
     history_guards: Vec<SnapshotGuard>,
     cursors: Cursors,
@@ -39,6 +43,7 @@ struct OpenTransaction {
     /// A request whose locks were released before its owner's epoch was confirmed.
     unconfirmed_release: Option<u32>,
     granted_epochs: ShardEpochs,
+    required_locks: Option<Box<LockProof>>,
     intent_count: u32,
     background: background::BackgroundRequests,
     /// The log may have a record of the transaction, so only the log can end it.
@@ -54,6 +59,7 @@ impl Channel {
         Self {
             snapshot_guard: client.create_snapshot_guard(),
             client,
+            pid: 0,
             history_guards: Vec::new(),
             cursors: Cursors::new(scan_runtime),
             open_transaction: None,
@@ -63,7 +69,7 @@ impl Channel {
     fn get_or_begin_transaction(&mut self) -> (&Client, &mut OpenTransaction) {
         let session = &self.client.0.session;
         let transaction = self.open_transaction.get_or_insert_with(|| {
-            let mut slot = session.acquire_slot();
+            let mut slot = session.acquire_slot(self.pid);
             OpenTransaction {
                 id: session.begin_transaction(&mut slot),
                 slot,
@@ -72,6 +78,7 @@ impl Channel {
                 last_request_number: 0,
                 unconfirmed_release: None,
                 granted_epochs: ShardEpochs::new(),
+                required_locks: None,
                 intent_count: 0,
                 background: Default::default(),
                 is_submitted: false,
@@ -112,7 +119,19 @@ impl Storage for Channel {
             Request::FinishChecks => Box::pin(self.finish_checks()).await,
             Request::LockInSpeculation(validation, locks) => self.lock_in_speculation(validation, locks).await,
             Request::Validate(validation, locks) => Box::pin(self.validate_speculation(validation, locks)).await,
-            Request::LockTable { table, request_number } => Box::pin(self.lock_table(table, request_number)).await,
+            Request::LockTable { table, request_number, exempt_clients } => {
+                Box::pin(self.lock_table(table, request_number, exempt_clients)).await
+            }
+            Request::GetLockProof(shards) => Box::pin(self.get_lock_proof(shards)).await,
+            Request::RequireLocks(proof) => {
+                self.get_or_begin_transaction().1.required_locks = Some(Box::new(proof));
+                Ok(Reply::Done)
+            }
+            Request::TraceRow(versions, other_key, lsn) => {
+                Box::pin(self.client.trace_row(versions, other_key, lsn)).await
+            }
+            Request::ListLockWaits => Box::pin(self.client.list_lock_waits()).await.map(Reply::LockWaits),
+            Request::ReportWaits(report) => Box::pin(self.client.report_waits(report)).await.map(Reply::Victims),
             Request::Release(request_numbers) => Box::pin(self.release_requests(request_numbers)).await,
             Request::WriteIntent(writes) => Box::pin(self.write_intent(writes)).await,
             Request::Commit(request) => {

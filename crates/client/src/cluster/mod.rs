@@ -5,9 +5,11 @@ mod range_scan;
 mod read_index;
 mod reads;
 mod router;
+mod row_trace;
 mod sampling;
 mod session;
 mod shared_scan;
+mod waits;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -19,7 +19,8 @@ pub(crate) struct Session {
 
 #[derive(Default)]
 struct SlotPool {
-    slot_count: u32,
+    /// By slot index, the sequence of the open transaction and the process that runs it.
+    users: Vec<Option<(u64, i32)>>,
     free_slots: Vec<Slot>,
 }
 
@@ -46,16 +47,27 @@ impl Session {
         SessionId(self.id.load(Ordering::Relaxed))
     }
 
-    pub fn acquire_slot(&self) -> Slot {
+    pub fn acquire_slot(&self, pid: i32) -> Slot {
         let mut pool = self.slots.lock();
-        pool.free_slots.pop().unwrap_or_else(|| {
-            pool.slot_count += 1;
-            Slot { index: pool.slot_count - 1, last_sequence: 0 }
-        })
+        let slot = pool.free_slots.pop().unwrap_or_else(|| {
+            pool.users.push(None);
+            Slot { index: pool.users.len() as u32 - 1, last_sequence: 0 }
+        });
+        pool.users[slot.index as usize] = Some((slot.last_sequence + 1, pid));
+        slot
     }
 
     pub fn release_slot(&self, slot: Slot) {
-        self.slots.lock().free_slots.push(slot);
+        let mut pool = self.slots.lock();
+        pool.users[slot.index as usize] = None;
+        pool.free_slots.push(slot);
+    }
+
+    /// Returns each open transaction with the process that runs it.
+    pub fn list_transactions(&self) -> Vec<(TransactionId, i32)> {
+        let (session, pool) = (self.get_id(), self.slots.lock());
+        let users = (0..).zip(&pool.users).filter_map(|(slot, user)| Some((slot, (*user)?)));
+        users.map(|(slot, (sequence, pid))| (TransactionId { session, slot, sequence }, pid)).collect()
     }
 
     pub fn begin_transaction(&self, slot: &mut Slot) -> TransactionId {

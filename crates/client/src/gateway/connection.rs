@@ -32,6 +32,7 @@ pub struct Connection {
     socket: UnixStream,
     path: PathBuf,
     is_interrupted: fn() -> bool,
+    set_slow: fn(bool),
     client_index: usize,
     mailbox: Mailbox,
     doorbell: Doorbell,
@@ -78,6 +79,7 @@ impl Connection {
             socket,
             path: path.into(),
             is_interrupted,
+            set_slow: |_| (),
             client_index,
             mailbox: Mailbox::map_file(&mailbox)?,
             doorbell: Doorbell::map_file(&doorbell, event)?,
@@ -87,6 +89,11 @@ impl Connection {
             has_reads: false,
             is_closed: false,
         })
+    }
+
+    /// Calls `set_slow(true)` when a request has waited for `INTERRUPT_POLL_INTERVAL`, and `set_slow(false)` at its end.
+    pub fn with_slow_request_observer(self, set_slow: fn(bool)) -> Self {
+        Self { set_slow, ..self }
     }
 
     fn check_gateway_alive(&self) -> Result<()> {
@@ -114,7 +121,7 @@ impl Connection {
         Ok(())
     }
 
-    fn receive_reply(&mut self) -> Result<Result<Reply>> {
+    fn receive_reply(&mut self, is_slow: &mut bool) -> Result<Result<Reply>> {
         let mut is_canceled = false;
         loop {
             if let Some(payload) = get_payload(&self.input) {
@@ -130,7 +137,9 @@ impl Connection {
                 None if replies.wait_until_readable(INTERRUPT_POLL_INTERVAL) => {}
                 None => {
                     self.check_gateway_alive()?;
-
+                    if !std::mem::replace(is_slow, true) {
+                        (self.set_slow)(true);
+                    }
                     if !is_canceled && (self.is_interrupted)() {
                         is_canceled = true;
                         self.send_message(&Message::Cancel)?;
@@ -154,7 +163,12 @@ impl Storage for Connection {
         self.send_message(&Message::Execute(request))
             .map_err(|cause| self.close_after_error(&cause, ErrorKind::Unavailable))?;
         let kind = if is_commit { ErrorKind::OutcomeUnknown } else { ErrorKind::Unavailable };
-        self.receive_reply().map_err(|cause| self.close_after_error(&cause, kind))?
+        let mut is_slow = false;
+        let reply = self.receive_reply(&mut is_slow);
+        if is_slow {
+            (self.set_slow)(false);
+        }
+        reply.map_err(|cause| self.close_after_error(&cause, kind))?
     }
 
     fn get_row_cache(&self) -> Option<&RowCache> {

@@ -60,7 +60,7 @@ async fn connect_client(context: &NodeContext) -> Result<Client> {
 
 async fn serve_connection(client: Client, scan_runtime: Handle, mut stream: MessageStream) -> Result<()> {
     let mut channel = Channel::new(client, scan_runtime);
-
+    channel.pid = stream.client_pid;
     loop {
         match stream.read_message().await? {
             Message::Execute(request) => {

@@ -79,6 +79,7 @@ impl Dispatcher {
 
 /// Dropping it closes the client's socket.
 pub(super) struct MessageStream {
+    pub client_pid: i32,
     mailbox: Mailbox,
     signal: Arc<Signal>,
     input: Vec<u8>,
@@ -99,6 +100,7 @@ impl MessageStream {
         sendmsg(&socket, &[IoSlice::new(&index.to_ne_bytes())], &mut control, SendFlags::NOSIGNAL)
             .map_err(std::io::Error::from)?;
 
+        let client_pid = socket.peer_cred()?.pid().unwrap_or_default();
         let close_signal = signal.clone();
         let socket_watcher = tokio::spawn(async move {
             let _ = socket.read_u8().await;
@@ -106,6 +108,7 @@ impl MessageStream {
             close_signal.has_rung.notify_one();
         });
         Ok(Self {
+            client_pid,
             mailbox: Mailbox::map_file(&mailbox_file)?,
             signal,
             input: Vec::new(),

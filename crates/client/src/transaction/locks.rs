@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use waterline_protocol::page::{LockMode, LockTarget};
+use waterline_protocol::page::{LockMode, LockTarget, get_commit_lock_table};
 use waterline_types::{Direction, Error, KeyRange, Lsn, Replaced, Result, RowVersion, TableId, error};
 
 use super::Transaction;
@@ -37,7 +37,7 @@ impl<S: Storage> Transaction<S> {
             None if self.new_tables.contains(&table) => Some(false),
             None if self.held_locks.is_empty() => None,
             None => self
-                .get_held_lock(table, &Bytes::copy_from_slice(key), LockMode::Update)
+                .get_held_lock(table, &Bytes::copy_from_slice(key), LockMode::InsertOrDelete)
                 .map(|lock| lock.version.is_some()),
         };
         if is_present == Some(true) {
@@ -165,8 +165,7 @@ impl<S: Storage> Transaction<S> {
         Ok(rows)
     }
 
-    /// Locks the keys that were written under another key's lock, such as index entries, so that they conflict with
-    /// the read ranges of other SERIALIZABLE transactions.
+    /// Takes commit locks on the written keys, which conflict with the read ranges of other SERIALIZABLE commits.
     pub(super) async fn lock_written_keys(&mut self, tables: &[TableId]) -> Result<()> {
         let mut targets = Vec::new();
         for &table in tables {
@@ -179,9 +178,8 @@ impl<S: Storage> Transaction<S> {
                         remaining_range = Some(KeyRange { start: key, ..KeyRange::ALL });
                         break;
                     }
-                    if !matches!(written.replaced, Replaced::Version(_)) {
-                        targets.push(LockTarget { table, key, mode: LockMode::NoKeyUpdate, returns_row: false });
-                    }
+                    let table = get_commit_lock_table(table);
+                    targets.push(LockTarget { table, key, mode: LockMode::NoKeyUpdate, returns_row: false });
                 }
                 if targets.len() == MAX_TARGETS_PER_REQUEST {
                     self.request_locks(std::mem::take(&mut targets), WaitPolicy::Block, false).await?;
@@ -194,12 +192,13 @@ impl<S: Storage> Transaction<S> {
         Ok(())
     }
 
-    /// Waits for the writers of `table` to end, and blocks later ones until this transaction ends.
-    pub async fn lock_table(&mut self, table: TableId) -> Result<()> {
+    /// Waits for the writers of `table` to end, and blocks later ones until this transaction ends. The transactions
+    /// of the clients named in `exempt_clients` are ignored.
+    pub async fn lock_table(&mut self, table: TableId, exempt_clients: Vec<String>) -> Result<()> {
         self.validate_speculation().await?;
         self.check_inserts().await?;
         self.request_number += 1;
-        let request = Request::LockTable { table, request_number: self.request_number };
+        let request = Request::LockTable { table, request_number: self.request_number, exempt_clients };
         let position = execute!(self.storage, request, Reply::Position(position) => position);
         self.observe_lsn(position.lsn);
         Ok(())
@@ -239,7 +238,7 @@ impl<S: Storage> Transaction<S> {
     }
 
     fn cache_lock(&mut self, table: TableId, key: &Bytes, mode: LockMode, version: &Option<RowVersion>) {
-        if mode == LockMode::KeyShare
+        if mode <= LockMode::KeyShare
             || version.as_ref().is_some_and(|version| version.row.len() > MAX_CACHED_ROW_BYTES)
         {
             return;
@@ -291,7 +290,7 @@ impl<S: Storage> Transaction<S> {
         wait_policy: WaitPolicy,
         requires_row: bool,
     ) -> LockRequest {
-        let accepts_hand_over = wait_policy == WaitPolicy::Block
+        let accepts_hand_over = matches!(wait_policy, WaitPolicy::Block | WaitPolicy::WhileKeyIsStable(None))
             && matches!(&targets[..], [target] if self.hand_over.begin_request(target.table));
         LockRequest { requires_row, accepts_hand_over, ..self.build_lock_request(targets, wait_policy) }
     }

@@ -5,6 +5,7 @@
 mod background_checks;
 mod commit;
 mod hand_over;
+mod lock_queries;
 mod locks;
 mod prefetch;
 mod read_set;

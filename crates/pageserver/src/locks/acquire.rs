@@ -1,7 +1,7 @@
 //! Granting, queueing and escalating locks.
 
-use waterline_protocol::page::{Lock, LockMode, ShardEpochs};
-use waterline_types::{Result, ShardId, ShardSet, TransactionId, error};
+use waterline_protocol::page::{Lock, LockMode, LockWait, ShardEpochs};
+use waterline_types::{Error, Result, ShardId, ShardSet, TransactionId, error};
 
 use super::range_lock::RangeLock;
 use super::{Completion, Grant, Holder, LockTable, RowLock, Waiter, WaiterId, get_target_lock};
@@ -10,6 +10,10 @@ use super::{Completion, Grant, Holder, LockTable, RowLock, Waiter, WaiterId, get
 pub(super) enum Conflict {
     Row { key_hash: u64 },
     Range,
+}
+
+fn build_transition_error() -> Error {
+    error!(KeyInTransition, "another transaction is inserting or deleting the key")
 }
 
 impl<T> LockTable<T> {
@@ -56,9 +60,12 @@ impl<T> LockTable<T> {
         }
         let result = match conflict {
             None => self.build_grant(&waiter),
-            Some(_) if !waiter.request.is_waiting => {
+            Some(_) if waiter.request.wait == LockWait::Never => {
                 let table = waiter.request.targets[waiter.target_index].table;
                 Err(error!(LockNotAvailable, "could not obtain lock on row in table {table}"))
+            }
+            Some(_) if waiter.request.wait == LockWait::WhileKeyIsStable && self.is_key_in_transition(&waiter) => {
+                Err(build_transition_error())
             }
             Some(conflict) => {
                 self.last_waiter_id.0 += 1;
@@ -74,6 +81,21 @@ impl<T> LockTable<T> {
         };
         self.escalate_rows(id);
         Some(Completion { token: waiter.token, request: waiter.request, result })
+    }
+
+    fn is_key_in_transition(&self, Waiter { request, target_index, .. }: &Waiter<T>) -> bool {
+        let probe =
+            RowLock { mode: LockMode::Probe, accepts_hand_over: false, ..get_target_lock(request, *target_index) };
+        let id = request.transaction;
+        self.iter_row_conflicts(id, &probe).chain(self.iter_range_conflicts(id, &probe)).next().is_some()
+    }
+
+    fn fail_waiters_for_stable_key(&mut self, key_hash: u64) {
+        for waiter_id in self.row_queues.get(&key_hash).cloned().unwrap_or_default() {
+            if self.waiters[&waiter_id].request.wait == LockWait::WhileKeyIsStable {
+                self.fail_waiter(waiter_id, build_transition_error());
+            }
+        }
     }
 
     fn build_grant(&self, Waiter { request, has_waited, .. }: &Waiter<T>) -> Result<Grant> {
@@ -98,7 +120,11 @@ impl<T> LockTable<T> {
                 return Err(Conflict::Row { key_hash: row.key_hash });
             }
             false if self.iter_range_conflicts(id, &row).next().is_some() => return Err(Conflict::Range),
+            false if row.mode == LockMode::Probe => return Ok(()),
             false => {}
+        }
+        if row.mode == LockMode::InsertOrDelete && !self.row_queues.is_empty() {
+            self.fail_waiters_for_stable_key(row.key_hash);
         }
         let holder = Holder { transaction: id, request_number: row.request_number, mode: row.mode };
         self.holders.entry(row.key_hash).or_default().push(holder);

@@ -170,11 +170,15 @@ impl<T> LockTable<T> {
             let (waiter, request_number) = (request.transaction, request.request_number);
             let row = get_target_lock(request, *target_index);
             let holders = self.iter_row_conflicts(waiter, &row).chain(self.iter_range_conflicts(waiter, &row));
-            edges.extend(holders.map(|holder| WaitEdge { waiter, request_number, holder }));
+            edges.extend(holders.map(|holder| WaitEdge::between_transactions(waiter, request_number, holder)));
         }
         for lock in self.range_locks.values().flatten() {
             let (waiter, request_number) = (lock.transaction, *lock.request_numbers.start());
-            edges.extend(lock.awaited_writers.iter().map(|&holder| WaitEdge { waiter, request_number, holder }));
+            edges.extend(
+                lock.awaited_writers
+                    .iter()
+                    .map(|&holder| WaitEdge::between_transactions(waiter, request_number, holder)),
+            );
         }
         edges
     }
@@ -210,9 +214,7 @@ impl<T> LockTable<T> {
     fn iter_range_conflicts(&self, requester: TransactionId, row: &RowLock) -> impl Iterator<Item = TransactionId> {
         let locks = self.range_locks.get(&row.table).into_iter().flatten();
         let locks = locks.filter(move |lock| lock.transaction != requester && lock.mode.conflicts_with(row.mode));
-        locks
-            .filter(move |lock| lock.covers_row(row) && !lock.awaited_writers.contains(&requester))
-            .map(|lock| lock.transaction)
+        locks.filter(move |lock| lock.covers_row(row) && !lock.is_open_to(requester)).map(|lock| lock.transaction)
     }
 }
 

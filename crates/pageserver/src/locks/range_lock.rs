@@ -6,7 +6,7 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use waterline_protocol::page::LockMode;
 use waterline_types::key::get_successor;
-use waterline_types::{KeyRange, ShardId, ShardSet, TransactionId};
+use waterline_types::{KeyRange, SessionId, ShardId, ShardSet, TransactionId};
 
 use super::RowLock;
 
@@ -23,6 +23,7 @@ pub struct RangeLock {
     /// The transactions that held conflicting locks when this one was requested. It does not block them, and it is
     /// granted when none is left.
     pub awaited_writers: Vec<TransactionId>,
+    pub exempt_sessions: Vec<SessionId>,
     pub is_deadlock_victim: bool,
 }
 
@@ -37,6 +38,7 @@ impl RangeLock {
             range: KeyRange::for_key(&row.key),
             key_hashes: Some(HashMap::default()),
             awaited_writers: Vec::new(),
+            exempt_sessions: Vec::new(),
             is_deadlock_victim: false,
         }
     }
@@ -57,6 +59,10 @@ impl RangeLock {
 
     pub fn get_hash_count(&self) -> usize {
         self.key_hashes.iter().flat_map(HashMap::values).map(HashSet::len).sum()
+    }
+
+    pub fn is_open_to(&self, transaction: TransactionId) -> bool {
+        self.awaited_writers.contains(&transaction) || self.exempt_sessions.contains(&transaction.session)
     }
 
     pub fn covers_row(&self, row: &RowLock) -> bool {

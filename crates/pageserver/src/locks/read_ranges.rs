@@ -1,23 +1,24 @@
 //! Shared locks on key ranges, which exclude writers.
 
-use waterline_protocol::page::{LockMode, ShardEpochs, ValidateReads};
+use waterline_protocol::page::{LockMode, SERIALIZATION_MESSAGE, ShardEpochs, ValidateReads, get_commit_lock_table};
 use waterline_types::{KeyRange, Result, TableId, TransactionId, error};
 
 use super::range_lock::RangeLock;
 use super::{LockTable, RowLock};
 
 impl<T> LockTable<T> {
-    /// Locks the ranges of `request`, or fails if another transaction may write in one.
+    /// Locks the ranges of `request`, or fails if another transaction is committing a write in one.
     pub fn lock_read_ranges(&mut self, request: &ValidateReads) -> Result<ShardEpochs> {
         let ValidateReads { transaction: id, request_number, ref shards, .. } = *request;
         self.admit_request(id, request_number, shards)?;
         for (table, range) in request.ranges.iter().filter(|(_, range)| !range.is_empty()) {
+            let lock_table = get_commit_lock_table(*table);
             let is_single_key = range.end.strip_prefix(&range.start[..]) == Some(&[0]);
             let is_locked = if is_single_key {
-                let row = RowLock::new(*table, &range.start, LockMode::Share, request_number);
+                let row = RowLock::new(lock_table, &range.start, LockMode::Share, request_number);
                 !shards.contains(row.shard) || self.try_lock_row(id, row).is_ok()
-            } else if self.list_writers(request, *table, range).is_empty() {
-                self.insert_read_range(request, *table, range, Vec::new());
+            } else if self.list_writers(request, lock_table, range).is_empty() {
+                self.insert_read_range(request, lock_table, range, Vec::new());
                 true
             } else {
                 false
@@ -25,7 +26,7 @@ impl<T> LockTable<T> {
             if !is_locked {
                 return Err(error!(
                     SerializationFailure,
-                    "could not serialize access: a concurrent transaction is writing rows that were read in table {table}"
+                    "{SERIALIZATION_MESSAGE}: another is committing rows that were read in table {table}"
                 ));
             }
         }
@@ -74,7 +75,9 @@ impl<T> LockTable<T> {
         let row_writers = self.transactions.iter().filter(|(_, other)| other.rows.iter().any(is_row_conflict));
         let range_writers = self.range_locks.get(&table).into_iter().flatten().filter(is_range_conflict);
         let writers = row_writers.map(|(id, _)| *id).chain(range_writers.map(|lock| lock.transaction));
-        writers.filter(|&writer| writer != request.transaction).collect()
+        writers
+            .filter(|&writer| writer != request.transaction && !request.exempt_sessions.contains(&writer.session))
+            .collect()
     }
 
     fn insert_read_range(
@@ -92,6 +95,7 @@ impl<T> LockTable<T> {
             range: range.clone(),
             key_hashes: None,
             awaited_writers,
+            exempt_sessions: request.exempt_sessions.clone(),
             is_deadlock_victim: false,
         });
         self.transactions.entry(request.transaction).or_default().has_range_locks = true;

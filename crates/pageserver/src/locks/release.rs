@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use waterline_protocol::page::{LockMode, Release, WaitEdge};
+use waterline_protocol::page::{LockMode, Participant, Release, WaitEdge};
 use waterline_types::{Epoch, Error, SessionId, ShardId, TransactionId, error};
 
 use super::{Completion, Holder, LockTable, RowLock, Waiter, WaiterId, get_target_lock};
@@ -55,7 +55,10 @@ impl<T> LockTable<T> {
 
     /// Fails the request of a deadlock's victim, if it waits here.
     pub fn fail_deadlock_victim(&mut self, edge: &WaitEdge) {
-        let WaitEdge { waiter: id, request_number, holder } = *edge;
+        let (Participant::Transaction(id), Participant::Transaction(holder)) = (edge.waiter, edge.holder) else {
+            return;
+        };
+        let request_number = edge.request_number;
         let error = error!(Deadlock, "deadlock detected: transaction {id} waits for transaction {holder}");
         let is_victim =
             |waiter: &Waiter<T>| waiter.request.transaction == id && waiter.request.request_number == request_number;
@@ -151,7 +154,7 @@ impl<T> LockTable<T> {
         ids.into_iter().for_each(|waiter_id| self.fail_waiter(waiter_id, error.clone()));
     }
 
-    fn fail_waiter(&mut self, waiter_id: WaiterId, error: Error) {
+    pub(super) fn fail_waiter(&mut self, waiter_id: WaiterId, error: Error) {
         if let Some(Waiter { token, request, .. }) = self.remove_waiter(waiter_id) {
             self.completions.push(Completion { token, request, result: Err(error) });
         }

@@ -14,14 +14,15 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 use waterline_client::gateway::block_on;
 use waterline_client::{LockMode, WaitPolicy};
-use waterline_types::{ErrorKind, Result};
+use waterline_types::{ErrorKind, Result, ShardId};
 
 use super::fence::{LockKind, get_wait_policy};
 use super::store::{self, LOCKS, Storage};
-use crate::builtin::{BuiltinFunction, replace_function};
+use crate::builtin::{BuiltinFunction, get_builtin_oid, replace_function};
 use crate::error::{OrRaise, Report, raise_error};
 use crate::ffi::call_guarded;
 use crate::local::BackendLocal;
+use crate::transaction;
 
 /// The OID and the C symbol of each function. The symbol says what the function does.
 const FUNCTIONS: [(u32, &CStr); 21] = [
@@ -85,21 +86,26 @@ impl AdvisoryLock {
     }
 
     /// The user's key is the first component, so that locks spread over the shards.
-    unsafe fn encode_key(self, kind: LockKind) -> Bytes {
+    unsafe fn encode_key(self) -> Bytes {
         let user_key = i64::from(self.fields.0) << 32 | i64::from(self.fields.1);
-        store::encode_key(&[user_key, kind as i64, pg_sys::MyDatabaseId.to_u32().into(), self.fields.2.into()])
+        store::encode_key(&[
+            user_key,
+            LockKind::Advisory as i64,
+            pg_sys::MyDatabaseId.to_u32().into(),
+            self.fields.2.into(),
+        ])
     }
 
     unsafe fn acquire_in_storage(self, wait_policy: WaitPolicy) -> Result<()> {
         let mut session = SESSION.borrow_mut();
         let session = match &mut *session {
             Some(session) => session,
-            None => session.insert(Session { storage: store::connect()?, locks: BTreeMap::new() }),
+            None => session.insert(Session { storage: transaction::connect()?, locks: BTreeMap::new() }),
         };
         if session.locks.contains_key(&self) {
             return Ok(());
         }
-        let key = self.encode_key(LockKind::Advisory);
+        let key = self.encode_key();
         let mode = if self.is_shared { LockMode::Share } else { LockMode::Update };
         let first_number = session.storage.get_request_number() + 1;
         let result = block_on(session.storage.lock(LOCKS, &key, mode, wait_policy, false));
@@ -114,7 +120,7 @@ impl AdvisoryLock {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn call_function(call: FunctionCallInfo) -> Datum {
-    let function_oid = (*(*call).flinfo).fn_oid.to_u32();
+    let function_oid = get_builtin_oid((*(*call).flinfo).fn_oid);
     let index = FUNCTIONS.iter().position(|&(oid, _)| oid == function_oid).expect("the function is an advisory one");
     let (original, name) = (ORIGINALS.borrow()[index], FUNCTIONS[index].1.to_string_lossy());
     let result = call_guarded!(original(call));
@@ -161,26 +167,27 @@ unsafe extern "C-unwind" fn release_after_transaction(
     }
 }
 
-/// While it does, a commit must pass through `check_locks_are_held`.
+/// While it does, a commit must pass through `require_held_locks`.
 #[inline]
 pub fn holds_advisory_locks() -> bool {
     SESSION.borrow().as_ref().is_some_and(|session| !session.locks.is_empty())
 }
 
-/// Fails a transaction that wrote if a failover has taken the session's locks. Any lock request in their shards shows it.
+/// Makes the commit of a transaction that wrote fail if a failover takes the session's locks before it.
 #[inline]
-pub unsafe fn check_locks_are_held() {
+pub unsafe fn require_held_locks() {
     if let Some(Session { storage, locks }) = &mut *SESSION.borrow_mut()
         && !locks.is_empty()
-        && crate::transaction::with_active(|transaction| transaction.has_writes()) == Some(true)
+        && transaction::with_active(|transaction| transaction.has_writes()) == Some(true)
     {
-        let keys: Vec<_> = locks.keys().map(|lock| lock.encode_key(LockKind::AdvisoryProbe)).collect();
-        if let Err(error) = block_on(storage.lock_many(LOCKS, &keys, LockMode::KeyShare, WaitPolicy::Block, true)) {
+        let shards = locks.keys().map(|lock| ShardId::for_key(&lock.encode_key())).collect();
+        let proof = block_on(storage.get_lock_proof(shards)).unwrap_or_else(|error| {
             pgrx::check_for_interrupts!();
             Report::new("40001", format!("the session's advisory locks were lost: {error}"))
                 .with_hint("Release the advisory locks and take them again.")
-                .raise();
-        }
+                .raise()
+        });
+        transaction::with(|transaction| block_on(transaction.require_locks(proof)));
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use pgrx::pg_sys::{self, Oid};
 use waterline_client::gateway::block_on;
@@ -14,17 +13,13 @@ use super::catalog::{self, get_form, has_new_storage};
 use super::store::{self, CATALOG_ROWS, LOCKS, StoredRow};
 use super::{locks, peers, progress, utility};
 use crate::local::BackendLocal;
-use crate::transaction;
-
-/// Marks a backend that waits in `lock_relation`.
-pub const RELATION_WAIT_EVENT: u32 = pg_sys::WaitEventIPC::WAIT_EVENT_MESSAGE_QUEUE_SEND;
+use crate::{settings, transaction};
 
 /// The first component of a key in `LOCKS`.
 pub enum LockKind {
     Relation,
     Statistics,
     Advisory,
-    AdvisoryProbe,
 }
 
 /// The tables whose writers the current transaction has excluded.
@@ -35,21 +30,13 @@ pub fn forget_fences() {
     FENCED_TABLES.borrow_mut().clear();
 }
 
-pub unsafe fn get_wait_policy() -> WaitPolicy {
-    match pg_sys::LockTimeout {
-        0 => WaitPolicy::Block,
-        timeout_ms => WaitPolicy::Timeout(Duration::from_millis(timeout_ms as u64)),
-    }
+pub fn get_wait_policy() -> WaitPolicy {
+    settings::get_lock_timeout().map_or(WaitPolicy::Block, WaitPolicy::Timeout)
 }
 
 unsafe fn lock_key(kind: LockKind, oid: Oid, wait_policy: WaitPolicy) {
     let key = store::encode_key(&[kind as i64, oid.to_u32().into()]);
-    transaction::with(|storage| {
-        *pg_sys::my_wait_event_info = RELATION_WAIT_EVENT;
-        let result = block_on(storage.lock(LOCKS, &key, LockMode::Update, wait_policy, false));
-        *pg_sys::my_wait_event_info = 0;
-        result
-    });
+    transaction::with(|storage| block_on(storage.lock(LOCKS, &key, LockMode::Update, wait_policy, false)));
 }
 
 /// Queues the statements of all nodes that take a self-conflicting lock on one relation, before any holds it locally.
@@ -76,10 +63,11 @@ pub unsafe fn fence_relation(relation: pg_sys::Relation) -> bool {
     }
     if is_locked(pg_sys::ShareLock) {
         peers::acquire_locks(&locks::list_cluster_locks());
-        // The lock stops the writers of a node that did not answer, and the precondition catches those that take no
-        // row lock.
+        // The lock stops the writers of a node that did not answer or joins later, and the precondition catches those
+        // that take no row lock. The other nodes have no writers left, and may still lock rows.
+        let locking_nodes = peers::list_locking_nodes();
         transaction::with(|storage| {
-            block_on(storage.lock_table(table))?;
+            block_on(storage.lock_table(table, locking_nodes))?;
             storage.add_catalog_change(CatalogChange::RequireUnwritten(table, storage.get_newest_known_lsn()));
             Ok(())
         });

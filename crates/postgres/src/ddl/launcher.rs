@@ -38,7 +38,7 @@ struct Task {
     version: u64,
 }
 
-fn describe_process(name: &CStr, function: &CStr) -> pg_sys::BackgroundWorker {
+pub fn describe_process(name: &CStr, function: &CStr) -> pg_sys::BackgroundWorker {
     let copy_name = |target: &mut [c_char], name: &CStr| {
         target.iter_mut().zip(name.to_bytes()).for_each(|(target, &byte)| *target = byte as c_char);
     };
@@ -60,7 +60,7 @@ pub unsafe fn register() {
     pg_sys::RegisterBackgroundWorker(&mut launcher);
 }
 
-unsafe fn wait_for_latch(timeout: Duration) {
+pub unsafe fn wait_for_latch(timeout: Duration) {
     let events = pg_sys::WL_LATCH_SET | pg_sys::WL_TIMEOUT | pg_sys::WL_EXIT_ON_PM_DEATH;
     pg_sys::WaitLatch(pg_sys::MyLatch, events as i32, timeout.as_millis() as i64, pg_sys::PG_WAIT_EXTENSION);
     pg_sys::ResetLatch(pg_sys::MyLatch);

@@ -93,10 +93,8 @@ impl HeldLock {
         pg_sys::LockAcquire(&self.to_tag(), self.mode as i32, false, false);
     }
 
-    pub unsafe fn try_acquire(self) -> bool {
-        !self.is_barrier
-            && pg_sys::LockAcquire(&self.to_tag(), self.mode as i32, false, true)
-                != pg_sys::LockAcquireResult::LOCKACQUIRE_NOT_AVAIL
+    pub unsafe fn is_held(self) -> bool {
+        !self.is_barrier && pg_sys::LockHeldByMe(&self.to_tag(), self.mode as i32, false)
     }
 
     /// A repeated call waits for the same transactions, so newer ones cannot starve it.

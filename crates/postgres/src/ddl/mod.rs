@@ -24,7 +24,7 @@ mod launcher;
 mod libpq;
 mod local_objects;
 pub mod locks;
-mod nodes;
+pub mod nodes;
 mod object_ids;
 mod peer_session;
 pub mod peers;
@@ -47,7 +47,8 @@ use pgrx::{pg_guard, pg_sys};
 use waterline_types::Lsn;
 
 pub use self::advisory::holds_advisory_locks;
-pub use self::fence::{exists_at, fence_writers};
+pub use self::fence::{exists_at, fence_writers, get_wait_policy};
+pub use self::launcher::{describe_process, wait_for_latch};
 pub use self::progress::wait_for_schema;
 pub use self::publish::{prepare_commit, record_commit};
 use crate::ffi::call_guarded;
@@ -96,20 +97,6 @@ unsafe fn define_settings() {
         c"".as_ptr(),
         pg_sys::GucContext::PGC_POSTMASTER,
         0,
-        None,
-        None,
-        None,
-    );
-    pg_sys::DefineCustomIntVariable(
-        c"waterline.peer_lock_timeout".as_ptr(),
-        c"How long DDL and LOCK TABLE wait for a lock on another compute node. 0 is no limit.".as_ptr(),
-        std::ptr::null(),
-        &raw mut peers::PEER_LOCK_TIMEOUT_MS,
-        peers::PEER_LOCK_TIMEOUT_MS,
-        0,
-        i32::MAX,
-        pg_sys::GucContext::PGC_USERSET,
-        pg_sys::GUC_UNIT_MS as i32,
         None,
         None,
         None,

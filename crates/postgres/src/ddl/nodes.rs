@@ -74,16 +74,17 @@ pub unsafe fn remove_if_fenced(name: &str) -> Result<bool> {
     })
 }
 
-fn hash_name(name: &str) -> u32 {
+pub fn hash_name(name: &str) -> u32 {
     BuildHasherDefault::<DefaultHasher>::default().hash_one(name) as u32
 }
 
-/// Records that the current transaction holds locks for the node `name`.
-pub unsafe fn begin_peer_transaction(name: &str) {
+/// Records that the current transaction holds locks for the process `client_pid` of the node `name`.
+pub unsafe fn begin_peer_transaction(name: &str, client_pid: i32) {
     let try_claim = |pid: &std::sync::atomic::AtomicI32| {
         pid.compare_exchange(0, pg_sys::MyProcPid, Ordering::SeqCst, Ordering::SeqCst).is_ok()
     };
     if let Some(entry) = get_state().peer_transactions.iter().find(|entry| try_claim(&entry.pid)) {
+        entry.client_pid.store(client_pid, Ordering::SeqCst);
         entry.node_name_hash.store(hash_name(name), Ordering::SeqCst);
     }
 }

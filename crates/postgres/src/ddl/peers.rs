@@ -4,12 +4,12 @@
 //! No promise depends on this module. A node that does not answer is skipped: the log rejects its writes under the
 //! old schema, and its next read position makes it catch up. With the module, its transactions wait instead of failing.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::ffi::CStr;
 use std::time::{Duration, Instant};
 
-use pgrx::pg_sys;
+use pgrx::{pg_guard, pg_sys};
 use serde::{Deserialize, Serialize};
 use waterline_types::{Lsn, SequenceId};
 
@@ -20,6 +20,7 @@ use super::nodes::{self, Node};
 use super::store::HistoryEntry;
 use crate::error::{OrRaise, Report};
 use crate::local::BackendLocal;
+use crate::settings;
 
 pub const PEER_ROLE: &CStr = c"pg_waterline_peer";
 /// Marks a backend that waits for another node.
@@ -30,7 +31,7 @@ const CA_CERTIFICATE_FILE: &str = "ca.crt";
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a prepared entry waits for a conflicting transaction, which may need the head of the history to commit.
 const CONFLICT_TIMEOUT: Duration = Duration::from_secs(2);
-/// A lock request that waits longer leaves the queue and is sent again, which breaks most deadlocks between nodes.
+/// A lock request that waits longer leaves the queue and is sent again, which lets the requests behind it pass.
 const FIRST_LOCK_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_LOCK_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
 /// Overrides what `ALTER DATABASE` and `ALTER ROLE ALL` have set.
@@ -39,16 +40,18 @@ const SESSION_OPTIONS: &str = "-c idle_session_timeout=3s -c deadlock_timeout=20
     -c default_transaction_read_only=off -c default_transaction_isolation=read\\ committed -c log_statement=none \
     -c log_min_messages=panic -c role=none -c client_connection_check_interval=200ms";
 
-pub static mut PEER_LOCK_TIMEOUT_MS: i32 = 60_000;
-
 #[derive(Debug, Serialize, Deserialize)]
 pub enum PeerRequest {
     Begin {
         node_name: String,
+        pid: i32,
     },
     Lock {
         locks: Vec<HeldLock>,
-        is_retry: bool,
+    },
+    /// Releases those of the locks that are held.
+    Unlock {
+        locks: Vec<HeldLock>,
     },
     /// Writes the entry `version` without committing it. `entry` is `None` if that could not be undone.
     Prepare {
@@ -79,11 +82,18 @@ struct Peers {
     /// The sessions that have begun a transaction for the current one, or `None` before the first request.
     active: Option<Vec<Peer>>,
     idle: Vec<Peer>,
+    /// The locks that some node may hold.
+    requested_locks: BTreeSet<HeldLock>,
+    /// The locks that all active sessions hold.
     granted_locks: BTreeSet<HeldLock>,
 }
 
-static PEERS: BackendLocal<RefCell<Peers>> =
-    BackendLocal::new(RefCell::new(Peers { active: None, idle: Vec::new(), granted_locks: BTreeSet::new() }));
+static PEERS: BackendLocal<RefCell<Peers>> = BackendLocal::new(RefCell::new(Peers {
+    active: None,
+    idle: Vec::new(),
+    requested_locks: BTreeSet::new(),
+    granted_locks: BTreeSet::new(),
+}));
 
 fn build_query(request: &PeerRequest) -> String {
     let payload = postcard::to_stdvec(request).expect("a request is serializable");
@@ -114,7 +124,8 @@ unsafe fn connect(node: &Node) -> Result<PeerConnection, Failure> {
 
 impl Peer {
     unsafe fn begin(node: Node, idle_connection: Option<PeerConnection>) -> Option<Self> {
-        let query = format!("BEGIN; {}", build_query(&PeerRequest::Begin { node_name: nodes::get_own_name() }));
+        let request = PeerRequest::Begin { node_name: nodes::get_own_name(), pid: pg_sys::MyProcPid };
+        let query = format!("BEGIN; {}", build_query(&request));
         let try_begin = |mut connection: PeerConnection| {
             let deadline = Instant::now() + RESPONSE_TIMEOUT;
             connection.finish_query(deadline)?;
@@ -137,12 +148,12 @@ impl Peer {
 
     /// Returns `Failure::Statement` if the locks were refused, and any other failure if the node is lost.
     unsafe fn acquire_locks(&mut self, locks: &[HeldLock], deadline: Option<Instant>) -> Result<(), Failure> {
-        let (mut attempt_timeout, mut is_retry) = (FIRST_LOCK_ATTEMPT_TIMEOUT, false);
+        let mut attempt_timeout = FIRST_LOCK_ATTEMPT_TIMEOUT;
         loop {
             let remaining =
                 deadline.map_or(Duration::MAX, |deadline| deadline.saturating_duration_since(Instant::now()));
             let timeout_ms = attempt_timeout.min(remaining).as_millis().max(1);
-            let request = build_query(&PeerRequest::Lock { locks: locks.to_vec(), is_retry });
+            let request = build_query(&PeerRequest::Lock { locks: locks.to_vec() });
             let query = format!("SAVEPOINT locks; SET LOCAL lock_timeout = {timeout_ms}; {request}; RELEASE locks");
             let (sqlstate, message) = match self.run_query(&query, attempt_timeout + RESPONSE_TIMEOUT) {
                 Err(Failure::Statement { sqlstate, message }) => (sqlstate, message),
@@ -152,7 +163,7 @@ impl Peer {
             if sqlstate != "55P03" || remaining <= attempt_timeout {
                 return Err(Failure::Statement { sqlstate, message });
             }
-            (attempt_timeout, is_retry) = ((2 * attempt_timeout).min(MAX_LOCK_ATTEMPT_TIMEOUT), true);
+            attempt_timeout = (2 * attempt_timeout).min(MAX_LOCK_ATTEMPT_TIMEOUT);
         }
     }
 }
@@ -186,10 +197,14 @@ pub fn is_granted(lock: &HeldLock) -> bool {
     PEERS.borrow().granted_locks.contains(lock)
 }
 
+/// Returns the names of the nodes that hold the current transaction's locks, this one included.
+pub unsafe fn list_locking_nodes() -> Vec<String> {
+    PEERS.borrow().active.iter().flatten().map(|peer| peer.node.name.clone()).chain([nodes::get_own_name()]).collect()
+}
+
 /// Makes every reachable node hold `locks` until the transaction ends. Returns whether any of them was new.
 pub unsafe fn acquire_locks(locks: &[HeldLock]) -> bool {
-    let timeouts = [pg_sys::LockTimeout, PEER_LOCK_TIMEOUT_MS].into_iter().filter(|&timeout_ms| timeout_ms > 0);
-    acquire_locks_within(locks, timeouts.min().map(|timeout_ms| Duration::from_millis(timeout_ms as u64)))
+    acquire_locks_within(locks, settings::get_lock_timeout())
 }
 
 pub unsafe fn acquire_locks_within(locks: &[HeldLock], timeout: Option<Duration>) -> bool {
@@ -197,6 +212,8 @@ pub unsafe fn acquire_locks_within(locks: &[HeldLock], timeout: Option<Duration>
     if locks.is_empty() {
         return false;
     }
+    register_release_callback();
+    PEERS.borrow_mut().requested_locks.extend(&locks);
     let (mut peers, mut refusal) = (take_active_peers(), None);
     let deadline = timeout.map(|timeout| Instant::now() + timeout);
     peers.retain_mut(|peer| match refusal.is_none().then(|| peer.acquire_locks(&locks, deadline)) {
@@ -263,9 +280,40 @@ pub unsafe fn broadcast_after_commit(request: &PeerRequest) {
     PEERS.borrow_mut().idle = peers;
 }
 
+unsafe fn register_release_callback() {
+    static IS_REGISTERED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+    if !IS_REGISTERED.replace(true) {
+        pg_sys::RegisterResourceReleaseCallback(Some(release_after_subtransaction), std::ptr::null_mut());
+    }
+}
+
+/// Releases on the other nodes what an aborted subtransaction has released here.
+#[pg_guard]
+unsafe extern "C-unwind" fn release_after_subtransaction(
+    phase: pg_sys::ResourceReleasePhase::Type,
+    is_commit: bool,
+    is_top_level: bool,
+    _argument: *mut std::ffi::c_void,
+) {
+    if phase == pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_AFTER_LOCKS
+        && !(is_commit || is_top_level || pg_sys::proc_exit_inprogress)
+        && let Ok(mut state) = PEERS.try_borrow_mut()
+    {
+        let locks: Vec<_> = state.requested_locks.extract_if(.., |lock| !lock.is_held()).collect();
+        state.granted_locks.retain(|lock| !locks.contains(lock));
+        if let Some(peers) = state.active.as_mut().filter(|_| !locks.is_empty()) {
+            // The current owner accepts no more resources, and a wait needs one for a moment.
+            let owner = (&raw mut pg_sys::CurrentResourceOwner).replace(pg_sys::TopTransactionResourceOwner);
+            run_on_all(peers, &build_query(&PeerRequest::Unlock { locks }));
+            pg_sys::CurrentResourceOwner = owner;
+        }
+    }
+}
+
 /// Releases the locks on other nodes.
 pub unsafe fn end_transaction() {
     let Ok(mut state) = PEERS.try_borrow_mut() else { return };
+    state.requested_locks.clear();
     state.granted_locks.clear();
     if let Some(mut peers) = state.active.take() {
         let deadline = Instant::now() + RESPONSE_TIMEOUT;

@@ -43,7 +43,7 @@ pub unsafe fn prepare_commit() {
         with_temporary_context(|| publish_changes());
         pg_sys::PopActiveSnapshot();
     }
-    super::advisory::check_locks_are_held();
+    super::advisory::require_held_locks();
 }
 
 /// Must run once the storage commit has succeeded.

@@ -28,6 +28,8 @@ pub struct SharedState {
     pub applier_pid: AtomicI32,
     pub launcher_latch: AtomicPtr<pg_sys::Latch>,
     pub progress: pg_sys::ConditionVariable,
+    /// The wait event of a slow storage request.
+    pub storage_wait_event: AtomicU32,
     pub object_ids: ObjectIdLease,
     pub sequence_ranges: RangeCache,
     pub peer_transactions: [PeerTransaction; MAX_PEER_TRANSACTIONS],
@@ -38,6 +40,8 @@ pub struct PeerTransaction {
     /// 0 if the entry is free.
     pub pid: AtomicI32,
     pub node_name_hash: AtomicU32,
+    /// The process of that node.
+    pub client_pid: AtomicI32,
 }
 
 static STATE: BackendLocal<Cell<*mut SharedState>> = BackendLocal::new(Cell::new(std::ptr::null_mut()));

@@ -18,10 +18,9 @@ use waterline_types::{
 
 use super::catalog::RowChange;
 use super::locks::HeldLock;
-use super::shared::get_setting;
 use crate::error::OrRaise;
 use crate::local::BackendLocal;
-use crate::transaction::is_interrupted;
+use crate::transaction::connect;
 
 pub type Storage = Transaction<Connection>;
 
@@ -195,15 +194,10 @@ pub fn commit(storage: &mut Storage) -> Result<()> {
     block_on(storage.commit(Lsn::MAX)).map(drop)
 }
 
-/// Opens a connection whose transactions are independent of PostgreSQL's.
-pub unsafe fn connect() -> Result<Storage> {
-    Ok(Transaction::new(Connection::connect(get_setting(c"waterline.gateway_socket").as_ref(), is_interrupted)?))
-}
-
 /// Runs `operation` in a storage transaction of its own, which is rolled back unless it commits.
 pub unsafe fn try_run_separately<T>(operation: impl FnOnce(&mut Storage) -> Result<T>) -> Result<T> {
     static IDLE_CONNECTION: BackendLocal<RefCell<Option<Storage>>> = BackendLocal::new(RefCell::new(None));
-    let mut storage = IDLE_CONNECTION.take().map_or_else(|| connect(), Ok)?;
+    let mut storage = IDLE_CONNECTION.take().map_or_else(connect, Ok)?;
     let result = operation(&mut storage);
     let is_connected = !result.as_ref().is_err_and(|error| error.kind == ErrorKind::Unavailable);
     if block_on(storage.rollback()).is_ok() && is_connected {

@@ -133,7 +133,7 @@ unsafe fn get_lock_mode(node: *mut PlanState) -> Option<LockMode> {
     if (*node).type_ == NodeTag::T_ModifyTableState {
         return match (*node.cast::<pg_sys::ModifyTableState>()).operation {
             pg_sys::CmdType::CMD_UPDATE => Some(LockMode::NoKeyUpdate),
-            pg_sys::CmdType::CMD_DELETE => Some(LockMode::Update),
+            pg_sys::CmdType::CMD_DELETE => Some(LockMode::InsertOrDelete),
             _ => None,
         };
     }

@@ -114,9 +114,11 @@ impl IndexScan {
     /// ON CONFLICT looks for a duplicate with a dirty snapshot. Locking the key waits for its other writers, and keeps
     /// an absent key absent. An existing row stays locked only if the statement goes on to update it.
     unsafe fn find_conflict(&self, key: Bytes) -> Option<(Bytes, Row)> {
-        let lock = |table, key: &Bytes| match executor::get_statement_kind() {
-            StatementKind::InsertSkippingConflicts => table::lock_if_absent(table, key),
-            _ => table::lock_key(table, key, LockMode::NoKeyUpdate, false),
+        let skips_conflicts = executor::get_statement_kind() == StatementKind::InsertSkippingConflicts;
+        let row_mode = if skips_conflicts { LockMode::Probe } else { LockMode::NoKeyUpdate };
+        let lock = |table, key: &Bytes| match skips_conflicts {
+            true => table::lock_if_absent(table, key),
+            false => table::lock_key(table, key, row_mode, false),
         };
         if self.index.kind == IndexKind::RowKey {
             return lock(self.layout.id, &key).map(|row| (key, row));
@@ -124,7 +126,7 @@ impl IndexScan {
         // The row can disappear if its entry was unlocked again.
         loop {
             let row_key = self.index.get_row_key(&key, &lock(self.index.id, &key)?.row);
-            if let Some(row) = lock(self.layout.id, &row_key) {
+            if let Some(row) = table::lock_key(self.layout.id, &row_key, row_mode, true) {
                 return Some((row_key, row));
             }
             pgrx::check_for_interrupts!();
@@ -161,7 +163,7 @@ pub(super) unsafe fn lock_row_by_key(
     if table::has_own_write_since(layout.id, key, (*snapshot).curcid) {
         return None;
     }
-    let Some(row) = table::lock_key(layout.id, key, mode, true) else { return Some(false) };
+    let Some(row) = table::lock_stable_row(layout.id, key, mode)? else { return Some(false) };
     store_locked_row(layout, key, &row, slot);
     if let Origin::Committed(_) = row.origin {
         table::remember_lock((*slot).tts_tid, mode);

@@ -1,13 +1,12 @@
 //! Row locks, and the outcomes that drive PostgreSQL's rechecks and serialization failures.
 
 use std::cell::Cell;
-use std::time::Duration;
 
 use bytes::Bytes;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, ItemPointerData, LockTupleMode, LockWaitPolicy, Relation, TM_FailureData, TM_Result};
 use waterline_client::gateway::block_on;
-use waterline_client::{CommandId, LockMode, Origin, Row, Snapshot, WaitPolicy};
+use waterline_client::{CommandId, LockMode, Origin, Row, WaitPolicy};
 use waterline_types::{ErrorKind, Result, TableId};
 
 use super::modify::ChangedColumns;
@@ -17,7 +16,7 @@ use crate::handle::{self, Handle};
 use crate::local::BackendLocal;
 use crate::relation::{self, TableLayout};
 use crate::transaction::{self, StorageTransaction};
-use crate::{ffi, snapshot};
+use crate::{ddl, ffi, settings, snapshot};
 
 /// The last version that a scan locked as it read it. The executor's own request for that lock comes next.
 static LOCKED_BY_SCAN: BackendLocal<Cell<Option<(u64, LockMode)>>> = BackendLocal::new(Cell::new(None));
@@ -37,34 +36,51 @@ pub fn has_own_write_since(table: TableId, key: &[u8], command: CommandId) -> bo
     own_write.is_some_and(|(write_command, _)| write_command >= command)
 }
 
-/// Runs a lock request. Returns `None` if the key is locked by another transaction and `is_waiting` is false.
+/// Runs a lock request. Returns `None` if `policy` does not let it wait for the transaction that it conflicts with.
 unsafe fn request_lock(
-    is_waiting: bool,
+    policy: WaitPolicy,
     request: impl AsyncFnOnce(&mut StorageTransaction, WaitPolicy) -> Result<Option<Row>>,
 ) -> Option<Option<Row>> {
     snapshot::check_writable();
-    let policy = match pg_sys::LockTimeout {
-        _ if !is_waiting => WaitPolicy::NoWait,
-        0 => WaitPolicy::Block,
-        milliseconds => WaitPolicy::Timeout(Duration::from_millis(milliseconds as u64)),
-    };
     match transaction::try_with(|transaction| block_on(request(transaction, policy))) {
         Ok(row) => Some(row),
-        Err(error) if error.kind != ErrorKind::LockNotAvailable => transaction::raise_storage_error(error),
-        Err(_) if is_waiting => Report::new("55P03", "canceling statement due to lock timeout").raise(),
-        Err(_) => None,
+        Err(error) => match error.kind {
+            ErrorKind::KeyInTransition => None,
+            ErrorKind::LockNotAvailable if policy == WaitPolicy::NoWait => None,
+            ErrorKind::LockNotAvailable => Report::new("55P03", "canceling statement due to lock timeout").raise(),
+            _ => transaction::raise_storage_error(error),
+        },
     }
+}
+
+unsafe fn try_lock_key(
+    table: TableId,
+    key: &Bytes,
+    mode: LockMode,
+    policy: WaitPolicy,
+    requires_row: bool,
+) -> Option<Option<Row>> {
+    request_lock(policy, async |transaction, policy| transaction.lock(table, key, mode, policy, requires_row).await)
 }
 
 /// Locks a key and returns its newest version. An absent key stays locked unless `requires_row` is set.
 pub unsafe fn lock_key(table: TableId, key: &Bytes, mode: LockMode, requires_row: bool) -> Option<Row> {
-    request_lock(true, async |transaction, policy| transaction.lock(table, key, mode, policy, requires_row).await)
-        .flatten()
+    try_lock_key(table, key, mode, ddl::get_wait_policy(), requires_row).flatten()
 }
 
-/// Waits for the writers of a key and returns its newest version. Only an absent key stays locked.
+/// Locks the row that has `key`, if any. Returns `None` if another transaction is inserting or deleting it, because
+/// then the newest version may not descend from the one in the statement's snapshot.
+pub unsafe fn lock_stable_row(table: TableId, key: &Bytes, mode: LockMode) -> Option<Option<Row>> {
+    try_lock_key(table, key, mode, WaitPolicy::WhileKeyIsStable(settings::get_lock_timeout()), true)
+}
+
+/// Waits until it is certain whether a key exists, and returns its newest version. Only an absent key stays locked.
 pub unsafe fn lock_if_absent(table: TableId, key: &Bytes) -> Option<Row> {
-    request_lock(true, async |transaction, policy| transaction.lock_if_absent(table, key, policy).await).flatten()
+    let try_lock =
+        |policy| request_lock(policy, async |transaction, policy| transaction.lock_if_absent(table, key, policy).await);
+    try_lock(WaitPolicy::NoWait).unwrap_or_else(|| {
+        lock_key(table, key, LockMode::Probe, false).or_else(|| try_lock(ddl::get_wait_policy()).flatten())
+    })
 }
 
 /// What became of a row version, as seen under its lock.
@@ -93,11 +109,8 @@ pub unsafe fn lock_version(
     {
         return Outcome::Current;
     }
-    let Some(newest) = request_lock(is_waiting, async |transaction, policy| {
-        transaction.lock(layout.id, &row.key, mode, policy, true).await
-    }) else {
-        return Outcome::WouldBlock;
-    };
+    let policy = if is_waiting { ddl::get_wait_policy() } else { WaitPolicy::NoWait };
+    let Some(newest) = try_lock_key(layout.id, &row.key, mode, policy, true) else { return Outcome::WouldBlock };
     if newest.as_ref().is_some_and(|newest| newest.origin == row.origin) {
         let is_invisible = matches!(row.origin, Origin::Own(write_command) if write_command >= command);
         return if is_invisible { Outcome::Invisible } else { Outcome::Current };
@@ -105,13 +118,12 @@ pub unsafe fn lock_version(
     if let Some((write_command, _)) = transaction::with(|transaction| transaction.get_own_write(layout.id, &row.key)) {
         return Outcome::ChangedBySelf(write_command);
     }
-    let granted_lsn = transaction::with(|transaction| Ok(transaction.get_newest_known_lsn()));
-    match (moves::find_move(layout.id, &row.key, row.origin, Snapshot::at(granted_lsn)), newest) {
+    match (moves::find_committed_move(row, newest.as_ref()), newest) {
+        (Some(Move { destination: Destination::Deleted, .. }), _) | (None, None) => Outcome::Deleted,
         (Some(row_move), _) => Outcome::Moved(row_move),
         (None, Some(Row { origin, row: new_row })) => {
             Outcome::Updated(Handle { table: layout.id, origin, key: row.key.clone(), row: new_row })
         }
-        (None, None) => Outcome::Deleted,
     }
 }
 

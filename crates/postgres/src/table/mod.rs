@@ -16,7 +16,7 @@ use std::mem::MaybeUninit;
 use pgrx::pg_sys::{self, TableAmRoutine};
 
 pub use self::foreign_keys::install_hooks;
-pub use self::lock::{has_own_write_since, lock_if_absent, lock_key, remember_lock};
+pub use self::lock::{has_own_write_since, lock_if_absent, lock_key, lock_stable_row, remember_lock};
 pub use self::scan::get_slot_scan;
 pub use self::storage::{declare_new_storage, forget_new_storage, is_new_storage, renew_storage};
 use crate::local::BackendLocal;

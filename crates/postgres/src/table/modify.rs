@@ -15,7 +15,7 @@ use waterline_types::{KeyBuilder, Replaced, RowReader};
 
 use super::lock::{self, Outcome};
 use super::moves::{self, Destination};
-use super::{fetch, row_id};
+use super::{fetch, is_new_storage, row_id};
 use crate::ffi::{self, Datums};
 use crate::handle::{self, Handle};
 use crate::index::{self, IndexLayout};
@@ -28,6 +28,9 @@ const MAX_RETAINED_ROW_BYTES: usize = 64 * 1024;
 static ROW_BUFFER: BackendLocal<RefCell<Vec<u8>>> = BackendLocal::new(RefCell::new(Vec::new()));
 /// Holds the values that were expanded from TOAST while one row is encoded.
 static ENCODING_CONTEXT: BackendLocal<Cell<pg_sys::MemoryContext>> = BackendLocal::new(Cell::new(std::ptr::null_mut()));
+
+/// Spares the inserts of a session that never deletes a look-up.
+static HAS_DELETED_ROWS: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 /// The columns whose stored values differ between two versions of a row. One that either version lacks counts too.
 pub struct ChangedColumns(SmallVec<[bool; 32]>);
@@ -88,6 +91,14 @@ unsafe fn identify_written_row(table: Relation, layout: &TableLayout, mut row: R
     }
 }
 
+#[inline]
+unsafe fn insert_keyed_row(layout: &TableLayout, key: &[u8], row: &[u8], command: CommandId) {
+    if HAS_DELETED_ROWS.get() && lock::has_own_write_since(layout.id, key, 0) && !is_new_storage(layout.id) {
+        moves::record_move(layout.id, key, Destination::Deleted, command);
+    }
+    index::insert_unique_key(layout.id, key, row, command);
+}
+
 /// Inserts a row into a table that has no primary key, and returns the key that it got.
 pub unsafe fn insert_unkeyed_row(layout: &TableLayout, row: &[u8], command: CommandId) -> Bytes {
     snapshot::check_writable();
@@ -103,7 +114,7 @@ unsafe fn insert_slots(table: Relation, slots: &[*mut TupleTableSlot], command: 
         with_encoded_row(&layout, slot, |key, row| {
             let generated_key;
             let key = if let Some(key) = key {
-                index::insert_unique_key(layout.id, key, row, command);
+                insert_keyed_row(&layout, key, row, command);
                 key
             } else {
                 generated_key = insert_unkeyed_row(&layout, row, command);
@@ -198,7 +209,7 @@ pub unsafe extern "C-unwind" fn delete_row(
     is_changing_partition: bool,
 ) -> TM_Result::Type {
     let (layout, old) = (relation::get_layout(table), handle::get_handle(*identifier));
-    let outcome = lock_for_write(&layout, &old, LockMode::Update, command, crosscheck);
+    let outcome = lock_for_write(&layout, &old, LockMode::InsertOrDelete, command, crosscheck);
     if !matches!(outcome, Outcome::Current) {
         return outcome.report(*identifier, failure);
     }
@@ -207,6 +218,7 @@ pub unsafe extern "C-unwind" fn delete_row(
     if is_changing_partition {
         moves::record_move(layout.id, &old.key, Destination::OtherPartition, command);
     }
+    HAS_DELETED_ROWS.set(true);
     pg_sys::pgstat_count_heap_delete(table);
     TM_Result::TM_Ok
 }
@@ -234,7 +246,8 @@ pub unsafe extern "C-unwind" fn update_row(
     let is_key_update = changes.contains_any(&layout.key_columns);
     *lock_mode = if is_key_update { LockTupleMode::LockTupleExclusive } else { LockTupleMode::LockTupleNoKeyExclusive };
     *index_updates = TU_UpdateIndexes::TU_None;
-    let outcome = lock_for_write(&layout, &old, lock::convert_mode(*lock_mode), command, crosscheck);
+    let mode = if new_key.is_some() { LockMode::InsertOrDelete } else { lock::convert_mode(*lock_mode) };
+    let outcome = lock_for_write(&layout, &old, mode, command, crosscheck);
     if !matches!(outcome, Outcome::Current) {
         return outcome.report(old_identifier, failure);
     }
@@ -248,7 +261,7 @@ pub unsafe extern "C-unwind" fn update_row(
     if let Some(new_key) = &new_key {
         replace_version(&old, None, command);
         moves::record_move(layout.id, &old.key, Destination::Key(new_key.clone()), command);
-        index::insert_unique_key(layout.id, new_key, &row, command);
+        insert_keyed_row(&layout, new_key, &row, command);
     } else {
         replace_version(&old, Some(&row), command);
     }

@@ -1,0 +1,95 @@
+//! Shared locks on key ranges: the reads of a SERIALIZABLE transaction, and the table locks of DDL.
+
+use waterline_protocol::page::{ReadValidation, SERIALIZATION_MESSAGE, ValidateReads};
+use waterline_types::{KeyRange, Lsn, Result, SessionId, ShardSet, TableId, error};
+
+use super::Channel;
+use super::locks::check_epochs;
+use crate::cluster::{RangeScan, Target};
+use crate::request::{ReadSet, Reply, ScanSpec};
+use crate::{Client, RowBatch, ScanOptions};
+
+const MAX_CONCURRENT_COMPARISONS: usize = 16;
+
+impl Channel {
+    /// Returns whether a page server could not check its part of the ranges.
+    async fn lock_ranges(&mut self, reads: &ReadSet, exempt_sessions: &[SessionId]) -> Result<bool> {
+        let ReadSet { request_number, snapshot_lsn, ref ranges } = *reads;
+        let (client, transaction) = self.get_or_begin_transaction();
+        let shards =
+            ranges.iter().map(|(_, range)| range.get_single_shard()).collect::<Option<_>>().unwrap_or(ShardSet::ALL);
+        transaction.record_request(request_number, shards.iter());
+        let (router, id, mut is_below_horizon) = (&client.0.router, transaction.id, false);
+        let build_request = |group: &ShardSet| {
+            let ranges =
+                ranges.iter().filter(|(_, range)| range.get_single_shard().is_none_or(|shard| group.contains(shard)));
+            ValidateReads {
+                transaction: id,
+                request_number,
+                shards: *group,
+                ranges: ranges.cloned().collect(),
+                snapshot_lsn,
+                exempt_sessions: exempt_sessions.to_vec(),
+            }
+        };
+        let accept_reply = |_: &ShardSet, reply: ReadValidation| {
+            is_below_horizon |= reply.is_below_horizon;
+            check_epochs(router, &reply.epochs).and_then(|()| transaction.record_epochs(&reply.epochs))
+        };
+        router.call_shards(shards, Target::LockOwner, build_request, accept_reply).await?;
+        Ok(is_below_horizon)
+    }
+
+    /// If the changes since the snapshot were evicted, reads the ranges again. They are locked by then.
+    pub(super) async fn validate_reads(&mut self, reads: ReadSet) -> Result<()> {
+        if !self.lock_ranges(&reads, &[]).await? {
+            return Ok(());
+        }
+        let lsns = [reads.snapshot_lsn, self.client.fetch_read_position().await?.lsn];
+        for ranges in reads.ranges.chunks(MAX_CONCURRENT_COMPARISONS) {
+            let comparisons = ranges.iter().map(|(table, range)| compare_versions(&self.client, *table, range, lsns));
+            futures::future::try_join_all(comparisons).await?;
+        }
+        Ok(())
+    }
+
+    /// Replies with a position that covers every writer that was waited for.
+    pub(super) async fn lock_table(
+        &mut self,
+        table: TableId,
+        request_number: u32,
+        exempt_clients: Vec<String>,
+    ) -> Result<Reply> {
+        let sessions = self.client.fetch_control_state().await?.sessions.into_iter();
+        let exempt_sessions: Vec<_> =
+            sessions.filter(|(_, session)| exempt_clients.contains(&session.client_name)).map(|(id, _)| id).collect();
+        let reads = ReadSet { request_number, snapshot_lsn: Lsn::MAX, ranges: vec![(table, KeyRange::ALL)] };
+        self.lock_ranges(&reads, &exempt_sessions).await?;
+        self.client.fetch_read_position().await.map(Reply::Position)
+    }
+}
+
+/// Fails unless `range` has the same row versions at both positions.
+async fn compare_versions(client: &Client, table: TableId, range: &KeyRange, lsns: [Lsn; 2]) -> Result<()> {
+    let open_scan = |lsn| {
+        let options = ScanOptions { columns: Some(Vec::new()), ..ScanOptions::default() };
+        RangeScan::open(client.clone(), ScanSpec { table, range: range.clone(), lsn, options })
+    };
+    let (old_scan, new_scan) = tokio::try_join!(open_scan(lsns[0]), open_scan(lsns[1]))?;
+    let mut sources = [(old_scan, RowBatch::default()), (new_scan, RowBatch::default())];
+    loop {
+        for (scan, batch) in sources.iter_mut().filter(|(_, batch)| batch.is_empty()) {
+            *batch = scan.read_batch().await?;
+        }
+        match sources.each_mut().map(|(_, batch)| batch.next_row().map(|row| (row.key, row.origin))) {
+            [None, None] => return Ok(()),
+            [old_version, new_version] if old_version == new_version => {}
+            _ => {
+                return Err(error!(
+                    SerializationFailure,
+                    "{SERIALIZATION_MESSAGE}: another changed rows that were read in table {table}"
+                ));
+            }
+        }
+    }
+}

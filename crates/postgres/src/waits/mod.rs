@@ -1,0 +1,73 @@
+//! Shows the waits for locks in storage as PostgreSQL shows its own, and joins both kinds in one wait-for graph.
+//!
+//! A backend cannot tell a lock wait from a slow request, and only marks that it has waited for long. A background
+//! process asks the page servers about such backends, so a request that does not wait costs nothing.
+
+mod local_waits;
+mod reporter;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use pgrx::{pg_guard, pg_sys};
+use waterline_client::gateway::block_on;
+use waterline_client::request::LockWaits;
+use waterline_client::{Participant, WaitEdge};
+
+use crate::builtin::replace_function;
+use crate::ddl::{shared, store};
+use crate::error::OrRaise;
+
+const BLOCKING_PIDS_OID: u32 = 2561;
+/// What PostgreSQL shows for a wait on a row.
+const LOCK_WAIT_EVENT: u32 = pg_sys::PG_WAIT_LOCK | pg_sys::LockTagType::LOCKTAG_TRANSACTION;
+/// Stands for a holder on another node, as it does for a prepared transaction in PostgreSQL.
+const REMOTE_PID: i32 = 0;
+
+pub unsafe fn initialize() {
+    if pg_sys::IsPostmasterEnvironment {
+        replace_function(BLOCKING_PIDS_OID, c"pg_blocking_pids", get_blocking_pids).or_raise();
+        reporter::register();
+    }
+}
+
+pub fn set_storage_wait(is_waiting: bool) {
+    let event = if is_waiting { shared::get_state().storage_wait_event.load(Ordering::Relaxed) } else { 0 };
+    // SAFETY: the pointer is valid in every process.
+    unsafe { pg_sys::my_wait_event_info.write_volatile(event) };
+}
+
+unsafe fn get_wait_event<'a>(process: *mut pg_sys::PGPROC) -> &'a AtomicU32 {
+    AtomicU32::from_ptr(&raw mut (*process).wait_event_info)
+}
+
+unsafe fn is_waiting_for_storage(process: *mut pg_sys::PGPROC) -> bool {
+    match get_wait_event(process).load(Ordering::Relaxed) {
+        0 => false,
+        LOCK_WAIT_EVENT => (*process).waitLock.is_null(),
+        event => event == shared::get_state().storage_wait_event.load(Ordering::Relaxed),
+    }
+}
+
+/// Returns the waiting and the holding process of each wait in storage.
+fn iter_blocked_pids(waits: &LockWaits) -> impl Iterator<Item = (i32, i32)> {
+    let pids: BTreeMap<_, _> =
+        waits.transactions.iter().map(|&(id, pid)| (Participant::Transaction(id), pid)).collect();
+    let get_pids =
+        move |edge: &WaitEdge| Some((*pids.get(&edge.waiter)?, pids.get(&edge.holder).copied().unwrap_or(REMOTE_PID)));
+    waits.edges.iter().filter_map(get_pids)
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn get_blocking_pids(call: pg_sys::FunctionCallInfo) -> pg_sys::Datum {
+    let pid = (*call).args.as_slice(1)[0].value.value() as i32;
+    let process = pg_sys::BackendPidGetProc(pid);
+    if process.is_null() || !is_waiting_for_storage(process) {
+        return pg_sys::pg_blocking_pids(call);
+    }
+    let waits = store::run_separately(|storage| block_on(storage.list_lock_waits()));
+    let holders: BTreeSet<_> =
+        iter_blocked_pids(&waits).filter(|&(waiter, _)| waiter == pid).map(|(_, holder)| holder).collect();
+    let mut elements: Vec<_> = holders.into_iter().map(pg_sys::Datum::from).collect();
+    pg_sys::construct_array_builtin(elements.as_mut_ptr(), elements.len() as i32, pg_sys::INT4OID).into()
+}

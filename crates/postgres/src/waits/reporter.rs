@@ -1,0 +1,116 @@
+//! The background process that reports this node's waits to the page servers, which detect deadlocks.
+//!
+//! They know only which transaction waits for which. The report adds the waits for PostgreSQL's own locks, and links each
+//! waiting process to its transactions. A session that holds locks for another node stands for its client there.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use pgrx::{pg_guard, pg_sys};
+use waterline_client::gateway::block_on;
+use waterline_client::{Participant, WaitEdge};
+use waterline_types::Result;
+
+use super::local_waits::{LocalWait, iter_processes, list_local_waits};
+use super::{LOCK_WAIT_EVENT, get_wait_event, is_waiting_for_storage, iter_blocked_pids};
+use crate::ddl::peers::PEER_WAIT_EVENT;
+use crate::ddl::shared::get_state;
+use crate::ddl::store::{Storage, try_run_separately};
+use crate::ddl::{self, nodes};
+use crate::ffi::with_temporary_context;
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+
+pub unsafe fn register() {
+    let mut process = ddl::describe_process(c"waterline wait reporter", c"waterline_run_wait_reporter");
+    (process.bgw_flags, process.bgw_restart_time) = (pg_sys::BGWORKER_SHMEM_ACCESS as i32, 1);
+    pg_sys::RegisterBackgroundWorker(&mut process);
+}
+
+#[pg_guard]
+#[unsafe(no_mangle)]
+pub unsafe extern "C-unwind" fn waterline_run_wait_reporter(_argument: pg_sys::Datum) {
+    pg_sys::BackgroundWorkerUnblockSignals();
+    let storage_wait_event = pg_sys::WaitEventExtensionNew(c"WaterlineStorage".as_ptr());
+    get_state().storage_wait_event.store(storage_wait_event, Ordering::Relaxed);
+    let (node, mut has_reported_edges) = (nodes::hash_name(&nodes::get_own_name()), false);
+    loop {
+        ddl::wait_for_latch(REPORT_INTERVAL);
+        let report = with_temporary_context(|| Report::collect_local_edges(node));
+        if has_reported_edges || !report.waiting_pids.is_empty() {
+            // A page server forgets a report that is not renewed, so a failure only delays detection.
+            has_reported_edges = try_run_separately(|storage| report.send(storage)).unwrap_or(false);
+        }
+    }
+}
+
+struct Report {
+    node: u32,
+    /// By pid, the client of each session that holds locks for another node.
+    clients: BTreeMap<i32, Participant>,
+    waiting_pids: BTreeSet<i32>,
+    local_waits: Vec<(WaitEdge, LocalWait)>,
+}
+
+impl Report {
+    fn get_participant(&self, pid: i32) -> Participant {
+        self.clients.get(&pid).copied().unwrap_or(Participant::Process { node: self.node, pid })
+    }
+
+    unsafe fn collect_local_edges(node: u32) -> Self {
+        let clients = get_state().peer_transactions.iter().filter_map(|entry| {
+            let (node, pid) = (entry.node_name_hash.load(Ordering::SeqCst), entry.client_pid.load(Ordering::SeqCst));
+            (node != 0).then(|| (entry.pid.load(Ordering::SeqCst), Participant::Process { node, pid }))
+        });
+        let waiting_processes = iter_processes().filter(|&process| {
+            is_waiting_for_storage(process) || get_wait_event(process).load(Ordering::Relaxed) == PEER_WAIT_EVENT
+        });
+        let waiting_pids =
+            waiting_processes.map(|process| (*process).pid).filter(|&pid| pid != pg_sys::MyProcPid).collect();
+        let mut report = Self { node, clients: clients.collect(), waiting_pids, local_waits: Vec::new() };
+        for wait in list_local_waits() {
+            let pid = (*wait.waiter).pid;
+            // Another node's request leaves the queue from time to time.
+            if !(wait.is_queued_behind && report.clients.contains_key(&wait.holder_pid)) {
+                report.waiting_pids.insert(pid);
+                let edge = WaitEdge {
+                    waiter: report.get_participant(pid),
+                    request_number: (*wait.waiter).vxid.lxid,
+                    holder: report.get_participant(wait.holder_pid),
+                    // PostgreSQL resolves a cycle that stays on this node. Any other passes through storage or a client.
+                    can_fail: [pid, wait.holder_pid].iter().any(|pid| report.clients.contains_key(pid)),
+                };
+                report.local_waits.push((edge, wait));
+            }
+        }
+        report
+    }
+
+    /// Returns whether the report had edges.
+    unsafe fn send(self, storage: &mut Storage) -> Result<bool> {
+        let waits = block_on(storage.list_lock_waits())?;
+        let blocked_pids: BTreeSet<_> = iter_blocked_pids(&waits).map(|(waiter, _)| waiter).collect();
+        let storage_wait_event = get_state().storage_wait_event.load(Ordering::Relaxed);
+        for process in iter_processes().filter(|&process| blocked_pids.contains(&(*process).pid)) {
+            let event = get_wait_event(process);
+            _ = event.compare_exchange(storage_wait_event, LOCK_WAIT_EVENT, Ordering::Relaxed, Ordering::Relaxed);
+        }
+        let mut edges: Vec<_> = self.local_waits.iter().map(|&(edge, _)| edge).collect();
+        // A process waits for its blocked transaction, and its other transactions wait for the process.
+        let blocked_transactions: BTreeSet<_> = waits.edges.iter().map(|edge| edge.waiter).collect();
+        for &(id, pid) in waits.transactions.iter().filter(|(_, pid)| self.waiting_pids.contains(pid)) {
+            let (transaction, process) = (Participant::Transaction(id), self.get_participant(pid));
+            let (waiter, holder) = if blocked_transactions.contains(&transaction) {
+                (process, transaction)
+            } else {
+                (transaction, process)
+            };
+            edges.push(WaitEdge { waiter, request_number: 0, holder, can_fail: false });
+        }
+        let has_edges = !edges.is_empty();
+        let victims = block_on(storage.report_waits(self.node, edges))?;
+        self.local_waits.iter().filter(|(edge, _)| victims.contains(edge)).for_each(|(_, wait)| wait.fail());
+        Ok(has_edges)
+    }
+}
