@@ -45,6 +45,7 @@ class Cluster:
     def __init__(self, directory: Path, config_path: Path | None = None) -> None:
         """Refers to the local cluster in `directory`, or to the deployed cluster that `config_path` describes."""
         self.directory = directory
+        self.is_local = config_path is None
         self.config_path = config_path or directory / "cluster.toml"
         self.flight_timeout_seconds = COMMAND_TIMEOUT_SECONDS
 
@@ -82,8 +83,7 @@ class Cluster:
 
     def run_command(self, command: str, *arguments: object) -> str:
         """Runs `waterline COMMAND` against this cluster and returns its standard output."""
-        is_local = self.config_path == self.directory / "cluster.toml"
-        target = ("--dir", self.directory) if is_local else ("--config", self.config_path)
+        target = ("--dir", self.directory) if self.is_local else ("--config", self.config_path)
         return run_process(WATERLINE_BINARY, *command.split(), *target, *arguments)
 
     def stop(self) -> None:
