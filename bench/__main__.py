@@ -25,6 +25,9 @@ def parse_arguments() -> argparse.Namespace:
     runs = parser.add_argument_group("runs")
     runs.add_argument("--driver", choices=["pgbench", "rust"], default="pgbench", help="rust bypasses PostgreSQL")
     runs.add_argument("--threads", type=int, help="threads of the rust driver; one per 128 clients if absent")
+    runs.add_argument("--backlog", action="store_true", help="rust: pause folding, and time it after the run")
+    runs.add_argument("--kill", metavar="NODE", help="rust: kill a node, or log-leader, halfway through the run")
+    runs.add_argument("--pause", metavar="NODE", help="rust: pause a node, or log-leader, for the second half")
     runs.add_argument("--history", choices=["warm", "cold"], default="warm", help="cold evicts it before each run")
     runs.add_argument("--warmup", type=int, default=5, help="seconds of load at the start of each run")
     runs.add_argument("--runs", type=int, default=1, help="the last line has their medians")
@@ -43,6 +46,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.driver == "rust" and (arguments.peer or arguments.plot or arguments.analysts or arguments.runs > 1):
         parser.error("--peer, --plot, --analysts and --runs need --driver pgbench")
+    if arguments.driver != "rust" and (arguments.backlog or arguments.kill or arguments.pause):
+        parser.error("--backlog, --kill and --pause need --driver rust")
     return arguments
 
 

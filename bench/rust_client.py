@@ -1,6 +1,12 @@
 """One run of `bench/client`, which drives the storage layer without PostgreSQL."""
 
 import argparse
+import re
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
 
 from bench.measurement import add_client_usage, format_usage, get_cluster_usage, subtract_usage
 from harness import Cluster, workload
@@ -8,10 +14,46 @@ from harness.cluster import run_process
 from harness.paths import WATERLINE_BINARY
 
 CLIENTS_PER_THREAD = 128
+STORAGE_ROLES = ("log", "pageserver", "transcoder")
 
 
 def parse_fields(line: str) -> dict[str, str]:
     return dict(field.split("=") for field in line.split())
+
+
+@contextmanager
+def inject_fault(arguments: argparse.Namespace, cluster: Cluster) -> Iterator[None]:
+    """Kills or pauses a node halfway through the run, and brings it back afterwards."""
+    if not (target := arguments.kill or arguments.pause):
+        yield
+        return
+    node_name = str(cluster.get_leader()) if target == "log-leader" else target
+    stop_node = cluster.kill_node if arguments.kill else cluster.pause_node
+    timer = threading.Timer(arguments.warmup + arguments.duration / 2, stop_node, [node_name])
+    timer.start()
+    try:
+        yield
+    finally:
+        timer.join()
+        cluster.restart_node(node_name) if arguments.kill else cluster.resume_node(node_name)
+
+
+def drain_backlog(cluster: Cluster, transaction_count: int) -> str:
+    start_time = time.monotonic()
+    cluster.resume_node(*cluster.get_node_names("transcoder"))
+    cluster.tier()
+    seconds = time.monotonic() - start_time
+    return f"  folded {transaction_count:,} transactions in {seconds:.1f} s: {transaction_count / seconds:.0f}/s"
+
+
+def format_peak_memory(cluster: Cluster) -> str:
+    """Gives the largest peak among the nodes of each role, which must be on this machine."""
+    peaks_mib = dict.fromkeys(STORAGE_ROLES, 0)
+    for node in cluster.get_status()["nodes"]:
+        if node["role"] in peaks_mib:
+            peak_kib = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[0]
+            peaks_mib[node["role"]] = max(peaks_mib[node["role"]], int(peak_kib) // 1024)
+    return "  peak memory: " + ", ".join(f"{role} {peak_mib} MiB" for role, peak_mib in peaks_mib.items())
 
 
 def run_rust_client(arguments: argparse.Namespace, cluster: Cluster) -> str:
@@ -19,16 +61,27 @@ def run_rust_client(arguments: argparse.Namespace, cluster: Cluster) -> str:
     cluster.tier(evict=arguments.history == "cold")
     thread_count = arguments.threads or max(1, arguments.clients // CLIENTS_PER_THREAD)
     old_counts, old_usage = workload.count_rows(cluster), add_client_usage(get_cluster_usage(cluster))
-    *details, acknowledged_line, result_line = run_process(
-        WATERLINE_BINARY.with_name("waterline-client-bench"),
-        *(f"--config={cluster.config_path}", f"--orders={arguments.orders}", f"--mix={arguments.mix}"),
-        *(f"--threads={thread_count}", f"--concurrency={arguments.clients // thread_count}"),
-        *(f"--seconds={arguments.duration}", f"--warmup-seconds={arguments.warmup}"),
-        *([f"--rate={arguments.rate}"] if arguments.rate else []),
-    ).splitlines()
-    usage = subtract_usage(add_client_usage(get_cluster_usage(cluster)), old_usage)
+    if arguments.backlog:
+        cluster.pause_node(*cluster.get_node_names("transcoder"))
+    with inject_fault(arguments, cluster):
+        *details, acknowledged_line, result_line = run_process(
+            WATERLINE_BINARY.with_name("waterline-client-bench"),
+            *(f"--config={cluster.config_path}", f"--orders={arguments.orders}", f"--mix={arguments.mix}"),
+            *(f"--threads={thread_count}", f"--concurrency={arguments.clients // thread_count}"),
+            *(f"--seconds={arguments.duration}", f"--warmup-seconds={arguments.warmup}"),
+            *([f"--rate={arguments.rate}"] if arguments.rate else []),
+        ).splitlines()
     acknowledged_counts = {name: int(count) for name, count in parse_fields(acknowledged_line).items()}
-    print(*details, format_usage(usage, sum(acknowledged_counts.values())), sep="\n", flush=True)
+    transaction_count = sum(acknowledged_counts.values())
+    if arguments.backlog:
+        details.append(drain_backlog(cluster, transaction_count))
     cluster.tier()
+    # A restart resets a node's counters.
+    if not arguments.kill:
+        usage = subtract_usage(add_client_usage(get_cluster_usage(cluster)), old_usage)
+        details.append(format_usage(usage, transaction_count))
+    if not arguments.config:
+        details.append(format_peak_memory(cluster))
+    print(*details, sep="\n", flush=True)
     workload.check_row_growth(cluster, old_counts, acknowledged_counts)
     return "{tps} transactions/s, p99 {p99_ms} ms".format(**parse_fields(result_line))

@@ -151,9 +151,9 @@ fn main() -> anyhow::Result<()> {
     let get_milliseconds = |latencies: &Histogram<u64>, quantile| latencies.value_at_quantile(quantile) as f64 / 1000.0;
     let mut all_latencies = create_histogram();
     for (kind, latencies) in &total.latencies_us {
-        let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|quantile| get_milliseconds(latencies, quantile));
+        let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|quantile| get_milliseconds(latencies, quantile));
         println!(
-            "{}: count={} p50_ms={p50:.2} p99_ms={p99:.2} p999_ms={p999:.2}",
+            "{}: count={} p50_ms={p50:.2} p99_ms={p99:.2} p999_ms={p999:.2} max_ms={max:.2}",
             kind.get_script_name(),
             latencies.len()
         );

@@ -145,6 +145,11 @@ impl OrderSystem {
         row.ok_or_else(|| error!(InvalidInput, "table {table} has no row {id}"))
     }
 
+    /// A waiter that needs a committed row stalls a hot row's chain, so a second attempt accepts a hand-over too.
+    async fn allow_hand_over(&mut self) -> Result<()> {
+        if self.transaction.is_speculating() { Ok(()) } else { self.transaction.speculate_without_cache().await }
+    }
+
     fn update_row(&mut self, table: TableId, id: i64, origin: Origin, values: &[Value<'_>]) -> Result<()> {
         self.transaction.update(table, encode_key(&[id]), origin, Some(encode_row(values)), 0)
     }
@@ -187,6 +192,9 @@ impl OrderSystem {
         let subtotal = self.insert_lines(order_id, cart).await?;
         let (tax, now) = (compute_percentage(subtotal, 8), get_current_time());
 
+        if !cart.is_flash_sale {
+            self.allow_hand_over().await?;
+        }
         let customer_row = self.lock_row(tables.customers, cart.customer_id).await?;
         let mut customer = decode_row(&customer_row)?;
         let payment_reference = format!("pay_{:x}", cart.seed);
@@ -202,6 +210,7 @@ impl OrderSystem {
         add_int(&mut customer, customers::LIFETIME_SPENT, subtotal + tax)?;
         self.update_row(tables.customers, cart.customer_id, customer_row.origin, &customer)?;
         if cart.is_flash_sale {
+            self.allow_hand_over().await?;
             let product_row = self.lock_row(tables.products, cart.first_product_id).await?;
             let mut product = decode_row(&product_row)?;
             add_int(&mut product, products::STOCK, -(1 + (cart.seed >> 8) % 3))?;
