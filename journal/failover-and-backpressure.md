@@ -45,3 +45,36 @@ A removed log node never campaigns, so it never forgot its last leader, and it a
 long as it ran. A page server that read from it stalled. The membership test missed this because it stopped the node right
 after the removal, and the simulator because its readers choose a node for each request. A node now forgets a silent leader
 whether or not it can campaign.
+
+## Replay lag
+
+A page server whose replay was stuck still sent heartbeats, so it kept its shards, and every commit's locks on them stayed
+held. The test makes one replica wait for a paused transcoder. Heartbeats already carried the applied position, so the
+leader now compares it with its own committed position 0.5 s and 2 s earlier. Lag in LSNs would mean nothing at an unknown
+rate.
+
+- Slowing writes for any lagging server would let one stuck replica stop the cluster. Only an owner that still advances
+  slows them; one that does not is failed over.
+- Both replicas stall together when a transaction fits on neither disk. The first to recover would then take every shard and
+  fail the other's transactions, so a successor must have been current for 10 s.
+
+## The transcoder's disk
+
+Metering all writes by the staged bytes, as for the other disks, does not work: a transcoder that was down meets the whole
+backlog at once, and undecided intents cannot be folded away. So there are two rules. The leader keeps the undecided intents
+under 70% of the budget at every position of the log. The transcoder stops reading at that level while it holds committed
+ones, which a fold frees.
+
+## Not built: starting during an outage of the object store
+
+A page server could start from a log node's checkpoint instead of the manifest. It would then know only the rows in the
+retained log. It could not check one insert, which needs the files' key bounds, or read one customer, so it must not take
+locks from a replica that can; and with no such replica the main job stops anyway. A compute node builds its catalog by
+scanning tables whose rows are in column files. Both need a durable local copy that is proven current (layers, resident
+tables and the manifest), which is the design that `page-server-store.md` rejected.
+
+## A dead process behind a tunnel
+
+Between machines a killed leader cost 1.2 s, which is the timeout for a silent one, against 0.2 s on one machine. Our guess,
+not confirmed there, is that the tunnel accepted the probe's connection on behalf of the dead process. A probe now also
+counts a connection that is closed without a byte.
