@@ -9,11 +9,12 @@ use waterline_types::{Lsn, Record, Result, error};
 
 use crate::transport::MAX_FRAME_BYTES;
 
-/// Smaller bodies gain too little from compression, and larger ones would stall the leader.
+/// Smaller bodies gain too little from compression, and larger ones would hold up the commits behind them.
 const COMPRESSED_SIZES: std::ops::Range<usize> = 512..16 << 20;
 /// No LZ4 block expands by more than this factor.
 const MAX_LZ4_RATIO: usize = 255;
 const MAX_HEADER_BYTES: usize = 32;
+const MAX_RESERVED_BYTES: usize = 2 << 20;
 
 /// The first byte of a batch. Other kinds of log entry use other values.
 const TAG_PLAIN: u8 = 2;
@@ -85,20 +86,36 @@ impl BatchEncoder {
     }
 
     /// Returns the batch, which covers the log through `through_lsn`, and starts the next.
-    pub fn finish_batch(&mut self, through_lsn: Lsn) -> Bytes {
+    pub fn finish_batch(&mut self, through_lsn: Lsn) -> PlainBatch {
+        let next_body = Vec::with_capacity((2 * self.body.len()).min(MAX_RESERVED_BYTES));
+        let (after, body) = (self.after, std::mem::replace(&mut self.body, next_body));
+        (self.after, self.last_lsn) = (through_lsn, through_lsn);
+        let header = BatchHeader { tag: TAG_PLAIN, after, lsn_count: through_lsn.0 - after.0, body_bytes: body.len() };
+        PlainBatch { header, body }
+    }
+}
+
+/// A finished batch that is not compressed yet.
+#[derive(Debug)]
+pub struct PlainBatch {
+    header: BatchHeader,
+    body: Vec<u8>,
+}
+
+impl PlainBatch {
+    pub fn get_byte_count(&self) -> usize {
+        self.body.len()
+    }
+
+    pub fn compress(self) -> Bytes {
         let compressed = COMPRESSED_SIZES.contains(&self.body.len()).then(|| lz4_flex::compress(&self.body));
         let (tag, stored_body) = match &compressed {
             Some(compressed) if compressed.len() < self.body.len() => (TAG_LZ4, compressed),
             _ => (TAG_PLAIN, &self.body),
         };
-        let (after, body_bytes) = (self.after, self.body.len());
-        let header = BatchHeader { tag, after, lsn_count: through_lsn.0 - after.0, body_bytes };
         let mut batch = Vec::with_capacity(MAX_HEADER_BYTES + stored_body.len());
-        postcard::to_io(&header, &mut batch).expect("encoding into a vector cannot fail");
+        postcard::to_io(&BatchHeader { tag, ..self.header }, &mut batch).expect("encoding into a vector cannot fail");
         batch.extend_from_slice(stored_body);
-        (self.after, self.last_lsn) = (through_lsn, through_lsn);
-        self.body.clear();
-        self.body.shrink_to(4 << 20);
         batch.into()
     }
 }

@@ -12,7 +12,7 @@ fn encode_records(after: u64, items: Vec<(u64, String)>) -> (Vec<(Lsn, Record)>,
         encoder.push_record(Lsn(lsn), &record);
         records.push((Lsn(lsn), record));
     }
-    (records, encoder.finish_batch(Lsn(lsn + 2)).to_vec())
+    (records, encoder.finish_batch(Lsn(lsn + 2)).compress().to_vec())
 }
 
 fn generate_items() -> impl Strategy<Value = Vec<(u64, String)>> {

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use futures::StreamExt;
 use waterline_log::consensus::{ConsensusOptions, TICK_MS};
 use waterline_log::node::{
-    CoordinatorOptions, DiskBudget, FeedEvent, LeaderWork, LogNode, NodeOptions, PageServerSite,
+    BatchId, CoordinatorOptions, DiskBudget, FeedEvent, LeaderWork, LogNode, NodeOptions, PageServerSite,
 };
+use waterline_protocol::batch::PlainBatch;
 use waterline_types::{Lsn, NodeName, error};
 
 use crate::PlantedFault;
@@ -50,6 +51,7 @@ pub fn start_log_node(
             cache_bytes: settings.cache_bytes,
         },
         disk_budget: settings.disk_budget,
+        max_inline_batch_bytes: 600,
         coordinator: CoordinatorOptions {
             page_servers: host.world.list_machines("pageserver").into_iter().map(to_site).collect(),
             session_timeout_ms: 2000,
@@ -84,7 +86,14 @@ pub fn start_log_node(
 /// Carries out the node's output, and starts a sync if the disk is idle.
 fn process_output(shared_process: &Rc<RefCell<LogProcess>>, max_sync_ms: u64) {
     let mut process = shared_process.borrow_mut();
-    process.deliver_output();
+    for (id, batch) in process.deliver_output() {
+        let (host, shared_process) = (process.host.clone(), shared_process.clone());
+        process.host.spawn_task(async move {
+            host.sleep_ms(host.world.draw_number(0..5)).await;
+            shared_process.borrow_mut().node.finish_compression(id, batch.compress());
+            process_output(&shared_process, max_sync_ms);
+        });
+    }
     let write_count = process.disk.get_unsynced_count();
     if write_count == 0 || std::mem::replace(&mut process.is_syncing, true) {
         return;
@@ -142,7 +151,8 @@ impl LogProcess {
         }
     }
 
-    fn deliver_output(&mut self) {
+    /// Returns the batches to compress.
+    fn deliver_output(&mut self) -> Vec<(BatchId, PlainBatch)> {
         // The real driver paces entries and read rounds by the clock.
         let [has_entry, has_read_round] = [(); 2].map(|()| self.host.world.draw_chance(0.2));
         self.node.hold_work(LeaderWork { has_entry, has_read_round });
@@ -173,6 +183,7 @@ impl LogProcess {
             responder.send(Ok(Reply::Layout(state.lsn, Rc::new(state.layout.clone()))));
         }
         self.answer_fetches();
+        output.plain_batches
     }
 
     /// The records come from the model, which has checked that they equal this node's.

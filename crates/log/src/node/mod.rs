@@ -14,7 +14,7 @@ mod sequencer;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use waterline_protocol::batch::{BatchHeader, decode_batch};
+use waterline_protocol::batch::{BatchHeader, PlainBatch, decode_batch};
 use waterline_protocol::log::{NodeHeartbeat, PositionWithChanges, ReadPosition, Receipt};
 use waterline_types::{ControlState, Error, Lsn, NodeName, Record, Result, SessionId, error};
 
@@ -39,6 +39,8 @@ pub struct NodeOptions {
     /// The smallest budget of any log node.
     pub disk_budget: DiskBudget,
     pub coordinator: CoordinatorOptions,
+    /// A larger batch is left to the caller to compress.
+    pub max_inline_batch_bytes: usize,
 }
 
 /// The records of one committed entry.
@@ -61,7 +63,16 @@ pub enum FeedEvent {
     },
 }
 
+/// Identifies a batch that the caller compresses.
+#[derive(Clone, Copy, Debug)]
+pub struct BatchId {
+    term: u64,
+    number: u64,
+}
+
 pub struct NodeOutput<S, R> {
+    /// The caller compresses each, in any order, and passes the result to [`LogNode::finish_compression`].
+    pub plain_batches: Vec<(BatchId, PlainBatch)>,
     pub messages: Vec<(NodeName, Envelope)>,
     pub writes: Vec<DiskWrite>,
     pub feed_events: Vec<FeedEvent>,
@@ -74,6 +85,7 @@ pub struct NodeOutput<S, R> {
 impl<S, R> Default for NodeOutput<S, R> {
     fn default() -> Self {
         Self {
+            plain_batches: Vec::new(),
             messages: Vec::new(),
             writes: Vec::new(),
             feed_events: Vec::new(),
@@ -107,6 +119,7 @@ pub struct LogNode<S, R> {
     state: ControlState,
     leadership: Option<Leadership<S, R>>,
     held_work: LeaderWork,
+    max_inline_batch_bytes: usize,
     retention: Retention,
     disk_budget: DiskBudget,
     coordinator_options: CoordinatorOptions,
@@ -120,6 +133,7 @@ impl<S, R> LogNode<S, R> {
             state: ControlState::default(),
             leadership: None,
             held_work: LeaderWork::default(),
+            max_inline_batch_bytes: options.max_inline_batch_bytes,
             retention: Retention::new(options.disk_budget, Lsn::ZERO),
             disk_budget: options.disk_budget,
             coordinator_options: options.coordinator,
@@ -195,8 +209,25 @@ impl<S, R> LogNode<S, R> {
             Ok(sequencer) => sequencer.submit(token, record),
             Err(error) => self.output.receipts.push((token, Err(error))),
         }
-        if let Some(leadership) = self.leadership.as_mut().filter(|leadership| leadership.sequencer.is_batch_full()) {
-            leadership.sequencer.propose_batch(&mut self.consensus);
+        if self.leadership.as_ref().is_some_and(|leadership| leadership.sequencer.is_batch_full()) {
+            self.seal_batch();
+        }
+    }
+
+    fn seal_batch(&mut self) {
+        let Some(Leadership { term, sequencer, .. }) = &mut self.leadership else { return };
+        let Some((number, batch)) = sequencer.seal_batch(&self.consensus) else { return };
+        if batch.get_byte_count() <= self.max_inline_batch_bytes {
+            sequencer.set_payload(number, batch.compress());
+        } else {
+            self.output.plain_batches.push((BatchId { term: *term, number }, batch));
+        }
+    }
+
+    /// A batch of a leadership that has ended is discarded.
+    pub fn finish_compression(&mut self, id: BatchId, payload: Bytes) {
+        if let Some(leadership) = self.leadership.as_mut().filter(|leadership| leadership.term == id.term) {
+            leadership.sequencer.set_payload(id.number, payload);
         }
     }
 
@@ -251,10 +282,11 @@ impl<S, R> LogNode<S, R> {
         self.update_leadership();
         self.apply_committed()?;
         self.update_leadership();
+        if !self.held_work.has_entry {
+            self.seal_batch();
+        }
         if let Some(leadership) = &mut self.leadership {
-            if !self.held_work.has_entry {
-                leadership.sequencer.propose_batch(&mut self.consensus);
-            }
+            leadership.sequencer.propose_batches(&mut self.consensus);
             // Followers may already serve what is committed, so a read position must cover all of it.
             if !self.consensus.has_committed_entries() {
                 leadership.reads.advance(

@@ -6,7 +6,8 @@
 
 use std::collections::VecDeque;
 
-use waterline_protocol::batch::BatchEncoder;
+use bytes::Bytes;
+use waterline_protocol::batch::{BatchEncoder, PlainBatch};
 use waterline_protocol::changed_keys::RecentChanges;
 use waterline_protocol::log::Receipt;
 use waterline_types::control::Verdict;
@@ -17,7 +18,7 @@ use crate::consensus::{Consensus, TICK_MS};
 
 /// Records that arrive while this many entries are uncommitted wait and share the next one.
 const MAX_PIPELINED_ENTRIES: usize = 32;
-/// A batch of this size is proposed without waiting.
+/// A batch of this size is sealed without waiting.
 const MAX_BATCH_BYTES: usize = 512 << 10;
 /// Submissions fail while this many bytes are uncommitted, or this many are delayed.
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
@@ -61,6 +62,9 @@ pub(super) struct Sequencer<S> {
     pub changes: RecentChanges,
     encoder: BatchEncoder,
     open_batch: Batch<S>,
+    /// With their payloads, once those are compressed.
+    sealed_batches: VecDeque<(Option<Bytes>, Batch<S>)>,
+    last_batch_number: u64,
     /// With their entry indexes.
     proposed_batches: VecDeque<(u64, Batch<S>)>,
     uncommitted_bytes: usize,
@@ -77,6 +81,8 @@ impl<S> Sequencer<S> {
             state,
             admission: Admission::default(),
             open_batch: Batch::default(),
+            sealed_batches: VecDeque::new(),
+            last_batch_number: 0,
             proposed_batches: VecDeque::new(),
             uncommitted_bytes: 0,
             delayed_writes: VecDeque::new(),
@@ -200,12 +206,28 @@ impl<S> Sequencer<S> {
         !self.open_batch.records.is_empty() || !self.open_batch.receipts.is_empty()
     }
 
-    /// Proposes the open batch unless it should grow further.
-    pub fn propose_batch(&mut self, consensus: &mut Consensus) {
-        let is_due = self.proposed_batches.len() < MAX_PIPELINED_ENTRIES || self.is_batch_full();
-        if self.has_open_batch() && is_due && consensus.can_propose() {
-            let batch = std::mem::take(&mut self.open_batch);
-            self.proposed_batches.push_back((consensus.propose(self.encoder.finish_batch(self.state.lsn)), batch));
+    /// Ends the open batch unless it should grow further. Returns its number and body, for [`Self::set_payload`].
+    pub fn seal_batch(&mut self, consensus: &Consensus) -> Option<(u64, PlainBatch)> {
+        let pipelined_count = self.sealed_batches.len() + self.proposed_batches.len();
+        let is_due = pipelined_count < MAX_PIPELINED_ENTRIES || self.is_batch_full();
+        (self.has_open_batch() && is_due && consensus.can_propose()).then(|| {
+            self.last_batch_number += 1;
+            self.sealed_batches.push_back((None, std::mem::take(&mut self.open_batch)));
+            (self.last_batch_number, self.encoder.finish_batch(self.state.lsn))
+        })
+    }
+
+    pub fn set_payload(&mut self, batch_number: u64, payload: Bytes) {
+        let index = self.sealed_batches.len() - 1 - (self.last_batch_number - batch_number) as usize;
+        self.sealed_batches[index].0 = Some(payload);
+    }
+
+    /// Proposes the sealed batches in order, up to the first that has no payload yet.
+    pub fn propose_batches(&mut self, consensus: &mut Consensus) {
+        while consensus.can_propose()
+            && let Some((Some(payload), batch)) = self.sealed_batches.pop_front_if(|(payload, _)| payload.is_some())
+        {
+            self.proposed_batches.push_back((consensus.propose(payload), batch));
         }
     }
 
@@ -218,7 +240,8 @@ impl<S> Sequencer<S> {
 
     /// Ends the leadership: every waiting submission gets `error`.
     pub fn fail_submissions(self, error: &Error) -> impl Iterator<Item = (S, Result<Receipt>)> {
-        let batches = self.proposed_batches.into_iter().map(|(_, batch)| batch).chain([self.open_batch]);
+        let unproposed_batches = self.sealed_batches.into_iter().map(|(_, batch)| batch).chain([self.open_batch]);
+        let batches = self.proposed_batches.into_iter().map(|(_, batch)| batch).chain(unproposed_batches);
         let batched_tokens = batches.flat_map(|batch| batch.receipts).map(|(token, _)| token);
         let tokens = batched_tokens.chain(self.delayed_writes.into_iter().map(|write| write.token));
         tokens.map(|token| (token, Err(error.clone())))

@@ -12,6 +12,8 @@ use crate::node::{CoordinatorOptions, DiskBudget, NodeOptions, PageServerSite};
 use crate::storage::StorageOptions;
 
 const MAX_CACHE_BYTES: u64 = 64 << 20;
+/// Compression would be half of the driver's work. Below this size it takes less time than a change of thread.
+const MAX_INLINE_BATCH_BYTES: usize = 16 << 10;
 const RELOAD_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) fn build_node_options(config: &ClusterConfig, node: &NodeConfig) -> NodeOptions {
@@ -25,6 +27,7 @@ pub(super) fn build_node_options(config: &ClusterConfig, node: &NodeConfig) -> N
         },
         disk_budget: DiskBudget(disk_budget.as_u64()),
         coordinator: build_coordinator_options(config),
+        max_inline_batch_bytes: MAX_INLINE_BATCH_BYTES,
     }
 }
 

@@ -133,6 +133,7 @@ impl Driver {
             }
             Event::DeadNode(name) => self.node.report_dead_node(&name),
             Event::Alarm => {}
+            Event::Compressed(id, payload) => self.node.finish_compression(id, payload),
         }
         Ok(())
     }
@@ -170,6 +171,10 @@ impl Driver {
 
     fn process_output(&mut self) -> Result<()> {
         let output = self.node.take_output()?;
+        for (id, batch) in output.plain_batches {
+            let events = self.events.clone();
+            tokio::task::spawn_blocking(move || drop(events.send(Event::Compressed(id, batch.compress()))));
+        }
         if !output.writes.is_empty() {
             // If the writer has failed, its error is already in the event queue.
             let _ = self.disk.send(output.writes);

@@ -30,7 +30,7 @@ pub(super) fn filter_batches(request: &Fetch, batches: Vec<StoredBatch>) -> Resu
             }
         })?;
     }
-    Ok(vec![encoder.finish_batch(last.header.get_through_lsn())])
+    Ok(vec![encoder.finish_batch(last.header.get_through_lsn()).compress()])
 }
 
 /// Removes the writes of other shards. Returns whether the reader needs the record.
@@ -75,7 +75,7 @@ mod tests {
         for (lsn, commit) in (1..).zip(commits) {
             encoder.push_record(Lsn(lsn), &Record::Commit(commit));
         }
-        let payload = encoder.finish_batch(Lsn(5));
+        let payload = encoder.finish_batch(Lsn(5)).compress();
         let batch = StoredBatch { header: BatchHeader::decode(&payload).unwrap().0, payload };
         let filter = FeedFilter::Shards([ShardId(1)].into_iter().collect());
         let filtered =

@@ -14,6 +14,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
+use bytes::Bytes;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use waterline_protocol::log::LogRequest;
@@ -30,7 +31,7 @@ use self::pacer::Pacer;
 use self::peers::Peers;
 use crate::consensus::DiskWrite;
 use crate::entry::{Checkpoint, append_encoded};
-use crate::node::LogNode;
+use crate::node::{BatchId, LogNode};
 use crate::storage::LogWriter;
 
 /// Between machines, TLS and the kernel's network code would not fit on the driver's thread.
@@ -46,6 +47,7 @@ enum Event {
     DeadNode(NodeName),
     /// Work that the pacer held back is due.
     Alarm,
+    Compressed(BatchId, Bytes),
     Reconfigure(Arc<ClusterConfig>),
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::task::{JoinHandle, JoinSet};
@@ -79,7 +80,7 @@ impl Peers {
         }
     }
 
-    /// Reports `name` as dead if its port refuses a connection. A slow or paused process still accepts one.
+    /// Reports `name` as dead if its port refuses or closes a connection. A slow or paused process does neither.
     pub fn probe_node(&mut self, name: NodeName) {
         let is_recent =
             |(start, task): &(Instant, JoinHandle<()>)| !task.is_finished() || start.elapsed() < PROBE_INTERVAL;
@@ -88,14 +89,20 @@ impl Peers {
         };
         let (address, events, event) = (node.address.clone(), self.events.clone(), Event::DeadNode(name.clone()));
         let task = tokio::spawn(async move {
-            if let Ok(Err(error)) = tokio::time::timeout(PROBE_TIMEOUT, TcpStream::connect(address)).await
-                && error.kind() == std::io::ErrorKind::ConnectionRefused
-            {
+            if tokio::time::timeout(PROBE_TIMEOUT, is_connection_rejected(&address)).await == Ok(true) {
                 // The receiver is gone only while the node restarts.
                 let _ = events.send(event);
             }
         });
         self.probes.insert(name, (Instant::now(), task));
+    }
+}
+
+/// A proxy or a tunnel accepts a connection on behalf of a dead process, and then closes it.
+async fn is_connection_rejected(address: &str) -> bool {
+    match TcpStream::connect(address).await {
+        Ok(mut stream) => stream.read_u8().await.is_err(),
+        Err(error) => error.kind() == std::io::ErrorKind::ConnectionRefused,
     }
 }
 
