@@ -150,6 +150,16 @@ def test_databases_are_created_renamed_and_dropped(shared_cluster, first, second
     assert fetch_rows(first, "SELECT 1 FROM pg_database WHERE datname = 'store'") == []
 
 
+def test_database_with_an_icu_collation_orders_its_indexes(shared_cluster, first):
+    first.execute("CREATE DATABASE linguistic TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'en-US'")
+    shared_cluster.run_psql("-c", "CREATE TABLE names (name text PRIMARY KEY)", database="linguistic")
+    with shared_cluster.connect_postgres(1, "linguistic") as connection:
+        connection.execute("INSERT INTO names VALUES ('Zoe'), ('émile'), ('adam'), ('Bob')")
+        query = "SELECT name FROM names WHERE name > 'b' ORDER BY name LIMIT 3"
+        assert "Sort" not in str(fetch_rows(connection, f"EXPLAIN {query}"))
+        assert fetch_rows(connection, query) == [("Bob",), ("émile",), ("Zoe",)]
+
+
 def test_temporary_objects_stay_in_their_session(shared_cluster, first, second):
     first.execute("""CREATE TEMPORARY TABLE scratch (id serial PRIMARY KEY, note text DEFAULT 'x' CHECK (note <> ''));
         INSERT INTO scratch DEFAULT VALUES; CREATE VIEW scratch_view AS TABLE scratch; ANALYZE scratch""")

@@ -13,8 +13,23 @@ STATEMENT_COUNT = 500
 STATEMENTS_PER_TIERING = 100
 INTEGRITY_ERROR_CLASS = "23"
 # The error of the first row that violates a constraint is reported, and these statements visit rows in any order.
-UNORDERED_COMMANDS = ("UPDATE", "DELETE", "MERGE", "DO", "SELECT run_block", "COMMIT", "SET CONSTRAINTS")
-PLANNER_SETTINGS = ["enable_seqscan", "enable_sort", "enable_hashjoin", "enable_nestloop"]
+UNORDERED_COMMANDS = (
+    "UPDATE",
+    "DELETE",
+    "MERGE",
+    "DO",
+    "SELECT run_block",
+    "SELECT change_row",
+    "COMMIT",
+    "SET CONSTRAINTS",
+)
+# Each is set on a node with a probability of one half.
+SETTINGS = [
+    *(f"enable_{method} = off" for method in ["seqscan", "sort", "hashjoin", "nestloop"]),
+    "plan_cache_mode = force_generic_plan",
+    "parallel_setup_cost = 0; SET parallel_tuple_cost = 0; SET min_parallel_table_scan_size = 0",
+    "waterline.transaction_memory = 64",
+]
 
 
 @pytest.fixture(scope="module")
@@ -46,8 +61,9 @@ def run_random_statements(cluster: Cluster, oracle: Oracle, seed: int) -> None:
         history.append(statement)
         check_statement(oracle, history)
     for node in oracle.nodes:
-        for name in PLANNER_SETTINGS:
-            node.execute(f"SET {name} = {generator.draw_boolean(0.5)}".encode())
+        for setting in SETTINGS:
+            if generator.draw_boolean(0.5):
+                node.execute(f"SET {setting}".encode())
     for number in range(1, STATEMENT_COUNT + 1):
         status = oracle.heap.info.transaction_status
         if status != TransactionStatus.INERROR:

@@ -14,7 +14,8 @@ TABLE_NAMES = ["subject", "child", "audit"]
 KEY_COLUMN_COUNT = 2
 UNHASHABLE_TYPES = {"money", "bit varying"}
 COLUMNS_QUERY = """
-SELECT attname, format_type(atttypid, atttypmod) || CASE WHEN attcollation > 1000 THEN ' COLLATE "en-x-icu"' ELSE '' END
+SELECT attname, format_type(atttypid, atttypmod)
+    || CASE WHEN attcollation > 1000 THEN ' COLLATE ' || attcollation::regcollation ELSE '' END
 FROM pg_attribute WHERE attrelid = 'subject'::regclass AND attname ~ '^column_' ORDER BY attnum"""
 TRIGGER_FUNCTIONS = [
     """CREATE FUNCTION record_row() RETURNS trigger LANGUAGE plpgsql
@@ -69,11 +70,34 @@ class SchemaGenerator(ExpressionGenerator):
                 amount int UNIQUE DEFERRABLE INITIALLY {self.choose_option("DEFERRED", "IMMEDIATE")})""",
             "CREATE TABLE audit (operation text, old_row text, new_row text)",
             self.generate_foreign_key(),
+            self.generate_function(),
             *([f"CREATE INDEX ON child ({key_names})"] if self.draw_boolean(0.5) else []),
             *(f"CREATE {trigger}" for trigger in TRIGGERS.values() if self.draw_boolean(0.25)),
             self.generate_index(),
             self.generate_index(),
         ]
+
+    def generate_function(self) -> str:
+        """Returns a function whose statements have parameters, and so get generic plans."""
+        names = join_names(self.get_key())
+        lock_clause = self.choose_option("", "FOR UPDATE")
+        types = ", ".join(column.type_name.split(" COLLATE")[0] for column in self.get_key())
+        return f"""CREATE FUNCTION change_row({types}, int) RETURNS int LANGUAGE plpgsql AS $$
+            DECLARE result int;
+            BEGIN
+                SELECT amount INTO result FROM subject WHERE ({names}) = ($1, $2) {lock_clause};
+                IF NOT FOUND THEN
+                    INSERT INTO subject ({names}, amount) VALUES ($1, $2, $3);
+                ELSIF result % 5 = 0 THEN
+                    DELETE FROM subject WHERE ({names}) = ($1, $2);
+                END IF;
+                UPDATE subject SET amount = amount + 1 WHERE ({names}) = ($1, $2) RETURNING amount INTO result;
+                IF $3 < 20 AND FOUND THEN
+                    INSERT INTO child VALUES ($3 + 100, $1, $2, result + 300);
+                END IF;
+                DELETE FROM child WHERE id = $3 + 80;
+                RETURN result + (SELECT count(*) FROM child WHERE id = $3);
+            END $$"""
 
     def generate_partitions(self) -> tuple[str, list[str]]:
         column = self.columns[0]

@@ -33,6 +33,8 @@ class StatementGenerator(SchemaGenerator):
             self.generate_delete: 2,
             self.generate_child_change: 5,
             self.generate_block: 2,
+            self.generate_call: 5,
+            self.generate_bulk_change: 1,
             self.generate_select: 12,
             self.generate_join: 3,
         }
@@ -130,7 +132,7 @@ class StatementGenerator(SchemaGenerator):
                 WHERE rank < 4 ON CONFLICT (id) DO NOTHING RETURNING *"""
             ]
             * 3,
-            f"UPDATE child SET amount = amount + 1 WHERE id >= {child_id} RETURNING *",
+            f"UPDATE child SET amount = amount + 1 WHERE id BETWEEN {child_id} AND 99 RETURNING *",
             f"UPDATE child SET ({names}) = ({values}) WHERE id = {child_id} RETURNING *",
             f"UPDATE child SET id = {self.randrange(CHILD_ID_COUNT)} WHERE id = {child_id} RETURNING *",
             f"DELETE FROM child WHERE id BETWEEN {child_id} AND {child_id + 2} RETURNING *",
@@ -144,6 +146,21 @@ class StatementGenerator(SchemaGenerator):
         if self.draw_boolean(0.5):
             return f"DO $${body}$$"
         return f"CREATE OR REPLACE FUNCTION run_block() RETURNS void LANGUAGE plpgsql AS $${body}$$"
+
+    def generate_call(self) -> str:
+        arguments = ", ".join(f"'{self.generate_text(column)}'" for column in self.get_key())
+        return f"SELECT change_row({arguments}, {self.randrange(50)})"
+
+    def generate_bulk_change(self) -> str:
+        """Changes more rows than fit in one batch."""
+        first_id, step = 1000 + self.randrange(1000), self.randint(1, 3)
+        return self.choose_option(
+            f"""INSERT INTO child (id) SELECT generate_series({first_id}, {first_id + 1200 * step}, {step})
+                {self.choose_option("", "ON CONFLICT (id) DO NOTHING", "ON CONFLICT (id) DO UPDATE SET amount = 9")}""",
+            f"UPDATE child SET amount = -id WHERE id > {first_id} AND id % 7 = {step}",
+            f"DELETE FROM child WHERE id > {first_id} AND id % 4 <> {step}",
+            "DELETE FROM child WHERE id IN (SELECT generate_series(1000, 3000))",
+        )
 
     def generate_select(self) -> str:
         if self.draw_boolean(0.1):

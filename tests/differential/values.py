@@ -11,7 +11,9 @@ VALUES_BY_TYPE = {
     "real": "-1.5|-0|0|1.1|NaN",
     "boolean": "true|false",
     "text": "|a|a |ab|B|b|é|\x01|a\x01|\U0001f600",
-    'text COLLATE "en-x-icu"': "|a|A|ab|B|b|é|z",
+    'text COLLATE "en-x-icu"': "|a|A|ab|a b|a\x01|B|b|é|e\u0301|z|\ufdfa\ufdfa",
+    "text COLLATE caseless": "|a|A|á|ab|aB|B|é|e\u0301",
+    "character(3) COLLATE caseless": "|a|A |ab|B",
     "character(3)": "|a|a |a\x01|ab|b",
     "bytea": r"\x|\x00|\x0000|\x01|\x0100|\xff|\xff00",
     "date": "-infinity|1969-12-31|2000-01-01|2024-02-29|infinity",
@@ -44,7 +46,7 @@ CONVERSIONS_BY_TYPE = {
     "numeric(10,3)": ["numeric", "numeric(30,3)"],
     "real": ["double precision"],
     "text": ['text COLLATE "en-x-icu"', "citext"],
-    'text COLLATE "en-x-icu"': ["text"],
+    'text COLLATE "en-x-icu"': ["text", "text COLLATE caseless"],
     "character(3)": ["text"],
     "character varying(5)": ["text", "citext"],
     "date": ["timestamp without time zone", "timestamp with time zone"],
@@ -56,6 +58,7 @@ VALUES_BY_TYPE["numeric(30,3)"] = VALUES_BY_TYPE["numeric(10,3)"] + "|-123456789
 
 TYPE_DEFINITIONS = [
     "CREATE EXTENSION IF NOT EXISTS citext SCHEMA pg_catalog",
+    "CREATE COLLATION caseless (PROVIDER = icu, LOCALE = 'und-u-ks-level2', DETERMINISTIC = false)",
     "CREATE TYPE mood AS ENUM ('sad', 'happy')",
     "ALTER TYPE mood ADD VALUE 'fine' BEFORE 'happy'",
     "CREATE TYPE pair AS (label text, amount numeric)",

@@ -108,3 +108,10 @@ INSERT INTO readings SELECT n, n FROM generate_series(5, 14) AS n;
 UPDATE readings SET id = id + 100 WHERE id < 7 RETURNING *;
 INSERT INTO readings VALUES (105, 'x') ON CONFLICT (id) DO UPDATE SET value = 'again' RETURNING *;
 SELECT * FROM readings ORDER BY id DESC LIMIT 7;
+
+-- A rule's action runs once.
+CREATE TABLE erasures (id int);
+CREATE VIEW erasable AS SELECT 1 AS id;
+CREATE RULE record_erasure AS ON DELETE TO erasable DO INSTEAD INSERT INTO erasures VALUES (OLD.id);
+DELETE FROM erasable;
+TABLE erasures;

@@ -36,6 +36,11 @@ pub enum KeyCodec {
     Name {
         is_ordered: bool,
     },
+    /// Text under an ICU collation, by its sort key.
+    Collated {
+        collation: Oid,
+        is_padded: bool,
+    },
     FixedBytes(usize),
     BitString,
     Interval,
@@ -62,11 +67,16 @@ struct Locale {
 
 unsafe extern "C-unwind" {
     fn pg_newlocale_from_collation(collation: Oid) -> *const Locale;
+    fn pg_strnxfrm(output: *mut u8, capacity: usize, text: *const u8, length: isize, locale: *const Locale) -> usize;
+}
+
+unsafe fn get_locale<'a>(collation: Oid) -> &'a Locale {
+    &*ffi::call_guarded!(pg_newlocale_from_collation(collation))
 }
 
 /// Returns whether `collation` sorts as bytes, or `None` if even its equality is not that of bytes.
 unsafe fn get_collation_order(collation: Oid) -> Option<bool> {
-    let locale = &*ffi::call_guarded!(pg_newlocale_from_collation(collation));
+    let locale = get_locale(collation);
     locale.is_deterministic.then_some(locale.sorts_as_bytes)
 }
 
@@ -89,6 +99,11 @@ impl KeyCodec {
             pg_sys::F_NUMERIC_CMP => Self::Numeric,
             pg_sys::F_ENUM_CMP => Self::Enum,
             pg_sys::F_BYTEACMP | pg_sys::F_BTTEXT_PATTERN_CMP => Self::Text { is_ordered: true },
+            function @ (pg_sys::F_BTTEXTCMP | pg_sys::F_BPCHARCMP)
+                if get_locale(collation).provider == pg_sys::COLLPROVIDER_ICU =>
+            {
+                Self::Collated { collation, is_padded: function == pg_sys::F_BPCHARCMP }
+            }
             pg_sys::F_BTTEXTCMP => Self::Text { is_ordered: get_collation_order(collation)? },
             pg_sys::F_BTBPCHAR_PATTERN_CMP => Self::PaddedText { is_ordered: true },
             pg_sys::F_BPCHARCMP => Self::PaddedText { is_ordered: get_collation_order(collation)? },
@@ -161,10 +176,7 @@ impl KeyCodec {
             Self::Float32 => key.push_int(get_float_rank(f32::from_bits(bits as u32).into()), order),
             Self::Float64 => key.push_int(get_float_rank(f64::from_bits(bits as u64)), order),
             Self::Text { .. } => key.push_bytes(ffi::get_varlena_bytes(datum), order),
-            Self::PaddedText { .. } => {
-                let text = ffi::get_varlena_bytes(datum);
-                key.push_bytes(&text[..text.iter().rposition(|&byte| byte != b' ').map_or(0, |last| last + 1)], order)
-            }
+            Self::PaddedText { .. } => key.push_bytes(trim_padding(ffi::get_varlena_bytes(datum)), order),
             Self::Name { .. } => key.push_bytes(CStr::from_ptr(datum.cast_mut_ptr()).to_bytes(), order),
             Self::FixedBytes(length) => key.push_bytes(ffi::get_fixed_bytes(datum, *length), order),
             _ => key.push_bytes(self.encode_fields(datum).as_bytes(), order),
@@ -176,6 +188,10 @@ impl KeyCodec {
         let mut fields = KeyBuilder::new();
         match self {
             Self::Numeric => push_numeric(datum, &mut fields),
+            Self::Collated { collation, is_padded } => {
+                let text = ffi::get_varlena_bytes(datum);
+                push_sort_key(if *is_padded { trim_padding(text) } else { text }, get_locale(*collation), &mut fields);
+            }
             Self::BitString => {
                 let (bit_count, bits) =
                     ffi::get_varlena_bytes(datum).split_first_chunk().expect("a length precedes bits");
@@ -205,6 +221,27 @@ impl KeyCodec {
             _ => unreachable!("{self:?} is a single field"),
         }
         fields
+    }
+}
+
+fn trim_padding(text: &[u8]) -> &[u8] {
+    &text[..text.iter().rposition(|&byte| byte != b' ').map_or(0, |last| last + 1)]
+}
+
+/// A deterministic collation orders texts with equal sort keys by their bytes.
+unsafe fn push_sort_key(text: &[u8], locale: &Locale, fields: &mut KeyBuilder) {
+    let transform = |output: &mut [u8]| {
+        ffi::call_guarded!(pg_strnxfrm(output.as_mut_ptr(), output.len(), text.as_ptr(), text.len() as isize, locale))
+    };
+    let mut sort_key = vec![0; 2 * text.len() + 16];
+    let length = transform(&mut sort_key);
+    if length >= sort_key.len() {
+        sort_key.resize(length + 1, 0);
+        transform(&mut sort_key);
+    }
+    fields.push_bytes(&sort_key[..length], ASCENDING);
+    if locale.is_deterministic {
+        fields.push_encoded(text);
     }
 }
 

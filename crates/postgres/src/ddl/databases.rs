@@ -81,17 +81,17 @@ pub unsafe fn publish_changes(captured: &CapturedCatalog, lsn: Lsn) -> Option<St
 
 unsafe fn check_locale(catalog: &Catalog, database: &FormData_pg_database, tuple: pg_sys::HeapTuple) {
     let collation = catalog.get_value(tuple, pg_sys::Anum_pg_database_datcollate as usize - 1);
-    let sorts_as_bytes = match database.datlocprovider as u8 {
-        pg_sys::COLLPROVIDER_BUILTIN => true,
+    let is_same_on_all_nodes = match database.datlocprovider as u8 {
+        pg_sys::COLLPROVIDER_BUILTIN | pg_sys::COLLPROVIDER_ICU => true,
         pg_sys::COLLPROVIDER_LIBC => {
             collation.is_some_and(|name| matches!(crate::ffi::get_varlena_bytes(name), b"C" | b"POSIX"))
         }
         _ => false,
     };
-    if database.encoding != pg_sys::pg_enc::PG_UTF8 as i32 || !sorts_as_bytes {
+    if database.encoding != pg_sys::pg_enc::PG_UTF8 as i32 || !is_same_on_all_nodes {
         raise_unsupported(
-            "a database with an encoding other than UTF8 or with a linguistic default collation",
-            "Omit the encoding and locale options, and use COLLATE on the columns that need it.",
+            "a database with an encoding other than UTF8 or with a collation of the operating system",
+            "Omit these options, or use TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'en-US'.",
         );
     }
 }

@@ -52,6 +52,7 @@ impl Translator<'_> {
         }
         let mut overflow = 0;
         let (codec, argument) = match (argument_type, column_type) {
+            _ if matches!(codec, KeyCodec::Collated { .. }) => return false,
             (pg_sys::INT2OID, _) => (KeyCodec::Int16, argument),
             (pg_sys::INT4OID, _) => (KeyCodec::Int32, argument),
             (pg_sys::INT8OID, _) => (KeyCodec::Int64, argument),

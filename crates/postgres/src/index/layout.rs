@@ -70,7 +70,7 @@ unsafe fn describe_column(index: Relation, column_index: usize) -> KeyColumn {
         let type_name = std::ffi::CStr::from_ptr(pg_sys::format_type_be(type_oid)).to_string_lossy();
         raise_unsupported(
             format_args!("an index on type {type_name} with this operator class and collation"),
-            "Index an expression of a built-in type with a deterministic collation, such as lower(column::text).",
+            "Index an expression of a built-in type, such as lower(column::text).",
         )
     });
     let options = *(*index).rd_indoption.add(column_index) as u32;

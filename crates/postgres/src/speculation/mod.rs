@@ -68,7 +68,8 @@ unsafe fn is_whole_transaction(portal: &pg_sys::PortalData) -> bool {
 /// A query that only reads waits once anyway. What gains is a small change, or a call of a user's function.
 unsafe fn is_worth_speculating(statement: &pg_sys::PlannedStmt) -> bool {
     match statement.commandType {
-        _ if statement.hasModifyingCTE => false,
+        // The original executor would run these again when it finishes. A rule's action sets no command tag.
+        _ if statement.hasModifyingCTE || !statement.canSetTag => false,
         CmdType::CMD_SELECT => statement.relationOids.is_null() && !statement.invalItems.is_null(),
         _ => (*statement.planTree).lefttree.as_ref().is_some_and(|source| source.plan_rows <= MAX_CHANGED_ROWS),
     }
