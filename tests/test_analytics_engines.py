@@ -167,10 +167,9 @@ def test_binary_types_and_unrepresentable_values(cluster: Cluster, engine: str) 
     assert payload in (b"\x00a", "\x00a") and amount is None and instant is None
 
 
-def test_partition_with_another_column_order_is_read_by_name_or_refused(cluster: Cluster) -> None:
-    assert cluster.query("SELECT * FROM reordered WHERE a = 2", "query-server") == [(1, 2, 3)]
-    with pytest.raises(Exception, match="another position"):
-        cluster.query("SELECT * FROM reordered", "duckdb")
+def test_partition_with_another_column_order_is_read_by_name(cluster: Cluster) -> None:
+    for engine in ("query-server", "duckdb"):
+        assert cluster.query("SELECT * FROM reordered WHERE a = 2", engine) == [(1, 2, 3)]
 
 
 @pytest.mark.parametrize("engine", CATALOG_ENGINES)

@@ -127,6 +127,26 @@ def test_partitioned_table_is_one_table_for_analytics(shared_cluster, first, sec
         assert shared_cluster.query("SELECT * FROM events ORDER BY id", engine) == [(1, "a"), (12, "c"), (15, "b")]
 
 
+def test_partitions_stay_one_table_through_column_changes(shared_cluster, first, second):
+    first.execute("""CREATE TABLE sales_log (unused int, month int, amount int) PARTITION BY LIST (month);
+        CREATE TABLE january PARTITION OF sales_log FOR VALUES IN (1); INSERT INTO sales_log VALUES (0, 1, 10);
+        CREATE TABLE march (amount int, month int); INSERT INTO march VALUES (30, 3)""")
+    shared_cluster.tier()
+    second.execute("ALTER TABLE sales_log DROP unused; CREATE TABLE february PARTITION OF sales_log FOR VALUES IN (2)")
+    first.execute("ALTER TABLE sales_log ATTACH PARTITION march FOR VALUES IN (3); INSERT INTO february VALUES (2, 20)")
+    shared_cluster.tier()
+    second.execute("ALTER TABLE sales_log ADD currency text DEFAULT 'EUR'; INSERT INTO sales_log VALUES (2, 21, 'USD')")
+    shared_cluster.tier(evict=True)
+    expected_rows = [(1, 10, "EUR"), (2, 20, "EUR"), (2, 21, "USD"), (3, 30, "EUR")]
+    for engine in get_args(Engine):
+        assert shared_cluster.query("SELECT * FROM sales_log WHERE amount >= 10 ORDER BY 2", engine) == expected_rows
+    first.execute("ALTER TABLE sales_log DETACH PARTITION february; ALTER TABLE february ADD note text")
+    first.execute("INSERT INTO february VALUES (2, 22, NULL, 'late')")
+    shared_cluster.tier()
+    rows = shared_cluster.query("SELECT * FROM february ORDER BY amount", "duckdb")
+    assert rows == [(2, 20, "EUR", None), (2, 21, "USD", None), (2, 22, None, "late")]
+
+
 def test_roles_and_grants_apply_on_every_node(shared_cluster, first):
     first.execute("CREATE ROLE clerk LOGIN PASSWORD 'secret'; CREATE TABLE ledger AS SELECT 1 AS id")
     with shared_cluster.connect_postgres(1, user="clerk", password="secret") as clerk:

@@ -29,6 +29,15 @@ BEGIN;
 REINDEX TABLE CONCURRENTLY rates;
 ROLLBACK;
 
+-- REINDEX of a primary key keeps the rows that a deferred check refers to. A new key reports nulls, not duplicates.
+CREATE TABLE parcels (id int PRIMARY KEY, slot_id int REFERENCES slots INITIALLY DEFERRED);
+BEGIN;
+INSERT INTO parcels VALUES (1, 7), (2, NULL), (3, NULL);
+REINDEX INDEX parcels_pkey;
+INSERT INTO slots VALUES (7, 7);
+COMMIT;
+ALTER TABLE parcels DROP CONSTRAINT parcels_pkey, ADD PRIMARY KEY (slot_id);
+
 -- A renamed enum value changes in every table that stores it, also inside other types.
 CREATE TYPE state AS ENUM ('open', 'payed', 'void');
 CREATE TYPE transition AS (source state, target state);

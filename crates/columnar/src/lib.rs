@@ -21,7 +21,7 @@ pub use file::{
 };
 pub use format::rows_to_arrays::convert_rows;
 pub use format::schema::{
-    DELETE_FILE_PATH_FIELD_ID, DELETE_POSITION_FIELD_ID, Projection, get_arrow_schema, get_arrow_type, get_field_id,
+    DELETE_FILE_PATH_FIELD_ID, DELETE_POSITION_FIELD_ID, Projection, get_arrow_schema, get_arrow_type,
 };
 pub use interval_tree::OverlappingFiles;
 pub use read::{FileReader, OrderedScanOptions, Row, Scan, ScanOptions, SortedRows, View};

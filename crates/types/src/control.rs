@@ -338,6 +338,9 @@ impl ControlState {
 
     fn put_table(&mut self, mut table: TableDescriptor) {
         table.version = self.lsn;
+        if let Some(old_table) = self.tables.get(&table.id) {
+            table.keep_field_ids(old_table);
+        }
         // PostgreSQL forgets the type of a dropped column, but reads at earlier positions need it.
         let old_columns = self.tables.get(&table.id).into_iter().flat_map(|old_table| &old_table.columns);
         for (column, old_column) in table.columns.iter_mut().zip(old_columns).filter(|(column, _)| column.is_dropped) {

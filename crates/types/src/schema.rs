@@ -66,12 +66,37 @@ pub struct TableDescriptor {
     pub namespace: String,
     pub name: String,
     pub columns: Vec<Column>,
+    /// The Iceberg field id of each column. Empty means its position plus one. A partition has the ids of its root.
+    pub field_ids: Vec<i32>,
     /// Indexes and system tables are hidden from analytics.
     pub is_hidden: bool,
     /// The partitioned table whose rows, for analytics, include this table's. A partitioned table has no rows itself.
     pub parent: Option<TableId>,
     /// Set for a secondary index that has all its entries.
     pub index: Option<IndexDescriptor>,
+}
+
+impl TableDescriptor {
+    pub fn get_field_id(&self, position: usize) -> i32 {
+        self.field_ids.get(position).copied().unwrap_or(position as i32 + 1)
+    }
+
+    pub fn iter_field_ids(&self) -> impl Iterator<Item = i32> {
+        (0..self.columns.len()).map(|position| self.get_field_id(position))
+    }
+
+    /// Keeps the ids that the files of `previous` have, when the table is attached or detached. A new column whose id
+    /// is taken gets an unused one.
+    pub fn keep_field_ids(&mut self, previous: &Self) {
+        if self.field_ids.is_empty() && previous.field_ids.is_empty() {
+            return;
+        }
+        let mut ids: Vec<_> = previous.iter_field_ids().collect();
+        for id in self.iter_field_ids().skip(ids.len()) {
+            ids.push(if ids.contains(&id) { ids.iter().max().unwrap_or(&0) + 1 } else { id });
+        }
+        self.field_ids = ids;
+    }
 }
 
 /// What is needed to check an index against its table. An entry refers to a row by the first value of its own row if

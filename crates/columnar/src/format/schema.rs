@@ -43,11 +43,6 @@ impl Projection {
     }
 }
 
-/// Returns the Iceberg field id of the column at `position`.
-pub fn get_field_id(position: usize) -> i32 {
-    position as i32 + 1
-}
-
 pub fn get_arrow_type(column_type: ColumnType) -> DataType {
     match column_type {
         ColumnType::Boolean => DataType::Boolean,
@@ -158,7 +153,7 @@ impl FileSchema {
                 && column.name.starts_with(char::is_alphabetic)
                 && column.name.chars().all(|character| character.is_alphanumeric() || character == '_')
                 && used_names.insert(column.name.to_lowercase());
-            let field_id = get_field_id(position);
+            let field_id = table.get_field_id(position);
             let name = if is_usable { column.name.clone() } else { format!("_column_{field_id}") };
             FileColumn { name, field_id, format: ColumnFormat { column_type: column.column_type, is_nullable: true } }
         });

@@ -13,7 +13,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use quick_cache::sync::Cache;
 use waterline_columnar::ICEBERG_PREFIX;
 use waterline_columnar::convert_store_error;
-use waterline_types::{Lsn, Result, TableDescriptor, TableId, error};
+use waterline_types::{Lsn, Result, TableId, error};
 
 use super::avro::{ManifestEntry, encode_manifest, encode_manifest_list};
 use super::schema::build_schema;
@@ -82,7 +82,7 @@ impl Publisher {
         let mut writes = Vec::new();
         for group in source.group_files() {
             let key = (table.id, table.version, group.compute_digest());
-            writes.push(get_or_create(&self.manifests, key, self.write_manifest(table, group)));
+            writes.push(get_or_create(&self.manifests, key, self.write_manifest(source, group)));
         }
         let manifests: Vec<_> = stream::iter(writes).buffer_unordered(CONCURRENT_WRITE_COUNT).try_collect().await?;
         let expires_at = manifests.iter().map(|manifest| manifest.expires_at).fold(self.draw_expiry(), Instant::min);
@@ -102,13 +102,9 @@ impl Publisher {
         Ok(Expiring { value: Arc::new(PublishedTable { metadata_location, metadata }), expires_at })
     }
 
-    async fn write_manifest(
-        &self,
-        table: &TableDescriptor,
-        group: FileGroup<'_>,
-    ) -> Result<Expiring<PublishedManifest>> {
-        let expires_at = self.draw_expiry();
-        let (content, files) = (group.get_content(), group.build_entries(table, &self.root_uri));
+    async fn write_manifest(&self, source: &TableSource, group: FileGroup<'_>) -> Result<Expiring<PublishedManifest>> {
+        let (table, expires_at) = (&source.descriptor, self.draw_expiry());
+        let (content, files) = (group.get_content(), group.build_entries(source, &self.root_uri));
         let (file_count, row_count) = (files.len(), files.iter().map(|file| file.row_count).sum());
         let schema = build_schema(table, usize::MAX)?;
         let encoded = tokio::task::spawn_blocking(move || encode_manifest(content, &schema, files)).await;

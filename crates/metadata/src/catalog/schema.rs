@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use chrono::DateTime;
 use serde_json::{Value as Json, json};
-use waterline_columnar::get_field_id;
+
 use waterline_types::{Column, ColumnType, Result, TableDescriptor, Value, error};
 
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
@@ -16,7 +16,7 @@ pub fn build_schema(table: &TableDescriptor, first_defaulted_position: usize) ->
     for (position, column) in table.columns.iter().enumerate().filter(|(_, column)| !column.is_dropped) {
         let column_type = format_type(column.column_type);
         let mut field =
-            json!({ "id": get_field_id(position), "name": column.name, "required": false, "type": column_type });
+            json!({ "id": table.get_field_id(position), "name": column.name, "required": false, "type": column_type });
         if position >= first_defaulted_position
             && let Some(default) = format_default(column)?
         {

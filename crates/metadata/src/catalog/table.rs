@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use serde_json::{Value as Json, json};
+use waterline_columnar::TableFiles;
 use waterline_columnar::manifest::Manifest;
 use waterline_columnar::{DELETE_FILE_PATH_FIELD_ID, DataFile, DeleteFile, FileId, FileInfo, FileKind, FileName};
-use waterline_columnar::{TableFiles, get_field_id};
 use waterline_protocol::analytics::collect_partitions;
-use waterline_types::{Column, Lsn, Result, TableDescriptor, TableId, error};
+use waterline_types::{Lsn, Result, TableDescriptor, TableId, error};
 
 use super::avro::{Content, FileEntry, SEQUENCE_NUMBER};
 use super::schema::{build_schema, encode_bound};
@@ -18,12 +18,15 @@ const MAX_GROUP_SIZE: usize = 1024;
 /// DuckDB refuses a snapshot that is newer than its own clock, so the real time is only in the snapshot's summary.
 const BACKDATED_UNIX_MS: u64 = 946_684_800_000;
 
+type Partition = (Arc<TableDescriptor>, Arc<TableFiles>);
+
 pub struct TableSource {
     pub descriptor: Arc<TableDescriptor>,
     pub watermark: Lsn,
     published_unix_ms: u64,
     /// The table itself and its partitions, if they have files.
-    partitions: Vec<(TableId, Arc<TableFiles>)>,
+    partitions: Vec<Partition>,
+    is_partitioned: bool,
 }
 
 pub struct PublishedTable {
@@ -40,29 +43,24 @@ pub(super) enum FileGroup<'a> {
 }
 
 impl TableSource {
-    /// Fails if a partition's files would be misread under the table's field ids.
+    /// Fails if a partition's files would be misread under the table's schema.
     pub fn new(manifest: &Manifest, descriptor: &Arc<TableDescriptor>) -> Result<Self> {
-        let mut partitions = Vec::new();
-        for partition in collect_partitions(&manifest.control.tables, descriptor) {
-            let Some(files) = manifest.tables.get(&partition.id) else { continue };
-            if let Some(column) = find_mismatched_column(descriptor, partition, files) {
-                return Err(error!(
-                    Unsupported,
-                    "column {:?} has another position or initial default in partition {:?} than in {:?}; read the \
-                     partitions one by one, or use the query server",
-                    column.name,
-                    partition.name,
-                    descriptor.name
-                ));
-            }
-            partitions.push((partition.id, files.clone()));
-        }
+        let partitions: Vec<_> = collect_partitions(&manifest.control.tables, descriptor)
+            .into_iter()
+            .filter_map(|partition| Some((partition.clone(), manifest.tables.get(&partition.id)?.clone())))
+            .collect();
+        let is_partitioned = partitions.iter().any(|(partition, _)| partition.id != descriptor.id);
+        let descriptor = if is_partitioned {
+            Arc::new(describe_partitioned_table(descriptor, &partitions)?)
+        } else {
+            descriptor.clone()
+        };
         let (watermark, published_unix_ms) = (manifest.watermark, manifest.unix_ms);
-        Ok(Self { descriptor: descriptor.clone(), watermark, published_unix_ms, partitions })
+        Ok(Self { descriptor, watermark, published_unix_ms, partitions, is_partitioned })
     }
 
     pub fn iter_partition_ids(&self) -> impl Iterator<Item = TableId> {
-        self.partitions.iter().map(|(id, _)| *id)
+        self.partitions.iter().map(|(partition, _)| partition.id)
     }
 
     /// A group ends at a file whose random id says so. So adding or removing a file changes only its own group,
@@ -94,7 +92,7 @@ impl TableSource {
         manifest_list: &str,
         stored_column_count: usize,
     ) -> Result<Json> {
-        let schema = build_schema(&self.descriptor, stored_column_count)?;
+        let schema = build_schema(&self.descriptor, if self.is_partitioned { 0 } else { stored_column_count })?;
         let has_defaults =
             schema["fields"].as_array().into_iter().flatten().any(|field| field.get("initial-default").is_some());
         let snapshot_id = self.get_snapshot_id();
@@ -111,7 +109,7 @@ impl TableSource {
             "location": location,
             "last-sequence-number": SEQUENCE_NUMBER,
             "last-updated-ms": BACKDATED_UNIX_MS,
-            "last-column-id": self.descriptor.columns.len(),
+            "last-column-id": self.descriptor.iter_field_ids().max().unwrap_or(0),
             "current-schema-id": 0,
             "schemas": [schema],
             "default-spec-id": 0,
@@ -146,21 +144,39 @@ impl TableSource {
     }
 }
 
-fn find_mismatched_column<'a>(
-    table: &'a TableDescriptor,
-    partition: &TableDescriptor,
-    files: &TableFiles,
-) -> Option<&'a Column> {
-    let is_stored =
-        |position| files.get_data_files().values().all(|file| file.statistics.get_column(position).is_some());
-    let matches = |position: usize, column: &Column| {
-        partition.columns.get(position).is_some_and(|other| {
-            (&other.name, other.column_type, other.is_dropped) == (&column.name, column.column_type, false)
-                && (other.missing_value == column.missing_value || is_stored(position))
-        })
-    };
-    let mut columns = table.columns.iter().enumerate();
-    columns.find(|&(position, column)| !column.is_dropped && !matches(position, column)).map(|(_, column)| column)
+/// Gives each column of `table` the initial default of the partitions whose files lack it.
+fn describe_partitioned_table(table: &TableDescriptor, partitions: &[Partition]) -> Result<TableDescriptor> {
+    let mut described = table.clone();
+    for (position, column) in described.columns.iter_mut().enumerate().filter(|(_, column)| !column.is_dropped) {
+        let has_default = |(partition, _): &Partition| {
+            partition.columns.iter().any(|own| own.name == column.name && !own.missing_value.is_empty())
+        };
+        let (needs_default, mut default) = (partitions.iter().any(has_default), None);
+        for (partition, files) in partitions {
+            let own_position = partition.iter_field_ids().position(|id| id == table.get_field_id(position));
+            let is_match = own_position.is_some_and(|own_position| {
+                let own = &partition.columns[own_position];
+                let is_stored =
+                    || files.get_data_files().values().all(|file| file.statistics.get_column(own_position).is_some());
+                (&own.name, own.column_type, own.is_dropped) == (&column.name, column.column_type, false)
+                    && (!needs_default
+                        || is_stored()
+                        || **default.get_or_insert(&own.missing_value) == own.missing_value)
+            });
+            if !is_match {
+                return Err(error!(
+                    Unsupported,
+                    "column {:?} has another field id or initial default in partition {:?} than in {:?}; run VACUUM \
+                     FULL on the partition, or use the query server",
+                    column.name,
+                    partition.name,
+                    table.name
+                ));
+            }
+        }
+        column.missing_value = default.cloned().unwrap_or_default();
+    }
+    Ok(described)
 }
 
 impl FileGroup<'_> {
@@ -182,9 +198,15 @@ impl FileGroup<'_> {
         files.iter().map(|(_, file)| file.statistics.iter().count()).min().unwrap_or(usize::MAX)
     }
 
-    pub fn build_entries(&self, table: &TableDescriptor, root_uri: &str) -> Vec<FileEntry> {
+    pub fn build_entries(&self, source: &TableSource, root_uri: &str) -> Vec<FileEntry> {
+        let get_partition = |file: &DataFile| {
+            let partition = source.partitions.iter().find(|(partition, _)| partition.id == file.info.name.table);
+            &partition.expect("a group has the files of its source").0
+        };
         match self {
-            Self::Data(files) => files.iter().map(|(_, file)| build_data_entry(file, table, root_uri)).collect(),
+            Self::Data(files) => {
+                files.iter().map(|(_, file)| build_data_entry(file, get_partition(file), root_uri)).collect()
+            }
             Self::Deletes(files) => files.iter().map(|(_, file)| build_delete_entry(file, root_uri)).collect(),
         }
     }
@@ -199,7 +221,7 @@ fn build_data_entry(file: &DataFile, table: &TableDescriptor, root_uri: &str) ->
     let mut entry = build_entry(&file.info, root_uri);
     let columns = table.columns.iter().zip(file.statistics.iter()).enumerate();
     for (position, (column, statistics)) in columns.filter(|(_, (column, _))| !column.is_dropped) {
-        let field_id = get_field_id(position);
+        let field_id = table.get_field_id(position);
         entry.null_counts.push((field_id, statistics.null_count));
         let [lower, upper] = [statistics.min, statistics.max].map(|bound| encode_bound(column.column_type, bound));
         if let (Some(lower), Some(upper)) = (lower, upper) {

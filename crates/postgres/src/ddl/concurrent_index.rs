@@ -10,17 +10,14 @@ use pgrx::pg_sys::{self, FormData_pg_index, Node, NodeTag, Oid};
 use super::capture::{CapturedCatalog, RowState};
 use super::catalog::{self, FIRST_USER_OID, OpenRelation, get_form, scan_catalog};
 use super::locks::HeldLock;
+use super::partitions::list_partitions;
 use super::peers;
 use super::statements::{find_option, find_shared_relation};
-use crate::ffi::{call_guarded, iter_oids};
+
 use crate::local::BackendLocal;
 
 /// The indexes that the running statement has made ready for writers.
 static READY_INDEXES: BackendLocal<RefCell<Vec<Oid>>> = BackendLocal::new(RefCell::new(Vec::new()));
-
-unsafe extern "C-unwind" {
-    fn find_all_inheritors(parent: Oid, lock_mode: i32, parent_counts: *mut *mut pg_sys::List) -> *mut pg_sys::List;
-}
 
 pub unsafe fn is_concurrent_build(statement: *mut Node) -> bool {
     match (*statement).type_ {
@@ -115,16 +112,6 @@ unsafe fn split_reindex(plan: *mut pg_sys::PlannedStmt) -> Option<Vec<*mut pg_sy
         copy
     };
     (!keys.is_empty()).then(|| indexes.into_iter().map(build_plan).collect())
-}
-
-unsafe fn list_partitions(relation: Oid) -> Vec<Oid> {
-    match pg_sys::get_rel_relkind(relation) as u8 {
-        pg_sys::RELKIND_PARTITIONED_TABLE | pg_sys::RELKIND_PARTITIONED_INDEX => {
-            iter_oids(call_guarded!(find_all_inheritors(relation, pg_sys::NoLock as i32, std::ptr::null_mut())))
-                .collect()
-        }
-        _ => vec![relation],
-    }
 }
 
 unsafe fn clear_ready_flag(oid: Oid) {

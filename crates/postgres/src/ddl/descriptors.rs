@@ -11,6 +11,7 @@ use waterline_types::{SequenceId, TableDescriptor, TableId};
 
 use super::capture::{CapturedCatalog, CapturedRow, RowState};
 use super::catalog::{self, FIRST_USER_OID, OpenRelation, get_form, has_new_storage, scan_catalog, to_string};
+use super::partitions;
 use crate::error::raise_unsupported;
 use crate::ffi::call_guarded;
 use crate::relation::{describe_relation, is_stored};
@@ -117,6 +118,7 @@ unsafe fn get_put_change(relation: &OpenRelation) -> Option<CatalogChange> {
         namespace: to_string(pg_sys::get_namespace_name(class.relnamespace)),
         name: to_string(class.relname.data.as_ptr()),
         parent: has_parent.then(|| TableId(call_guarded!(get_partition_parent(class.oid, true)).into())),
+        field_ids: if has_parent { partitions::list_field_ids(relation) } else { Vec::new() },
         ..describe_relation(relation.0)
     }))
 }

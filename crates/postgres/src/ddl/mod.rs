@@ -26,6 +26,7 @@ mod local_objects;
 pub mod locks;
 pub mod nodes;
 mod object_ids;
+mod partitions;
 mod peer_session;
 pub mod peers;
 mod progress;
@@ -51,6 +52,7 @@ pub use self::fence::{exists_at, fence_writers, get_wait_policy};
 pub use self::launcher::{describe_process, wait_for_latch};
 pub use self::progress::wait_for_schema;
 pub use self::publish::{prepare_commit, record_commit};
+pub use self::utility::is_running_reindex;
 use crate::ffi::call_guarded;
 
 type AuthenticationHook = Option<unsafe extern "C-unwind" fn(*mut c_void, c_int)>;

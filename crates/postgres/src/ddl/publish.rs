@@ -116,6 +116,8 @@ unsafe fn publish_changes() {
     });
     let is_reversible = entry.changes.iter().all(|change| change.catalog != catalog::DATABASE);
     peers::broadcast(&PeerRequest::Prepare { version: head.version + 1, entry: is_reversible.then_some(entry) });
+    // A cancellation skips the nodes that had not answered, where a transaction may conflict with the entry.
+    pgrx::check_for_interrupts!();
     PENDING_VERSION.set(Some(head.version + 1));
 }
 

@@ -10,7 +10,7 @@ use waterline_client::WaitPolicy;
 use super::catalog::{FIRST_USER_OID, OpenRelation, to_string};
 use super::sequence_rewrite::{prepare_sequence_rewrite, require_copied_states};
 use super::type_changes::{check_row_type_is_unused, force_rewrite, rewrite_renamed_labels};
-use super::{databases, fence, locks, peers};
+use super::{databases, fence, locks, partitions, peers};
 use crate::ffi::{iter_oids, iter_pointers};
 use crate::relation::is_stored;
 
@@ -97,7 +97,10 @@ pub unsafe fn finish_statement(statement: *mut Node) {
             let relations = oids.filter_map(|oid| OpenRelation::try_open(oid.into(), pg_sys::NoLock));
             relations.filter(|relation| is_stored(relation.0)).for_each(|table| _ = fence::fence_relation(table.0));
         }
-        NodeTag::T_AlterTableStmt => rebuild_promoted_index(&*statement.cast()),
+        NodeTag::T_AlterTableStmt => {
+            rebuild_promoted_index(&*statement.cast());
+            partitions::rewrite_attached_tables(&*statement.cast());
+        }
         NodeTag::T_DropdbStmt => databases::record_drop(),
         _ => {}
     }

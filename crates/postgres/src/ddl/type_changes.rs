@@ -88,12 +88,15 @@ pub unsafe fn rewrite_renamed_labels(statement: &pg_sys::AlterEnumStmt) {
     super::peers::acquire_locks(&super::locks::list_cluster_locks());
     let label = RenamedLabel { enum_type, old_label: statement.oldVal, new_label: statement.newVal };
     with_renamed_label(label, || {
-        for oid in list_dependent_tables(enum_type) {
-            pg_sys::CommandCounterIncrement();
-            let table = pg_sys::table_open(oid.into(), pg_sys::AccessExclusiveLock as i32);
-            call_guarded!(cluster_rel(table, Oid::INVALID, &mut 0));
-        }
+        list_dependent_tables(enum_type).into_iter().for_each(|oid| rewrite_table(oid.into()))
     });
+}
+
+/// Copies the rows to new storage, as VACUUM FULL does.
+pub unsafe fn rewrite_table(oid: Oid) {
+    pg_sys::CommandCounterIncrement();
+    let table = pg_sys::table_open(oid, pg_sys::AccessExclusiveLock as i32);
+    call_guarded!(cluster_rel(table, Oid::INVALID, &mut 0));
 }
 
 /// Returns whether the stored values of the old type and modifier are also those of the new ones.

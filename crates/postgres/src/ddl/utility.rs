@@ -22,6 +22,8 @@ enum StatementKind {
 
 /// The kind of the outermost running statement that is not `Other`.
 static RUNNING_KIND: BackendLocal<Cell<StatementKind>> = BackendLocal::new(Cell::new(StatementKind::Other));
+/// The innermost such statement is REINDEX.
+static IS_REINDEX: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 static mut NEXT_UTILITY_HOOK: pg_sys::ProcessUtility_hook_type = None;
 static mut NEXT_ACCESS_HOOK: pg_sys::object_access_hook_type = None;
 
@@ -42,6 +44,10 @@ pub unsafe fn is_maintenance() -> bool {
     RUNNING_KIND.get() == StatementKind::Maintenance || pg_sys::MyBackendType == pg_sys::BackendType::B_AUTOVAC_WORKER
 }
 
+pub fn is_running_reindex() -> bool {
+    IS_REINDEX.get()
+}
+
 fn classify_statement(tag: NodeTag) -> StatementKind {
     use NodeTag::*;
     match tag {
@@ -55,11 +61,13 @@ fn classify_statement(tag: NodeTag) -> StatementKind {
     }
 }
 
-struct RunningStatement(StatementKind);
+/// Restores `RUNNING_KIND` and `IS_REINDEX`.
+struct RunningStatement(StatementKind, bool);
 
 impl Drop for RunningStatement {
     fn drop(&mut self) {
         RUNNING_KIND.set(self.0);
+        IS_REINDEX.set(self.1);
     }
 }
 
@@ -122,7 +130,7 @@ unsafe extern "C-unwind" fn process_utility(
     // PostgreSQL modifies the tree that it runs, and `finish_statement` needs the original.
     let plan = pg_sys::copyObjectImpl(plan.cast()).cast::<pg_sys::PlannedStmt>();
     statements::prepare_statement((*plan).utilityStmt);
-    let running_statement = RunningStatement(RUNNING_KIND.get());
+    let running_statement = RunningStatement(RUNNING_KIND.get(), IS_REINDEX.replace(tag == NodeTag::T_ReindexStmt));
     if running_statement.0 == StatementKind::Other {
         RUNNING_KIND.set(kind);
     }

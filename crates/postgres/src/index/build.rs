@@ -26,13 +26,16 @@ pub unsafe extern "C-unwind" fn build_index(
     snapshot::check_writable();
     let result = ffi::allocate_zeroed::<pg_sys::IndexBuildResult>();
     let layout = IndexLayout::new(index);
+    // A negative count leaves the statistics as they are.
+    ((*result).heap_tuples, (*result).index_tuples) = (-1.0, -1.0);
     if (*info).ii_Concurrent {
         super::backfill::exclude_writers(table);
-        // A negative count leaves the statistics as they are.
-        ((*result).heap_tuples, (*result).index_tuples) = (-1.0, -1.0);
         return result;
     }
     table::declare_new_storage(layout.id);
+    if layout.kind == IndexKind::RowKey && crate::ddl::is_running_reindex() {
+        return result;
+    }
     let snapshot = snapshot::resolve_for_scan(table, std::ptr::null_mut());
     let (row_count, entry_count) = match layout.kind {
         IndexKind::RowKey => rekey_table(table, index, &layout, snapshot),
@@ -102,13 +105,17 @@ unsafe fn rekey_table(table: Relation, index: Relation, layout: &IndexLayout, sn
     if table::is_new_storage(old_id) && RowReader::for_table(old_id, snapshot).next_row().is_none() {
         return (0, 0);
     }
-    // REINDEX has only locked out writers.
+    // Some callers have only locked out writers.
     pg_sys::LockRelationOid((*table).rd_id, pg_sys::AccessExclusiveLock as pg_sys::LOCKMODE);
     let new_id = table::renew_storage(table);
     let command = get_build_command();
     let counts = visit_rows(table, index, (old_id, snapshot), None, |row, values| {
-        let key = layout.encode_values(values).values;
-        insert_distinct(index, values, new_id, (key.as_bytes(), row.row), command);
+        let mut key = layout.encode_values(values);
+        if !key.is_constrained {
+            // A null is no duplicate. PostgreSQL reports it when it checks the NOT NULL constraint.
+            key.values.push_encoded(row.key);
+        }
+        insert_distinct(index, values, new_id, (key.values.as_bytes(), row.row), command);
     });
     for other in &relation::get_layout(table).secondary_indexes {
         if !pg_sys::ReindexIsProcessingIndex(other.oid) {
