@@ -133,8 +133,7 @@ class Session:
             self.group.writer.add_operation((*identity, start_time, machine.get_time(), self.outcome, *self.reply))
         if is_write and self.outcome == Outcome.ACKNOWLEDGED:
             self.group.commit_counts[self.compute_index] += 1
-            if request.kind == Kind.PLACE_ORDER:
-                self.group.workload.recent_order_ids.append(self.reply[3])
+            self.group.workload.observe_commit(request.kind, order_id=self.reply[3], product_id=self.reply[6])
 
     async def run_interactive(self, kind: Kind, parameters: tuple[int, ...]) -> None:
         self.outcome = Outcome.REFUSED

@@ -28,13 +28,13 @@ class Kind(IntEnum):
 
 
 WEIGHTS = {
-    Kind.PLACE_ORDER: 570,
+    Kind.PLACE_ORDER: 572,
     Kind.FLASH_SALE: 10,
     Kind.UPDATE_ORDER: 200,
     Kind.REFUND: 70,
     Kind.CHANGE_PRICE: 10,
     Kind.TOGGLE_CART: 40,
-    Kind.READ_ORDER: 98,
+    Kind.READ_ORDER: 80,
     Kind.COUNT_ORDERS: 2,
 }
 WEIGHTED_KINDS = [kind for kind, weight in WEIGHTS.items() for _ in range(weight)]
@@ -70,6 +70,7 @@ class Workload:
         self.customer_count, self.generator = customer_count, random.Random(seed)
         self.recent_order_ids = deque([1], RECENT_ORDER_COUNT)
         self.last_refunded_order_id = self.last_cart_customer_id = self.last_changed_product_id = 1
+        self.next_request: Request | None = None
 
     def choose_integer(self, maximum: int) -> int:
         return 1 + int(self.generator.random() * maximum)
@@ -84,8 +85,20 @@ class Workload:
     def choose_recent_order(self) -> int:
         return self.recent_order_ids[-self.choose_integer(len(self.recent_order_ids))]
 
+    def observe_commit(self, kind: Kind, order_id: int, product_id: int) -> None:
+        """A row cache learns of a commit within about a millisecond, so only the very next request can find it stale."""
+        if kind == Kind.PLACE_ORDER:
+            self.recent_order_ids.append(order_id)
+        elif kind in (Kind.CHANGE_PRICE, Kind.FLASH_SALE):
+            self.next_request = Request(Kind.PLACE_ORDER, (self.choose_customer(), product_id, 1))
+        elif kind == Kind.REFUND and self.generator.random() < 0.3:
+            self.next_request = Request(Kind.READ_ORDER, (order_id, self.last_changed_product_id))
+
     def create_request(self) -> Request:
         """Reads and cart changes prefer the keys of writes that are in flight or were just acknowledged."""
+        if request := self.next_request:
+            self.next_request = None
+            return request
         kind, draw = self.generator.choice(WEIGHTED_KINDS), self.generator.random()
         match kind:
             case Kind.PLACE_ORDER:
