@@ -195,7 +195,18 @@ def test_table_with_more_partitions_than_one_session_policy_holds_is_readable(st
         with attach_engine(cluster, engine, *options) as reader:
             assert sorted(reader.read_rows("events")) == [(index,) for index in range(100)]
     table = call_catalog(cluster, f"{attach_warehouse(cluster)}/public/tables/events", ANALYST_TOKEN)[1]
-    assert len(table["storage-credentials"]) == 101
+    assert len(table["storage-credentials"]) == 102
+
+
+def test_duckdb_reads_two_tables_without_files_in_one_query(granting_cluster: Cluster) -> None:
+    with granting_cluster.connect_postgres() as connection:
+        connection.execute("CREATE TABLE empty_a (id int); CREATE TABLE empty_b (id int)")
+        try:
+            granting_cluster.tier()
+            assert granting_cluster.query("FROM empty_a UNION ALL FROM empty_b", "duckdb") == []
+        finally:
+            connection.execute("DROP TABLE empty_a, empty_b")
+            granting_cluster.tier()
 
 
 def test_engine_key_reads_no_system_table_and_no_manifest(granting_cluster: Cluster) -> None:

@@ -37,7 +37,9 @@ impl PolicyFormatter {
     /// Iceberg metadata. Some engines use only that one, so a client that may read every table gets no other.
     pub fn group_key_prefixes(&self, source: &TableSource, can_read_all_tables: bool) -> Vec<Vec<String>> {
         let metadata_prefix = format!("{ICEBERG_PREFIX}/{}/", source.descriptor.id);
-        let file_prefixes = source.iter_partition_ids().map(get_table_prefix);
+        // DuckDB applies a single credential to the whole bucket, so even a table without files lists two prefixes.
+        let partition_ids = source.iter_partition_ids().filter(|&id| id != source.descriptor.id);
+        let file_prefixes = [source.descriptor.id].into_iter().chain(partition_ids).map(get_table_prefix);
         let groups = self.split_prefixes([metadata_prefix.clone()].into_iter().chain(file_prefixes));
         if groups.len() == 1 || !can_read_all_tables {
             return groups;
