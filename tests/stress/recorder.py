@@ -98,7 +98,8 @@ def record_final_state(cluster: Cluster, output_directory: Path) -> None:
     with cluster.connect_postgres() as connection:
         connection.execute(f"SET lock_timeout = '{LOCK_TIMEOUT_SECONDS}s'")
         for table_name in ("customers", "products"):
-            connection.execute(f"SELECT count(*) FROM (SELECT FROM stress.{table_name} FOR UPDATE) AS locked_rows")
+            # Unlike SELECT FOR UPDATE, this takes its locks in batches.
+            connection.execute(f"BEGIN; UPDATE stress.{table_name} SET version = version; ROLLBACK")
     reader = SnapshotReader(cluster, create_machine(FINAL_MACHINE_INDEX, output_directory), "final")
     reader.cluster.flight_timeout_seconds *= 10
     for is_evicting in (False, True):

@@ -18,6 +18,8 @@ PROCESSES_PER_MACHINE = 1000
 INTERACTIVE_PROBABILITY = 0.04
 ROLLBACK_PROBABILITY = 0.2
 ISOLATION_LEVELS = ("READ COMMITTED", "READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE")
+# One client in this many has a `statement_timeout` near its latency, so that cancellations race with commits.
+CLIENTS_PER_STATEMENT_TIMEOUT = 16
 ERROR_DELAY_SECONDS = 0.2
 # A session makes up for at most this much lost time, so that a fault is followed by a burst of bounded length.
 MAX_BACKLOG_SECONDS = 2
@@ -76,7 +78,8 @@ class SessionGroup:
                 await asyncio.sleep(ERROR_DELAY_SECONDS * 10 * generator.random())
                 continue
             try:
-                await Session(self, connection, compute_index).run_operations()
+                has_timeout = client_index // len(self.options.postgres_urls) % CLIENTS_PER_STATEMENT_TIMEOUT == 1
+                await Session(self, connection, compute_index).run_operations(has_timeout)
             finally:
                 connection.close()
 
@@ -90,19 +93,22 @@ class Session:
         self.outcome = Outcome.REFUSED
         self.reply: tuple[int, ...] = NO_REPLY
 
-    async def run_operations(self) -> None:
+    async def run_operations(self, has_timeout: bool) -> None:
         options, due_time = self.group.options, time.monotonic()
         while not self.group.is_stopping and self.connection.is_open():
             try:
                 if self.connection.is_in_transaction():
                     await self.connection.execute("ROLLBACK")
+                if has_timeout:
+                    await self.connection.execute(f"SET statement_timeout = {int(100 ** self.generator.random())}")
                 await self.record_operation(self.group.workload.create_request())
             except StatementError as error:
-                self.group.writer.add_error("session", error.sqlstate, str(error))
+                code = "timeout" if has_timeout and error.sqlstate == "57014" else error.sqlstate
+                self.group.writer.add_error("session", code, str(error))
                 if self.outcome == Outcome.UNKNOWN:
                     # An application keeps a usable connection.
                     self.session_id, self.outcome = next(self.group.session_ids), Outcome.REFUSED
-                if error.sqlstate not in ("40001", "P0001"):
+                if code not in ("40001", "P0001", "timeout"):
                     await asyncio.sleep(ERROR_DELAY_SECONDS)
             if options.rate:
                 now = time.monotonic()
