@@ -86,7 +86,7 @@ class Workload:
         return self.recent_order_ids[-self.choose_integer(len(self.recent_order_ids))]
 
     def observe_commit(self, kind: Kind, order_id: int, product_id: int) -> None:
-        """A row cache learns of a commit within about a millisecond, so only the very next request can find it stale."""
+        """A row cache learns of a commit within a millisecond or so: only the next request can find it stale."""
         if kind == Kind.PLACE_ORDER:
             self.recent_order_ids.append(order_id)
         elif kind in (Kind.CHANGE_PRICE, Kind.FLASH_SALE):
