@@ -70,6 +70,21 @@ def test_row_that_was_deleted_and_inserted_again_is_skipped(sessions: Sessions, 
     assert get_summary(waiter) == expected
 
 
+def test_update_by_key_ignores_a_row_inserted_after_its_first_read(sessions: Sessions) -> None:
+    first, second = sessions
+    first.run_checked("""
+        CREATE FUNCTION get_next_id(step int) RETURNS int STABLE LANGUAGE plpgsql AS $$
+        DECLARE last_id int := (SELECT max(id) FROM accounts);
+        BEGIN PERFORM pg_advisory_xact_lock(6); RETURN last_id + step; END $$;
+        SELECT pg_advisory_lock(6)""")
+    second.run_checked("SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off")
+    second.run_checked("PREPARE clear AS UPDATE accounts SET balance = 0 WHERE id = get_next_id($1)")
+    update = second.start_blocked("EXECUTE clear(1)")
+    first.run_checked("INSERT INTO accounts VALUES (3)")
+    first.run_checked("SELECT pg_advisory_unlock(6)")
+    assert get_summary(update) == "UPDATE 0"
+
+
 @pytest.mark.parametrize("evicts", [False, True])
 def test_row_that_later_transactions_replaced_is_skipped(
     shared_cluster: Cluster, sessions: Sessions, evicts: bool

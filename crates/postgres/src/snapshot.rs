@@ -150,6 +150,13 @@ unsafe fn assign_number(snapshot: pg_sys::Snapshot) -> Option<u32> {
     Some(number)
 }
 
+/// Returns whether a read has fixed the position of a statement's snapshot.
+#[inline]
+pub unsafe fn has_position(snapshot: pg_sys::Snapshot) -> bool {
+    let number = (*snapshot).speculativeToken;
+    number >= FIRST_NUMBER && POSITIONS.borrow().assigned.last().is_some_and(|&(end_number, _)| number < end_number)
+}
+
 unsafe fn get_snapshot_lsn(snapshot: pg_sys::Snapshot) -> Lsn {
     if let Some(lsn) = parallel::get_position().or_else(get_history_lsn) {
         return lsn;

@@ -160,7 +160,8 @@ pub(super) unsafe fn lock_row_by_key(
     snapshot: pg_sys::Snapshot,
     slot: *mut TupleTableSlot,
 ) -> Option<bool> {
-    if table::has_own_write_since(layout.id, key, (*snapshot).curcid) {
+    // The newest version stands for a snapshot that is taken with the lock, which one in use cannot be.
+    if crate::snapshot::has_position(snapshot) || table::has_own_write_since(layout.id, key, (*snapshot).curcid) {
         return None;
     }
     let Some(row) = table::lock_stable_row(layout.id, key, mode)? else { return Some(false) };
