@@ -7,17 +7,27 @@ groups, whose rows may have been evicted.
 import itertools
 import random
 
-from histories.model import INITIAL_VERSION, Effect, History, Key, Operation, Style, Transaction, Value
+from histories.model import (
+    FIRST_ABSENT_OFFSET,
+    GROUP_KEY_COUNT,
+    INITIAL_VERSION,
+    Effect,
+    History,
+    Key,
+    Operation,
+    Style,
+    Transaction,
+    Value,
+)
 from histories.statements import STATEMENTS
 
-GROUP_KEY_COUNT = 8
 GROUP_TRANSACTION_COUNT = 100
 CATEGORY_COUNT = 3
-# The keys of a group from this offset on are absent at first.
-FIRST_ABSENT_OFFSET = 6
 WEIGHTS = dict.fromkeys(STATEMENTS, 3.0) | {
     "read_list": 14,
     "read_register": 8,
+    "read_second_list": 6,
+    "scan_second_lists": 0.5,
     "append": 6,
     "append_returning": 6,
     "write": 6,
@@ -29,7 +39,8 @@ WEIGHTS = dict.fromkeys(STATEMENTS, 3.0) | {
     "delete": 0.5,
 }
 # These run on the row cache to the end, where a scan would end the speculation.
-POINT_STATEMENTS = ["read_list", "read_register", "lock_list", "share_list", "append", "append_returning", "write"]
+POINT_READS = ["read_list", "read_second_list", "read_register"]
+POINT_STATEMENTS = [*POINT_READS, "append_second", "lock_list", "share_list", "append", "append_returning", "write"]
 
 
 class Generator:
@@ -47,6 +58,7 @@ class Generator:
         keys = [Key(table, group * GROUP_KEY_COUNT + index) for index in range(GROUP_KEY_COUNT)]
         if scope == "key":
             candidates = keys[FIRST_ABSENT_OFFSET:] if effect == Effect.INSERT else keys
+            candidates = keys[:FIRST_ABSENT_OFFSET] if table == "second_lists" else candidates
             keys = [self.random.choice(candidates) if offset is None else keys[offset]]
         if name == "insert_register":
             if keys[0] in self.inserted_registers:
@@ -63,7 +75,7 @@ class Generator:
 
     def create_hot_key_transaction(self, number: int, group: int) -> Transaction:
         """Ends with an append to the group's first list, which one transaction can hand over to the next."""
-        operations = self.create_operations(["read_list", "read_register"], self.random.randint(0, 2), group)
+        operations = self.create_operations(POINT_READS, self.random.randint(0, 2), group)
         operations.append(self.create_operation(self.random.choice(["append", "append_returning"]), group, 0))
         if self.random.random() < 0.1:
             operations += self.create_operations(["read_list", "write"], 1, group)
@@ -86,30 +98,34 @@ class Generator:
         return Transaction(number, style, operations, ends_with_rollback, has_lock_timeout)
 
 
+def get_first_row(operation: Operation) -> Key:
+    return operation.keys[0].get_row()
+
+
 def order_locks(operations: list[Operation]) -> list[Operation]:
     """Returns `operations` with those that lock in key order, and without those that lock a key a second time."""
-    locking = sorted((operation for operation in operations if operation.effect != Effect.READ), key=lambda o: o.keys)
+    locking = sorted((operation for operation in operations if operation.effect != Effect.READ), key=get_first_row)
     ordered: list[Operation] = []
     last_key = Key("", 0)
     for operation in operations:
         if operation.effect == Effect.READ:
             ordered.append(operation)
-        elif (next_operation := locking.pop(0)).keys[0] > last_key:
+        elif get_first_row(next_operation := locking.pop(0)) > last_key:
             ordered.append(next_operation)
-            last_key = next_operation.keys[-1]
+            last_key = next_operation.keys[-1].get_row()
     return ordered
 
 
 def plan_history(seed: int, transaction_count: int) -> History:
     generator = Generator(seed)
     ids = range((transaction_count // GROUP_TRANSACTION_COUNT + 1) * GROUP_KEY_COUNT)
-    lists, registers = ([Key(table, key_id) for key_id in ids] for table in ("lists", "registers"))
+    keys = {table: [Key(table, key_id) for key_id in ids] for table in ("lists", "second_lists", "registers")}
     initial_rows = {
         key: Value((INITIAL_VERSION,), generator.choose_category(key) if key.table == "registers" else None)
-        for key in lists + registers
+        for key in itertools.chain(*keys.values())
         if key.id % GROUP_KEY_COUNT < FIRST_ABSENT_OFFSET
     }
     transactions = [generator.create_transaction(number) for number in range(transaction_count)]
-    final_reads = [Operation("scan_lists", Effect.READ, lists), Operation("scan_registers", Effect.READ, registers)]
+    final_reads = [Operation(f"scan_{table}", Effect.READ, table_keys) for table, table_keys in keys.items()]
     transactions.append(Transaction(transaction_count, Style.INTERACTIVE, final_reads))
     return History(initial_rows, transactions, has_primary_keys=seed % 4 != 0)

@@ -2,6 +2,7 @@
 
 Every write has a unique version number, so a value that is read names its writer. A row of `lists` holds all versions
 that were appended to it. A row of `registers` holds the last one, and its writers return the one that they replaced.
+`second_lists` names another column of `lists`, so that a row can change while a column that was read does not.
 """
 
 from dataclasses import dataclass, field
@@ -9,6 +10,9 @@ from enum import Enum, StrEnum, auto
 from typing import NamedTuple
 
 INITIAL_VERSION = 0
+GROUP_KEY_COUNT = 8
+# The rows of a group from this offset on are absent at first, and their second lists are not used.
+FIRST_ABSENT_OFFSET = 6
 
 
 class Level(StrEnum):
@@ -35,10 +39,13 @@ class Key(NamedTuple):
     table: str
     id: int
 
+    def get_row(self) -> "Key":
+        return self._replace(table=self.table.removeprefix("second_"))
+
 
 class Value(NamedTuple):
     versions: tuple[int, ...]
-    # The indexed column that predicates test. It is None in `lists`.
+    # The indexed column that predicates test. It is None in lists.
     category: int | None = None
 
 

@@ -102,7 +102,7 @@ class Client:
 def create_tables(connection: Connection, history: History) -> None:
     connection.execute(SCHEMA if history.has_primary_keys else SCHEMA.replace("PRIMARY KEY", "UNIQUE"))
     rows = history.initial_rows.items()
-    with connection.cursor().copy("COPY lists FROM STDIN") as copy:
+    with connection.cursor().copy("COPY lists (id, versions) FROM STDIN") as copy:
         for key, value in (row for row in rows if row[0].table == "lists"):
             copy.write_row((key.id, list(value.versions)))
     with connection.cursor().copy("COPY registers (id, version, category) FROM STDIN") as copy:

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from histories.model import Effect
+from histories.model import FIRST_ABSENT_OFFSET, GROUP_KEY_COUNT, Effect
 
 PARAMETERS = ("key_id", "last_id", "old_category", "new_version", "new_category")
 ROLLBACK_SQLSTATE = "P0001"
@@ -24,10 +24,13 @@ OLD_REGISTER_ROW = "RETURNING old.id, ARRAY[old.version], old.category"
 BY_ID = "WHERE id = {key_id}"
 BY_NAME = "WHERE name = 'register ' || {key_id}::text"
 BY_RANGE = "WHERE id BETWEEN {key_id} AND {last_id}"
+BY_USED_RANGE = f"{BY_RANGE} AND mod(id, {GROUP_KEY_COUNT}) < {FIRST_ABSENT_OFFSET}"
 BY_CATEGORY = "WHERE category = {old_category}"
 READ_LISTS = f"SELECT {LIST_ROW} FROM lists"
+READ_SECOND_LISTS = "SELECT id, second_versions, NULL::int FROM lists"
 READ_REGISTERS = f"SELECT {REGISTER_ROW} FROM registers"
 APPEND = "UPDATE lists SET versions = versions || {new_version}::int"
+APPEND_SECOND = APPEND.replace("versions", "second_versions")
 INSERT_LIST = "INSERT INTO lists VALUES ({key_id}, ARRAY[{new_version}::int])"
 INSERT_REGISTER = "INSERT INTO registers (id, version, category)"
 WRITE = "UPDATE registers SET version = {new_version}, category = {new_category}"
@@ -50,6 +53,14 @@ STATEMENTS = {
     ),
     "insert_list": Statement("lists", Effect.INSERT, "key", f"{INSERT_LIST} {UNREAD_ROW}"),
     "offer_list": Statement("lists", Effect.INSERT, "key", f"{INSERT_LIST} ON CONFLICT DO NOTHING {UNREAD_ROW}"),
+    "read_second_list": Statement("second_lists", Effect.READ, "key", f"{READ_SECOND_LISTS} {BY_ID}"),
+    "scan_second_lists": Statement(
+        "second_lists",
+        Effect.READ,
+        "range",
+        f"{READ_SECOND_LISTS} {BY_USED_RANGE}",
+    ),
+    "append_second": Statement("second_lists", Effect.UPDATE, "key", f"{APPEND_SECOND} {BY_ID} {UNREAD_ROW}"),
     "read_register": Statement("registers", Effect.READ, "key", f"{READ_REGISTERS} {BY_ID}"),
     "read_by_name": Statement("registers", Effect.READ, "key", f"{READ_REGISTERS} {BY_NAME}"),
     "read_by_category": Statement("registers", Effect.READ, "category", f"{READ_REGISTERS} {BY_CATEGORY}"),
@@ -81,7 +92,7 @@ def build_function_branch(name: str, statement: Statement) -> str:
 
 # The function reports its results in its error, so that the reads behind an error are checked too.
 SCHEMA = f"""
-    CREATE TABLE lists (id int PRIMARY KEY, versions int[] NOT NULL);
+    CREATE TABLE lists (id int PRIMARY KEY, versions int[] NOT NULL, second_versions int[] NOT NULL DEFAULT '{{0}}');
     CREATE TABLE registers (
         id int PRIMARY KEY,
         name text GENERATED ALWAYS AS ('register ' || id::text) STORED UNIQUE,

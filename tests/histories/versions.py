@@ -31,7 +31,7 @@ class Write(NamedTuple):
 def apply_write(operation: Operation, key: Key, value: Value | None) -> Value | None:
     if operation.effect == Effect.DELETE:
         return None
-    kept_versions = value.versions if value and key.table == "lists" else ()
+    kept_versions = value.versions if value and key.table != "registers" else ()
     return Value((*kept_versions, operation.version), operation.new_category)
 
 
