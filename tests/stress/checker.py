@@ -38,6 +38,8 @@ def load_records(directory: Path, max_staleness_seconds: float, clock_skew_ms: f
     """`clock_skew_ms` bounds the difference between the clocks of two client machines."""
     database = duckdb.connect(config={"autoinstall_known_extensions": False, "temp_directory": f"{directory}/spill"})
     database.execute("SET enable_progress_bar = false")
+    # A low estimate of its input would make an ASOF join quadratic.
+    database.execute("SET asof_loop_join_threshold = 0")
     database.execute(f"SET VARIABLE max_staleness = {int(max_staleness_seconds * 1e6)}")
     database.execute(f"SET VARIABLE clock_skew = {int(clock_skew_ms * 1e3)}")
     patterns = {"operations": "*.operations.parquet"} | {f"final_{name}": f"final_{name}.*" for name in FINAL_TABLES}
@@ -67,9 +69,10 @@ def find_violations(database: duckdb.DuckDBPyConnection, names: list[str] | None
         database.execute(Path(__file__).with_name(file_name).read_text())
     violations = {}
     for name in names or list_violation_names(database):
-        [(count,)] = database.execute(f"SELECT count(*) FROM violation_{name}").fetchall()
+        database.execute(f"CREATE OR REPLACE TEMPORARY TABLE found AS FROM violation_{name}")
+        [(count,)] = database.execute("SELECT count(*) FROM found").fetchall()
         if count:
-            examples = format_table(database.sql(f"FROM violation_{name} LIMIT {EXAMPLE_COUNT}"))
+            examples = format_table(database.sql(f"FROM found LIMIT {EXAMPLE_COUNT}"))
             violations[name] = f"{count} rows, such as\n{examples}"
     return violations
 
