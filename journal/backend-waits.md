@@ -35,10 +35,7 @@ Speculation should have left about two sleeps, and the count was twice that. A r
 its wait queue with writers, so it is woken when the gateway consumes its request, finds no input and sleeps again. `poll`
 filters wake-ups by event, which is worth one more system call.
 
-## Not tried
-
-- Speculating on each statement of an interactive transaction, which would merge its read position with its insert check.
-- Reusing executor state between executions, which the prototype measured at 15 to 30% of the backend's CPU time.
+Speculation inside transactions and the reuse of executors are in `backend-cpu.md`.
 
 ## COPY
 

@@ -94,7 +94,8 @@ def warm_up(connection: Connection, statement: str) -> list[Row]:
 def count_idle_executors(connection: Connection) -> int:
     [(count,)] = connection.execute(
         """SELECT count(*) FROM pg_backend_memory_contexts AS child, pg_backend_memory_contexts AS parent
-           WHERE child.name = 'ExecutorState' AND parent.name = 'CachedPlan' AND parent.path = trim_array(child.path, 1)"""
+           WHERE child.name = 'ExecutorState' AND parent.name = 'CachedPlan'
+             AND parent.path = trim_array(child.path, 1)"""
     ).fetchall()
     return int(count)
 

@@ -144,3 +144,58 @@ def test_cursor_keeps_its_snapshot_across_a_speculative_statement(connections: C
         writer.execute("UPDATE counters SET value = 1 WHERE id = 1")
         reader.execute("SELECT expect_value(1)")
         assert reader.execute("FETCH old_value").fetchall() == [(0,)]
+
+
+def test_cursor_that_a_function_opens_sees_acknowledged_writes(connections: Connections) -> None:
+    writer, reader = connections[:2]
+    reader.execute(
+        """CREATE FUNCTION open_cursor(name refcursor) RETURNS refcursor LANGUAGE plpgsql AS $$
+           BEGIN OPEN name FOR SELECT value FROM counters WHERE id = 1; RETURN name; END $$"""
+    )
+    for value in range(20):
+        with reader.transaction():
+            writer.execute("UPDATE counters SET value = %s WHERE id = 1", [value])
+            reader.execute("SELECT open_cursor('new_value')")
+            writer.execute("UPDATE counters SET value = -1 WHERE id = 1")
+            assert reader.execute("FETCH new_value").fetchall() == [(value,)]
+
+
+def test_function_reads_at_a_past_position(connections: Connections) -> None:
+    connection = connections[0]
+    [(lsn,)] = connection.execute("SELECT waterline.current_lsn()").fetchall()
+    connection.execute(f"ALTER FUNCTION expect_value SET waterline.read_lsn = {lsn}".encode())
+    connection.execute(
+        "CREATE FUNCTION read_past() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN expect_value(0); END'"
+    )
+    notices = collect_notices(connection)
+    connection.execute("UPDATE counters SET value = 1 WHERE id = 1")
+    connection.execute("SELECT value FROM counters WHERE id = 1")
+    assert connection.execute("SELECT read_past()").fetchall() == [(0,)]
+    with pytest.raises(psycopg.errors.RaiseException, match="read 0 instead of 1"):
+        connection.execute("SELECT expect_value(1)")
+    assert notices == ["read 0"] * 2
+
+
+def test_action_of_a_rule_runs_once(connections: Connections) -> None:
+    connection = connections[0]
+    connection.execute(
+        "CREATE RULE count AS ON INSERT TO tickets DO INSTEAD UPDATE counters SET value = value + 1 WHERE id = 1"
+    )
+    for value in range(1, 4):
+        connection.execute("INSERT INTO tickets VALUES (1)")
+        assert connection.execute("SELECT value FROM counters WHERE id = 1").fetchall() == [(value,)]
+
+
+def test_foreign_key_in_a_transaction_is_checked_against_acknowledged_deletes(connections: Connections) -> None:
+    writer, inserter = connections[:2]
+    writer.execute("CREATE TABLE children (id int PRIMARY KEY, ticket int REFERENCES tickets)")
+    for ticket in range(10):
+        inserter.execute("INSERT INTO tickets VALUES (%s)", [ticket])
+        with inserter.transaction(force_rollback=True):
+            inserter.execute("INSERT INTO children VALUES (1, %s)", [ticket])
+            with pytest.raises(psycopg.errors.LockNotAvailable):
+                writer.execute("SELECT * FROM tickets WHERE value = %s FOR UPDATE NOWAIT", [ticket])
+        with inserter.transaction(force_rollback=True):
+            writer.execute("DELETE FROM tickets WHERE value = %s", [ticket])
+            with pytest.raises(psycopg.errors.ForeignKeyViolation):
+                inserter.execute("INSERT INTO children VALUES (1, %s)", [ticket])

@@ -15,7 +15,7 @@ use waterline_types::{Lsn, TableId};
 
 use crate::error::Report;
 use crate::local::BackendLocal;
-use crate::{ddl, ffi, parallel, settings, transaction};
+use crate::{ddl, ffi, parallel, settings, speculation, transaction};
 
 const UNNUMBERED: u32 = 0;
 /// Marks `GetLatestSnapshot`'s static, and so its copies until they are numbered.
@@ -123,8 +123,17 @@ unsafe fn set_transaction_lsn(lsn: Lsn) -> Lsn {
     lsn
 }
 
+/// Validates the speculation, if any, and moves its snapshots to the validated position.
+fn end_speculation() {
+    speculation::validate();
+    let validated_lsn = transaction::with_active(|transaction| transaction.get_validated_lsn()).unwrap_or_default();
+    POSITIONS.borrow_mut().assigned.iter_mut().for_each(|(_, lsn)| *lsn = validated_lsn.max(*lsn));
+}
+
 fn get_history_lsn() -> Option<Lsn> {
     let lsn = settings::get_read_lsn()?;
+    end_speculation();
+    transaction::with_active(|transaction| transaction.forget_validated_lsn());
     if POSITIONS.borrow().leased_history_lsn != Some(lsn) {
         transaction::with(|transaction| block_on(transaction.lease_history(lsn)));
         POSITIONS.borrow_mut().leased_history_lsn = Some(lsn);
@@ -191,6 +200,10 @@ pub unsafe fn register_query(snapshot: pg_sys::Snapshot, is_cursor: bool) {
         POSITIONS.borrow_mut().is_latest_marked = true;
     }
     POSITIONS.borrow_mut().has_cursor |= is_cursor;
+    // The cursor may outlive the statement, and with it the validated position.
+    if is_cursor && speculation::is_running_statement() {
+        end_speculation();
+    }
     if is_cursor || is_transaction_snapshot {
         get_snapshot_lsn(snapshot);
     }

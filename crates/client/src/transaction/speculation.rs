@@ -93,9 +93,17 @@ impl<S: Storage> Transaction<S> {
         if has_no_rows && !self.has_pending_checks() && self.request_number == savepoint.request_number {
             self.speculation = None;
         }
-        self.validate_speculation().await?;
+        self.validate_speculation().await.map(|()| self.forget_validated_lsn())
+    }
+
+    /// Returns the validated position, which the snapshots of the speculation read at, or zero.
+    pub fn get_validated_lsn(&self) -> Lsn {
+        self.min_snapshot_lsn
+    }
+
+    /// Makes every snapshot read at its own position again.
+    pub fn forget_validated_lsn(&mut self) {
         self.min_snapshot_lsn = Lsn::ZERO;
-        Ok(())
     }
 
     /// Undoes a statement whose speculation was not validated.

@@ -94,6 +94,7 @@ unsafe extern "C-unwind" fn fetch_row(node: *mut ScanState) -> *mut TupleTableSl
 unsafe fn store_matching_row(node: &IndexScanState, slot: *mut TupleTableSlot) -> bool {
     let PointScan { layout, index, codec, hints, .. } = &*node.iss_SortSupport.cast::<PointScan>();
     let (table, snapshot) = (node.ss.ss_currentRelation, (*node.ss.ps.state).es_snapshot);
+    ffi::count_scan(node.iss_RelationDesc);
     let Some(key) = bounds::encode_point(node.iss_RelationDesc, index, get_conditions(node)) else { return false };
     (*slot).tts_tableOid = (*table).rd_id;
     if let Some(has_row) = hints.lock_mode.and_then(|mode| scan::lock_row_by_key(layout, &key, mode, snapshot, slot)) {

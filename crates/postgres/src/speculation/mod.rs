@@ -36,6 +36,7 @@ const MAX_CHANGED_ROWS: f64 = 16.0;
 const SYNC_MESSAGE: c_int = b'S' as c_int;
 
 static IS_RUNNING: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+static IS_ONE_STATEMENT: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 unsafe extern "C-unwind" {
     fn pq_buffer_remaining_data() -> isize;
@@ -45,6 +46,11 @@ unsafe extern "C-unwind" {
 #[inline]
 pub fn is_speculating() -> bool {
     IS_RUNNING.get() && transaction::with_active(|transaction| transaction.is_speculating()) == Some(true)
+}
+
+/// Returns whether the attempt that is running, validated or not, is only a part of its transaction.
+pub fn is_running_statement() -> bool {
+    IS_RUNNING.get() && IS_ONE_STATEMENT.get()
 }
 
 /// Ends the speculation, if any, or raises the error that makes the statement run again.
@@ -75,12 +81,21 @@ unsafe fn is_worth_speculating(statement: &pg_sys::PlannedStmt) -> bool {
     }
 }
 
-/// A change by key waits only for its lock. An INSERT that reads waits for a position, and then for its checks.
-unsafe fn may_wait_repeatedly(statement: &pg_sys::PlannedStmt) -> bool {
-    match statement.commandType {
-        CmdType::CMD_INSERT => ffi::iter_oids(statement.relationOids).nth(1).is_some(),
-        command => command == CmdType::CMD_SELECT,
-    }
+/// A plain insert waits only for its checks, and a change by key only for its lock. Any other read needs a position
+/// first, and each foreign key check takes a lock.
+unsafe fn may_wait_repeatedly(query: &QueryDesc) -> bool {
+    let statement = &*query.plannedstmt;
+    let has_triggers = || {
+        ffi::iter_pointers::<pg_sys::ResultRelInfo>((*query.estate).es_opened_result_relations)
+            .any(|table| !(*table).ri_TrigDesc.is_null())
+    };
+    statement.commandType == CmdType::CMD_SELECT
+        || statement.commandType == CmdType::CMD_INSERT && ffi::iter_oids(statement.relationOids).nth(1).is_some()
+        || statement.commandType != CmdType::CMD_INSERT && {
+            let source = &*(*statement.planTree).lefttree;
+            source.type_ != pg_sys::NodeTag::T_IndexScan || !source.qual.is_null()
+        }
+        || has_triggers()
 }
 
 /// Returns true if the query has been executed, and false if the caller has to execute it.
@@ -105,7 +120,7 @@ pub unsafe fn try_run(query: *mut QueryDesc) -> bool {
 }
 
 unsafe fn try_run_statement(query: *mut QueryDesc) -> bool {
-    if !may_wait_repeatedly(&*(*query).plannedstmt)
+    if !may_wait_repeatedly(&*query)
         || transaction::is_in_subtransaction()
         || snapshot::has_cursor()
         || pg_sys::GetTopTransactionIdIfAny() != pg_sys::InvalidTransactionId
@@ -147,6 +162,7 @@ unsafe fn run_attempt(query: *mut QueryDesc, schema_lsn: Lsn, savepoint: Option<
     transaction::set_subtransaction_hidden(true);
     output::hold();
     IS_RUNNING.set(true);
+    IS_ONE_STATEMENT.set(savepoint.is_some());
     let result = catch_unwind(AssertUnwindSafe(|| {
         ddl::wait_for_schema(schema_lsn);
         (*(*query).estate).es_processed = execute_copy(query);
