@@ -26,6 +26,7 @@ struct ProtocolMethods {
 
 unsafe extern "C" {
     static mut PqCommMethods: *const ProtocolMethods;
+    static BlockSig: libc::sigset_t;
 }
 
 #[derive(Default)]
@@ -64,9 +65,19 @@ unsafe fn send_message(message_type: c_char, body: &[u8]) -> c_int {
     ffi::call_guarded!(put_message(message_type, body.as_ptr().cast(), body.len()))
 }
 
+/// Whether this call comes from `quickdie`, the handler of SIGQUIT, which alone adds that signal to `BlockSig`.
+unsafe fn is_in_quit_handler() -> bool {
+    libc::sigismember(&raw const BlockSig, libc::SIGQUIT) == 1
+}
+
 #[pg_guard]
 unsafe extern "C-unwind" fn hold_message(message_type: c_char, body: *const c_char, length: usize) -> c_int {
     let body = if length == 0 { &[] } else { std::slice::from_raw_parts(body.cast::<u8>(), length) };
+    // The signal may have interrupted a commit. An error raised here would tell the client that it had failed.
+    if is_in_quit_handler() {
+        PqCommMethods = ORIGINAL_METHODS.get();
+        return send_message(message_type, body);
+    }
     let is_over_limit = MESSAGES.borrow().bodies.len() + length > MAX_HELD_BYTES;
     if is_over_limit {
         // This may run inside the report of a notice, so a failure is raised only when the statement ends.
