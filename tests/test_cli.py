@@ -13,10 +13,6 @@ import pytest
 from harness import Cluster, CommandError, reserve_ports, wait_until
 
 
-def get_node_status(cluster, node_name):
-    return next(node for node in cluster.get_status()["nodes"] if node["name"] == node_name)
-
-
 def list_processes(cluster):
     processes = [psutil.Process(node["pid"]) for node in cluster.get_status()["nodes"]]
     return processes + [child for process in processes for child in process.children(recursive=True)]
@@ -90,9 +86,9 @@ def test_status_follows_each_node_command(cluster):
 
     cluster.resume_node("compute-0")
     cluster.restart_node("log-0", "log-1", "transcoder-0")
-    old_pid = get_node_status(cluster, "pageserver-1")["pid"]
+    old_pid = cluster.get_node_status("pageserver-1")["pid"]
     cluster.restart_node("pageserver-1")
-    assert get_node_status(cluster, "pageserver-1")["pid"] != old_pid
+    assert cluster.get_node_status("pageserver-1")["pid"] != old_pid
     wait_until(lambda: cluster.get_status()["problems"] == [], "a healthy cluster")
 
     with pytest.raises(CommandError, match='no node is named "log-9"; the nodes are compute-0'):

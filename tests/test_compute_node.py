@@ -2,8 +2,10 @@
 
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import psutil
 import psycopg
 import pytest
 
@@ -50,3 +52,33 @@ def test_empty_node_joins_after_a_long_history(cluster: Cluster, is_full_size: b
     sql = "SELECT count(*) FROM pg_tables WHERE schemaname = 'public'"
     assert cluster.query(sql, compute_index=1) == [(table_count,)]
     assert cluster.query("INSERT INTO table_7 DEFAULT VALUES RETURNING *", compute_index=1) == [(1, None, 7)]
+
+
+def test_postgres_under_a_private_directory_reads_no_other_file(tmp_path):
+    if os.geteuid() != 0:
+        pytest.skip("only root runs PostgreSQL as another user")
+    tmp_path.chmod(0o700)
+    (tmp_path / "notes.txt").write_text("private")
+    with Cluster.create(tmp_path / "cluster", computes=1) as cluster:
+        [(process_status,)] = cluster.query("SELECT pg_read_file('/proc/self/status')")
+        assert "CapPrm:\t0000000000000000" in process_status
+        for path in (tmp_path / "notes.txt", cluster.config_path):
+            with pytest.raises(psycopg.errors.UndefinedFile):
+                cluster.query(f"SELECT pg_read_file('{path}')")
+
+
+def test_immediate_shutdown_reports_no_error_for_a_commit_in_progress(start_cluster):
+    cluster = start_cluster(computes=1)
+    cluster.query("CREATE TABLE counters (id integer PRIMARY KEY, value integer); INSERT INTO counters VALUES (1, 0)")
+    update = "UPDATE counters SET value = value + 1 WHERE id = 1"
+    with cluster.connect_postgres() as connection, ThreadPoolExecutor() as executor:
+        for _ in range(20):
+            connection.execute(update)
+        connection.execute("SET log_statement = 'all'")
+        backend = psutil.Process(connection.info.backend_pid)
+        cluster.pause_node(*cluster.get_node_names("log"))
+        result = executor.submit(connection.execute, update)
+        wait_until(lambda: update in cluster.read_log("compute-0"), "the statement to start")
+        wait_until(lambda: backend.status() == psutil.STATUS_SLEEPING, "the statement to wait for the log")
+        backend.send_signal(signal.SIGQUIT)
+        assert result.exception().sqlstate is None

@@ -96,10 +96,10 @@ def test_mistake_is_located_without_revealing_secrets(tmp_path, old_text, new_te
 
 def test_file_saved_on_windows_gives_the_same_result(tmp_path):
     expected_output = check_config(tmp_path, VALID_TEXT)
-    assert expected_output.startswith("log-0 is a log node at 127.0.0.1:7001, with 2.0 GiB of disk\n")
+    assert expected_output.startswith("log-0: log at 127.0.0.1:7001, with 2.0 GiB of disk and 2.0 GiB of memory\n")
     assert check_config(tmp_path, "\ufeff" + VALID_TEXT.replace("\n", " \r\n\r\n")) == expected_output
 
 
 def test_documented_example_is_valid(tmp_path):
     example = (REPOSITORY_DIRECTORY / "docs/configuration.md").read_text().split("```toml\n")[1].split("```")[0]
-    assert "log-0 is a log node" in check_config(tmp_path, example)
+    assert "log-0: log at" in check_config(tmp_path, example)

@@ -5,11 +5,13 @@ import re
 import signal
 import subprocess
 import sys
+import threading
 import urllib.error
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import psutil
+import psycopg
 import pytest
 
 from harness import REPOSITORY_DIRECTORY, Cluster, CommandError, reserve_ports, wait_until, workload
@@ -33,6 +35,17 @@ def is_healthy(cluster):
     return cluster.get_status()["problems"] == []
 
 
+def start_machine(cluster, host):
+    return subprocess.Popen([WATERLINE_BINARY, "machine", "--config", cluster.config_path, "--host", host])
+
+
+def stop_machines(machines):
+    for machine in machines:
+        machine.send_signal(signal.SIGINT)
+    for machine in machines:
+        machine.wait()
+
+
 @pytest.fixture
 def deployment(tmp_path):
     """Yields the cluster and its machines' processes."""
@@ -40,12 +53,8 @@ def deployment(tmp_path):
         cluster = Cluster(tmp_path, tmp_path / "deployed.toml")
         create_config(cluster.config_path, "--object-store-host", HOSTS[0])
         move_ports(cluster.config_path, stack.enter_context(reserve_ports()))
-        environment = os.environ | {"SSL_CERT_FILE": str(cluster.get_ca_path())}
-        machines = []
-        for host in HOSTS:
-            command = [WATERLINE_BINARY, "machine", "--config", cluster.config_path, "--host", host]
-            machines.append(stack.enter_context(subprocess.Popen(command, env=environment)))
-            stack.callback(machines[-1].terminate)
+        machines = [start_machine(cluster, host) for host in HOSTS]
+        stack.callback(stop_machines, machines)
         wait_until(lambda: is_healthy(cluster), "the deployed cluster")
         yield cluster, machines
 
@@ -58,7 +67,7 @@ def test_main_job_runs_over_tls_and_nodes_are_restarted(deployment):
     with PgbenchRun.start(cluster, LoadOptions(2000, 2, client_count=6)) as run:
         run.wait_for_transactions()
 
-    old_pid = next(node["pid"] for node in cluster.get_status()["nodes"] if node["name"] == "log-0")
+    old_pid = cluster.get_node_status("log-0")["pid"]
     psutil.Process(old_pid).kill()
     wait_until(lambda: is_healthy(cluster), "the restarted node")
     assert old_pid not in [node["pid"] for node in cluster.get_status()["nodes"]]
@@ -93,6 +102,39 @@ def test_stress_test_checks_the_records_of_two_client_machines(deployment):
     assert "No promise was broken" in run_step("check", *paths)
 
 
+def test_restart_of_a_machine_interrupts_no_transaction(deployment, monkeypatch):
+    cluster, machines = deployment
+    service_path = cluster.directory / "pg_service.conf"
+    service_path.write_text(cluster.run_command("connect", "postgres"))
+    monkeypatch.setenv("PGSERVICEFILE", str(service_path))
+    cluster.query("CREATE TABLE counters AS SELECT 0 AS value")
+    is_stopped = threading.Event()
+
+    def increment_counter():
+        commit_count = 0
+        while not is_stopped.is_set():
+            with psycopg.connect("service=waterline", host=HOSTS[0], port=port, autocommit=True) as connection:
+                connection.execute("UPDATE counters SET value = value + 1")
+            commit_count += 1
+        return commit_count
+
+    port = cluster.get_postgres_environment()["PGPORT"]
+    with ThreadPoolExecutor() as executor, cluster.connect_postgres(1, autocommit=False) as open_transaction:
+        commit_count = executor.submit(increment_counter)
+        try:
+            open_transaction.execute("INSERT INTO counters VALUES (NULL)")
+            machines[1].terminate()
+            wait_until(lambda: cluster.get_node_status("compute-1")["state"] != "running", "the drain")
+            open_transaction.commit()
+            open_transaction.close()
+            assert machines[1].wait() == 0
+            machines[1] = start_machine(cluster, HOSTS[1])
+            wait_until(lambda: is_healthy(cluster), "the restarted machine")
+        finally:
+            is_stopped.set()
+    assert cluster.query("SELECT count(*), sum(value) FROM counters") == [(2, commit_count.result())]
+
+
 def test_reload_starts_added_nodes_and_stops_removed_ones(deployment):
     cluster, machines = deployment
     old_text = cluster.config_path.read_text()
@@ -102,7 +144,7 @@ def test_reload_starts_added_nodes_and_stops_removed_ones(deployment):
     )
     machines[2].send_signal(signal.SIGHUP)
     wait_until(lambda: is_healthy(cluster), "the added node")
-    [pid] = [node["pid"] for node in cluster.get_status()["nodes"] if node["name"] == "compactor-2"]
+    pid = cluster.get_node_status("compactor-2")["pid"]
 
     cluster.config_path.write_text(old_text)
     machines[2].send_signal(signal.SIGHUP)
@@ -118,6 +160,36 @@ def test_admin_listener_with_tls_requires_the_monitoring_token(deployment):
     for token in ("", credentials["analytics_token"]):
         with pytest.raises(urllib.error.HTTPError, match="401"):
             cluster.send_request(address, "/metrics", token)
+
+
+def test_status_holds_no_secret_and_names_a_wrong_one(deployment):
+    cluster, _ = deployment
+    credentials = cluster.get_config()["credentials"]
+    output = cluster.run_command("status") + cluster.run_command("status", "--json")
+    assert not any(secret in output for secret in credentials.values())
+    other_path = cluster.directory / "other.toml"
+    other_path.write_text(cluster.config_path.read_text().replace(credentials["cluster_secret"], "x" * 32))
+    problems = Cluster(cluster.directory, other_path).get_status()["problems"]
+    assert "has another credentials.cluster_secret" in problems[-1]
+
+
+def test_example_alerts_use_only_exported_metrics(deployment):
+    cluster, _ = deployment
+    cluster.query("CREATE TABLE items AS SELECT 1 AS id")
+    cluster.tier()
+    exported_names = {name.split("{")[0] for node in cluster.get_node_names() for name in cluster.get_metrics(node)}
+    used_names = re.findall(r"\b(?:waterline|process)_\w+", (REPOSITORY_DIRECTORY / "deploy/alerts.yml").read_text())
+    assert used_names
+    assert set(used_names) <= exported_names
+
+
+def test_check_warns_of_placeholders_zones_and_uncertified_hosts(tmp_path):
+    path = tmp_path / "cluster.toml"
+    create_config(path, "--endpoint", "http://s3.example.com", "--bucket", "orders")
+    path.write_text(path.read_text().replace(f'zone = "{HOSTS[1]}"', f'zone = "{HOSTS[0]}"').replace(HOSTS[2], "db3"))
+    output = run_process(WATERLINE_BINARY, "config", "check", "--config", path)
+    for text in ("not valid for db3", "read_only still holds a placeholder", "unencrypted", "has 2 of 3 log nodes"):
+        assert text in output
 
 
 def test_new_certificate_keeps_the_authority(tmp_path):

@@ -3,12 +3,10 @@
 import itertools
 import os
 import shutil
-import signal
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
 
 import psycopg
 import pytest
@@ -71,12 +69,8 @@ class Writer:
         assert self.cluster.query("SELECT id FROM items ORDER BY id") == [(id,) for id in sorted(self.acknowledged_ids)]
 
 
-def get_node_status(cluster: Cluster, node_name: str) -> dict[str, Any]:
-    return dict(next(node for node in cluster.get_status()["nodes"] if node["name"] == node_name))
-
-
 def get_problem(cluster: Cluster, node_name: str) -> str:
-    return get_node_status(cluster, node_name).get("problem") or ""
+    return cluster.get_node_status(node_name).get("problem") or ""
 
 
 def get_directory_size(directory: Path) -> int:
@@ -182,30 +176,23 @@ def test_a_rolling_restart_fails_no_commit(start_cluster):
     writer.check_rows()
 
 
-def add_node(cluster: Cluster, name: str, role: str, port: int) -> None:
-    addresses = f'address = "127.0.0.1:{port}"\nadmin_address = "127.0.0.1:{port + 1}"'
-    with cluster.config_path.open("a") as file:
-        file.write(f'\n[[node]]\nname = "{name}"\nrole = "{role}"\ndata_directory = "{name}"\n{addresses}\n')
-    cluster.restart_node(name, is_waiting=False)
-
-
 def test_the_log_grows_to_five_nodes_and_replaces_the_first_three(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     writer = Writer(cluster, body_size=100)
     with reserve_ports() as port, writer.run_in_background():
         for index in (3, 4):
-            add_node(cluster, f"log-{index}", "log", port + 2 * index)
+            cluster.add_node(f"log-{index}", "log", port + 2 * index)
             cluster.run_command("log add", f"log-{index}")
         wait_until(lambda: len(get_followers(cluster)) == 4, "five confirmed members")
         cluster.kill_node("log-0", "log-1")
         writer.wait_for_commits()
         for name in ("log-0", "log-1"):
             cluster.run_command("log remove", name)
-        add_node(cluster, "log-5", "log", port + 10)
+        cluster.add_node("log-5", "log", port + 10)
         cluster.run_command("log add", "log-5")
         cluster.run_command("log remove", "log-2")
         # The removed node keeps running, and must send its readers elsewhere.
-        wait_until(lambda: get_node_status(cluster, "log-2")["state"] != get_node_status(cluster, "log-3")["state"])
+        wait_until(lambda: cluster.get_node_status("log-2")["state"] != cluster.get_node_status("log-3")["state"])
         writer.wait_for_commits()
         cluster.tier()
         cluster.kill_node("log-2")
@@ -218,22 +205,15 @@ def test_a_page_server_is_replaced_under_load(start_cluster):
     cluster = start_cluster({"settings.fold_interval_ms": 300}, **SMALL_CLUSTER)
     writer = Writer(cluster, body_size=100)
     with reserve_ports() as port, writer.run_in_background():
-        add_node(cluster, "pageserver-2", "pageserver", port)
-        wait_until(lambda: count_replicas(cluster).get("pageserver-2", 0) > 150, "shards on the new server")
-        process_id = get_node_status(cluster, "pageserver-0")["pid"]
-        sections = cluster.config_path.read_text().split("[[node]]")
-        cluster.config_path.write_text("[[node]]".join(text for text in sections if '"pageserver-0"' not in text))
-        wait_until(lambda: count_replicas(cluster) == {"pageserver-1": 256, "pageserver-2": 256}, "the shards to move")
-        os.kill(process_id, signal.SIGKILL)
+        cluster.add_node("pageserver-2", "pageserver", port)
+        wait_until(lambda: cluster.count_replicas().get("pageserver-2", 0) > 150, "shards on the new server")
+        process = cluster.remove_node("pageserver-0")
+        wait_until(lambda: cluster.count_replicas() == {"pageserver-1": 256, "pageserver-2": 256}, "the shards to move")
+        process.kill()
         writer.wait_for_commits()
     cluster.kill_node("pageserver-1")
     assert writer.errors == []
     writer.check_rows()
-
-
-def count_replicas(cluster: Cluster) -> dict[str, int]:
-    rows = [line.split() for line in cluster.run_command("log shards").splitlines()[1:]]
-    return {row[0]: int(row[1]) for row in rows}
 
 
 def test_refused_commits_take_no_space_in_the_log(start_cluster):

@@ -110,7 +110,7 @@ class Cluster:
 
     def remove_node(self, node_name: str) -> psutil.Process:
         """Removes a node from the configuration, and returns its process, which the caller must end."""
-        [pid] = [node["pid"] for node in self.get_status()["nodes"] if node["name"] == node_name]
+        pid = self.get_node_status(node_name)["pid"]
         sections = self.config_path.read_text().split("[[node]]")
         self.replace_config("[[node]]".join(text for text in sections if f'name = "{node_name}"' not in text))
         return psutil.Process(pid)
@@ -164,6 +164,9 @@ class Cluster:
 
     def get_max_staleness_seconds(self) -> int:
         return int(self.get_config().get("settings", {}).get("max_staleness_seconds", 60))
+
+    def get_node_status(self, node_name: str) -> dict[str, Any]:
+        return dict(next(node for node in self.get_status()["nodes"] if node["name"] == node_name))
 
     def get_leader(self, role: str = "log") -> str | None:
         nodes = self.get_status()["nodes"]

@@ -8,7 +8,7 @@ use xshell::{Shell, cmd};
 use crate::{Profile, build, tools};
 
 const POSTGRES_DIRECTORY: &str = "lib/waterline/postgres";
-const POSTGRES_CLIENTS: [&str; 4] = ["psql", "pgbench", "pg_dump", "pg_restore"];
+const POSTGRES_CLIENTS: [&str; 5] = ["psql", "pgbench", "pg_dump", "pg_dumpall", "pg_restore"];
 
 pub fn install_release(shell: &Shell, prefix: &Path) -> Result<()> {
     install_files(shell, prefix, prefix)?;

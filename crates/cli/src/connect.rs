@@ -1,11 +1,13 @@
-//! `waterline connect`: settings that attach an analytics engine, ready to paste or pipe.
+//! `waterline connect`: settings that connect a client, ready to paste or pipe.
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, ValueEnum};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use waterline_protocol::analytics::DEFAULT_DATABASE;
-use waterline_protocol::config::AccessKey;
+use waterline_protocol::config::{AccessKey, split_address};
+use waterline_protocol::{ClusterConfig, Role};
 
+use crate::deploy::certificates::find_client_authorities;
 use crate::status::{collect_status, list_endpoints};
 use crate::target::Target;
 
@@ -26,6 +28,8 @@ pub struct ConnectArguments {
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Engine {
+    /// A section of ~/.pg_service.conf, for psql, pg_dump and other libpq clients
+    Postgres,
     /// SQL
     Duckdb,
     /// Python
@@ -53,6 +57,9 @@ pub async fn print_connection_settings(arguments: &ConnectArguments) -> Result<(
     if arguments.object_store_key && arguments.engine != Engine::Trino {
         bail!("--object-store-key applies only to trino");
     }
+    if arguments.engine == Engine::Postgres && arguments.user.is_some() {
+        bail!("--user names an analytics user, which PostgreSQL does not know");
+    }
     let token = match &arguments.user {
         None => &config.credentials.analytics_token,
         Some(name) => {
@@ -66,10 +73,14 @@ pub async fn print_connection_settings(arguments: &ConnectArguments) -> Result<(
         Engine::Adbc => endpoints.flight_sql_uris.first().context("the cluster has no query node")?,
         _ => &endpoints.iceberg.as_ref().context("the cluster has no metadata node")?.uri,
     };
-    let ca_path = config.tls.as_ref().map(|tls| tls.ca_certificate.display().to_string());
+    let ca_path = config.tls.as_ref().map(|tls| match arguments.engine {
+        Engine::Duckdb => find_client_authorities(&tls.ca_certificate).display().to_string(),
+        _ => tls.ca_certificate.display().to_string(),
+    });
     let connection = Connection { uri, database: &arguments.database, token: &token.0, ca_path };
     let store = &config.object_store;
     let settings = match arguments.engine {
+        Engine::Postgres => connection.format_postgres_service(&config),
         Engine::Duckdb => connection.format_duckdb(),
         Engine::Pyiceberg => connection.format_pyiceberg(),
         Engine::Polars => format!("import polars\n{}\n\n{POLARS_FUNCTION}", connection.format_pyiceberg()),
@@ -90,6 +101,20 @@ const POLARS_FUNCTION: &str = "def scan_table(name):\n    return polars.scan_ice
 impl Connection<'_> {
     fn format_tls_option(&self, format_option: fn(&str) -> String) -> String {
         self.ca_path.as_deref().map(format_option).unwrap_or_default()
+    }
+
+    /// libpq takes each value as it is, up to the end of its line.
+    fn format_postgres_service(&self, config: &ClusterConfig) -> String {
+        let addresses = config.iter_nodes(Role::Compute).filter_map(|node| split_address(&node.address));
+        let (hosts, ports): (Vec<_>, Vec<_>) = addresses.map(|(host, port)| (host, port.to_string())).unzip();
+        let tls = self.format_tls_option(|path| format!("sslmode=verify-full\nsslrootcert={path}\n"));
+        format!(
+            "[waterline]\nhost={}\nport={}\ndbname={}\nuser=postgres\npassword={}\nconnect_timeout=10\n{tls}",
+            hosts.join(","),
+            ports.join(","),
+            self.database,
+            config.credentials.postgres_password.0
+        )
     }
 
     fn format_duckdb(&self) -> String {

@@ -43,7 +43,7 @@ enum Command {
     HandOver(membership::NodeArguments),
     /// Run one node in the foreground
     Node(node::NodeArguments),
-    /// Print the settings that attach an analytics engine
+    /// Print the settings that connect PostgreSQL clients or an analytics engine
     Connect(connect::ConnectArguments),
     /// Run SQL on the query server
     Query(query::QueryArguments),
@@ -65,13 +65,26 @@ enum Command {
 fn main() -> ExitCode {
     // Dependencies enable two providers, so rustls has no default of its own.
     rustls::crypto::aws_lc_rs::default_provider().install_default().expect("no provider is installed before main");
-    match run_command(Command::parse()) {
+    let command = Command::parse();
+    if !matches!(command, Command::Node(_) | Command::Machine(_)) {
+        exit_on_closed_output();
+    }
+    match run_command(command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE
         }
     }
+}
+
+/// `println!` panics once a reader such as `head` has exited. SIGPIPE must stay ignored, because sockets raise it too.
+fn exit_on_closed_output() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| match panic.payload_as_str() {
+        Some(message) if message.starts_with("failed printing to stdout: Broken pipe") => std::process::exit(141),
+        _ => print_panic(panic),
+    }));
 }
 
 fn run_command(command: Command) -> Result<()> {

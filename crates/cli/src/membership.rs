@@ -1,7 +1,7 @@
 //! `waterline log` and `waterline hand-over`.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
@@ -15,6 +15,8 @@ use waterline_protocol::{ClusterConfig, LogClient, NodeConfig, Role};
 use crate::target::Target;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const START_TIMEOUT: Duration = Duration::from_secs(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Subcommand)]
 pub enum LogCommand {
@@ -44,6 +46,7 @@ pub async fn run_log_command(command: LogCommand) -> Result<()> {
         LogCommand::Add(NodeArguments { target, node }) => {
             let config = target.load_config()?;
             ensure!(config.require_node(&node)?.role == Role::Log, "{node} does not have the role log");
+            fetch_status(&config, &node).await.context("start the node before you add it")?;
             change_membership(&config, ChangeMembership::Add(node.into())).await
         }
         LogCommand::Remove(NodeArguments { target, node }) => {
@@ -60,17 +63,39 @@ pub async fn run_log_command(command: LogCommand) -> Result<()> {
 
 pub async fn run_hand_over(arguments: &NodeArguments) -> Result<()> {
     let config = arguments.target.load_config()?;
-    let node = config.require_node(&arguments.node)?.name.clone();
+    let NodeConfig { name: node, role, .. } = config.require_node(&arguments.node)?;
     let log = LogClient::new(&config, &Transport::new(&config)?);
     log.call_leader(&HandOver(node.clone())).await.with_context(|| format!("cannot hand over from {node}"))?;
-    println!("{node} can be stopped");
+    match role {
+        Role::Compute => println!("{node} keeps its clients; stop it with SIGTERM, which lets their transactions end"),
+        _ => println!("{node} can be stopped"),
+    }
     Ok(())
 }
 
 async fn change_membership(config: &ClusterConfig, change: ChangeMembership) -> Result<()> {
     let log = LogClient::new(config, &Transport::new(config)?);
     log.call_leader(&change).await.context("cannot change the members")?;
+    // Until then the new member raises the majority without counting toward it.
+    if let ChangeMembership::Add(name) = &change {
+        eprintln!("waiting until {name} has copied the log");
+        while !fetch_status(config, name).await?.is_confirmed {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
     print_members(config).await
+}
+
+/// Allows for a node that is still starting.
+async fn fetch_status(config: &ClusterConfig, name: &str) -> Result<LogStatus> {
+    let peer = Peer::<LogRequest>::new(&Transport::new(config)?, &config.require_node(name)?.address);
+    let deadline = Instant::now() + START_TIMEOUT;
+    loop {
+        match peer.call_with_timeout(&GetLogStatus, STATUS_TIMEOUT).await {
+            Err(_) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
+            result => return result.with_context(|| format!("{name} does not answer")),
+        }
+    }
 }
 
 /// Returns each configured log node, with its status if it answers.

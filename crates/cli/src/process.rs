@@ -11,7 +11,8 @@ use procfs::process::Stat;
 use rustix::process::{Pid, Signal, kill_process};
 use waterline_protocol::Role;
 
-const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+/// Above the longest hand-over and the longest drain.
+const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -105,9 +106,9 @@ impl Process {
     }
 
     /// Asks the process to exit, and kills whatever remains of its tree after `STOP_TIMEOUT`.
-    async fn terminate_tree(&self) -> Result<()> {
+    async fn stop_tree(&self, signal: Signal) -> Result<()> {
         let tree = self.signal_tree(Signal::CONT)?;
-        self.send_signal(Signal::TERM)?;
+        self.send_signal(signal)?;
         if tokio::time::timeout(STOP_TIMEOUT, wait_for_exit(&tree)).await.is_err() {
             for process in tree.iter().filter(|process| process.is_alive()) {
                 process.kill_tree().await?;
@@ -117,12 +118,16 @@ impl Process {
     }
 }
 
-/// Stops the clients of the storage roles first, so that they can end their sessions.
-pub async fn stop_nodes(nodes: Vec<(Role, Process)>) -> Result<()> {
-    let (clients, storage_nodes): (Vec<_>, Vec<_>) =
-        nodes.into_iter().partition(|(role, _)| matches!(role, Role::Compute | Role::Query));
-    for group in [clients, storage_nodes] {
-        try_join_all(group.iter().map(|(_, process)| process.terminate_tree())).await?;
+/// Stops each role before those that it uses. `signal` is SIGTERM for a hand-over first, or SIGINT.
+pub async fn stop_nodes(mut nodes: Vec<(Role, Process)>, signal: Signal) -> Result<()> {
+    let get_stage = |(role, _): &(Role, Process)| match role {
+        Role::Compute | Role::Query => 0,
+        Role::Pageserver | Role::Transcoder | Role::Compactor | Role::Metadata => 1,
+        Role::Log | Role::ObjectStore => 2,
+    };
+    nodes.sort_by_key(get_stage);
+    for stage in nodes.chunk_by(|first, second| get_stage(first) == get_stage(second)) {
+        try_join_all(stage.iter().map(|(_, process)| process.stop_tree(signal))).await?;
     }
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! `waterline restore`: prepares a new cluster's bucket and log from an old cluster's bucket.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,6 +59,10 @@ pub async fn restore_cluster(arguments: &RestoreArguments) -> Result<()> {
     let manifest = prepare_bucket(arguments, &config).await?;
     for node in log_nodes {
         waterline_log::seed_directory(&config, node, &manifest.control)?;
+        if rustix::process::geteuid().is_root() {
+            copy_owner(&arguments.target.get_config_path()?, &node.data_directory)
+                .with_context(|| format!("cannot change the owner of {}", node.data_directory.display()))?;
+        }
     }
     let restored_lsn = if arguments.from.is_some() { manifest.watermark } else { manifest.control.commit_lsn };
     println!("restored_lsn {restored_lsn}");
@@ -109,5 +114,15 @@ fn load_source_config(path: &Path) -> Result<ObjectStoreConfig> {
     let config: SourceConfig = toml::from_str(&text).map_err(|error| {
         anyhow::anyhow!("invalid [object_store] section in {}: {}", path.display(), error.message())
     })?;
-    Ok(config.object_store)
+    let ca_certificate = config.object_store.ca_certificate.as_ref().map(|file| path.with_file_name("").join(file));
+    Ok(ObjectStoreConfig { ca_certificate, ..config.object_store })
+}
+
+/// Root runs the command, but the nodes run as the user who owns the configuration.
+fn copy_owner(config_path: &Path, data_directory: &Path) -> std::io::Result<()> {
+    let owner = config_path.metadata()?;
+    let file_paths = data_directory.read_dir()?.map(|entry| entry.map(|entry| entry.path()));
+    file_paths
+        .chain([Ok(data_directory.to_owned())])
+        .try_for_each(|path| std::os::unix::fs::lchown(path?, Some(owner.uid()), Some(owner.gid())))
 }

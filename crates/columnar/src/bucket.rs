@@ -9,8 +9,8 @@ use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    BackoffConfig, ClientOptions, CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, RetryConfig,
+    BackoffConfig, Certificate, ClientOptions, CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload,
+    ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, RetryConfig,
 };
 use waterline_protocol::config::ObjectStoreConfig;
 use waterline_types::{Error, Result, error};
@@ -62,10 +62,21 @@ pub fn convert_store_error(operation: impl std::fmt::Display, cause: &object_sto
     }
 }
 
+/// Returns HTTP options that trust `config.ca_certificate`.
+pub fn create_client_options(config: &ObjectStoreConfig) -> Result<ClientOptions> {
+    let Some(path) = &config.ca_certificate else { return Ok(ClientOptions::new()) };
+    let describe_error = |cause: &dyn std::fmt::Display| {
+        error!(InvalidInput, "cannot read object_store.ca_certificate {}: {cause}", path.display())
+    };
+    let pem = std::fs::read(path).map_err(|cause| describe_error(&cause))?;
+    let certificates = Certificate::from_pem_bundle(&pem).map_err(|cause| describe_error(&cause))?;
+    Ok(certificates.into_iter().fold(ClientOptions::new(), ClientOptions::with_root_certificate))
+}
+
 fn build_client(config: &ObjectStoreConfig, limits: RequestLimits) -> Result<AmazonS3> {
     let RequestLimits { read_timeout, max_retries, retry_timeout } = limits;
     let is_plain_http = config.endpoint.starts_with("http://");
-    let options = ClientOptions::new()
+    let options = create_client_options(config)?
         .with_allow_http(is_plain_http)
         .with_connect_timeout(CONNECT_TIMEOUT)
         .with_timeout_disabled()

@@ -14,7 +14,7 @@ mod store;
 mod table_files;
 mod write;
 
-pub use bucket::{convert_store_error, get_root_uri, open_object_store};
+pub use bucket::{convert_store_error, create_client_options, get_root_uri, open_object_store};
 pub use file::{
     DataFile, DeleteFile, Extent, FileId, FileInfo, FileKind, FileName, ICEBERG_PREFIX, PositionDelete, RowLocation,
     SYSTEM_TABLES_PREFIX, TABLES_PREFIX, get_table_prefix,

@@ -14,7 +14,7 @@ pub use postgres::Installation;
 
 const RESTART_DELAY: Duration = Duration::from_millis(500);
 
-/// Runs the compute role until SIGTERM or SIGINT.
+/// Runs the compute role until SIGTERM, which lets open transactions finish, or SIGINT.
 pub fn run(context: NodeContext) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     // The kernel sends the parent-death signal when the spawning thread ends, so PostgreSQL is spawned from this
@@ -29,7 +29,13 @@ pub fn run(context: NodeContext) -> anyhow::Result<()> {
             tokio::select! {
                 exit_status = server.supervise() => tracing::warn!("PostgreSQL exited with {}; rebuilding it", exit_status?),
                 result = &mut gateway_failure => return result?.context("the gateway failed"),
-                _ = terminate.recv() => return server.stop().await,
+                _ = terminate.recv() => {
+                    tokio::select! {
+                        result = server.drain() => result?,
+                        _ = interrupt.recv() => {}
+                    }
+                    return server.stop().await;
+                }
                 _ = interrupt.recv() => return server.stop().await,
             }
             metrics::counter!("waterline_compute_postgres_restarts_total").increment(1);

@@ -38,4 +38,10 @@ impl NodeContext {
         let process = ProcessId { node: node.name.clone(), incarnation: rand::random() };
         Self { config, config_path: None, node, process, status: Arc::default() }
     }
+
+    /// Returns the file's current content, which lists the current nodes, or `config` while the file is invalid.
+    pub fn reload_config(&self) -> Arc<ClusterConfig> {
+        let config = self.config_path.as_deref().and_then(|path| ClusterConfig::load(path).ok());
+        config.map_or_else(|| self.config.clone(), Arc::new)
+    }
 }

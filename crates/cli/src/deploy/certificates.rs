@@ -5,12 +5,16 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
+use rustls::client::verify_server_name;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::server::ParsedCertificate;
 use time::{Duration, OffsetDateTime};
 use waterline_protocol::ClusterConfig;
 use waterline_protocol::config::split_address;
@@ -21,15 +25,56 @@ const CA_VALIDITY: Duration = Duration::days(3650);
 /// The longest validity that macOS accepts for a server certificate.
 const NODE_VALIDITY: Duration = Duration::days(824);
 const MAX_CLOCK_SKEW: Duration = Duration::days(1);
+const BUNDLE_FILE: &str = "client-bundle.pem";
+
+/// The first certificate of a chain.
+pub struct NodeCertificate(CertificateDer<'static>);
+
+impl NodeCertificate {
+    pub fn load(path: &Path) -> Result<Self> {
+        CertificateDer::from_pem_file(path).map(Self).with_context(|| format!("cannot load {}", path.display()))
+    }
+
+    pub fn is_valid_for(&self, host: &str) -> bool {
+        let (certificate, name) = (ParsedCertificate::try_from(&self.0).ok(), ServerName::try_from(host).ok());
+        certificate.zip(name).is_some_and(|(certificate, name)| verify_server_name(&certificate, &name).is_ok())
+    }
+
+    /// Returns seconds since the Unix epoch.
+    pub fn get_expiry_time(&self) -> Result<i64> {
+        Ok(x509_parser::parse_x509_certificate(&self.0)?.1.validity().not_after.timestamp())
+    }
+}
+
+/// Returns the file that clients should trust: the bundle if it exists, and otherwise `ca_path`.
+pub fn find_client_authorities(ca_path: &Path) -> PathBuf {
+    Some(ca_path.with_file_name(BUNDLE_FILE)).filter(|path| path.exists()).unwrap_or_else(|| ca_path.to_owned())
+}
+
+/// DuckDB trusts one file for both the catalog and the object store, whose authority is usually a public one.
+fn write_client_bundle(config: &ClusterConfig, ca_path: &Path) -> Result<()> {
+    let store_ca_path = config.object_store.ca_certificate.clone().or_else(|| openssl_probe::probe().cert_file);
+    let mut bundle = String::new();
+    for path in BTreeSet::from_iter(store_ca_path.as_deref().into_iter().chain([ca_path])) {
+        bundle += &fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        bundle.push('\n');
+    }
+    write_certificate(&ca_path.with_file_name(BUNDLE_FILE), &bundle)
+}
+
+pub fn list_hosts(config: &ClusterConfig) -> Vec<String> {
+    let addresses = config.nodes.iter().flat_map(|node| node.list_addresses());
+    let hosts: BTreeSet<_> = addresses.filter_map(|(_, address)| Some(split_address(address)?.0.to_owned())).collect();
+    Vec::from_iter(hosts)
+}
 
 pub fn write_certificates(config: &ClusterConfig) -> Result<()> {
     let tls = config.tls.as_ref().context("the configuration has no [tls] section")?;
     let ca_key_path = tls.ca_certificate.with_extension("key");
     let issuer = load_or_create_authority(&tls.ca_certificate, &ca_key_path)?;
+    write_client_bundle(config, &tls.ca_certificate)?;
 
-    let addresses = config.nodes.iter().flat_map(|node| node.list_addresses());
-    let hosts: BTreeSet<_> = addresses.filter_map(|(_, address)| Some(split_address(address)?.0.to_owned())).collect();
-    let hosts = Vec::from_iter(hosts);
+    let hosts = list_hosts(config);
     let mut parameters = create_parameters("Waterline node", hosts.clone(), NODE_VALIDITY)?;
     parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
     parameters.use_authority_key_identifier_extension = true;
@@ -42,7 +87,7 @@ pub fn write_certificates(config: &ClusterConfig) -> Result<()> {
         hosts.join(", "),
         parameters.not_after.date()
     );
-    println!("Copy it, its key and {} to every machine.", tls.ca_certificate.display());
+    println!("Copy it, its key, {} and {BUNDLE_FILE} to every machine.", tls.ca_certificate.display());
     println!("Keep {} elsewhere: only this command needs it.", ca_key_path.display());
     Ok(())
 }

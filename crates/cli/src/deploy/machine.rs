@@ -1,6 +1,7 @@
 //! `waterline machine`: runs this machine's nodes as child processes, and restarts any that exits.
 //!
-//! SIGHUP rereads the configuration, starts the nodes that were added and stops those that were removed.
+//! SIGHUP rereads the configuration, starts the nodes that were added and stops those that were removed. SIGTERM
+//! and SIGINT are passed on to the nodes.
 
 use std::collections::BTreeMap;
 use std::net::TcpListener;
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 use waterline_protocol::{ClusterConfig, NodeConfig};
 use waterline_types::NodeName;
@@ -39,14 +41,16 @@ struct Supervisor<'a> {
 }
 
 pub async fn run_machine(arguments: &MachineArguments) -> Result<()> {
-    arguments.log_options.initialize_logging();
+    arguments.log_options.initialize_logging("machine");
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut hangup = signal(SignalKind::hangup())?;
     let mut nodes = select_nodes(arguments)?;
+    let host = arguments.host.as_deref().unwrap_or("this machine");
+    ensure!(!nodes.is_empty(), "no node in {} has an address on {host}; check --host", arguments.config.display());
     let mut supervisor = Supervisor { arguments, program: std::env::current_exe()?, children: BTreeMap::new() };
-    loop {
-        if let Err(error) = supervisor.reconcile(&nodes).await {
+    let stop_signal = loop {
+        if let Err(error) = supervisor.reconcile(&nodes, Signal::TERM).await {
             tracing::error!("{error:#}");
         }
         tokio::select! {
@@ -55,11 +59,11 @@ pub async fn run_machine(arguments: &MachineArguments) -> Result<()> {
                 Ok(new_nodes) => nodes = new_nodes,
                 Err(error) => tracing::error!("the running nodes are unchanged: {error:#}"),
             },
-            _ = terminate.recv() => break,
-            _ = interrupt.recv() => break,
+            _ = terminate.recv() => break Signal::TERM,
+            _ = interrupt.recv() => break Signal::INT,
         }
-    }
-    supervisor.reconcile(&[]).await
+    };
+    supervisor.reconcile(&[], stop_signal).await
 }
 
 fn select_nodes(arguments: &MachineArguments) -> Result<Vec<NodeConfig>> {
@@ -68,22 +72,24 @@ fn select_nodes(arguments: &MachineArguments) -> Result<Vec<NodeConfig>> {
         Some(host) => node.get_host() == host,
         None => TcpListener::bind((node.get_host(), 0)).is_ok(),
     });
-    let host = arguments.host.as_deref().unwrap_or("this machine");
-    ensure!(!nodes.is_empty(), "no node in {} has an address on {host}; check --host", arguments.config.display());
     Ok(nodes)
 }
 
 impl Supervisor<'_> {
     /// Makes the running children equal to `nodes`.
-    async fn reconcile(&mut self, nodes: &[NodeConfig]) -> Result<()> {
+    async fn reconcile(&mut self, nodes: &[NodeConfig], stop_signal: Signal) -> Result<()> {
         let mut removed_nodes = Vec::new();
         for (node, child) in self.children.values() {
             if nodes.iter().all(|other| other.name != node.name) {
                 removed_nodes.push((node.role, Process::from_pid(child.id())?));
             }
         }
-        stop_nodes(removed_nodes).await?;
+        stop_nodes(removed_nodes, stop_signal).await?;
         self.children.retain(|name, (_, child)| match child.try_wait() {
+            Ok(Some(status)) if status.success() => {
+                tracing::info!(node = %name, "stopped");
+                false
+            }
             Ok(Some(status)) => {
                 tracing::warn!(node = %name, %status, "exited");
                 false

@@ -1,7 +1,8 @@
 //! Commands for a cluster on several machines: its configuration, its certificates, and each machine's processes.
 
-mod certificates;
+pub mod certificates;
 pub mod machine;
+mod review;
 
 use std::path::PathBuf;
 
@@ -25,12 +26,14 @@ const ROLE_PORTS: [(Role, u16); 7] = [
 const OBJECT_STORE_PORT: u16 = 6547;
 const CATALOG_PORT: u16 = 6549;
 const ADMIN_PORT_OFFSET: u16 = 10;
+const PLACEHOLDER_PREFIX: &str = "REPLACE_WITH_";
+const CA_CERTIFICATE_PATH: &str = "tls/ca.pem";
 
 #[derive(Subcommand)]
 pub enum ConfigCommand {
     /// Write a configuration with new credentials, and its certificates
     Create(CreateArguments),
-    /// Report the first mistake in a configuration, or list its nodes
+    /// Report the first mistake in a configuration, or list its nodes and what is unsafe
     Check(ConfigPath),
     /// Write the files that the [tls] section names, for every host in the configuration. An existing CA is kept
     Certificates(ConfigPath),
@@ -68,12 +71,14 @@ pub fn run_config_command(command: ConfigCommand) -> Result<()> {
     match command {
         ConfigCommand::Create(arguments) => create_config(&arguments),
         ConfigCommand::Check(config) => {
-            for node in ClusterConfig::load(&config.path)?.nodes {
+            let config = ClusterConfig::load(&config.path)?;
+            for node in &config.nodes {
                 println!(
-                    "{} is a {} node at {}, with {} of disk",
-                    node.name, node.role, node.address, node.disk_budget
+                    "{}: {} at {}, with {} of disk and {} of memory",
+                    node.name, node.role, node.address, node.disk_budget, node.memory_budget
                 );
             }
+            review::list_warnings(&config).iter().for_each(|warning| println!("warning: {warning}"));
             Ok(())
         }
         ConfigCommand::Certificates(config) => certificates::write_certificates(&ClusterConfig::load(&config.path)?),
@@ -95,17 +100,19 @@ fn create_config(arguments: &CreateArguments) -> Result<()> {
     }
     if let Some(host) = &arguments.object_store_host {
         store["endpoint"] = format!("https://{}", format_address(host, OBJECT_STORE_PORT)).into();
+        store.as_table_mut().expect("a section").insert("ca_certificate".into(), CA_CERTIFICATE_PATH.into());
         nodes.push(create_node(Role::ObjectStore, 0, host, OBJECT_STORE_PORT, &arguments.data_directory));
     } else {
         for key in ["read_write", "read_only"] {
-            let placeholder = format!("REPLACE_WITH_{}_KEY", key.to_uppercase());
-            store[key] = toml! { access_key_id = (placeholder) secret_access_key = "REPLACE_WITH_SECRET" }.into();
+            let placeholder = format!("{PLACEHOLDER_PREFIX}{}_KEY", key.to_uppercase());
+            let secret = format!("{PLACEHOLDER_PREFIX}SECRET");
+            store[key] = toml! { access_key_id = (placeholder) secret_access_key = (secret) }.into();
         }
         table.remove("analytics");
     }
     table.extend(toml! {
         [tls]
-        ca_certificate = "tls/ca.pem"
+        ca_certificate = CA_CERTIFICATE_PATH
         certificate = "tls/node.pem"
         private_key = "tls/node.key"
     });
@@ -117,7 +124,7 @@ fn create_config(arguments: &CreateArguments) -> Result<()> {
     write_private_file(path, &text)?;
     match arguments.object_store_host {
         None => println!("Wrote {}. Put the bucket's two access keys into it.", path.display()),
-        Some(_) => println!("Wrote {}. Run the nodes with SSL_CERT_FILE set to the CA's certificate.", path.display()),
+        Some(_) => println!("Wrote {}.", path.display()),
     }
     certificates::write_certificates(&config)
 }

@@ -10,6 +10,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use rustix::process::Signal;
 use waterline_protocol::{ClusterConfig, NodeConfig};
 
 use crate::process::{Process, stop_nodes};
@@ -77,7 +78,8 @@ impl LocalCluster {
     }
 
     pub async fn stop_nodes(&self, nodes: &[NodeConfig]) -> Result<()> {
-        stop_nodes(nodes.iter().filter_map(|node| Some((node.role, self.find_process(&node.name)?))).collect()).await
+        let processes = nodes.iter().filter_map(|node| Some((node.role, self.find_process(&node.name)?)));
+        stop_nodes(processes.collect(), Signal::INT).await
     }
 
     pub async fn wait_until_ready(

@@ -1,6 +1,4 @@
-//! A node's HTTP listener for status, health, metrics and the status page.
-//!
-//! It runs on its own thread, so it answers while the role is overloaded. It changes nothing in the node.
+//! A node's HTTP listener for status, health, metrics and the status page. It changes nothing in the node.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -18,8 +16,9 @@ use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use waterline_protocol::NodeContext;
 use waterline_protocol::transport::{AcceptedStream, StreamListener};
 
+use crate::deploy::certificates::NodeCertificate;
 use crate::process::Process;
-use crate::status::{ClusterStatus, NodeReport, collect_status};
+use crate::status::{CERTIFICATE_EXPIRY_METRIC, ClusterStatus, NodeReport, collect_status};
 
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; style-src 'unsafe-inline'; img-src data:";
 /// Histograms buffer their samples until the recorder's upkeep.
@@ -46,16 +45,14 @@ impl axum::serve::Listener for AdminListener {
     }
 }
 
-pub fn start_listener(context: &NodeContext) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let listener =
-        runtime.block_on(StreamListener::bind(&context.node.admin_address, context.config.tls.as_ref(), "http/1.1"))?;
+pub async fn spawn_listener(context: &NodeContext) -> Result<()> {
+    let listener = StreamListener::bind(&context.node.admin_address, context.config.tls.as_ref(), "http/1.1").await?;
     let state = AdminState { context: context.clone(), metrics: PrometheusBuilder::new().install_recorder()? };
-    runtime.spawn(run_upkeep(state.metrics.clone()));
-    let router = create_router(state);
-    std::thread::Builder::new().name("admin".into()).spawn(move || {
-        runtime.block_on(axum::serve(AdminListener(listener), router).into_future()).expect("`serve` never ends");
-    })?;
+    if let Some(tls) = &context.config.tls {
+        gauge!(CERTIFICATE_EXPIRY_METRIC).set(NodeCertificate::load(&tls.certificate)?.get_expiry_time()? as f64);
+    }
+    tokio::spawn(run_upkeep(state.metrics.clone()));
+    tokio::spawn(axum::serve(AdminListener(listener), create_router(state)).into_future());
     Ok(())
 }
 
@@ -109,7 +106,7 @@ async fn get_report(State(state): State<AdminState>) -> Json<NodeReport> {
 }
 
 async fn get_cluster_status(State(state): State<AdminState>) -> Result<Json<ClusterStatus>, (StatusCode, String)> {
-    let status = collect_status(&state.context.config, None).await;
+    let status = collect_status(&state.context.reload_config(), None).await;
     status.map(Json).map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}")))
 }
 

@@ -1,16 +1,17 @@
 //! `waterline node`: one role in one process, with logging and the admin listener.
 
 mod admin;
+mod logging;
+mod shutdown;
 
-use std::io::IsTerminal;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use clap::{Args, ValueEnum};
+use clap::Args;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
-use tracing_subscriber::EnvFilter;
 use waterline_protocol::{NodeContext, Role};
 
+pub use self::logging::LogOptions;
 use crate::target::Target;
 
 /// Transparent huge pages add about 170 MB of untouched memory to a busy process, which a small budget cannot spare.
@@ -29,25 +30,12 @@ pub struct NodeArguments {
     name: String,
 }
 
-#[derive(Args)]
-pub struct LogOptions {
-    /// WATERLINE_LOG selects the levels, as in `warn,waterline_log=debug`
-    #[arg(long, value_enum, default_value = "text", env = "WATERLINE_LOG_FORMAT")]
-    log_format: LogFormat,
-}
-
-#[derive(Clone, Copy, Debug, ValueEnum)]
-enum LogFormat {
-    Text,
-    Json,
-}
-
 pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     let config = Arc::new(arguments.target.load_config()?);
     let node = config.require_node(&arguments.name)?.clone();
-    arguments.log_options.initialize_logging();
+    arguments.log_options.initialize_logging(&node.name);
     if arguments.exit_with_parent {
-        rustix::process::set_parent_process_death_signal(Some(Signal::TERM))?;
+        rustix::process::set_parent_process_death_signal(Some(Signal::INT))?;
     }
     // A panic in a query fails only that query. In the other roles it would leave a node that looks alive.
     if node.role != Role::Query {
@@ -65,8 +53,8 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
 
     let context =
         NodeContext { config_path: Some(arguments.target.get_config_path()?), ..NodeContext::new(config, node) };
-    admin::start_listener(&context)?;
-    tracing::info!(node = %context.node.name, version = env!("CARGO_PKG_VERSION"), "starting");
+    start_admin_thread(&context)?;
+    tracing::info!(version = env!("CARGO_PKG_VERSION"), "starting");
     match context.node.role {
         Role::ObjectStore => waterline_s3_server::run(context),
         Role::Log => waterline_log::run(context),
@@ -79,19 +67,15 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     }
 }
 
-impl LogOptions {
-    pub fn initialize_logging(&self) {
-        let filter = EnvFilter::try_from_env("WATERLINE_LOG").unwrap_or_else(|_| EnvFilter::new("warn,waterline=info"));
-        let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-        match self.log_format {
-            LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
-            LogFormat::Json => builder.json().flatten_event(true).init(),
-        }
-    }
-
-    pub fn to_argument(&self) -> String {
-        format!("--log-format={:?}", self.log_format).to_lowercase()
-    }
+/// The admin listener and the signal handlers have their own thread, so they respond while the role is overloaded.
+fn start_admin_thread(context: &NodeContext) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        shutdown::install_handlers(context.clone())?;
+        admin::spawn_listener(context).await
+    })?;
+    std::thread::Builder::new().name("admin".into()).spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+    Ok(())
 }
 
 fn exit_on_panic() {

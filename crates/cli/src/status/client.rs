@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
+use reqwest::StatusCode;
 use serde::{Deserialize, Serialize};
 use waterline_protocol::config::Secret;
 use waterline_protocol::node::NodeStatus;
@@ -57,12 +58,15 @@ impl StatusClient {
 
     /// Returns one entry per node, `None` if the node does not answer.
     pub async fn fetch_reports(&self, nodes: impl IntoIterator<Item = &NodeConfig>) -> Vec<Option<NodeReport>> {
-        join_all(nodes.into_iter().map(|node| self.fetch_report(node))).await
+        join_all(nodes.into_iter().map(|node| async { self.fetch_report(node).await.ok() })).await
     }
 
-    pub async fn fetch_report(&self, node: &NodeConfig) -> Option<NodeReport> {
+    pub async fn fetch_report(&self, node: &NodeConfig) -> Result<NodeReport> {
         let request = self.http_client.get(format!("{}://{}/status", self.scheme, node.admin_address));
-        let report: NodeReport = request.bearer_auth(&self.secret.0).send().await.ok()?.json().await.ok()?;
-        (report.process.node == node.name).then_some(report)
+        let response = request.bearer_auth(&self.secret.0).send().await?;
+        ensure!(response.status() != StatusCode::UNAUTHORIZED, "it has another credentials.cluster_secret");
+        let report: NodeReport = response.json().await?;
+        ensure!(report.process.node == node.name, "{} has its admin_address", report.process.node);
+        Ok(report)
     }
 }

@@ -1,13 +1,15 @@
 //! Turns the state of a cluster into sentences that say what is wrong and what to do.
 
 use bytesize::ByteSize;
+use time::OffsetDateTime;
 use waterline_protocol::Role;
 use waterline_protocol::config::Settings;
 
-use super::{ClusterStatus, NodeState, NodeSummary};
+use super::{CERTIFICATE_EXPIRY_METRIC, ClusterStatus, NodeState, NodeSummary};
 
 /// For log nodes only, since page servers fill their budgets with cached rows.
 const DISK_WARNING_PERCENT: u64 = 50;
+const CERTIFICATE_WARNING_DAYS: i64 = 30;
 
 pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String> {
     let mut problems = Vec::from_iter(describe_log_problem(status));
@@ -27,7 +29,21 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
         ));
     }
     problems.extend(status.nodes.iter().filter_map(describe_node_problem));
+    problems.extend(describe_certificate_expiry(status));
     problems
+}
+
+fn describe_certificate_expiry(status: &ClusterStatus) -> Option<String> {
+    let expiry_times =
+        status.nodes.iter().filter_map(|node| Some((*node.metrics.get(CERTIFICATE_EXPIRY_METRIC)? as i64, &node.name)));
+    let (expiry_time, name) = expiry_times.min()?;
+    let day_count = (OffsetDateTime::from_unix_timestamp(expiry_time).ok()? - OffsetDateTime::now_utc()).whole_days();
+    (day_count < CERTIFICATE_WARNING_DAYS).then(|| {
+        format!(
+            "The certificate of {name} expires in {day_count} days. Run `waterline config certificates`, copy the new \
+             files, and restart the machines one at a time."
+        )
+    })
 }
 
 fn describe_log_problem(status: &ClusterStatus) -> Option<String> {
@@ -62,7 +78,10 @@ fn describe_node_problem(node: &NodeSummary) -> Option<String> {
         (_, Some(problem)) => format!("{name}: {problem}"),
         (NodeState::Stopped, _) => format!("{name} is stopped. Start it with `waterline local restart`."),
         (NodeState::Paused, _) => format!("{name} is paused. Resume it with `waterline local resume`."),
-        (NodeState::Unreachable, _) => format!("{name} does not answer. Check its process, machine and network."),
+        (NodeState::Unreachable, _) => format!(
+            "{name} does not answer ({}). Check its process, machine and network.",
+            node.connection_error.as_deref().unwrap_or_default()
+        ),
         (NodeState::Starting, _) => format!("{name} is catching up and serves no requests yet."),
         (NodeState::Running, _) if is_disk_low && node.role == Role::Log => format!(
             "{name} uses {} of its {} disk budget. Check that tiering keeps up, or raise disk_budget.",

@@ -7,7 +7,7 @@ use waterline_protocol::{ClusterConfig, Role};
 
 const PATH_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
 
-/// How clients connect, with credentials.
+/// How clients connect.
 #[derive(Serialize)]
 pub struct Endpoints {
     postgres_urls: Vec<String>,
@@ -20,13 +20,17 @@ pub struct Endpoints {
 pub struct IcebergEndpoint {
     pub uri: String,
     warehouse: &'static str,
-    token: String,
+    token: Option<String>,
 }
 
 /// Where one node of several is named, it is the first for which `is_running` holds.
+///
+/// Credentials are included only without TLS, which is a trial on loopback. A deployment's status gets pasted and logged.
 pub fn list_endpoints(config: &ClusterConfig, is_running: impl Fn(&str) -> bool) -> Endpoints {
-    let credentials = &config.credentials;
-    let password = utf8_percent_encode(&credentials.postgres_password.0, NON_ALPHANUMERIC);
+    let credentials = config.tls.is_none().then_some(&config.credentials);
+    let password = credentials.map_or(String::new(), |credentials| {
+        format!(":{}", utf8_percent_encode(&credentials.postgres_password.0, NON_ALPHANUMERIC))
+    });
     let (http_scheme, flight_scheme) =
         (config.get_http_scheme(), if config.tls.is_some() { "grpc+tls" } else { "grpc" });
     let tls_parameters = config.tls.as_ref().map_or(String::new(), |tls| {
@@ -37,7 +41,7 @@ pub fn list_endpoints(config: &ClusterConfig, is_running: impl Fn(&str) -> bool)
     Endpoints {
         postgres_urls: config
             .iter_nodes(Role::Compute)
-            .map(|node| format!("postgresql://postgres:{password}@{}/{DEFAULT_DATABASE}{tls_parameters}", node.address))
+            .map(|node| format!("postgresql://postgres{password}@{}/{DEFAULT_DATABASE}{tls_parameters}", node.address))
             .collect(),
         flight_sql_uris: config
             .iter_nodes(Role::Query)
@@ -47,7 +51,7 @@ pub fn list_endpoints(config: &ClusterConfig, is_running: impl Fn(&str) -> bool)
             IcebergEndpoint {
                 uri: format!("{http_scheme}://{address}"),
                 warehouse: DEFAULT_DATABASE,
-                token: credentials.analytics_token.0.clone(),
+                token: credentials.map(|credentials| credentials.analytics_token.0.clone()),
             }
         }),
         status_page_url: find_node(Role::Log).map(|node| format!("{http_scheme}://{}/", node.admin_address)),
@@ -58,7 +62,8 @@ pub fn format_endpoints(endpoints: &Endpoints) -> String {
     let mut lines: Vec<_> = endpoints.postgres_urls.iter().map(|url| format!("PostgreSQL   {url}")).collect();
     lines.extend(endpoints.flight_sql_uris.iter().map(|uri| format!("Flight SQL   {uri}")));
     if let Some(iceberg) = &endpoints.iceberg {
-        lines.push(format!("Iceberg      {} (warehouse {}, token {})", iceberg.uri, iceberg.warehouse, iceberg.token));
+        let token = iceberg.token.as_ref().map_or(String::new(), |token| format!(", token {token}"));
+        lines.push(format!("Iceberg      {} (warehouse {}{token})", iceberg.uri, iceberg.warehouse));
     }
     lines.extend(endpoints.status_page_url.iter().map(|url| format!("Status page  {url}")));
     lines.join("\n")

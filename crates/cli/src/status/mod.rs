@@ -22,6 +22,8 @@ pub use self::endpoints::{Endpoints, format_endpoints, list_endpoints};
 use crate::local::LocalCluster;
 use crate::target::Target;
 
+pub const CERTIFICATE_EXPIRY_METRIC: &str = "waterline_certificate_expiry_timestamp_seconds";
+
 #[derive(Args)]
 pub struct StatusArguments {
     #[command(flatten)]
@@ -70,6 +72,8 @@ struct NodeSummary {
     problem: Option<String>,
     disk_used_bytes: u64,
     disk_budget_bytes: u64,
+    #[serde(skip)]
+    connection_error: Option<String>,
     #[serde(skip)]
     status: NodeStatus,
     #[serde(skip)]
@@ -148,13 +152,17 @@ async fn fetch_read_position(config: &ClusterConfig, transport: &Transport) -> O
 
 async fn summarize_node(node: &NodeConfig, client: &StatusClient, local_cluster: Option<&LocalCluster>) -> NodeSummary {
     let process = local_cluster.and_then(|cluster| cluster.find_process(&node.name));
+    let mut connection_error = None;
     let (state, report) = match &process {
         None if local_cluster.is_some() => (NodeState::Stopped, None),
         Some(process) if process.is_paused() => (NodeState::Paused, None),
         _ => match client.fetch_report(node).await {
-            Some(report) if report.status.is_ready => (NodeState::Running, Some(report)),
-            Some(report) => (NodeState::Starting, Some(report)),
-            None => (NodeState::Unreachable, None),
+            Ok(report) if report.status.is_ready => (NodeState::Running, Some(report)),
+            Ok(report) => (NodeState::Starting, Some(report)),
+            Err(error) => {
+                connection_error = Some(error.root_cause().to_string());
+                (NodeState::Unreachable, None)
+            }
         },
     };
     let pid = process.map(|process| process.pid as u32).or(report.as_ref().map(|report| report.pid));
@@ -169,6 +177,7 @@ async fn summarize_node(node: &NodeConfig, client: &StatusClient, local_cluster:
         problem: status.problem.clone(),
         disk_used_bytes: status.disk_used_bytes,
         disk_budget_bytes: node.disk_budget.as_u64(),
+        connection_error,
         status,
         metrics,
     }

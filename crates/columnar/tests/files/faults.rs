@@ -102,6 +102,7 @@ async fn missing_truncated_or_replaced_file_fails_every_read_until_it_is_restore
 async fn read_from_endpoint(endpoint: std::net::SocketAddr) -> waterline_types::Error {
     let key = AccessKey { access_key_id: "test".to_owned(), secret_access_key: Secret("test-secret".to_owned()) };
     let config = ObjectStoreConfig {
+        ca_certificate: None,
         endpoint: format!("http://{endpoint}"),
         region: "local".to_owned(),
         bucket: "bucket".to_owned(),

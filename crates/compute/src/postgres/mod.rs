@@ -5,6 +5,7 @@
 
 mod account;
 mod installation;
+mod private_view;
 mod settings;
 
 use std::os::fd::AsRawFd;
@@ -34,6 +35,10 @@ const PEER_PASSWORD_FILE: &str = "waterline.peer_password";
 /// In the node's directory, which is the parent of PostgreSQL's working directory.
 const GATEWAY_SOCKET_FILE: &str = "gateway.sock";
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long clients have to disconnect by themselves after the node has begun to refuse new connections.
+const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long open transactions have to finish after that.
+const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(10);
 const EXTENSION_CONTROL: &str = "default_version = '1'\nschema = pg_catalog\ncomment = 'Waterline storage'\n";
 
 pub struct Instance {
@@ -54,8 +59,7 @@ impl Instance {
         let node_directory = &context.node.data_directory;
         std::fs::create_dir_all(node_directory).with_context(|| format!("cannot create {node_directory:?}"))?;
         let node_directory = node_directory.canonicalize()?;
-        let account =
-            Account::select(&[&node_directory, &installation.get_program("postgres"), &installation.extension_library]);
+        let account = Account::select(&node_directory, &installation)?;
         let data_directory = node_directory.join("postgres");
         Ok(Self { context: context.clone(), installation, account, data_directory })
     }
@@ -178,11 +182,32 @@ impl Server<'_> {
         }
     }
 
-    pub async fn stop(mut self) -> anyhow::Result<()> {
-        if let Some(pid) = self.postmaster.id() {
-            account::send_quit_signal(pid);
+    /// Refuses new connections, and then ends each session between two transactions, so that no commit is interrupted.
+    pub async fn drain(&mut self) -> anyhow::Result<()> {
+        tracing::info!("draining the connections");
+        self.instance.context.status.lock().is_ready = false;
+        self.send_signal(libc::SIGTERM);
+        if tokio::time::timeout(DISCONNECT_TIMEOUT, self.postmaster.wait()).await.is_err() {
+            self.instance.write_file("postgresql.auto.conf", "idle_session_timeout = 1ms\n")?;
+            self.send_signal(libc::SIGHUP);
+            // A session that was idle already has no timer, so it may remain.
+            let _ = tokio::time::timeout(TRANSACTION_TIMEOUT, self.postmaster.wait()).await;
         }
+        Ok(())
+    }
+
+    pub async fn stop(mut self) -> anyhow::Result<()> {
+        self.send_signal(libc::SIGQUIT);
         self.postmaster.wait().await?;
         Ok(())
+    }
+
+    #[allow(unsafe_code)]
+    fn send_signal(&self, signal: libc::c_int) {
+        // The child has an id until it is reaped.
+        if let Some(pid) = self.postmaster.id() {
+            // SAFETY: `kill` has no memory-safety preconditions.
+            unsafe { libc::kill(pid as libc::pid_t, signal) };
+        }
     }
 }

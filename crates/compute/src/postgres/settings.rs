@@ -58,6 +58,7 @@ pub fn render_settings(context: &NodeContext, installation: &Installation) -> an
         ("listen_addresses", host.to_owned()),
         ("port", port.to_owned()),
         ("cluster_name", context.node.name.to_string()),
+        ("log_line_prefix", format!("{} %m [%p] ", context.node.name)),
         ("work_mem", format!("{work_memory_kib}kB")),
         ("dynamic_library_path", format!("$libdir:{}", library_directory.display())),
         ("waterline.gateway_socket", format!("../{GATEWAY_SOCKET_FILE}")),

@@ -48,6 +48,12 @@ impl<S, R> LogNode<S, R> {
         let (majority, unreachable_list) = (raft::majority(members.len()), unreachable_names.join(", "));
         if unreachable_names.is_empty() || confirmed_count >= majority {
             "electing a leader".to_owned()
+        } else if reachable_count < majority && self.state.lsn.0 == 0 {
+            let name = self.consensus.get_name();
+            format!(
+                "has an empty log and no contact with {unreachable_list}; start or reconnect them, or, if the node is \
+                 new to a running log, run `waterline log add {name}`"
+            )
         } else if reachable_count < majority {
             format!("writes wait: a majority of log nodes is unreachable; start or reconnect {unreachable_list}")
         } else {

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::ClientOptions;
 use object_store::aws::{AwsAuthorizer, AwsCredential};
 use object_store::client::{HttpClient, HttpConnector, HttpRequestBody, ReqwestConnector};
 use quick_cache::sync::Cache;
@@ -56,8 +55,9 @@ pub struct CredentialVendor {
 
 impl CredentialVendor {
     pub fn new(config: Arc<ClusterConfig>) -> anyhow::Result<Self> {
-        let options = ClientOptions::new().with_allow_http(true).with_timeout(REQUEST_TIMEOUT);
-        let client = ReqwestConnector::default().connect(&options)?;
+        let options = waterline_columnar::create_client_options(&config.object_store)?;
+        let client =
+            ReqwestConnector::default().connect(&options.with_allow_http(true).with_timeout(REQUEST_TIMEOUT))?;
         Ok(Self { config, client, sessions: Cache::new(CACHED_SESSION_COUNT) })
     }
 

@@ -81,6 +81,8 @@ pub struct ObjectStoreConfig {
     /// Prepended to every object name.
     #[serde(default)]
     pub prefix: String,
+    /// Authorities that are trusted for the endpoint in addition to the system's.
+    pub ca_certificate: Option<PathBuf>,
     pub read_write: AccessKey,
     /// The key from which the catalog derives the temporary credentials of analytics engines.
     pub read_only: AccessKey,
@@ -243,7 +245,8 @@ impl ClusterConfig {
         let mut config = validation::parse_config(text)?;
         let tls_paths =
             config.tls.iter_mut().flat_map(|tls| [&mut tls.ca_certificate, &mut tls.certificate, &mut tls.private_key]);
-        for path in config.nodes.iter_mut().map(|node| &mut node.data_directory).chain(tls_paths) {
+        let data_directories = config.nodes.iter_mut().map(|node| &mut node.data_directory);
+        for path in data_directories.chain(tls_paths).chain(&mut config.object_store.ca_certificate) {
             *path = directory.join(&*path);
         }
         Ok(config)

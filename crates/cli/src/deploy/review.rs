@@ -1,0 +1,54 @@
+//! Finds what is valid in a configuration, but will fail or is unsafe on real machines.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use waterline_protocol::config::is_loopback_host;
+use waterline_protocol::transport::Transport;
+use waterline_protocol::{ClusterConfig, Role};
+
+use super::PLACEHOLDER_PREFIX;
+use super::certificates::{NodeCertificate, list_hosts};
+
+pub fn list_warnings(config: &ClusterConfig) -> Vec<String> {
+    let mut warnings = review_certificate(config).unwrap_or_else(|error| vec![format!("{error:#}")]);
+    let store = &config.object_store;
+    for (name, key) in [("read_write", &store.read_write), ("read_only", &store.read_only)] {
+        if [&key.access_key_id, &key.secret_access_key.0].iter().any(|text| text.starts_with(PLACEHOLDER_PREFIX)) {
+            warnings.push(format!("object_store.{name} still holds a placeholder; enter an access key of the bucket"));
+        }
+    }
+    let url = reqwest::Url::parse(&store.endpoint).ok().filter(|url| url.scheme() == "http");
+    if url.is_some_and(|url| url.host_str().is_some_and(|host| !is_loopback_host(host.trim_matches(['[', ']'])))) {
+        warnings.push("object_store.endpoint uses http://, so every row crosses the network unencrypted".into());
+    }
+    warnings.extend(review_zones(config));
+    warnings
+}
+
+fn review_certificate(config: &ClusterConfig) -> Result<Vec<String>> {
+    let Some(tls) = &config.tls else { return Ok(Vec::new()) };
+    Transport::new(config)?;
+    let certificate = NodeCertificate::load(&tls.certificate)?;
+    let unnamed_hosts = list_hosts(config).into_iter().filter(|host| !certificate.is_valid_for(host));
+    let describe_host =
+        |host| format!("tls.certificate is not valid for {host}; run `waterline config certificates` for that machine");
+    Ok(unnamed_hosts.map(describe_host).collect())
+}
+
+fn review_zones(config: &ClusterConfig) -> Vec<String> {
+    let mut warnings = Vec::new();
+    let mut log_node_counts = BTreeMap::<&str, usize>::new();
+    for node in config.iter_nodes(Role::Log).filter(|node| !node.zone.is_empty()) {
+        *log_node_counts.entry(&node.zone).or_default() += 1;
+    }
+    let log_node_count = config.iter_nodes(Role::Log).count();
+    for (zone, count) in log_node_counts.into_iter().filter(|(_, count)| 2 * count >= log_node_count) {
+        warnings.push(format!("zone {zone:?} has {count} of {log_node_count} log nodes, so its loss stops all writes"));
+    }
+    let zones: BTreeSet<_> = config.iter_nodes(Role::Pageserver).map(|node| &node.zone).collect();
+    if let Some(zone) = zones.first().filter(|zone| zones.len() == 1 && !zone.is_empty()) {
+        warnings.push(format!("zone {zone:?} has every page server, so its loss stops all transactions"));
+    }
+    warnings
+}

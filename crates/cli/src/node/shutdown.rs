@@ -1,0 +1,43 @@
+//! SIGTERM stops a node after it has handed over its duties, and SIGINT stops it at once.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::signal::unix::{SignalKind, signal};
+use waterline_protocol::log::HandOver;
+use waterline_protocol::transport::Transport;
+use waterline_protocol::{LogClient, NodeContext, Role};
+
+/// Above the 10 s after which the log moves a shard that is locked without a break.
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Installs the signal handlers on the current runtime. The compute role has its own, which stop PostgreSQL.
+pub fn install_handlers(context: NodeContext) -> Result<()> {
+    if context.node.role == Role::Compute {
+        return Ok(());
+    }
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    tokio::spawn(async move {
+        let stop_gracefully = async {
+            terminate.recv().await;
+            if let Err(error) = hand_over_duties(&context).await {
+                tracing::warn!("stopping without a hand-over: {error:#}");
+            }
+        };
+        tokio::select! {
+            () = stop_gracefully => {}
+            _ = interrupt.recv() => {}
+        }
+        std::process::exit(0)
+    });
+    Ok(())
+}
+
+async fn hand_over_duties(context: &NodeContext) -> Result<()> {
+    if matches!(context.node.role, Role::Log | Role::Pageserver | Role::Transcoder | Role::Metadata) {
+        let config = context.reload_config();
+        let log = LogClient::new(&config, &Transport::new(&config)?);
+        log.call_leader_with_timeout(&HandOver(context.node.name.clone()), HAND_OVER_TIMEOUT).await?;
+    }
+    Ok(())
+}
