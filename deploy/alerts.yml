@@ -41,3 +41,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} uses more than its memory budget." }
+      - alert: WaterlineCertificateExpiry
+        expr: min(waterline_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations: { summary: "A node certificate expires within 30 days. Run `waterline config certificates`." }

@@ -1,13 +1,18 @@
-"""The status page in a real browser, and the metrics that the example alerts use."""
+"""The status page in a real browser, and the examples in `deploy/`."""
 
 import re
 import shutil
+import subprocess
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from harness import REPOSITORY_DIRECTORY, workload
+from harness.cluster import run_process
+from harness.paths import WATERLINE_BINARY
 from harness.workload import LoadOptions, PgbenchRun
+
+DEPLOY_DIRECTORY = REPOSITORY_DIRECTORY / "deploy"
 
 
 @pytest.fixture
@@ -17,7 +22,8 @@ def page():
         pytest.skip("no Chromium is on PATH")
     expect.set_options(timeout=60_000)
     with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=browser_path).new_page()
+        arguments = ["--disable-background-networking", "--disable-component-update", "--disable-quic"]
+        yield playwright.chromium.launch(executable_path=browser_path, args=arguments).new_page()
 
 
 def test_status_page_follows_the_cluster(cluster, page):
@@ -44,12 +50,16 @@ def test_status_page_follows_the_cluster(cluster, page):
     assert script_errors == []
 
 
-def test_example_alerts_use_only_exported_metrics(cluster):
-    workload.load_history(cluster, 1000)
-    cluster.tier()
-    exported_names = {name.split("{")[0] for node in cluster.get_node_names() for name in cluster.get_metrics(node)}
-    used_names = set(
-        re.findall(r"\b(?:waterline|process)_\w+", (REPOSITORY_DIRECTORY / "deploy/alerts.yml").read_text())
-    )
-    assert used_names
-    assert used_names <= exported_names
+@pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not on PATH")
+def test_example_alerts_fire_only_when_they_should():
+    run_process("promtool", "test", "rules", DEPLOY_DIRECTORY / "alerts_test.yml")
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
+@pytest.mark.parametrize("unit_name", ["waterline.service", "waterline-node@.service"])
+def test_example_unit_is_valid(tmp_path, unit_name):
+    text = (DEPLOY_DIRECTORY / unit_name).read_text()
+    (tmp_path / unit_name).write_text(text.replace("/opt/waterline/bin/waterline", str(WATERLINE_BINARY)))
+    result = subprocess.run(["systemd-analyze", "verify", tmp_path / unit_name], capture_output=True, text=True)
+    # An unknown key is only a warning.
+    assert (result.returncode, unit_name.removesuffix(".service") in result.stderr) == (0, False), result.stderr

@@ -51,7 +51,11 @@ enum Command {
         prefix: PathBuf,
     },
     /// Check the dependencies' licences and sources
-    Audit,
+    Audit {
+        /// Also check for security advisories, which fetches the RustSec database from GitHub
+        #[arg(long)]
+        advisories: bool,
+    },
 }
 
 #[derive(Args)]
@@ -93,7 +97,7 @@ fn main() -> Result<()> {
         Command::StressTest(forwarded) => run_python_module(shell, Profile::Dev, "stress", &forwarded.arguments),
         Command::Install { prefix } => install::install_release(shell, &std::path::absolute(prefix)?),
         Command::Archive { prefix } => install::write_archive(shell, &std::path::absolute(prefix)?),
-        Command::Audit => audit_dependencies(shell),
+        Command::Audit { advisories } => audit_dependencies(shell, advisories),
     }
 }
 
@@ -149,10 +153,12 @@ fn run_linters(shell: &Shell) -> Result<()> {
     Ok(create_cargo_command(shell).args(["clippy", "--workspace", "--all-targets", "--", "-D", "warnings"]).run()?)
 }
 
-fn audit_dependencies(shell: &Shell) -> Result<()> {
+fn audit_dependencies(shell: &Shell, should_check_advisories: bool) -> Result<()> {
     tools::CARGO_DENY.install(shell)?;
     let cargo_deny = tools::CARGO_DENY.get_prefix(shell).join("bin/cargo-deny");
-    Ok(cmd!(shell, "{cargo_deny} --workspace check --config xtask/deny.toml licenses bans sources").run()?)
+    let advisories = should_check_advisories.then_some("advisories");
+    Ok(cmd!(shell, "{cargo_deny} --workspace check --config xtask/deny.toml licenses bans sources {advisories...}")
+        .run()?)
 }
 
 fn run_tests(shell: &Shell, pytest_arguments: &[String]) -> Result<()> {
@@ -161,7 +167,7 @@ fn run_tests(shell: &Shell, pytest_arguments: &[String]) -> Result<()> {
         return run_python_module(shell, Profile::Dev, "pytest", pytest_arguments);
     }
     run_linters(shell)?;
-    audit_dependencies(shell)?;
+    audit_dependencies(shell, false)?;
     create_cargo_command(shell).args(["test", "--workspace"]).run()?;
     run_python_module(shell, Profile::Dev, "pytest", &["--numprocesses=auto", "--dist=worksteal"].map(String::from))
 }

@@ -3,16 +3,12 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use proptest::prelude::*;
-use proptest::test_runner::RngSeed;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 use waterline_protocol::config::{RequestBatching, Secret};
 use waterline_protocol::define_service;
-use waterline_protocol::log::{FetchReply, Submit};
-use waterline_protocol::page::{GetChanges, Lock};
 use waterline_protocol::transport::{Listener, Peer, Transport};
 use waterline_types::ErrorKind;
 
@@ -133,27 +129,5 @@ async fn an_oversized_frame_or_another_version_closes_the_connection() {
         socket.read_to_end(&mut output).await.unwrap();
         assert_eq!(output.is_empty(), expected_text.is_empty());
         assert!(String::from_utf8_lossy(&output).contains(expected_text));
-    }
-}
-
-/// Decodes `bytes` and, if that succeeds, checks that the value has a stable encoding.
-fn check_decoder<T: Serialize + serde::de::DeserializeOwned>(bytes: &[u8]) {
-    if let Ok(value) = postcard::from_bytes::<T>(bytes) {
-        let encoded = postcard::to_stdvec(&value).unwrap();
-        assert_eq!(postcard::to_stdvec(&postcard::from_bytes::<T>(&encoded).unwrap()).unwrap(), encoded);
-    }
-}
-
-proptest! {
-    #![proptest_config(ProptestConfig { cases: 20_000, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
-
-    #[test]
-    fn decoders_accept_or_reject_arbitrary_bytes(
-        bytes in proptest::collection::vec(prop_oneof![4 => 0u8..4, 2 => 0u8..16, 1 => any::<u8>()], 0..80),
-    ) {
-        check_decoder::<Submit>(&bytes);
-        check_decoder::<FetchReply>(&bytes);
-        check_decoder::<Lock>(&bytes);
-        check_decoder::<GetChanges>(&bytes);
     }
 }

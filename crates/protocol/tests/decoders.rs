@@ -1,0 +1,62 @@
+//! Fuzzes the decoders of the requests, replies, keys and rows that a node receives.
+
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use waterline_protocol::batch::decode_batch;
+use waterline_protocol::transport::{Call, Service};
+use waterline_protocol::{log, page};
+use waterline_types::key::skip_components;
+use waterline_types::{Record, RowReader, ShardId};
+
+/// Decodes `bytes` and, if that succeeds, checks that the value has a stable encoding.
+fn check_decoder<T: Serialize + DeserializeOwned>(bytes: &[u8]) {
+    if let Ok(value) = postcard::from_bytes::<T>(bytes) {
+        let encoded = postcard::to_stdvec(&value).unwrap();
+        assert_eq!(postcard::to_stdvec(&postcard::from_bytes::<T>(&encoded).unwrap()).unwrap(), encoded);
+    }
+}
+
+fn check_call<S: Service, C: Call<S> + DeserializeOwned>(bytes: &[u8]) {
+    check_decoder::<C>(bytes);
+    check_decoder::<C::Reply>(bytes);
+}
+
+macro_rules! check_calls {
+    ($bytes:expr, $module:ident::$service:ident, [$($request:ident),+]) => {
+        $(check_call::<$module::$service, $module::$request>($bytes);)+
+    };
+}
+
+/// Mostly small values, which are valid tags and lengths, and runs of 0xff, which are huge varints.
+fn generate_input() -> impl Strategy<Value = Vec<u8>> {
+    let byte = prop_oneof![4 => 0u8..4, 2 => 0u8..16, 1 => any::<u8>()];
+    let chunk =
+        prop_oneof![30 => byte.prop_map(|byte| vec![byte]), 1 => (1..10usize).prop_map(|count| vec![0xff; count])];
+    proptest::collection::vec(chunk, 0..80).prop_map(|chunks| chunks.concat())
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 20_000, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn messages_are_accepted_or_rejected(bytes in generate_input()) {
+        check_calls!(&bytes, log::LogRequest, [
+            Submit, SubmitOnce, GetReadPosition, GetRecentChanges, GetLayout, GetControlState, SessionHeartbeat,
+            NodeHeartbeat, Fetch, Replicate, GetLogStatus, HandOver, ChangeMembership
+        ]);
+        check_calls!(&bytes, page::PageRequest, [
+            Read, GetChanges, Lock, ValidateReads, Release, HandOverRow, Evict, GetWaitEdges, GetBusyTables
+        ]);
+    }
+
+    #[test]
+    fn records_keys_and_rows_are_accepted_or_rejected(bytes in generate_input()) {
+        check_decoder::<Record>(&bytes);
+        let _ = decode_batch(&bytes, |_, _| {});
+        let _ = ShardId::for_key(&bytes);
+        prop_assert!(skip_components(&bytes, 3).is_none_or(|rest| bytes.ends_with(rest)));
+        prop_assert!(RowReader::new(&bytes).count() <= bytes.len());
+    }
+}
