@@ -5,12 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use waterline_types::{ControlState, Record, TransactionId};
+use waterline_types::{Commit, ControlState, Record, TransactionId};
 
 use super::Attempt;
+use crate::consensus::TICK_MS;
 
 /// After this many ticks the commit is validated anyway, and fails unless its predecessor has committed.
-const MAX_HOLD_TICKS: u64 = 3;
+const MAX_HOLD_TICKS: u64 = 500 / TICK_MS;
 
 pub(super) struct Submission<S> {
     pub token: S,
@@ -41,8 +42,12 @@ impl<S> Dependents<S> {
         Some(submission)
     }
 
-    pub fn take_successor(&mut self, predecessor: TransactionId) -> Option<Submission<S>> {
-        self.held.remove(&predecessor).map(|(_, submission)| submission)
+    /// Returns the commit that waits for the transaction that `record` ends.
+    pub fn take_successor(&mut self, record: &Record) -> Option<Submission<S>> {
+        let (Record::Commit(Commit { transaction, .. }) | Record::Abort { transaction, .. }) = record else {
+            return None;
+        };
+        self.held.remove(transaction).map(|(_, submission)| submission)
     }
 
     /// Called once per tick.

@@ -192,9 +192,10 @@ impl<S, R> LogNode<S, R> {
     fn sequence_chain(&mut self, first: Submission<S>) {
         let mut next = Some(first);
         while let Some(submission) = next.take() {
-            if let (Record::Commit(commit), Some(leadership)) = (&submission.record, &mut self.leadership) {
-                next = leadership.dependents.take_successor(commit.transaction);
-            }
+            next = self
+                .leadership
+                .as_mut()
+                .and_then(|leadership| leadership.dependents.take_successor(&submission.record));
             self.sequence_record(submission);
         }
     }

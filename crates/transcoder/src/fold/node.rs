@@ -25,7 +25,9 @@ const PREFETCHED_BATCH_COUNT: usize = 2;
 /// Folds are seconds apart, so the feed need not wake the process for every log entry.
 const FEED_PAUSE_MS: u32 = 10;
 const REQUEST_QUEUE_LENGTH: usize = 256;
-/// The memory budget has this many equal shares: the records being collected, those being folded, the partitions being
+/// The memory that does not scale with the budget: code, thread stacks, the feed and the Parquet writers' buffers.
+const FIXED_MEMORY_BYTES: u64 = 160 << 20;
+/// The rest has this many equal shares: the records being collected, those being folded, the partitions being
 /// encoded, the cache of key pages, and slack for the allocator.
 const MEMORY_SHARE_COUNT: u64 = 5;
 
@@ -44,7 +46,8 @@ async fn serve_node(context: NodeContext) -> anyhow::Result<()> {
     let transport = Transport::new(&context.config)?;
     let listener = Listener::bind(&transport, context.node.get_listen_address()).await?;
     let log = LogClient::new(&context.config, &transport);
-    let memory_share_bytes = context.node.memory_budget.as_u64() / MEMORY_SHARE_COUNT;
+    let memory_bytes = context.node.memory_budget.as_u64();
+    let memory_share_bytes = (memory_bytes - FIXED_MEMORY_BYTES.min(memory_bytes / 8 * 5)) / MEMORY_SHARE_COUNT;
     let publisher = Arc::new(Publisher {
         context: context.clone(),
         target: TargetStore::open(&context.config.object_store, memory_share_bytes)?,
