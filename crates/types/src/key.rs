@@ -192,5 +192,6 @@ impl KeyRange {
 /// Identifies a key in the row caches of compute nodes. A collision only invalidates an entry needlessly.
 #[inline]
 pub fn hash_table_key(table: crate::TableId, key: &[u8]) -> u32 {
-    xxhash_rust::xxh3::xxh3_64_with_seed(key, table.0.into()) as u32
+    // The table is not a seed: XXH3 adds a seed to a short input, so keys of neighbouring tables would collide.
+    xxhash_rust::xxh3::xxh3_64(key) as u32 ^ table.0.wrapping_mul(0x9e37_79b9)
 }

@@ -89,3 +89,14 @@ proptest! {
         prop_assert!(WriteBatch::try_from(batch.as_bytes().slice(..batch.as_bytes().len() - 1)).is_err());
     }
 }
+
+#[test]
+fn small_keys_of_neighbouring_tables_have_different_hashes() {
+    let mut hashes = std::collections::HashSet::new();
+    for table in (16_380..16_420).map(TableId) {
+        for id in 0..500 {
+            let key = KeyBuilder::new().push_int(id, SortOrder::ASCENDING).to_bytes();
+            assert!(hashes.insert(waterline_types::key::hash_table_key(table, &key)), "key {id} of table {table}");
+        }
+    }
+}
