@@ -68,8 +68,10 @@ fn receive_shared_files(
 impl Connection {
     /// A request is canceled when `is_interrupted` returns true while it waits.
     pub fn connect(path: &Path, is_interrupted: fn() -> bool) -> Result<Self> {
-        Self::open(path, is_interrupted)
-            .map_err(|cause| error!(Unavailable, "cannot connect to the gateway at {}: {cause}", path.display()))
+        Self::open(path, is_interrupted).map_err(|cause| {
+            let kind = if is_interrupted() { ErrorKind::Canceled } else { ErrorKind::Unavailable };
+            Error::new(kind, format!("cannot connect to the gateway at {}: {cause}", path.display()))
+        })
     }
 
     fn open(path: &Path, is_interrupted: fn() -> bool) -> Result<Self> {

@@ -5,7 +5,7 @@ use waterline_columnar::{ICEBERG_PREFIX, TABLES_PREFIX, get_table_prefix};
 
 use super::table::TableSource;
 
-/// The limit of AWS STS and of MinIO, which about 30 partitions reach.
+/// The limit of AWS STS, which 30 to 50 partitions reach.
 const MAX_POLICY_BYTES: usize = 2048;
 
 pub struct PolicyFormatter {

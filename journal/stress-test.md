@@ -1,0 +1,50 @@
+# Checking the promises at the full rate
+
+**Problem.** The fault test commits about 130 transactions a second and checks them in Python. Batching, the row cache and
+the hot-row hand-over matter only under load, and a run at 40,000 a second has millions of transactions.
+
+## Clients
+
+| Option | Why not, or why |
+|---|---|
+| pgbench | Records no results, and aborts at the first error |
+| Rust on tokio-postgres | A second PostgreSQL client stack, with TLS, in a workspace where a changed feature rebuilds DataFusion |
+| **libpq's asynchronous calls from asyncio, in several processes** | Chosen: the stock driver, with keepalives, and nothing to build |
+
+## Checker
+
+Each row carries a version and the sum of its writers' random tokens, so one reply identifies the exact set of writes that
+it saw. A snapshot is one receipt count per session, plus totals of the other tables that the receipts predict. Every
+check is then a join, and none is a search. With one run's records copied to 5 million operations, DuckDB took about 130
+core-seconds and 16 GB, half of the time for the stale-read check.
+
+Times are exact within one machine and compared with a bound on the skew between two. Since every machine uses every
+compute node, the exact comparison already covers P3 across nodes.
+
+## What went wrong
+
+- **It missed a planted bug.** A log leader that skipped the validation of cached reads passed: 13,185 commits with no
+  violation. A row cache learns of a commit within about a millisecond, and no read followed a price change that soon.
+  Now the request after each such acknowledgement reads that product. At 350 commits a second on a machine with a load
+  average near 400 that still found nothing. At 2,800 a second with reserved cores it found 6 stale reads in 32,013
+  commits. So a clean run on overloaded client machines says little about P3.
+- Listing three examples of a stale read took minutes, because DuckDB planned the ASOF join as a nested loop.
+- The final check for leaked locks used `SELECT ... FOR UPDATE`, which takes one round trip per row: 20 s for 20,000 rows,
+  against 0.3 s for an UPDATE that is rolled back.
+
+## What it found
+
+- DuckDB got 403 on a query of two tables without files. It applies a single storage credential to the table's whole
+  `location`, which is the bucket. The old checker accepted every analytics error, so it could not have noticed.
+- A statement timeout during a backend's first connection to the gateway gave 58000 instead of 57014.
+
+## Earlier test changes, reviewed
+
+| Change | Verdict |
+|---|---|
+| The page server without a usable disk (573c8ab) | Too lax. It no longer checked that the flush had failed, and the healthy replica could answer. It now kills that replica and compares exact counts |
+| The speculation race on an uncontended row (6b202aa) | As strict: the race is on the written row, and only the row that is read changed |
+| Accepting DuckDB's abort (6b202aa) | Too lax once credential refresh was off. Any exit now fails the run |
+| Waiting for Trino's worker (79c11d6) | As strict: it retries one error of Trino's own start |
+| The simulator's deposed owner (7d0b89e) | Stricter: it only appends a case |
+| The Flight SQL timeout (34ef496) | Too lax: a query that hung for 60 s counted as an ordinary error, as did every analytics error and XX001. A timeout now needs a fault of the query server |
