@@ -5,6 +5,7 @@ use proptest::test_runner::RngSeed;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use waterline_protocol::batch::decode_batch;
+use waterline_protocol::changed_keys::GetRecentChanges;
 use waterline_protocol::transport::{Call, Service};
 use waterline_protocol::{log, page};
 use waterline_types::key::skip_components;
@@ -43,9 +44,10 @@ proptest! {
     #[test]
     fn messages_are_accepted_or_rejected(bytes in generate_input()) {
         check_calls!(&bytes, log::LogRequest, [
-            Submit, SubmitOnce, GetReadPosition, GetRecentChanges, GetLayout, GetControlState, SessionHeartbeat,
+            Submit, SubmitOnce, GetReadPosition, GetLayout, GetControlState, SessionHeartbeat,
             NodeHeartbeat, Fetch, Replicate, GetLogStatus, HandOver, ChangeMembership
         ]);
+        check_call::<log::LogRequest, GetRecentChanges>(&bytes);
         check_calls!(&bytes, page::PageRequest, [
             Read, GetChanges, Lock, ValidateReads, Release, HandOverRow, Evict, GetWaitEdges, GetBusyTables
         ]);
