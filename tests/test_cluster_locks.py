@@ -117,6 +117,20 @@ def test_rollback_to_savepoint_releases_table_locks_on_all_nodes(shared_cluster:
         assert get_summary(insert) == "INSERT 0 1"
 
 
+def test_canceled_lock_request_keeps_the_locks_from_before_its_savepoint(shared_cluster: Cluster):
+    with open_sessions(shared_cluster, 0, 1) as (first, second):
+        first.run_checked(LOCKED_TABLES)
+        second.run_checked("BEGIN; TABLE table_2")
+        first.run_checked("BEGIN; LOCK TABLE table_1; SAVEPOINT point")
+        request = first.start_blocked("LOCK TABLE table_2")
+        first.connection.cancel_safe()
+        assert get_summary(request) == "57014"
+        first.run_checked("ROLLBACK TO point")
+        query = second.start_blocked("TABLE table_1")
+        first.run_checked("COMMIT")
+        assert get_summary(query) == "SELECT 0"
+
+
 def test_index_build_ignores_row_locks_and_waits_for_writers(shared_cluster: Cluster):
     """The rows are on all page servers."""
     with open_sessions(shared_cluster, 0, 1) as (first, second):

@@ -146,22 +146,31 @@ impl Peer {
         self.connection.finish_query(Instant::now() + timeout)
     }
 
+    unsafe fn attempt_locks(&mut self, locks: &[HeldLock], timeout: Duration) -> Result<(), Failure> {
+        let (request, timeout_ms) =
+            (build_query(&PeerRequest::Lock { locks: locks.to_vec() }), timeout.as_millis().max(1));
+        let query = format!("SAVEPOINT locks; SET LOCAL lock_timeout = {timeout_ms}; {request}; RELEASE locks");
+        let result = self.run_query(&query, timeout + RESPONSE_TIMEOUT);
+        if let Err(Failure::Statement { .. }) = result {
+            self.run_query("ROLLBACK TO locks; RELEASE locks", RESPONSE_TIMEOUT)?;
+        }
+        result
+    }
+
     /// Returns `Failure::Statement` if the locks were refused, and any other failure if the node is lost.
     unsafe fn acquire_locks(&mut self, locks: &[HeldLock], deadline: Option<Instant>) -> Result<(), Failure> {
         let mut attempt_timeout = FIRST_LOCK_ATTEMPT_TIMEOUT;
+        // An interrupt during an attempt closes the session, with the locks that must outlast a subtransaction.
+        let holdoff_count = u32::from(pg_sys::IsSubTransaction());
         loop {
             let remaining =
                 deadline.map_or(Duration::MAX, |deadline| deadline.saturating_duration_since(Instant::now()));
-            let timeout_ms = attempt_timeout.min(remaining).as_millis().max(1);
-            let request = build_query(&PeerRequest::Lock { locks: locks.to_vec() });
-            let query = format!("SAVEPOINT locks; SET LOCAL lock_timeout = {timeout_ms}; {request}; RELEASE locks");
-            let (sqlstate, message) = match self.run_query(&query, attempt_timeout + RESPONSE_TIMEOUT) {
-                Err(Failure::Statement { sqlstate, message }) => (sqlstate, message),
-                result => return result,
-            };
-            self.run_query("ROLLBACK TO locks; RELEASE locks", RESPONSE_TIMEOUT)?;
-            if sqlstate != "55P03" || remaining <= attempt_timeout {
-                return Err(Failure::Statement { sqlstate, message });
+            pg_sys::InterruptHoldoffCount += holdoff_count;
+            let result = self.attempt_locks(locks, attempt_timeout.min(remaining));
+            pg_sys::InterruptHoldoffCount -= holdoff_count;
+            let is_timeout = matches!(&result, Err(Failure::Statement { sqlstate, .. }) if sqlstate == "55P03");
+            if !is_timeout || remaining <= attempt_timeout || crate::transaction::is_interrupted() {
+                return result;
             }
             attempt_timeout = (2 * attempt_timeout).min(MAX_LOCK_ATTEMPT_TIMEOUT);
         }
