@@ -16,6 +16,7 @@ The store was the built-in one. The cluster ran development builds; the release 
 | `status` said "writes wait" on a healthy cluster | A log node that is not yet added hears from no member | Its own message |
 | A second `log add` began while the first node had copied 84 of 8,640 records | The command returned at the membership's commit | It waits for confirmation |
 | After a restore, no log node could open its directory | Root had run the command | The files get the configuration's owner |
+| DuckDB could not read a store with another authority than the cluster's, as S3 has | Its one `ca_cert_file` serves both the catalog and the store | `client-bundle.pem`; reproduced and checked on loopback |
 | `status \| head -1` printed a panic | | A quiet exit |
 | The checker failed with `XX000 RefCell already borrowed` | See below | |
 
@@ -45,7 +46,7 @@ three nodes to five, one was replaced, and six machines restarted in turn.
 
 | Client | Result |
 |---|---|
-| The checker | 20,795 committed transfers and no broken promise. 3 had an unknown outcome. They were not traced; the client counts a statement sent on a connection that was just closed as unknown |
+| The checker | 20,795 committed transfers and no broken promise. 3 had an unknown outcome. They were not traced, but no backend was cut: every stop ended before the 15 s limit. The client counts a statement sent on a closed connection as unknown |
 | `pgbench`, 16 connections to the machine that restarted last, ending before it did | 22,658 transactions, none failed |
 | `pgbench -C` over three hosts | 4,640 transactions, none failed. 3 connection attempts were reset as PostgreSQL exited; the run before had none in 9,364 |
 
