@@ -45,3 +45,9 @@ conflict in a separate lock space, and only during commits. That costs a request
 A table lock in storage exempted the writers that each page server already knew, so a transaction could be waited for on one
 server and blocked on another. Retrying with a timeout would have hidden real deadlocks. The lock now ignores the nodes that
 hold PostgreSQL's lock, which have no writers left.
+
+## Cost
+
+A profile of all processes during `cargo xtask bench --orders 100000 --duration 10 --warmup 2 --clients 128` (development build,
+16 cores, 13,014 transactions per second) had 63,000 samples. The reporter and the functions that these changes added or
+extended had about 60 of their own. There was no run of the previous build to compare with.
