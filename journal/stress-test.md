@@ -48,3 +48,16 @@ compute node, the exact comparison already covers P3 across nodes.
 | Waiting for Trino's worker (79c11d6) | As strict: it retries one error of Trino's own start |
 | The simulator's deposed owner (7d0b89e) | Stricter: it only appends a case |
 | The Flight SQL timeout (34ef496) | Too lax: a query that hung for 60 s counted as an ordinary error, as did every analytics error and XX001. A timeout now needs a fault of the query server |
+
+## Directed reads on an idle cluster
+
+Under load a row cache is refreshed every millisecond, so the stress test rarely meets a stale one. On an idle cluster it is
+stale almost always. Reading the day's fast paths suggested a loop of "write on one node, read on another" for each shape of
+statement, which became `tests/test_cached_reads.py`. Two violations of P3 came out of it:
+
+| Read | Stale results | Cause |
+|---|---|---|
+| A cursor that a function opens inside BEGIN | 228 of 240 | The cursor kept the speculation's position after the statement had ended |
+| `SELECT ... FOR KEY SHARE` by primary key | 35 of 400 on a loaded machine | The row came with the lock, and this mode does not wait for an update that the owner has yet to apply |
+
+The second now reads at the snapshot unless it needs only key columns, so a foreign key check still takes one request.

@@ -8,7 +8,7 @@ use waterline_client::LockMode;
 use waterline_types::ColumnMask;
 
 use crate::slot::{self, ScanHints};
-use crate::{ffi, handle, scan, snapshot, speculation};
+use crate::{ffi, handle, relation, scan, snapshot, speculation};
 
 /// A scan that is expected to return more rows than this is treated as reading its whole range.
 const MAX_EXPECTED_ROWS: f64 = 10_000.0;
@@ -123,9 +123,17 @@ unsafe fn set_lock_hints(root: *mut PlanState) {
     // A row that has moved to another partition must be found by the snapshot, to raise an error.
     let reads_newest =
         !snapshot::uses_transaction_snapshot() && !(*(*(*node).ss_currentRelation).rd_rel).relispartition;
-    slot.hints.lock_mode = ((*node).ps.qual.is_null() && reads_newest).then_some(mode);
+    // KEY SHARE does not wait for updates of other columns, so the lock owner may not have applied an acknowledged one.
+    let is_grant_current = mode != LockMode::KeyShare || reads_only_key_columns(node);
+    slot.hints.lock_mode = ((*node).ps.qual.is_null() && reads_newest && is_grant_current).then_some(mode);
     // The caller of a locking query may fetch only some of its rows.
     slot.hints.modified_node = ((*root).type_ == NodeTag::T_ModifyTableState).then_some((node, mode));
+}
+
+unsafe fn reads_only_key_columns(node: *mut pg_sys::ScanState) -> bool {
+    let layout = relation::get_layout((*node).ss_currentRelation);
+    scan::get_needed_columns((*node).ps.plan.cast())
+        .is_some_and(|positions| positions.into_iter().all(|position| layout.key_columns.contains(&position.into())))
 }
 
 /// Returns the lock that `node` waits for on each row of its one input table.
