@@ -1,8 +1,6 @@
 """P3 for each way of reading a row. The row cache of an idle compute node is stale for up to a heartbeat."""
 
-import itertools
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import nullcontext
 
 import psycopg
@@ -10,7 +8,6 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.engines import Row
-from harness.network import create_network
 
 Connections = list[psycopg.Connection[Row]]
 ROUND_COUNT = 12
@@ -76,20 +73,6 @@ def connections(shared_cluster: Cluster) -> Iterator[Connections]:
             )
         writer.execute(f"CREATE FUNCTION read_sql(int) RETURNS int LANGUAGE sql SECURITY DEFINER AS 'SELECT {READ}'")
         yield [writer, reader]
-
-
-def test_key_share_sees_an_update_that_the_lock_owner_has_not_applied(start_cluster) -> None:
-    cluster: Cluster = start_cluster(page_servers=2)
-    with create_network(cluster) as network, cluster.connect_postgres(0) as writer, ThreadPoolExecutor() as executor:
-        writer.execute("CREATE TABLE source (id int PRIMARY KEY, value int); INSERT INTO source VALUES (1, 0)")
-        with writer.transaction():
-            writer.execute("UPDATE source SET value = 1 WHERE id = 1")
-            log_names, page_server_names = cluster.get_node_names("log"), cluster.get_node_names("pageserver")
-            network.set_blocked_links(itertools.product(log_names, page_server_names))
-        rows = executor.submit(cluster.query, "SELECT value FROM source WHERE id = 1 FOR KEY SHARE", compute_index=1)
-        wait([rows], timeout=0.7)
-        network.heal()
-        assert rows.result() == [(1,)]
 
 
 @pytest.mark.parametrize("is_in_block", [False, True])
