@@ -155,7 +155,11 @@ def test_the_override_restores_service_without_the_dead_node(start_cluster):
         cluster.run_command("log accept-data-loss-risk")
     cluster.kill_node("log-0", "log-1")
     cluster.restart_node("log-1", is_waiting=False)
-    wait_until(lambda: "accept-data-loss-risk" in get_problem(cluster, "log-1"), "the status to offer the override")
+    # If log-2 led, it refuses the override until it has noticed the loss of its majority.
+    wait_until(
+        lambda: all("accept-data-loss-risk" in get_problem(cluster, name) for name in ("log-1", "log-2")),
+        "the status to offer the override",
+    )
     cluster.run_command("log accept-data-loss-risk")
     writer.insert_items(20)
     cluster.restart_node("log-0")
