@@ -2,6 +2,7 @@
 
 mod admin;
 mod logging;
+mod memory;
 mod shutdown;
 
 use std::sync::Arc;
@@ -13,9 +14,6 @@ use waterline_protocol::{NodeContext, Role};
 
 pub use self::logging::LogOptions;
 use crate::target::Target;
-
-/// Transparent huge pages add about 170 MB of untouched memory to a busy process, which a small budget cannot spare.
-const MIN_HUGE_PAGE_BUDGET_BYTES: u64 = 2 << 30;
 
 #[derive(Args)]
 pub struct NodeArguments {
@@ -41,11 +39,7 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     if node.role != Role::Query {
         exit_on_panic();
     }
-    if node.memory_budget.as_u64() < MIN_HUGE_PAGE_BUDGET_BYTES
-        && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
-    {
-        tracing::warn!(%error, "cannot disable transparent huge pages; the node may exceed its memory budget");
-    }
+    memory::configure_allocation(&node);
     let file_limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: file_limit.maximum, ..file_limit })?;
     std::fs::create_dir_all(&node.data_directory)

@@ -1,0 +1,34 @@
+//! Trades CPU for memory on a node whose budget is small. See journal/page-server-threads.md.
+
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use waterline_protocol::{NodeConfig, Role};
+
+/// Transparent huge pages add about 170 MB of untouched memory to a busy process, which a small budget cannot spare.
+const MIN_HUGE_PAGE_BUDGET_BYTES: u64 = 2 << 30;
+/// The allocator keeps freed memory for a while, which is over 100 MB in a process that replays at a high rate.
+const MIN_DELAYED_PURGE_BUDGET_BYTES: u64 = 1 << 30;
+const PURGE_DELAY_VARIABLE: &str = "MIMALLOC_PURGE_DELAY";
+
+/// May execute the program again, since the allocator reads its options only at the start.
+pub(super) fn configure_allocation(node: &NodeConfig) {
+    let budget_bytes = node.memory_budget.as_u64();
+    if budget_bytes < MIN_DELAYED_PURGE_BUDGET_BYTES
+        && matches!(node.role, Role::Pageserver | Role::Transcoder)
+        && std::env::var_os(PURGE_DELAY_VARIABLE).is_none()
+    {
+        let mut arguments = std::env::args_os();
+        let program_name = arguments.next().unwrap_or_default();
+        let error = std::env::current_exe().map_or_else(
+            |error| error,
+            |path| Command::new(path).arg0(program_name).args(arguments).env(PURGE_DELAY_VARIABLE, "0").exec(),
+        );
+        tracing::warn!(%error, "cannot set {PURGE_DELAY_VARIABLE}; the node may exceed its memory budget");
+    }
+    if budget_bytes < MIN_HUGE_PAGE_BUDGET_BYTES
+        && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
+    {
+        tracing::warn!(%error, "cannot disable transparent huge pages; the node may exceed its memory budget");
+    }
+}
