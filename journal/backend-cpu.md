@@ -58,6 +58,13 @@ Reviewing this found three wrong answers, each reproduced by a test first. Two w
 Discarded executions are rare: 0.6% of transactions in the standard mix, 1 in 39,146 in its interactive form, and 1.5% in the
 flash sale.
 
+### Automatic ANALYZE
+
+ANALYZE reads a whole table, up to 20 million rows, and its commit makes every backend plan again. With `autovacuum_naptime`
+at 10 s, both compute nodes analyzed the growing tables about that often. In one 24 s run the rate fell from about 18,000 to
+12,000 a second when the first round was due, although other load may have contributed. The setting is now PostgreSQL's
+default of one minute. That gain was not measured by itself.
+
 ## What did not
 
 | Change | Without | With |

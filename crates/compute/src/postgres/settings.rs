@@ -37,7 +37,6 @@ const FIXED_SETTINGS: &[(&str, &str)] = &[
     ("jit", "off"),
     // `pg_stat_activity` shows more, and the title would be rewritten several times for each statement.
     ("update_process_title", "off"),
-    ("autovacuum_naptime", "10s"),
     ("timezone", "UTC"),
     ("log_timezone", "UTC"),
     ("datestyle", "iso, mdy"),
