@@ -33,6 +33,17 @@ def test_first_duplicate_of_a_bulk_insert_is_reported(shared_cluster: Cluster, d
         )
 
 
+def test_copy_does_not_blame_a_later_line_for_a_duplicate(shared_cluster: Cluster) -> None:
+    with Oracle.connect(shared_cluster) as oracle:
+        oracle.stored.execute("CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (5)")
+        with (
+            pytest.raises(psycopg.errors.UniqueViolation, match=r"\(id\)=\(5\)") as error,
+            oracle.stored.cursor().copy("COPY items FROM STDIN") as copy,
+        ):
+            copy.write("".join(f"{number}\n" for number in range(ROW_COUNT)))
+        assert error.value.diag.context is None
+
+
 @pytest.mark.parametrize("ending", ["COMMIT", "ROLLBACK"])
 def test_bulk_insert_waits_for_a_concurrent_insert(shared_cluster: Cluster, ending: str) -> None:
     with Oracle.connect(shared_cluster) as oracle, ThreadPoolExecutor() as executor:

@@ -2,7 +2,7 @@
 //! values are computed again from the buffered row.
 
 use std::cell::Cell;
-use std::ffi::{CStr, c_int};
+use std::ffi::{CStr, c_int, c_void};
 
 use bytes::Bytes;
 use pgrx::pg_sys::{self, Oid, Relation};
@@ -18,6 +18,7 @@ use crate::{handle, relation, slot, snapshot, transaction};
 
 unsafe extern "C-unwind" {
     fn RelidByRelfilenumber(tablespace: Oid, relfilenumber: Oid) -> Oid;
+    fn CopyFromErrorCallback(state: *mut c_void);
 }
 
 /// The user and security context of the inserts that are not checked yet. A duplicate can be found while another user is
@@ -89,6 +90,12 @@ unsafe fn raise_violation(violation: &Violation, inserted_row: Option<Bytes>) {
 
 /// Returns only if the violation is not in a table or an index of this database.
 pub unsafe fn raise_deferred_violation(violation: Violation) {
+    // COPY would name the line that it has reached, which is not the duplicate's.
+    if let Some(context) = pg_sys::error_context_stack.as_ref()
+        && context.callback.is_some_and(|callback| callback as *const () == CopyFromErrorCallback as *const ())
+    {
+        pg_sys::error_context_stack = context.previous;
+    }
     snapshot::check_concurrent_insert(violation.table, &violation.key);
     raise_violation(&violation, get_own_row(violation.table, &violation.key));
 }
