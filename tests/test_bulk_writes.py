@@ -213,7 +213,7 @@ def format_family(action: str) -> tuple[str, ...]:
     """Parent 7 has more children than a batch prefetches, and the parents above 600 have none."""
     return (
         "CREATE TABLE parents (id int PRIMARY KEY)",
-        f"CREATE TABLE children (id int PRIMARY KEY, parent_id bigint REFERENCES parents ON DELETE {action}, note text)",
+        f"CREATE TABLE children (id int PRIMARY KEY, parent_id bigint REFERENCES parents ON DELETE {action})",
         "CREATE INDEX ON children (parent_id)",
         "CREATE TABLE toys (child_id int REFERENCES children ON DELETE CASCADE, id int, PRIMARY KEY (child_id, id))",
         "INSERT INTO parents SELECT generate_series(1, 1000)",

@@ -9,6 +9,9 @@ mod locks;
 mod read_ranges;
 mod validation;
 
+use std::sync::LazyLock;
+
+use metrics::Counter;
 use smallvec::SmallVec;
 use waterline_protocol::page::ShardEpochs;
 use waterline_types::{Result, ShardSet, TransactionId};
@@ -17,6 +20,8 @@ use self::cursors::Cursors;
 use crate::cluster::Slot;
 use crate::request::{LockProof, Reply, Request};
 use crate::{Client, RowCache, SnapshotGuard, Storage};
+
+static REQUEST_COUNTER: LazyLock<Counter> = LazyLock::new(|| metrics::counter!("waterline_client_requests_total"));
 
 /// The cluster-side state of one transaction at a time. Dropping it rolls the transaction back.
 ///
@@ -92,6 +97,7 @@ impl Channel {
 
 impl Storage for Channel {
     async fn execute(&mut self, request: Request) -> Result<Reply> {
+        REQUEST_COUNTER.increment(1);
         self.check_no_predecessor(&request)?;
         match request {
             Request::GetReadPosition => {

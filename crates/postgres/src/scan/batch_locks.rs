@@ -53,7 +53,7 @@ pub fn lock_conflict_keys(table: TableId, mut keys: Vec<Bytes>, updates_rows: bo
     }
 }
 
-/// Locks rows that the statement will update or, if `mode` is `Update`, delete. A deletion also locks its entries in
+/// Locks rows that the statement will update or, if `mode` is `InsertOrDelete`, delete. A deletion also locks its entries in
 /// unique indexes.
 pub unsafe fn lock_target_rows(table: Relation, identifiers: &[ItemPointerData], mode: LockMode) {
     if identifiers.len() <= 1 {
@@ -61,7 +61,7 @@ pub unsafe fn lock_target_rows(table: Relation, identifiers: &[ItemPointerData],
     }
     let layout = relation::get_layout(table);
     // A trigger may keep a row, whose entries must then stay unlocked.
-    let locks_entries = mode == LockMode::Update && !layout.has_user_triggers;
+    let locks_entries = mode == LockMode::InsertOrDelete && !layout.has_user_triggers;
     let indexes = layout.secondary_indexes.iter().filter(|index| locks_entries && index.kind != IndexKind::NonUnique);
     let mut committed_keys = Vec::with_capacity(identifiers.len());
     for &identifier in identifiers {
@@ -100,6 +100,6 @@ pub unsafe fn lock_target_rows(table: Relation, identifiers: &[ItemPointerData],
             });
             keys.map(|key| key.values.to_bytes()).collect()
         });
-        lock_if_free(index.id, &entry_keys, LockMode::Update);
+        lock_if_free(index.id, &entry_keys, LockMode::InsertOrDelete);
     }
 }

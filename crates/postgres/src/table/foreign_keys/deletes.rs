@@ -139,8 +139,9 @@ unsafe fn read_next_children(trigger: &TriggerData, is_cascading: bool) -> Optio
     let mut prefetched = read_ranges();
     let children: Vec<Bytes> = prefetched.iter().flatten().flat_map(list_children).collect();
     transaction::with_active(|transaction| transaction.reserve_cached_locks(children.len()));
-    let are_children_locked =
-        is_cascading && !children.is_empty() && scan::lock_if_free(child_table, &children, LockMode::Update).is_some();
+    let are_children_locked = is_cascading
+        && !children.is_empty()
+        && scan::lock_if_free(child_table, &children, LockMode::InsertOrDelete).is_some();
     if are_children_locked {
         // A child may have changed before it was locked. None can have been added.
         prefetched = read_ranges();
