@@ -419,3 +419,16 @@ def test_drop_and_grant_race_with_analyze_on_another_node(first, second):
             with suppress(errors.SerializationFailure, errors.DeadlockDetected):
                 first.execute(statement)
             analysis.result()
+
+
+def test_concurrent_index_build_blocks_nobody_behind_a_long_writer(shared_cluster, first, second):
+    first.execute("CREATE TABLE clicks (page int)")
+    second.execute("BEGIN; INSERT INTO clicks VALUES (1)")
+    with ThreadPoolExecutor() as pool:
+        build = pool.submit(first.execute, "CREATE INDEX CONCURRENTLY ON clicks (page)")
+        wait_until(lambda: shared_cluster.query("SELECT FROM pg_locks WHERE NOT granted", compute_index=1))
+        for compute_index in range(2):
+            shared_cluster.query("SET lock_timeout = '10s'; INSERT INTO clicks VALUES (2)", compute_index=compute_index)
+        second.execute("COMMIT")
+        build.result()
+    assert fetch_rows(first, "SELECT count(*) FROM clicks WHERE page = 1") == [(1,)]

@@ -55,7 +55,7 @@ def check_statement(oracle: Oracle, history: list[str]) -> None:
 
 
 def run_random_statements(cluster: Cluster, oracle: Oracle, seed: int) -> None:
-    generator, history, is_serializable = StatementGenerator(seed), [], False
+    generator, history = StatementGenerator(seed), []
     compaction_count = count_compactions(cluster)
     for statement in generator.generate_schema():
         history.append(statement)
@@ -69,13 +69,11 @@ def run_random_statements(cluster: Cluster, oracle: Oracle, seed: int) -> None:
         if status != TransactionStatus.INERROR:
             generator.read_columns(oracle.heap)
         if status == TransactionStatus.IDLE:
-            oracle.stored, is_serializable = generator.choice(oracle.nodes), False
+            oracle.stored = generator.choice(oracle.nodes)
         history.append(generator.generate_statement(status))
         check_statement(oracle, history)
-        is_serializable |= "SERIALIZABLE" in history[-1]
         if number % STATEMENTS_PER_TIERING == 0:
-            # An eviction makes an open SERIALIZABLE transaction fail with 40001, as documented.
-            cluster.tier(evict=generator.draw_boolean(0.7) and not is_serializable)
+            cluster.tier(evict=generator.draw_boolean(0.7))
     check_statement(oracle, [*history, "COMMIT"])
     wait_until(lambda: count_compactions(cluster) > compaction_count, "a compaction")
     cluster.tier(evict=True)

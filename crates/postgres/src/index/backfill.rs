@@ -29,6 +29,8 @@ const COMMAND: CommandId = 0;
 
 /// Stands in for the build, in the transaction that marks the index ready.
 pub unsafe fn exclude_writers(table: Relation) {
+    // PostgreSQL has outwaited the local writers. New writers would queue behind a long one on another node.
+    ddl::peers::acquire_locks(&[ddl::locks::HeldLock::for_barrier((*table).rd_id).with_mode(pg_sys::ShareLock)]);
     pg_sys::LockRelationOid((*table).rd_id, pg_sys::ShareLock as pg_sys::LOCKMODE);
     pg_sys::CacheInvalidateRelcache(table);
 }
