@@ -426,7 +426,7 @@ def test_concurrent_index_build_blocks_nobody_behind_a_long_writer(shared_cluste
     second.execute("BEGIN; INSERT INTO clicks VALUES (1)")
     with ThreadPoolExecutor() as pool:
         build = pool.submit(first.execute, "CREATE INDEX CONCURRENTLY ON clicks (page)")
-        wait_until(lambda: shared_cluster.query("SELECT FROM pg_locks WHERE NOT granted", compute_index=1))
+        wait_until(lambda: shared_cluster.query("SELECT 1 FROM pg_locks WHERE NOT granted", compute_index=1))
         for compute_index in range(2):
             shared_cluster.query("SET lock_timeout = '10s'; INSERT INTO clicks VALUES (2)", compute_index=compute_index)
         second.execute("COMMIT")

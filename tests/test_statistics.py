@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.cluster import Cluster
+from harness import Cluster, wait_until
 
 ROW_COUNT = 200_000
 
@@ -39,3 +39,21 @@ def test_scans_are_counted(shared_cluster: Cluster) -> None:
         connection.execute("BEGIN; TABLE counted; SELECT FROM counted WHERE id = 1")
         counts = connection.execute("SELECT seq_scan, idx_scan FROM pg_stat_xact_user_tables WHERE relname = 'counted'")
         assert counts.fetchall() == [(1, 1)]
+
+
+def test_one_analysis_serves_all_nodes(shared_cluster: Cluster) -> None:
+    shared_cluster.query("CREATE TABLE spread (id int) WITH (autovacuum_enabled = false)")
+    with shared_cluster.connect_postgres(1) as connection:
+        connection.execute("INSERT INTO spread SELECT generate_series(1, 100); SELECT pg_stat_force_next_flush()")
+        count_query = "SELECT n_mod_since_analyze FROM pg_stat_user_tables WHERE relname = 'spread'"
+        assert connection.execute(count_query).fetchall() == [(100,)]
+        shared_cluster.query("ANALYZE spread")
+        assert connection.execute(count_query).fetchall() == [(0,)]
+
+
+def test_statistics_reach_a_node_that_was_paused(cluster: Cluster) -> None:
+    cluster.query("CREATE TABLE missed WITH (autovacuum_enabled = false) AS SELECT generate_series(1, 100) AS id")
+    cluster.pause_node("compute-1")
+    cluster.query("ANALYZE missed")
+    cluster.resume_node("compute-1")
+    wait_until(lambda: cluster.query("SELECT 1 FROM pg_stats WHERE tablename = 'missed'", compute_index=1))

@@ -4,6 +4,8 @@
 Triggers record the changes of `subject` in `audit`, which has no key.
 """
 
+import re
+
 import psycopg
 
 from differential.expressions import Column, ExpressionGenerator, join_names
@@ -130,10 +132,15 @@ class SchemaGenerator(ExpressionGenerator):
     def generate_index_name(self) -> str:
         return f"index_{self.randrange(6)}"
 
+    def generate_default(self, column: Column) -> str:
+        """Avoids the values that Iceberg's JSON cannot express, for which the catalog refuses the table."""
+        value = self.generate_value(column)
+        return "NULL" if re.match(r"\('(NaN'|-?Infinity'|294276)", value) else value
+
     def generate_column_change(self) -> str:
         column, new_column = self.choice(self.columns), self.generate_column()
         default = self.choose_option(
-            self.generate_value(new_column), f"(CASE WHEN random() < 2 THEN NULL END)::{new_column.type_name}"
+            self.generate_default(new_column), f"(CASE WHEN random() < 2 THEN NULL END)::{new_column.type_name}"
         )
         changes = [
             f"ALTER {column.name} SET DEFAULT {self.generate_value(column)}",
@@ -143,7 +150,11 @@ class SchemaGenerator(ExpressionGenerator):
         if column not in self.get_key():
             changes.append(f"RENAME {column.name} TO {new_column.name}")
             changes += [f"DROP {column.name}"] * 4 * (len(self.columns) > 4)
-        changes += [f"ALTER {column.name} TYPE {name}" for name in CONVERSIONS_BY_TYPE.get(column.type_name, [])]
+        # With some key types, whether PostgreSQL's foreign key fails afterwards depends on its plans.
+        if column not in self.get_key() or not any(
+            re.search(r"\[]|range|numeric", key.type_name) for key in self.get_key()
+        ):
+            changes += [f"ALTER {column.name} TYPE {name}" for name in CONVERSIONS_BY_TYPE.get(column.type_name, [])]
         return f"ALTER TABLE subject {self.choice(changes)}"
 
     def generate_schema_change(self, is_in_transaction: bool) -> str:

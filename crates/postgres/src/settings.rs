@@ -12,7 +12,7 @@ use crate::local::BackendLocal;
 
 static GATEWAY_SOCKET: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(Some(c"gateway.sock"));
 static TRANSACTION_MEMORY_KIB: GucSetting<i32> = GucSetting::<i32>::new(64 * 1024);
-static ANALYZE_ROW_LIMIT: GucSetting<i32> = GucSetting::<i32>::new(20_000_000);
+static ANALYZE_ROW_LIMIT: GucSetting<i32> = GucSetting::<i32>::new(1_000_000);
 static IS_SPECULATION_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static IS_EXECUTOR_REUSE_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static READ_LSN_TEXT: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(Some(c""));

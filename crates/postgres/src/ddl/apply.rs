@@ -10,7 +10,7 @@ use super::catalog::{self, Catalog, FIRST_USER_OID, OpenRelation, RowChange, get
 use super::locks::APPLY_LOCK;
 use super::shared::get_state;
 use super::store::{self, HistoryEntry};
-use super::{databases, progress};
+use super::{databases, progress, statistics};
 use crate::ffi::with_temporary_context;
 
 /// Applies the entry `version`, which is visible at `lsn`, in the current transaction. Returns false if the entry
@@ -49,6 +49,7 @@ pub unsafe fn apply_changes(entry: &HistoryEntry) {
     for sequence in new_sequences {
         crate::sequence::create_page(OpenRelation::open(sequence, pg_sys::AccessShareLock).0);
     }
+    statistics::record_applied_statistics(entry);
     for &relation in &entry.invalidated_relations {
         if relation == 0 {
             pg_sys::CacheInvalidateRelcacheAll();

@@ -11,7 +11,7 @@ use waterline_types::{Lsn, TableId};
 
 use super::catalog::{self, get_form, has_new_storage};
 use super::store::{self, CATALOG_ROWS, LOCKS, StoredRow};
-use super::{locks, peers, progress, utility};
+use super::{locks, peers, utility};
 use crate::local::BackendLocal;
 use crate::{settings, transaction};
 
@@ -72,10 +72,7 @@ pub unsafe fn fence_relation(relation: pg_sys::Relation) -> bool {
             Ok(())
         });
     } else if utility::is_maintenance() && is_locked(pg_sys::ShareUpdateExclusiveLock) {
-        // Two nodes that analyze one table would update the same rows of `pg_statistic`.
-        lock_key(LockKind::Statistics, (*relation).rd_id, get_wait_policy());
-        progress::wait_for_schema(store::run_separately(|storage| block_on(storage.fetch_read_position())).schema_lsn);
-        pg_sys::AcceptInvalidationMessages();
+        super::statistics::begin_analysis(relation);
         return false;
     } else {
         return false;

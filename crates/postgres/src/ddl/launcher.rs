@@ -21,6 +21,7 @@ use super::{apply, locks, nodes, object_ids, progress};
 const READY_FILE: &str = "waterline.ready";
 const PROBLEM_FILE: &str = "waterline.problem";
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const HEAD_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Sessions that block a committed schema change for longer are terminated.
 const MAX_APPLY_DELAY: Duration = Duration::from_secs(3);
@@ -72,6 +73,7 @@ struct Launcher {
     /// The schema position up to which sequence resets have been processed.
     sequences_lsn: Lsn,
     last_membership_check: Instant,
+    last_head_read: Instant,
 }
 
 #[pg_guard]
@@ -83,7 +85,12 @@ pub unsafe extern "C-unwind" fn waterline_run_catalog_launcher(_argument: Datum)
     pg_sys::StartTransactionCommand();
     let last_builtin_oid = pg_sys::get_role_oid(super::peers::PEER_ROLE.as_ptr(), false).into();
     pg_sys::AbortCurrentTransaction();
-    let mut launcher = Launcher { last_builtin_oid, sequences_lsn: Lsn::ZERO, last_membership_check: Instant::now() };
+    let mut launcher = Launcher {
+        last_builtin_oid,
+        sequences_lsn: Lsn::ZERO,
+        last_membership_check: Instant::now(),
+        last_head_read: Instant::now(),
+    };
     let mut last_result = None;
     loop {
         let result = launcher.synchronize();
@@ -112,7 +119,11 @@ impl Launcher {
             self.load_catalog()?;
         }
         let position = try_run_separately(|storage| block_on(storage.fetch_read_position()))?;
-        if position.schema_lsn.0 > state.visible_schema_lsn.load(Ordering::SeqCst) {
+        // Entries with only statistics do not show in the schema position.
+        let may_lack_statistics = state.awaited_version.load(Ordering::SeqCst) > state.get_applied_version()
+            || self.last_head_read.elapsed() > HEAD_POLL_INTERVAL;
+        if may_lack_statistics || position.schema_lsn.0 > state.visible_schema_lsn.load(Ordering::SeqCst) {
+            self.last_head_read = Instant::now();
             let version = try_run_separately(|storage| store::read_head(storage, position.lsn))?.version;
             while state.get_applied_version() < version {
                 self.apply_history(version, position.lsn)?;

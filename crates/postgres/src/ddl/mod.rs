@@ -35,6 +35,7 @@ mod refusals;
 mod sequence_rewrite;
 pub mod shared;
 mod statements;
+mod statistics;
 pub mod store;
 mod transaction_ids;
 mod type_changes;

@@ -66,6 +66,7 @@ pub unsafe fn wait_for_schema(schema_lsn: Lsn) {
 }
 
 pub unsafe fn wait_for_version(version: u64) {
+    get_state().awaited_version.fetch_max(version, Ordering::SeqCst);
     wait_until(|state| state.get_applied_version() >= version);
     pg_sys::AcceptInvalidationMessages();
 }

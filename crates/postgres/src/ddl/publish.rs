@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use pgrx::pg_sys;
 use waterline_client::gateway::block_on;
+use waterline_types::record::CatalogChange;
 use waterline_types::{Lsn, error};
 
 use super::capture::{self, CapturedCatalog, RowState};
@@ -17,13 +18,13 @@ use super::catalog::{self, Catalog, FIRST_USER_OID, RowChange, get_form};
 use super::locks::{self, APPLY_LOCK, HeldLock};
 use super::peers::{self, PeerRequest};
 use super::store::{self, CATALOG_ROWS, HistoryEntry, StoredRow};
-use super::{concurrent_index, databases, descriptors, local_objects, object_ids, progress, refusals};
+use super::{concurrent_index, databases, descriptors, local_objects, object_ids, progress, refusals, statistics};
 use crate::ffi::with_temporary_context;
 use crate::local::BackendLocal;
 use crate::transaction;
 
-/// The history entry that the current transaction appends.
-static PENDING_VERSION: BackendLocal<Cell<Option<u64>>> = BackendLocal::new(Cell::new(None));
+/// The history entry that the current transaction appends, and whether it has only statistics.
+static PENDING_VERSION: BackendLocal<Cell<Option<(u64, bool)>>> = BackendLocal::new(Cell::new(None));
 
 struct KeyedChange {
     database: u32,
@@ -49,7 +50,8 @@ pub unsafe fn prepare_commit() {
 /// Must run once the storage commit has succeeded.
 #[inline]
 pub fn record_commit(lsn: Lsn) {
-    if let Some(version) = PENDING_VERSION.take() {
+    if let Some((version, has_only_statistics)) = PENDING_VERSION.take() {
+        let lsn = if has_only_statistics { Lsn::ZERO } else { lsn };
         progress::advance_at_commit(version, lsn);
         // SAFETY: the backend is in its pre-commit callback.
         unsafe { peers::broadcast_after_commit(&PeerRequest::Apply { version, lsn }) };
@@ -82,6 +84,8 @@ unsafe fn publish_changes() {
     let writer_locks = ddl_locks.iter().filter(|lock| lock.mode >= pg_sys::ShareLock);
     let altered_relations = writer_locks.filter_map(HeldLock::get_relation_oid);
     let altered_relations = altered_relations.filter(|oid| invalidated_relations.binary_search(oid).is_ok()).collect();
+    let has_only_statistics =
+        cluster_locks.is_empty() && statistics::are_statistics(captured.iter().map(|each| each.catalog.oid));
     peers::acquire_locks(&cluster_locks);
     cluster_locks.extend(weak_locks.into_iter().map(|lock| lock.with_mode(pg_sys::RowExclusiveLock)));
 
@@ -104,7 +108,8 @@ unsafe fn publish_changes() {
         template_name,
     };
     transaction::with(|storage| {
-        storage_changes.into_iter().for_each(|change| storage.add_catalog_change(change));
+        let touch = (!has_only_statistics).then_some(CatalogChange::Touch);
+        storage_changes.into_iter().chain(touch).for_each(|change| storage.add_catalog_change(change));
         for (key, KeyedChange { database, change, is_builtin }) in changes {
             if change.is_deleted && !is_builtin {
                 store::delete_value(storage, CATALOG_ROWS, key)?;
@@ -118,7 +123,7 @@ unsafe fn publish_changes() {
     peers::broadcast(&PeerRequest::Prepare { version: head.version + 1, entry: is_reversible.then_some(entry) });
     // A cancellation skips the nodes that had not answered, where a transaction may conflict with the entry.
     pgrx::check_for_interrupts!();
-    PENDING_VERSION.set(Some(head.version + 1));
+    PENDING_VERSION.set(Some((head.version + 1, has_only_statistics)));
 }
 
 /// Returns the OIDs and relfilenumbers that the transaction assigned.

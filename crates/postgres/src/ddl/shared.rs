@@ -18,6 +18,8 @@ const MAX_PEER_TRANSACTIONS: usize = 256;
 pub struct SharedState {
     /// The number of history entries that the local catalog includes.
     pub applied_version: AtomicU64,
+    /// The highest version that a backend has waited for.
+    pub awaited_version: AtomicU64,
     /// The local catalog includes every change at or below this position. It advances before the applying
     /// transaction releases its locks, so a writer that waited for them commits under the new schema.
     pub schema_lsn: AtomicU64,

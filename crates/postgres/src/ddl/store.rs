@@ -166,7 +166,7 @@ pub fn append_entry(storage: &mut Storage, head: Head, entry: &HistoryEntry) -> 
     if version > RETAINED_ENTRY_COUNT {
         delete_value(storage, HISTORY, get_entry_key(version - RETAINED_ENTRY_COUNT))?;
     }
-    storage.add_catalog_change(CatalogChange::Touch);
+
     Ok(())
 }
 

@@ -84,7 +84,7 @@ impl Sampler {
                 None,
                 KeySet::from_ranges([range]),
                 self.snapshot,
-                ScanOptions::default(),
+                ScanOptions { row_count_hint: self.run_length.try_into().ok(), ..ScanOptions::default() },
             );
             self.run = Some((reader, self.run_length));
         }
