@@ -281,6 +281,7 @@ def test_long_scans_survive_compaction_and_collection(start_cluster, is_full_siz
     postgres, flight, duckdb = cluster.connect_postgres(1), cluster.connect_query_server(), cluster.connect_duckdb()
     with postgres, postgres.transaction(), flight, flight.cursor() as flight_cursor, duckdb:
         cursors = [postgres.cursor("scan"), flight_cursor, duckdb]
+        duckdb.execute("SET enable_external_file_cache = false")
         for cursor in cursors:
             cursor.execute("SELECT id, abs(balance) + version, payload FROM accounts")
         is_replaced = threading.Event()

@@ -10,13 +10,23 @@ from bench.cold_tier.common import run_tool
 from bench.cold_tier.large_manifest import measure_large_manifest
 from bench.cold_tier.layouts import compare_layouts
 from bench.cold_tier.long_history import load_history, measure_history
+from bench.cold_tier.refunds import refund_history
 from bench.cold_tier.reports import compare_reports
 from bench.cold_tier.written_bytes import compare_written_bytes
 from harness import Cluster
 from harness.command import run_main
 from harness.workload import LoadOptions
 
-MEASUREMENTS = ["storage", "reports", "layouts", "written-bytes", "large-manifest", "load-long-history", "long-history"]
+MEASUREMENTS = [
+    "refund",
+    "storage",
+    "reports",
+    "layouts",
+    "written-bytes",
+    "large-manifest",
+    "load-long-history",
+    "long-history",
+]
 
 
 def print_storage(cluster: Cluster) -> None:
@@ -42,11 +52,14 @@ def run_measurement() -> None:
     parser.add_argument("--orders", type=int, default=1_000_000, help="orders in the history")
     parser.add_argument("--max-load-seconds", type=int, default=86_400, help="ends load-long-history early")
     parser.add_argument("--runs", type=int, default=3, help="figures are the median and range of this many runs")
+    parser.add_argument("--percent", type=float, default=1, help="the share of the orders that refund changes")
     parser.add_argument("--rate", type=int, help="transactions per second for written-bytes; closed-loop if absent")
     parser.add_argument("--duration", type=int, default=30, help="seconds per run of written-bytes")
     arguments = parser.parse_args()
     cluster = Cluster(arguments.dir)
     match arguments.measurement:
+        case "refund":
+            refund_history(cluster, arguments.orders, arguments.percent)
         case "storage":
             print_storage(cluster)
         case "reports":

@@ -13,7 +13,7 @@ from harness.cluster import run_process
 from harness.engines import quote_literal
 from harness.paths import WATERLINE_BINARY
 
-THREAD_COUNT = 4
+THREAD_COUNT = 8
 Result = TypeVar("Result")
 
 

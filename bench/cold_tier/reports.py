@@ -33,6 +33,7 @@ def get_clean_uri(cluster: Cluster, table: str = "") -> str:
 def write_clean_files(cluster: Cluster) -> None:
     """Writes each table as one sorted file with no deletes, in the layout that scans fastest."""
     with cluster.connect_duckdb() as connection:
+        connection.execute(f"SET threads = {THREAD_COUNT}")
         add_bucket_secret(connection, cluster, get_clean_uri(cluster))
         for table, key in PRIMARY_KEYS.items():
             connection.execute(
@@ -86,12 +87,17 @@ def run_datafusion_clean(cluster: Cluster, report: str) -> tuple[float, list[Row
 
 
 def compare_runners(cluster: Cluster, live: Runner, clean: Runner, run_count: int) -> None:
-    """Alternates the two runners, after one untimed run of each, and checks that they agree."""
+    """Alternates the two runners, and checks that they agree."""
+
+    def run_pair(report: str) -> tuple[float, float]:
+        (live_seconds, live_rows), (clean_seconds, clean_rows) = live(cluster, report), clean(cluster, report)
+        if engines.normalize_rows(live_rows) != engines.normalize_rows(clean_rows):
+            raise AssertionError(f"{live.__name__} and {clean.__name__} differ for:\n{report}")
+        return live_seconds, clean_seconds
+
     total_seconds = [[0.0, 0.0] for _ in range(run_count)]
     for number, report in enumerate(workload.REPORTS, 1):
-        if engines.normalize_rows(live(cluster, report)[1]) != engines.normalize_rows(clean(cluster, report)[1]):
-            raise AssertionError(f"{live.__name__} and {clean.__name__} differ for report {number}")
-        runs = [(live(cluster, report)[0], clean(cluster, report)[0]) for _ in range(run_count)]
+        runs = [run_pair(report) for _ in range(run_count)]
         for totals, run in zip(total_seconds, runs, strict=True):
             totals[:] = [total + seconds for total, seconds in zip(totals, run, strict=True)]
         print(f"  report {number}: {format_comparison(runs)}", flush=True)
@@ -109,4 +115,7 @@ def compare_reports(cluster: Cluster, run_count: int) -> None:
     print("DuckDB")
     compare_runners(cluster, run_duckdb_live, run_duckdb_clean, run_count)
     print("Query server, against DataFusion's own Parquet reader")
+    for report in workload.REPORTS:
+        # Loads the files' indexes, as registering a file with DataFusion loads its footer.
+        run_query_server(cluster, report)
     compare_runners(cluster, run_query_server, run_datafusion_clean, run_count)
