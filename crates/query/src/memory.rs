@@ -1,8 +1,9 @@
 //! The memory pool that all statements share.
 //!
-//! Most of it is granted first come, first served, so a lone statement can use it all. The rest is divided evenly, so
-//! that an operator whose neighbours hold everything else can still buffer a batch and spill. DataFusion's greedy pool
-//! lacks the second property and its fair pool the first; see `journal/query-memory.md`.
+//! Most of it is granted first come, first served, so a lone statement can use it. Operators that can spill are refused
+//! first, because spilling takes more memory: a sort merges its batches before it writes them. The last part is divided
+//! evenly, so that an operator whose neighbours hold everything else can still buffer a batch and spill. DataFusion's
+//! own pools each lack one of these properties; see `journal/query-memory.md`.
 
 use std::fmt;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -52,11 +53,16 @@ impl MemoryPool for QueryMemoryPool {
     }
 
     fn try_grow(&self, reservation: &MemoryReservation, additional: usize) -> Result<()> {
-        let divided_bytes = self.capacity_bytes / 4;
-        // Most consumers hold nothing at any moment, so each is allowed twice the even share.
-        let is_within_share =
-            reservation.size() + additional <= 2 * divided_bytes / self.consumer_count.load(Relaxed).max(1);
-        let limit = if is_within_share { self.capacity_bytes } else { self.capacity_bytes - divided_bytes };
+        let divided_bytes = self.capacity_bytes / 8;
+        // Most consumers hold nothing at any moment, so each is allowed four times the even share.
+        let share_bytes = 4 * divided_bytes / self.consumer_count.load(Relaxed).max(1);
+        let limit = if reservation.size() + additional <= share_bytes {
+            self.capacity_bytes
+        } else if reservation.consumer().can_spill() {
+            self.capacity_bytes / 2
+        } else {
+            self.capacity_bytes - divided_bytes
+        };
         let reserve = |used: usize| used.checked_add(additional).filter(|&total| total <= limit);
         if self.used_bytes.fetch_update(Relaxed, Relaxed, reserve).is_err() {
             let operator = reservation.consumer().name();
@@ -73,5 +79,21 @@ impl MemoryPool for QueryMemoryPool {
 
     fn memory_limit(&self) -> MemoryLimit {
         MemoryLimit::Finite(self.capacity_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    #[test]
+    fn sort_that_was_refused_leaves_memory_for_its_merge_and_its_neighbours() {
+        let pool: Arc<dyn MemoryPool> = Arc::new(QueryMemoryPool::new(1000));
+        let register = |can_spill| MemoryConsumer::new("operator").with_can_spill(can_spill).register(&pool);
+        let reservations = [true, false, true, true, true, true, true, true, true, true].map(register);
+        let fill = |reservation: &MemoryReservation| (0..).take_while(|_| reservation.try_grow(1).is_ok()).count();
+        assert_eq!(reservations[..3].iter().map(fill).collect::<Vec<_>>(), [500, 375, 50]);
     }
 }
