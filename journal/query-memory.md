@@ -13,3 +13,10 @@
 
 Changes above the watermark are held in memory for the scan, and count against the pool. If they do not fit, the scan waits for the next
 fold instead of spilling them: they are about to become files anyway.
+
+**A sort that could not spill.** The third report on 10 million orders failed with the default budget: `ExternalSorterMerge` was
+refused 31 kB with exactly three quarters of the pool in use. A sort spills only when it is refused memory, and spilling starts by
+merging its batches, whose cursors were refused at the same limit. The 10 MB that DataFusion sets aside for this hid the fault in the
+test's 128 MiB pool. Operators that can spill now stop at half of the pool, and the others at seven eighths. Three attempts to
+reproduce the failure with `generate_series` inputs failed. With tables of 3.5 million orders and 7 million lines and a budget of 512 MiB,
+the old pool failed two runs of three, and the new one none. That is too large for the test suite, which checks the pool's limits instead.
