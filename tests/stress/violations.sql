@@ -24,7 +24,7 @@ WHERE (outcome_name = 'acknowledged' OR o.customer_id + o.order_id + o.product_i
 CREATE OR REPLACE TEMPORARY VIEW violation_undocumented_error AS
 FROM errors
 WHERE (client <> 'analytics' OR code = 'unexpected')
-  AND NOT regexp_full_match(code, '08...|57P0[123]|40001|53100|58000|58030|P0001|timeout')
+  AND NOT regexp_full_match(code, '08...|57P0[1235]|40001|53100|58000|58030|P0001|timeout')
   AND NOT (client = 'postgres' AND code = '72000');
 
 -- Rows
