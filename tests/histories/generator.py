@@ -40,7 +40,16 @@ WEIGHTS = dict.fromkeys(STATEMENTS, 3.0) | {
 }
 # These run on the row cache to the end, where a scan would end the speculation.
 POINT_READS = ["read_list", "read_second_list", "read_register"]
-POINT_STATEMENTS = [*POINT_READS, "append_second", "lock_list", "share_list", "append", "append_returning", "write"]
+POINT_STATEMENTS = [
+    *POINT_READS,
+    "append_second",
+    "append_filtered",
+    "lock_list",
+    "share_list",
+    "append",
+    "append_returning",
+    "write",
+]
 
 
 class Generator:
@@ -94,6 +103,7 @@ class Generator:
             operations = order_locks(operations)
         for operation in operations:
             operation.is_undone = style == Style.INTERACTIVE and self.random.random() < 0.05
+            operation.is_call = style == Style.INTERACTIVE and self.random.random() < 0.3
         ends_with_rollback = style != Style.STATEMENT and self.random.random() < 0.08
         return Transaction(number, style, operations, ends_with_rollback, has_lock_timeout)
 

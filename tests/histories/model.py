@@ -67,6 +67,8 @@ class Operation:
     new_category: int | None = None
     # The operation runs in a savepoint that is rolled back.
     is_undone: bool = False
+    # The operation of an interactive transaction is a call of the function.
+    is_call: bool = False
     interval: Interval = field(default_factory=Interval)
     # The rows that matched, as they were before any write. None is the value of an absent key, and of any row that an
     # append changed without reading it.

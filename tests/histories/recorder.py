@@ -57,18 +57,21 @@ class Client:
         for operation in operations:
             if operation.is_undone:
                 self.execute("SAVEPOINT undone")
-            self.run_operation(operation)
+            if operation.is_call:
+                self.call_function([operation], ends_with_rollback=False)
+            else:
+                self.run_operation(operation)
             transaction.operations.append(operation)
             if operation.is_undone:
                 self.execute("ROLLBACK TO undone")
         if not transaction.ends_with_rollback:
             transaction.commit_interval = self.execute("COMMIT")
 
-    def run_as_function(self, transaction: Transaction, operations: list[Operation]) -> None:
+    def call_function(self, operations: list[Operation], ends_with_rollback: bool) -> None:
         arguments = Jsonb([{"name": operation.statement_name} | get_arguments(operation) for operation in operations])
         start = time.monotonic_ns()
         try:
-            self.execute("SELECT run_operations(%s, %s)", [arguments, transaction.ends_with_rollback])
+            self.execute("SELECT run_operations(%s, %s)", [arguments, ends_with_rollback])
             [(results,)] = self.cursor.fetchall()
         except psycopg.Error as error:
             if error.sqlstate != ROLLBACK_SQLSTATE:
@@ -79,8 +82,6 @@ class Client:
             add_row(operations[index], *row)
         for operation in operations:
             operation.interval = interval
-        transaction.operations = operations
-        transaction.commit_interval = None if transaction.ends_with_rollback else interval
 
     def run_transaction(self, transaction: Transaction) -> None:
         operations, transaction.operations, transaction.level = transaction.operations, [], self.level
@@ -88,7 +89,9 @@ class Client:
             if transaction.style == Style.INTERACTIVE:
                 self.run_interactively(transaction, operations)
             elif transaction.style == Style.FUNCTION:
-                self.run_as_function(transaction, operations)
+                self.call_function(operations, transaction.ends_with_rollback)
+                transaction.operations = operations
+                transaction.commit_interval = None if transaction.ends_with_rollback else operations[0].interval
             else:
                 self.run_operation(operations[0])
                 transaction.operations, transaction.commit_interval = operations, operations[0].interval

@@ -44,6 +44,9 @@ STATEMENTS = {
     "append_returning": Statement(
         "lists", Effect.UPDATE, "key", f"{APPEND} {BY_ID} RETURNING id, trim_array(versions, 1), NULL::int"
     ),
+    "append_filtered": Statement(
+        "lists", Effect.UPDATE, "key", f"{APPEND} {BY_ID} AND versions <> ARRAY[-1] {UNREAD_ROW}"
+    ),
     "append_to_range": Statement("lists", Effect.UPDATE, "range", f"{APPEND} {BY_RANGE} {UNREAD_ROW}"),
     "upsert_list": Statement(
         "lists",
