@@ -121,10 +121,11 @@ def test_sqlalchemy_and_alembic(shared_cluster: Cluster, database: str):
         assert [sum(book.price for book in author.book_collection) for author in authors] == [9.5, 3]
 
 
-def test_statistics_arrive_without_analyze(shared_cluster: Cluster):
-    shared_cluster.query("CREATE TABLE unanalyzed (id int); INSERT INTO unanalyzed SELECT generate_series(1, 5000)")
+def test_statistics_arrive_without_analyze(start_cluster):
+    cluster = start_cluster({"compute.postgres_settings": ["autovacuum_naptime = 1"]})
+    cluster.query("CREATE TABLE unanalyzed (id int); INSERT INTO unanalyzed SELECT generate_series(1, 5000)")
     sql = "SELECT n_distinct FROM pg_stats WHERE tablename = 'unanalyzed'"
-    wait_until(lambda: shared_cluster.query(sql, compute_index=1) == [(-1,)], timeout_seconds=120)
+    wait_until(lambda: cluster.query(sql, compute_index=1) == [(-1,)], timeout_seconds=120)
 
 
 def test_imported_snapshot_reads_at_the_exported_position(shared_cluster: Cluster):

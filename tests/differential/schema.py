@@ -152,7 +152,7 @@ class SchemaGenerator(ExpressionGenerator):
             changes += [f"DROP {column.name}"] * 4 * (len(self.columns) > 4)
         # With some key types, whether PostgreSQL's foreign key fails afterwards depends on its plans.
         if column not in self.get_key() or not any(
-            re.search(r"\[]|range|numeric", key.type_name) for key in self.get_key()
+            re.search(r"\[]|range|numeric|mood|pair", key.type_name) for key in self.get_key()
         ):
             changes += [f"ALTER {column.name} TYPE {name}" for name in CONVERSIONS_BY_TYPE.get(column.type_name, [])]
         return f"ALTER TABLE subject {self.choice(changes)}"

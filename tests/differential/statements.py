@@ -17,7 +17,9 @@ class StatementGenerator(SchemaGenerator):
             return self.choose_option("ROLLBACK TO point", "ROLLBACK TO point", "ROLLBACK")
         is_in_transaction = status == TransactionStatus.INTRANS
         if self.draw_boolean(0.05):
-            return self.generate_schema_change(is_in_transaction)
+            statement = self.generate_schema_change(is_in_transaction)
+            # Whether a cursor has an index open depends on its plan.
+            return f"CLOSE ALL; {statement}" if is_in_transaction and statement.startswith("REINDEX") else statement
         if not is_in_transaction and self.draw_boolean(0.1):
             return self.generate_begin()
         if is_in_transaction and self.draw_boolean(0.2):

@@ -33,7 +33,9 @@ pub unsafe extern "C-unwind" fn build_index(
         return result;
     }
     table::declare_new_storage(layout.id);
-    if layout.kind == IndexKind::RowKey && crate::ddl::is_running_reindex() {
+    // VACUUM FULL checks no uniqueness, and leaves a unique index whose concurrent build failed unused.
+    let stays_unused = layout.kind == IndexKind::Unique && !(*info).ii_Unique && !(*(*index).rd_index).indisready;
+    if stays_unused || layout.kind == IndexKind::RowKey && crate::ddl::is_running_reindex() {
         return result;
     }
     let snapshot = snapshot::resolve_for_scan(table, std::ptr::null_mut());
