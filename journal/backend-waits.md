@@ -42,5 +42,5 @@ Speculation inside transactions and the reuse of executors are in `backend-cpu.m
 COPY of 224,014 orders with two indexes took 3.2, 2.7 and 3.2 s, against 1.8, 0.8 and 1.5 s into a temporary heap table, on the
 same loaded machine. A quarter of the backend's time was searching the write set's B-tree. Keeping each key's first 8 bytes in
 the tree's nodes, and skipping the search for increasing keys, gave no measurable gain (1,402, 1,788 and 1,220 ms of backend CPU
-time against 1,446, 1,259 and 1,376), so it was not kept. The next thing to try is to append index entries to an arena and sort
-them once, when they are first read or spilled.
+time against 1,446, 1,259 and 1,376), so it was not kept. An arena that is sorted once did help; see
+[bulk writes](bulk-writes.md).
