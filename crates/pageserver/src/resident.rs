@@ -81,6 +81,8 @@ fn is_busy(node: &Node, server: &Server, table: TableId, read_count: u64) -> boo
         let row_count = files.get_live_row_count();
         read_count >= MIN_READ_COUNT.max(row_count / ROWS_PER_READ)
             && row_count <= node.context.config.settings.max_resident_table_rows
+            // The scan that loads the table may hold all its overlapping files at once.
+            && files.get_data_bytes() <= node.budget.column_cache_bytes
     })
 }
 
