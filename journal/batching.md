@@ -32,10 +32,32 @@ existed. What the gap buys is that 32 entries can be in flight without one entry
 The gap is proportional to the rate of submissions, so one client never waits. Read requests do not count toward that rate:
 a read-only load would otherwise slow itself. The runtime's timers count milliseconds, so the alarm is a sleeping thread.
 
+## Compression off the driver
+
+With the Rust client at 153,000 transactions per second, LZ4 was a third of the leader's samples, and all of it on the task
+that sequences commits. Batches above 16 KiB are now compressed on other threads and proposed in order. The log alone
+(`commit_rate --clients 8192 --seconds 3`, development build, 16 cores of a loaded machine), in commits per second:
+
+| Log threads | On the driver | On other threads |
+|---|---|---|
+| 1 | 232,389, 245,905, 229,577 | 296,412, 288,327, 266,255 |
+| 2 | 305,976, 313,552, 325,805 | 300,606, 291,040, 317,351 |
+
+It gains 16 to 28% with one thread. With two it lost 2 to 7%, against the guess that the driver was the limit there too. It
+stays because one thread is the default on one machine, and because a read round no longer waits behind the compression of a
+large entry. The whole mix was not timed again on an idle machine. LZ4's faster decoder came with this change and was not
+timed alone.
+
 ## A commit that overtakes its predecessor
 
 A hand-over and the holder's commit travel on different connections, and batching widens that race. The leader aborted the
 early dependent, and with it the rest of the chain. It now holds it until the predecessor arrives.
+
+Chains still broke, and the first guess, that the hold of 60 ms was too short, was wrong: 500 ms changed nothing. Printing the
+leader's aborts showed orders failing on product prices that nobody had changed. The key hash seeded XXH3 with the table id,
+and for short keys the seed is simply combined with the input, so a product collided with a customer or an order. That aborted
+0.4% of all orders and every dependent behind them. Transactions that failed twice fell from 184 in 8 s to 0 in 9 s at twice
+the rate. About one in 10,000 still does in longer runs; the cause is not known.
 
 ## Not built
 

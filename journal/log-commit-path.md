@@ -17,6 +17,8 @@ are preallocated and reused, which gets the faster sync without writing every by
 
 ## Measurements
 
+These are of the first design, with two entries in flight. `batching.md` has its successor.
+
 `cargo run -p waterline-log --example commit_rate -- --directory DIR --clients N --seconds 3`, development profile, three
 nodes and three readers, three alternating runs. The 32-core machine had a load average of 110 to 200 from other work, so
 throughput varied threefold and only CPU time says much. It is the sum over the three nodes, in µs per commit.

@@ -37,3 +37,16 @@ The allocator gives each thread and size class its own pages, and the kernel bac
 
 That was not enough: a later run peaked at 256 to 295 MiB, because code, stacks and connections do not shrink with the budget.
 The shares are now taken after a fixed 96 MiB. A run on half the history then peaked at 175 to 179 MiB.
+
+At 27,000 to 43,000 transactions per second for 80 to 100 s, budgets of 256 MiB were exceeded again. Each row is one run:
+
+| Change | Page server, MiB | Transcoder, MiB |
+|---|---|---|
+| None (24,000 per second) | 202 | 327 |
+| The transcoder keeps a fixed 160 MiB out of its shares | 339 | 341 |
+| Freed memory is purged at once below a budget of 1 GiB | 261 | 235 |
+| The page server's fixed part is 128 MiB | 342 | 233 |
+| Residency by use only if the table's files fit the column cache's share | 285 | 218 |
+
+The page server stays near 135 MiB until its first eviction. The largest step after that was the scan that made the whole
+orders table resident. What remains above the shares once it reads column files is not explained.
