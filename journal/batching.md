@@ -57,7 +57,8 @@ Chains still broke, and the first guess, that the hold of 60 ms was too short, w
 leader's aborts showed orders failing on product prices that nobody had changed. The key hash seeded XXH3 with the table id,
 and for short keys the seed is simply combined with the input, so a product collided with a customer or an order. That aborted
 0.4% of all orders and every dependent behind them. Transactions that failed twice fell from 184 in 8 s to 0 in 9 s at twice
-the rate. About one in 10,000 still does in longer runs; the cause is not known.
+the rate. Runs of 20 to 100 s still have 230 to 1,230 such failures. The count does not grow with the length of the run, which
+suggests one event, such as a schema change, that aborts every speculation in flight; that is not confirmed.
 
 ## Not built
 

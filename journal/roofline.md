@@ -21,8 +21,8 @@ The hot row binds first. With a million orders, the busiest customer is in 0.15%
 
 ## Read path
 
-A lock request with its row costs about 1 µs in the page server's data structures and several times that in its two system
-calls and a wake-up, so the cost depends on the requests in each packet. Every server also replays on its one request thread.
+A lock request with its row costs about 1 µs in the page server's data structures. A packet adds two system calls and a
+wake-up, so the cost depends on the requests in each packet. Every server also replays on its one request thread.
 On one machine each decodes the whole log.
 
 | Page servers | Rate | CPU of all servers for each transaction |
@@ -58,7 +58,7 @@ page servers that share one decoding of the log.
 
 ## Fold
 
-A fold takes 6 to 9 µs of CPU for each transaction, so eight cores bound it near a million a second (computed). Draining a
+A fold takes 6 to 10 µs of CPU for each transaction, so eight cores bound it near a million a second (computed). Draining a
 backlog ran at 525,000 to 569,000. A full fold of 570,000 transactions took 0.62 to 0.65 s: 0.1 s of sorting, 0.45 s of encoding
 and uploading, and the manifest commit. Collecting the next one overlaps with it and took 0.7 to 0.9 s, so one thread's decoding
 and one thread's accumulating are the limit. Decoding batches in parallel is the next step.
