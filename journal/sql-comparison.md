@@ -25,6 +25,9 @@ tables in the same server, under the extension's own hooks.
   nodes' transactions without queueing for a lock. Copying a primary key that way was written and then dropped: after the
   swap, a planned query would read the old key as an empty secondary index.
 
+VACUUM FULL of `pg_class` on one node failed another node's DDL with 40001 in all four runs, and in the last its own session was
+terminated. It holds an exclusive lock on a catalog that the other node's entry must write. That is not fixed.
+
 Reading the code for what the text form depends on found arrays and composites that became unreadable after a NOT VALID
 domain constraint or a rename.
 
