@@ -121,7 +121,10 @@ def print_report(arguments: argparse.Namespace) -> None:
         subtract_usage(usage, old_usage) if usage and old_usage else {},
         observer.observations.select_seconds(start_time, end_time),
     )
-    print(f"{measurement.format_details()}")
+    print(measurement.format_details())
+    # A difference between the machines' clocks shortens a pause in the merged histogram.
+    pauses = (load.histogram.select_seconds(start_time, end_time).compute_longest_pause_seconds() for load in loads)
+    print(f"  longest pause of one client machine: {max(pauses):.2f} s")
     print(f"{measurement.compute_rate():.0f} transactions/s, p99 {measurement.compute_p99_ms():.2f} ms")
     if errors := [error for load in loads for error in load.errors]:
         raise AssertionError(f"{len(errors)} pgbench runs failed, such as {errors[0]}")

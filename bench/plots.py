@@ -13,6 +13,7 @@ def plot_measurements(measurements: list[Measurement], path: Path) -> None:
     """Draws one line per run, with one point per whole second."""
     figure = Figure(figsize=(8, 7), layout="constrained")
     rate_axes, latency_axes, lag_axes = figure.subplots(3, sharex=True)
+    lag_axes.set_visible(any(measurement.observations.lag_samples for measurement in measurements))
     for index, measurement in enumerate(measurements):
         histogram, samples = measurement.transactions, measurement.observations.lag_samples
         seconds = range(histogram.start_unix_second, histogram.get_end_unix_second() - 1)
@@ -27,12 +28,13 @@ def plot_measurements(measurements: list[Measurement], path: Path) -> None:
         lag_axes.plot(lag_times, [sample.lag_seconds for sample in samples], color=color)
 
     options = measurements[0].options
-    load = f"{options.rate:,}/s offered" if options.rate else "closed loop"
+    load = f"up to {options.rate:,}/s offered" if options.rate else "closed loop"
     rate_axes.set_title(f"{options.mix} mix, {options.form} form, {options.client_count} clients, {load}")
     rate_axes.set(ylabel="transactions/s", ylim=(0, None))
     rate_axes.legend()
     latency_axes.set(ylabel="p99 latency (ms)", yscale="log")
+    latency_axes.tick_params(labelbottom=True)
     lag_axes.set(ylabel="analytics lag (s)", xlabel="seconds", ylim=(0, None))
     for axes in figure.axes:
         axes.grid(alpha=0.3)
-    figure.savefig(path, dpi=110)
+    figure.savefig(path, dpi=110, bbox_inches="tight")

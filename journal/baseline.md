@@ -1,0 +1,24 @@
+# The baseline
+
+The tag `baseline` is commit c3da336, the first at which the whole main job and its tests held. Later versions are timed
+against it with `cargo xtask bench`, whose last line has transactions per second and p99. It already has the row cache,
+speculation and the hand-over of hot rows. Later commits changed the stored formats, so they do not open its clusters.
+
+## What was run there
+
+On a 32-core AMD EPYC virtual machine that other work kept at a load average of 100 to 190:
+
+| Command | Result |
+|---|---|
+| `cargo xtask test` | Lint, audit, the Rust tests and 311 cluster tests passed |
+| `cargo xtask demo` | 2,528 transactions per second at a p99 of 77 ms, with equal reports in three engines |
+| `cargo xtask install --prefix DIR` | The installed command started a cluster and answered a query |
+| `cargo xtask test --full-size tests/test_main_job.py`, release build | 6 passed: 5 million orders, evicted, 30 ms of latency, both forms and all three mixes on two compute nodes |
+
+The commit before it but one failed a test of the Rust client once. A fresh cluster moves shards to their preferred owners, and a
+planned move takes a shard as soon as nothing is locked in it. A transaction that had released its locks there at a savepoint still
+named the old epoch. The first fix forgot the epoch too early, so that a deposed owner's report of an absent row could have
+reached a client.
+
+## Speed
+

@@ -1,0 +1,45 @@
+# Toward 200,000 a second on separate machines
+
+Up to 64 virtual machines of 8 cores, over TLS, with 30 ms of object-store latency. Their network is tunnelled through the
+machines' own cores. Its round trip was 1.3 to 3 ms idle and up to 7 ms at a busy machine, against the 0.92 ms that the targets
+assume, and some machines lost 10 to 40% of their time to their host. Each figure is one run of 15 to 50 s, so the steps below
+are observations, not measured gains. `docs/performance.md` has the final runs.
+
+| Step | Compute nodes, connections | Per second | p50, p99 ms |
+|---|---|---|---|
+| Before [validation at the leader](column-validation.md) ([first runs](first-cluster-runs.md)) | 12, 5,040 | 42,921 | 60-148, 297-554 |
+| With it, development build, the leader on a machine that lost 40% | 8, 1,600 | 25,514 | 46, 299 |
+| The leader moved to another machine, 24,000 offered | 8, 1,600 | 24,059 | 13, 30 |
+| Release build, 200,000 offered, with a 2.15 s pause | 36, 7,200 | 42,000 | over 10 s |
+| Closed loop | 36, 2,880 | 75,000-83,000 | 29-33, 76-119 |
+| Automatic ANALYZE off | 36, 5,040 | 61,000-106,000 | 39-43, 168-450 |
+| Fewer compute nodes | 20, 4,000 | 98,000-107,000 | 32-34, 112-152 |
+| Key hashes fixed, one log thread, requests batched for 2 ms | 28, 5,040 | 64,000-104,000 | 39-49, 170-437 |
+| Three log threads, the default batching | 24, 5,040 | 95,000-127,000 | 31-36, 128-327 |
+
+## What was learned
+
+- **Automatic ANALYZE stalled the cluster.** Every node analyzed the same table, and each commit advanced the schema position,
+  which fails every speculation in flight and makes every backend wait for its node's catalog. That fits the 2.15 s pause,
+  although it was not traced. Statistics no longer advance that position, and one node analyzes for all.
+- **The first guess for the collapse was a broken hand-over.** The flash sale disproved it: the hot row was passed on every
+  2.8 ms, which is one round trip.
+- **Packets bind before CPU does.** At 120,000 a second the leader's machine was half idle and the page servers' 70%, but the one
+  thread that relays a machine's traffic was 83% and 74% busy, and the leader's round trip had doubled. The leader sent 119,000
+  TCP segments a second: the log twice, a receipt for each compute node and entry, and every change to every row cache. More
+  compute nodes therefore made it slower.
+- **Batching requests for 2 ms did not help.** It leaves the replies as they are. With one log thread that thread was saturated.
+- **The busiest customer binds next.** With 3 million orders it is in 0.094% of transactions, and is passed on once per round
+  trip. At the 4 to 7 ms of a loaded network that allows 150,000 to 270,000 a second (computed), with long queues well before.
+
+## Latency
+
+A function call needs the client's round trip, the lock's and the commit's two, and one more if the customer is not cached. Batching
+and the entry gap add about 1.5 ms. At a 2 ms round trip that is 10 to 12 ms, and 13 were measured. The round trip's own p99 was
+4 to 6 ms, so a p99 of 20 ms is out of reach on this network without removing the lock's round trip.
+
+## Not tried
+
+1. Serve the row caches' changes from the followers, and pace the leader's replies by the number of compute nodes.
+2. Let a compute node keep the locks of the rows that it wrote last, and of the key ranges that its sequences gave it.
+3. Send an update such as `n = n + $1` to the row's owner, so that a hot row costs no round trip per transaction.
