@@ -15,7 +15,7 @@ On a 32-core AMD EPYC virtual machine that other work kept at a load average of 
 | `cargo xtask install --prefix DIR` | The installed command started a cluster and answered a query |
 | `cargo xtask test --full-size tests/test_main_job.py`, release build | 6 passed: 5 million orders, evicted, 30 ms of latency, both forms and all three mixes on two compute nodes |
 
-The commit before it but one failed a test of the Rust client once. A fresh cluster moves shards to their preferred owners, and a
+Commit 8bddaba had failed a test of the Rust client once. A fresh cluster moves shards to their preferred owners, and a
 planned move takes a shard as soon as nothing is locked in it. A transaction that had released its locks there at a savepoint still
 named the old epoch. The first fix forgot the epoch too early, so that a deposed owner's report of an absent row could have
 reached a client.
