@@ -79,6 +79,9 @@ The last three need an idle machine to be judged.
 
 ## What is left
 
+A release build on 16 cores ran the function form at 1.50 to 1.67 times the peer's rate, and the interactive form at 0.79 to
+0.87 times. Both miss their targets.
+
 Of the function form's time in the backend, about a fifth is sleeping and waking, a twentieth each is the reply's TCP path,
 the plan cache's locks, resuming and parking executors, and PostgreSQL's commit, and 3% is the speculation's subtransaction.
 
