@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -82,3 +83,17 @@ def test_immediate_shutdown_reports_no_error_for_a_commit_in_progress(start_clus
         wait_until(lambda: backend.status() == psutil.STATUS_SLEEPING, "the statement to wait for the log")
         backend.send_signal(signal.SIGQUIT)
         assert result.exception().sqlstate is None
+
+
+def test_abandoned_gateway_connections_do_not_delay_the_next(start_cluster) -> None:
+    """A backend whose statement times out while it connects leaves one, and then connects again."""
+    cluster: Cluster = start_cluster(computes=1)
+    cluster.query("CREATE TABLE items (id int PRIMARY KEY)")
+    [socket_path] = (cluster.directory / "compute-0").rglob("gateway.sock")
+    cluster.pause_node("compute-0")
+    for _ in range(1000):
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.connect(str(socket_path))
+    cluster.resume_node("compute-0")
+    with cluster.connect_postgres(options="-c statement_timeout=60s") as session:
+        assert session.execute("SELECT count(*) FROM items").fetchall() == [(0,)]

@@ -28,21 +28,27 @@ pub fn run(context: &NodeContext, listener: std::os::unix::net::UnixListener) ->
     runtime.block_on(async {
         let client = connect_client(context).await?;
         let (listener, dispatcher) = (UnixListener::from_std(listener)?, Arc::new(Dispatcher::new()?));
-let mut dispatch_task = tokio::spawn(dispatcher.clone().dispatch_rings());
-let row_cache_file = &client.0.row_cache.as_ref().expect("the gateway has a row cache").file;
-loop {
- let socket = tokio::select! {
-   accepted = listener.accept() => accepted.map(|(socket, _)| socket).map_err(Into::into),
-   result = &mut dispatch_task => return result.map_err(|cause| error!(Internal, "the gateway failed: {cause}"))?,
- };
- match socket.and_then(|socket| MessageStream::open(&dispatcher, socket, row_cache_file)) {
-   Ok(stream) => drop(tokio::spawn(serve_connection(client.clone(), scan_runtime.handle().clone(), stream))),
-   Err(error) => {
+        let mut dispatch_task = tokio::spawn(dispatcher.clone().dispatch_rings());
+        let row_cache_file = &client.0.row_cache.as_ref().expect("the gateway has a row cache").file;
+        loop {
+            let accepted = tokio::select! {
+                accepted = listener.accept() => accepted,
+                result = &mut dispatch_task => {
+                    return result.map_err(|cause| error!(Internal, "the gateway failed: {cause}"))?;
+                }
+            };
+            match accepted.map(|(socket, _)| MessageStream::open(&dispatcher, socket, row_cache_file)) {
+                Ok(Ok(stream)) => {
+                    tokio::spawn(serve_connection(client.clone(), scan_runtime.handle().clone(), stream));
+                }
+                // Usually the client has given up. A delay here would make the next one give up too.
+                Ok(Err(error)) => tracing::warn!(%error, "cannot set up a gateway connection"),
+                Err(error) => {
                     tracing::warn!(%error, "cannot accept a gateway connection");
                     tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
-   }
- }
-}
+                }
+            }
+        }
     })
 }
 
