@@ -22,7 +22,6 @@ HOSTILE_NAME = 'a"; b/../c'
 IDENTIFIER = UUID("f0e1d2c3-b4a5-9687-7869-5a4b3c2d1e0f")
 SCHEMA = f"""
 CREATE TABLE sales (id bigint PRIMARY KEY, refunded numeric(12,2) NOT NULL);
-INSERT INTO sales SELECT id, 0 FROM generate_series(1, {ORDER_COUNT}) AS id;
 CREATE TABLE returns (id bigserial PRIMARY KEY, sale_id bigint, amount numeric(12,2));
 
 CREATE TABLE typed (id int PRIMARY KEY, flag boolean, small smallint, big bigint, single real, double float8,
@@ -71,8 +70,9 @@ DELETE FROM events WHERE id % 7 = 0;
 
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster) -> Cluster:
-    """Has no compactor, so files keep the columns that they were written with."""
-    cluster: Cluster = start_shared_cluster({"settings.fold_interval_ms": 200}, compactors=0)
+    """Has no compactor, so files keep the columns that they were written with. Staleness has its own tests."""
+    settings = {"settings.fold_interval_ms": 1000, "settings.max_staleness_seconds": 1200}
+    cluster: Cluster = start_shared_cluster(settings, compactors=0)
     for script in (SCHEMA, CHANGES):
         cluster.query(script)
         cluster.tier()
@@ -85,6 +85,9 @@ def read_expected_rows(cluster: Cluster, table: str) -> Counter[Row]:
 
 @contextmanager
 def refund_continuously(cluster: Cluster) -> Iterator[None]:
+    """Starts from new files, because ClickHouse's time grows with the product of data files and delete files."""
+    cluster.query(f"TRUNCATE sales, returns; INSERT INTO sales SELECT generate_series(1, {ORDER_COUNT}), 0")
+    cluster.tier()
     is_stopping = threading.Event()
 
     def refund_sales() -> None:

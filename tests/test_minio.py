@@ -15,7 +15,7 @@ from harness import ENGINES, TOOLS_DIRECTORY, Cluster, reserve_ports, wait_until
 from harness.bucket import check_engine_key, list_bucket
 from harness.paths import REPOSITORY_DIRECTORY
 from harness.random_history import RandomHistory
-from harness.readers import attach_engine
+from harness.readers import CATALOG_ENGINES, attach_engine
 from harness.workload import LoadOptions, PgbenchRun
 
 ORDER_COUNT = 20_000
@@ -96,8 +96,7 @@ def test_main_job_survives_the_loss_of_every_cache(cluster: Cluster) -> None:
     assert cluster.list_objects() == []
 
 
-# ClickHouse is left out: chdb returns the right rows from MinIO, but then takes minutes to close its session.
-@pytest.mark.parametrize("engine", ["duckdb", "pyiceberg", "polars"])
+@pytest.mark.parametrize("engine", CATALOG_ENGINES)
 def test_engine_reads_with_vended_credentials(cluster: Cluster, engine: str) -> None:
     with attach_engine(cluster, engine) as reader:
         assert Counter(reader.read_rows("orders")) == Counter(cluster.query("SELECT * FROM orders"))

@@ -2,13 +2,14 @@
 
 import os
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
 
 import polars
 import pyarrow
 
+from harness.clickhouse_process import start_clickhouse
 from harness.cluster import Cluster
 from harness.engines import Row, create_duckdb, normalize_rows
 
@@ -83,13 +84,9 @@ def attach_engine(
     elif engine == "polars":
         yield PolarsReader(execute_python_settings(settings)["scan_table"])
     elif engine == "clickhouse":
-        import chdb.session  # Loads several hundred megabytes.
-
-        session_class: Any = chdb.session.Session
-        with closing(session_class()) as session:
-            session.query(settings)
+        with start_clickhouse(settings) as run_query:
             yield SqlReader(
-                lambda sql: convert_arrow_table(session.query(sql, "ArrowTable")),
+                lambda sql: convert_arrow_table(run_query(sql)),
                 lambda table: "waterline." + quote_identifier(f"public.{table}"),
             )
     else:
