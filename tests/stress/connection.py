@@ -1,6 +1,7 @@
 """A libpq connection on asyncio, with a fraction of the overhead of psycopg's cursors."""
 
 import asyncio
+import itertools
 import re
 from collections.abc import Sequence
 from typing import Self
@@ -28,6 +29,7 @@ class Connection:
         self.connection, self.libpq, self.is_prepared = connection, connection.pgconn, is_prepared
         self.loop, self.socket = asyncio.get_running_loop(), connection.pgconn.socket
         self.statement_names: dict[str, bytes] = {}
+        self.statement_numbers = itertools.count()
         self.reply: asyncio.Future[pq.abc.PGresult | None] = self.loop.create_future()
         self.result: pq.abc.PGresult | None = None
         self.loop.add_reader(self.socket, self.receive_results)
@@ -84,7 +86,8 @@ class Connection:
         try:
             if self.is_prepared and parameters:
                 if (name := self.statement_names.get(sql)) is None:
-                    name = b"statement_%d" % len(self.statement_names)
+                    # A statement timeout may fail the request after PostgreSQL has stored the prepared statement.
+                    name = b"statement_%d" % next(self.statement_numbers)
                     self.libpq.send_prepare(name, sql.encode())
                     await self.wait_for_result()
                     self.statement_names[sql] = name
