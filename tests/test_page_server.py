@@ -126,8 +126,10 @@ def test_page_server_without_a_usable_disk_serves_from_memory(start_replica_pair
 
     layer_directory.mkdir()
     wait_until(lambda: get_metric(cluster, "waterline_pageserver_unflushed_bytes")[0] == 0, "the flush")
-    insert_items(cluster, range(200_000, 210_000))
-    assert get_layer_bytes(cluster, "pageserver-0") > 0
+    # These rows exceed two memory tables. Replay and flushing follow the commit asynchronously.
+    for first_id in range(200_000, 230_000, 3000):
+        insert_items(cluster, range(first_id, first_id + 3000))
+    wait_until(lambda: get_layer_bytes(cluster, "pageserver-0") > 0, "a layer file")
 
 
 def test_corrupt_pages_on_both_replicas_are_repaired(start_replica_pair):
