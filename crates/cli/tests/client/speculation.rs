@@ -83,6 +83,17 @@ async fn only_a_change_of_a_column_that_was_read_fails_the_commit() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn cached_version_replaced_before_the_speculation_is_not_committed() {
+    let (_cluster, client, other_client) = start_cluster().await;
+    assert_eq!(copy_value(&client, 0, 1, async {}).await.unwrap(), "first");
+    commit_row(&other_client, 0, ["second", "first"]).await;
+    match copy_value(&client, 0, 2, async {}).await {
+        Ok(value) => assert_eq!(value, "second"),
+        result => assert_conflict(result),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn noted_lock_fails_unless_its_version_is_free_and_current() {
     let (cluster, client, other_client) = start_cluster().await;
     let note_lock = async |id| {
