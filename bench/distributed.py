@@ -91,6 +91,9 @@ def run_observer(arguments: argparse.Namespace) -> None:
         raise ValueError(f"--start-time {arguments.start_time} passed before the rows were counted")
     with observe_cluster(cluster, arguments.analysts, arguments.duration) as record.observations:
         for second in range(0, arguments.duration + 1, USAGE_INTERVAL_SECONDS):
+            # A request to a silent node takes several intervals.
+            if time.time() > arguments.start_time + second + 1:
+                continue
             sleep_until(arguments.start_time + second)
             try:
                 record.usages[second] = get_cluster_usage(cluster)

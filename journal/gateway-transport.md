@@ -27,3 +27,6 @@ the gateway's own time means much.
 ## Wrong guesses
 
 - The peer sets `plan_cache_mode = force_generic_plan`, so planning looked like the reason for a backend's 600 µs. Setting it changed nothing.
+- `SCHED_BATCH` for the backends, so that they do not preempt the gateway, seemed to gain 5 to 19% in three pairs of runs. The
+  machine's other load was falling, and with the order reversed it gained 4% and lost 5%. Also lowering the backends' priority by
+  10 gained 1 to 45% in the same five comparisons. That is not done, because on one machine it would put reports ahead of transactions.
