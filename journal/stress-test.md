@@ -36,6 +36,10 @@ compute node, the exact comparison already covers P3 across nodes.
 
 - DuckDB got 403 on a query of two tables without files. It applies a single storage credential to the table's whole
   `location`, which is the bucket. The old checker accepted every analytics error, so it could not have noticed.
+- A compute node that never served again. The gateway slept 100 ms after each connection that a canceled backend had
+  abandoned, and backends with a timeout abandoned them faster. Locally it showed as a timeout after a restart (seed 102). On
+  separate machines it cut the rate by over 90%, beginning before any fault: a sequence refill waited for a new connection
+  while other backends held hot rows and waited for that refill. That run was not checked.
 - A statement timeout during a backend's first connection to the gateway gave 58000 instead of 57014.
 
 ## Earlier test changes, reviewed
@@ -44,10 +48,22 @@ compute node, the exact comparison already covers P3 across nodes.
 |---|---|
 | The page server without a usable disk (573c8ab) | Too lax. It no longer checked that the flush had failed, and the healthy replica could answer. It now kills that replica and compares exact counts |
 | The speculation race on an uncontended row (6b202aa) | As strict: the race is on the written row, and only the row that is read changed |
-| Accepting DuckDB's abort (6b202aa) | Too lax once credential refresh was off. Any exit now fails the run |
+| Accepting DuckDB's abort (6b202aa) | Too lax: it accepted any SIGABRT. I first made every exit fail, believing that the abort needed credential refresh. Seed 42 disproved that: DuckDB also aborts when the GET of a manifest fails. Only that abort is accepted now |
 | Waiting for Trino's worker (79c11d6) | As strict: it retries one error of Trino's own start |
 | The simulator's deposed owner (7d0b89e) | Stricter: it only appends a case |
 | The Flight SQL timeout (34ef496) | Too lax: a query that hung for 60 s counted as an ordinary error, as did every analytics error and XX001. A timeout now needs a fault of the query server |
+
+## Runs
+
+| Where, build | Faults | Acknowledged writes | Median per second | Violations |
+|---|---|---|---|---|
+| One overloaded machine, f4bcbe7, seed 101 | 20 single, 8 combined, a total crash | 141,918 | 297 | 0 |
+| The same, 2b93633, seed 102, five log nodes | 4 single, 8 combined, a total crash | 101,280 | 749 | 0 |
+| 27 machines, development build of 2b93633 | As in `docs/promises.md` | 6,459,006 | 36,586 | 0 |
+| 27 machines, release build of edaddb0 | The same | 8,172,343 | 40,019 | 0 |
+
+In the third run, about 30 sessions per compute node were waiting for row locks when sampled, for 2.5 s on average and up
+to 8.5 s. The hottest customers were probably past their limit; that was not investigated.
 
 ## Directed reads on an idle cluster
 

@@ -191,7 +191,9 @@ class CatalogReader(Client):
 
     def run_operation(self) -> None:
         was_attached, self.is_attached = self.is_attached, False
-        self.engine = self.engine or DuckDbProcess(self.cluster)
+        if self.engine is None or not self.engine.is_alive():
+            self.close()
+            self.engine, was_attached = DuckDbProcess(self.cluster), False
         if not was_attached or self.generator.random() < 0.2:
             catalog_count = len(self.cluster.get_node_names("metadata"))
             self.engine.send_request(metadata_index=self.generator.randrange(catalog_count))

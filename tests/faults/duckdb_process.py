@@ -1,12 +1,16 @@
 """Stock DuckDB in a child process, which exchanges one line of JSON per request.
 
-If DuckDB aborts, the test fails with its history written and its cluster stopped.
+DuckDB 1.5.5 aborts its process if a request for an Iceberg manifest fails. That is an error for this client. Any other
+exit fails the test.
 """
 
 import json
 import os
+import re
+import signal
 import subprocess
 import sys
+import tempfile
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -15,16 +19,23 @@ import duckdb
 
 from harness import Cluster
 
+KNOWN_ABORT_PATTERN = r'terminate called .*"exception_type":"(IO|HTTP)".*/iceberg/\d+/[\w-]+\.avro'
+
 
 class DuckDbProcess:
     def __init__(self, cluster: Cluster) -> None:
+        self.error_output = tempfile.TemporaryFile("w+")  # noqa: SIM115
         self.process = subprocess.Popen(
             [sys.executable, "-m", __name__, cluster.directory, cluster.config_path],
             env=os.environ | {"PYTHONPATH": str(Path(__file__).parents[1])},
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
+            stderr=self.error_output,
             text=True,
         )
+
+    def is_alive(self) -> bool:
+        return self.process.poll() is None
 
     def send_request(self, **request: object) -> Any:
         """`metadata_index` attaches that catalog. `sql` returns rows from the last attachment."""
@@ -32,7 +43,11 @@ class DuckDbProcess:
         with suppress(BrokenPipeError):
             print(json.dumps(request), file=self.process.stdin, flush=True)
         if not (line := self.process.stdout.readline()):
-            raise AssertionError(f"DuckDB exited with status {self.process.wait()}")
+            status = self.process.wait()
+            self.error_output.seek(0)
+            output = self.error_output.read()
+            is_known = status == -signal.SIGABRT and re.search(KNOWN_ABORT_PATTERN, output, re.DOTALL)
+            raise (ChildProcessError if is_known else AssertionError)(f"DuckDB exited with status {status}: {output}")
         reply = json.loads(line)
         if "error" in reply:
             raise duckdb.Error(reply["error"])
@@ -40,7 +55,7 @@ class DuckDbProcess:
 
     def close(self) -> None:
         self.process.kill()
-        with suppress(BrokenPipeError), self.process:
+        with suppress(BrokenPipeError), self.error_output, self.process:
             pass
 
 

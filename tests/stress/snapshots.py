@@ -9,6 +9,7 @@ import adbc_driver_manager
 import duckdb
 import psycopg
 
+from faults.duckdb_process import DuckDbProcess
 from harness import Cluster, Engine
 from harness.engines import UNEXPECTED_ERROR_PATTERN, Row
 from stress.records import Machine, RecordWriter
@@ -45,7 +46,8 @@ class SnapshotReader:
         self.cluster, self.machine, self.name = cluster, machine, name
         self.cluster.flight_timeout_seconds = FLIGHT_TIMEOUT_SECONDS
         self.writer = RecordWriter(machine, name)
-        self.attachment: duckdb.DuckDBPyConnection | None = None
+        self.duckdb: DuckDbProcess | None = None
+        self.is_attached = False
         self.positions: deque[tuple[int, int, int]] = deque(maxlen=POSITION_COUNT)
 
     def choose_node_index(self, role: str) -> int:
@@ -84,12 +86,15 @@ class SnapshotReader:
 
     def read_catalog(self) -> None:
         """The reader `old-attachment` keeps its attachment until a query on it fails."""
-        attachment, self.attachment = self.attachment, None
-        attachment = attachment or self.cluster.connect_duckdb(metadata_index=self.choose_node_index("metadata"))
+        was_attached, self.is_attached = self.is_attached, False
+        if self.duckdb is None or not self.duckdb.is_alive():
+            self.duckdb = DuckDbProcess(self.cluster)
+        if not was_attached:
+            self.duckdb.send_request(metadata_index=self.choose_node_index("metadata"))
         start_time = self.machine.get_time()
-        rows = attachment.execute(SNAPSHOT_QUERY).fetchall()
+        rows = self.duckdb.send_request(sql=SNAPSHOT_QUERY)
         self.add_snapshot("duckdb", (start_time, self.machine.get_time()), rows)
-        self.attachment = attachment if self.name == "old-attachment" else None
+        self.is_attached = self.name == "old-attachment"
 
     def read_snapshot(self) -> None:
         try:
@@ -114,3 +119,5 @@ def run_reader(cluster: Cluster, machine: Machine, name: str, interval_seconds: 
             reader.read_snapshot()
     finally:
         reader.writer.close()
+        if reader.duckdb:
+            reader.duckdb.close()
