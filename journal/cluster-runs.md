@@ -38,6 +38,12 @@ A function call needs the client's round trip, the lock's and the commit's two, 
 and the entry gap add about 1.5 ms. At a 2 ms round trip that is 10 to 12 ms, and 13 were measured. The round trip's own p99 was
 4 to 6 ms, so a p99 of 20 ms is out of reach on this network without removing the lock's round trip.
 
+## The 30-minute run
+
+Its p99 was 226 ms although the median second's was 42 ms, because of spikes about every 65 s, and twice as often toward the end.
+The suspects are a page server's flush and automatic ANALYZE, whose new statistics still make every backend plan again. Neither
+was checked. A run with ANALYZE off would tell them apart.
+
 ## Not tried
 
 1. Serve the row caches' changes from the followers, and pace the leader's replies by the number of compute nodes.
