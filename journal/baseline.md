@@ -22,3 +22,13 @@ reached a client.
 
 ## Speed
 
+Release builds on an idle 32-core machine, alternating, both under 9d8b4b2's benchmark, which warms up on the measured connections:
+`cargo xtask bench --orders 1000000 --clients 256 --duration 10 --warmup 3`.
+
+| Commit | Transactions per second | p99 ms | CPU µs: all, compute, log, page servers |
+|---|---|---|---|
+| `baseline` | 20,472 / 23,186 / 26,161 | 30.9 / 24.9 / 21.6 | 790-882, 615-680, 59-68, 41-48 |
+| 9d8b4b2 | 35,093 / 31,445 / 32,519 | 18.1 / 18.1 / 17.9 | 540-567, 396-421, 36-39, 38-40 |
+
+The medians differ by a factor of 1.40. The later commit left 14 of the 32 cores idle, so its limit at 256 clients is latency or the
+eight threads of the gateways. More clients were not tried.
