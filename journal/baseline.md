@@ -31,4 +31,4 @@ Release builds on an idle 32-core machine, alternating, both under 9d8b4b2's ben
 | 9d8b4b2 | 35,093 / 31,445 / 32,519 | 18.1 / 18.1 / 17.9 | 540-567, 396-421, 36-39, 38-40 |
 
 The medians differ by a factor of 1.40. The later commit left 14 of the 32 cores idle, so its limit at 256 clients is latency or the
-eight threads of the gateways. More clients were not tried.
+eight threads of the gateways. With 512 clients it ran 40,113 to 42,450.
