@@ -36,9 +36,8 @@ impl Channel {
             self.client.0.router.observe_schema_change(schema_lsn);
         }
         let mut footprint = Footprint { cached_reads: None, changed_columns };
-        if let Some(validation) = validation {
-            self.client.0.router.observe_schema_change(validation.reads.schema_lsn);
-            self.take_noted_locks(validation.locks, locks).await?;
+        if let Some(mut validation) = validation {
+            self.take_noted_locks(&mut validation, locks).await?;
             self.client.request_cache_refresh();
             footprint.cached_reads = Some(validation.reads);
         } else if !locks.checks.is_empty()

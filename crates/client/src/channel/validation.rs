@@ -10,7 +10,7 @@ use waterline_types::{Error, ErrorKind, Lsn, Result, error};
 use super::Channel;
 use super::locks::build_check_target;
 use crate::Client;
-use crate::request::{LockRequest, NotedLock, Reply, Validation};
+use crate::request::{LockRequest, Reply, Validation};
 use crate::row_cache::{Conflict, RowCacheWriter};
 
 /// An outdated read can lead to a lock that the transaction does not need, so a longer wait is validated.
@@ -46,10 +46,11 @@ impl Channel {
     /// No lock is waited for: its holder is about to change the row, and parallel waits could deadlock.
     fn request_noted_locks(
         &mut self,
-        noted_locks: Vec<NotedLock>,
+        validation: &mut Validation,
         request: &mut LockRequest,
     ) -> impl Future<Output = Result<LockReply>> + use<> {
-        let (mut targets, expected_lsns): (Vec<LockTarget>, Vec<Lsn>) = noted_locks.into_iter().unzip();
+        self.client.0.router.observe_schema_change(validation.reads.schema_lsn);
+        let (mut targets, expected_lsns): (Vec<LockTarget>, Vec<Lsn>) = validation.locks.drain(..).unzip();
         targets.extend(request.checks.drain(..).map(build_check_target));
         // The commits of the expected versions have then released their locks.
         let min_lsn = expected_lsns.iter().copied().max().unwrap_or_default();
@@ -85,25 +86,24 @@ impl Channel {
     /// The commit that follows confirms the epochs.
     pub(super) async fn take_noted_locks(
         &mut self,
-        noted_locks: Vec<NotedLock>,
+        validation: &mut Validation,
         mut request: LockRequest,
     ) -> Result<()> {
-        let reply = self.request_noted_locks(noted_locks, &mut request).await?;
+        let reply = self.request_noted_locks(validation, &mut request).await?;
         self.record_grant(&reply)
     }
 
     /// Waits for the targets of `request` while the transaction goes on speculating, so the epochs need no confirmation.
     pub(super) async fn lock_in_speculation(
         &mut self,
-        validation: Validation,
+        mut validation: Validation,
         mut request: LockRequest,
     ) -> Result<Reply> {
         let client = self.client.clone();
-        client.0.router.observe_schema_change(validation.reads.schema_lsn);
         for target in &request.targets {
             client.get_row_cache_writer()?.record_point_read(target.table);
         }
-        let noted_locks = self.request_noted_locks(validation.locks, &mut request);
+        let noted_locks = self.request_noted_locks(&mut validation, &mut request);
         let (noted_reply, reply) = tokio::select! {
             biased;
             replies = async { tokio::try_join!(noted_locks, self.acquire_locks(request)) } => replies?,
@@ -115,12 +115,11 @@ impl Channel {
     /// Returns the read position at which all reads hold, and the lock owners' applied position.
     pub(super) async fn validate_speculation(
         &mut self,
-        validation: Validation,
+        mut validation: Validation,
         mut request: LockRequest,
     ) -> Result<Reply> {
         let client = self.client.clone();
-        client.0.router.observe_schema_change(validation.reads.schema_lsn);
-        let noted_locks = self.request_noted_locks(validation.locks, &mut request);
+        let noted_locks = self.request_noted_locks(&mut validation, &mut request);
         let reads = client.validate_cached_reads(&validation.reads);
         // A read that follows a lock must reflect the commit of the lock's previous holder.
         let (reply, lsn) = if validation.has_read_after_lock {
