@@ -91,6 +91,7 @@ impl MessageStream {
     /// Sends the client its index and the shared files. A new socket has room for that, so this does not block.
     pub fn open(dispatcher: &Dispatcher, mut socket: UnixStream, row_cache_file: &File) -> Result<Self> {
         let ((index, signal), mailbox_file) = (dispatcher.allocate_signal()?, Mailbox::create_file()?);
+        let mailbox = Mailbox::map_file(&mailbox_file)?;
         let files: [&File; SHARED_FILE_COUNT] =
             [row_cache_file, &mailbox_file, &dispatcher.doorbell_file, &dispatcher.doorbell.event];
         let descriptors = files.map(File::as_fd);
@@ -109,7 +110,7 @@ impl MessageStream {
         });
         Ok(Self {
             client_pid,
-            mailbox: Mailbox::map_file(&mailbox_file)?,
+            mailbox,
             signal,
             input: Vec::new(),
             output: Vec::new(),
