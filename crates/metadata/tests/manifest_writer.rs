@@ -7,7 +7,7 @@ use futures::StreamExt;
 use object_store::aws::AmazonS3Builder;
 use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
 use serde_json::json;
-use waterline_columnar::manifest::format::{CheckpointName, get_delta_path, list_deltas};
+use waterline_columnar::manifest::format::{CheckpointName, encode_object, get_delta_path, list_deltas};
 use waterline_columnar::manifest::{Edit, FoldEdit, Manifest, ManifestReader};
 use waterline_columnar::{FileId, open_object_store};
 use waterline_metadata::collector::Collector;
@@ -217,4 +217,22 @@ async fn damaged_checkpoint_is_skipped_and_damaged_delta_is_an_error() {
     assert_eq!(fixture.create_reader().load_latest().await.unwrap_err().kind, ErrorKind::Corrupt);
     fixture.store.delete(&get_delta_path(42)).await.unwrap();
     assert_eq!(fixture.create_reader().load_latest().await.unwrap_err().kind, ErrorKind::Corrupt);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn error_names_an_unreadable_checkpoint_whose_deltas_were_collected() {
+    let fixture = Fixture::start().await;
+    let mut writer = fixture.take_over(1).await.unwrap();
+    let oldest = commit_folds(&mut writer, 40).await;
+    commit_folds(&mut writer, 2).await;
+    fixture.collect_below(&oldest).await;
+    let path = CheckpointName::for_manifest(&oldest).to_path();
+    let mut newer_format = encode_object(&oldest).unwrap().to_vec();
+    newer_format[4] = 2;
+    let other_encoding = encode_object(&"not a manifest").unwrap().to_vec();
+    for (bytes, expected_cause) in [(newer_format, "has format version 2"), (other_encoding, "is malformed")] {
+        fixture.store.put(&path, bytes.into()).await.unwrap();
+        let message = fixture.create_reader().load_latest().await.unwrap_err().message;
+        assert!(message.contains(&format!("{path} {expected_cause}")), "{message}");
+    }
 }

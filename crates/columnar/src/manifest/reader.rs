@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
-use waterline_types::{ErrorKind, Lsn, Result, error};
+use waterline_types::{Error, ErrorKind, Lsn, Result, error};
 
 use super::format::{CheckpointName, get_delta_path, list_checkpoints, list_deltas, read_object};
 use super::{Delta, Manifest};
@@ -85,12 +85,21 @@ impl ManifestReader {
             visit(base.clone());
             self.replay_deltas(base, number, |_| false, visit).await
         });
-        result.await.map_err(|error| match error.kind {
-            ErrorKind::SnapshotTooOld => {
-                error!(Corrupt, "a delta at or below manifest {number} is missing from the object store")
-            }
-            _ => error,
-        })
+        match result.await {
+            Err(error) if error.kind == ErrorKind::SnapshotTooOld => Err(self.explain_missing_delta(number).await),
+            result => result,
+        }
+    }
+
+    /// The deltas below a checkpoint are collected, so an unreadable checkpoint first shows as a missing delta.
+    async fn explain_missing_delta(&self, number: u64) -> Error {
+        if let Ok(Some(&name)) = list_checkpoints(&*self.store).await.as_deref().map(<[_]>::last)
+            && let Err(error) = self.read_checkpoint(name).await
+            && error.kind == ErrorKind::Corrupt
+        {
+            return error!(Corrupt, "{}, and the deltas that it replaces are not retained", error.message);
+        }
+        error!(Corrupt, "a delta at or below manifest {number} is missing from the object store")
     }
 
     pub async fn load_by_number(&self, number: u64) -> Result<Arc<Manifest>> {
