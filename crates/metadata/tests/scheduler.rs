@@ -1,5 +1,6 @@
-//! Reservations and turns of the compaction scheduler.
+//! The policy, reservations and turns of the compaction scheduler.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,18 +15,21 @@ const FOLD: FileId = FileId(1000);
 const JOBS: [FileId; 3] = [FileId(2001), FileId(2002), FileId(2003)];
 const START: Duration = Duration::ZERO;
 
+fn build_file(table: TableId, id: FileId, size_bytes: u64) -> Arc<DataFile> {
+    let name = FileName { table, kind: FileKind::Data, id };
+    let (min_lsn, max_lsn, directory, min_key, max_key, statistics) = Default::default();
+    let info = FileInfo { name, size_bytes, row_count: 1, min_lsn, max_lsn, directory };
+    let (has_exceptional_values, level, is_rewrite) = Default::default();
+    Arc::new(DataFile { info, min_key, max_key, statistics, has_exceptional_values, level, is_rewrite })
+}
+
 /// Two tables that each need one merge.
 fn build_manifest() -> Manifest {
     let mut manifest = Manifest { number: 1, watermark: Lsn(5), ..Default::default() };
     for table in [TableId(1), TableId(2)] {
         let mut files = TableFiles::default();
         for index in 0..8 {
-            let name = FileName { table, kind: FileKind::Data, id: FileId(u128::from(table.0) * 100 + index) };
-            let (min_lsn, max_lsn, directory, min_key, max_key, statistics) = Default::default();
-            let info = FileInfo { name, size_bytes: 100, row_count: 1, min_lsn, max_lsn, directory };
-            let (has_exceptional_values, level, is_rewrite) = Default::default();
-            let file = DataFile { info, min_key, max_key, statistics, has_exceptional_values, level, is_rewrite };
-            files.insert_data_file(Arc::new(file));
+            files.insert_data_file(build_file(table, FileId(u128::from(table.0) * 100 + index), 100));
         }
         manifest.tables.insert(table, Arc::new(files));
         Arc::make_mut(&mut manifest.control).tables.insert(table, Arc::default());
@@ -85,4 +89,25 @@ fn turn_of_a_paused_worker_expires() {
     assert!(scheduler.request_fold_turn(FOLD, Duration::from_secs(2)));
     assert_eq!(scheduler.request_compaction_turn(JOBS[1], Duration::from_secs(3)), Ok(false));
     assert_eq!(scheduler.request_compaction_turn(JOBS[1], Duration::from_secs(4)), Ok(true));
+}
+
+#[test]
+fn small_files_stay_few_at_a_logarithmic_cost() {
+    const FOLD_BYTES: u64 = 30_000;
+    const FOLD_COUNT: u64 = 4000;
+    let (table, policy) = (TableId(1), Policy { target_file_bytes: 512 << 20 });
+    let (mut manifest, mut files) = (build_manifest(), TableFiles::default());
+    manifest.tables.clear();
+    let (mut ids, mut written_bytes) = ((0..).map(FileId), 0);
+    for _ in 0..FOLD_COUNT {
+        files.insert_data_file(build_file(table, ids.next().unwrap(), FOLD_BYTES));
+        manifest.tables.insert(table, Arc::new(files.clone()));
+        for planned in policy.plan_jobs(&manifest, &BTreeSet::new(), 0) {
+            assert!(planned.job.inputs.iter().all(|&id| files.remove_file(id)));
+            files.insert_data_file(build_file(table, ids.next().unwrap(), planned.input_bytes));
+            written_bytes += planned.input_bytes;
+        }
+        assert!(files.get_data_files().len() <= 12);
+    }
+    assert!(written_bytes < 6 * FOLD_COUNT * FOLD_BYTES, "{written_bytes} bytes were written");
 }

@@ -1,7 +1,8 @@
 //! When data files are merged.
 //!
 //! Three rules, each applied to new keys and to rewrites separately:
-//! - Small files are merged in size tiers until they are large.
+//! - Small files are merged in size tiers until they are large. If the tiers together still hold too many files, the
+//!   smallest are merged, so the number of small files does not grow with the number of tiers.
 //! - Large files of one level that overlap are merged into narrower files of the next level. A key is then within the
 //!   bounds of a number of files that is logarithmic in the table's size, and increasing keys are never merged again.
 //! - Files with many deleted rows are rewritten.
@@ -15,6 +16,9 @@ use waterline_columnar::{DataFile, TableFiles};
 use super::{MAX_INPUT_COUNT, Plan, TIER_FAN_IN, get_size_tier};
 
 const FIRST_TIER_BYTES: u64 = 256 * 1024;
+/// With this limit a row is rewritten about as often as by size tiers alone. See journal/steady-state.md.
+const MAX_SMALL_FILE_COUNT: usize = 12;
+const MIN_SMALL_FAN_IN: usize = 3;
 /// Large files of one level are merged where this many contain one key.
 const MAX_LEVEL_OVERLAP: usize = 4;
 /// Scans slow down markedly beyond this share of deleted rows.
@@ -90,9 +94,9 @@ fn plan_overlap_merges(plan: &mut Plan, large_files: &[Candidate]) {
     }
 }
 
-fn plan_small_merges(plan: &mut Plan, group: Vec<Candidate>, target_bytes: u64, now_unix_ms: u64) {
+fn plan_small_merges(plan: &mut Plan, mut group: Vec<Candidate>, target_bytes: u64, now_unix_ms: u64) {
     let mut tiers: BTreeMap<u32, Vec<Candidate>> = BTreeMap::new();
-    for candidate in group {
+    for &candidate in &group {
         tiers.entry(get_size_tier(candidate.get_live_bytes(), FIRST_TIER_BYTES)).or_default().push(candidate);
     }
     let mut sparse_files = Vec::new();
@@ -104,6 +108,23 @@ fn plan_small_merges(plan: &mut Plan, group: Vec<Candidate>, target_bytes: u64, 
         sparse_files.extend(rest.iter().filter(|candidate| candidate.has_excess_deletes(now_unix_ms)));
     }
     sparse_files.chunks(MAX_INPUT_COUNT).for_each(|inputs| add_merge(plan, inputs, 0));
+    group.retain(|candidate| plan.is_available(&candidate.file.info));
+    if group.len() > MAX_SMALL_FILE_COUNT {
+        plan_smallest_merge(plan, group);
+    }
+}
+
+/// Merges the smallest files, and each larger one that at most doubles the output.
+fn plan_smallest_merge(plan: &mut Plan, mut files: Vec<Candidate>) {
+    files.sort_by_key(Candidate::get_live_bytes);
+    let (mut input_count, mut live_bytes) = (0, 0);
+    for candidate in files.iter().take(MAX_INPUT_COUNT) {
+        if input_count >= MIN_SMALL_FAN_IN && candidate.get_live_bytes() > live_bytes {
+            break;
+        }
+        (input_count, live_bytes) = (input_count + 1, live_bytes + candidate.get_live_bytes());
+    }
+    add_merge(plan, &files[..input_count], 0);
 }
 
 /// Returns how many of the leading `files` to merge, if there are enough for a full tier or a large output.
