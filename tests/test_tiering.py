@@ -26,6 +26,8 @@ FAST_FOLDS = {"settings.fold_interval_ms": 100}
 SHORT_RETENTION = {**FAST_FOLDS, "settings.retention_seconds": 1}
 LOAD_CHUNK_ROW_COUNT = 100_000
 SCAN_BATCH_ROW_COUNT = 20_000
+# In a shorter run, the second quarter is too early for the caches of live data to be full.
+MIN_STEADY_MEMORY_SECONDS = 3600
 SUMMARY_QUERY = "SELECT count(*), count(DISTINCT id), sum(balance), sum(version) FROM accounts"
 
 
@@ -308,6 +310,7 @@ def test_long_scans_survive_compaction_and_collection(start_cluster, is_full_siz
 def sample_sizes(cluster: Cluster) -> dict[str, float]:
     files = list_files(cluster)
     sizes: dict[str, float] = {
+        "data MB": sum(file["size_bytes"] for file in files) // 1_000_000,
         "files": len(files),
         # Rewrites span the whole key range, so a cold look-up checks the filter of each.
         "rewrite files of orders": sum(
@@ -319,7 +322,17 @@ def sample_sizes(cluster: Cluster) -> dict[str, float]:
     }
     for node in cluster.get_status()["nodes"]:
         if node["role"] in ("metadata", "transcoder", "compactor", "pageserver", "log"):
-            sizes[f"{node['name']} MiB"] = psutil.Process(node["pid"]).memory_info().rss >> 20
+            sizes |= {f"{node['name']} {name}": size for name, size in sample_memory(cluster, node).items()}
+    return sizes
+
+
+def sample_memory(cluster: Cluster, node: dict[str, Any]) -> dict[str, float]:
+    """Anonymous memory is the resident memory without the program's code. The cache is that of column files."""
+    memory, metrics = psutil.Process(node["pid"]).memory_info(), cluster.get_metrics(node["name"])
+    sizes: dict[str, float] = {"resident MiB": memory.rss >> 20, "anonymous MiB": (memory.rss - memory.shared) >> 20}
+    if node["role"] in ("transcoder", "compactor", "pageserver"):
+        sizes["cache MiB"] = int(metrics.get("waterline_column_cache_bytes", 0)) >> 20
+        sizes["cache entries"] = metrics.get("waterline_column_cache_entries", 0)
     return sizes
 
 
@@ -364,9 +377,15 @@ def test_counts_level_off_under_steady_load(start_cluster, is_full_size):
     medians = {name: [statistics.median(sample[name] for sample in part) for part in quarters] for name in samples[0]}
     print(f"{cluster.get_metrics('transcoder-0')['waterline_fold_seconds_count']:.0f} folds; medians by quarter:")
     print(*(f"{name}: {values}" for name, values in medians.items()), sep="\n")
-    # Linear growth would make the last quarter's median 2.3 times the second's. Caches fill up to their budgets.
-    counts = {name: values for name, values in medians.items() if not name.endswith(("MiB", "ms"))}
-    assert {name: values for name, values in counts.items() if values[3] > 1.5 * values[1] + 8} == {}
-    assert max(values[3] for name, values in medians.items() if name.endswith("MiB")) < 512
+
+    def find_growth(suffixes: tuple[str, ...], factor: float, slack: int) -> dict[str, list[float]]:
+        selected = ((name, values) for name, values in medians.items() if name.endswith(suffixes))
+        return {name: values for name, values in selected if values[3] > factor * values[1] + slack}
+
+    # Linear growth would make the last quarter's median 2.3 times the second's.
+    assert find_growth(("files", "of orders", "per data file", "objects", "KiB", "per cold key"), 1.5, 8) == {}
+    assert max(values[3] for name, values in medians.items() if name.endswith("resident MiB")) < 512
+    if duration_seconds >= MIN_STEADY_MEMORY_SECONDS:
+        assert find_growth(("anonymous MiB",), 1.05, 8) == {}
     cluster.tier()
     check_invariants(cluster, "duckdb")

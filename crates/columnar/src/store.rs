@@ -47,7 +47,7 @@ impl ColumnStore {
 
     /// Loads at least manifest `number`, which a watermark record has announced.
     pub async fn advance_to_number(&self, number: u64) -> Result<Arc<Manifest>> {
-        self.manifests.load_at_least(number).await
+        self.manifests.load_at_least(number).await.inspect(|manifest| self.reader.sweep_caches(manifest))
     }
 
     /// Loads a manifest whose watermark reaches `watermark`, unless one is in memory.
@@ -60,11 +60,11 @@ impl ColumnStore {
 
     /// Refreshes every `interval` in a background task, until the store and its clones are dropped.
     pub fn spawn_follower(&self, interval: Duration) {
-        let weak_manifests = Arc::downgrade(&self.manifests);
+        let (weak_manifests, reader) = (Arc::downgrade(&self.manifests), self.reader.clone());
         tokio::spawn(async move {
             let mut was_failing = false;
             while let Some(manifests) = weak_manifests.upgrade() {
-                let failure = manifests.load_latest().await.err();
+                let failure = manifests.load_latest().await.inspect(|manifest| reader.sweep_caches(manifest)).err();
                 if let (Some(error), false) = (&failure, was_failing) {
                     tracing::warn!(%error, "cannot follow the manifest");
                 }

@@ -33,6 +33,11 @@ impl TargetStore {
         View::new(self.files.clone(), manifest.clone(), manifest.watermark)
     }
 
+    /// Evicts the cache entries of files that have been replaced.
+    pub fn sweep_caches(&self) {
+        self.files.sweep_caches(&self.manifests.get_cached_latest());
+    }
+
     /// Writes `deletes`, which are sorted, to one file. Returns `None` if there are none.
     pub async fn write_deletes(&self, table: TableId, deletes: &[PositionDelete]) -> Result<Option<Arc<DeleteFile>>> {
         let file = write_delete_file(self.store.clone(), &self.root_uri, table, FileId::generate(), deletes).await?;

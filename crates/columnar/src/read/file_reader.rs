@@ -9,12 +9,14 @@ use arrow::array::ArrayRef;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use object_store::{ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use waterline_types::{Result, error};
 
 use crate::format::directory::{Directory, PageIndex, decode_section};
+use crate::manifest::Manifest;
 use crate::{Extent, FileId, FileInfo, convert_store_error};
 
 /// A file up to this size is fetched whole: one request then serves its directory, index, filter and pages.
@@ -26,6 +28,9 @@ const MAX_CONCURRENT_REQUESTS: usize = 512;
 /// Keeps requests from queueing without bound behind those that wait for an unresponsive store.
 const REQUEST_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 const CACHE_ENTRY_OVERHEAD_BYTES: usize = 160;
+/// A sweep visits every file of the manifest and every cache entry.
+const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+const SWEEP_INTERVAL_PER_ITEM: Duration = Duration::from_micros(100);
 
 /// A file and the offset of a section or page in it. Offset 0 stands for the whole file.
 type CacheKey = (FileId, u64);
@@ -82,6 +87,7 @@ struct Shared {
     index_cache: EntryCache,
     /// Decoded pages and small files.
     page_cache: EntryCache,
+    next_sweep_time: Mutex<Instant>,
 }
 
 impl FileReader {
@@ -95,6 +101,7 @@ impl FileReader {
             fetched_bytes: AtomicU64::new(0),
             index_cache: build_cache(cache_bytes / 3),
             page_cache: build_cache(cache_bytes - cache_bytes / 3),
+            next_sweep_time: Mutex::new(Instant::now()),
         }))
     }
 
@@ -118,6 +125,31 @@ impl FileReader {
     /// Drops every cached page. Indexes and key filters stay, so inserts still need no request.
     pub fn drop_pages(&self) {
         self.0.page_cache.clear();
+    }
+
+    /// Returns the number of cache entries and their size in bytes.
+    pub fn get_cache_totals(&self) -> (usize, u64) {
+        let Shared { index_cache, page_cache, .. } = &*self.0;
+        (index_cache.len() + page_cache.len(), index_cache.weight() + page_cache.weight())
+    }
+
+    /// Evicts the entries of files that `newest_manifest` does not name, unless that was done recently.
+    ///
+    /// Compaction replaces most files within seconds. Their entries would otherwise fill the caches, and those that
+    /// were hit often would outlast the entries of live files. A reader of an older manifest fetches them again.
+    pub fn sweep_caches(&self, newest_manifest: &Manifest) {
+        let Some(mut next_time) = self.0.next_sweep_time.try_lock().filter(|time| **time <= Instant::now()) else {
+            return;
+        };
+        let live_ids: foldhash::HashSet<FileId> = newest_manifest.iter_files().map(|file| file.name.id).collect();
+        for cache in [&self.0.index_cache, &self.0.page_cache] {
+            cache.retain(|(id, _), _| live_ids.contains(id));
+        }
+        let (entry_count, size_bytes) = self.get_cache_totals();
+        let interval = SWEEP_INTERVAL_PER_ITEM * (entry_count + live_ids.len()) as u32;
+        *next_time = Instant::now() + interval.max(MIN_SWEEP_INTERVAL);
+        metrics::gauge!("waterline_column_cache_entries").set(entry_count as f64);
+        metrics::gauge!("waterline_column_cache_bytes").set(size_bytes as f64);
     }
 
     pub(super) async fn load_directory(&self, file: &FileInfo) -> Result<Arc<Directory>> {

@@ -6,7 +6,7 @@ use std::ops::Bound;
 use futures::TryStreamExt;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use waterline_columnar::{ColumnRange, Projection, Scalar, ScanOptions, WriterOptions};
+use waterline_columnar::{ColumnRange, Projection, Scalar, ScanOptions, View, WriterOptions};
 use waterline_types::{ColumnType, Direction, KeyRange, Lsn, Value};
 
 use crate::database::{Database, TABLE, encode_key, encode_row};
@@ -137,4 +137,25 @@ async fn inserts_into_gaps_need_no_request_after_a_prefetch() {
     assert!(database.get_view().get_versions(TABLE, &keys).await.unwrap().iter().all(Option::is_none));
     database.get_view().prefetch_greatest_keys(TABLE).await.unwrap();
     assert_eq!(take_cost(&database).0, 0);
+}
+
+#[tokio::test]
+async fn sweep_evicts_only_the_entries_of_replaced_files() {
+    let mut database = create_database().await;
+    let old_view = database.get_cold_view();
+    let (reader, keys) = (old_view.get_reader(), [encode_key(100_000)]);
+    let expected_rows = old_view.get_rows(TABLE, &keys).await.unwrap();
+    let (old_entry_count, _) = reader.get_cache_totals();
+    database.compact(database.get_data_files()).await;
+    let new_view = View::new(reader.clone(), database.manifest.clone(), Lsn::MAX);
+    new_view.get_rows(TABLE, &keys).await.unwrap();
+    let (total_entry_count, _) = reader.get_cache_totals();
+
+    reader.sweep_caches(&database.manifest);
+    assert!(old_entry_count > 0);
+    assert_eq!(reader.get_cache_totals().0, total_entry_count - old_entry_count);
+    take_cost(&database);
+    assert_eq!(new_view.get_rows(TABLE, &keys).await.unwrap(), expected_rows);
+    assert_eq!(take_cost(&database).0, 0);
+    assert_eq!(old_view.get_rows(TABLE, &keys).await.unwrap(), expected_rows);
 }

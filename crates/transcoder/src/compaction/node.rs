@@ -76,6 +76,7 @@ impl Compactor {
                 Ok(error) = renewal => Err(error),
             };
             self.context.status.lock().problem = None;
+            self.target.sweep_caches();
             if let Err(error) = result {
                 tracing::info!(%error, table = %job.table, "abandoned a compaction");
                 metrics::counter!("waterline_compactions_abandoned_total").increment(1);

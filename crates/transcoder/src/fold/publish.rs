@@ -79,6 +79,7 @@ impl Publisher {
         metrics::counter!("waterline_folded_commits_total").increment(commit_count as u64);
         tracing::info!(watermark = %watermark.lsn, commit_count, ?duration, ?sort_duration, ?write_duration, "folded");
         self.context.status.lock().problem = None;
+        self.target.sweep_caches();
         Ok(watermark)
     }
 
