@@ -5,6 +5,7 @@
 
 mod channel;
 mod cluster;
+mod fast_path;
 pub mod gateway;
 pub mod request;
 mod row_batch;

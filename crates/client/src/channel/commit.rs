@@ -6,6 +6,7 @@ use tokio::task::JoinHandle;
 use waterline_types::{Commit, ErrorKind, Footprint, Lsn, Record, Result, error};
 
 use super::{Channel, OpenTransaction};
+use crate::fast_path::FastPath;
 use crate::request::{CommitRequest, Reply};
 use crate::{Client, Storage};
 
@@ -85,6 +86,12 @@ impl Channel {
         let (client, transaction) = self.get_or_begin_transaction();
         transaction.is_submitted = true;
         let changes_schema = !commit.catalog_changes.is_empty();
+        if commit.predecessor.is_some() {
+            FastPath::HandOverCommit.count_use();
+        }
+        if commit.footprint.iter().flat_map(|footprint| &footprint.cached_reads).any(|reads| !reads.rows.is_empty()) {
+            FastPath::CachedReadCommit.count_use();
+        }
         let writes = commit.writes.clone();
         let cached_reads = commit.footprint.as_ref().and_then(|footprint| footprint.cached_reads.clone());
         let hand_over = async { transaction.hand_over_rows(client, &writes) };

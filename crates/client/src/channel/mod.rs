@@ -18,6 +18,7 @@ use waterline_types::{Result, ShardSet, TransactionId};
 
 use self::cursors::Cursors;
 use crate::cluster::Slot;
+use crate::fast_path::FastPath;
 use crate::request::{LockProof, Reply, Request};
 use crate::{Client, RowCache, SnapshotGuard, Storage};
 
@@ -98,6 +99,9 @@ impl Channel {
 impl Storage for Channel {
     async fn execute(&mut self, request: Request) -> Result<Reply> {
         REQUEST_COUNTER.increment(1);
+        if let Some(path) = FastPath::from_request(&request) {
+            path.count_use();
+        }
         self.check_no_predecessor(&request)?;
         match request {
             Request::GetReadPosition => {

@@ -15,6 +15,7 @@ use waterline_types::{ErrorKind, KeyRange, Lsn, Result, ShardSet};
 
 use super::reads::{MAX_CHANGES_PER_REQUEST, get_range_shards};
 use super::{Client, SnapshotGuard};
+use crate::fast_path::FastPath;
 use crate::request::ScanSpec;
 use crate::row_batch::RowBatchBuilder;
 use crate::{Origin, RowBatch, RowRef, ScanOptions};
@@ -60,7 +61,10 @@ impl RangeScan {
             let view = store.view_at(lsn).await?;
             let is_large =
                 view.get_table_files(table).is_some_and(|files| files.get_live_row_count() >= LARGE_SCAN_ROWS);
-            base_lsn = is_large.then(|| view.get_lsn());
+            if is_large {
+                FastPath::ColumnScan.count_use();
+                base_lsn = Some(view.get_lsn());
+            }
         }
         Ok(Self {
             client,

@@ -114,6 +114,7 @@ impl OutputQueue {
             self.has_frames.notified().await;
             let urgency = self.is_urgent.notified();
             if is_busy && !self.frames.lock().is_urgent {
+                metrics::counter!("waterline_transport_delayed_writes_total").increment(1);
                 // The runtime rounds the deadline up to its next millisecond, at which all connections write together.
                 let _ = tokio::time::timeout(Duration::from_nanos(1), urgency).await;
             } else {

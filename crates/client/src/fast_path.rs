@@ -1,0 +1,53 @@
+//! Counts the uses of each fast path, so that an operator or a test can tell whether a workload takes it.
+
+use std::sync::OnceLock;
+
+use metrics::Counter;
+
+use crate::request::Request;
+
+#[derive(Clone, Copy)]
+pub(crate) enum FastPath {
+    BackgroundChecks,
+    CachedReadCommit,
+    ColumnScan,
+    HandOverCommit,
+    Intent,
+    LockBatch,
+    ParallelScan,
+    RangeBatch,
+    StatementValidation,
+}
+
+/// In the order of the variants.
+const LABELS: [&str; 9] = [
+    "background_checks",
+    "cached_read_commit",
+    "column_scan",
+    "hand_over_commit",
+    "intent",
+    "lock_batch",
+    "parallel_scan",
+    "range_batch",
+    "statement_validation",
+];
+
+impl FastPath {
+    pub fn from_request(request: &Request) -> Option<Self> {
+        match request {
+            Request::StartChecks(_) => Some(Self::BackgroundChecks),
+            Request::WriteIntent(_) => Some(Self::Intent),
+            Request::Lock(request) if request.targets.len() > 1 => Some(Self::LockBatch),
+            Request::CreateSharedScan { .. } => Some(Self::ParallelScan),
+            Request::OpenScans { specs, .. } if specs.len() > 1 => Some(Self::RangeBatch),
+            Request::Validate(..) => Some(Self::StatementValidation),
+            _ => None,
+        }
+    }
+
+    pub fn count_use(self) {
+        static COUNTERS: [OnceLock<Counter>; LABELS.len()] = [const { OnceLock::new() }; LABELS.len()];
+        let register = || metrics::counter!("waterline_client_fast_paths_total", "path" => LABELS[self as usize]);
+        COUNTERS[self as usize].get_or_init(register).increment(1);
+    }
+}
