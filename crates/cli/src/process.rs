@@ -3,6 +3,8 @@
 //! A process is identified by its id and its start time, so a stale PID file never selects another program.
 
 use std::collections::HashSet;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -14,6 +16,16 @@ use waterline_protocol::Role;
 /// Above the longest hand-over and the longest drain.
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Starts a node in a session of its own. It then gets no SIGINT from the terminal, so nodes stop in order.
+///
+/// Linux may also divide CPU time by session, and each PostgreSQL backend has one. Nodes in one session would together
+/// get the share of one backend (`journal/scheduling.md`).
+#[allow(unsafe_code)]
+pub fn spawn_in_new_session(command: &mut Command) -> std::io::Result<Child> {
+    // SAFETY: the closure makes only a system call, which is safe between `fork` and `exec`.
+    unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) }.spawn()
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Process {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::net::TcpListener;
-use std::os::unix::process::CommandExt;
+
 use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::time::Duration;
@@ -18,7 +18,7 @@ use waterline_protocol::{ClusterConfig, NodeConfig};
 use waterline_types::NodeName;
 
 use crate::node::LogOptions;
-use crate::process::{Process, stop_nodes};
+use crate::process::{Process, spawn_in_new_session, stop_nodes};
 
 const RESTART_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -108,7 +108,6 @@ impl Supervisor<'_> {
     fn spawn_node(&self, node: &NodeConfig) -> std::io::Result<Child> {
         let mut command = Command::new(&self.program);
         command.args(["node", &node.name, "--exit-with-parent", "--config"]).arg(&self.arguments.config);
-        // In its own process group, a node gets no SIGINT from the terminal, so the nodes stop in order.
-        command.arg(self.arguments.log_options.to_argument()).process_group(0).spawn()
+        spawn_in_new_session(command.arg(self.arguments.log_options.to_argument()))
     }
 }

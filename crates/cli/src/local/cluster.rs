@@ -4,7 +4,7 @@
 //! process. If `overrides/NODE.toml` exists, that node reads it instead of `cluster.toml`.
 
 use std::fs::{self, File};
-use std::os::unix::process::CommandExt;
+
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
 use waterline_protocol::{ClusterConfig, NodeConfig};
 
-use crate::process::{Process, stop_nodes};
+use crate::process::{Process, spawn_in_new_session, stop_nodes};
 use crate::status::StatusClient;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -64,16 +64,15 @@ impl LocalCluster {
         }
         let log_file = File::options().create(true).append(true).open(self.get_log_path(node_name))?;
         let override_path = self.directory.join(format!("overrides/{node_name}.toml"));
-        let child = Command::new(std::env::current_exe()?)
+        let mut command = Command::new(std::env::current_exe()?);
+        command
             .args(["node", node_name, "--config"])
             .arg(if override_path.exists() { override_path } else { self.get_config_path() })
             .current_dir(&self.directory)
             .stdin(Stdio::null())
             .stdout(log_file.try_clone()?)
-            .stderr(log_file)
-            .process_group(0)
-            .spawn()
-            .with_context(|| format!("cannot start {node_name}"))?;
+            .stderr(log_file);
+        let child = spawn_in_new_session(&mut command).with_context(|| format!("cannot start {node_name}"))?;
         Ok(fs::write(self.get_pid_path(node_name), serde_json::to_vec(&Process::from_pid(child.id())?)?)?)
     }
 

@@ -23,10 +23,10 @@ use account::Account;
 pub use installation::Installation;
 use settings::quote_literal;
 
-/// The extension creates this file in the data directory once its catalog has caught up.
 /// Puts a backend's heap in transparent huge pages. A backend wakes with a cold TLB and cold page tables, so this saves
 /// a tenth of its CPU time for about 2 MiB of memory (`journal/backend-cpu.md`).
 const MALLOC_TUNABLES: &str = "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=4194304:glibc.malloc.mxfast=0";
+/// The extension creates this file in the data directory once its catalog has caught up.
 const READY_FILE: &str = "waterline.ready";
 /// The extension writes the reason why its catalog cannot catch up to this file.
 const PROBLEM_FILE: &str = "waterline.problem";
