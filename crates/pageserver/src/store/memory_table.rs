@@ -135,10 +135,9 @@ pub struct MemoryTable {
 }
 
 impl MemoryTable {
-    /// Reserving the expected sizes keeps reallocation out of replay.
-    pub fn with_capacity(byte_count: usize, key_count: usize) -> Self {
-        let (arena, index) = (Arena(Vec::with_capacity(byte_count)), KeyIndex::with_capacity(key_count));
-        let contents = Contents { arena, index, ..Contents::default() };
+    /// Reserving the arena keeps its reallocation out of replay.
+    pub fn with_capacity(byte_count: usize) -> Self {
+        let contents = Contents { arena: Arena(Vec::with_capacity(byte_count)), ..Contents::default() };
         Self { contents: RwLock::new(contents), ordered_indexes: Mutex::default(), capacity_bytes: byte_count }
     }
 

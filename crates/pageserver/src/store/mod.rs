@@ -79,7 +79,7 @@ impl Store {
     pub fn create(options: StoreOptions) -> Result<Self> {
         let disk = Disk::create(&options.directory, options.disk_budget_bytes, options.page_cache_bytes)?;
         let view = View {
-            active: Arc::new(MemoryTable::with_capacity(options.memory_table_bytes as usize, 0)),
+            active: Arc::new(MemoryTable::with_capacity(options.memory_table_bytes as usize)),
             layers: Vec::new(),
             resident_tables: BTreeMap::new(),
             horizons: vec![Lsn::MAX; SHARD_COUNT],
@@ -188,7 +188,7 @@ impl Store {
         contents.is_frozen = true;
         let key_count = contents.get_key_count();
         drop(contents);
-        let successor = MemoryTable::with_capacity(self.options.memory_table_bytes as usize, key_count);
+        let successor = MemoryTable::with_capacity(self.options.memory_table_bytes as usize);
         let frozen = std::mem::replace(&mut view.active, Arc::new(successor));
         if key_count > 0 {
             view.layers.insert(0, StackedLayer::new(Source::Memory(frozen)));
