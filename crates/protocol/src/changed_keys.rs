@@ -13,12 +13,11 @@ const CHAIN_COUNT: usize = 1 << 16;
 /// Bounds a look-up of a hot key from an old position.
 const MAX_VISITED_ITEMS: usize = 4096;
 
-/// Returns a committed position and what changed in `(after, position]`, or `None` if the leader no longer knows.
+/// For a few seconds the leader streams each committed position, with what changed since the previous one or `after`,
+/// or `None` if it no longer knows. Every reply but the first waits for the next other reply on the connection.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct GetRecentChanges {
+pub struct FollowChanges {
     pub after: Lsn,
-    /// Whether the position must be a read position, which takes a round trip to a majority.
-    pub is_read_index: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

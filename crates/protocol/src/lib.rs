@@ -2,6 +2,7 @@
 
 pub mod analytics;
 pub mod batch;
+mod change_feed;
 pub mod changed_keys;
 pub mod config;
 pub mod log;
@@ -13,6 +14,7 @@ pub mod rate;
 pub mod singleton;
 pub mod transport;
 
+pub use change_feed::ChangeFeed;
 pub use config::{ClusterConfig, NodeConfig, Role};
 pub use log_client::LogClient;
 pub use log_feed::LogFeed;

@@ -6,7 +6,7 @@ use waterline_types::control::Layout;
 use waterline_types::record::SequenceRange;
 use waterline_types::{ControlState, Lsn, NodeName, ProcessId, Record, SessionId, ShardSet};
 
-use crate::changed_keys::{ChangedKeys, GetRecentChanges};
+use crate::changed_keys::{ChangedKeys, FollowChanges};
 use crate::{Role, define_service};
 
 define_service! {
@@ -14,7 +14,7 @@ define_service! {
         Submit -> Receipt,
         SubmitOnce -> Receipt,
         GetReadPosition -> ReadPosition,
-        GetRecentChanges -> PositionWithChanges,
+        FollowChanges -> PositionWithChanges,
         GetLayout -> Layout,
         GetControlState -> ControlState,
         SessionHeartbeat -> ReadPosition,

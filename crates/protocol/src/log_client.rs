@@ -16,7 +16,7 @@ use crate::transport::{Call, Peer, Transport};
 use crate::{ClusterConfig, Role};
 
 /// How often a client with a waiting request asks who leads.
-const SURVEY_INTERVAL: Duration = Duration::from_millis(60);
+pub(crate) const SURVEY_INTERVAL: Duration = Duration::from_millis(60);
 const MIN_CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) const MAX_CONNECTION_TIMEOUT: Duration = Duration::from_secs(12);
 /// The delay after every node has refused once.

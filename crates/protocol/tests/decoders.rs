@@ -5,7 +5,7 @@ use proptest::test_runner::RngSeed;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use waterline_protocol::batch::decode_batch;
-use waterline_protocol::changed_keys::GetRecentChanges;
+use waterline_protocol::changed_keys::FollowChanges;
 use waterline_protocol::transport::{Call, Service};
 use waterline_protocol::{log, page};
 use waterline_types::key::skip_components;
@@ -47,7 +47,7 @@ proptest! {
             Submit, SubmitOnce, GetReadPosition, GetLayout, GetControlState, SessionHeartbeat,
             NodeHeartbeat, Fetch, Replicate, GetLogStatus, HandOver, ChangeMembership
         ]);
-        check_call::<log::LogRequest, GetRecentChanges>(&bytes);
+        check_call::<log::LogRequest, FollowChanges>(&bytes);
         check_calls!(&bytes, page::PageRequest, [
             Read, GetChanges, Lock, ValidateReads, Release, HandOverRow, Evict, GetWaitEdges, GetBusyTables
         ]);

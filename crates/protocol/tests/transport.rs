@@ -9,7 +9,7 @@ use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 use waterline_protocol::config::{RequestBatching, Secret};
 use waterline_protocol::define_service;
-use waterline_protocol::transport::{Listener, Peer, Transport};
+use waterline_protocol::transport::{Listener, Peer, ReplyBatch, Transport};
 use waterline_types::ErrorKind;
 
 #[derive(Serialize, Deserialize)]
@@ -24,8 +24,12 @@ struct Discard;
 #[derive(Serialize, Deserialize)]
 struct CountTo(u32);
 
+/// Gets one deferred reply and never ends.
+#[derive(Serialize, Deserialize)]
+struct Defer;
+
 define_service! {
-    enum TestRequest { Echo -> String, CountTo -> u32, Discard -> () }
+    enum TestRequest { Echo -> String, CountTo -> u32, Defer -> u32, Discard -> () }
 }
 
 fn create_transport(secret: &str) -> Transport {
@@ -42,7 +46,11 @@ async fn start_server(address: &str) -> (String, JoinHandle<()>) {
         })),
         TestRequest::CountTo(CountTo(last), responder) => {
             (1..last).for_each(|number| responder.send_partial(&number).unwrap());
-            responder.send(Ok(last));
+            ReplyBatch::default().add_reply(responder, Ok(last));
+        }
+        TestRequest::Defer(Defer, responder) => {
+            responder.defer_partial(&7).unwrap();
+            std::mem::forget(responder);
         }
         TestRequest::Discard(Discard, responder) => drop(responder),
     };
@@ -75,6 +83,16 @@ async fn a_stream_delivers_its_replies_in_order_and_fails_with_the_connection() 
     assert_eq!(replies.try_receive_reply().unwrap(), None);
     peer.disconnect();
     assert_eq!(replies.receive_reply().await.unwrap_err().kind, ErrorKind::Unavailable);
+}
+
+#[tokio::test]
+async fn a_deferred_reply_waits_for_the_next_reply_and_precedes_it() {
+    let (address, _server) = start_server("127.0.0.1:0").await;
+    let peer = Peer::<TestRequest>::new(&create_transport("secret"), &address);
+    let mut replies = peer.call_stream(&Defer).unwrap();
+    assert!(tokio::time::timeout(Duration::from_millis(50), replies.receive_reply()).await.is_err());
+    assert_eq!(peer.call(&CountTo(1)).await.unwrap(), 1);
+    assert_eq!(replies.try_receive_reply().unwrap(), Some(7));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

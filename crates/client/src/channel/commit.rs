@@ -39,7 +39,6 @@ impl Channel {
         let mut footprint = Footprint { cached_reads: None, changed_columns };
         if let Some(mut validation) = validation {
             self.take_noted_locks(&mut validation, locks).await?;
-            self.client.request_cache_refresh();
             footprint.cached_reads = Some(validation.reads);
         } else if !locks.checks.is_empty()
             && let Reply::Violation(index) = self.acquire_locks(locks).await?

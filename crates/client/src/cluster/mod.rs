@@ -71,14 +71,14 @@ impl Client {
         column_store.spawn_follower(MANIFEST_POLL_INTERVAL);
         let session = Arc::new(Session::open(log.clone(), name).await?);
         let router = Arc::new(Router::new(config, &transport, log.clone()));
-        let read_index = Arc::new(ReadIndex::new(log.clone(), router.clone(), row_cache.clone()));
+        let read_index = Arc::new(ReadIndex::new(log.clone(), router.clone(), row_cache.is_some()));
         let leases = Arc::new(Leases::new(log.clone(), session.clone()));
 
         let mut tasks = JoinSet::new();
         tasks.spawn(session.clone().send_heartbeats(router.clone()));
         tasks.spawn(read_index.clone().serve_waiters());
-        if row_cache.is_some() {
-            tasks.spawn(read_index.clone().refresh_row_cache());
+        if let Some(row_cache) = &row_cache {
+            tasks.spawn(read_index.clone().follow_changes(row_cache.clone()));
         }
         tasks.spawn(leases.clone().renew_lease(Duration::from_secs(config.settings.retention_seconds)));
         let runtime = tokio::runtime::Handle::current();
@@ -102,10 +102,6 @@ impl Client {
     /// Returns a position that covers every commit acknowledged before the call.
     pub async fn fetch_read_position(&self) -> Result<ReadPosition> {
         self.0.read_index.fetch_position().await
-    }
-
-    pub(crate) fn request_cache_refresh(&self) {
-        self.0.read_index.request_refresh();
     }
 
     pub async fn fetch_control_state(&self) -> Result<ControlState> {

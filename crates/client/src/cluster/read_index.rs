@@ -1,8 +1,8 @@
-//! Batches requests for a read position, and keeps the row cache near the end of the log between them.
+//! Batches requests for a read position, and applies the log's changes to the row cache.
 //!
 //! A waiter only joins a request that has not been sent, so its position covers every earlier acknowledged commit.
 //! The routes are brought up to the position before any waiter sees it, so a deposed lock owner's epoch is known to
-//! be stale by the time a statement asks for locks. So is the row cache, whose invalidations arrive in the same reply.
+//! be stale by the time a statement asks for locks. So is the row cache, whose changes arrive just before the reply.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,12 +10,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
-use tokio::time::{sleep, timeout};
-use waterline_protocol::LogClient;
-use waterline_protocol::changed_keys::{ChangedKeys, GetRecentChanges};
-use waterline_protocol::log::{HEARTBEAT_INTERVAL, ReadPosition};
-use waterline_types::{Result, error};
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::timeout;
+use waterline_protocol::changed_keys::ChangedKeys;
+use waterline_protocol::log::ReadPosition;
+use waterline_protocol::{ChangeFeed, LogClient};
+use waterline_types::{Lsn, Result, error};
 
 use super::Router;
 use crate::row_cache::RowCacheWriter;
@@ -23,21 +23,22 @@ use crate::row_cache::RowCacheWriter;
 /// A request that takes longer than this no longer delays the next one.
 const PIPELINING_DELAY: Duration = Duration::from_micros(500);
 const MAX_OPEN_REQUESTS: usize = 4;
-const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(1);
+/// A row cache that is behind a read position for this long may have lost the leader.
+const CHANGES_TIMEOUT: Duration = Duration::from_millis(20);
 
 pub(super) struct ReadIndex {
     log: Arc<LogClient>,
     router: Arc<Router>,
-    row_cache: Option<Arc<RowCacheWriter>>,
+    /// The row cache's position, or `Lsn::MAX` without one.
+    cache_lsn: watch::Sender<Lsn>,
     waiters: Mutex<Vec<oneshot::Sender<Result<ReadPosition>>>>,
     has_waiters: Notify,
-    needs_refresh: Notify,
 }
 
 impl ReadIndex {
-    pub fn new(log: Arc<LogClient>, router: Arc<Router>, row_cache: Option<Arc<RowCacheWriter>>) -> Self {
-        let (has_waiters, needs_refresh) = (Notify::new(), Notify::new());
-        Self { log, router, row_cache, waiters: Mutex::default(), has_waiters, needs_refresh }
+    pub fn new(log: Arc<LogClient>, router: Arc<Router>, has_row_cache: bool) -> Self {
+        let cache_lsn = watch::Sender::new(if has_row_cache { Lsn::ZERO } else { Lsn::MAX });
+        Self { log, router, cache_lsn, waiters: Mutex::default(), has_waiters: Notify::new() }
     }
 
     pub async fn fetch_position(&self) -> Result<ReadPosition> {
@@ -66,33 +67,28 @@ impl ReadIndex {
     }
 
     async fn answer_waiters(&self, batch: Vec<oneshot::Sender<Result<ReadPosition>>>) {
-        let result = self.fetch_from_leader(true).await;
+        let result = self.fetch_from_leader().await;
         batch.into_iter().for_each(|waiter| drop(waiter.send(result.clone())));
     }
 
-    /// Speculations take no read position, so they call this to keep the cache from falling behind.
-    pub fn request_refresh(&self) {
-        self.needs_refresh.notify_one();
-    }
-
-    pub async fn refresh_row_cache(self: Arc<Self>) {
+    pub async fn follow_changes(self: Arc<Self>, writer: Arc<RowCacheWriter>) {
+        let mut feed = ChangeFeed::new(self.log.clone());
         loop {
-            // A failure only makes speculations fail their validation.
-            let _ = tokio::join!(self.fetch_from_leader(false), sleep(MIN_REFRESH_INTERVAL));
-            let _ = timeout(HEARTBEAT_INTERVAL, self.needs_refresh.notified()).await;
+            let (position, changes) = feed.read_changes().await;
+            writer.advance_to(&position, changes.as_ref().map(ChangedKeys::iter));
+            self.cache_lsn.send_replace(writer.cache.get_position());
+            // A request that needs the routes reports the failure.
+            let _ = self.router.advance_to(&position).await;
         }
     }
 
-    async fn fetch_from_leader(&self, is_read_index: bool) -> Result<ReadPosition> {
-        let position = match &self.row_cache {
-            None => self.log.get_read_position().await?,
-            Some(writer) => {
-                let request = GetRecentChanges { after: writer.cache.get_position(), is_read_index };
-                let (position, changes) = self.log.call_leader(&request).await?;
-                writer.advance_to(&position, changes.as_ref().map(ChangedKeys::iter));
-                position
-            }
-        };
+    async fn fetch_from_leader(&self) -> Result<ReadPosition> {
+        let position = self.log.get_read_position().await?;
+        let mut cache_lsn = self.cache_lsn.subscribe();
+        while timeout(CHANGES_TIMEOUT, cache_lsn.wait_for(|&lsn| lsn >= position.lsn)).await.is_err() {
+            // This finds the leader or fails, and its reply brings the deferred changes.
+            self.log.get_read_position().await?;
+        }
         self.router.advance_to(&position).await.map(|()| position)
     }
 }

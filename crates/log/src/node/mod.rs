@@ -239,7 +239,7 @@ impl<S, R> LogNode<S, R> {
         }
     }
 
-    /// Returns the committed position and the changes above `after`. It is a read position only for a confirmed read.
+    /// Returns the committed position and the changes above `after`. It is not a read position.
     pub fn get_recent_changes(&mut self, after: Lsn) -> Result<PositionWithChanges> {
         let position = ReadPosition::from(&self.state);
         Ok((position, self.get_leadership()?.sequencer.changes.get_changes(after, position.lsn)))

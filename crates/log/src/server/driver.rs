@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::time::MissedTickBehavior;
 
-use waterline_protocol::log::{LogRequest, LogStatus, PositionWithChanges, ReadPosition, Receipt};
-use waterline_protocol::transport::Responder;
+use waterline_protocol::log::{LogRequest, LogStatus, ReadPosition, Receipt};
+use waterline_protocol::transport::{ReplyBatch, Responder};
 use waterline_protocol::{NodeContext, Role};
 use waterline_types::control::Layout;
 use waterline_types::{ControlState, Lsn, Record, Result};
@@ -17,6 +17,7 @@ use super::configuration::build_coordinator_options;
 use super::feed::Feed;
 use super::pacer::Pacer;
 use super::peers::Peers;
+use super::subscribers::Subscribers;
 use crate::consensus::{DiskWrite, TICK_MS};
 use crate::node::{Attempt, CommittedBatch, FeedEvent, LogNode};
 use crate::storage::SparePool;
@@ -30,20 +31,16 @@ type Node = LogNode<(Responder<Receipt>, Instant), Read>;
 /// A request that is answered from the state once the leadership is confirmed.
 pub(super) enum Read {
     Position(Responder<ReadPosition>),
-    PositionWithChanges(Lsn, Responder<PositionWithChanges>),
     Layout(Responder<Layout>),
     ControlState(Responder<ControlState>),
 }
 
 impl Read {
-    fn reply(self, node: Result<&mut Node>) {
+    fn add_reply(self, replies: &mut ReplyBatch, state: Result<&ControlState>) {
         match self {
-            Self::PositionWithChanges(after, responder) => {
-                responder.send(node.and_then(|node| node.get_recent_changes(after)));
-            }
-            Self::Position(responder) => responder.send(node.map(|node| node.get_state().into())),
-            Self::Layout(responder) => responder.send(node.map(|node| node.get_state().layout.clone())),
-            Self::ControlState(responder) => responder.send(node.map(|node| node.get_state().clone())),
+            Self::Position(responder) => replies.add_reply(responder, state.map(ReadPosition::from)),
+            Self::Layout(responder) => replies.add_reply(responder, state.map(|state| state.layout.clone())),
+            Self::ControlState(responder) => replies.add_reply(responder, state.cloned()),
         }
     }
 }
@@ -79,7 +76,7 @@ pub(super) struct Driver {
     pub spares: Arc<SparePool>,
     /// The lowest position that was fetched in the previous and in the current period.
     pub reader_lsns: [Lsn; 2],
-
+    pub subscribers: Subscribers,
     pub tick_count: u64,
     pub metrics: CommitMetrics,
     pub pacer: Pacer,
@@ -148,10 +145,9 @@ impl Driver {
                 Err(error) => tracing::warn!(%error, "dropped a malformed consensus message"),
             },
             LogRequest::GetReadPosition(_, responder) => node.request_read(Read::Position(responder)),
-            LogRequest::GetRecentChanges(request, responder) if request.is_read_index => {
-                node.request_read(Read::PositionWithChanges(request.after, responder));
+            LogRequest::FollowChanges(request, responder) => {
+                self.subscribers.add_subscriber(node, request.after, responder)
             }
-            LogRequest::GetRecentChanges(request, responder) => responder.send(node.get_recent_changes(request.after)),
             LogRequest::GetLayout(_, responder) => node.request_read(Read::Layout(responder)),
             LogRequest::GetControlState(_, responder) => node.request_read(Read::ControlState(responder)),
             LogRequest::SessionHeartbeat(heartbeat, responder) => responder.send(node.renew_session(heartbeat.0)),
@@ -185,18 +181,18 @@ impl Driver {
         if let Some(((_, arrival_time), Ok(_))) = output.receipts.first() {
             self.metrics.commit_seconds.record(arrival_time.elapsed());
         }
-        for ((responder, _), result) in output.receipts {
-            responder.send(result);
-        }
+        self.subscribers.publish_changes(&mut self.node);
+        let mut replies = ReplyBatch::default();
+        output.receipts.into_iter().for_each(|((responder, _), result)| replies.add_reply(responder, result));
+        output.confirmed_reads.into_iter().for_each(|read| read.add_reply(&mut replies, Ok(self.node.get_state())));
+        output.failed_reads.into_iter().for_each(|(read, error)| read.add_reply(&mut replies, Err(error)));
+        drop(replies);
         for event in &output.feed_events {
             if let FeedEvent::Append(batch) = event {
                 self.observe_batch(batch);
             }
         }
         self.feed.publish_events(&output.feed_events);
-
-        output.confirmed_reads.into_iter().for_each(|read| read.reply(Ok(&mut self.node)));
-        output.failed_reads.into_iter().for_each(|(read, error)| read.reply(Err(error)));
         Ok(())
     }
 

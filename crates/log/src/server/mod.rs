@@ -9,6 +9,7 @@ mod feed;
 mod filter;
 mod pacer;
 mod peers;
+mod subscribers;
 
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -29,13 +30,15 @@ use self::feed::Feed;
 use self::filter::get_filtered_shards;
 use self::pacer::Pacer;
 use self::peers::Peers;
+use self::subscribers::Subscribers;
 use crate::consensus::DiskWrite;
 use crate::entry::{Checkpoint, append_encoded};
 use crate::node::{BatchId, LogNode};
 use crate::storage::LogWriter;
 
-/// Between machines, TLS and the kernel's network code would not fit on the driver's thread.
-const NETWORK_THREAD_COUNT: usize = 2;
+/// Between machines, TLS and the kernel's network code would not fit on the driver's thread. Three threads were best on
+/// eight cores; see journal/cluster-runs.md.
+const MAX_DEFAULT_THREAD_COUNT: usize = 3;
 /// Filtering costs about a microsecond for each commit and reader, so it must not delay acknowledgements.
 const FILTER_THREAD_COUNT: usize = 4;
 const RESTART_DELAY: Duration = Duration::from_secs(1);
@@ -54,7 +57,8 @@ enum Event {
 /// Runs a log node until the process ends. Returns only errors that a restart cannot clear.
 pub fn run(context: NodeContext) -> anyhow::Result<()> {
     let filter_runtime = build_runtime("log-filter", FILTER_THREAD_COUNT)?;
-    let default_thread_count = if is_loopback_address(&context.node.address) { 1 } else { NETWORK_THREAD_COUNT };
+    let network_thread_count = std::thread::available_parallelism()?.get().div_ceil(2).min(MAX_DEFAULT_THREAD_COUNT);
+    let default_thread_count = if is_loopback_address(&context.node.address) { 1 } else { network_thread_count };
     let runtime = build_runtime("log", context.config.settings.log_threads.map_or(default_thread_count, usize::from))?;
     runtime.block_on(runtime.spawn(serve(context, filter_runtime.handle().clone())))?
 }
@@ -118,6 +122,7 @@ async fn serve_incarnation(context: &NodeContext, transport: &Transport, filter_
         events: event_sender.clone(),
         spares: writer.get_spare_pool(),
         reader_lsns: [Lsn::MAX; 2],
+        subscribers: Subscribers::default(),
         tick_count: 0,
         metrics: CommitMetrics::register(),
         pacer: Pacer::new(Instant::now()),

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes, BytesMut};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::Serialize;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
@@ -66,6 +66,17 @@ impl FrameReader {
     }
 }
 
+/// When a queued frame is written. A frame never overtakes an earlier one.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Urgency {
+    /// With the next frame that is not deferred, or once [`FULL_BATCH_BYTES`] are queued.
+    #[default]
+    Deferred,
+    /// At once, unless the writer batches and the connection is busy.
+    Normal,
+    Immediate,
+}
+
 #[derive(Default)]
 pub(super) struct OutputQueue {
     frames: Mutex<QueuedFrames>,
@@ -78,29 +89,35 @@ pub(super) struct OutputQueue {
 struct QueuedFrames {
     bytes: Vec<u8>,
     frame_count: u64,
-    is_urgent: bool,
+    urgency: Urgency,
 }
 
 impl OutputQueue {
-    /// Queues a frame that may wait for others, if the writer batches.
-    pub fn push_frame(&self, payload: &impl Serialize) -> Result<()> {
-        self.push_frame_with_urgency(payload, false)
-    }
-
-    pub fn push_frame_with_urgency(&self, payload: &impl Serialize, is_urgent: bool) -> Result<()> {
+    pub fn push_frame(&self, payload: &impl Serialize, urgency: Urgency) -> Result<()> {
         let mut frames = self.frames.lock();
         encode_frame(&mut frames.bytes, payload)?;
         frames.frame_count += 1;
-        let is_first = frames.frame_count == 1;
-        let becomes_urgent = !frames.is_urgent && (is_urgent || frames.bytes.len() >= FULL_BATCH_BYTES);
-        frames.is_urgent |= becomes_urgent;
-        drop(frames);
-        if is_first {
-            self.has_frames.notify_one();
-        } else if becomes_urgent {
-            self.is_urgent.notify_waiters();
-        }
+        let urgency = if frames.bytes.len() >= FULL_BATCH_BYTES { Urgency::Immediate } else { urgency };
+        self.raise_urgency(frames, urgency);
         Ok(())
+    }
+
+    pub fn flush_deferred_frames(&self) {
+        let frames = self.frames.lock();
+        if frames.frame_count > 0 {
+            self.raise_urgency(frames, Urgency::Normal);
+        }
+    }
+
+    fn raise_urgency(&self, mut frames: MutexGuard<'_, QueuedFrames>, urgency: Urgency) {
+        if urgency > frames.urgency {
+            let previous_urgency = std::mem::replace(&mut frames.urgency, urgency);
+            drop(frames);
+            match previous_urgency {
+                Urgency::Deferred => self.has_frames.notify_one(),
+                _ => self.is_urgent.notify_waiters(),
+            }
+        }
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -113,7 +130,7 @@ impl OutputQueue {
         loop {
             self.has_frames.notified().await;
             let urgency = self.is_urgent.notified();
-            if is_busy && !self.frames.lock().is_urgent {
+            if is_busy && self.frames.lock().urgency < Urgency::Immediate {
                 metrics::counter!("waterline_transport_delayed_writes_total").increment(1);
                 // The runtime rounds the deadline up to its next millisecond, at which all connections write together.
                 let _ = tokio::time::timeout(Duration::from_nanos(1), urgency).await;
@@ -127,7 +144,7 @@ impl OutputQueue {
             is_busy = is_batching && rate.add_events(batch.frame_count, Instant::now()) >= BUSY_FRAMES_PER_SECOND;
             batch.bytes.clear();
             batch.bytes.shrink_to(MAX_RETAINED_BYTES);
-            (batch.frame_count, batch.is_urgent) = (0, false);
+            (batch.frame_count, batch.urgency) = (0, Urgency::Deferred);
         }
     }
 }

@@ -16,7 +16,7 @@ pub use frame::MAX_FRAME_BYTES;
 pub use handshake::{PROTOCOL_VERSION, Transport, is_loopback_address};
 pub use peer::{Peer, ReplyStream};
 pub use server::UntypedResponder;
-pub use server::{Listener, Responder};
+pub use server::{Listener, ReplyBatch, Responder};
 #[doc(hidden)]
 pub use stream_listener::{AcceptedStream, StreamListener};
 

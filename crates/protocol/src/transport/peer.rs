@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
 use waterline_types::{Error, ErrorKind, Result, error};
 
-use super::frame::{MAX_FRAME_BYTES, OutputQueue};
+use super::frame::{MAX_FRAME_BYTES, OutputQueue, Urgency};
 use super::handshake::HANDSHAKE_TIMEOUT;
 use super::server::ONE_WAY_ID;
 use super::{Call, Service, Transport};
@@ -152,12 +152,12 @@ impl<S: Service> Peer<S> {
         let (connection, (sender, receiver)) = (self.get_connection()?, mpsc::unbounded_channel());
         let request_id = connection.register_call(|calls, id| drop(calls.stream_senders.insert(id, sender)))?;
         let stream = ReplyStream { connection, request_id, receiver, reply_type: PhantomData };
-        stream.connection.output.push_frame(&(request_id, C::NAME_HASH, request)).map(|()| stream)
+        stream.connection.output.push_frame(&(request_id, C::NAME_HASH, request), Urgency::Normal).map(|()| stream)
     }
 
     /// Queues a request whose reply is not sent. It never waits for a batch, and is lost if the connection fails.
     pub fn send<C: Call<S>>(&self, request: &C) -> Result<()> {
-        self.get_connection()?.output.push_frame_with_urgency(&(ONE_WAY_ID, C::NAME_HASH, request), true)
+        self.get_connection()?.output.push_frame(&(ONE_WAY_ID, C::NAME_HASH, request), Urgency::Immediate)
     }
 
     /// Fails all pending calls and closes the connection. After a partition, a new connection recovers sooner than
@@ -173,7 +173,7 @@ impl<S: Service> Peer<S> {
         let (sender, receiver) = oneshot::channel();
         let request_id = connection.register_call(|calls, id| drop(calls.senders.insert(id, sender)))?;
         let call = PendingCall { connection, request_id, receiver };
-        call.connection.output.push_frame(&(request_id, C::NAME_HASH, request))?;
+        call.connection.output.push_frame(&(request_id, C::NAME_HASH, request), Urgency::Normal)?;
         Ok(call)
     }
 

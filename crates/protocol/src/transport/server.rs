@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tokio::net::{TcpListener, TcpStream};
 use waterline_types::{Error, Result, error};
 
-use super::frame::{MAX_FRAME_BYTES, OutputQueue};
+use super::frame::{MAX_FRAME_BYTES, OutputQueue, Urgency};
 use super::handshake::HANDSHAKE_TIMEOUT;
 use super::{Service, Transport};
 
@@ -28,22 +28,38 @@ impl UntypedResponder {
         Ok((postcard::from_bytes(payload)?, Responder { inner: self, reply_type: PhantomData }))
     }
 
-    fn send<R: Serialize>(&mut self, result: Result<R>) {
+    /// Returns the connection's queue, if the reply is in it.
+    fn send<R: Serialize>(&mut self, result: Result<R>, urgency: Urgency) -> Option<Arc<OutputQueue>> {
         let request_id = std::mem::replace(&mut self.request_id, ONE_WAY_ID);
-        if request_id != ONE_WAY_ID
-            && let Some(output) = self.output.upgrade()
-            && let Err(error) = output.push_frame(&(request_id, result))
-        {
-            output.push_frame(&(request_id, Err::<(), _>(error))).expect("an error fits in a frame");
+        let output = self.output.upgrade().filter(|_| request_id != ONE_WAY_ID)?;
+        if let Err(error) = output.push_frame(&(request_id, result), urgency) {
+            output.push_frame(&(request_id, Err::<(), _>(error)), urgency).expect("an error fits in a frame");
         }
+        Some(output)
     }
 }
 
 impl Drop for UntypedResponder {
     fn drop(&mut self) {
         if self.request_id != ONE_WAY_ID {
-            self.send::<()>(Err(error!(Unavailable, "the node dropped the request")));
+            self.send::<()>(Err(error!(Unavailable, "the node dropped the request")), Urgency::Normal);
         }
+    }
+}
+
+/// Holds replies until it is dropped, so that those of one connection leave in one packet.
+#[derive(Default)]
+pub struct ReplyBatch(Vec<Arc<OutputQueue>>);
+
+impl ReplyBatch {
+    pub fn add_reply<R: Serialize>(&mut self, mut responder: Responder<R>, result: Result<R>) {
+        self.0.extend(responder.inner.send(result, Urgency::Deferred));
+    }
+}
+
+impl Drop for ReplyBatch {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|output| output.flush_deferred_frames());
     }
 }
 
@@ -55,18 +71,27 @@ pub struct Responder<R> {
 
 impl<R: Serialize> Responder<R> {
     pub fn send(mut self, result: Result<R>) {
-        self.inner.send(result);
+        self.inner.send(result, Urgency::Normal);
     }
 
     /// Sends a borrowed or pre-encoded value that serializes exactly as `R` does.
     pub fn send_equivalent(mut self, reply: &impl Serialize) {
-        self.inner.send(Ok(reply));
+        self.inner.send(Ok(reply), Urgency::Normal);
     }
 
     /// Sends one of the replies to a [`Peer::call_stream`](super::Peer::call_stream). [`Self::send`] sends the last.
     pub fn send_partial(&self, reply: &R) -> Result<()> {
+        self.push_partial(reply, Urgency::Normal)
+    }
+
+    /// As [`Self::send_partial`], but costs no packet: `reply` waits for the connection's next reply, and precedes it.
+    pub fn defer_partial(&self, reply: &R) -> Result<()> {
+        self.push_partial(reply, Urgency::Deferred)
+    }
+
+    fn push_partial(&self, reply: &R, urgency: Urgency) -> Result<()> {
         let output = self.inner.output.upgrade().ok_or_else(|| error!(Unavailable, "connection closed"))?;
-        output.push_frame(&(self.inner.request_id, Ok::<_, Error>(reply)))
+        output.push_frame(&(self.inner.request_id, Ok::<_, Error>(reply)), urgency)
     }
 
     pub fn is_disconnected(&self) -> bool {
