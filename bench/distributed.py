@@ -1,6 +1,7 @@
 """Drives a cluster from several machines, whose clocks must agree.
 
-Run `load` on each client machine and `observe` once, all with the same --start-time, then `report` on their files.
+Run `load` on each client machine, `analyze` on any for analysts, and `observe` once, all with the same --start-time,
+then `report` on their files.
 """
 
 import argparse
@@ -13,7 +14,7 @@ from pathlib import Path
 
 from bench.histogram import Histogram
 from bench.measurement import Measurement, Usage, get_cluster_usage, subtract_usage
-from bench.monitor import Observations, observe_cluster
+from bench.monitor import Observations, observe_cluster, run_analysts
 from bench.options import add_load_arguments, build_load_options
 from bench.plots import plot_measurements
 from harness import Cluster, workload
@@ -51,14 +52,19 @@ def parse_arguments() -> argparse.Namespace:
     load.set_defaults(run=run_load)
     observe = commands.add_parser("observe", help="record lag and CPU time, and check the result")
     observe.add_argument("--duration", type=int, required=True, help="seconds until every load has ended")
-    observe.add_argument("--analysts", type=int, default=0, help="clients that run reports and invariants meanwhile")
     observe.set_defaults(run=run_observer)
-    for command in (load, observe):
+    analyze = commands.add_parser("analyze", help="run reports and invariants")
+    analyze.add_argument("--duration", type=int, required=True, help="seconds in which queries start")
+    analyze.add_argument(
+        "--analysts", type=int, required=True, help="clients, half each on DuckDB and the query server"
+    )
+    analyze.set_defaults(run=run_analysis)
+    for command in (load, observe, analyze):
         command.add_argument("--config", type=Path, required=True, help="the configuration file of the cluster")
         command.add_argument("--start-time", type=int, required=True, help="in seconds since 1970")
         command.add_argument("--output", type=Path, required=True, help="the file to write")
     report = commands.add_parser("report", help="combine the files of one run")
-    report.add_argument("files", type=Path, nargs="+", help="written by `load` and `observe`; trusted like code")
+    report.add_argument("files", type=Path, nargs="+", help="written by the other commands; trusted like code")
     report.add_argument("--seconds", type=int, nargs=2, required=True, help="the interval to report, from the start")
     report.add_argument("--plot", type=Path, metavar="FILE", help="write a PNG or SVG of rate, latency and lag")
     report.set_defaults(run=print_report)
@@ -69,7 +75,7 @@ def sleep_until(unix_seconds: float) -> None:
     time.sleep(max(0, unix_seconds - time.time()))
 
 
-def write_record(record: LoadRecord | ObserverRecord, path: Path) -> None:
+def write_record(record: LoadRecord | ObserverRecord | Observations, path: Path) -> None:
     path.write_bytes(gzip.compress(pickle.dumps(record), compresslevel=6))
 
 
@@ -89,7 +95,7 @@ def run_observer(arguments: argparse.Namespace) -> None:
     record = ObserverRecord(arguments.start_time, workload.count_rows(cluster))
     if time.time() > arguments.start_time:
         raise ValueError(f"--start-time {arguments.start_time} passed before the rows were counted")
-    with observe_cluster(cluster, arguments.analysts, arguments.duration) as record.observations:
+    with observe_cluster(cluster, 0, arguments.duration) as record.observations:
         for second in range(0, arguments.duration + 1, USAGE_INTERVAL_SECONDS):
             # A request to a silent node takes several intervals.
             if time.time() > arguments.start_time + second + 1:
@@ -104,10 +110,20 @@ def run_observer(arguments: argparse.Namespace) -> None:
     workload.check_final_state(cluster)
 
 
+def run_analysis(arguments: argparse.Namespace) -> None:
+    cluster = Cluster(arguments.config.parent, arguments.config)
+    sleep_until(arguments.start_time)
+    with run_analysts(cluster, arguments.analysts) as query_durations:
+        sleep_until(arguments.start_time + arguments.duration)
+    write_record(Observations(query_durations=query_durations), arguments.output)
+
+
 def print_report(arguments: argparse.Namespace) -> None:
     records = [pickle.loads(gzip.decompress(path.read_bytes())) for path in arguments.files]
     loads = [record for record in records if isinstance(record, LoadRecord)]
     [observer] = [record for record in records if isinstance(record, ObserverRecord)]
+    for analysis in (record for record in records if isinstance(record, Observations)):
+        observer.observations.query_durations += analysis.query_durations
     histogram = Histogram.merge([load.histogram for load in loads])
     rate = sum(load.options.rate or 0 for load in loads) or None
     options = dataclasses.replace(
@@ -124,10 +140,9 @@ def print_report(arguments: argparse.Namespace) -> None:
         subtract_usage(usage, old_usage) if usage and old_usage else {},
         observer.observations.select_seconds(start_time, end_time),
     )
-    print(measurement.format_details())
     # A difference between the machines' clocks shortens a pause in the merged histogram.
     pauses = (load.histogram.select_seconds(start_time, end_time).compute_longest_pause_seconds() for load in loads)
-    print(f"  longest pause of one client machine: {max(pauses):.2f} s")
+    print(measurement.format_details(max(pauses)))
     print(f"{measurement.compute_rate():.0f} transactions/s, p99 {measurement.compute_p99_ms():.2f} ms")
     if errors := [error for load in loads for error in load.errors]:
         raise AssertionError(f"{len(errors)} pgbench runs failed, such as {errors[0]}")

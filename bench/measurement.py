@@ -36,13 +36,13 @@ class Measurement:
     def compute_p99_ms(self) -> float:
         return self.transactions.compute_percentile_ms(99)
 
-    def format_details(self) -> str:
+    def format_details(self, pause_seconds: float | None = None) -> str:
         lines = [f"  {'transaction':<14}{'count':>12}" + "".join(f"{f'p{rank} ms':>12}" for rank in PERCENTILES)]
         counts = self.transactions.count_by_script()
         for label, names in [*((name, [name]) for name in counts), ("all", list(counts))]:
             columns = "".join(f"{self.transactions.compute_percentile_ms(rank, names):12.2f}" for rank in PERCENTILES)
             lines.append(f"  {label:<14}{sum(counts[name] for name in names):12,}{columns}")
-        lines.append(f"  longest pause: {self.transactions.compute_longest_pause_seconds():.2f} s")
+        lines.append(f"  longest pause: {pause_seconds or self.transactions.compute_longest_pause_seconds():.2f} s")
         if self.usage:
             lines.append(format_usage(self.usage, len(self.transactions)))
         return "\n".join([*lines, *self.observations.format_lines()])

@@ -44,16 +44,28 @@ class Observations:
 def observe_cluster(cluster: Cluster, analyst_count: int, duration_seconds: int) -> Iterator[Observations]:
     """Runs the sampler and the analysts during the block. The value is filled at its end."""
     observations, stop_event = Observations(), threading.Event()
-    with ThreadPoolExecutor(analyst_count + 1) as executor:
+    with ThreadPoolExecutor(1) as executor, run_analysts(cluster, analyst_count) as observations.query_durations:
         sampler = executor.submit(sample_lag, cluster, stop_event, max(2, duration_seconds // 10))
-        engines = itertools.islice(itertools.cycle(ANALYST_ENGINES), analyst_count)
-        analysts = [executor.submit(run_analyst, cluster, stop_event, engine) for engine in engines]
         try:
             yield observations
         finally:
             stop_event.set()
     observations.lag_samples = sampler.result()
-    observations.query_durations = [duration for analyst in analysts for duration in analyst.result()]
+
+
+@contextmanager
+def run_analysts(cluster: Cluster, analyst_count: int) -> Iterator[list[float]]:
+    """Runs the analysts during the block. The value receives their queries' durations at its end."""
+    durations: list[float] = []
+    stop_event = threading.Event()
+    with ThreadPoolExecutor(max(1, analyst_count)) as executor:
+        engines = itertools.islice(itertools.cycle(ANALYST_ENGINES), analyst_count)
+        analysts = [executor.submit(run_analyst, cluster, stop_event, engine) for engine in engines]
+        try:
+            yield durations
+        finally:
+            stop_event.set()
+    durations += (duration for analyst in analysts for duration in analyst.result())
 
 
 def sample_lag(cluster: Cluster, stop_event: threading.Event, progress_interval_seconds: int) -> list[LagSample]:
