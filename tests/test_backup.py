@@ -125,13 +125,15 @@ def test_pin_outlives_retention_and_restores_into_a_new_cluster(start_cluster, n
     check_restored_items(new_cluster, pinned_rows)
 
 
-def test_restore_to_a_position_inside_a_fold_undoes_a_drop(start_cluster, new_cluster):
+def test_restore_to_a_position_inside_a_fold_undoes_schema_changes(start_cluster, new_cluster):
     cluster = start_cluster()
     create_items(cluster)
     cluster.kill_node("transcoder-0")
     cluster.query("UPDATE items SET quantity = 20 WHERE id <= 10")
     cluster.query("DELETE FROM items WHERE id = 500")
+    cluster.query("CREATE TABLE notes AS SELECT 1 AS id")
     expected_rows, lsn = cluster.query(ITEMS_QUERY), cluster.get_current_lsn()
+    cluster.query("ALTER TABLE items ADD undone integer DEFAULT 7; ALTER TABLE notes ADD undone integer DEFAULT 7")
     cluster.query("UPDATE items SET quantity = 30 WHERE id BETWEEN 5 AND 15")
     cluster.query("DROP TABLE items")
     cluster.restart_node("transcoder-0")
@@ -143,6 +145,10 @@ def test_restore_to_a_position_inside_a_fold_undoes_a_drop(start_cluster, new_cl
     assert run_restore(new_cluster, "--from", cluster.config_path, "--at-lsn", lsn) == lsn
     cluster.stop()
     new_cluster.start()
+    new_cluster.query("ALTER TABLE notes ADD rating integer DEFAULT 5")
+    new_cluster.tier()
+    for engine in ENGINES:
+        assert new_cluster.query("SELECT * FROM notes", engine) == [(1, 5)], engine
     check_restored_items(new_cluster, expected_rows)
 
 

@@ -14,7 +14,7 @@ use waterline_columnar::{
     write_delete_file,
 };
 use waterline_types::record::{LeaseHolder, Watermark};
-use waterline_types::{ControlState, Epoch, ErrorKind, KeyRange, Lsn, Result, TableDescriptor, error};
+use waterline_types::{ControlState, Epoch, ErrorKind, KeyRange, Lsn, Result, RowReader, TableDescriptor, error};
 
 use crate::collector::Collector;
 use crate::writer::ManifestWriter;
@@ -131,12 +131,13 @@ impl RestoreCopy {
 
     async fn copy_table(&self, table: &TableDescriptor, outputs: &mut NewFiles) -> Result<()> {
         let Some(files) = self.view.get_table_files(table.id) else { return Ok(()) };
-        let lsn = self.view.get_lsn();
-        let history_files = files.get_history_files().values().filter(|_| lsn < self.view.get_manifest().watermark);
+        let (manifest, lsn) = (self.view.get_manifest(), self.view.get_lsn());
+        let is_inside_fold = lsn < manifest.watermark;
+        let history_files = files.get_history_files().values().filter(|_| is_inside_fold);
         let data_files = files.get_data_files().values();
-        // Only the files of the last fold can hold later rows, and nothing has been deleted from those.
+        // Only the files of the last fold can hold later rows or later columns, and nothing has been deleted from those.
         let (whole_files, partial_files): (Vec<_>, Vec<_>) =
-            data_files.cloned().partition(|file| file.info.max_lsn <= lsn);
+            data_files.cloned().partition(|file| !is_inside_fold || file.info.max_lsn <= manifest.min_readable_lsn);
         let copies = futures::stream::iter(&whole_files).map(|file| self.copy_object(&file.info));
         copies.buffer_unordered(CONCURRENT_FILE_COUNT).try_collect::<()>().await?;
         outputs.row_files.extend(whole_files);
@@ -169,12 +170,18 @@ impl RestoreCopy {
         result.map_err(|cause| error!(ObjectStore, "object store failed while copying {path}: {cause}"))
     }
 
+    /// Leaves out the columns that `table` does not have yet, whose positions the new cluster may give to others.
     async fn copy_visible_rows(&self, table: &TableDescriptor, file: &Arc<DataFile>) -> Result<Option<Arc<DataFile>>> {
         let mut writer = DataFileWriter::new(self.target.clone(), table, FileId::generate(), WriterOptions::default());
         let mut batches = self.view.merge_files(table.id, vec![file.clone()], KeyRange::ALL);
+        let mut values = Vec::new();
         while let Some(rows) = batches.try_next().await? {
             for row in rows {
-                writer.append(&row.key, row.lsn, &row.row).await?;
+                values.clear();
+                for value in RowReader::new(&row.row).take(table.columns.len()) {
+                    value?.encode(&mut values);
+                }
+                writer.append(&row.key, row.lsn, &values).await?;
             }
         }
         Ok(writer.finish().await?.map(|output| Arc::new(DataFile { is_rewrite: file.is_rewrite, ..output })))
