@@ -9,6 +9,7 @@ use parquet::arrow::arrow_writer::{ArrowColumnWriter, ArrowRowGroupWriterFactory
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaDataPtr};
 use parquet::file::page_index::offset_index::PageLocation;
+use parquet::file::statistics::{Statistics, ValueStatistics};
 use parquet::file::writer::SerializedFileWriter;
 use waterline_types::Lsn;
 
@@ -188,7 +189,8 @@ impl FileEncoder {
         let mut row_group_writer = self.writer.next_row_group()?;
         let mut page_locations = Vec::with_capacity(column_writers.len());
         for column_writer in column_writers {
-            let chunk = column_writer.close()?;
+            let mut chunk = column_writer.close()?;
+            remove_bounds_beside_nan(&mut chunk.close_mut().metadata)?;
             let offset_index = chunk.close().offset_index.as_ref().expect("offset indexes are enabled");
             page_locations.push(offset_index.page_locations().clone());
             chunk.append_to_row_group(&mut row_group_writer)?;
@@ -252,6 +254,20 @@ impl FileEncoder {
         self.writer.flush()?;
         Ok(extent)
     }
+}
+
+/// Parquet's bounds exclude NaN, and engines that ignore `nan_count` would skip the chunk for a filter that NaN passes.
+fn remove_bounds_beside_nan(chunk: &mut ColumnChunkMetaData) -> Result<()> {
+    fn keep_counts<T>(values: &ValueStatistics<T>) -> ValueStatistics<T> {
+        ValueStatistics::new(None, None, None, values.null_count_opt(), false).with_nan_count(values.nan_count_opt())
+    }
+    let statistics = match chunk.statistics().filter(|statistics| statistics.nan_count_opt() != Some(0)) {
+        Some(Statistics::Float(values)) => Statistics::Float(keep_counts(values)),
+        Some(Statistics::Double(values)) => Statistics::Double(keep_counts(values)),
+        _ => return Ok(()),
+    };
+    *chunk = chunk.clone().into_builder().set_statistics(statistics).build()?;
+    Ok(())
 }
 
 fn build_extent(offset: usize, bytes: &[u8]) -> Extent {
