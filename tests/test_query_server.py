@@ -104,6 +104,14 @@ def test_cancelled_statement_stops_running(cluster: Cluster) -> None:
         wait_until(lambda: count_running_statements() == 0, "the statement to stop")
 
 
+def test_long_strings_are_sent_once(cluster: Cluster) -> None:
+    cluster.query("CREATE TABLE documents AS SELECT repeat(md5(id::text), 125) FROM generate_series(1, 4000) AS id")
+    cluster.tier()
+    with cluster.connect_query_server() as connection, connection.cursor() as cursor:
+        cursor.execute("SELECT * FROM documents")
+        assert 16_000_000 < cursor.fetch_arrow_table().get_total_buffer_size() < 17_000_000
+
+
 def test_parameters_and_table_listings(cluster: Cluster) -> None:
     cluster.query("CREATE TABLE prices (id int PRIMARY KEY, label text, price numeric(6,2))")
     cluster.query("CREATE INDEX ON prices (label); INSERT INTO prices VALUES (1, 'it''s', 0.10), (2, 'b', 5)")

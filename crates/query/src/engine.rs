@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
 use datafusion::common::runtime::SpawnedTask;
 use datafusion::config::{Dialect, SpillCompression};
 use datafusion::error::{DataFusionError, Result};
@@ -86,7 +87,25 @@ fn resolve_result_schema(frame: &DataFrame) -> SchemaRef {
     // Analysis can fail while parameters are unbound. Execution repeats it and reports any error.
     let analyzed = state.analyzer().execute_and_check(plan, state.config_options(), |_, _| ());
     let fields = analyzed.as_ref().unwrap_or(frame.logical_plan()).schema().fields().iter();
-    Arc::new(Schema::new(fields.map(|field| field.as_ref().clone().with_nullable(true)).collect::<Vec<_>>()))
+    let convert_field = |field: &FieldRef| {
+        field.as_ref().clone().with_nullable(true).with_data_type(replace_view_type(field.data_type()))
+    };
+    Arc::new(Schema::new(fields.map(convert_field).collect::<Vec<_>>()))
+}
+
+/// Flight sends a large batch in slices, and each slice of a view array would carry all the strings of the batch.
+fn replace_view_type(data_type: &DataType) -> DataType {
+    match data_type {
+        DataType::Utf8View => DataType::LargeUtf8,
+        DataType::BinaryView => DataType::LargeBinary,
+        other => other.clone(),
+    }
+}
+
+fn convert_result_batch(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+    let columns = batch.columns().iter().map(|column| cast(column, &replace_view_type(column.data_type())));
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    Ok(RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &options)?)
 }
 
 pub struct Engine {
@@ -166,11 +185,14 @@ impl Engine {
         // A failed send means that the client has gone, and this task is about to be aborted.
         drop(header.send((snapshot.lsn, schema.clone())));
         while let Some(batch) = next_batch {
-            let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-            let batch = RecordBatch::try_new_with_options(schema.clone(), batch.into_parts().1, &options)?;
-            output.send_timeout(batch, STALLED_CLIENT_TIMEOUT).await.map_err(|_| {
-                wrap_storage_error(error!(LimitExceeded, "the client fetched no rows for {STALLED_CLIENT_TIMEOUT:?}"))
-            })?;
+            output.send_timeout(convert_result_batch(&batch, &schema)?, STALLED_CLIENT_TIMEOUT).await.map_err(
+                |_| {
+                    wrap_storage_error(error!(
+                        LimitExceeded,
+                        "the client fetched no rows for {STALLED_CLIENT_TIMEOUT:?}"
+                    ))
+                },
+            )?;
             next_batch = batches.try_next().await?;
         }
         Ok(())
