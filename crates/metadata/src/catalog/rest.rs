@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use axum::extract::{Path, Query, Request, State};
 use axum::http::{StatusCode, header};
-use axum::middleware::{Next, from_fn_with_state};
+use axum::middleware::{Next, from_fn_with_state, map_request};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
@@ -84,7 +84,19 @@ pub(super) async fn serve_requests(listener: StreamListener, catalog: Arc<Catalo
         .method_not_allowed_fallback(refuse_operation)
         .layer(from_fn_with_state(catalog.clone(), authenticate_request))
         .with_state(catalog);
+    // A layer of `router` itself would run after the path is matched.
+    let router = Router::new().fallback_service(router).layer(map_request(escape_spaces_in_path));
     axum::serve(HttpListener(listener), router).await
+}
+
+/// Iceberg's Java library form-encodes names, so its `+` is a space. A client without its header means a plus sign.
+async fn escape_spaces_in_path(mut request: Request) -> Request {
+    if request.headers().contains_key("x-client-version")
+        && let Some(Ok(uri)) = request.uri().path_and_query().map(|path| path.as_str().replace('+', "%20").parse())
+    {
+        *request.uri_mut() = uri;
+    }
+    request
 }
 
 async fn authenticate_request(State(catalog): CatalogState, mut request: Request, next: Next) -> Response {
