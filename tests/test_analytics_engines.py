@@ -1,5 +1,6 @@
 """Stock analytics engines return exactly what PostgreSQL holds, or an error."""
 
+import json
 import random
 import threading
 from collections import Counter
@@ -11,7 +12,7 @@ from uuid import UUID
 
 import pytest
 
-from harness import Cluster, wait_until
+from harness import Cluster, Engine, wait_until
 from harness.engines import Row
 from harness.readers import CATALOG_ENGINES, READER_ENGINES, attach_engine, quote_identifier
 from harness.trino_server import start_trino
@@ -35,13 +36,18 @@ CREATE TABLE unusual (id uuid PRIMARY KEY, payload bytea, amount numeric(6,2) NO
 INSERT INTO unusual VALUES ('{IDENTIFIER}', '\\x0061', 'NaN', 'infinity');
 CREATE TABLE ledger (id bigint PRIMARY KEY, amount numeric(12,2), label text, day date);
 INSERT INTO ledger VALUES (-1, -1.29, 'a', '1969-12-31'), (2, -0.01, 'm', '1900-01-01');
+CREATE TABLE measurements (id int PRIMARY KEY, single real, double float8);
+INSERT INTO measurements VALUES (1, 1, 1), (2, 'NaN', 'NaN');
 
+CREATE TABLE "a b" AS SELECT 'space' AS name;
+CREATE TABLE "a+b" AS SELECT 'plus' AS name;
 CREATE TABLE empty (id int PRIMARY KEY);
 CREATE TABLE {quote_identifier(HOSTILE_NAME)} (id int PRIMARY KEY);
 INSERT INTO {quote_identifier(HOSTILE_NAME)} VALUES (7);
 
 CREATE TABLE evolved (id int PRIMARY KEY, removed text, old_name text);
 INSERT INTO evolved VALUES (1, 'x', 'one'), (2, 'y', 'two');
+CREATE TABLE swapped AS SELECT 1 AS a, 100 AS b;
 CREATE TABLE defaulted (id int PRIMARY KEY);
 INSERT INTO defaulted VALUES (1), (2), (3);
 
@@ -59,6 +65,8 @@ CHANGES = """
 ALTER TABLE evolved DROP COLUMN removed, ADD COLUMN added int;
 ALTER TABLE evolved RENAME COLUMN old_name TO removed;
 INSERT INTO evolved VALUES (3, 'three', 3);
+ALTER TABLE swapped RENAME a TO old_a;
+ALTER TABLE swapped RENAME b TO a;
 ALTER TABLE defaulted ADD COLUMN fee numeric(6,2) DEFAULT -0.05, ADD COLUMN note text DEFAULT 'none',
     ADD COLUMN due timestamptz DEFAULT '2020-01-02 03:04:05+00', ADD COLUMN quantity int DEFAULT 4;
 UPDATE defaulted SET fee = NULL, note = 'changed' WHERE id = 2;
@@ -123,7 +131,7 @@ def check_refunds(sales: list[Row], returns: list[Row]) -> None:
 
 
 @pytest.mark.parametrize("engine", READER_ENGINES)
-@pytest.mark.parametrize("table", ["typed", "empty", "evolved", "events", "events_low", HOSTILE_NAME])
+@pytest.mark.parametrize("table", ["typed", "empty", "evolved", "events", "events_low", "a+b", HOSTILE_NAME])
 def test_table_equals_postgres(cluster: Cluster, engine: str, table: str) -> None:
     with attach_engine(cluster, engine) as reader:
         if (engine, table) == ("clickhouse", HOSTILE_NAME):
@@ -150,6 +158,7 @@ def test_filters_and_counts_agree_with_postgres(cluster: Cluster, engine: str) -
     conditions = {
         "ledger": ["id >= 10", "amount < 0", "amount > 1.27", "amount <= -1.29", "label > 'n'", "day < '1970-01-01'"],
         "evolved": ["added IS NULL", "added IS NOT NULL", "added = 3", "removed = 'one'"],
+        "swapped": ["a = 100"],
         "defaulted": ["quantity = 4", "quantity <> 4", "note = 'none'", "fee IS NULL", "fee IS NOT NULL", "fee < 0"],
         "events": ["id > 95", "id < 15"],
     }
@@ -168,6 +177,57 @@ def test_binary_types_and_unrepresentable_values(cluster: Cluster, engine: str) 
         [(identifier, payload, amount, instant)] = reader.read_rows("unusual")
     assert identifier in (IDENTIFIER, IDENTIFIER.bytes)
     assert payload in (b"\x00a", "\x00a") and amount is None and instant is None
+
+
+@pytest.mark.parametrize("engine", READER_ENGINES)
+def test_statistics_do_not_hide_nan(cluster: Cluster, engine: str) -> None:
+    with attach_engine(cluster, engine) as reader:
+        for condition in ("single <> 1", "double <> 1"):
+            assert [row[0] for row in reader.read_rows("measurements", condition)] == [2]
+
+
+@pytest.mark.parametrize("engine", ["query-server", "duckdb"])
+def test_table_with_inheritance_children_or_foreign_partitions_is_hidden(cluster: Cluster, engine: Engine) -> None:
+    cluster.query(
+        """DROP SCHEMA IF EXISTS family CASCADE; DROP FOREIGN DATA WRAPPER IF EXISTS stub CASCADE; CREATE SCHEMA family;
+        CREATE FOREIGN DATA WRAPPER stub; CREATE SERVER stub FOREIGN DATA WRAPPER stub;
+        CREATE TABLE family.parent AS SELECT 1 AS id;
+        CREATE TABLE family.root (id int) PARTITION BY LIST (id);
+        CREATE TABLE family.branch PARTITION OF family.root DEFAULT PARTITION BY LIST (id);
+        CREATE TABLE family.leaf PARTITION OF family.branch FOR VALUES IN (1); INSERT INTO family.root VALUES (1)"""
+    )
+    create_foreign_partition = "CREATE FOREIGN TABLE family.remote PARTITION OF family.branch DEFAULT SERVER stub"
+    for statement, expected_names in (
+        ("CREATE TABLE family.child () INHERITS (family.parent)", {"root", "branch", "leaf"}),
+        ("ALTER TABLE family.child NO INHERIT family.parent", {"parent", "root", "branch", "leaf"}),
+        (f"ALTER TABLE family.child INHERIT family.parent; {create_foreign_partition}", {"leaf"}),
+        ("DROP TABLE family.child; DROP FOREIGN TABLE family.remote", {"parent", "root", "branch", "leaf"}),
+    ):
+        cluster.query(statement)
+        cluster.tier()
+        for name in ("parent", "root", "branch", "leaf"):
+            if name in expected_names:
+                assert cluster.query(f"SELECT id FROM family.{name}", engine) == [(1,)]
+            else:
+                with pytest.raises(Exception, match=r"does not exist|not found"):
+                    cluster.query(f"SELECT id FROM family.{name}", engine)
+
+
+def test_deletes_of_compacted_files_are_not_counted(start_cluster) -> None:
+    """A delete file outlives the data files that compaction replaces, as long as one of its targets is left."""
+    cluster = start_cluster({"settings.fold_interval_ms": 3_600_000}, computes=1)
+    cluster.query("CREATE TABLE hashes (id int PRIMARY KEY, hash text)")
+    for ids in ("1, 3000", "3001, 3100"):
+        text = "encode(sha512(int4send(id)) || sha512(int4send(-id)), 'hex')"
+        cluster.query(f"INSERT INTO hashes SELECT id, {text} FROM generate_series({ids}) AS id")
+        cluster.tier()
+    cluster.query("DELETE FROM hashes WHERE id BETWEEN 1000 AND 3001")
+    cluster.run_command("tier", "--compact")
+    files = json.loads(cluster.run_command("files", "--json", "--table=hashes"))["files"]
+    assert sorted(file["row_count"] for file in files) == [100, 999, 2002]
+    for engine in READER_ENGINES:
+        with attach_engine(cluster, engine) as reader:
+            assert reader.count_rows("hashes") == len(reader.read_rows("hashes")) == 1098, engine
 
 
 def test_partition_with_another_column_order_is_read_by_name(cluster: Cluster) -> None:
@@ -205,8 +265,8 @@ def test_trino_reads_positions_by_namespace(cluster: Cluster, tmp_path) -> None:
             return str(trino.query("SHOW SCHEMAS LIKE 'public_at_%'")[0][0])
 
         schema = get_newest_schema()
-        for table in ("typed", "empty", "evolved", "events"):
-            assert Counter(trino.query(f"SELECT * FROM {table}", schema)) == read_expected_rows(cluster, table)
+        for table in ("typed", "empty", "evolved", "events", "a b", "a+b"):
+            assert Counter(trino.query(f'SELECT * FROM "{table}"', schema)) == read_expected_rows(cluster, table)
         for statement in (*INVARIANTS, *REPORTS):
             portable_statement = statement.replace("timestamptz '", "timestamp '")
             assert trino.query(portable_statement, schema) == cluster.query(statement)

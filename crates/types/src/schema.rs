@@ -68,7 +68,7 @@ pub struct TableDescriptor {
     pub columns: Vec<Column>,
     /// The Iceberg field id of each column. Empty means its position plus one. A partition has the ids of its root.
     pub field_ids: Vec<i32>,
-    /// Indexes and system tables are hidden from analytics.
+    /// Hidden from analytics: indexes, system tables, and tables with descendants that `parent` does not link.
     pub is_hidden: bool,
     /// The partitioned table whose rows, for analytics, include this table's. A partitioned table has no rows itself.
     pub parent: Option<TableId>,

@@ -15,6 +15,7 @@ pub const CLASS: u32 = 1259;
 pub const DATABASE: u32 = 1262;
 pub const DEPEND: u32 = 2608;
 pub const INDEX: u32 = 2610;
+pub const INHERITS: u32 = 2611;
 pub const NAMESPACE: u32 = 2615;
 pub const SHARED_DEPEND: u32 = 1214;
 pub const STATISTIC: u32 = 2619;

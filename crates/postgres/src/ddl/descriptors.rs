@@ -75,6 +75,9 @@ pub unsafe fn derive_changes(captured: &[CapturedCatalog], mut altered_relations
         }
     }
     altered_relations.extend(list_relations_of_renamed_namespaces(&get_rows(catalog::NAMESPACE).collect::<Vec<_>>()));
+    let ancestors =
+        get_rows(catalog::INHERITS).flat_map(|row| partitions::iter_affected_ancestors(get_form(row.tuple)));
+    altered_relations.extend(ancestors.map(Oid::to_u32));
     let puts = altered_relations
         .into_iter()
         .filter_map(|oid| get_put_change(&OpenRelation::try_open(oid.into(), pg_sys::AccessShareLock)?));
@@ -113,12 +116,14 @@ unsafe fn get_put_change(relation: &OpenRelation) -> Option<CatalogChange> {
         _ => {}
     }
     let has_parent = class.relispartition && class.relkind as u8 != pg_sys::RELKIND_INDEX;
+    let descriptor = describe_relation(relation.0);
     Some(CatalogChange::PutTable(TableDescriptor {
         database: to_string(pg_sys::get_database_name(pg_sys::MyDatabaseId)),
         namespace: to_string(pg_sys::get_namespace_name(class.relnamespace)),
         name: to_string(class.relname.data.as_ptr()),
         parent: has_parent.then(|| TableId(call_guarded!(get_partition_parent(class.oid, true)).into())),
         field_ids: if has_parent { partitions::list_field_ids(relation) } else { Vec::new() },
-        ..describe_relation(relation.0)
+        is_hidden: descriptor.is_hidden || partitions::has_unlinked_descendant(class.oid),
+        ..descriptor
     }))
 }

@@ -2,6 +2,9 @@
 //!
 //! A partition has its columns at other positions than the root if it was created after a column was dropped, or was
 //! attached with another column order.
+//!
+//! Only stored partitions are linked to their parent. A table with other descendants is hidden from analytics, which
+//! would otherwise return a part of its rows.
 
 use pgrx::pg_sys::{self, AlterTableType, Oid};
 
@@ -19,13 +22,42 @@ unsafe extern "C-unwind" {
     fn get_partition_ancestors(partition: Oid) -> *mut pg_sys::List;
 }
 
+/// The first columns of `pg_inherits`.
+#[repr(C)]
+pub struct InheritanceForm {
+    _child: Oid,
+    parent: Oid,
+}
+
+unsafe fn iter_inheritors(relation: Oid) -> impl Iterator<Item = Oid> {
+    iter_oids(call_guarded!(find_all_inheritors(relation, pg_sys::NoLock as i32, std::ptr::null_mut())))
+}
+
+/// Returns whether `table` has a permanent inheritance child or a foreign partition, at any level.
+pub unsafe fn has_unlinked_descendant(table: Oid) -> bool {
+    let is_unlinked = |oid| match pg_sys::get_rel_relkind(oid) as u8 {
+        pg_sys::RELKIND_FOREIGN_TABLE => true,
+        pg_sys::RELKIND_RELATION => {
+            !pg_sys::get_rel_relispartition(oid)
+                && pg_sys::get_rel_persistence(oid) as u8 != pg_sys::RELPERSISTENCE_TEMP
+        }
+        _ => false,
+    };
+    iter_inheritors(table).skip(1).any(is_unlinked)
+}
+
+/// Returns the tables for which adding or removing `link` may change [`has_unlinked_descendant`].
+pub unsafe fn iter_affected_ancestors(link: &InheritanceForm) -> impl Iterator<Item = Oid> + use<> {
+    let is_table = |&oid: &Oid| {
+        matches!(pg_sys::get_rel_relkind(oid) as u8, pg_sys::RELKIND_RELATION | pg_sys::RELKIND_PARTITIONED_TABLE)
+    };
+    iter_oids(call_guarded!(get_partition_ancestors(link.parent))).chain([link.parent]).filter(is_table)
+}
+
 /// Returns a table or an index, and its partitions at all levels.
 pub unsafe fn list_partitions(relation: Oid) -> Vec<Oid> {
     match pg_sys::get_rel_relkind(relation) as u8 {
-        pg_sys::RELKIND_PARTITIONED_TABLE | pg_sys::RELKIND_PARTITIONED_INDEX => {
-            iter_oids(call_guarded!(find_all_inheritors(relation, pg_sys::NoLock as i32, std::ptr::null_mut())))
-                .collect()
-        }
+        pg_sys::RELKIND_PARTITIONED_TABLE | pg_sys::RELKIND_PARTITIONED_INDEX => iter_inheritors(relation).collect(),
         _ => vec![relation],
     }
 }
