@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster
+from harness.minio_server import MinioServer, start_minio
 
 CORES_PER_CLUSTER = 3
 LOG_TAIL_LINE_COUNT = 10
@@ -21,6 +22,7 @@ running_clusters: list[Cluster] = []
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--full-size", action="store_true", help="use the full data sizes and durations")
     parser.addoption("--keep-clusters", action="store_true", help="do not delete the directories of stopped clusters")
+    parser.addoption("--minio", action="store_true", help="use MinIO instead of the local object store")
 
 
 def pytest_xdist_auto_num_workers() -> int:
@@ -47,15 +49,28 @@ def pytest_runtest_makereport():
     return report
 
 
+@pytest.fixture(scope="session")
+def minio(tmp_path_factory: pytest.TempPathFactory) -> Iterator[MinioServer]:
+    with start_minio(tmp_path_factory.mktemp("minio")) as server:
+        yield server
+
+
+@pytest.fixture(scope="session")
+def external_store(request: pytest.FixtureRequest) -> MinioServer | None:
+    """The store of all clusters, unless each uses its own."""
+    return request.getfixturevalue("minio") if request.config.getoption("--minio") else None
+
+
 @contextmanager
-def create_cluster_factory(config: pytest.Config) -> Iterator[Callable[..., Cluster]]:
+def create_cluster_factory(config: pytest.Config, store: MinioServer | None) -> Iterator[Callable[..., Cluster]]:
+    create_cluster = store.create_cluster if store else Cluster.create
     with ExitStack() as stack:
 
         def start_cluster(settings=None, **options) -> Cluster:
             directory = Path(tempfile.mkdtemp(prefix="waterline-"))
             if not config.getoption("--keep-clusters"):
                 stack.callback(shutil.rmtree, directory)
-            cluster = stack.enter_context(Cluster.create(directory, settings, **options))
+            cluster = stack.enter_context(create_cluster(directory, settings, **options))
             running_clusters.append(cluster)
             stack.callback(running_clusters.remove, cluster)
             return cluster
@@ -64,16 +79,16 @@ def create_cluster_factory(config: pytest.Config) -> Iterator[Callable[..., Clus
 
 
 @pytest.fixture
-def start_cluster(pytestconfig: pytest.Config) -> Iterator[Callable[..., Cluster]]:
+def start_cluster(pytestconfig: pytest.Config, external_store) -> Iterator[Callable[..., Cluster]]:
     """A function with the parameters of `Cluster.start`. Its clusters end with the test."""
-    with create_cluster_factory(pytestconfig) as factory:
+    with create_cluster_factory(pytestconfig, external_store) as factory:
         yield factory
 
 
 @pytest.fixture(scope="module")
-def start_shared_cluster(pytestconfig: pytest.Config) -> Iterator[Callable[..., Cluster]]:
+def start_shared_cluster(pytestconfig: pytest.Config, external_store) -> Iterator[Callable[..., Cluster]]:
     """Like `start_cluster`, for module-scoped fixtures."""
-    with create_cluster_factory(pytestconfig) as factory:
+    with create_cluster_factory(pytestconfig, external_store) as factory:
         yield factory
 
 

@@ -7,11 +7,10 @@ import urllib.request
 from typing import Any
 
 import duckdb
-import pyarrow.fs
 import pytest
 
 from harness import Cluster, CommandError, wait_until
-from harness.bucket import check_engine_key
+from harness.bucket import check_engine_key, check_key_reads_only, list_bucket
 from harness.engines import create_duckdb
 from harness.readers import attach_engine
 
@@ -218,26 +217,10 @@ def test_vended_credentials_read_only_the_objects_of_their_table(granting_cluste
     table = call_catalog(
         granting_cluster, f"{attach_warehouse(granting_cluster)}/public/tables/numbers", ANALYST_TOKEN
     )[1]
-    config = table["config"]
-    store = pyarrow.fs.S3FileSystem(
-        access_key=config["s3.access-key-id"],
-        secret_key=config["s3.secret-access-key"],
-        session_token=config["s3.session-token"],
-        endpoint_override=config["s3.endpoint"],
-        region=config["s3.region"],
-    )
-    prefixes = tuple(entry["prefix"].removeprefix("s3://") for entry in table["storage-credentials"])
-    root = granting_cluster.directory / "object-store/objects"
-    paths = [str(path.relative_to(root)) for path in granting_cluster.list_objects()]
-    own_paths = [path for path in paths if path.startswith(prefixes)]
-    assert [path.endswith(".parquet") for path in own_paths].count(True) == 1
-    for path in own_paths:
-        assert store.open_input_file(path).read() == (root / path).read_bytes()
-    assert any(path.endswith(".parquet") for path in set(paths) - set(own_paths))
-    for path in set(paths) - set(own_paths):
-        with pytest.raises(OSError, match="ACCESS_DENIED"):
-            store.open_input_file(path)
-    with pytest.raises(OSError, match="ACCESS_DENIED"):
-        store.get_file_info(pyarrow.fs.FileSelector("waterline"))
-    with pytest.raises(OSError, match="ACCESS_DENIED"), store.open_output_stream(own_paths[0]) as output:
-        output.write(b"overwritten")
+    config, location = table["config"], table["metadata"]["location"]
+    assert config["s3.endpoint"] == granting_cluster.get_config()["object_store"]["endpoint"]
+    names = ("access_key_id", "secret_access_key", "session_token")
+    access_key = {name: config[f"s3.{name.replace('_', '-')}"] for name in names}
+    prefixes = tuple(entry["prefix"].removeprefix(f"{location}/") for entry in table["storage-credentials"])
+    assert sum(key.startswith(prefixes) and key.endswith(".parquet") for key in list_bucket(granting_cluster)) == 1
+    check_key_reads_only(granting_cluster, access_key, lambda key: key.startswith(prefixes))

@@ -1,6 +1,6 @@
 """A cluster's bucket, through the S3 protocol."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import pyarrow.fs
 import pytest
@@ -14,6 +14,7 @@ def open_bucket(cluster: Cluster, key: Mapping[str, str]) -> pyarrow.fs.FileSyst
     store = pyarrow.fs.S3FileSystem(
         access_key=key["access_key_id"],
         secret_key=key["secret_access_key"],
+        session_token=key.get("session_token"),
         endpoint_override=config["endpoint"],
         region=config["region"],
     )
@@ -27,20 +28,24 @@ def list_bucket(cluster: Cluster) -> dict[str, int]:
     return {entry.path: entry.size for entry in entries if entry.is_file}
 
 
-def check_engine_key(cluster: Cluster) -> None:
-    """Checks that `analytics.engine_key` reads user tables and Iceberg metadata, and does nothing else."""
-    store = open_bucket(cluster, cluster.get_config()["analytics"]["engine_key"])
-    keys = list_bucket(cluster)
-    private_keys = [key for key in keys if key.startswith(("manifest/", "tables/system/"))]
-    public_keys = sorted(keys.keys() - private_keys)
-    assert any(key.startswith("tables/") for key in private_keys)
-    assert {key.split("/")[0] for key in public_keys} == {"iceberg", "tables"}
-    for key in public_keys:
-        assert store.open_input_file(key).read(1)
-    for key in private_keys:
+def check_key_reads_only(cluster: Cluster, access_key: Mapping[str, str], is_readable: Callable[[str], bool]) -> None:
+    """Checks that `access_key` reads the objects whose keys satisfy `is_readable`, and does nothing else."""
+    store, sizes = open_bucket(cluster, access_key), list_bucket(cluster)
+    readable_keys = set(filter(is_readable, sizes))
+    assert {key.split("/")[0] for key in readable_keys} == {"iceberg", "tables"}
+    for key in readable_keys:
+        assert len(store.open_input_file(key).read()) == sizes[key]
+    denied_keys = sizes.keys() - readable_keys
+    assert any(key.startswith("tables/") for key in denied_keys)
+    for key in denied_keys:
         with pytest.raises(OSError, match="ACCESS_DENIED"):
             store.open_input_file(key)
     with pytest.raises(OSError, match="ACCESS_DENIED"):
         store.get_file_info(pyarrow.fs.FileSelector("tables"))
-    with pytest.raises(OSError, match="ACCESS_DENIED"), store.open_output_stream(public_keys[0]) as output:
+    with pytest.raises(OSError, match="ACCESS_DENIED"), store.open_output_stream(min(readable_keys)) as output:
         output.write(b"overwritten")
+
+
+def check_engine_key(cluster: Cluster) -> None:
+    engine_key = cluster.get_config()["analytics"]["engine_key"]
+    check_key_reads_only(cluster, engine_key, lambda key: not key.startswith(("manifest/", "tables/system/")))

@@ -41,6 +41,12 @@ def run_process(*arguments: object, environment: Mapping[str, str] | None = None
     return result.stdout
 
 
+def format_settings(settings: Settings) -> list[str]:
+    if isinstance(settings, Mapping):
+        return [f"{key}={json.dumps(value)}" for key, value in settings.items()]
+    return list(settings or ())
+
+
 class Cluster:
     def __init__(self, directory: Path, config_path: Path | None = None) -> None:
         """Refers to the local cluster in `directory`, or to the deployed cluster that `config_path` describes."""
@@ -74,9 +80,7 @@ class Cluster:
         `{"settings.fold_interval_ms": 200, "pageserver.disk_budget": "64MiB", "log-0.zone": "a"}`.
         """
         flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
-        if isinstance(settings, Mapping):
-            settings = [f"{key}={json.dumps(value)}" for key, value in settings.items()]
-        self.run_local("start", *flags, *(f"--set={assignment}" for assignment in settings or ()))
+        self.run_local("start", *flags, *(f"--set={assignment}" for assignment in format_settings(settings)))
 
     def run_local(self, action: str, *arguments: object) -> str:
         return run_process(WATERLINE_BINARY, "local", action, "--dir", self.directory, *arguments)
