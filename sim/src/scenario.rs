@@ -25,6 +25,7 @@ pub enum PlantedFault {
     FoldAbortedIntent,
     DropPositionDelete,
     ReadFromDeposedOwner,
+    ReadFromDeposedLeader,
     IgnorePredecessor,
     OmitCachedRead,
 }

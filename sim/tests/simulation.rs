@@ -17,6 +17,7 @@ fn quick_seeds_keep_every_promise() {
         "refused writes",
         "commits after a hand-over",
         "commits after a cached read",
+        "positions confirmed by a client",
     ] {
         assert!(reports.iter().any(|report| report.event_counts.contains_key(event)), "no seed has {event}");
     }
@@ -57,6 +58,11 @@ fn dropping_a_position_delete_is_caught() {
 #[test]
 fn reading_from_a_deposed_lock_owner_is_caught() {
     assert_fault_is_caught(PlantedFault::ReadFromDeposedOwner, "stale read:");
+}
+
+#[test]
+fn reading_from_a_deposed_log_leader_is_caught() {
+    assert_fault_is_caught(PlantedFault::ReadFromDeposedLeader, "stale read position");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use waterline_types::control::Layout;
 use waterline_types::record::SequenceRange;
 use waterline_types::{ControlState, Lsn, NodeName, ProcessId, Record, SessionId, ShardSet};
@@ -15,6 +16,8 @@ define_service! {
         SubmitOnce -> Receipt,
         GetReadPosition -> ReadPosition,
         FollowChanges -> PositionWithChanges,
+        GetLeaderPosition -> LeaderPosition,
+        GetTerm -> TermReport,
         GetLayout -> Layout,
         GetControlState -> ControlState,
         SessionHeartbeat -> ReadPosition,
@@ -53,6 +56,49 @@ pub struct Receipt {
 pub struct GetReadPosition;
 
 pub type PositionWithChanges = (ReadPosition, Option<ChangedKeys>);
+
+/// Returns the leader's committed position, and the quorum that can confirm it as a read position.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetLeaderPosition {
+    /// Whether the leader must confirm the position itself, as for [`GetReadPosition`].
+    pub is_read_index: bool,
+}
+
+/// The quorum is `None` if the leader has committed records that the position does not cover yet.
+pub type LeaderPosition = (ReadPosition, Option<ReadQuorum>);
+
+/// Any node returns its current term.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetTerm;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TermReport {
+    pub incarnation: u64,
+    pub term: u64,
+}
+
+/// Lets a client confirm the leadership itself, by asking followers while it asks the leader.
+///
+/// If the leader and `required_count` of these followers all answer in `term`, no later leader had been elected when the
+/// first request was sent. The leader's committed position is then a read position for that time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadQuorum {
+    pub term: u64,
+    /// The followers whose acknowledgements count.
+    pub incarnations: SmallVec<[u64; 4]>,
+    pub required_count: usize,
+}
+
+impl ReadQuorum {
+    pub fn includes(&self, report: &TermReport) -> bool {
+        report.term == self.term && self.incarnations.contains(&report.incarnation)
+    }
+
+    /// `reports` must come from distinct nodes.
+    pub fn is_reached(&self, reports: &[TermReport]) -> bool {
+        reports.iter().filter(|report| self.includes(report)).count() >= self.required_count
+    }
+}
 
 /// A committed log position, with the last records of each kind at or below it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -57,6 +57,12 @@ pub fn start_client(host: Host) {
         let session = Cell::new(open_session(&host).await);
         let client = Rc::new(Client { host: host.clone(), session, layouts: RefCell::new(vec![Rc::default()]) });
         (0..SLOT_COUNT).for_each(|slot| host.spawn_task(client.clone().run_slot(slot)));
+        let reader = host.clone();
+        host.spawn_task(async move {
+            loop {
+                futures::join!(reader.check_read_position(), reader.sleep_ms(30));
+            }
+        });
         loop {
             if host.call_log(|_| Request::SessionHeartbeat(client.session.get())).await.is_err() {
                 host.world.model.borrow_mut().count_event("fenced sessions");

@@ -142,6 +142,11 @@ impl LogProcess {
             }
             Request::Submit(record, attempt) => node.submit(responder, record, attempt),
             Request::GetLayout => node.request_read(responder),
+            Request::GetPosition => {
+                let (position, quorum) = node.get_leader_position();
+                responder.send(Ok(Reply::Position(position.lsn, quorum)));
+            }
+            Request::GetTerm => responder.send(Ok(Reply::Term(node.get_consensus().get_term_report()))),
             Request::SessionHeartbeat(session) => responder.send(node.renew_session(session).map(|_| Reply::Done)),
             Request::NodeHeartbeat(heartbeat) => responder.send(node.record_heartbeat(heartbeat).map(|_| Reply::Done)),
             Request::ChangeMembership(change) => responder.send(node.change_membership(&change).map(|()| Reply::Done)),

@@ -28,6 +28,7 @@ use raft::eraftpb::{self, Message};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
+use waterline_protocol::log::{ReadQuorum, TermReport};
 use waterline_types::{NodeName, Result};
 
 use self::election::Ballot;
@@ -304,6 +305,19 @@ impl Consensus {
         let majority = raft::majority(self.membership.len());
         let is_confirmed = |&round: &u64| rounds.clone().filter(|&other| other >= round).count() >= majority;
         rounds.clone().filter(is_confirmed).max().unwrap_or(0)
+    }
+
+    /// Returns what confirms the applied position as a read position, if it is the committed position of a leader.
+    pub fn get_read_quorum(&self) -> Option<ReadQuorum> {
+        (self.is_established_leader() && !self.has_committed_entries()).then(|| ReadQuorum {
+            term: self.raft.term,
+            incarnations: self.peers.iter().filter(|peer| peer.is_counted).map(|peer| peer.incarnation).collect(),
+            required_count: raft::majority(self.membership.len()) - 1,
+        })
+    }
+
+    pub fn get_term_report(&self) -> TermReport {
+        TermReport { incarnation: self.incarnation, term: self.raft.term }
     }
 
     fn broadcast_read_probe(&mut self) {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use waterline_protocol::batch::{BatchHeader, PlainBatch, decode_batch};
-use waterline_protocol::log::{NodeHeartbeat, PositionWithChanges, ReadPosition, Receipt};
+use waterline_protocol::log::{LeaderPosition, NodeHeartbeat, PositionWithChanges, ReadPosition, Receipt};
 use waterline_types::{ControlState, Error, Lsn, NodeName, Record, Result, SessionId, error};
 
 pub(crate) use self::admission::DiskUsage;
@@ -243,6 +243,16 @@ impl<S, R> LogNode<S, R> {
     pub fn get_recent_changes(&mut self, after: Lsn) -> Result<PositionWithChanges> {
         let position = ReadPosition::from(&self.state);
         Ok((position, self.get_leadership()?.sequencer.changes.get_changes(after, position.lsn)))
+    }
+
+    /// The position is a read position once the quorum has confirmed it, to this node or to the client.
+    pub fn get_leader_position(&self) -> LeaderPosition {
+        ((&self.state).into(), self.consensus.get_read_quorum())
+    }
+
+    /// Fails with `WrongNode` on a node that does not lead.
+    pub fn check_leadership(&mut self) -> Result<()> {
+        self.get_leadership().map(drop)
     }
 
     pub fn renew_session(&mut self, session: SessionId) -> Result<ReadPosition> {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::time::MissedTickBehavior;
 
-use waterline_protocol::log::{LogRequest, LogStatus, ReadPosition, Receipt};
+use waterline_protocol::log::{LeaderPosition, LogRequest, LogStatus, ReadPosition, Receipt};
 use waterline_protocol::transport::{ReplyBatch, Responder};
 use waterline_protocol::{NodeContext, Role};
 use waterline_types::control::Layout;
@@ -28,16 +28,19 @@ const READER_PERIOD_TICKS: u64 = 3000 / TICK_MS;
 
 type Node = LogNode<(Responder<Receipt>, Instant), Read>;
 
-/// A request that is answered from the state once the leadership is confirmed.
+/// A request that is answered from the leader's state.
 pub(super) enum Read {
     Position(Responder<ReadPosition>),
+    LeaderPosition(Responder<LeaderPosition>),
     Layout(Responder<Layout>),
     ControlState(Responder<ControlState>),
 }
 
 impl Read {
-    fn add_reply(self, replies: &mut ReplyBatch, state: Result<&ControlState>) {
+    fn add_reply(self, replies: &mut ReplyBatch, node: Result<&Node>) {
+        let state = node.clone().map(Node::get_state);
         match self {
+            Self::LeaderPosition(responder) => replies.add_reply(responder, node.map(Node::get_leader_position)),
             Self::Position(responder) => replies.add_reply(responder, state.map(ReadPosition::from)),
             Self::Layout(responder) => replies.add_reply(responder, state.map(|state| state.layout.clone())),
             Self::ControlState(responder) => replies.add_reply(responder, state.cloned()),
@@ -80,6 +83,8 @@ pub(super) struct Driver {
     pub tick_count: u64,
     pub metrics: CommitMetrics,
     pub pacer: Pacer,
+    /// These wait only until the node has applied what the current events commit.
+    pub unconfirmed_reads: Vec<Read>,
 }
 
 impl Driver {
@@ -148,6 +153,11 @@ impl Driver {
             LogRequest::FollowChanges(request, responder) => {
                 self.subscribers.add_subscriber(node, request.after, responder)
             }
+            LogRequest::GetLeaderPosition(request, responder) if request.is_read_index => {
+                node.request_read(Read::LeaderPosition(responder));
+            }
+            LogRequest::GetLeaderPosition(_, responder) => self.unconfirmed_reads.push(Read::LeaderPosition(responder)),
+            LogRequest::GetTerm(_, responder) => responder.send(Ok(node.get_consensus().get_term_report())),
             LogRequest::GetLayout(_, responder) => node.request_read(Read::Layout(responder)),
             LogRequest::GetControlState(_, responder) => node.request_read(Read::ControlState(responder)),
             LogRequest::SessionHeartbeat(heartbeat, responder) => responder.send(node.renew_session(heartbeat.0)),
@@ -184,7 +194,10 @@ impl Driver {
         self.subscribers.publish_changes(&mut self.node);
         let mut replies = ReplyBatch::default();
         output.receipts.into_iter().for_each(|((responder, _), result)| replies.add_reply(responder, result));
-        output.confirmed_reads.into_iter().for_each(|read| read.add_reply(&mut replies, Ok(self.node.get_state())));
+        output.confirmed_reads.into_iter().for_each(|read| read.add_reply(&mut replies, Ok(&self.node)));
+        for read in self.unconfirmed_reads.drain(..) {
+            read.add_reply(&mut replies, self.node.check_leadership().map(|()| &self.node));
+        }
         output.failed_reads.into_iter().for_each(|(read, error)| read.add_reply(&mut replies, Err(error)));
         drop(replies);
         for event in &output.feed_events {

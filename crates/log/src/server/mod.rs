@@ -126,6 +126,7 @@ async fn serve_incarnation(context: &NodeContext, transport: &Transport, filter_
         tick_count: 0,
         metrics: CommitMetrics::register(),
         pacer: Pacer::new(Instant::now()),
+        unconfirmed_reads: Vec::new(),
     };
     tokio::spawn(watch_config_file(context.clone(), event_sender.clone()));
     let disk_events = event_sender.clone();

@@ -3,7 +3,9 @@
 //! A request to a slow leader is not resent. While it waits, the client asks every node who leads, and resends only
 //! if that has changed or the connection has failed. So overload causes no duplicates and failover needs no timeout.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+mod read_position;
+
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -11,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use waterline_types::{Error, ErrorKind, NodeName, Record, Result, error};
 
-use crate::log::{GetLogStatus, GetReadPosition, LogRequest, LogStatus, ReadPosition, Receipt, Submit, SubmitOnce};
+use crate::log::{GetLogStatus, LogRequest, LogStatus, Receipt, Submit, SubmitOnce};
 use crate::transport::{Call, Peer, Transport};
 use crate::{ClusterConfig, Role};
 
@@ -52,11 +54,16 @@ pub(crate) struct LogNode {
     pub peer: Peer<LogRequest>,
     /// When the next survey may start, or `None` while one is in progress.
     next_survey: Mutex<Option<(Instant, ConnectionTimeout)>>,
+    /// Nodes are asked to confirm read positions in the order of this number.
+    confirmation_rank: AtomicU64,
 }
 
 pub struct LogClient {
     pub(crate) directory: Arc<Directory>,
     retry_timeout: Duration,
+    required_follower_count: AtomicUsize,
+    /// Whether followers confirmed the last read position to this client.
+    has_follower_quorum: AtomicBool,
 }
 
 pub(crate) struct Directory {
@@ -91,6 +98,7 @@ impl Directory {
             name: name.clone(),
             peer: Peer::new(&self.transport, address),
             next_survey: Mutex::new(Some((Instant::now(), ConnectionTimeout::default()))),
+            confirmation_rank: AtomicU64::new(0),
         };
         self.nodes.iter().find(|slot| slot.get_or_init(create_node).name == *name);
     }
@@ -136,7 +144,8 @@ impl LogClient {
         };
         config.iter_nodes(Role::Log).for_each(|node| directory.add_node(&node.name, &node.address));
         let retry_timeout = Duration::from_millis(config.settings.retry_timeout_ms);
-        Arc::new(Self { directory: Arc::new(directory), retry_timeout })
+        let (required_follower_count, has_follower_quorum) = Default::default();
+        Arc::new(Self { directory: Arc::new(directory), retry_timeout, required_follower_count, has_follower_quorum })
     }
 
     /// If a commit with writes fails with `DiskFull`, the log may have no record of it. It can never commit, but the
@@ -150,10 +159,6 @@ impl LogClient {
             }
             result => result,
         }
-    }
-
-    pub async fn get_read_position(&self) -> Result<ReadPosition> {
-        self.call_leader(&GetReadPosition).await
     }
 
     /// Resends `request` until a leader answers it, or fails with `Unavailable` after the retry timeout.
