@@ -5,7 +5,8 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use waterline_protocol::page::{Change, Changes, GetChanges, SERIALIZATION_MESSAGE, TraceVersions, ValidateReads};
+use waterline_protocol::change_batch::{Change, ChangeBatchBuilder};
+use waterline_protocol::page::{Changes, GetChanges, SERIALIZATION_MESSAGE, TraceVersions, ValidateReads};
 use waterline_protocol::transport::Responder;
 use waterline_types::{Direction, Error, ErrorKind, Lsn, Result, RowVersion, TableId, error};
 
@@ -140,9 +141,8 @@ fn get_changes(view: &View, request: &GetChanges, disk_access: DiskAccess) -> Re
     if base_lsn.min(lsn) < horizon {
         return Err(error!(BelowHorizon, "LSN {} is below the eviction horizon {horizon}", base_lsn.min(lsn)));
     }
-    let mut changes = Vec::new();
     if request.range.is_empty() {
-        return Ok(Changes { base_lsn, changes, is_complete: true });
+        return Ok(Changes { base_lsn, is_complete: true, ..Changes::default() });
     }
     let bounds = ScanBounds {
         table,
@@ -154,17 +154,16 @@ fn get_changes(view: &View, request: &GetChanges, disk_access: DiskAccess) -> Re
         retained_lsn: lsn,
         disk_access,
     };
-    let mut byte_count = 0;
+    let (mut changes, mut change_count) = (ChangeBatchBuilder::default(), 0);
     let flow = view.scan_versions(&bounds, |entry| {
-        if changes.len() >= request.max_count.max(1) as usize || byte_count >= MAX_CHANGES_BYTES {
+        if change_count >= request.max_count.max(1) || changes.get_byte_count() >= MAX_CHANGES_BYTES {
             return Ok(ControlFlow::Break(()));
         }
-        byte_count += entry.key.len() + entry.row.map_or(0, <[u8]>::len);
-        let (key, row) = (Bytes::copy_from_slice(entry.key), entry.row.map(Bytes::copy_from_slice));
-        changes.push(Change { key, lsn: entry.lsn, row });
+        change_count += 1;
+        changes.push(Change { key: entry.key, lsn: entry.lsn, row: entry.row });
         Ok(ControlFlow::Continue(()))
     });
-    Ok(Changes { base_lsn, is_complete: flow.map_err(convert_layer_error)?.is_continue(), changes })
+    Ok(Changes { base_lsn, is_complete: flow.map_err(convert_layer_error)?.is_continue(), changes: changes.finish() })
 }
 
 /// Stops at the first version that is not in memory.

@@ -2,6 +2,7 @@
 
 pub mod analytics;
 pub mod batch;
+pub mod change_batch;
 mod change_feed;
 pub mod changed_keys;
 pub mod config;

@@ -8,6 +8,7 @@ use waterline_types::{
     Direction, Epoch, KeyRange, Lsn, RowVersion, SessionId, ShardId, ShardSet, TableId, TransactionId,
 };
 
+use crate::change_batch::ChangeBatch;
 use crate::define_service;
 
 define_service! {
@@ -55,17 +56,9 @@ pub struct GetChanges {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Changes {
     pub base_lsn: Lsn,
-    pub changes: Vec<Change>,
+    pub changes: ChangeBatch,
     /// If false, `changes` is not empty and the range continues after its last key.
     pub is_complete: bool,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Change {
-    pub key: Bytes,
-    pub lsn: Lsn,
-    /// `None` if the key was deleted.
-    pub row: Option<Bytes>,
 }
 
 /// Follows the versions of a key back from the one committed at `lsn`, toward `base_lsn`. Returns a version's LSN since

@@ -5,11 +5,12 @@ use proptest::test_runner::RngSeed;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use waterline_protocol::batch::decode_batch;
+use waterline_protocol::change_batch::{Change, ChangeBatch};
 use waterline_protocol::changed_keys::FollowChanges;
 use waterline_protocol::transport::{Call, Service};
 use waterline_protocol::{log, page};
 use waterline_types::key::skip_components;
-use waterline_types::{Record, RowReader, ShardId};
+use waterline_types::{Lsn, Record, RowReader, ShardId};
 
 /// Decodes `bytes` and, if that succeeds, checks that the value has a stable encoding.
 fn check_decoder<T: Serialize + DeserializeOwned>(bytes: &[u8]) {
@@ -44,13 +45,25 @@ proptest! {
     #[test]
     fn messages_are_accepted_or_rejected(bytes in generate_input()) {
         check_calls!(&bytes, log::LogRequest, [
-            Submit, SubmitOnce, GetReadPosition, GetLayout, GetControlState, SessionHeartbeat,
+            Submit, SubmitOnce, GetReadPosition, GetLeaderPosition, GetTerm, GetLayout, GetControlState, SessionHeartbeat,
             NodeHeartbeat, Fetch, Replicate, GetLogStatus, HandOver, ChangeMembership
         ]);
         check_call::<log::LogRequest, FollowChanges>(&bytes);
         check_calls!(&bytes, page::PageRequest, [
             Read, GetChanges, Lock, ValidateReads, Release, HandOverRow, Evict, GetWaitEdges, GetBusyTables
         ]);
+    }
+
+    #[test]
+    fn a_change_batch_returns_its_changes(items in any::<[(Vec<u8>, u64, Option<Vec<u8>>); 3]>(), count in 0..=3usize) {
+        let changes = items.each_ref().map(|(key, lsn, row)| Change { key, lsn: Lsn(*lsn), row: row.as_deref() });
+        let mut batch: ChangeBatch = changes[..count].iter().copied().collect();
+        for index in 0..=count {
+            let expected = &changes[index..count];
+            prop_assert_eq!(batch.iter().collect::<Vec<_>>(), expected);
+            prop_assert_eq!((batch.get_first(), batch.get_last()), (expected.first().copied(), expected.last().copied()));
+            batch.remove_first();
+        }
     }
 
     #[test]

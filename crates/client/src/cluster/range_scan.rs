@@ -5,12 +5,12 @@
 //! range is hot; the watermark spares the page servers a large scan.
 
 use std::cmp::Ordering;
-use std::collections::VecDeque;
 
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use waterline_columnar::{OrderedScanOptions, Projection, SortedRows};
-use waterline_protocol::page::{Change, GetChanges};
+use waterline_protocol::change_batch::{Change, ChangeBatch};
+use waterline_protocol::page::GetChanges;
 use waterline_types::{ErrorKind, KeyRange, Lsn, Result, ShardSet};
 
 use super::reads::{MAX_CHANGES_PER_REQUEST, get_range_shards};
@@ -31,7 +31,7 @@ pub(crate) struct RangeScan {
     cold_options: OrderedScanOptions,
     /// Its range starts after the last buffered change.
     request: GetChanges,
-    changes: VecDeque<Change>,
+    changes: ChangeBatch,
     has_more_changes: bool,
     cold_source: ColdSource,
     cold_rows: SortedRows,
@@ -78,7 +78,7 @@ impl RangeScan {
                 is_long: reads_ahead,
             },
             request: GetChanges { table, range, shards, base_lsn, lsn, direction, max_count: 0 },
-            changes: VecDeque::new(),
+            changes: ChangeBatch::default(),
             has_more_changes: true,
             cold_source: ColdSource::Unopened,
             cold_rows: SortedRows::default(),
@@ -122,6 +122,10 @@ impl RangeScan {
             }
             row_count += self.merge_buffered_rows(&mut builder, self.batch_rows - row_count);
         }
+        // The rest needs no request here, so it should not need one from the caller either.
+        if !self.has_more_changes && matches!(self.cold_source, ColdSource::Exhausted) {
+            self.merge_buffered_rows(&mut builder, MAX_BATCH_ROWS);
+        }
         self.batch_rows = (self.batch_rows * 4).min(MAX_BATCH_ROWS);
         Ok(builder.finish())
     }
@@ -131,15 +135,15 @@ impl RangeScan {
         let has_more_cold_rows = matches!(self.cold_source, ColdSource::Open(_));
         let mut row_count = 0;
         while row_count < max_row_count && builder.get_byte_count() < MAX_BATCH_BYTES {
-            let (change, cold_row) = (self.changes.front(), self.cold_rows.get_row(self.cold_index));
+            let (change, cold_row) = (self.changes.get_first(), self.cold_rows.get_row(self.cold_index));
             let order = match (change, cold_row) {
-                (Some(change), Some((key, ..))) => self.request.direction.compare_keys(&change.key, key),
+                (Some(change), Some((key, ..))) => self.request.direction.compare_keys(change.key, key),
                 (Some(_), None) if !has_more_cold_rows => Ordering::Less,
                 (None, Some(_)) if !self.has_more_changes => Ordering::Greater,
                 _ => break,
             };
             let newest_row = match change.filter(|_| order.is_le()) {
-                Some(Change { key, lsn, row }) => row.as_ref().map(|row| (&key[..], *lsn, &row[..])),
+                Some(Change { key, lsn, row }) => row.map(|row| (key, lsn, row)),
                 None => cold_row,
             };
             if let Some((key, lsn, row)) = newest_row {
@@ -147,7 +151,9 @@ impl RangeScan {
                 row_count += 1;
             }
             self.cold_index += usize::from(order.is_ge());
-            self.changes.pop_front_if(|_| order.is_le());
+            if order.is_le() {
+                self.changes.remove_first();
+            }
         }
         row_count
     }
@@ -163,7 +169,7 @@ impl RangeScan {
             }
             match self.client.read_changes(&mut self.request).await {
                 Ok(page) => {
-                    (self.changes, self.has_more_changes) = (page.changes.into(), !page.is_complete);
+                    (self.changes, self.has_more_changes) = (page.changes, !page.is_complete);
                     break;
                 }
                 // The horizon never passes the published watermark, so the newest manifest gives a valid base.

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use futures::{Stream, stream};
 use smallvec::SmallVec;
-use waterline_protocol::page::{Change, Changes, GetChanges, Read};
+use waterline_protocol::change_batch::{Change, ChangeBatch};
+use waterline_protocol::page::{Changes, GetChanges, Read};
 use waterline_types::{Direction, ErrorKind, KeyRange, Lsn, Result, RowVersion, ShardId, ShardSet, TableId};
 
 use super::{Client, Target};
@@ -57,7 +58,7 @@ impl Client {
         direction: Direction,
         base_lsn: Lsn,
         lsn: Lsn,
-    ) -> impl Stream<Item = Result<Vec<Change>>> + Send + use<> {
+    ) -> impl Stream<Item = Result<ChangeBatch>> + Send + use<> {
         let shards = get_range_shards(&range);
         let request = GetChanges {
             table,
@@ -91,8 +92,8 @@ impl Client {
         self.0.router.call_shards(request.shards, Target::AnyReplica, build_request, accept_reply).await?;
         let page = merge_changes(replies, request.direction);
         request.base_lsn = Some(page.base_lsn);
-        if let Some(last_change) = page.changes.last() {
-            request.range.advance_past(&last_change.key, request.direction);
+        if let Some(last_change) = page.changes.get_last() {
+            request.range.advance_past(last_change.key, request.direction);
         }
         Ok(page)
     }
@@ -103,13 +104,16 @@ pub(super) fn get_range_shards(range: &KeyRange) -> ShardSet {
 }
 
 /// Merges the replies of disjoint shards, up to the first key after which one of them continues.
-fn merge_changes(replies: SmallVec<[Changes; 1]>, direction: Direction) -> Changes {
+fn merge_changes(mut replies: SmallVec<[Changes; 1]>, direction: Direction) -> Changes {
+    if replies.len() == 1 {
+        return replies.remove(0);
+    }
     let base_lsn = replies.iter().map(|reply| reply.base_lsn).max().unwrap_or_default();
-    let last_keys = replies.iter().filter(|reply| !reply.is_complete).filter_map(|reply| reply.changes.last());
-    let bound = last_keys.map(|change| change.key.clone()).min_by(|left, right| direction.compare_keys(left, right));
-    let is_before = |left: &Change, right: &Change| direction.compare_keys(&left.key, &right.key).is_lt();
-    let changes = itertools::kmerge_by(replies.into_iter().map(|reply| reply.changes), is_before)
-        .take_while(|change| bound.as_ref().is_none_or(|bound| direction.compare_keys(&change.key, bound).is_le()))
+    let last_changes = replies.iter().filter(|reply| !reply.is_complete).filter_map(|reply| reply.changes.get_last());
+    let bound = last_changes.map(|change| change.key).min_by(|left, right| direction.compare_keys(left, right));
+    let is_before = |left: &Change<'_>, right: &Change<'_>| direction.compare_keys(left.key, right.key).is_lt();
+    let changes = itertools::kmerge_by(replies.iter().map(|reply| reply.changes.iter()), is_before)
+        .take_while(|change| bound.is_none_or(|bound| direction.compare_keys(change.key, bound).is_le()))
         .collect();
     Changes { base_lsn, changes, is_complete: bound.is_none() }
 }
