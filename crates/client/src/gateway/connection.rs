@@ -178,10 +178,9 @@ impl Storage for Connection {
     }
 
     fn end_reads(&mut self) {
-        if std::mem::take(&mut self.has_reads)
-            && let Err(cause) = self.send_message(&Message::EndReads)
-        {
-            self.close_after_error(&cause, ErrorKind::Unavailable);
+        if std::mem::take(&mut self.has_reads) {
+            self.mailbox.signal_end_of_reads();
+            self.doorbell.mark_client(self.client_index);
         }
     }
 }

@@ -41,11 +41,15 @@ impl Doorbell {
         Ok(Self { memory: SharedMemory::map_file(file)?, event })
     }
 
-    pub fn ring(&self, client_index: usize) -> Result<()> {
-        let words = self.memory.get_words();
+    /// Makes the gateway look at the client's mailbox when another client rings, or at its next poll.
+    pub fn mark_client(&self, client_index: usize) {
         let bit = 1 << (client_index % CLIENTS_PER_WORD);
-        words[BITMAP_INDEX + client_index / CLIENTS_PER_WORD].fetch_or(bit, Ordering::SeqCst);
-        if words[IS_SIGNALED_INDEX].swap(1, Ordering::SeqCst) == 0 {
+        self.memory.get_words()[BITMAP_INDEX + client_index / CLIENTS_PER_WORD].fetch_or(bit, Ordering::SeqCst);
+    }
+
+    pub fn ring(&self, client_index: usize) -> Result<()> {
+        self.mark_client(client_index);
+        if self.memory.get_words()[IS_SIGNALED_INDEX].swap(1, Ordering::SeqCst) == 0 {
             (&self.event).write_all(&1u64.to_ne_bytes())?;
         }
         Ok(())

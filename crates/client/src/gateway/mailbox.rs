@@ -11,6 +11,8 @@ use waterline_types::Result;
 
 use crate::shared_memory::{SharedMemory, WORD_BYTES, append_words, iter_padded_words};
 
+/// The two directions follow this word.
+const END_OF_READS_INDEX: usize = 0;
 /// A state word, then the chunk.
 const DIRECTION_WORDS: usize = 32 * 1024;
 const MAX_CHUNK_BYTES: usize = (DIRECTION_WORDS - 1) * WORD_BYTES;
@@ -28,7 +30,7 @@ pub(super) struct Direction<'a> {
 
 impl Mailbox {
     pub fn create_file() -> Result<File> {
-        SharedMemory::create_file("waterline-mailbox", 2 * DIRECTION_WORDS)
+        SharedMemory::create_file("waterline-mailbox", 1 + 2 * DIRECTION_WORDS)
     }
 
     pub fn map_file(file: &File) -> Result<Self> {
@@ -36,11 +38,21 @@ impl Mailbox {
     }
 
     pub fn get_requests(&self) -> Direction<'_> {
-        Direction::new(&self.0.get_words()[..DIRECTION_WORDS])
+        Direction::new(&self.0.get_words()[1..=DIRECTION_WORDS])
     }
 
     pub fn get_replies(&self) -> Direction<'_> {
-        Direction::new(&self.0.get_words()[DIRECTION_WORDS..])
+        Direction::new(&self.0.get_words()[1 + DIRECTION_WORDS..])
+    }
+
+    /// The client must have no request open. The gateway sees the signal before it executes the next one.
+    pub fn signal_end_of_reads(&self) {
+        self.0.get_words()[END_OF_READS_INDEX].store(1, Ordering::SeqCst);
+    }
+
+    pub fn take_end_of_reads(&self) -> bool {
+        let signal = &self.0.get_words()[END_OF_READS_INDEX];
+        signal.load(Ordering::SeqCst) != 0 && signal.swap(0, Ordering::SeqCst) != 0
     }
 }
 

@@ -30,6 +30,7 @@ enum Message {
     Execute(Request),
     /// Makes the running request fail with `Canceled`, unless it has finished or its commit was submitted.
     Cancel,
+    /// Is not sent as a frame, so that it need not wake the gateway: see `Mailbox::signal_end_of_reads`.
     EndReads,
 }
 

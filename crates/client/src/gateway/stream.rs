@@ -22,7 +22,7 @@ use super::mailbox::Mailbox;
 use super::{HEADER_BYTES, Message, SHARED_FILE_COUNT, encode_frame, get_payload};
 
 const MAX_RETAINED_BYTES: usize = 64 * 1024;
-/// A client that dies while it rings would otherwise keep the others from being noticed.
+/// Bounds the delay of a marked client, and of all others if a client dies while it rings.
 const DOORBELL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -129,6 +129,10 @@ impl MessageStream {
     /// Cancel safe.
     pub async fn read_message(&mut self) -> Result<Message> {
         loop {
+            // A request in `input` was sent after the signal.
+            if self.mailbox.take_end_of_reads() {
+                return Ok(Message::EndReads);
+            }
             if let Some(payload) = get_payload(&self.input) {
                 let (message, length) = (postcard::from_bytes(payload)?, payload.len());
                 self.input.drain(..HEADER_BYTES + length);
