@@ -8,7 +8,7 @@ use std::ops::Range;
 use waterline_types::{Direction, KeyRange, Replaced, Result};
 
 use super::UndoneWrites;
-use super::record::{Entry, count_keys_below};
+use super::record::{Entry, count_keys_below, preload_records};
 use super::run::{Block, Run};
 use crate::CommandId;
 
@@ -63,6 +63,9 @@ impl Source<'_> {
     fn move_to_next(&mut self, range: &KeyRange) -> Result<bool> {
         loop {
             if let Some(index) = take_next_index(&mut self.remaining_indexes, self.direction) {
+                if let (Records::Memory(arena, entries), Direction::Forward) = (&self.records, self.direction) {
+                    preload_records(entries, index, arena);
+                }
                 self.entry = self.get_parts().1[index];
                 return Ok(true);
             }

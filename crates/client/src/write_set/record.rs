@@ -9,6 +9,8 @@ use crate::CommandId;
 const REPLACES_NOTHING: u64 = 0;
 const REPLACES_UNKNOWN: u64 = 1;
 const FIRST_VERSION_CODE: u64 = 2;
+const PRELOAD_COUNT: usize = 32;
+const CACHE_LINE_BYTES: usize = 64;
 
 #[derive(Clone, Copy)]
 pub(super) struct Record<'a> {
@@ -101,4 +103,17 @@ impl Entry {
 pub(super) fn count_keys_below(entries: &[Entry], bytes: &[u8], key: &[u8]) -> usize {
     let prefix = get_key_prefix(key);
     entries.partition_point(|entry| entry.prefix.cmp(&prefix).then_with(|| entry.get_key(bytes).cmp(key)).is_lt())
+}
+
+/// Call it with each `index` of an ascending pass. It loads the records of later entries in groups, whose cache misses
+/// overlap because the loads do not depend on each other.
+#[inline]
+pub(super) fn preload_records(entries: &[Entry], index: usize, bytes: &[u8]) {
+    if index % PRELOAD_COUNT == PRELOAD_COUNT - 1 {
+        let load_record =
+            |entry: &Entry| bytes[entry.offset] ^ bytes.get(entry.offset + CACHE_LINE_BYTES).unwrap_or(&0);
+        std::hint::black_box(
+            entries[index + 1..].iter().take(PRELOAD_COUNT).fold(0, |bits, entry| bits ^ load_record(entry)),
+        );
+    }
 }

@@ -11,11 +11,10 @@ use waterline_types::{KeyRange, Result};
 
 use super::OwnWrite;
 use super::memory::hash_key;
-use super::record::{Entry, Record, count_keys_below, get_key_prefix};
+use super::record::{Entry, Record, count_keys_below, get_key_prefix, preload_records};
 
 const BLOCK_BYTES: usize = 8 * 1024;
 const WRITE_BUFFER_BYTES: usize = 256 * 1024;
-const PRELOAD_COUNT: usize = 32;
 const FILTER_FALSE_POSITIVE_RATE: f64 = 0.002;
 
 /// All writes of a key are in one block.
@@ -46,11 +45,7 @@ impl Run {
         let mut block_start = writer.seek(SeekFrom::End(0))?;
         let (mut blocks, mut buffer, mut block_bytes) = (Vec::new(), Vec::with_capacity(WRITE_BUFFER_BYTES), 0);
         for (index, entry) in entries.iter().enumerate() {
-            if index.is_multiple_of(PRELOAD_COUNT) {
-                // These loads do not depend on each other, so their cache misses overlap.
-                let next_entries = entries[index..].iter().take(PRELOAD_COUNT);
-                std::hint::black_box(next_entries.fold(0, |bits, entry| bits ^ arena[entry.offset]));
-            }
+            preload_records(entries, index, arena);
             let (record, end_offset) = Record::decode_at(arena, entry.offset);
             buffer.extend_from_slice(&arena[entry.offset..end_offset]);
             block_bytes += end_offset - entry.offset;
