@@ -245,3 +245,89 @@ def test_cascading_delete_waits_for_a_child_that_is_moved(shared_cluster: Cluste
         other.execute("UPDATE children SET parent_id = 1000 WHERE id = 60; COMMIT")
         assert deletion.result().rowcount == 600
         assert other.execute("SELECT id FROM children ORDER BY id").fetchall() == [(50,), (60,)]
+
+
+BATCHED_ROW_COUNT = 10_000
+# In the third batch, whose locks a scan takes in the background.
+CONTENDED_ID = 5000
+BATCHED_TABLE = (
+    "CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE, amount int);"
+    f"INSERT INTO items SELECT n, n, 0 FROM generate_series(1, {BATCHED_ROW_COUNT}) AS n; ANALYZE items"
+)
+# Each locks the rows in the order of `id`.
+BATCHED_STATEMENTS = {
+    "update": "UPDATE items SET amount = amount + 1 WHERE amount < 5 RETURNING id, code",
+    "delete": "DELETE FROM items WHERE amount < 5 RETURNING id, code",
+    "update-join": "UPDATE items SET amount = 1 FROM generate_series(5, 5) AS high WHERE amount < high "
+    "RETURNING id, code",
+    "select": "SELECT id, code FROM items WHERE amount < 5 FOR UPDATE",
+    "sorted-select": "SELECT id, code FROM items WHERE amount < 5 ORDER BY id + 0 FOR SHARE",
+    "upsert": "INSERT INTO items SELECT n, -n FROM generate_series(1, 10000) AS n "
+    "ON CONFLICT (id) DO UPDATE SET amount = 1 WHERE items.amount < 5 RETURNING id, code",
+}
+
+
+@pytest.mark.parametrize("name", BATCHED_STATEMENTS)
+def test_one_locked_row_delays_only_itself(shared_cluster: Cluster, name: str) -> None:
+    def count_requests() -> float:
+        return shared_cluster.get_metrics("compute-0")["waterline_client_requests_total"]
+
+    with Oracle.connect(shared_cluster) as oracle, ThreadPoolExecutor() as executor:
+        connection, other = oracle.stored, oracle.nodes[1]
+        connection.execute(BATCHED_TABLE)
+        other.execute(f"BEGIN; UPDATE items SET code = 0 WHERE id = {CONTENDED_ID}")
+        old_request_count = count_requests()
+        result = executor.submit(connection.execute, BATCHED_STATEMENTS[name].encode())
+        wait_until(lambda: count_lock_waiters(shared_cluster) > 0)
+        # The statement holds no row after the one that it waits for. Its later batches then find changed versions.
+        other.execute(f"SELECT FROM items WHERE id > {CONTENDED_ID} FOR UPDATE NOWAIT".encode())
+        other.execute("UPDATE items SET amount = 5 WHERE id = 7000; DELETE FROM items WHERE id = 7001")
+        other.execute("UPDATE items SET code = -1 WHERE id = 9000; COMMIT")
+        expected = {number: number for number in range(1, BATCHED_ROW_COUNT + 1) if number not in (7000, 7001)}
+        expected |= {CONTENDED_ID: 0, 9000: -1} | ({7001: -7001} if name == "upsert" else {})
+        assert sorted(result.result().fetchall()) == sorted(expected.items())
+        # A batch whose version or lock check fails costs a request for each of its halves, not for each of its rows.
+        assert count_requests() - old_request_count < 500
+        other.execute("SET enable_seqscan = off")
+        indexed_codes = other.execute("SELECT code FROM items WHERE code > -10000 ORDER BY code").fetchall()
+        assert indexed_codes == other.execute("SELECT code FROM items ORDER BY code + 0").fetchall()
+
+
+def test_other_locks_between_the_batches_of_a_change_match_heap(shared_cluster: Cluster) -> None:
+    with Oracle.connect(shared_cluster) as oracle:
+        oracle.check_statements(
+            BATCHED_TABLE,
+            "CREATE TABLE audit (id int PRIMARY KEY, amount int); INSERT INTO audit VALUES (1, 0)",
+            """CREATE FUNCTION record_change(item_id int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+                   IF item_id % 3000 = 0 THEN
+                       UPDATE audit SET amount = amount + 1;
+                       BEGIN UPDATE audit SET amount = 0; RAISE 'undo'; EXCEPTION WHEN OTHERS THEN NULL; END;
+                   END IF;
+                   RETURN item_id;
+               END $$""",
+            "UPDATE items SET amount = record_change(id)",
+            "UPDATE items SET code = CASE WHEN id % 700 = 0 THEN -code ELSE code END",
+            *("BEGIN", "UPDATE items SET amount = 0 WHERE id = 4500", "SAVEPOINT point"),
+            *("UPDATE items SET amount = 1 / (id - 7000)", "ROLLBACK TO point"),
+            *("DELETE FROM items WHERE id % 7 > 0", "COMMIT"),
+            "INSERT INTO items SELECT -n, n FROM generate_series(1, 10000) AS n WHERE n % 7 > 0",
+            "SELECT count(*), sum(code), sum(amount), (SELECT amount FROM audit) FROM items",
+        )
+
+
+@pytest.mark.parametrize("order", ["", "ORDER BY id + 0"])
+@pytest.mark.parametrize(
+    ("statement", "max_locked_count"),
+    [
+        ("SELECT FROM items {order} LIMIT 3 FOR UPDATE", 3),
+        ("DECLARE rows CURSOR FOR SELECT FROM items {order} FOR UPDATE; FETCH 3 FROM rows", 3),
+        ("DO $$ DECLARE first_id int; BEGIN SELECT id INTO first_id FROM items {order} FOR UPDATE; END $$", 1),
+    ],
+)
+def test_locking_select_leaves_unfetched_rows_unlocked(
+    shared_cluster: Cluster, statement: str, max_locked_count: int, order: str
+) -> None:
+    with Oracle.connect(shared_cluster) as oracle:
+        oracle.stored.execute(BATCHED_TABLE)
+        oracle.stored.execute(f"BEGIN; {statement.format(order=order)}".encode())
+        oracle.nodes[1].execute(f"SELECT FROM items WHERE id > {max_locked_count} FOR UPDATE NOWAIT".encode())

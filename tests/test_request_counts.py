@@ -22,6 +22,8 @@ STATEMENTS = {
     "insert-skipping-conflicts": f"INSERT INTO children SELECT -n FROM {SERIES} ON CONFLICT DO NOTHING",
     "delete-cascade": "DELETE FROM parents",
     "delete-childless": "DELETE FROM children; DELETE FROM parents",
+    "select-for-update": "SELECT FROM children FOR UPDATE",
+    "sorted-select-for-share": "SELECT FROM children ORDER BY amount, -id FOR SHARE",
     "list-of-ranges": f"SELECT FROM children WHERE parent_id = ANY (ARRAY(SELECT n FROM {SERIES}))",
     "nested-loop": "SET enable_hashjoin = off; SET enable_mergejoin = off; "
     "SELECT sum(amount) FROM parents LEFT JOIN children ON parent_id = parents.id",

@@ -152,6 +152,7 @@ SHAPES: dict[str, Shape] = {
     "delete-half": Change(PLAIN, "DELETE FROM plain WHERE quantity < 500", OWNER_SUM),
     "delete-6-indexes": Change(INDEXED, "DELETE FROM indexed WHERE quantity < 100"),
     "delete-cascade": Change(CHILDREN, "DELETE FROM owners WHERE quantity < 50"),
+    "lock-tenth": Change(PLAIN, "SELECT FROM plain WHERE quantity < 100 FOR UPDATE"),
     "insert-uuid-keys": insert_rows(UUID_KEYS),
     "insert-1kb-rows": insert_rows(WIDE),
     "insert-6-indexes": insert_rows(INDEXED),

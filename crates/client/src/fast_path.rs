@@ -9,6 +9,7 @@ use crate::request::Request;
 #[derive(Clone, Copy)]
 pub(crate) enum FastPath {
     BackgroundChecks,
+    BackgroundLocks,
     CachedReadCommit,
     ColumnScan,
     HandOverCommit,
@@ -16,12 +17,14 @@ pub(crate) enum FastPath {
     LockBatch,
     ParallelScan,
     RangeBatch,
+    ReadWithPosition,
     StatementValidation,
 }
 
 /// In the order of the variants.
-const LABELS: [&str; 9] = [
+const LABELS: [&str; 11] = [
     "background_checks",
+    "background_locks",
     "cached_read_commit",
     "column_scan",
     "hand_over_commit",
@@ -29,13 +32,15 @@ const LABELS: [&str; 9] = [
     "lock_batch",
     "parallel_scan",
     "range_batch",
+    "read_with_position",
     "statement_validation",
 ];
 
 impl FastPath {
     pub fn from_request(request: &Request) -> Option<Self> {
         match request {
-            Request::StartChecks(_) => Some(Self::BackgroundChecks),
+            Request::StartLocks(request) if request.targets.is_empty() => Some(Self::BackgroundChecks),
+            Request::StartLocks(_) => Some(Self::BackgroundLocks),
             Request::WriteIntent(_) => Some(Self::Intent),
             Request::Lock(request) if request.targets.len() > 1 => Some(Self::LockBatch),
             Request::CreateSharedScan { .. } => Some(Self::ParallelScan),

@@ -31,6 +31,8 @@ pub trait Storage {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     GetReadPosition,
+    /// Returns a read position, and the reply that `Read` or `OpenScans` would give at it.
+    GetPositionAndRead(FirstRead),
     /// Checks that a past position is retained, and keeps it so until the transaction ends.
     LeaseHistory(Lsn),
     Read {
@@ -47,9 +49,10 @@ pub enum Request {
         closed_ids: Vec<SharedScanId>,
     },
     Lock(LockRequest),
-    /// Starts an attempt at the request's insert checks, which never waits for a lock, and replies at once.
-    StartChecks(LockRequest),
-    FinishChecks,
+    /// Starts an attempt at the request's checks and targets, which never waits for a lock, and replies at once.
+    StartLocks(LockRequest),
+    /// Returns the versions of the last attempt's checks and then of its targets, or `AttemptFailed`.
+    FinishLocks,
     /// Locks one row without ending a speculation, together with the noted locks and the insert checks.
     LockInSpeculation(Validation, LockRequest),
     /// Validates a speculation together with its insert checks.
@@ -87,6 +90,7 @@ pub enum Request {
 pub enum Reply {
     Done,
     Position(ReadPosition),
+    PositionAndRead(ReadPosition, Box<Result<Reply>>),
     Versions(Vec<Option<RowVersion>>),
     /// One for each scan of the request.
     Rows(SmallVec<[ScanBatch; 1]>),
@@ -97,7 +101,7 @@ pub enum Reply {
     },
     /// The inserted key at this index of the request's checks already exists.
     Violation(usize),
-    ChecksPassed(bool),
+    AttemptFailed,
     Validated {
         lsn: Lsn,
         applied_lsn: Lsn,
@@ -112,6 +116,13 @@ pub enum Reply {
     },
     LockWaits(LockWaits),
     Victims(Vec<WaitEdge>),
+}
+
+/// The read that a snapshot is about to start with.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FirstRead {
+    Keys(TableId, Vec<Bytes>),
+    Range(TableId, KeyRange, ScanOptions),
 }
 
 /// Locks last as long as their session and their epochs, unless they are released.

@@ -32,8 +32,8 @@ pub struct ScanHints {
     /// The lock that the executor is certain to take on the row that a scan for one key finds, if it may read that
     /// row's newest version.
     pub lock_mode: Option<LockMode>,
-    /// The plan node, if the executor changes every row that passes its filter, and the lock that it takes to do so.
-    pub modified_node: Option<(*mut pg_sys::ScanState, LockMode)>,
+    /// How the executor locks every row that passes the node's filter, if it does.
+    pub locking: Option<crate::scan::RowLocking>,
 }
 
 #[repr(C)]

@@ -9,12 +9,14 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pgrx::pg_sys;
-use waterline_client::Snapshot;
 use waterline_client::gateway::block_on;
-use waterline_types::{Lsn, TableId};
+use waterline_client::request::FirstRead;
+use waterline_client::{ReadPosition, Snapshot};
+use waterline_types::{ColumnMask, Lsn, Result, TableId};
 
 use crate::error::Report;
 use crate::local::BackendLocal;
+use crate::transaction::StorageTransaction;
 use crate::{ddl, ffi, parallel, settings, speculation, transaction};
 
 const UNNUMBERED: u32 = 0;
@@ -84,19 +86,43 @@ pub unsafe fn uses_transaction_snapshot() -> bool {
 
 /// Returns a position that covers every commit acknowledged before the call.
 pub unsafe fn fetch_newest_lsn() -> Lsn {
+    request_position(|transaction| block_on(transaction.fetch_read_position()))
+}
+
+unsafe fn request_position(fetch: impl FnOnce(&mut StorageTransaction) -> Result<ReadPosition>) -> Lsn {
     let request = (pg_sys::GetCurrentStatementStartTimestamp(), Instant::now());
-    let position = transaction::with(|transaction| block_on(transaction.fetch_read_position()));
+    let position = transaction::with(fetch);
     ddl::wait_for_schema(position.schema_lsn);
     POSITIONS.borrow_mut().last_request = Some(request);
     position.lsn
 }
 
+#[inline]
+unsafe fn has_recent_position() -> bool {
+    let message_start = pg_sys::GetCurrentStatementStartTimestamp();
+    let last_request = POSITIONS.borrow().last_request;
+    last_request.is_some_and(|(start, time)| start == message_start && time.elapsed() < POSITION_REUSE_TIME)
+}
+
+/// If resolving `snapshot` would ask the log for a position, does so now, together with the read that will follow.
+#[inline]
+pub unsafe fn announce_read(
+    snapshot: pg_sys::Snapshot,
+    columns: ColumnMask,
+    get_read: impl FnOnce() -> Option<FirstRead>,
+) {
+    if !(snapshot.is_null() || has_position(snapshot) || uses_transaction_snapshot() || has_recent_position())
+        && parallel::get_position().or_else(settings::get_read_lsn).is_none()
+        && let Some(read) = get_read()
+    {
+        request_position(|transaction| block_on(transaction.fetch_position_for_read(read, columns)));
+    }
+}
+
 /// Returns a position that covers every commit acknowledged before the client's message, and every commit that the
 /// transaction has waited for.
 pub unsafe fn get_current_lsn() -> Lsn {
-    let message_start = pg_sys::GetCurrentStatementStartTimestamp();
-    let last_request = POSITIONS.borrow().last_request;
-    if !last_request.is_some_and(|(start, time)| start == message_start && time.elapsed() < POSITION_REUSE_TIME) {
+    if !has_recent_position() {
         fetch_newest_lsn();
     }
     transaction::with(|transaction| Ok(transaction.get_newest_known_lsn())).max(ddl::get_schema_lsn())

@@ -12,6 +12,8 @@ use waterline_types::{ColumnMask, Commit, Lsn, Replaced, TableId, varint};
 const CHAIN_COUNT: usize = 1 << 16;
 /// Bounds a look-up of a hot key from an old position.
 const MAX_VISITED_ITEMS: usize = 4096;
+/// Tables whose ids are equal modulo this number form a group.
+const TABLE_GROUP_COUNT: usize = u64::BITS as usize;
 
 /// For a few seconds the leader streams each committed position, with what changed since the previous one or `after`,
 /// or `None` if it no longer knows. Every reply but the first waits for the next other reply on the connection.
@@ -26,17 +28,27 @@ pub enum ChangedItem {
     Key(u32, ColumnMask),
     /// A table that a large transaction wrote to.
     Table(TableId),
+    /// One bit for each group of tables that may have had any write, since the previous position and through this one.
+    TableGroups(u64),
 }
 
-/// Per item: a varint of the LSN's increase, the hash or the table in four bytes, and a varint of the changed columns,
-/// which is 0 for a table.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ChangedKeys(Bytes);
+pub struct ChangedKeys {
+    /// Per item: a varint of the LSN's increase, the hash or the table in four bytes, and a varint of the changed
+    /// columns, which is 0 for a table.
+    items: Bytes,
+    table_groups: u64,
+    through_lsn: Lsn,
+}
+
+fn get_table_group(table: TableId) -> usize {
+    table.0 as usize % TABLE_GROUP_COUNT
+}
 
 impl ChangedKeys {
     pub fn iter(&self) -> impl Iterator<Item = (Lsn, ChangedItem)> {
-        let (mut rest, mut lsn) = (&self.0[..], 0u64);
-        std::iter::from_fn(move || {
+        let (mut rest, mut lsn) = (&self.items[..], 0u64);
+        let items = std::iter::from_fn(move || {
             lsn = lsn.saturating_add(varint::read_u64(&mut rest)?);
             let value = u32::from_le_bytes(rest.split_off(..4)?.try_into().ok()?);
             let item = match varint::read_u64(&mut rest)? as u32 {
@@ -44,13 +56,16 @@ impl ChangedKeys {
                 bits => ChangedItem::Key(value, ColumnMask(bits)),
             };
             Some((Lsn(lsn), item))
-        })
+        });
+        items.chain((self.table_groups != 0).then_some((self.through_lsn, ChangedItem::TableGroups(self.table_groups))))
     }
 }
 
 struct Entry {
     lsn: Lsn,
-    item: ChangedItem,
+    /// A key's hash or, if `columns` is empty, a table.
+    value: u32,
+    columns: ColumnMask,
     /// How many entries back the previous one of the same chain is, or 0.
     chain_distance: u32,
 }
@@ -66,17 +81,21 @@ pub struct RecentChanges {
     chain_heads: Vec<u64>,
     /// The newest [`ChangedItem::Table`] of each table in `entries`.
     table_lsns: BTreeMap<TableId, Lsn>,
+    /// No table of a group was written above its position.
+    group_lsns: [Lsn; TABLE_GROUP_COUNT],
 }
 
 impl RecentChanges {
     /// Keeps up to `capacity` of the changes above `base_lsn`.
     pub fn new(base_lsn: Lsn, capacity: usize) -> Self {
         let (entries, chain_heads) = (VecDeque::new(), vec![0; CHAIN_COUNT.min(capacity)]);
-        Self { capacity, base_lsn, entries, last_number: 0, chain_heads, table_lsns: BTreeMap::new() }
+        let (table_lsns, group_lsns) = (BTreeMap::new(), [base_lsn; TABLE_GROUP_COUNT]);
+        Self { capacity, base_lsn, entries, last_number: 0, chain_heads, table_lsns, group_lsns }
     }
 
     /// `changed_columns` is that of the commit's footprint.
     pub fn push_commit(&mut self, lsn: Lsn, commit: &Commit, changed_columns: &[ColumnMask]) {
+        commit.tables.iter().for_each(|&table| self.group_lsns[get_table_group(table)] = lsn);
         if commit.intent_count > 0 {
             commit.tables.iter().for_each(|&table| self.push_item(lsn, ChangedItem::Table(table)));
         }
@@ -89,27 +108,37 @@ impl RecentChanges {
 
     /// `lsn` must not decrease.
     pub fn push_item(&mut self, lsn: Lsn, item: ChangedItem) {
+        let (value, columns) = match item {
+            ChangedItem::Key(hash, columns) => (hash, columns),
+            ChangedItem::Table(table) => (table.0, ColumnMask::EMPTY),
+            ChangedItem::TableGroups(bits) => {
+                let groups = self.group_lsns.iter_mut().enumerate().filter(|(group, _)| bits >> group & 1 != 0);
+                return groups.for_each(|(_, group_lsn)| *group_lsn = lsn);
+            }
+        };
         if self.entries.len() == self.capacity
             && let Some(oldest) = self.entries.pop_front()
         {
             self.base_lsn = oldest.lsn;
-            if let ChangedItem::Table(_) = oldest.item {
+            if oldest.columns == ColumnMask::EMPTY {
                 self.table_lsns.retain(|_, table_lsn| *table_lsn > oldest.lsn);
             }
         }
         self.last_number += 1;
-        let chain_distance = match item {
-            ChangedItem::Key(hash, _) => {
-                let chain_index = self.get_chain_index(hash);
-                let previous_number = std::mem::replace(&mut self.chain_heads[chain_index], self.last_number);
-                u32::try_from(self.last_number - previous_number).unwrap_or(0)
-            }
-            ChangedItem::Table(table) => {
-                self.table_lsns.insert(table, lsn);
-                0
-            }
+        let chain_distance = if columns == ColumnMask::EMPTY {
+            self.table_lsns.insert(TableId(value), lsn);
+            0
+        } else {
+            let chain_index = self.get_chain_index(value);
+            let previous_number = std::mem::replace(&mut self.chain_heads[chain_index], self.last_number);
+            u32::try_from(self.last_number - previous_number).unwrap_or(0)
         };
-        self.entries.push_back(Entry { lsn, item, chain_distance });
+        self.entries.push_back(Entry { lsn, value, columns, chain_distance });
+    }
+
+    /// Returns a position above which `table` has had no write, inserts included.
+    pub fn get_last_write_lsn(&self, table: TableId) -> Lsn {
+        self.group_lsns[get_table_group(table)]
     }
 
     fn get_chain_index(&self, hash: u32) -> usize {
@@ -126,10 +155,8 @@ impl RecentChanges {
         for _ in 0..MAX_VISITED_ITEMS {
             let entry = self.entries.len().checked_sub(age as usize + 1).map(|index| &self.entries[index]);
             let Some(entry) = entry.filter(|entry| entry.lsn > after) else { return changed_columns };
-            if let ChangedItem::Key(hash, columns) = entry.item
-                && hash == key_hash
-            {
-                changed_columns |= columns;
+            if entry.value == key_hash {
+                changed_columns |= entry.columns;
             }
             if entry.chain_distance == 0 {
                 return changed_columns;
@@ -151,16 +178,13 @@ impl RecentChanges {
         let first_index = self.entries.partition_point(|entry| entry.lsn <= after);
         let (mut bytes, mut previous_lsn) = (Vec::new(), Lsn::ZERO);
         for entry in self.entries.range(first_index..).take_while(|entry| entry.lsn <= through) {
-            let (value, columns) = match entry.item {
-                ChangedItem::Key(hash, columns) => (hash, columns),
-                ChangedItem::Table(table) => (table.0, ColumnMask::EMPTY),
-            };
             varint::write_u64(&mut bytes, entry.lsn.0 - previous_lsn.0);
-            bytes.extend(value.to_le_bytes());
-            varint::write_u64(&mut bytes, columns.0.into());
+            bytes.extend(entry.value.to_le_bytes());
+            varint::write_u64(&mut bytes, entry.columns.0.into());
             previous_lsn = entry.lsn;
         }
-        Some(ChangedKeys(bytes.into()))
+        let table_groups = self.group_lsns.iter().rfold(0, |bits, &lsn| bits << 1 | u64::from(lsn > after));
+        Some(ChangedKeys { items: bytes.into(), table_groups, through_lsn: through })
     }
 }
 
@@ -188,7 +212,9 @@ mod tests {
         let list_changes =
             |after, through| Some(recent.get_changes(Lsn(after), Lsn(through))?.iter().collect::<Vec<_>>());
         let hash = hash_table_key(TABLE, b"b");
-        let expected = vec![(Lsn(7), ChangedItem::Key(hash, ColumnMask::ALL)), (Lsn(8), ChangedItem::Table(TABLE))];
+        let groups = (Lsn(8), ChangedItem::TableGroups(1 << get_table_group(TABLE)));
+        let expected =
+            vec![(Lsn(7), ChangedItem::Key(hash, ColumnMask::ALL)), (Lsn(8), ChangedItem::Table(TABLE)), groups];
         assert_eq!(list_changes(6, 8), Some(expected));
         assert_eq!(list_changes(8, 9), Some(vec![(Lsn(9), ChangedItem::Key(hash, ColumnMask(5)))]));
         assert_eq!(list_changes(5, 9), None);

@@ -1,13 +1,14 @@
-//! The requests of a large transaction that run while its caller continues: insert checks and intents.
+//! The requests of a large transaction that run while its caller continues: locks and intents.
 
 use std::collections::VecDeque;
 use std::task::Poll;
 
 use tokio_util::task::AbortOnDropHandle;
-use waterline_protocol::page::ShardEpochs;
+use waterline_protocol::page::LockReply;
 use waterline_types::{Intent, Record, Result, WriteBatch, error};
 
 use super::Channel;
+use super::locks::build_check_target;
 use crate::request::{LockRequest, Reply};
 
 /// Enough to overlap building an intent with the network and with the log's disks.
@@ -17,8 +18,7 @@ type Task<T> = AbortOnDropHandle<Result<T>>;
 
 #[derive(Default)]
 pub(super) struct BackgroundRequests {
-    /// Yields the epochs of the grant if every key was absent.
-    checks: Option<Task<Option<ShardEpochs>>>,
+    locks: Option<Task<LockReply>>,
     /// Oldest first.
     intents: VecDeque<Task<()>>,
 }
@@ -36,18 +36,29 @@ impl BackgroundRequests {
 }
 
 impl Channel {
-    pub(super) fn start_checks(&mut self, request: LockRequest) -> Reply {
+    pub(super) fn start_locks(
+        &mut self,
+        LockRequest { request_number, checks, targets, min_lsn, .. }: LockRequest,
+    ) -> Reply {
         let (client, transaction) = self.get_or_begin_transaction();
-        let attempt = transaction.create_check_attempt(client.clone(), request);
-        transaction.background.checks = Some(AbortOnDropHandle::new(client.0.runtime.spawn(attempt)));
+        let targets = checks.into_iter().map(build_check_target).chain(targets).collect();
+        let attempt = transaction.create_lock_attempt(client.clone(), request_number, targets, min_lsn);
+        let task_client = client.clone();
+        transaction.background.locks = Some(AbortOnDropHandle::new(client.0.runtime.spawn(async move {
+            // The position shows which owners are deposed, and the schema that the others must have applied.
+            task_client.fetch_read_position().await?;
+            attempt.await.1
+        })));
         Reply::Done
     }
 
-    pub(super) async fn finish_checks(&mut self) -> Result<Reply> {
+    pub(super) async fn finish_locks(&mut self) -> Result<Reply> {
         let (_, transaction) = self.get_or_begin_transaction();
-        let Some(task) = transaction.background.checks.take() else { return Ok(Reply::ChecksPassed(false)) };
-        let Ok(Ok(Some(epochs))) = task.await else { return Ok(Reply::ChecksPassed(false)) };
-        transaction.record_epochs(&epochs).map(|()| Reply::ChecksPassed(true))
+        let Some(task) = transaction.background.locks.take() else { return Ok(Reply::AttemptFailed) };
+        let Ok(Ok(LockReply { epochs, versions, applied_lsn, .. })) = task.await else {
+            return Ok(Reply::AttemptFailed);
+        };
+        transaction.record_epochs(&epochs).map(|()| Reply::Locked { versions, applied_lsn })
     }
 
     /// A failure is reported by a later intent or by the commit.

@@ -1,10 +1,11 @@
-//! The open scans of a transaction. Each reads one batch ahead of its caller.
+//! The open scans of a transaction. Each reads one batch ahead of its caller, once that is likely to need it.
 
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use futures::future::try_join_all;
 use smallvec::{SmallVec, smallvec};
+use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 use waterline_types::{Result, error};
 
@@ -14,7 +15,7 @@ use crate::{Client, RowBatch};
 
 const MAX_INLINE_ROW_COUNT: u32 = 256;
 
-enum Source {
+pub(super) enum Source {
     Own(Box<RangeScan>),
     Shared(Arc<SharedScan>, Client, ScanSpec),
 }
@@ -23,26 +24,31 @@ enum Source {
 type Batch = (RowBatch, Option<Source>);
 type Prefetch = AbortOnDropHandle<Result<Batch>>;
 
+enum Cursor {
+    Idle(Source),
+    Prefetching(Prefetch),
+}
+
 pub(super) struct Cursors {
-    runtime: tokio::runtime::Handle,
+    pub runtime: Handle,
     last_id: CursorId,
-    prefetches: HashMap<CursorId, Prefetch>,
+    cursors: HashMap<CursorId, Cursor>,
     created_scans: Vec<Arc<SharedScan>>,
 }
 
 impl Cursors {
-    pub fn new(runtime: tokio::runtime::Handle) -> Self {
-        Self { runtime, last_id: 0, prefetches: HashMap::default(), created_scans: Vec::new() }
+    pub fn new(runtime: Handle) -> Self {
+        Self { runtime, last_id: 0, cursors: HashMap::default(), created_scans: Vec::new() }
     }
 
     pub fn clear(&mut self) {
-        self.prefetches.clear();
+        self.cursors.clear();
         self.created_scans.clear();
     }
 
     pub fn close_cursors(&mut self, cursors: &[CursorId]) {
         for cursor in cursors {
-            self.prefetches.remove(cursor);
+            self.cursors.remove(cursor);
         }
     }
 
@@ -52,44 +58,54 @@ impl Cursors {
     }
 
     pub async fn open_cursors(&mut self, client: &Client, specs: SmallVec<[ScanSpec; 1]>) -> Result<Reply> {
-        let batches = try_join_all(specs.into_iter().map(|spec| self.read_first_batch(client.clone(), spec))).await?;
-        let register_batch = |batch| {
-            self.last_id = self.last_id.wrapping_add(1);
-            self.start_prefetch(self.last_id, batch)
-        };
-        Ok(Reply::Rows(batches.into_iter().map(register_batch).collect()))
+        let starts_prefetch = !matches!(&specs[..], [spec] if spec.options.row_count_hint.is_some());
+        let batches =
+            try_join_all(specs.into_iter().map(|spec| read_first_batch(&self.runtime, client.clone(), spec))).await?;
+        Ok(self.register_batches(batches, starts_prefetch))
     }
 
-    async fn read_first_batch(&self, client: Client, spec: ScanSpec) -> Result<Batch> {
-        let is_short = spec.options.row_count_hint.is_some_and(|row_count| row_count <= MAX_INLINE_ROW_COUNT);
-        let is_narrow = (is_short || spec.range.get_single_shard().is_some()) && spec.options.shared_id.is_none();
-        let first_batch = async move {
-            let source = match spec.options.shared_id {
-                Some(id) => Source::Shared(SharedScan::find(id)?, client, spec),
-                None => Source::Own(Box::new(RangeScan::open(client, spec).await?)),
-            };
-            read_batch(source).await
+    pub fn register_batches(&mut self, batches: impl IntoIterator<Item = Batch>, starts_prefetch: bool) -> Reply {
+        let register_batch = |batch| {
+            self.last_id = self.last_id.wrapping_add(1);
+            self.register_cursor(self.last_id, batch, starts_prefetch)
         };
-        // A wide scan can decode many files, which must not delay the requests of other transactions.
-        if is_narrow { first_batch.await } else { join_task(self.spawn_task(first_batch)).await }
+        Reply::Rows(batches.into_iter().map(register_batch).collect())
     }
 
     pub async fn continue_cursor(&mut self, cursor: CursorId) -> Result<Reply> {
-        let prefetch =
-            self.prefetches.remove(&cursor).ok_or_else(|| error!(Internal, "cursor {cursor} is not open"))?;
+        let prefetch = match self.cursors.remove(&cursor) {
+            None => return Err(error!(Internal, "cursor {cursor} is not open")),
+            Some(Cursor::Idle(source)) => spawn_task(&self.runtime, read_batch(source)),
+            Some(Cursor::Prefetching(prefetch)) => prefetch,
+        };
         let batch = join_task(prefetch).await?;
-        Ok(Reply::Rows(smallvec![self.start_prefetch(cursor, batch)]))
+        Ok(Reply::Rows(smallvec![self.register_cursor(cursor, batch, true)]))
     }
 
-    fn start_prefetch(&mut self, cursor: CursorId, (rows, source): Batch) -> ScanBatch {
+    fn register_cursor(&mut self, id: CursorId, (rows, source): Batch, starts_prefetch: bool) -> ScanBatch {
         let Some(source) = source else { return ScanBatch { rows, cursor: None } };
-        self.prefetches.insert(cursor, self.spawn_task(read_batch(source)));
-        ScanBatch { rows, cursor: Some(cursor) }
+        let cursor = if starts_prefetch {
+            Cursor::Prefetching(spawn_task(&self.runtime, read_batch(source)))
+        } else {
+            Cursor::Idle(source)
+        };
+        self.cursors.insert(id, cursor);
+        ScanBatch { rows, cursor: Some(id) }
     }
+}
 
-    fn spawn_task(&self, task: impl Future<Output = Result<Batch>> + Send + 'static) -> Prefetch {
-        AbortOnDropHandle::new(self.runtime.spawn(task))
-    }
+pub(super) async fn read_first_batch(runtime: &Handle, client: Client, spec: ScanSpec) -> Result<Batch> {
+    let is_short = spec.options.row_count_hint.is_some_and(|row_count| row_count <= MAX_INLINE_ROW_COUNT);
+    let is_narrow = (is_short || spec.range.get_single_shard().is_some()) && spec.options.shared_id.is_none();
+    let first_batch = async move {
+        let source = match spec.options.shared_id {
+            Some(id) => Source::Shared(SharedScan::find(id)?, client, spec),
+            None => Source::Own(Box::new(RangeScan::open(client, spec).await?)),
+        };
+        read_batch(source).await
+    };
+    // A wide scan can decode many files, which must not delay the requests of other transactions.
+    if is_narrow { first_batch.await } else { join_task(spawn_task(runtime, first_batch)).await }
 }
 
 async fn read_batch(mut source: Source) -> Result<Batch> {
@@ -102,4 +118,8 @@ async fn read_batch(mut source: Source) -> Result<Batch> {
 
 async fn join_task(task: Prefetch) -> Result<Batch> {
     task.await.map_err(|cause| error!(Internal, "scan task failed: {cause}"))?
+}
+
+fn spawn_task(runtime: &Handle, task: impl Future<Output = Result<Batch>> + Send + 'static) -> Prefetch {
+    AbortOnDropHandle::new(runtime.spawn(task))
 }

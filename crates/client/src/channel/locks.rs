@@ -130,22 +130,6 @@ impl OpenTransaction {
         }
     }
 
-    /// Returns an attempt to lock the checks of `request` without waiting. It yields the epochs if all keys are absent.
-    pub(super) fn create_check_attempt(
-        &mut self,
-        client: Client,
-        LockRequest { request_number, checks, .. }: LockRequest,
-    ) -> impl Future<Output = Result<Option<ShardEpochs>>> + use<> {
-        let checks = checks.into_iter().map(build_check_target).collect();
-        let attempt = self.create_lock_attempt(client.clone(), request_number, checks, Lsn::ZERO);
-        async move {
-            // The position shows the schema that the owners must have applied.
-            client.fetch_read_position().await?;
-            let reply = attempt.await.1?;
-            Ok(reply.versions.iter().all(Option::is_none).then_some(reply.epochs))
-        }
-    }
-
     pub(super) fn record_epochs(&mut self, epochs: &ShardEpochs) -> Result<()> {
         for &(shard, epoch) in epochs {
             match self.granted_epochs.binary_search_by_key(&shard, |&(granted_shard, _)| granted_shard) {

@@ -3,6 +3,7 @@
 mod background;
 mod commit;
 mod cursors;
+mod first_read;
 mod hand_over;
 mod lock_proof;
 mod locks;
@@ -109,6 +110,7 @@ impl Storage for Channel {
                 self.snapshot_guard.hold(position.lsn);
                 Ok(Reply::Position(position))
             }
+            Request::GetPositionAndRead(read) => Box::pin(self.fetch_position_and_read(read)).await,
             Request::LeaseHistory(lsn) => {
                 self.history_guards.push(Box::pin(self.client.lease_history(lsn)).await?);
                 Ok(Reply::Done)
@@ -125,8 +127,8 @@ impl Storage for Channel {
             Request::ContinueScan(cursor) => self.cursors.continue_cursor(cursor).await,
             Request::CreateSharedScan { closed_ids } => Ok(self.cursors.create_shared_scan(&closed_ids)),
             Request::Lock(request) => self.acquire_confirmed_locks(request).await,
-            Request::StartChecks(request) => Ok(self.start_checks(request)),
-            Request::FinishChecks => Box::pin(self.finish_checks()).await,
+            Request::StartLocks(request) => Ok(self.start_locks(request)),
+            Request::FinishLocks => Box::pin(self.finish_locks()).await,
             Request::LockInSpeculation(validation, locks) => self.lock_in_speculation(validation, locks).await,
             Request::Validate(validation, locks) => Box::pin(self.validate_speculation(validation, locks)).await,
             Request::LockTable { table, request_number, exempt_clients } => {

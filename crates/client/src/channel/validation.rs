@@ -17,7 +17,7 @@ use crate::row_cache::{Conflict, RowCacheWriter};
 const UNVALIDATED_WAIT: Duration = Duration::from_millis(100);
 
 impl Client {
-    fn get_row_cache_writer(&self) -> Result<&RowCacheWriter> {
+    pub(super) fn get_row_cache_writer(&self) -> Result<&RowCacheWriter> {
         self.0.row_cache.as_deref().ok_or_else(|| error!(Internal, "the client has no row cache"))
     }
 

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::sync::atomic::{Ordering, fence};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 
 use waterline_protocol::changed_keys::{ChangedItem, RecentChanges};
@@ -130,6 +131,17 @@ impl RowCacheWriter {
         changed_reads.inspect(|read| self.record_conflict(read.key_hash, Conflict::Read)).count() == 0
     }
 
+    /// Returns whether none of `keys` was replaced or deleted above `lsn`, through the cache's position.
+    pub fn are_rows_unchanged(&self, table: TableId, keys: &[Bytes], lsn: Lsn) -> bool {
+        let changes = &self.state.lock().changes;
+        keys.iter().all(|key| changes.get_changed_columns(table, hash_table_key(table, key), lsn) == ColumnMask::EMPTY)
+    }
+
+    /// Returns a position above which `table` has had no write, through the cache's position.
+    pub fn get_last_write_lsn(&self, table: TableId) -> Lsn {
+        self.state.lock().changes.get_last_write_lsn(table)
+    }
+
     pub fn record_conflict(&self, hash: u32, conflict: Conflict) {
         self.cache.get_conflict(hash, conflict).store(self.cache.get_position().0, Ordering::Relaxed);
     }
@@ -161,6 +173,7 @@ impl RowCacheWriter {
         let cache = &self.cache;
         let (hash, columns) = match item {
             ChangedItem::Key(hash, columns) => (hash, columns),
+            ChangedItem::TableGroups(_) => return,
             ChangedItem::Table(table) => return cache.get_table_floor(table).store(lsn.0, Ordering::Relaxed),
         };
         for (slot, offset) in cache.iter_tagged_slots(hash) {

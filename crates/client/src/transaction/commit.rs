@@ -38,7 +38,7 @@ impl<S: Storage> Transaction<S> {
         if self.serializable_reads.is_some() {
             self.lock_written_keys(&tables).await?;
         }
-        self.finish_started_checks().await?;
+        self.end_attempt().await?;
         let locks = self.build_lock_request(Vec::new(), WaitPolicy::Block);
         let writes = self.stream_intents(&mut tables).await?;
         let changed_columns = self.list_changed_columns(&writes);
@@ -119,9 +119,9 @@ impl<S: Storage> Transaction<S> {
     fn reset_state(&mut self) {
         self.writes.clear();
         self.pending_checks.clear();
-        self.started_checks = None;
+        self.started_attempt = None;
         self.held_locks.clear();
-        (self.locked_versions, self.offered_range) = (None, None);
+        (self.locked_versions, self.offered_range, self.first_reply) = (None, None, None);
         self.new_tables.clear();
         self.catalog_changes.clear();
         self.closed_cursors.clear();

@@ -107,7 +107,7 @@ impl<S: Storage> Transaction<S> {
             return self.lock(table, key, mode, wait_policy, false).await;
         }
         self.validate_speculation().await?;
-        self.finish_started_checks().await?;
+        self.end_attempt().await?;
         let targets = vec![LockTarget { table, key: key.clone(), mode, returns_row: true }];
         let request = LockRequest { requires_absence: true, ..self.build_lock_request(targets, wait_policy) };
         Ok(self.send_lock_request(Request::Lock(request)).await?.pop().flatten().map(Row::from))
@@ -214,7 +214,8 @@ impl<S: Storage> Transaction<S> {
         if request_numbers.is_empty() {
             return Ok(());
         }
-        (self.locked_versions, self.offered_range) = (None, None);
+        self.offered_range = None;
+        self.locked_versions.take_if(|batch| batch.request_number >= *request_numbers.start());
         self.held_locks.retain(|_, lock| !request_numbers.contains(&lock.request_number));
         execute!(self.storage, Request::Release(request_numbers), Reply::Done => Ok(()))
     }
@@ -279,7 +280,7 @@ impl<S: Storage> Transaction<S> {
     ) -> Result<Vec<Option<RowVersion>>> {
         self.hand_over.check_no_uncommitted_row()?;
         self.validate_cached_reads().await?;
-        self.finish_started_checks().await?;
+        self.end_attempt().await?;
         let request = self.build_target_request(targets, wait_policy, requires_row);
         self.send_lock_request(Request::Lock(request)).await
     }

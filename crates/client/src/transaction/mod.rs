@@ -2,8 +2,9 @@
 //!
 //! Nothing reaches the log before `commit`. One value runs any number of transactions, one after another.
 
-mod background_checks;
+mod background_locks;
 mod commit;
+mod first_read;
 mod hand_over;
 mod lock_queries;
 mod locks;
@@ -60,7 +61,7 @@ pub struct Transaction<S> {
     writes: WriteSet,
     /// Inserted keys whose absence is not verified yet, in insertion order.
     pending_checks: Vec<(TableId, Bytes)>,
-    started_checks: Option<background_checks::StartedChecks>,
+    started_attempt: Option<background_locks::StartedAttempt>,
     violation: Option<Violation>,
     /// A cache: a lock that is missing here is requested again.
     held_locks: HashMap<(TableId, Bytes), HeldLock>,
@@ -72,6 +73,7 @@ pub struct Transaction<S> {
     catalog_changes: Vec<CatalogChange>,
     serializable_reads: Option<ReadTracker>,
     offered_range: Option<PrefetchedRange>,
+    first_reply: Option<first_read::FirstReply>,
     closed_cursors: Vec<CursorId>,
     closed_shared_scans: Vec<SharedScanId>,
     newest_known_lsn: Lsn,
@@ -93,7 +95,7 @@ impl<S: Storage> Transaction<S> {
             storage,
             writes: WriteSet::new(),
             pending_checks: Vec::new(),
-            started_checks: None,
+            started_attempt: None,
             violation: None,
             held_locks: HashMap::default(),
             request_number: 0,
@@ -102,6 +104,7 @@ impl<S: Storage> Transaction<S> {
             catalog_changes: Vec::new(),
             serializable_reads: None,
             offered_range: None,
+            first_reply: None,
             closed_cursors: Vec::new(),
             closed_shared_scans: Vec::new(),
             newest_known_lsn: Lsn::ZERO,
@@ -212,7 +215,9 @@ impl<S: Storage> Transaction<S> {
         if !remote_indexes.is_empty() {
             let keys = remote_indexes.iter().map(|&index| keys[index].clone()).collect();
             let request = Request::Read { table, keys, lsn: snapshot.lsn.max(self.min_snapshot_lsn) };
-            let versions = execute!(self.storage, request, Reply::Versions(versions) => versions);
+            let Reply::Versions(versions) = self.execute_read(request).await? else {
+                return Err(error!(Internal, "the reply to a read has no versions"));
+            };
             for (index, version) in remote_indexes.into_iter().zip(versions) {
                 rows[index] = version.map(Row::from);
             }
@@ -305,7 +310,7 @@ impl<S: Storage> Transaction<S> {
         self.writes.undo_after(savepoint.write_count);
         self.catalog_changes.truncate(savepoint.catalog_change_count);
         self.pending_checks.clear();
-        (self.started_checks, self.violation) = (None, None);
+        (self.started_attempt, self.violation) = (None, None);
         if let Some(speculation) = &mut self.speculation {
             speculation.has_failed = true;
         }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waterline_types::key::get_successor;
-use waterline_types::{Direction, KeyRange, Lsn, Result, TableId};
+use waterline_types::{Direction, KeyRange, Lsn, Result, TableId, error};
 
 use super::{Snapshot, Transaction};
 use crate::request::{CursorId, Reply, Request, ScanBatch, ScanSpec, SharedScanId, execute};
@@ -14,7 +14,7 @@ use crate::{ColumnRange, CommandId, Origin, RowBatch, RowRef, Storage};
 const MAX_OWN_KEYS_PER_BATCH: usize = 4096;
 const MAX_OWN_BYTES_PER_BATCH: usize = 4 * 1024 * 1024;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScanOptions {
     pub direction: Direction,
     /// The column positions that the caller reads, ascending. Other columns may come back as null.
@@ -140,7 +140,9 @@ impl<S: Storage> Transaction<S> {
     }
 
     async fn receive_batches(&mut self, request: Request, scans: impl Iterator<Item = &mut Scan>) -> Result<()> {
-        let batches = execute!(self.storage, request, Reply::Rows(batches) => batches);
+        let Reply::Rows(batches) = self.execute_read(request).await? else {
+            return Err(error!(Internal, "the reply to a scan has no rows"));
+        };
         for (scan, ScanBatch { rows, cursor }) in scans.zip(batches) {
             (scan.committed_rows, scan.source) = (rows, cursor.map_or(Source::Exhausted, Source::Open));
         }

@@ -1,43 +1,55 @@
 //! Locks a batch of rows that the caller has already read, without fetching them again.
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashMapExt};
 use waterline_protocol::page::{LockMode, LockTarget};
-use waterline_types::{Lsn, Result, TableId};
+use waterline_types::{Lsn, Result, RowVersion, TableId};
 
 use super::Transaction;
 use crate::{CommandId, Storage, WaitPolicy};
 
-/// The newest committed version of each row in the last batch.
+/// The newest committed version of each key in the last batch.
 pub(super) struct LockedVersions {
-    table: TableId,
+    pub request_number: u32,
     mode: LockMode,
-    lsns: HashMap<Bytes, Lsn>,
+    tables: Vec<(TableId, HashMap<Bytes, Lsn>)>,
 }
 
 impl<S: Storage> Transaction<S> {
     /// Locks `keys` in no particular order, or fails with `LockNotAvailable` at once. `mode` must exclude writers.
     pub async fn lock_versions(&mut self, table: TableId, mut keys: Vec<Bytes>, mode: LockMode) -> Result<()> {
-        assert!(mode >= LockMode::Share, "a row under a {mode:?} lock can change");
         self.validate_speculation().await?;
         keys.retain(|key| self.get_held_lock(table, key, mode).is_none());
-        if keys.is_empty() {
-            return Ok(());
+        let targets: Vec<_> = keys.into_iter().map(|key| LockTarget { table, key, mode, returns_row: false }).collect();
+        if !targets.is_empty() {
+            let versions = self.request_locks(targets.clone(), WaitPolicy::NoWait, false).await?;
+            self.cache_locked_versions(targets, versions);
         }
-        let targets = keys.iter().map(|key| LockTarget { table, key: key.clone(), mode, returns_row: false });
-        let versions = self.request_locks(targets.collect(), WaitPolicy::NoWait, false).await?;
-        let mut lsns = self.locked_versions.take().map(|batch| batch.lsns).unwrap_or_default();
-        lsns.clear();
-        lsns.extend(keys.into_iter().zip(versions).filter_map(|(key, version)| Some((key, version?.lsn))));
-        self.locked_versions = Some(LockedVersions { table, mode, lsns });
         Ok(())
     }
 
-    /// Returns whether the last `lock_versions` holds `key` in `mode`, and the version at `lsn` is still its newest.
+    /// `targets` are those of the last request. They have one mode, and those of a table are consecutive.
+    pub(super) fn cache_locked_versions(&mut self, targets: Vec<LockTarget>, versions: Vec<Option<RowVersion>>) {
+        let Some(mode) = targets.first().map(|target| target.mode) else { return };
+        assert!(mode >= LockMode::Share, "a row under a {mode:?} lock can change");
+        let mut tables: Vec<_> = (targets.chunk_by(|left, right| left.table == right.table))
+            .map(|group| (group[0].table, HashMap::with_capacity(group.len())))
+            .collect();
+        for (target, version) in targets.into_iter().zip(versions) {
+            let lsns = tables.iter_mut().find(|(table, _)| *table == target.table);
+            if let Some(((_, lsns), version)) = lsns.zip(version) {
+                lsns.insert(target.key, version.lsn);
+            }
+        }
+        self.locked_versions = Some(LockedVersions { request_number: self.request_number, mode, tables });
+    }
+
+    /// Returns the newest version of `key`, if the last batch holds it in `mode` and the transaction has not written it.
     #[inline]
-    pub fn holds_version(&mut self, table: TableId, key: &[u8], lsn: Lsn, mode: LockMode) -> Result<bool> {
-        let batch = self.locked_versions.as_ref().filter(|batch| batch.table == table && batch.mode >= mode);
-        Ok(batch.is_some_and(|batch| batch.lsns.get(key) == Some(&lsn))
-            && self.writes.get(table, key, CommandId::MAX)?.is_none())
+    pub fn get_locked_lsn(&mut self, table: TableId, key: &[u8], mode: LockMode) -> Result<Option<Lsn>> {
+        let batch = self.locked_versions.as_ref().filter(|batch| batch.mode >= mode);
+        let lsns = batch.and_then(|batch| batch.tables.iter().find(|(id, _)| *id == table));
+        let Some(&lsn) = lsns.and_then(|(_, lsns)| lsns.get(key)) else { return Ok(None) };
+        Ok(self.writes.get(table, key, CommandId::MAX)?.is_none().then_some(lsn))
     }
 }

@@ -7,6 +7,7 @@ use pgrx::pg_sys::{self, NodeTag, PlanState, QueryDesc};
 use waterline_client::LockMode;
 use waterline_types::ColumnMask;
 
+use crate::scan::RowLocking;
 use crate::slot::{self, ScanHints};
 use crate::{ffi, handle, relation, scan, snapshot, speculation};
 
@@ -118,6 +119,9 @@ unsafe fn set_lock_hints(root: *mut PlanState) {
     if (*root).type_ == NodeTag::T_ModifyTableState && !(is_scan && get_lock_mode(root).is_some()) {
         return scan::install_input_lookahead(root.cast(), get_lock_mode(root));
     }
+    if !is_scan && let Some(mode) = get_lock_mode(root).filter(|&mode| mode != LockMode::KeyShare) {
+        return scan::install_lock_lookahead(root.cast(), mode);
+    }
     let Some(slot) = is_scan.then(|| slot::as_row_slot((*node).ss_ScanTupleSlot)).flatten() else { return };
     let Some(mode) = get_lock_mode(root).filter(|_| !slot.hints.skips_handles) else { return };
     // A row that has moved to another partition must be found by the snapshot, to raise an error.
@@ -126,8 +130,10 @@ unsafe fn set_lock_hints(root: *mut PlanState) {
     // KEY SHARE does not wait for updates of other columns, so the lock owner may not have applied an acknowledged one.
     let is_grant_current = mode != LockMode::KeyShare || reads_only_key_columns(node);
     slot.hints.lock_mode = ((*node).ps.qual.is_null() && reads_newest && is_grant_current).then_some(mode);
-    // The caller of a locking query may fetch only some of its rows.
-    slot.hints.modified_node = ((*root).type_ == NodeTag::T_ModifyTableState).then_some((node, mode));
+    slot.hints.locking = match (*root).type_ {
+        NodeTag::T_ModifyTableState => Some(RowLocking::Change(mode)),
+        _ => (mode != LockMode::KeyShare).then_some(RowLocking::Select(mode)),
+    };
 }
 
 unsafe fn reads_only_key_columns(node: *mut pg_sys::ScanState) -> bool {

@@ -40,13 +40,18 @@ pub enum StatementKind {
     /// Also the kind while no statement runs.
     Utility,
     Query,
+    /// A SELECT whose caller fetches a limited number of rows.
+    PartialQuery,
     /// INSERT ... ON CONFLICT DO NOTHING.
     InsertSkippingConflicts,
 }
 
 impl StatementKind {
-    unsafe fn from_query(query: *mut QueryDesc) -> Self {
+    unsafe fn from_query(query: *mut QueryDesc, max_row_count: u64) -> Self {
         let statement = &*(*query).plannedstmt;
+        if max_row_count != 0 && statement.commandType == pg_sys::CmdType::CMD_SELECT {
+            return Self::PartialQuery;
+        }
         let skips_conflicts = (*statement.planTree).type_ == pg_sys::NodeTag::T_ModifyTable
             && (*statement.planTree.cast::<pg_sys::ModifyTable>()).onConflictAction
                 == pg_sys::OnConflictAction::ONCONFLICT_NOTHING
@@ -155,7 +160,7 @@ unsafe extern "C-unwind" fn end_query(query: *mut QueryDesc) {
 unsafe extern "C-unwind" fn run_query(query: *mut QueryDesc, direction: pg_sys::ScanDirection::Type, row_count: u64) {
     let is_whole_statement =
         QUERY_DEPTH.get() == 0 && row_count == 0 && direction == pg_sys::ScanDirection::ForwardScanDirection;
-    run_statement_step(StatementKind::from_query(query), || match NEXT_RUN_HOOK.get() {
+    run_statement_step(StatementKind::from_query(query, row_count), || match NEXT_RUN_HOOK.get() {
         _ if is_whole_statement && speculation::try_run(query) => {}
         hook => parallel::run_with_position(query, || match hook {
             Some(hook) => ffi::call_guarded!(hook(query, direction, row_count)),

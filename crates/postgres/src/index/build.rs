@@ -87,7 +87,7 @@ unsafe fn insert_distinct(
 
 unsafe fn write_entries(table: Relation, index: Relation, layout: &IndexLayout, snapshot: Snapshot) -> (u64, u64) {
     let command = get_build_command();
-    let columns = layout.referenced_columns.as_ref().map(|all| all.iter().map(|&position| position as u16).collect());
+    let columns = layout.list_referenced_columns();
     visit_rows(table, index, (relation::get_storage_id(table), snapshot), columns, |row, values| {
         let key = layout.encode_values(values);
         let entry = layout.build_entry(&key, row.key);

@@ -125,6 +125,11 @@ impl IndexLayout {
         }
     }
 
+    /// Returns `referenced_columns` as a projection.
+    pub fn list_referenced_columns(&self) -> Option<Vec<u16>> {
+        Some(self.referenced_columns.as_ref()?.iter().map(|&position| position as u16).collect())
+    }
+
     #[inline]
     unsafe fn encode_key(&self, get_value: impl Fn(usize, &KeyColumn) -> Option<Datum>) -> IndexKey {
         let mut key = IndexKey { values: KeyBuilder::new(), is_constrained: self.kind != IndexKind::NonUnique };

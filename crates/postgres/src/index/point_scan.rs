@@ -7,6 +7,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, IndexScanState, PlanState, ScanKeyData, ScanState, TupleTableSlot};
 use waterline_client::RowRef;
 use waterline_client::gateway::block_on;
+use waterline_client::request::FirstRead;
 use waterline_types::ColumnMask;
 
 use super::layout::IndexLayout;
@@ -100,8 +101,9 @@ unsafe fn store_matching_row(node: &IndexScanState, slot: *mut TupleTableSlot) -
     if let Some(has_row) = hints.lock_mode.and_then(|mode| scan::lock_row_by_key(layout, &key, mode, snapshot, slot)) {
         return has_row;
     }
-    let snapshot = snapshot::resolve_for_scan(table, snapshot);
     let (keys, columns) = (std::slice::from_ref(&key), hints.read_columns.unwrap_or(ColumnMask::ALL));
+    snapshot::announce_read(snapshot, columns, || Some(FirstRead::Keys(layout.id, keys.to_vec())));
+    let snapshot = snapshot::resolve_for_scan(table, snapshot);
     let mut rows =
         transaction::with(|transaction| block_on(transaction.get_columns(layout.id, keys, columns, snapshot)));
     let Some(row) = rows.pop().flatten() else { return false };

@@ -55,8 +55,16 @@ pub unsafe fn delete_entries<'a>(
 unsafe fn delete_entry(index: &IndexLayout, key: &IndexKey, row_key: &[u8], command: CommandId) {
     let IndexEntry { key: entry_key, row: entry_row } = index.build_entry(key, row_key);
     let entry_key = &entry_key[..];
-    let locked_entry =
-        key.is_constrained.then(|| lock_key(index.id, &key.values.to_bytes(), LockMode::InsertOrDelete, false));
+    let mode = LockMode::InsertOrDelete;
+    if index.kind == IndexKind::Unique
+        && index.is_complete
+        && let Some(lsn) = transaction::with(|transaction| transaction.get_locked_lsn(index.id, entry_key, mode))
+    {
+        return transaction::with(|transaction| {
+            transaction.write(index.id, entry_key, Replaced::Version(lsn), None, command)
+        });
+    }
+    let locked_entry = key.is_constrained.then(|| lock_key(index.id, &key.values.to_bytes(), mode, false));
     transaction::with(|transaction| match (index.kind, locked_entry) {
         (IndexKind::Unique, Some(entry))
             if !index.is_complete && entry.as_ref().is_none_or(|entry| entry.row != entry_row) =>

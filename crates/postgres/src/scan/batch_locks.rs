@@ -8,12 +8,45 @@ use waterline_client::gateway::block_on;
 use waterline_client::{LockMode, Origin, Row, WaitPolicy};
 use waterline_types::{ErrorKind, Result, TableId};
 
-use crate::index::IndexKind;
+use crate::executor::{self, StatementKind};
+use crate::index::{IndexKind, IndexLayout};
+use crate::relation::{self, TableLayout};
 use crate::transaction::{self, StorageTransaction};
-use crate::{handle, relation, slot, snapshot};
+use crate::{handle, slot, snapshot, speculation};
 
 pub const MAX_BATCH_ROWS: usize = 2048;
 pub const MAX_BATCH_BYTES: usize = 4 * 1024 * 1024;
+
+/// The leading rows of a batch that are locked together. It shrinks around a row that another transaction holds, so
+/// that such a row costs a few dozen requests instead of one for each row of its batch.
+#[derive(Default)]
+pub struct LockWindow {
+    /// The size of the last window, or 0 before the first.
+    row_count: usize,
+    unused_count: usize,
+}
+
+impl LockWindow {
+    /// Returns a window over `row_count` rows that are already locked.
+    pub fn over_locked_rows(row_count: usize) -> Self {
+        Self { row_count, unused_count: row_count }
+    }
+
+    /// Moves on to the first of the batch's `remaining_count` rows. `lock_rows` tries to lock that many of them.
+    #[inline]
+    pub fn advance(&mut self, remaining_count: usize, mut lock_rows: impl FnMut(usize) -> bool) {
+        if self.unused_count == 0 {
+            self.row_count =
+                if self.row_count == 0 { remaining_count } else { remaining_count.min(2 * self.row_count) };
+            // The executor locks a single row itself, and waits for it.
+            while self.row_count > 1 && !lock_rows(self.row_count) {
+                self.row_count /= 2;
+            }
+            self.unused_count = self.row_count;
+        }
+        self.unused_count -= 1;
+    }
+}
 
 /// Runs a lock request that does not wait. Releases its locks if it meets another transaction's or returns `None`.
 fn try_lock<T>(request: impl AsyncFnOnce(&mut StorageTransaction) -> Result<Option<T>>) -> Option<T> {
@@ -37,32 +70,100 @@ pub fn lock_if_free(table: TableId, keys: &[Bytes], mode: LockMode) -> Option<Ve
     try_lock(async |transaction| transaction.lock_many(table, keys, mode, WaitPolicy::NoWait, false).await.map(Some))
 }
 
-/// Locks the keys that INSERT ... ON CONFLICT will look for. With DO NOTHING only absent keys may stay locked.
-pub fn lock_conflict_keys(table: TableId, mut keys: Vec<Bytes>, updates_rows: bool) {
+/// Locks the keys that INSERT ... ON CONFLICT will look for, or returns false at a conflict. With DO NOTHING only absent
+/// keys may stay locked.
+pub fn lock_conflict_keys(table: TableId, mut keys: Vec<Bytes>, updates_rows: bool) -> bool {
     let mode = LockMode::NoKeyUpdate;
     transaction::with_active(|transaction| transaction.reserve_cached_locks(keys.len()));
-    let mut has_existing_keys = true;
-    while has_existing_keys && keys.len() > 1 {
-        has_existing_keys = false;
-        try_lock(async |transaction| {
+    while keys.len() > 1 {
+        let mut has_existing_keys = false;
+        let result = try_lock(async |transaction| {
             let mut rows = transaction.lock_many(table, &keys, mode, WaitPolicy::NoWait, false).await?.into_iter();
             has_existing_keys = !updates_rows && rows.as_slice().iter().any(Option::is_some);
             keys.retain(|_| rows.next().flatten().is_none());
             Ok((!has_existing_keys).then_some(()))
         });
+        if !has_existing_keys {
+            return result.is_some();
+        }
+    }
+    true
+}
+
+/// Why the executor locks each row of its input, and in which mode.
+#[derive(Clone, Copy)]
+pub enum RowLocking {
+    /// An UPDATE or, in mode `InsertOrDelete`, a DELETE.
+    Change(LockMode),
+    /// SELECT FOR UPDATE, FOR NO KEY UPDATE or FOR SHARE.
+    Select(LockMode),
+}
+
+impl RowLocking {
+    /// Returns whether the running statement will ask for the locks of rows that it has not reached yet.
+    pub fn can_lock_ahead(self) -> bool {
+        matches!(self, Self::Change(_))
+            || executor::get_statement_kind() != StatementKind::PartialQuery && !speculation::is_speculating()
+    }
+
+    /// Returns false if another transaction holds one of the locks.
+    pub unsafe fn lock_rows(self, table: Relation, identifiers: &[ItemPointerData]) -> bool {
+        match self {
+            Self::Change(mode) => lock_target_rows(table, identifiers, mode),
+            // These locks are cached with their rows, for the statements that usually follow.
+            Self::Select(mode) => {
+                let copy_key = |&identifier| handle::visit_handle(identifier, |_, row| Bytes::copy_from_slice(row.key));
+                transaction::with_active(|transaction| transaction.reserve_cached_locks(identifiers.len()));
+                let keys: Vec<_> = identifiers.iter().map(copy_key).collect();
+                lock_if_free(relation::get_storage_id(table), &keys, mode).is_some()
+            }
+        }
     }
 }
 
-/// Locks rows that the statement will update or, if `mode` is `InsertOrDelete`, delete. A deletion also locks its entries in
-/// unique indexes.
-pub unsafe fn lock_target_rows(table: Relation, identifiers: &[ItemPointerData], mode: LockMode) {
-    if identifiers.len() <= 1 {
-        return;
-    }
-    let layout = relation::get_layout(table);
+/// Iterates over the indexes in which a change in `mode` locks each row's entry.
+fn iter_locked_indexes(layout: &TableLayout, mode: LockMode) -> impl Iterator<Item = &IndexLayout> + Clone {
     // A trigger may keep a row, whose entries must then stay unlocked.
     let locks_entries = mode == LockMode::InsertOrDelete && !layout.has_user_triggers;
-    let indexes = layout.secondary_indexes.iter().filter(|index| locks_entries && index.kind != IndexKind::NonUnique);
+    let indexes = layout.secondary_indexes.iter().map(|index| &**index);
+    indexes.filter(move |index| locks_entries && index.kind != IndexKind::NonUnique)
+}
+
+unsafe fn list_entry_keys(table: Relation, index: &IndexLayout, identifiers: &[ItemPointerData]) -> Vec<Bytes> {
+    let columns = index.list_referenced_columns();
+    let codec = relation::get_layout(table).codec.project(columns.as_deref());
+    slot::with_slot(table, |slot| {
+        let keys = identifiers.iter().filter_map(|&identifier| {
+            slot::store_row(slot, &codec, handle::get_handle(identifier).as_row(), identifier);
+            index.compute_key(slot).filter(|key| key.is_constrained)
+        });
+        keys.map(|key| key.values.to_bytes()).collect()
+    })
+}
+
+/// Starts to take the locks of `lock_target_rows` in the background, unless the transaction wrote one of the rows.
+pub unsafe fn start_target_locks(table: Relation, identifiers: &[ItemPointerData], mode: LockMode) {
+    let layout = relation::get_layout(table);
+    let describe_version = |&identifier| {
+        handle::visit_handle(identifier, |_, row| match row.origin {
+            Origin::Committed(lsn) => Some(((layout.id, Bytes::copy_from_slice(row.key)), lsn)),
+            Origin::Own(_) => None,
+        })
+    };
+    let versions: Option<(Vec<_>, Vec<_>)> = identifiers.iter().map(describe_version).collect();
+    let Some((mut keys, lsns)) = versions else { return };
+    for index in iter_locked_indexes(&layout, mode) {
+        let entry_keys = list_entry_keys(table, index, identifiers).into_iter();
+        keys.extend(entry_keys.map(|key| (index.id, key)));
+    }
+    snapshot::check_writable();
+    transaction::with(|transaction| block_on(transaction.start_version_locks(keys, lsns, mode)));
+}
+
+/// Locks rows that the statement will update or delete. A deletion also locks its entries in unique indexes.
+unsafe fn lock_target_rows(table: Relation, identifiers: &[ItemPointerData], mode: LockMode) -> bool {
+    let layout = relation::get_layout(table);
+    let mut indexes = iter_locked_indexes(&layout, mode);
     let mut committed_keys = Vec::with_capacity(identifiers.len());
     for &identifier in identifiers {
         handle::visit_handle(identifier, |_, row| {
@@ -73,7 +174,7 @@ pub unsafe fn lock_target_rows(table: Relation, identifiers: &[ItemPointerData],
         transaction.lock_versions(layout.id, committed_keys, mode).await.map(Some)
     };
     if try_lock(lock_versions).is_none() {
-        return;
+        return false;
     }
     // The executor asks for the newest version of a row that has changed, or that this transaction wrote.
     let (mut current_identifiers, mut other_keys) = (Vec::new(), Vec::new());
@@ -82,7 +183,7 @@ pub unsafe fn lock_target_rows(table: Relation, identifiers: &[ItemPointerData],
         identifiers.iter().try_for_each(|&identifier| {
             handle::visit_handle(identifier, |_, row| {
                 match row.origin {
-                    Origin::Committed(lsn) if transaction.holds_version(layout.id, row.key, lsn, mode)? => {
+                    Origin::Committed(lsn) if transaction.get_locked_lsn(layout.id, row.key, mode)? == Some(lsn) => {
                         current_identifiers.push(identifier)
                     }
                     _ => other_keys.push(Bytes::copy_from_slice(row.key)),
@@ -91,15 +192,7 @@ pub unsafe fn lock_target_rows(table: Relation, identifiers: &[ItemPointerData],
             })
         })
     });
-    lock_if_free(layout.id, &other_keys, mode);
-    for index in indexes {
-        let entry_keys: Vec<_> = slot::with_slot(table, |slot| {
-            let keys = current_identifiers.iter().filter_map(|&identifier| {
-                slot::store_row(slot, &layout.codec, handle::get_handle(identifier).as_row(), identifier);
-                index.compute_key(slot).filter(|key| key.is_constrained)
-            });
-            keys.map(|key| key.values.to_bytes()).collect()
-        });
-        lock_if_free(index.id, &entry_keys, LockMode::InsertOrDelete);
-    }
+    lock_if_free(layout.id, &other_keys, mode).is_some()
+        && indexes
+            .all(|index| lock_if_free(index.id, &list_entry_keys(table, index, &current_identifiers), mode).is_some())
 }

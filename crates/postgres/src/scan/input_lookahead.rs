@@ -1,5 +1,5 @@
-//! Locks in batches the rows of an UPDATE or DELETE with a join, and the keys of INSERT ... ON CONFLICT, by running the
-//! statement's input ahead of its changes.
+//! Locks in batches the rows of an UPDATE or DELETE with a join or of a sorted locking SELECT, and the keys of
+//! INSERT ... ON CONFLICT, by running the statement's input ahead of its changes.
 
 use std::cell::RefCell;
 use std::ffi::c_void;
@@ -8,7 +8,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, ItemPointerData, NodeTag, PlanState, TupleTableSlot};
 use waterline_client::LockMode;
 
-use super::batch_locks::{MAX_BATCH_BYTES, MAX_BATCH_ROWS, lock_conflict_keys, lock_target_rows};
+use super::batch_locks::{LockWindow, MAX_BATCH_BYTES, MAX_BATCH_ROWS, RowLocking, lock_conflict_keys};
 use crate::ffi::{self, Datums};
 use crate::index::IndexKind;
 use crate::local::BackendLocal;
@@ -18,8 +18,11 @@ type NodeFunction = unsafe extern "C-unwind" fn(*mut PlanState) -> *mut TupleTab
 
 #[derive(Clone, Copy)]
 enum Purpose {
-    Change(LockMode),
-    Upsert { updates_rows: bool },
+    /// With the number of the input column that has the rows' identifiers.
+    LockRows(RowLocking, i16),
+    Upsert {
+        updates_rows: bool,
+    },
 }
 
 /// Lives in the query's memory.
@@ -28,12 +31,13 @@ struct InputLookahead {
     reset_callback: pg_sys::MemoryContextCallback,
     node: *mut PlanState,
     run_node: NodeFunction,
-    target: *mut pg_sys::ResultRelInfo,
+    table: pg_sys::Relation,
     purpose: Purpose,
     slots: [*mut TupleTableSlot; MAX_BATCH_ROWS],
     slot_context: pg_sys::MemoryContext,
     buffered_count: usize,
     returned_count: usize,
+    window: LockWindow,
     has_reached_end: bool,
 }
 
@@ -41,20 +45,39 @@ static LOOKAHEADS: BackendLocal<RefCell<Vec<*mut InputLookahead>>> = BackendLoca
 
 /// Makes the input of `statement` run ahead, if that cannot change its rows. An UPDATE or DELETE locks each in `mode`.
 pub unsafe fn install_input_lookahead(statement: *mut pg_sys::ModifyTableState, mode: Option<LockMode>) {
-    let (node, target) = ((*statement).ps.lefttree, (*statement).resultRelInfo);
-    if (*(*node).plan).plan_rows < 2.0 || (*statement).mt_nrels != 1 || !relation::is_stored((*target).ri_RelationDesc)
-    {
+    let (node, target) = ((*statement).ps.lefttree, &*(*statement).resultRelInfo);
+    if (*statement).mt_nrels == 1 {
+        install_lookahead(node, target.ri_RelationDesc, || match mode {
+            Some(mode) => Some(Purpose::LockRows(RowLocking::Change(mode), target.ri_RowIdAttNo)),
+            None => describe_upsert(statement),
+        });
+    }
+}
+
+/// Does the same for a node that locks the rows of one table in `mode`.
+pub unsafe fn install_lock_lookahead(node: *mut pg_sys::LockRowsState, mode: LockMode) {
+    if let Some(mark) = ffi::iter_pointers::<pg_sys::ExecAuxRowMark>((*node).lr_arowMarks).next() {
+        let purpose = Purpose::LockRows(RowLocking::Select(mode), (*mark).ctidAttNo);
+        install_lookahead((*node).ps.lefttree, (*(*mark).rowmark).relation, || Some(purpose));
+    }
+}
+
+unsafe fn install_lookahead(
+    node: *mut PlanState,
+    table: pg_sys::Relation,
+    get_purpose: impl FnOnce() -> Option<Purpose>,
+) {
+    if (*(*node).plan).plan_rows < 2.0 || !relation::is_stored(table) {
         return;
     }
-    let purpose = mode.map(Purpose::Change).or_else(|| describe_upsert(statement));
-    let Some(purpose) = purpose.filter(|_| !may_see_changes(node, std::ptr::null_mut())) else { return };
+    let Some(purpose) = get_purpose().filter(|_| !may_see_changes(node, std::ptr::null_mut())) else { return };
     crate::executor::forbid_reuse();
     let context = (*(*node).state).es_query_cxt;
     let lookahead = pg_sys::MemoryContextAllocZero(context, size_of::<InputLookahead>()).cast::<InputLookahead>();
     let run_node = (*node).ExecProcNodeReal.replace(return_next_row).expect("an initialized node can run");
     (&raw mut (*lookahead).run_node).write(run_node);
     (&raw mut (*lookahead).purpose).write(purpose);
-    ((*lookahead).node, (*lookahead).target) = (node, target);
+    ((*lookahead).node, (*lookahead).table) = (node, table);
     (*lookahead).slot_context = ffi::create_context(context, c"Waterline lookahead");
     (*lookahead).reset_callback.func = Some(forget_lookahead);
     (*lookahead).reset_callback.arg = lookahead.cast();
@@ -117,6 +140,9 @@ unsafe extern "C-unwind" fn return_next_row(node: *mut PlanState) -> *mut TupleT
     if lookahead.buffered_count == 0 {
         return std::ptr::null_mut();
     }
+    let InputLookahead { table, purpose, ref slots, returned_count, buffered_count, ref mut window, .. } = *lookahead;
+    let slots = &slots[returned_count..buffered_count];
+    window.advance(slots.len(), |row_count| purpose.lock_rows(table, &slots[..row_count]));
     lookahead.returned_count += 1;
     lookahead.slots[lookahead.returned_count - 1]
 }
@@ -125,9 +151,10 @@ impl InputLookahead {
     unsafe fn fill_buffer(&mut self) {
         let (node, run_node) = (self.node, self.run_node);
         self.slots[..self.buffered_count].iter().for_each(|&slot| slot::clear_slot(slot));
-        (self.buffered_count, self.returned_count) = (0, 0);
+        (self.buffered_count, self.returned_count, self.window) = Default::default();
         let memory_limit_bytes = (*self.slot_context).mem_allocated + MAX_BATCH_BYTES;
-        while self.buffered_count < MAX_BATCH_ROWS
+        let is_row_by_row = matches!(self.purpose, Purpose::LockRows(locking, _) if !locking.can_lock_ahead());
+        while self.buffered_count < if is_row_by_row { 1 } else { MAX_BATCH_ROWS }
             && (*self.slot_context).mem_allocated < memory_limit_bytes
             && !self.has_reached_end
         {
@@ -145,17 +172,18 @@ impl InputLookahead {
             ffi::call_guarded!(copy_row(slot, row));
             self.buffered_count += 1;
         }
-        self.lock_buffered_rows();
     }
+}
 
-    unsafe fn lock_buffered_rows(&self) {
-        let (table, rows) = ((*self.target).ri_RelationDesc, self.slots[..self.buffered_count].iter());
-        let rows = rows.map(|&slot| Datums::from_slot(slot));
-        match self.purpose {
-            Purpose::Change(mode) => {
-                let identifiers = rows.filter_map(|row| row.get((*self.target).ri_RowIdAttNo as usize - 1));
+impl Purpose {
+    /// Returns false if another transaction holds one of the locks.
+    unsafe fn lock_rows(self, table: pg_sys::Relation, slots: &[*mut TupleTableSlot]) -> bool {
+        let rows = slots.iter().map(|&slot| Datums::from_slot(slot));
+        match self {
+            Purpose::LockRows(locking, column_number) => {
+                let identifiers = rows.filter_map(|row| row.get(column_number as usize - 1));
                 let identifiers: Vec<ItemPointerData> = identifiers.map(|datum| *datum.cast_mut_ptr()).collect();
-                lock_target_rows(table, &identifiers, mode);
+                locking.lock_rows(table, &identifiers)
             }
             Purpose::Upsert { updates_rows } => {
                 let layout = relation::get_layout(table);
@@ -165,7 +193,7 @@ impl InputLookahead {
                     let keys = rows.map(|row| primary_key.encode_row(row)).filter(|key| key.is_constrained);
                     keys.map(|key| key.values.to_bytes()).collect()
                 });
-                lock_conflict_keys(layout.id, keys, updates_rows);
+                lock_conflict_keys(layout.id, keys, updates_rows)
             }
         }
     }

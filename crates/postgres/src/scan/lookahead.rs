@@ -1,29 +1,40 @@
-//! Locks the rows of a bulk UPDATE or DELETE in batches, instead of waiting for one request a row.
+//! Locks the rows of a bulk UPDATE, DELETE or locking SELECT in batches, instead of waiting for one request a row.
 //!
 //! The scan evaluates its own filter ahead of the executor, so it locks only rows that the statement would lock anyway.
-
-use std::collections::VecDeque;
+//! From its second batch on, a change locks each batch while the executor works on the one before.
 
 use pgrx::pg_sys::{self, ItemPointerData};
-use waterline_client::LockMode;
+use waterline_client::gateway::block_on;
 use waterline_types::TableId;
 
 use super::RowReader;
-use super::batch_locks::{MAX_BATCH_BYTES, MAX_BATCH_ROWS, lock_target_rows};
+use super::batch_locks::{LockWindow, MAX_BATCH_BYTES, MAX_BATCH_ROWS, RowLocking, start_target_locks};
 use crate::codec::RowCodec;
-use crate::{ffi, handle, slot};
+use crate::{ffi, handle, slot, transaction};
 
 pub struct Lookahead {
     node: *mut pg_sys::ScanState,
-    mode: LockMode,
-    identifiers: VecDeque<ItemPointerData>,
+    locking: RowLocking,
+    /// The rest of the batch that the executor is working on.
+    batch: std::vec::IntoIter<ItemPointerData>,
+    window: LockWindow,
+    /// Unless it is empty, its locks were started in the background.
+    next_batch: Vec<ItemPointerData>,
 }
 
 impl Lookahead {
-    /// Returns `None` if the filter of `node` may give another answer when the executor evaluates it again.
-    pub unsafe fn new(node: *mut pg_sys::ScanState, mode: LockMode) -> Option<Self> {
-        let is_volatile = pg_sys::contain_volatile_functions((*(*node).ps.plan).qual.cast());
-        (!is_volatile).then(|| Self { node, mode, identifiers: VecDeque::new() })
+    /// Returns `None` if the filter of `node` may give another answer when the executor evaluates it again, or if the
+    /// executor may stop early.
+    pub unsafe fn new(node: *mut pg_sys::ScanState, locking: RowLocking) -> Option<Self> {
+        let is_possible =
+            locking.can_lock_ahead() && !pg_sys::contain_volatile_functions((*(*node).ps.plan).qual.cast());
+        is_possible.then(|| Self {
+            node,
+            locking,
+            batch: Default::default(),
+            window: LockWindow::default(),
+            next_batch: Vec::new(),
+        })
     }
 
     /// Returns the next row of `reader` that passes the filter. Overwrites the node's slot.
@@ -33,24 +44,49 @@ impl Lookahead {
         reader: &mut RowReader,
         codec: &RowCodec,
     ) -> Option<ItemPointerData> {
-        if self.identifiers.is_empty() {
-            let (slot, context) = ((*self.node).ss_ScanTupleSlot, (*self.node).ps.ps_ExprContext);
-            let mut byte_count = 0;
-            while self.identifiers.len() < MAX_BATCH_ROWS
-                && byte_count < MAX_BATCH_BYTES
-                && let Some((_, row)) = reader.next_row()
-            {
-                if !(*self.node).ps.qual.is_null() {
-                    slot::store_row(slot, codec, row, handle::get_placeholder(0));
-                    if !ffi::evaluate_filter((*self.node).ps.qual, context, slot) {
-                        continue;
-                    }
-                }
-                byte_count += row.row.len();
-                self.identifiers.push_back(handle::create_handle(table, row));
-            }
-            lock_target_rows((*self.node).ss_currentRelation, self.identifiers.make_contiguous(), self.mode);
+        let (relation, locking) = ((*self.node).ss_currentRelation, self.locking);
+        let is_new_batch = self.batch.len() == 0;
+        if is_new_batch {
+            self.start_batch(|lookahead| lookahead.read_batch(table, reader, codec));
         }
-        self.identifiers.pop_front()
+        let identifiers = self.batch.as_slice();
+        identifiers.first()?;
+        self.window.advance(identifiers.len(), |row_count| locking.lock_rows(relation, &identifiers[..row_count]));
+        if let RowLocking::Change(mode) = locking
+            && is_new_batch
+            && !self.next_batch.is_empty()
+        {
+            start_target_locks(relation, &self.next_batch, mode);
+        }
+        self.batch.next()
+    }
+
+    unsafe fn start_batch(&mut self, mut read_batch: impl FnMut(&Self) -> Vec<ItemPointerData>) {
+        let is_started = !self.next_batch.is_empty();
+        self.batch = if is_started { std::mem::take(&mut self.next_batch) } else { read_batch(self) }.into_iter();
+        if let RowLocking::Change(_) = self.locking {
+            self.next_batch = read_batch(self);
+        }
+        let is_locked = is_started && transaction::with(|transaction| block_on(transaction.finish_version_locks()));
+        self.window = LockWindow::over_locked_rows(if is_locked { self.batch.len() } else { 0 });
+    }
+
+    unsafe fn read_batch(&self, table: TableId, reader: &mut RowReader, codec: &RowCodec) -> Vec<ItemPointerData> {
+        let (slot, context) = ((*self.node).ss_ScanTupleSlot, (*self.node).ps.ps_ExprContext);
+        let (mut identifiers, mut byte_count) = (Vec::new(), 0);
+        while identifiers.len() < MAX_BATCH_ROWS
+            && byte_count < MAX_BATCH_BYTES
+            && let Some((_, row)) = reader.next_row()
+        {
+            if !(*self.node).ps.qual.is_null() {
+                slot::store_row(slot, codec, row, handle::get_placeholder(0));
+                if !ffi::evaluate_filter((*self.node).ps.qual, context, slot) {
+                    continue;
+                }
+            }
+            byte_count += row.row.len();
+            identifiers.push(handle::create_handle(table, row));
+        }
+        identifiers
     }
 }

@@ -11,12 +11,12 @@ mod state;
 use std::rc::Rc;
 
 use pgrx::pg_sys::{self, Relation, ScanDirection, TupleTableSlot};
-use waterline_client::ScanOptions;
 use waterline_client::request::SharedScanId;
-use waterline_types::{ColumnMask, Direction, KeyRange};
+use waterline_client::{ScanOptions, Snapshot};
+use waterline_types::{ColumnMask, Direction, KeyRange, Lsn};
 
-pub use self::batch_locks::lock_if_free;
-pub use self::input_lookahead::install_input_lookahead;
+pub use self::batch_locks::{RowLocking, lock_if_free};
+pub use self::input_lookahead::{install_input_lookahead, install_lock_lookahead};
 use self::lookahead::Lookahead;
 pub use self::probes::Probes;
 pub use self::reader::{KeySet, RowReader};
@@ -110,22 +110,18 @@ impl SlotScan {
     ) -> Pass {
         let hints = slot::as_row_slot(slot).map_or_else(ScanHints::default, |slot| slot.hints);
         let mut keys = if hints.can_reverse { self.keys.clone() } else { std::mem::take(&mut self.keys) };
-        let storage_snapshot = match self.pass.take() {
-            None => snapshot::resolve_for_scan(table, snapshot),
-            Some(previous_pass) => {
-                assert!(hints.can_reverse, "the executor reverses only the scans that it declared reversible");
-                previous_pass.current_key.iter().for_each(|key| keys.advance_past(key, direction));
-                previous_pass.reader.get_snapshot()
-            }
-        };
-        if let Some(index) = &self.index {
-            snapshot::check_existence(relation::open_relation(index.oid).as_ptr(), storage_snapshot.lsn);
-        }
-        let is_projected = !hints.read_only_node.is_null()
+        let previous_snapshot = self.pass.take().map(|previous_pass| {
+            assert!(hints.can_reverse, "the executor reverses only the scans that it declared reversible");
+            previous_pass.current_key.iter().for_each(|key| keys.advance_past(key, direction));
+            previous_pass.reader.snapshot
+        });
+        let is_projected = (!hints.read_only_node.is_null() || hints.locking.is_some())
             && !keys.are_points
             && hints.expected_row_count.is_none_or(|count| count > MAX_UNPROJECTED_ROWS);
-        let columns = if is_projected { get_needed_columns(hints.read_only_node) } else { None };
+        let columns = if is_projected { get_needed_columns((*hints.node).ps.plan.cast()) } else { None };
         let codec = self.layout.get_slot_codec(slot).project(columns.as_deref());
+        // A handle keeps the whole row, although the slot needs only some columns.
+        let columns = columns.filter(|_| hints.skips_handles);
         let is_long = hints.expected_row_count.is_none() && !keys.are_points;
         let has_filters = is_long && self.index.is_none() && !hints.node.is_null();
         let options = ScanOptions {
@@ -137,9 +133,16 @@ impl SlotScan {
             shared_id: self.shared_state.as_ref().map(|state| state.id),
         };
         let is_bulk = self.is_exact && !(keys.are_points && keys.ranges.len() <= 1);
-        let lookahead = hints.modified_node.filter(|_| is_bulk).and_then(|(node, mode)| Lookahead::new(node, mode));
-        let mut reader = RowReader::new(self.layout.id, self.index.clone(), keys, storage_snapshot, options);
+        let lookahead = hints.locking.filter(|_| is_bulk).and_then(|locking| Lookahead::new(hints.node, locking));
+        let mut reader = RowReader::new(self.layout.id, self.index.clone(), keys, Snapshot::at(Lsn::ZERO), options);
         reader.read_columns = hints.read_columns.unwrap_or(ColumnMask::ALL);
+        reader.snapshot = previous_snapshot.unwrap_or_else(|| {
+            snapshot::announce_read(snapshot, reader.get_scanned_columns(), || reader.predict_first_read());
+            snapshot::resolve_for_scan(table, snapshot)
+        });
+        if let Some(index) = &self.index {
+            snapshot::check_existence(relation::open_relation(index.oid).as_ptr(), reader.snapshot.lsn);
+        }
         // Reads that must be validated are not made on a guess.
         if let Some((probes, index)) = self.probes.filter(|_| !hints.join.is_null() && direction == Direction::Forward)
             && pg_sys::XactIsoLevel != pg_sys::XACT_SERIALIZABLE as i32

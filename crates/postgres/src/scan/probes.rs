@@ -146,7 +146,7 @@ impl Probes {
         if *range != to_range(&prefix) || skip_components(&prefix, column_count) != Some(&[]) {
             return;
         }
-        if probes.snapshot.replace(reader.get_snapshot()) != Some(reader.get_snapshot()) {
+        if probes.snapshot.replace(reader.snapshot) != Some(reader.snapshot) {
             probes.results.clear();
         }
         if !probes.results.contains_key(&prefix) {

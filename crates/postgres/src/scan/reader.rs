@@ -6,6 +6,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use waterline_client::gateway::block_on;
+use waterline_client::request::FirstRead;
 use waterline_client::{Row, RowBatch, RowRef, Scan, ScanOptions, Snapshot};
 use waterline_types::{ColumnMask, Direction, KeyRange, TableId, error};
 
@@ -56,7 +57,8 @@ pub(super) struct FetchedRow {
 pub struct RowReader {
     table: TableId,
     index: Option<Rc<IndexLayout>>,
-    snapshot: Snapshot,
+    /// Must not change once a row has been read.
+    pub(super) snapshot: Snapshot,
     options: ScanOptions,
     /// The other columns of a row that is read by key may be outdated.
     pub read_columns: ColumnMask,
@@ -118,8 +120,21 @@ impl RowReader {
         self.options.direction
     }
 
-    pub fn get_snapshot(&self) -> Snapshot {
-        self.snapshot
+    /// Returns the request that `next_row` will start with, unless that is a long scan or several ranges.
+    pub(super) fn predict_first_read(&self) -> Option<FirstRead> {
+        let table = self.get_scanned_table();
+        if self.keys.are_points {
+            let ranges = self.keys.ranges.iter().rev().take(self.keys_per_read);
+            return Some(FirstRead::Keys(table, ranges.map(|range| range.start.clone()).collect()));
+        }
+        let [range] = &self.keys.ranges[..] else { return None };
+        let is_short = self.options.row_count_hint.is_some() && self.options.shared_id.is_none();
+        is_short.then(|| FirstRead::Range(table, range.clone(), self.options.clone()))
+    }
+
+    /// Returns the columns that a point read of the scanned table or index must return as they are in the snapshot.
+    pub(super) fn get_scanned_columns(&self) -> ColumnMask {
+        if self.index.is_some() { ColumnMask::ALL } else { self.read_columns }
     }
 
     /// Returns the next row, and its key in the table or index that is scanned.
@@ -220,8 +235,7 @@ impl RowReader {
         });
     }
 
-    fn read_keys(&self, table: TableId, keys: &[Bytes]) -> Vec<Option<Row>> {
-        let columns = if table == self.table { self.read_columns } else { ColumnMask::ALL };
+    fn read_keys(&self, table: TableId, keys: &[Bytes], columns: ColumnMask) -> Vec<Option<Row>> {
         transaction::with(|transaction| block_on(transaction.get_columns(table, keys, columns, self.snapshot)))
     }
 
@@ -235,7 +249,7 @@ impl RowReader {
             if keys.is_empty() {
                 return false;
             }
-            let rows = self.read_keys(self.get_scanned_table(), &keys);
+            let rows = self.read_keys(self.get_scanned_table(), &keys, self.get_scanned_columns());
             let found_rows = keys.into_iter().zip(rows).filter_map(|(key, row)| Some((key, row?)));
             self.fetched_rows.extend(found_rows.map(|(key, row)| FetchedRow { scan_key: key.clone(), key, row }));
         } else if self.fill_batch() {
@@ -259,7 +273,7 @@ impl RowReader {
         let Some(index) = &self.index else { return };
         let mut entries = std::mem::take(&mut self.fetched_rows);
         let keys: Vec<Bytes> = entries.iter().map(|entry| index.get_row_key(&entry.scan_key, &entry.row.row)).collect();
-        let rows = self.read_keys(self.table, &keys);
+        let rows = self.read_keys(self.table, &keys, self.read_columns);
         for ((entry, key), row) in entries.iter_mut().zip(keys).zip(rows) {
             entry.row = row.unwrap_or_else(|| {
                 raise_error(error!(

@@ -105,7 +105,7 @@ pub unsafe fn lock_version(
     command: CommandId,
 ) -> Outcome {
     if let Origin::Committed(lsn) = row.origin
-        && transaction::with(|transaction| transaction.holds_version(layout.id, &row.key, lsn, mode))
+        && transaction::with(|transaction| transaction.get_locked_lsn(layout.id, &row.key, mode)) == Some(lsn)
     {
         return Outcome::Current;
     }

@@ -1,0 +1,68 @@
+//! Sends a snapshot's first read together with the request for its position, so that the caller waits only once.
+
+use waterline_protocol::log::ReadPosition;
+use waterline_types::{ColumnMask, Lsn, Result};
+
+use super::Transaction;
+use crate::Storage;
+use crate::request::{FirstRead, Reply, Request, execute};
+
+/// It answers only the same read at the same position, so a wrong prediction costs only time.
+pub(super) struct FirstReply {
+    read: FirstRead,
+    lsn: Lsn,
+    reply: Result<Reply>,
+}
+
+impl FirstReply {
+    fn answers(&self, request: &Request) -> bool {
+        match (&self.read, request) {
+            (FirstRead::Keys(first_table, first_keys), Request::Read { table, keys, lsn }) => {
+                (first_table, first_keys, self.lsn) == (table, keys, *lsn)
+            }
+            (FirstRead::Range(table, range, options), Request::OpenScans { specs, closed_cursors }) => {
+                closed_cursors.is_empty()
+                    && matches!(&specs[..], [spec] if (&spec.table, &spec.range, &spec.options, spec.lsn) == (table, range, options, self.lsn))
+            }
+            _ => false,
+        }
+    }
+}
+
+impl<S: Storage> Transaction<S> {
+    /// Like `fetch_read_position`, for a caller that will next make `read` at that position and use `columns` of its rows.
+    pub async fn fetch_position_for_read(&mut self, mut read: FirstRead, columns: ColumnMask) -> Result<ReadPosition> {
+        let is_needed = match (&mut read, self.storage.get_row_cache()) {
+            (FirstRead::Keys(table, keys), Some(cache)) => {
+                keys.retain(|key| cache.get_newest_version(*table, key, columns).is_none());
+                !keys.is_empty() && !self.new_tables.contains(table)
+            }
+            // Only `OpenScans` closes cursors.
+            (FirstRead::Range(table, ..), Some(_)) => {
+                !self.new_tables.contains(table) && self.closed_cursors.is_empty()
+            }
+            (_, None) => false,
+        };
+        if !is_needed {
+            return self.fetch_read_position().await;
+        }
+        self.validate_speculation().await?;
+        let request = Request::GetPositionAndRead(read.clone());
+        let (position, reply) =
+            execute!(self.storage, request, Reply::PositionAndRead(position, reply) => (position, *reply));
+        self.observe_lsn(position.lsn);
+        if let Some(FirstReply { reply: Ok(Reply::Rows(unused_batches)), .. }) =
+            self.first_reply.replace(FirstReply { read, lsn: position.lsn, reply })
+        {
+            self.closed_cursors.extend(unused_batches.iter().filter_map(|batch| batch.cursor));
+        }
+        Ok(position)
+    }
+
+    pub(super) async fn execute_read(&mut self, request: Request) -> Result<Reply> {
+        match self.first_reply.take_if(|first_reply| first_reply.answers(&request)) {
+            Some(first_reply) => first_reply.reply,
+            None => self.storage.execute(request).await,
+        }
+    }
+}
