@@ -158,6 +158,18 @@ def test_integer_operators_fail_on_overflow_and_bigint_sums_are_exact(cluster: C
     assert output.splitlines()[0] == "extremes.id + Int64(1),sum(extremes.wide)"
 
 
+def test_sums_of_wide_decimals_are_exact(cluster: Cluster) -> None:
+    cluster.query("CREATE TABLE wei (id bigint PRIMARY KEY, amount numeric(38,18), price numeric(12,2))")
+    cluster.query("INSERT INTO wei VALUES (1, 9e19, 0.25), (2, 9e19, 0.5)")
+    for sql in (
+        "SELECT sum(amount), sum(DISTINCT amount), sum(amount) - sum(price) FROM wei",
+        "SELECT sum(amount) OVER (ORDER BY id) FROM wei ORDER BY id",
+        "SELECT round(sum(id * price), 1), sum(id * price) / count(*), coalesce(sum(id * price), 0) FROM wei",
+        "SELECT id FROM wei GROUP BY id HAVING sum(id * price) > 0.5 AND sum(id * price) <> max(price)",
+    ):
+        assert cluster.query(sql, "query-server") == cluster.query(sql), sql
+
+
 def test_optimizer_may_change_the_nullability_of_a_result(cluster: Cluster) -> None:
     sql = "SELECT DISTINCT ON (n % 3) n FROM generate_series(1, 10) AS numbers(n) ORDER BY n % 3, n DESC"
     assert cluster.query(sql, "query-server") == [(9,), (10,), (8,)]

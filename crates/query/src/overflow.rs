@@ -1,4 +1,4 @@
-//! Replaces DataFusion's wrapping integer arithmetic: operators fail on overflow, and `sum(bigint)` is a decimal.
+//! Replaces DataFusion's wrapping arithmetic: operators fail on overflow, and `sum` gets a wider type.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -126,6 +126,8 @@ fn get_summand_type(argument_type: &DataType) -> Result<DataType> {
     Ok(match argument_type {
         // With precision 28 the sum has precision 38, which holds the sum of 10^18 values.
         DataType::Int64 | DataType::UInt64 => DataType::Decimal128(28, 0),
+        // The sum gets ten more digits, and wraps around if its type cannot hold them.
+        &DataType::Decimal128(precision @ 29.., scale) => DataType::Decimal256(precision, scale),
         _ => coerced[0].data_type().clone(),
     })
 }
