@@ -56,7 +56,8 @@ CREATE TABLE events_low PARTITION OF events FOR VALUES FROM (0) TO (50);
 CREATE TABLE events_high PARTITION OF events FOR VALUES FROM (50) TO (200);
 INSERT INTO events SELECT id, 'event ' || id FROM generate_series(1, 99) AS id;
 CREATE TABLE reordered (id int PRIMARY KEY, a int, b int) PARTITION BY RANGE (id);
-CREATE TABLE reordered_part (b int, a int, id int PRIMARY KEY);
+CREATE TABLE reordered_part (b int, a int, id int PRIMARY KEY) PARTITION BY RANGE (id);
+CREATE TABLE reordered_leaf PARTITION OF reordered_part DEFAULT;
 ALTER TABLE reordered ATTACH PARTITION reordered_part FOR VALUES FROM (0) TO (9);
 INSERT INTO reordered VALUES (1, 2, 3);
 """
@@ -233,6 +234,7 @@ def test_deletes_of_compacted_files_are_not_counted(start_cluster) -> None:
 def test_partition_with_another_column_order_is_read_by_name(cluster: Cluster) -> None:
     for engine in ("query-server", "duckdb"):
         assert cluster.query("SELECT * FROM reordered WHERE a = 2", engine) == [(1, 2, 3)]
+        assert cluster.query("SELECT * FROM reordered_part WHERE a = 2", engine) == [(3, 2, 1)]
 
 
 @pytest.mark.parametrize("engine", CATALOG_ENGINES)

@@ -101,10 +101,10 @@ impl TableSource {
             "waterline.lsn": self.watermark.to_string(),
             "waterline.published-unix-ms": self.published_unix_ms.to_string(),
         });
-        let identity = format!("{location}/{}/{}", self.descriptor.id, self.descriptor.version);
+        let identity = format!("{location}/{}/{}/{schema}", self.descriptor.id, self.descriptor.version);
         let mut metadata = json!({
             "format-version": 2,
-            // Engines cache schemas by table UUID and schema id, so each version of a descriptor is another table.
+            // Engines cache schemas by table UUID and schema id, so each schema is another table.
             "table-uuid": uuid::Uuid::new_v5(&uuid::Uuid::NAMESPACE_URL, identity.as_bytes()).to_string(),
             "location": location,
             "last-sequence-number": SEQUENCE_NUMBER,
@@ -144,21 +144,23 @@ impl TableSource {
     }
 }
 
-/// Gives each column of `table` the initial default of the partitions whose files lack it.
+/// Gives each column of `table` its field id in the partitions, and the initial default of those whose files lack it.
 fn describe_partitioned_table(table: &TableDescriptor, partitions: &[Partition]) -> Result<TableDescriptor> {
-    let mut described = table.clone();
-    for (position, column) in described.columns.iter_mut().enumerate().filter(|(_, column)| !column.is_dropped) {
+    let mut described = TableDescriptor { field_ids: table.iter_field_ids().collect(), ..table.clone() };
+    let columns = described.columns.iter_mut().zip(&mut described.field_ids);
+    for (column, described_field_id) in columns.filter(|(column, _)| !column.is_dropped) {
         let has_default = |(partition, _): &Partition| {
             partition.columns.iter().any(|own| own.name == column.name && !own.missing_value.is_empty())
         };
-        let (needs_default, mut default) = (partitions.iter().any(has_default), None);
+        let (needs_default, mut default, mut field_id) = (partitions.iter().any(has_default), None, None);
         for (partition, files) in partitions {
-            let own_position = partition.iter_field_ids().position(|id| id == table.get_field_id(position));
+            let own_position = partition.columns.iter().position(|own| !own.is_dropped && own.name == column.name);
             let is_match = own_position.is_some_and(|own_position| {
-                let own = &partition.columns[own_position];
+                let (own, own_field_id) = (&partition.columns[own_position], partition.get_field_id(own_position));
                 let is_stored =
                     || files.get_data_files().values().all(|file| file.statistics.get_column(own_position).is_some());
-                (&own.name, own.column_type, own.is_dropped) == (&column.name, column.column_type, false)
+                own.column_type == column.column_type
+                    && *field_id.get_or_insert(own_field_id) == own_field_id
                     && (!needs_default
                         || is_stored()
                         || **default.get_or_insert(&own.missing_value) == own.missing_value)
@@ -166,14 +168,15 @@ fn describe_partitioned_table(table: &TableDescriptor, partitions: &[Partition])
             if !is_match {
                 return Err(error!(
                     Unsupported,
-                    "column {:?} has another field id or initial default in partition {:?} than in {:?}; run VACUUM \
-                     FULL on the partition, or use the query server",
+                    "column {:?} has another field id or initial default in partition {:?} than in the other partitions; \
+                     run VACUUM FULL on {:?}, or use the query server",
                     column.name,
                     partition.name,
                     table.name
                 ));
             }
         }
+        *described_field_id = field_id.expect("a partition has files");
         column.missing_value = default.cloned().unwrap_or_default();
     }
     Ok(described)
