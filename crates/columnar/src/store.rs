@@ -26,10 +26,6 @@ impl ColumnStore {
         &self.reader
     }
 
-    pub fn get_manifest_reader(&self) -> &Arc<ManifestReader> {
-        &self.manifests
-    }
-
     /// Returns the newest manifest in memory, or `None` if none was loaded yet.
     pub fn get_manifest(&self) -> Option<Arc<Manifest>> {
         Some(self.manifests.get_cached_latest()).filter(|manifest| manifest.number > 0)

@@ -145,7 +145,7 @@ impl RestoreCopy {
             outputs.row_files.extend(self.copy_visible_rows(table, file).await?);
         }
         let rewrites = futures::stream::iter(files.get_delete_files().values()).map(async |file: &Arc<DeleteFile>| {
-            let mut deletes = self.view.get_reader().read_deletes(file, None).await?;
+            let mut deletes = self.view.get_reader().read_deletes(file).await?;
             deletes.retain(|delete| delete.lsn <= lsn && files.get_data_files().contains_key(&delete.location.file));
             // A delete file names its targets by URI, so it cannot be copied as it is.
             write_delete_file(self.target.clone(), &self.target_root_uri, table.id, FileId::generate(), &deletes).await

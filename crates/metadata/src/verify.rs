@@ -140,7 +140,7 @@ fn get_indexed_row_key(entry: &Row, index: IndexDescriptor) -> Option<&[u8]> {
 
 async fn verify_deletes(view: &View, files: &TableFiles) -> Result<()> {
     for file in files.get_delete_files().values() {
-        let deletes = view.get_reader().read_deletes(file, None).await?;
+        let deletes = view.get_reader().read_deletes(file).await?;
         let runs = deletes.chunk_by(|left, right| left.location.file == right.location.file);
         if !runs.map(|run| (run[0].location.file, run.len() as u64)).eq(file.targets.iter().copied()) {
             return Err(error!(Corrupt, "{} does not have the deletes that the manifest says", file.info.name));

@@ -173,7 +173,6 @@ async fn reader_finds_the_first_manifest_for_every_retained_position() {
             }
         }
     }
-    assert_eq!(shared_reader.load_by_number(7).await.unwrap().watermark, Lsn(60));
 }
 
 #[tokio::test(flavor = "multi_thread")]

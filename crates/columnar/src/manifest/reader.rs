@@ -77,8 +77,13 @@ impl ManifestReader {
             return Ok(manifest);
         }
         let visit = |manifest| self.insert_version(manifest);
-        if let Some(manifest) = self.replay_if_near(self.get_cached_latest(), number, visit).await? {
-            return Ok(manifest);
+        let base = self.get_cached_latest();
+        if number.saturating_sub(base.number) <= CONCURRENT_READ_COUNT as u64 {
+            match self.replay_deltas(base, number, |_| false, visit).await {
+                // The deltas after `base` were collected, or no longer link to it.
+                Err(error) if matches!(error.kind, ErrorKind::SnapshotTooOld | ErrorKind::Corrupt) => {}
+                result => return result,
+            }
         }
         let result = self.load_with_checkpoints(|checkpoints| async move {
             let base = self.choose_base(Arc::default(), &checkpoints).await?;
@@ -100,23 +105,6 @@ impl ManifestReader {
             return error!(Corrupt, "{}, and the deltas that it replaces are not retained", error.message);
         }
         error!(Corrupt, "a delta at or below manifest {number} is missing from the object store")
-    }
-
-    pub async fn load_by_number(&self, number: u64) -> Result<Arc<Manifest>> {
-        self.load_at_least(number).await?;
-        let base = self.find_cached(|manifest| manifest.number <= number).unwrap_or_default();
-        if base.number == number {
-            return Ok(base);
-        }
-        if let Some(manifest) = self.replay_if_near(base, number, drop).await? {
-            return Ok(self.insert_historical(manifest));
-        }
-        let result = self.load_with_checkpoints(|mut checkpoints| async move {
-            checkpoints.retain(|checkpoint| checkpoint.number <= number);
-            let base = self.choose_base(Arc::default(), &checkpoints).await?;
-            self.replay_deltas(base, number, |_| false, drop).await
-        });
-        Ok(self.insert_historical(result.await?))
     }
 
     /// Returns the first manifest that covers `lsn`, or the latest manifest if `lsn` is at or above its watermark.
@@ -179,22 +167,6 @@ impl ManifestReader {
         historical.push_front(manifest.clone());
         historical.truncate(HISTORICAL_VERSION_COUNT);
         manifest
-    }
-
-    /// Builds manifest `number` from `base`, if that is near and still linked to it.
-    async fn replay_if_near(
-        &self,
-        base: Arc<Manifest>,
-        number: u64,
-        visit: impl Fn(Arc<Manifest>),
-    ) -> Result<Option<Arc<Manifest>>> {
-        if number - base.number > CONCURRENT_READ_COUNT as u64 {
-            return Ok(None);
-        }
-        match self.replay_deltas(base, number, |_| false, visit).await {
-            Err(error) if matches!(error.kind, ErrorKind::SnapshotTooOld | ErrorKind::Corrupt) => Ok(None),
-            result => result.map(Some),
-        }
     }
 
     /// Calls `load` with the stored checkpoints. A collection can delete the path that `load` chose even though the

@@ -20,12 +20,9 @@ fn get_key_range(file: FileId, positions: &Range<u64>) -> KeyRange {
 }
 
 impl FileReader {
-    /// Returns the deletes in `file`, in order: all of them, or those of `data_file`.
-    pub async fn read_deletes(&self, file: &DeleteFile, data_file: Option<FileId>) -> Result<Vec<PositionDelete>> {
-        let range = match data_file {
-            Some(id) => get_key_range(id, &(0..u64::MAX)),
-            None => KeyRange { start: Bytes::new(), end: get_key_range(FileId::MAX, &(0..u64::MAX)).end },
-        };
+    /// Returns the deletes in `file`, in order.
+    pub async fn read_deletes(&self, file: &DeleteFile) -> Result<Vec<PositionDelete>> {
+        let range = KeyRange { start: Bytes::new(), end: get_key_range(FileId::MAX, &(0..u64::MAX)).end };
         self.read_delete_ranges(file, &[range], true).await
     }
 

@@ -235,7 +235,7 @@ async fn delete_file_has_the_columns_that_iceberg_specifies() {
     let expected_path = format!("{ROOT_URI}/tables/20000/data/{}.parquet", database.get_data_files()[0].get_id());
     assert!(batch["file_path"].as_string::<i32>().iter().all(|path| path == Some(&expected_path)));
     assert_eq!(batch["pos"].as_primitive::<Int64Type>().values()[..], [1, 3]);
-    let deletes = database.store.get_reader().read_deletes(&delete_file, None).await.unwrap();
+    let deletes = database.store.get_reader().read_deletes(&delete_file).await.unwrap();
     assert_eq!(
         deletes.iter().map(|delete| (delete.location.position, delete.lsn.0)).collect::<Vec<_>>(),
         [(1, 2), (3, 2)]

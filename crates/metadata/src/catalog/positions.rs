@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
@@ -15,6 +15,7 @@ use waterline_types::record::{Lease, LeaseHolder};
 use waterline_types::{Lsn, Record, Result, error};
 
 use super::freshness::FreshnessTracker;
+use crate::writer::get_unix_ms;
 
 const CACHED_MANIFEST_COUNT: usize = 256;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -185,8 +186,7 @@ impl Positions {
             }
             let reuse_period = self.max_scan_duration / 32;
             // Twice the period, so that another node's renewal cannot shorten the lease even if its clock is behind.
-            let expiry = SystemTime::now() + self.max_scan_duration + 2 * reuse_period;
-            let expiry_unix_ms = Some(expiry.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64);
+            let expiry_unix_ms = Some(get_unix_ms() + (self.max_scan_duration + 2 * reuse_period).as_millis() as u64);
             let lease = Lease { lsn, expiry_unix_ms };
             let record = Record::SetLease { holder: LeaseHolder::Catalog(lsn), lease };
             self.log.call_leader_with_timeout(&Submit(record), LOG_TIMEOUT).await?;

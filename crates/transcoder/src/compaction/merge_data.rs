@@ -104,7 +104,7 @@ impl DataMerge {
         let delete_files = self.inputs.iter().flat_map(|&input| files.iter_delete_files_for(input));
         let new_files = delete_files.filter(|file| file.info.max_lsn > self.carried_watermark);
         let new_files: BTreeMap<_, _> = new_files.map(|file| (file.get_id(), file)).collect();
-        let reads = futures::stream::iter(new_files.into_values()).map(|file| target.files.read_deletes(file, None));
+        let reads = futures::stream::iter(new_files.into_values()).map(|file| target.files.read_deletes(file));
         let mut reads = reads.buffer_unordered(CONCURRENT_READ_COUNT);
         while let Some(deletes) = reads.try_next().await? {
             for delete in deletes {

@@ -18,7 +18,7 @@ pub async fn merge_delete_files(
 ) -> Result<CompactionEdit> {
     let files = get_table_files(manifest, table)?;
     let input_files = get_inputs(files.get_delete_files(), inputs)?;
-    let reads = futures::stream::iter(&input_files).map(|file| target.files.read_deletes(file, None));
+    let reads = futures::stream::iter(&input_files).map(|file| target.files.read_deletes(file));
     let mut reads = reads.buffer_unordered(CONCURRENT_READ_COUNT);
     let mut deletes: Vec<PositionDelete> = Vec::new();
     while let Some(input_deletes) = reads.try_next().await? {
