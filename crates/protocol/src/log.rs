@@ -163,7 +163,7 @@ pub const MAX_FETCH_WAIT: std::time::Duration = std::time::Duration::from_millis
 pub struct Fetch {
     pub after: Lsn,
     pub filter: FeedFilter,
-    /// A soft limit on all replies together, before filtering and compression.
+    /// A soft limit on all replies together, as they are sent.
     pub max_bytes: u32,
     /// The pause after a reply that reached the committed position. A longer one makes fewer, larger replies.
     pub pause_ms: u32,

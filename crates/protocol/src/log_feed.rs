@@ -14,7 +14,7 @@ use crate::transport::{ReplyStream, is_loopback_address};
 
 const FETCH_TIMEOUT: Duration = MAX_FETCH_WAIT.saturating_add(Duration::from_millis(500));
 /// The log node waits for the next request after this much, which bounds what a stalled reader buffers.
-const MAX_FETCH_BYTES: u32 = 4 * 1024 * 1024;
+const MAX_FETCH_BYTES: u32 = 8 * 1024 * 1024;
 /// Replies that have already arrived join a batch until it has this many plain bytes.
 const FULL_BATCH_BYTES: usize = 256 * 1024;
 const FOLLOWER_RETRY_INTERVAL: Duration = Duration::from_secs(30);

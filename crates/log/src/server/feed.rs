@@ -127,12 +127,14 @@ impl Feed {
                 Ok(found) => found,
                 Err(error) => break Err(error),
             };
-            byte_count += batches.iter().map(|batch| batch.header.body_bytes).sum::<usize>();
             let through_lsn = batches.last().map_or(request.after, |batch| batch.header.get_through_lsn());
-            let is_last = batches.is_empty() || byte_count >= request.max_bytes as usize || expiry.is_elapsed();
-            let reply = filter_batches(&request, batches).map(|batches| FetchReply { batches, committed_lsn, is_last });
+            let reply = filter_batches(&request, batches).map(|batches| {
+                byte_count += batches.iter().map(Bytes::len).sum::<usize>();
+                let is_last = batches.is_empty() || byte_count >= request.max_bytes as usize || expiry.is_elapsed();
+                FetchReply { batches, committed_lsn, is_last }
+            });
             match reply {
-                Ok(reply) if !is_last => match responder.send_partial(&reply) {
+                Ok(reply) if !reply.is_last => match responder.send_partial(&reply) {
                     Ok(()) => request.after = through_lsn,
                     Err(error) => break Err(error),
                 },
