@@ -19,6 +19,7 @@ const FAILURE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub fn spawn_tasks(tasks: &mut JoinSet<Result<()>>, node: &Arc<Node>, server: &Arc<Server>) {
     tasks.spawn(flush_memory_tables(Arc::clone(node), Arc::clone(server)));
+    tasks.spawn(prefault_memory_tables(Arc::clone(server)));
     tasks.spawn(evict_layers(Arc::clone(server)));
     tasks.spawn(merge_layers(Arc::clone(server)));
     tasks.spawn(follow_manifests(Arc::clone(node), Arc::clone(server)));
@@ -57,6 +58,13 @@ async fn flush_memory_tables(node: Arc<Node>, server: Arc<Server>) -> Result<()>
                 sleep(POLL_INTERVAL).await;
             }
         }
+    }
+}
+
+async fn prefault_memory_tables(server: Arc<Server>) -> Result<()> {
+    loop {
+        server.store.prefault_memory_table();
+        sleep(POLL_INTERVAL).await;
     }
 }
 

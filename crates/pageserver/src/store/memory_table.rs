@@ -22,6 +22,9 @@ const KEY_HEADER_BYTES: usize = 12;
 const VERSION_HEADER_BYTES: usize = 16;
 /// The memory of a key in the hash index and the ordered index.
 const INDEX_BYTES_PER_KEY: usize = 64;
+/// Replay fills less than this between two calls of [`MemoryTable::prefault_arena`].
+const PREFAULT_BYTES: usize = 4 << 20;
+const PAGE_BYTES: usize = 4096;
 
 #[derive(Default)]
 pub struct Arena(Vec<u8>);
@@ -139,6 +142,21 @@ impl MemoryTable {
     pub fn with_capacity(byte_count: usize) -> Self {
         let contents = Contents { arena: Arena(Vec::with_capacity(byte_count)), ..Contents::default() };
         Self { contents: RwLock::new(contents), ordered_indexes: Mutex::default(), capacity_bytes: byte_count }
+    }
+
+    /// Faults in the next part of the arena on the calling thread. On a virtual machine the first write to a huge page
+    /// can take over 10 ms, for which replay would block all requests.
+    #[allow(unsafe_code)]
+    pub fn prefault_arena(&self) {
+        let contents = self.contents.read();
+        let (bytes, base_address) = (&contents.arena.0, contents.arena.0.as_ptr().addr());
+        // A table that is nearly empty may belong to an idle server, which should stay small.
+        let end_offset = bytes.capacity().min(bytes.len() + bytes.len().min(PREFAULT_BYTES));
+        let start_address = (base_address + bytes.len()).next_multiple_of(PAGE_BYTES);
+        let byte_count = (base_address + end_offset).saturating_sub(start_address);
+        drop(contents);
+        // SAFETY: the call changes no contents, and fails if the range is no longer mapped.
+        unsafe { libc::madvise(start_address as _, byte_count, libc::MADV_POPULATE_WRITE) };
     }
 
     pub fn is_full(&self, contents: &Contents) -> bool {

@@ -118,6 +118,10 @@ impl Store {
         active.is_full(&active.contents.read())
     }
 
+    pub fn prefault_memory_table(&self) {
+        self.get_view().active.prefault_arena();
+    }
+
     pub fn freeze_memory_table(&self) {
         self.update_view(|view| self.freeze_active(view));
     }
