@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use waterline_protocol::page::{LockReply, PageRequest, ReadValidation, ValidateReads};
+use waterline_protocol::page::{Contention, LockReply, PageRequest, ReadValidation, ValidateReads};
 use waterline_protocol::transport::Responder;
 use waterline_types::{Error, Lsn, Result, RowVersion, error};
 
@@ -161,20 +161,20 @@ impl Server {
     /// Answers a lock request. The position is taken after the grant, so it covers the previous holders' commits.
     fn complete_lock(self: &Arc<Self>, completion: Completion<Responder<LockReply>>) {
         let Completion { token: responder, request, result } = completion;
-        let Grant { epochs, is_contended, predecessor } = match result {
+        let Grant { epochs, contention, predecessor } = match result {
             Ok(grant) => grant,
             Err(error) => return responder.send(Err(error)),
         };
         let (applied_lsn, view) = (self.get_applied_lsn(), self.store.get_view());
         // Replay and eviction may have advanced between the two loads.
         let applied_lsn = applied_lsn.max(view.get_evicted_lsn());
-        if is_contended {
+        if contention == Contention::Current {
             let source = if predecessor.is_some() { "hand_over" } else { "release" };
             metrics::counter!("waterline_pageserver_contended_grants_total", "source" => source).increment(1);
         }
         if let Some(Predecessor { transaction, row }) = predecessor {
             let (versions, predecessor) = (vec![Some(RowVersion { lsn: Lsn::MAX, row })], Some(transaction));
-            return responder.send(Ok(LockReply { epochs, applied_lsn, versions, is_contended, predecessor }));
+            return responder.send(Ok(LockReply { epochs, applied_lsn, versions, contention, predecessor }));
         }
         let reads = request.targets.iter().map(|target| PointRead {
             table: target.table,
@@ -186,7 +186,7 @@ impl Server {
                 epochs,
                 applied_lsn,
                 versions,
-                is_contended,
+                contention,
                 predecessor: None,
             }));
         });

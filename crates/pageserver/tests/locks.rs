@@ -9,7 +9,8 @@ use rand::{Rng, SeedableRng};
 use waterline_pageserver::locks::{DeadlockDetector, LockLimits, LockTable};
 use waterline_protocol::page::LockMode::{self, InsertOrDelete, KeyShare, NoKeyUpdate, Probe, Share, Update};
 use waterline_protocol::page::{
-    HandOverRow, Lock, LockTarget, LockWait, Participant, Release, ValidateReads, WaitEdge, get_commit_lock_table,
+    Contention, HandOverRow, Lock, LockTarget, LockWait, Participant, Release, ValidateReads, WaitEdge,
+    get_commit_lock_table,
 };
 use waterline_types::{
     Epoch, ErrorKind, KeyBuilder, KeyRange, Lsn, SHARD_COUNT, SessionId, ShardId, ShardSet, SortOrder, TableId,
@@ -293,6 +294,23 @@ fn hand_over_passes_the_last_submitted_row_and_survives_a_rollback() {
     assert_eq!(owner.request_hot_row(3), Some(Some(1)));
     owner.commit_transaction(1);
     assert_eq!(owner.request_hot_row(3), Some(None));
+}
+
+#[test]
+fn row_is_reported_as_contended_for_a_few_grants_after_a_conflict() {
+    let mut owner = Owner::new();
+    assert_eq!([1, 2].map(|slot| owner.request_hot_row(slot)), [Some(None), None]);
+    owner.commit_transaction(1);
+    owner.commit_transaction(2);
+    let mut get_contention = |slot, id| {
+        let request = Lock { accepts_hand_over: true, ..build_request(slot, 1, [id], NoKeyUpdate) };
+        let grant = owner.0.acquire_locks(request, ()).unwrap().result.unwrap();
+        owner.commit_transaction(slot);
+        grant.contention
+    };
+    assert_eq!(get_contention(3, 6), Contention::None);
+    assert!((4..20).all(|slot| get_contention(slot, 5) == Contention::Recent));
+    assert_eq!(get_contention(20, 5), Contention::None);
 }
 
 #[test]

@@ -132,6 +132,17 @@ pub struct Lock {
     pub min_lsn: Lsn,
 }
 
+/// Whether other transactions compete for a row, so that a [`HandOverRow`] is worth sending.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Contention {
+    #[default]
+    None,
+    /// One of the row's last few requests met a holder.
+    Recent,
+    /// This request did.
+    Current,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LockReply {
     /// The epoch of every shard in the request.
@@ -140,8 +151,7 @@ pub struct LockReply {
     pub applied_lsn: Lsn,
     /// One per target.
     pub versions: Vec<Option<RowVersion>>,
-    /// Other transactions compete for a target, so a [`HandOverRow`] is worth sending.
-    pub is_contended: bool,
+    pub contention: Contention,
     /// If set, the version is the uncommitted row of this transaction and has the LSN `Lsn::MAX`. Nothing derived from
     /// it may reach a client before a commit that names the predecessor has succeeded.
     pub predecessor: Option<TransactionId>,

@@ -1,7 +1,8 @@
 //! Passes contended rows to their next waiters when a commit is submitted.
 
 use bytes::Bytes;
-use waterline_protocol::page::{HandOverRow, LockReply, LockTarget};
+use waterline_protocol::page::{Contention, HandOverRow, LockReply, LockTarget};
+use waterline_protocol::transport::Urgency;
 use waterline_types::key::hash_table_key;
 use waterline_types::{Result, TableId, WriteBatch, error};
 
@@ -13,28 +14,35 @@ use crate::row_cache::Conflict;
 /// A transaction that contends for more rows is too slow for a hand-over to matter.
 const MAX_CONTENDED_KEY_COUNT: usize = 8;
 
-pub(super) type ContendedKeys = Vec<(TableId, Bytes)>;
+pub(super) type ContendedKeys = Vec<(TableId, Bytes, Urgency)>;
 
 impl OpenTransaction {
     pub(super) fn record_contention(&mut self, client: &Client, targets: &[LockTarget], reply: &LockReply) {
         self.predecessor = self.predecessor.or(reply.predecessor);
-        if let ([target], true) = (targets, reply.is_contended && self.contended_keys.len() < MAX_CONTENDED_KEY_COUNT) {
-            self.contended_keys.push((target.table, target.key.clone()));
-            if let Some(cache) = &client.0.row_cache {
-                cache.record_conflict(hash_table_key(target.table, &target.key), Conflict::Lock);
-            }
+        let [target] = targets else { return };
+        let urgency = match reply.contention {
+            Contention::None => return,
+            // There may be no waiter, so the hand-over is not worth a packet of its own.
+            Contention::Recent => Urgency::Deferred,
+            Contention::Current => Urgency::Immediate,
+        };
+        if self.contended_keys.len() < MAX_CONTENDED_KEY_COUNT {
+            self.contended_keys.push((target.table, target.key.clone(), urgency));
+        }
+        if let (Contention::Current, Some(cache)) = (reply.contention, &client.0.row_cache) {
+            cache.record_conflict(hash_table_key(target.table, &target.key), Conflict::Lock);
         }
     }
 
     /// The commit of `writes` must have been sent to the log, so that it arrives before its successor's.
     pub(super) fn hand_over_rows(&self, client: &Client, writes: &WriteBatch) {
-        for (table, key) in &self.contended_keys {
+        for (table, key, urgency) in &self.contended_keys {
             let write = writes.iter().find(|write| write.table == *table && write.key == key);
             if let Some((shard, row)) =
                 write.and_then(|write| Some((write.shard, writes.as_bytes().slice_ref(write.row?))))
             {
                 let request = HandOverRow { transaction: self.id, table: *table, key: key.clone(), row };
-                client.0.router.send_to_owner(shard, &request);
+                client.0.router.send_to_owner(shard, &request, *urgency);
             }
         }
     }

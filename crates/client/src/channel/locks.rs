@@ -55,7 +55,7 @@ impl LockCall<'_> {
         let accept_reply = |group: &ShardSet, reply: LockReply| {
             check_epochs(self.router, &reply.epochs)?;
             merged.epochs.extend(reply.epochs);
-            merged.is_contended |= reply.is_contended;
+            merged.contention = merged.contention.max(reply.contention);
             merged.predecessor = reply.predecessor;
             merged.applied_lsn = merged.applied_lsn.max(reply.applied_lsn);
             select_indexes(*group).zip(reply.versions).for_each(|(index, version)| merged.versions[index] = version);

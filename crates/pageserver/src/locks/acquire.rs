@@ -1,6 +1,6 @@
 //! Granting, queueing and escalating locks.
 
-use waterline_protocol::page::{Lock, LockMode, LockWait, ShardEpochs};
+use waterline_protocol::page::{Contention, Lock, LockMode, LockWait, ShardEpochs};
 use waterline_types::{Error, Result, ShardId, ShardSet, TransactionId, error};
 
 use super::range_lock::RangeLock;
@@ -98,11 +98,16 @@ impl<T> LockTable<T> {
         }
     }
 
-    fn build_grant(&self, Waiter { request, has_waited, .. }: &Waiter<T>) -> Result<Grant> {
+    fn build_grant(&mut self, Waiter { request, has_waited, .. }: &Waiter<T>) -> Result<Grant> {
         let epochs = self.list_epochs(request.targets.iter().map(|target| ShardId::for_key(&target.key)))?;
-        let may_have_predecessor = request.accepts_hand_over && !self.chains.is_empty();
-        let predecessor = may_have_predecessor.then(|| self.get_predecessor(&get_target_lock(request, 0))).flatten();
-        Ok(Grant { epochs, is_contended: *has_waited || predecessor.is_some(), predecessor })
+        if !request.accepts_hand_over {
+            let contention = if *has_waited { Contention::Current } else { Contention::None };
+            return Ok(Grant { epochs, contention, predecessor: None });
+        }
+        let row = get_target_lock(request, 0);
+        let predecessor = self.get_predecessor(&row);
+        let contention = self.recent_conflicts.record_grant(row.key_hash, *has_waited || predecessor.is_some());
+        Ok(Grant { epochs, contention, predecessor })
     }
 
     pub(super) fn list_epochs(&self, shards: impl Iterator<Item = ShardId>) -> Result<ShardEpochs> {

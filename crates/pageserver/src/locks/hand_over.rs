@@ -6,13 +6,42 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use waterline_protocol::page::{HandOverRow, LockMode};
+use waterline_protocol::page::{Contention, HandOverRow, LockMode};
 use waterline_types::{TableId, TransactionId};
 
 use super::{LockTable, RowLock};
 
 /// Bounds the transactions that fail if one link aborts.
 const MAX_CHAIN_LENGTH: usize = 64;
+const RECENT_CONFLICT_COUNT: usize = 2048;
+/// A row counts as recently contended for this many grants after a conflict.
+const GRANTS_PER_CONFLICT: u16 = 16;
+
+/// Predicts which rows will get a waiter during their holder's commit, which would otherwise wait until that is
+/// replayed. A wrong prediction costs only time. See journal/hot-row-hand-over.md.
+pub(super) struct RecentConflicts {
+    /// By key hash: its high bits, and the remaining grants.
+    entries: Vec<(u16, u16)>,
+}
+
+impl RecentConflicts {
+    pub fn new() -> Self {
+        Self { entries: vec![(0, 0); RECENT_CONFLICT_COUNT] }
+    }
+
+    pub fn record_grant(&mut self, key_hash: u64, has_met_holder: bool) -> Contention {
+        let (entry, tag) = (&mut self.entries[key_hash as usize % RECENT_CONFLICT_COUNT], (key_hash >> 48) as u16);
+        if has_met_holder {
+            *entry = (tag, GRANTS_PER_CONFLICT);
+            Contention::Current
+        } else if entry.0 == tag && entry.1 > 0 {
+            entry.1 -= 1;
+            Contention::Recent
+        } else {
+            Contention::None
+        }
+    }
+}
 
 /// A submitted transaction and the row that it writes.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -19,12 +19,12 @@ use std::ops::RangeInclusive;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use waterline_protocol::page::{Lock, LockMode, ShardEpochs, WaitEdge};
+use waterline_protocol::page::{Contention, Lock, LockMode, ShardEpochs, WaitEdge};
 use waterline_types::{Epoch, Result, SHARD_COUNT, SessionId, ShardId, ShardSet, TableId, TransactionId, error};
 
 pub use self::deadlock::DeadlockDetector;
-use self::hand_over::Chain;
 pub use self::hand_over::Predecessor;
+use self::hand_over::{Chain, RecentConflicts};
 use self::range_lock::RangeLock;
 use crate::store::KeyHash;
 
@@ -47,7 +47,7 @@ pub struct Completion<T> {
 #[derive(Debug, Default)]
 pub struct Grant {
     pub epochs: ShardEpochs,
-    pub is_contended: bool,
+    pub contention: Contention,
     /// The source of the row, if the lock was handed over.
     pub predecessor: Option<Predecessor>,
 }
@@ -117,6 +117,7 @@ pub struct LockTable<T> {
     holders: HashMap<u64, SmallVec<[Holder; 1]>>,
     /// By key hash, the holders that have handed the row over.
     chains: HashMap<u64, Chain>,
+    recent_conflicts: RecentConflicts,
     range_locks: BTreeMap<TableId, Vec<RangeLock>>,
     waiters: BTreeMap<WaiterId, Waiter<T>>,
     last_waiter_id: WaiterId,
@@ -138,6 +139,7 @@ impl<T> LockTable<T> {
             transactions: HashMap::default(),
             holders: HashMap::default(),
             chains: HashMap::default(),
+            recent_conflicts: RecentConflicts::new(),
             range_locks: BTreeMap::new(),
             waiters: BTreeMap::new(),
             last_waiter_id: WaiterId(0),

@@ -68,8 +68,8 @@ impl FrameReader {
 
 /// When a queued frame is written. A frame never overtakes an earlier one.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Urgency {
-    /// With the next frame that is not deferred, or once [`FULL_BATCH_BYTES`] are queued.
+pub enum Urgency {
+    /// With the next frame that is not deferred, or once a full batch is queued.
     #[default]
     Deferred,
     /// At once, unless the writer batches and the connection is busy.
@@ -88,6 +88,7 @@ pub(super) struct OutputQueue {
 #[derive(Default)]
 struct QueuedFrames {
     bytes: Vec<u8>,
+    /// Excludes the deferred frames, which cause no write.
     frame_count: u64,
     urgency: Urgency,
 }
@@ -96,7 +97,7 @@ impl OutputQueue {
     pub fn push_frame(&self, payload: &impl Serialize, urgency: Urgency) -> Result<()> {
         let mut frames = self.frames.lock();
         encode_frame(&mut frames.bytes, payload)?;
-        frames.frame_count += 1;
+        frames.frame_count += u64::from(urgency > Urgency::Deferred);
         let urgency = if frames.bytes.len() >= FULL_BATCH_BYTES { Urgency::Immediate } else { urgency };
         self.raise_urgency(frames, urgency);
         Ok(())
@@ -104,7 +105,7 @@ impl OutputQueue {
 
     pub fn flush_deferred_frames(&self) {
         let frames = self.frames.lock();
-        if frames.frame_count > 0 {
+        if !frames.bytes.is_empty() {
             self.raise_urgency(frames, Urgency::Normal);
         }
     }

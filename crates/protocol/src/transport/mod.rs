@@ -11,8 +11,7 @@ mod peer;
 mod server;
 mod stream_listener;
 
-pub use frame::MAX_FRAME_BYTES;
-
+pub use frame::{MAX_FRAME_BYTES, Urgency};
 pub use handshake::{PROTOCOL_VERSION, Transport, is_loopback_address};
 pub use peer::{Peer, ReplyStream};
 pub use server::UntypedResponder;

@@ -157,7 +157,11 @@ impl<S: Service> Peer<S> {
 
     /// Queues a request whose reply is not sent. It never waits for a batch, and is lost if the connection fails.
     pub fn send<C: Call<S>>(&self, request: &C) -> Result<()> {
-        self.get_connection()?.output.push_frame(&(ONE_WAY_ID, C::NAME_HASH, request), Urgency::Immediate)
+        self.send_with_urgency(request, Urgency::Immediate)
+    }
+
+    pub fn send_with_urgency<C: Call<S>>(&self, request: &C, urgency: Urgency) -> Result<()> {
+        self.get_connection()?.output.push_frame(&(ONE_WAY_ID, C::NAME_HASH, request), urgency)
     }
 
     /// Fails all pending calls and closes the connection. After a partition, a new connection recovers sooner than
