@@ -28,6 +28,8 @@ const DRAIN_INTERVAL: Duration = Duration::from_millis(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const STALL_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const CORES_PER_BACKGROUND_THREAD: usize = 4;
+/// The allocator keeps about 15 MiB for each thread that decodes column pages, which may take a sixteenth of the budget.
+const MEMORY_PER_BACKGROUND_THREAD_BYTES: u64 = 256 << 20;
 const MAX_BLOCKING_THREAD_COUNT: usize = 64;
 
 fn build_runtime(thread_name: &str, thread_count: usize) -> std::io::Result<Runtime> {
@@ -41,7 +43,9 @@ fn build_runtime(thread_name: &str, thread_count: usize) -> std::io::Result<Runt
 /// Requests and replay have a runtime of their own, by default with one thread: they cost microseconds each, which is
 /// less than waking another thread. Everything that can take longer runs on the background runtime.
 pub fn run(mut context: NodeContext) -> anyhow::Result<()> {
-    let background_thread_count = (std::thread::available_parallelism()?.get() / CORES_PER_BACKGROUND_THREAD).max(2);
+    let max_thread_count = (context.node.memory_budget.as_u64() / MEMORY_PER_BACKGROUND_THREAD_BYTES) as usize;
+    let core_count = std::thread::available_parallelism()?.get();
+    let background_thread_count = (core_count / CORES_PER_BACKGROUND_THREAD).min(max_thread_count).max(2);
     loop {
         let background_runtime = build_runtime("background", background_thread_count)?;
         let request_runtime = build_runtime("requests", context.config.settings.page_server_request_threads.get())?;

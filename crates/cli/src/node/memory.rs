@@ -15,7 +15,7 @@ const PURGE_DELAY_VARIABLE: &str = "MIMALLOC_PURGE_DELAY";
 pub(super) fn configure_allocation(node: &NodeConfig) {
     let budget_bytes = node.memory_budget.as_u64();
     if budget_bytes < MIN_DELAYED_PURGE_BUDGET_BYTES
-        && matches!(node.role, Role::Pageserver | Role::Transcoder)
+        && matches!(node.role, Role::Pageserver | Role::Transcoder | Role::Compactor)
         && std::env::var_os(PURGE_DELAY_VARIABLE).is_none()
     {
         let mut arguments = std::env::args_os();

@@ -112,7 +112,18 @@ impl Store {
                 self.mark_aging_layers(view);
             }
         });
+        if inputs.iter().any(|input| input.get_file().is_some()) {
+            self.sweep_page_cache();
+        }
         Ok(())
+    }
+
+    /// Evicts the pages of the layers that were merged or evicted, which would displace those of live layers.
+    fn sweep_page_cache(&self) {
+        let view = self.get_view();
+        let layers = view.layers.iter().chain(view.resident_tables.values().map(|table| &table.layer));
+        let live_ids: BTreeSet<u64> = layers.filter_map(StackedLayer::get_file).map(|layer| layer.file.id).collect();
+        self.disk.page_cache.retain(|(file_id, _), _| live_ids.contains(file_id));
     }
 
     fn mark_aging_layers(&self, view: &mut View) {
@@ -158,6 +169,7 @@ impl Store {
                 view.raise_horizons(horizon);
             }
         });
+        self.sweep_page_cache();
         metrics::counter!("waterline_pageserver_evicted_layers_total").increment(1);
         true
     }
