@@ -37,13 +37,17 @@ struct Fixture {
 
 impl Fixture {
     fn new(seed: u64, disk_budget_bytes: u64) -> Self {
+        Self::with_index_budget(seed, disk_budget_bytes, 1 << 30)
+    }
+
+    fn with_index_budget(seed: u64, disk_budget_bytes: u64, index_budget_bytes: u64) -> Self {
         let directory = TempDir::new().unwrap();
         let store = Store::create(StoreOptions {
             directory: directory.path().to_owned(),
             disk_budget_bytes,
             memory_table_bytes: 32 * 1024,
             page_cache_bytes: 1 << 20,
-            index_budget_bytes: 1 << 30,
+            index_budget_bytes,
         })
         .unwrap();
         store.serve_shards(&ShardSet::ALL, Lsn::ZERO);
@@ -190,7 +194,7 @@ impl Fixture {
 #[test]
 fn reads_match_the_model_through_flushes_merges_and_evictions() {
     for seed in 0..12 {
-        let mut fixture = Fixture::new(seed, 1 << 30);
+        let mut fixture = Fixture::with_index_budget(seed, 1 << 30, [1 << 30, 16 * 1024][seed as usize % 2]);
         (0..5000).for_each(|_| fixture.run_random_step());
     }
 }
@@ -215,6 +219,51 @@ fn eviction_keeps_the_disk_budget_and_the_rows_in_use() {
         assert!(files.map(|file| file.unwrap().metadata().unwrap().len()).sum::<u64>() <= disk_budget_bytes);
     }
     assert!(matches!(read_row(&fixture, &unread_key), Ok(Lookup::Cold { is_newest: true, .. })));
+}
+
+#[test]
+fn rows_stay_local_when_their_index_exceeds_its_memory() {
+    const ROW_COUNT: i64 = 400_000;
+    let fixture = Fixture::with_index_budget(5, 1 << 30, 600 * 1024);
+    let (store, table) = (&fixture.store, TableId(1));
+    let mut writer = store.create_layer_writer().unwrap();
+    for id in 0..ROW_COUNT {
+        writer.push_entry(table, Entry { key: &build_key(2 * id), lsn: Lsn::ZERO, row: Some(&[1; 50]) }).unwrap();
+    }
+    store.commit_intents(writer, Lsn(1), ShardSet::ALL).unwrap();
+    // The later layers get no block in memory, and the versions of this key span several blocks.
+    let (hot_key, lsns) = (build_key(0), (2..3000).map(Lsn));
+    for lsn in lsns.clone() {
+        let row = [lsn.0 as u8; 1000];
+        let writes = [Write::new(table, &hot_key, Replaced::Unknown, Some(&row))].into_iter().collect();
+        store.apply_commits(&[(lsn, &writes)], &ShardSet::ALL);
+    }
+    while store.flush_memory_table().unwrap() {}
+    while store.merge_layers().unwrap() {}
+    assert!(!store.needs_eviction());
+
+    let read_lsn = |key: &[u8], lsn| match store.get_view().read_row(&build_read(table, key, lsn)).unwrap() {
+        Lookup::Found(version) => version.map(|version| version.lsn),
+        lookup => panic!("{lookup:?}"),
+    };
+    lsns.for_each(|lsn| assert_eq!(read_lsn(&hot_key, lsn), Some(lsn)));
+    for id in (1..2 * ROW_COUNT).step_by(7) {
+        assert_eq!(read_lsn(&build_key(id), Lsn(1)), (id % 2 == 0).then_some(Lsn(1)));
+    }
+    for (direction, lsn) in [(Direction::Forward, Lsn(1500)), (Direction::Backward, Lsn(2500))] {
+        let range = KeyRange { start: build_key(0), end: build_key(2 * ROW_COUNT - 12_345) };
+        let (shards, base_lsn, disk_access) = (ShardSet::ALL, Lsn::ZERO, DiskAccess::Blocking);
+        let bounds = ScanBounds { table, range, direction, shards, base_lsn, lsn, retained_lsn: lsn, disk_access };
+        let mut expected: Vec<_> = (2..2 * ROW_COUNT - 12_345).step_by(2).map(|id| (build_key(id), Lsn(1))).collect();
+        expected.push((hot_key.clone(), lsn));
+        expected.sort_by(|left, right| direction.compare_keys(&left.0, &right.0));
+        let mut actual = Vec::new();
+        let result = store.get_view().scan_versions(&bounds, |entry| {
+            actual.push((Bytes::copy_from_slice(entry.key), entry.lsn));
+            Ok(ControlFlow::Continue(()))
+        });
+        assert!(result.unwrap().is_continue() && actual == expected, "{direction:?}");
+    }
 }
 
 #[test]

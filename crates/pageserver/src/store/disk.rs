@@ -12,10 +12,18 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 use waterline_types::{Error, ErrorKind, Result, error};
 
+use super::StoreOptions;
+use super::layer_index::IndexBlock;
 use super::page::Page;
 
 /// The uncompressed size at which a page is closed.
 pub const PAGE_BYTES: usize = 8 * 1024;
+/// The share of the index budget up to which a new index block stays in memory. The rest is for the top levels.
+const MEMORY_INDEX_PERCENT: u64 = 80;
+/// The same for a large layer. It leaves room for new, small layers, whose filters most reads pass through.
+const LARGE_LAYER_INDEX_PERCENT: u64 = 60;
+/// A layer is large once its blocks in memory take this share of the index budget.
+const LARGE_LAYER_PERCENT: u64 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskAccess {
@@ -24,15 +32,24 @@ pub enum DiskAccess {
     NonBlocking,
 }
 
-/// The file id and the offset of a page.
-type PageId = (u64, u64);
+/// The file id and the offset of a page or an index block.
+type EntryId = (u64, u64);
 
 #[derive(Clone)]
-pub struct PageWeighter;
+pub enum CacheEntry {
+    Page(Arc<Page>),
+    Block(Arc<IndexBlock>),
+}
 
-impl quick_cache::Weighter<PageId, Arc<Page>> for PageWeighter {
-    fn weight(&self, _: &PageId, page: &Arc<Page>) -> u64 {
-        page.get_memory_bytes() as u64
+#[derive(Clone)]
+pub struct EntryWeighter;
+
+impl quick_cache::Weighter<EntryId, CacheEntry> for EntryWeighter {
+    fn weight(&self, _: &EntryId, entry: &CacheEntry) -> u64 {
+        match entry {
+            CacheEntry::Page(page) => page.get_memory_bytes() as u64,
+            CacheEntry::Block(block) => block.get_memory_bytes() as u64,
+        }
     }
 }
 
@@ -40,13 +57,17 @@ pub struct Disk {
     directory: PathBuf,
     pub budget_bytes: u64,
     used_bytes: AtomicU64,
+    index_budget_bytes: u64,
+    /// The index blocks in memory, including those of files that are being written.
+    block_memory_bytes: AtomicU64,
     next_file_id: AtomicU64,
-    pub page_cache: quick_cache::sync::Cache<PageId, Arc<Page>, PageWeighter>,
+    pub page_cache: quick_cache::sync::Cache<EntryId, CacheEntry, EntryWeighter>,
 }
 
 impl Disk {
-    /// Creates `directory`. The files of an earlier process are deleted, so a stale disk equals an empty one.
-    pub fn create(directory: &Path, budget_bytes: u64, page_cache_bytes: u64) -> Result<Arc<Self>> {
+    /// Creates the directory. The files of an earlier process are deleted, so a stale disk equals an empty one.
+    pub fn create(options: &StoreOptions) -> Result<Arc<Self>> {
+        let StoreOptions { ref directory, disk_budget_bytes, page_cache_bytes, index_budget_bytes, .. } = *options;
         if directory.exists() {
             fs::remove_dir_all(directory).map_err(|error| describe_io_error(error, "delete", directory))?;
         }
@@ -54,10 +75,12 @@ impl Disk {
         let page_count = page_cache_bytes as usize / PAGE_BYTES;
         Ok(Arc::new(Self {
             directory: directory.to_owned(),
-            budget_bytes,
+            budget_bytes: disk_budget_bytes,
             used_bytes: AtomicU64::new(0),
+            index_budget_bytes,
+            block_memory_bytes: AtomicU64::new(0),
             next_file_id: AtomicU64::new(0),
-            page_cache: quick_cache::sync::Cache::with_weighter(page_count, page_cache_bytes, PageWeighter),
+            page_cache: quick_cache::sync::Cache::with_weighter(page_count, page_cache_bytes, EntryWeighter),
         }))
     }
 
@@ -69,7 +92,7 @@ impl Disk {
         let id = self.next_file_id.fetch_add(1, Ordering::Relaxed);
         let path = self.directory.join(format!("{id:012}.layer"));
         let file = File::create_new(&path).map_err(|error| describe_io_error(error, "create", &path))?;
-        Ok(LayerFile { disk: Arc::clone(self), id, path, file, byte_count: 0 })
+        Ok(LayerFile { disk: Arc::clone(self), id, path, file, byte_count: 0, block_memory_bytes: 0 })
     }
 }
 
@@ -80,9 +103,24 @@ pub struct LayerFile {
     pub path: PathBuf,
     file: File,
     pub byte_count: u64,
+    block_memory_bytes: u64,
 }
 
 impl LayerFile {
+    /// Returns whether the index budget has room for another block of this file in memory.
+    pub fn can_keep_block_in_memory(&self) -> bool {
+        let get_share = |percent| self.disk.index_budget_bytes * percent / 100;
+        let is_large = self.block_memory_bytes > get_share(LARGE_LAYER_PERCENT);
+        let limit_bytes = get_share(if is_large { LARGE_LAYER_INDEX_PERCENT } else { MEMORY_INDEX_PERCENT });
+        self.disk.block_memory_bytes.load(Ordering::Relaxed) < limit_bytes
+    }
+
+    /// Counts `block` against the index budget until the file is dropped.
+    pub fn reserve_block_memory(&mut self, block: &IndexBlock) {
+        self.block_memory_bytes += block.get_memory_bytes() as u64;
+        self.disk.block_memory_bytes.fetch_add(block.get_memory_bytes() as u64, Ordering::Relaxed);
+    }
+
     /// After an error the file must be dropped.
     pub fn append_bytes(&mut self, bytes: &[u8]) -> Result<()> {
         let (length, budget_bytes) = (bytes.len() as u64, self.disk.budget_bytes);
@@ -116,6 +154,7 @@ impl Drop for LayerFile {
             tracing::warn!(path = %self.path.display(), %error, "cannot delete a layer file");
         }
         self.disk.used_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
+        self.disk.block_memory_bytes.fetch_sub(self.block_memory_bytes, Ordering::Relaxed);
     }
 }
 

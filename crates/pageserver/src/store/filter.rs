@@ -43,6 +43,17 @@ impl Filter {
         filter
     }
 
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        output.extend(self.blocks.iter().flat_map(|block| block.0).flat_map(u64::to_le_bytes));
+    }
+
+    /// Returns `None` unless `bytes` are one or more whole blocks.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (blocks @ [_, ..], []) = bytes.as_chunks::<{ BLOCK_BITS / 8 }>() else { return None };
+        let decode_block = |words: &[[u8; 8]]| Block(std::array::from_fn(|index| u64::from_le_bytes(words[index])));
+        Some(Self { blocks: blocks.iter().map(|block| decode_block(block.as_chunks().0)).collect() })
+    }
+
     #[inline]
     pub fn may_contain(&self, hash: KeyHash) -> bool {
         let block = &self.blocks[self.get_block_index(hash)];

@@ -7,12 +7,16 @@ use waterline_types::{Lsn, Result, TableId, error};
 
 use super::disk::{Disk, LayerFile, PAGE_BYTES};
 use super::filter::{Filter, KeyHash};
-use super::layer::{Layer, PageHandle, TableIndex};
+use super::layer::Layer;
+use super::layer_index::{BlockLocation, Extent, IndexBlock, LsnBounds, PageHandle, SortedRuns, TableIndex};
 use super::page::Entry;
 
 /// The magic number and the format version.
 const FILE_HEADER: &[u8] = b"WLLAYER\x01";
-const FILTER_KEY_COUNT: usize = 128 * 1024;
+/// The pages and keys at which a block in memory ends. Few large blocks make the search for a filter short.
+const MEMORY_BLOCK_LIMITS: (usize, usize) = (1024, 128 * 1024);
+/// The same for a block in the file, which is then about as large as a page.
+const FILE_BLOCK_LIMITS: (usize, usize) = (64, 4096);
 const WRITE_BUFFER_BYTES: usize = 256 * 1024;
 
 pub struct LayerWriter {
@@ -23,10 +27,12 @@ pub struct LayerWriter {
     last_key: Vec<u8>,
     last_lsn: Lsn,
     index: TableIndex,
+    /// The finished pages and the keys of the open block.
+    pages: SortedRuns<PageHandle>,
     key_hashes: Vec<KeyHash>,
+    is_block_in_memory: bool,
     page_bytes: Vec<u8>,
-    page_min_lsn: Lsn,
-    page_max_lsn: Lsn,
+    page_lsns: LsnBounds,
     write_buffer: Vec<u8>,
 }
 
@@ -39,10 +45,11 @@ impl LayerWriter {
             last_key: Vec::new(),
             last_lsn: Lsn::ZERO,
             index: TableIndex::default(),
+            pages: SortedRuns::default(),
             key_hashes: Vec::new(),
+            is_block_in_memory: false,
             page_bytes: Vec::new(),
-            page_min_lsn: Lsn::MAX,
-            page_max_lsn: Lsn::ZERO,
+            page_lsns: LsnBounds::default(),
             write_buffer: FILE_HEADER.to_vec(),
         })
     }
@@ -64,13 +71,13 @@ impl LayerWriter {
             self.last_key.extend_from_slice(entry.key);
         }
         self.last_lsn = entry.lsn;
-        self.page_min_lsn = self.page_min_lsn.min(entry.lsn);
-        self.page_max_lsn = self.page_max_lsn.max(entry.lsn);
+        self.page_lsns.append_lsn(entry.lsn);
         entry.encode(&mut self.page_bytes);
         if self.page_bytes.len() >= PAGE_BYTES {
             self.finish_page()?;
-            if self.key_hashes.len() >= FILTER_KEY_COUNT {
-                self.finish_filter();
+            let (page_count, key_count) = if self.is_block_in_memory { MEMORY_BLOCK_LIMITS } else { FILE_BLOCK_LIMITS };
+            if self.pages.get_run_count() >= page_count || self.key_hashes.len() >= key_count {
+                self.finish_block()?;
             }
         }
         Ok(())
@@ -80,13 +87,8 @@ impl LayerWriter {
     pub fn finish_layer(mut self, lsn_offset: Lsn) -> Result<Layer> {
         self.finish_table()?;
         self.file.append_bytes(&self.write_buffer)?;
-        let mut max_lsn = Lsn::ZERO;
-        for page in self.tables.values_mut().flat_map(|index| &mut index.pages) {
-            for lsn in [&mut page.last_lsn, &mut page.min_lsn, &mut page.max_lsn] {
-                lsn.0 += lsn_offset.0;
-            }
-            max_lsn = max_lsn.max(page.max_lsn);
-        }
+        self.tables.values_mut().for_each(|index| index.add_lsn_offset(lsn_offset));
+        let max_lsn = self.tables.values().map(|index| index.blocks.get_lsn_bounds().max).max().unwrap_or_default();
         metrics::counter!("waterline_pageserver_layer_written_bytes_total").increment(self.file.byte_count);
         let memory_bytes = self.tables.values().map(TableIndex::get_memory_bytes).sum();
         let Self { file, tables, .. } = self;
@@ -99,29 +101,41 @@ impl LayerWriter {
         let stored_length = lz4_flex::block::compress_into(&self.page_bytes, &mut self.write_buffer[start..])
             .expect("the buffer has the maximum output size");
         self.write_buffer.truncate(start + stored_length);
-        let key_start = self.index.key_bytes.len();
-        self.index.key_bytes.extend_from_slice(&self.last_key);
-        self.index.pages.push(PageHandle {
-            offset: self.file.byte_count + start as u64,
-            stored_length: stored_length as u32,
-            uncompressed_length: self.page_bytes.len() as u32,
-            checksum: crc32c::crc32c(&self.write_buffer[start..]),
-            last_key_range: key_start..self.index.key_bytes.len(),
-            last_lsn: self.last_lsn,
-            min_lsn: std::mem::replace(&mut self.page_min_lsn, Lsn::MAX),
-            max_lsn: std::mem::take(&mut self.page_max_lsn),
-        });
+        let handle =
+            PageHandle { extent: self.finish_extent(start)?, uncompressed_length: self.page_bytes.len() as u32 };
+        if self.pages.get_run_count() == 0 {
+            self.is_block_in_memory = self.file.can_keep_block_in_memory();
+        }
+        self.pages.push_run(&self.last_key, std::mem::take(&mut self.page_lsns), handle);
         self.page_bytes.clear();
+        Ok(())
+    }
+
+    /// Returns the extent of the write buffer's bytes from `start`.
+    fn finish_extent(&mut self, start: usize) -> Result<Extent> {
+        let (offset, bytes) = (self.file.byte_count + start as u64, &self.write_buffer[start..]);
+        let extent = Extent { offset, length: bytes.len() as u32, checksum: crc32c::crc32c(bytes) };
         if self.write_buffer.len() >= WRITE_BUFFER_BYTES {
             self.file.append_bytes(&self.write_buffer)?;
             self.write_buffer.clear();
         }
-        Ok(())
+        Ok(extent)
     }
 
-    fn finish_filter(&mut self) {
-        self.index.filters.push((self.index.pages.len() - 1, Filter::build(&self.key_hashes)));
+    fn finish_block(&mut self) -> Result<()> {
+        let block = IndexBlock { pages: self.pages.take_runs(), filter: Filter::build(&self.key_hashes) };
         self.key_hashes.clear();
+        let lsns = block.pages.get_lsn_bounds();
+        let location = if self.is_block_in_memory {
+            self.file.reserve_block_memory(&block);
+            BlockLocation::Memory(Arc::new(block))
+        } else {
+            let start = self.write_buffer.len();
+            block.encode(&mut self.write_buffer)?;
+            BlockLocation::File(self.finish_extent(start)?)
+        };
+        self.index.blocks.push_run(&self.last_key, lsns, location);
+        Ok(())
     }
 
     fn finish_table(&mut self) -> Result<()> {
@@ -130,11 +144,10 @@ impl LayerWriter {
             self.finish_page()?;
         }
         if !self.key_hashes.is_empty() {
-            self.finish_filter();
+            self.finish_block()?;
         }
-        self.index.pages.shrink_to_fit();
-        self.index.key_bytes.shrink_to_fit();
-        self.tables.insert(table, std::mem::take(&mut self.index));
+        let min_key = std::mem::take(&mut self.index.min_key);
+        self.tables.insert(table, TableIndex { min_key, blocks: self.index.blocks.take_runs() });
         Ok(())
     }
 }

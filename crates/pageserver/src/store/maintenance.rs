@@ -15,9 +15,9 @@ const MERGE_FAN_IN: usize = 6;
 const MAX_LAYER_COUNT: usize = 48;
 /// A layer is the unit of eviction, so it is limited to this fraction of the disk budget.
 const LAYER_BUDGET_DIVISOR: u64 = 16;
-/// Eviction starts at this share of a budget. The rest is for merges and for versions above the watermark.
+/// Eviction starts at this share of the disk budget. The rest is for merges and for versions above the watermark.
 const EVICTION_PERCENT: u64 = 70;
-/// Layers beyond this share of a budget are aging.
+/// Layers beyond this share of the disk budget are aging.
 const AGING_PERCENT: u64 = 50;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -128,24 +128,22 @@ impl Store {
 
     fn mark_aging_layers(&self, view: &mut View) {
         let mut disk_bytes = view.resident_tables.values().map(|table| table.layer.get_disk_bytes()).sum::<u64>();
-        let mut index_bytes = 0;
         for layer in view.layers.iter_mut().filter(|layer| layer.get_file().is_some()) {
-            layer.is_aging = self.exceeds_budget_share(disk_bytes, index_bytes, AGING_PERCENT);
+            layer.is_aging = self.exceeds_disk_share(disk_bytes, AGING_PERCENT);
             disk_bytes += layer.get_disk_bytes();
-            index_bytes += layer.get_memory_bytes();
         }
     }
 
-    fn exceeds_budget_share(&self, disk_bytes: u64, index_bytes: u64, percent: u64) -> bool {
+    fn exceeds_disk_share(&self, disk_bytes: u64, percent: u64) -> bool {
         disk_bytes > self.disk.budget_bytes / 100 * percent
-            || index_bytes > self.options.index_budget_bytes / 100 * percent
     }
 
     /// Returns whether a budget is under pressure or a layer is damaged.
     pub fn needs_eviction(&self) -> bool {
         let (usage, view) = (self.get_usage(Lsn::MAX), self.get_view());
         let mut layers = view.layers.iter().chain(view.resident_tables.values().map(|table| &table.layer));
-        self.exceeds_budget_share(usage.disk_bytes, usage.index_bytes, EVICTION_PERCENT)
+        self.exceeds_disk_share(usage.disk_bytes, EVICTION_PERCENT)
+            || usage.index_bytes > self.options.index_budget_bytes
             || layers.any(StackedLayer::is_damaged)
     }
 

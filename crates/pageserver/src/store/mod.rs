@@ -10,6 +10,7 @@ mod disk;
 mod filter;
 mod key_index;
 mod layer;
+mod layer_index;
 mod layer_writer;
 mod maintenance;
 mod memory_scan;
@@ -43,7 +44,7 @@ pub struct StoreOptions {
     /// The size at which the memory table is frozen and flushed.
     pub memory_table_bytes: u64,
     pub page_cache_bytes: u64,
-    /// The limit on the indexes and filters of the layer files.
+    /// The limit on the indexes and filters of the layer files in memory.
     pub index_budget_bytes: u64,
 }
 
@@ -77,7 +78,7 @@ pub struct Store {
 impl Store {
     /// Creates an empty store that serves no shard.
     pub fn create(options: StoreOptions) -> Result<Self> {
-        let disk = Disk::create(&options.directory, options.disk_budget_bytes, options.page_cache_bytes)?;
+        let disk = Disk::create(&options)?;
         let view = View {
             active: Arc::new(MemoryTable::with_capacity(options.memory_table_bytes as usize)),
             layers: Vec::new(),
