@@ -20,12 +20,38 @@ pull request 1774 on SSE-KMS, and the source of DuckDB's Iceberg extension.
 
 Wildcards cannot shorten the list of partitions for a restricted token: their ids are interleaved with those of other tables.
 
+## Iceberg, Parquet and the engines
+
+Sources: `format/spec.md`, the REST OpenAPI file and the Java REST client of Iceberg; `parquet.thrift`; the source of `parquet`,
+`arrow-ipc` and `arrow-flight` 60. Reading alone found less than a trial: 15 column types in several files each, with every stored
+value as the operand of `=`, `<`, `>` and `<>`, in six engines; then random DDL on partitioned tables, compared with PostgreSQL.
+
+| Assumption | Fact | Change |
+|---|---|---|
+| Leaving floats out of the Iceberg bounds makes NaN safe | The footer's bounds exclude NaN too, and DuckDB and ClickHouse ignore `nan_count`. `x <> 1` lost the NaN of a chunk of 1 and NaN | Such a chunk has no bounds. Older files keep theirs until they are rewritten |
+| A name in a REST path is percent-encoded | The Java client form-encodes it. Trino read table `a+b` for `a b` | `+` is a space if the request has Iceberg's `X-Client-Version`. ClickHouse sends a literal `+` |
+| A file written before L has the columns of L | A fold writes its last columns. A restore inside it failed, or showed an undone column's values in the next added column | The restore rewrites that fold's files |
+| Partitions are the only rows of another table | Inheritance children and foreign partitions are too. Reports lacked their rows | Such a parent is hidden. A descriptor has one parent, so it cannot express multiple inheritance |
+| A partitioned table has its partitions' field ids | One that was attached kept its own, and was refused for good | The ids come from the partitions |
+| A slice of an Arrow array is sent as a slice | A view array sends all its buffers with each slice: 108 MB for 16 MB, and quadratic | Results use `large_string` |
+| DataFusion's decimal `sum` fails on overflow, as its `+` does | It wraps around | 256 bits above 28 digits |
+| Engines match Parquet statistics by field id | Trino before 436 matches them by name, and loses rows when a query reads two columns of which one has the other's former name | Documented. `parquet.ignore-statistics` had no effect in 434. A field id in each Parquet name would work, but would spoil the files for readers by name |
+
+These agree with the specifications: the field ids of manifests and delete files; explicit sequence numbers in `EXISTING` entries,
+and position deletes that apply at an equal one; the order of deletes; the binary bounds and JSON defaults of every type; physical
+and logical types; bounds that Parquet has truncated, which are too long to be kept or still valid; a version 3 table with version 2
+manifests and delete files; listings without paging. No name mapping is needed, because every column has an id.
+
+Wrong guesses: no engine subtracts the deletes of compacted files from `count(*)`, and none misplaces deletes in a file of several
+row groups under a filter.
+
+The REST specification has 404 for an unknown warehouse and an unknown `parent`. The catalog returns empty listings, because it
+knows databases and schemas only through their tables.
+
 ## No mismatch found
 
 - S3: a 409 on a conditional put is retried by the library and then resolved by reading. Listings are paged by the library.
   Parts are equal and within the limits. The library detects an error inside a 200 reply to CompleteMultipartUpload.
-- Iceberg and Parquet: field ids, sequence numbers, bounds, the order of position deletes, and statistics of exceptional
-  values. This was a reading of the code, not a comparison with the specifications line by line.
 - raft-rs: the order of writes and messages, and temporary storage errors. Also a reading of the calling code only.
 - PostgreSQL: about 60 statements aimed at the access-method entries that are left out crashed nothing. A refused
   `CREATE INDEX CONCURRENTLY` left an index that blocked VACUUM FULL, and extensions that read pages, such as `amcheck`,
