@@ -53,3 +53,14 @@ SELECT * FROM others;
 SELECT * FROM others WHERE id IN (1, 2, 3);
 UPDATE others SET h = NOT h RETURNING *;
 UPDATE times SET f = -f RETURNING *;
+-- Any row can be compared with an indexed composite column.
+CREATE TYPE span AS (low int, unused int, label text);
+ALTER TYPE span DROP ATTRIBUTE unused;
+CREATE TABLE spans (span span PRIMARY KEY);
+INSERT INTO spans VALUES (ROW(1, 'a')), (ROW(1, 'b'));
+SET enable_seqscan = off;
+SELECT * FROM spans WHERE span = ROW(1, 'a'::text);
+SELECT * FROM spans WHERE span > ROW(1, 'a'::text);
+SELECT * FROM spans WHERE span > ROW(0);
+DO $$ BEGIN PERFORM FROM spans WHERE span = ROW(1, 2); EXCEPTION WHEN datatype_mismatch THEN RAISE '%', SQLERRM; END $$;
+RESET enable_seqscan;

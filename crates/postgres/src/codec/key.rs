@@ -51,8 +51,8 @@ pub enum KeyCodec {
     CaseInsensitiveText {
         is_ordered: bool,
     },
-    /// `None` for a dropped attribute.
-    Record(Vec<Option<KeyCodec>>),
+    /// The type, the collation and the codec of each attribute that is not dropped.
+    Record(Vec<(Oid, Oid, KeyCodec)>),
     Array(Box<KeyCodec>),
     Range(Box<KeyCodec>),
 }
@@ -121,9 +121,9 @@ impl KeyCodec {
             }
             pg_sys::F_BTRECORDCMP => {
                 let descriptor = pg_sys::lookup_rowtype_tupdesc_copy(pg_sys::getBaseType(type_oid), -1);
-                let fields = ffi::get_attributes(descriptor).iter().map(|field| match field.attisdropped {
-                    true => Some(None),
-                    false => Self::for_default_class(field.atttypid, field.attcollation).map(Some),
+                let fields = ffi::get_attributes(descriptor).iter().filter(|field| !field.attisdropped).map(|field| {
+                    let codec = Self::for_default_class(field.atttypid, field.attcollation)?;
+                    Some((field.atttypid, field.attcollation, codec))
                 });
                 Self::Record(fields.collect::<Option<_>>()?)
             }
@@ -151,11 +151,22 @@ impl KeyCodec {
             | Self::PaddedText { is_ordered }
             | Self::Name { is_ordered }
             | Self::CaseInsensitiveText { is_ordered } => *is_ordered,
-            Self::Record(fields) => fields.iter().flatten().all(Self::is_ordered),
+            Self::Record(fields) => fields.iter().all(|(.., codec)| codec.is_ordered()),
             Self::Enum | Self::Jsonb => false,
             Self::Array(inner) | Self::Range(inner) => inner.is_ordered(),
             _ => true,
         }
+    }
+
+    /// Returns whether `datum`, a value of the operator class's input type, has an encoding. The input type of a
+    /// composite column is `record`, so a row with any attributes can be compared with it.
+    pub unsafe fn can_encode(&self, datum: Datum) -> bool {
+        let Self::Record(fields) = self else { return true };
+        ffi::with_temporary_context(|| {
+            iter_record_attributes(pg_sys::pg_detoast_datum(datum.cast_mut_ptr()).cast())
+                .map(|attribute| (attribute.atttypid, attribute.attcollation))
+                .eq(fields.iter().map(|&(type_oid, collation, _)| (type_oid, collation)))
+        })
     }
 
     /// Appends one component to `key`. `None` is null.
@@ -309,12 +320,20 @@ unsafe fn push_array(element_codec: &KeyCodec, datum: Datum, fields: &mut KeyBui
     });
 }
 
-unsafe fn push_record(field_codecs: &[Option<KeyCodec>], datum: Datum, fields: &mut KeyBuilder) {
+/// Returns the attributes of `record`'s own row type that are not dropped.
+unsafe fn iter_record_attributes<'a>(
+    record: pg_sys::HeapTupleHeader,
+) -> impl Iterator<Item = &'a pg_sys::FormData_pg_attribute> {
+    let pg_sys::DatumTupleFields { datum_typeid, datum_typmod, .. } = (*record).t_choice.t_datum;
+    let descriptor = pg_sys::lookup_rowtype_tupdesc_copy(datum_typeid, datum_typmod);
+    ffi::get_attributes(descriptor).iter().filter(|attribute| !attribute.attisdropped)
+}
+
+unsafe fn push_record(field_codecs: &[(Oid, Oid, KeyCodec)], datum: Datum, fields: &mut KeyBuilder) {
     let record = pg_sys::pg_detoast_datum(datum.cast_mut_ptr()).cast();
-    for (attribute_number, codec) in (1..).zip(field_codecs) {
-        let Some(codec) = codec else { continue };
+    for (attribute, (.., codec)) in iter_record_attributes(record).zip(field_codecs) {
         let mut is_null = false;
-        let value = pg_sys::GetAttributeByNum(record, attribute_number, &mut is_null);
+        let value = pg_sys::GetAttributeByNum(record, attribute.attnum, &mut is_null);
         codec.encode((!is_null).then_some(value), ASCENDING, fields);
     }
 }

@@ -46,7 +46,9 @@ impl Translator<'_> {
         let column_index = condition.sk_attno as usize - 1;
         let KeyColumn { codec, order, .. } = &self.layout.columns[column_index];
         let (column_type, argument_type) = (*(*self.index).rd_opcintype.add(column_index), condition.sk_subtype);
-        if argument_type == Oid::INVALID || argument_type == column_type {
+        if !codec.can_encode(argument) {
+            return false;
+        } else if argument_type == Oid::INVALID || argument_type == column_type {
             codec.encode(Some(argument), *order, key);
             return true;
         }
@@ -178,6 +180,7 @@ pub unsafe fn is_point(index: Relation, layout: &IndexLayout, conditions: &[Scan
     let is_equality = |(column_index, condition): (usize, &ScanKeyData)| {
         let types = [Oid::INVALID, pg_sys::INT2OID, pg_sys::INT4OID, pg_sys::INT8OID];
         condition.sk_attno as usize == column_index + 1
+            && !matches!(layout.columns[column_index].codec, KeyCodec::Record(_))
             && condition.sk_strategy == EQUAL
             && condition.sk_flags as u32 & !pg_sys::SK_ISNULL == 0
             && (types.contains(&condition.sk_subtype)
