@@ -199,6 +199,7 @@ def test_temporary_objects_stay_in_their_session(shared_cluster, first, second):
         "SELECT txid_status(3)",
         "CREATE TABLE fees (fee numeric(4,2) GENERATED ALWAYS AS (1) STORED); ALTER TABLE fees ALTER fee TYPE numeric",
         "CREATE EXTENSION amcheck",
+        "CREATE EXTENSION autoinc",
         "CREATE TYPE pair AS (a int); CREATE TABLE pairs (p pair[]); ALTER TYPE pair ADD ATTRIBUTE b int",
         "CREATE PUBLICATION everything FOR ALL TABLES",
         "CREATE TABLE on_one_node (id int) USING local_heap",

@@ -12,9 +12,6 @@ const LARGE_OBJECT_METADATA: u32 = 2995;
 const PUBLICATION: u32 = 6104;
 const REPLICATION_ORIGIN: u32 = 6000;
 const SUBSCRIPTION: u32 = 6100;
-/// They would report a stored relation as corrupt.
-const PAGE_EXTENSIONS: [&str; 7] =
-    ["amcheck", "pageinspect", "pg_freespacemap", "pg_prewarm", "pg_surgery", "pg_visibility", "pgstattuple"];
 
 pub fn install_hooks() {
     replace_function(pg_sys::F_PG_NOTIFY, c"pg_notify", refuse_notify_function).or_raise();
@@ -42,12 +39,16 @@ pub unsafe fn check_statement(statement: *mut pg_sys::Node) {
 }
 
 fn check_extension(name: &str) {
-    if PAGE_EXTENSIONS.contains(&name) {
-        raise_unsupported(
-            format_args!("the extension {name}"),
-            "It reads heap and btree pages, which stored tables do not have.",
-        );
-    }
+    let hint = match name {
+        // They would report a stored relation as corrupt or empty.
+        "amcheck" | "pageinspect" | "pg_freespacemap" | "pg_prewarm" | "pg_surgery" | "pg_visibility"
+        | "pgrowlocks" | "pgstattuple" => "It reads heap and btree pages, which stored tables do not have.",
+        // It calls the C function `nextval`, which counts in this node's copy of the sequence.
+        "autoinc" => "It would repeat the values of a sequence. Use an identity column.",
+        "tcn" => refuse_notifications(),
+        _ => return,
+    };
+    raise_unsupported(format_args!("the extension {name}"), hint)
 }
 
 fn refuse_replication() -> ! {
