@@ -199,3 +199,61 @@ def test_foreign_key_in_a_transaction_is_checked_against_acknowledged_deletes(co
             writer.execute("DELETE FROM tickets WHERE value = %s", [ticket])
             with pytest.raises(psycopg.errors.ForeignKeyViolation):
                 inserter.execute("INSERT INTO children VALUES (1, %s)", [ticket])
+
+
+def test_statement_whose_rows_cannot_be_sent_stores_nothing(connections: Connections) -> None:
+    with pytest.raises(psycopg.errors.UndefinedFunction, match="no binary output function"):
+        connections[0].execute("INSERT INTO tickets VALUES (1) RETURNING acldefault('r', 10)", binary=True)
+    assert connections[1].execute("SELECT * FROM tickets").fetchall() == []
+
+
+def test_function_that_an_earlier_statement_prepared_takes_effect_once(connections: Connections) -> None:
+    connection = connections[0]
+    connection.execute(
+        """CREATE FUNCTION lock_and_divide(divisor int) RETURNS int LANGUAGE plpgsql AS $$
+           DECLARE is_locked boolean := pg_try_advisory_lock(43);
+           BEGIN RETURN 1 / divisor; END $$"""
+    )
+    with pytest.raises(psycopg.errors.DivisionByZero), connection.transaction():
+        connection.execute("SELECT lock_and_divide(1), pg_advisory_unlock(43)")
+        connection.execute("SELECT lock_and_divide(0)")
+    assert connection.execute("SELECT pg_advisory_unlock(43), pg_advisory_unlock(43)").fetchall() == [(True, False)]
+
+
+def test_exception_handler_does_not_see_a_failed_validation(connections: Connections) -> None:
+    writer, reader = connections[:2]
+    reader.execute(
+        """CREATE FUNCTION copy_value() RETURNS void LANGUAGE plpgsql AS $$
+           DECLARE ticket int := (SELECT value FROM counters WHERE id = 1);
+           BEGIN LOOP
+               BEGIN INSERT INTO tickets VALUES (ticket); RETURN; EXCEPTION WHEN serialization_failure THEN END;
+           END LOOP; END $$;
+           SET statement_timeout = '60s'"""
+    )
+    for value in range(20):
+        writer.execute("UPDATE counters SET value = %s WHERE id = 1", [value])
+        reader.execute("SELECT copy_value()")
+    assert writer.execute("SELECT value FROM tickets ORDER BY 1").fetchall() == [(value,) for value in range(20)]
+
+
+def test_trigger_sees_the_row_of_the_last_attempt_in_a_session_that_uses_ctid(connections: Connections) -> None:
+    connection = connections[0]
+    connection.execute(
+        """CREATE FUNCTION reject_row() RETURNS trigger LANGUAGE plpgsql AS $$
+           BEGIN RAISE 'difference: %', NEW.value - (SELECT value FROM counters WHERE id = 1); END $$;
+           CREATE TRIGGER reject_row AFTER UPDATE ON counters FOR EACH ROW EXECUTE FUNCTION reject_row();
+           SELECT ctid FROM counters"""
+    )
+    with pytest.raises(psycopg.errors.RaiseException, match="difference: 0"):
+        connection.execute("UPDATE counters SET value = random(1, 1000000) WHERE id = 1")
+
+
+def test_row_is_locked_again_after_a_savepoint_released_it(connections: Connections) -> None:
+    connection, other = connections[:2]
+    with connection.transaction():
+        connection.execute("SELECT ctid FROM counters; SET LOCAL enable_seqscan = off")
+        with connection.transaction(force_rollback=True):
+            connection.execute("UPDATE counters SET value = 1 WHERE id = 1")
+        connection.execute("SELECT * FROM counters WHERE id + 0 = 1 FOR NO KEY UPDATE")
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            other.execute("SELECT * FROM counters WHERE id = 1 FOR UPDATE NOWAIT")

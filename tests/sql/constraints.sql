@@ -105,3 +105,24 @@ CREATE TABLE emails (address public.citext PRIMARY KEY);
 INSERT INTO emails VALUES ('Ann@Example.com'), ('bob@example.com');
 INSERT INTO emails VALUES ('ANN@example.COM');
 SELECT * FROM emails WHERE address OPERATOR(public.>=) 'BOB@EXAMPLE.COM';
+-- A statement or a commit that fails at its last step has stored nothing.
+CREATE TABLE receipts (id int PRIMARY KEY, note text);
+BEGIN;
+CREATE TEMPORARY TABLE emptied (id int PRIMARY KEY) ON COMMIT DELETE ROWS;
+CREATE TEMPORARY TABLE kept (id int REFERENCES emptied);
+INSERT INTO receipts VALUES (1);
+COMMIT;
+SET client_encoding = LATIN1;
+INSERT INTO receipts VALUES (2, chr(8364)) RETURNING note;
+RESET client_encoding;
+SELECT * FROM receipts;
+-- An exception handler does not see the duplicate of an earlier statement.
+CREATE FUNCTION retry_insert() RETURNS void LANGUAGE plpgsql AS $$
+    BEGIN
+        INSERT INTO receipts VALUES (3);
+        LOOP BEGIN INSERT INTO receipts VALUES (4) ON CONFLICT DO NOTHING; RETURN; EXCEPTION WHEN OTHERS THEN END; END LOOP;
+    END $$;
+SET statement_timeout = '60s';
+SELECT retry_insert();
+SELECT retry_insert();
+RESET statement_timeout;

@@ -11,7 +11,7 @@ use waterline_client::gateway::{Connection, block_on};
 use waterline_client::{Savepoint, Transaction};
 use waterline_types::{Error, ErrorKind, Result};
 
-use crate::error::{raise_error, raise_unsupported};
+use crate::error::{Report, raise_error, raise_unsupported};
 use crate::local::BackendLocal;
 use crate::{ddl, handle, index, scan, settings, snapshot, speculation, table};
 
@@ -77,9 +77,24 @@ impl Session {
             self.transaction.configure_spilling(SPILL_DIRECTORY.into(), settings::get_transaction_memory_bytes());
         }
         if self.get_savepoint_level() < NESTING_LEVEL.get() {
-            self.savepoints.push((NESTING_LEVEL.get(), block_on(self.transaction.create_savepoint())?));
+            let savepoint = self.create_savepoint()?;
+            self.savepoints.push((NESTING_LEVEL.get(), savepoint));
         }
         Ok(())
+    }
+
+    /// This validates the speculation and the inserts of the enclosing statement. Their failure is not for the
+    /// subtransaction's exception handler, which might retry forever, so it is raised with a SQLSTATE that
+    /// `WHEN OTHERS` does not catch. The enclosing statement then runs again, or reports its duplicate.
+    #[cold]
+    fn create_savepoint(&mut self) -> Result<Savepoint> {
+        block_on(self.transaction.create_savepoint()).inspect_err(|error| {
+            if matches!(error.kind, ErrorKind::SerializationFailure) && self.transaction.is_speculating()
+                || error.kind == ErrorKind::UniqueViolation
+            {
+                Report::new("P0004", format!("a statement before this exception block has failed: {error}")).raise();
+            }
+        })
     }
 }
 
@@ -191,7 +206,14 @@ unsafe extern "C-unwind" fn handle_transaction_event(event: pg_sys::XactEvent::T
     use pg_sys::XactEvent::{XACT_EVENT_ABORT, XACT_EVENT_COMMIT, XACT_EVENT_PRE_COMMIT, XACT_EVENT_PRE_PREPARE};
     match event {
         XACT_EVENT_PRE_COMMIT => {
+            // PostgreSQL runs the ON COMMIT actions of temporary tables after this event, but they can fail or be
+            // canceled. Clearing the flag leaves its own call nothing to do.
+            let temporary_flag = pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE as i32;
+            if pg_sys::MyXactFlags & temporary_flag != 0 {
+                pg_sys::PreCommit_on_commit_actions();
+            }
             ddl::prepare_commit();
+            pg_sys::MyXactFlags &= !temporary_flag;
             commit();
         }
         XACT_EVENT_PRE_PREPARE => raise_unsupported("PREPARE TRANSACTION", "Use COMMIT."),

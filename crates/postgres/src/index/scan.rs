@@ -166,7 +166,8 @@ pub(super) unsafe fn lock_row_by_key(
     }
     let Some(row) = table::lock_stable_row(layout.id, key, mode)? else { return Some(false) };
     store_locked_row(layout, key, &row, slot);
-    if let Origin::Committed(_) = row.origin {
+    // An exposed identifier names the same version again after a rollback to a savepoint has released the lock.
+    if matches!(row.origin, Origin::Committed(_)) && !handle::are_identifiers_exposed() {
         table::remember_lock((*slot).tts_tid, mode);
     }
     Some(true)

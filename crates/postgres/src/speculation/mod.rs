@@ -29,7 +29,7 @@ use waterline_types::Lsn;
 pub use self::sequences::{forget_sequence_values, take_sequence_value};
 pub use self::side_effects::{check_result_relations, install_hooks, is_stateless_function};
 use crate::local::BackendLocal;
-use crate::{ddl, ffi, settings, snapshot, transaction};
+use crate::{ddl, ffi, handle, settings, snapshot, transaction};
 
 /// A statement that is expected to change more rows than this would exceed the reads that one validation carries.
 const MAX_CHANGED_ROWS: f64 = 16.0;
@@ -112,6 +112,7 @@ pub unsafe fn try_run(query: *mut QueryDesc) -> bool {
         && !snapshot::uses_transaction_snapshot()
         && settings::get_read_lsn().is_none()
         && !ddl::holds_advisory_locks()
+        && !side_effects::has_unrepeatable_function()
         && ffi::iter_pointers(portal.stmts).eq([(*query).plannedstmt]))
     {
         return false;
@@ -170,7 +171,7 @@ unsafe fn run_attempt(query: *mut QueryDesc, schema_lsn: Lsn, savepoint: Option<
             Some(savepoint) => {
                 transaction::with(|transaction| block_on(transaction.end_statement_speculation(savepoint)))
             }
-            None => finish_speculation(),
+            None => finish_speculation(query),
         }
     }));
     let was_validated = !is_speculating();
@@ -202,6 +203,7 @@ unsafe fn run_attempt(query: *mut QueryDesc, schema_lsn: Lsn, savepoint: Option<
     }
     pgrx::debug1!("running the statement again: {}", CStr::from_ptr((*error).message).to_string_lossy());
     snapshot::forget_positions();
+    handle::forget_uncommitted_versions((*(*query).snapshot).curcid);
     sequences::rewind_sequence_values();
     if (*(*query).dest).mydest == CommandDest::DestTuplestore {
         pg_sys::tuplestore_clear((*pg_sys::ActivePortal).holdStore);
@@ -224,8 +226,12 @@ unsafe fn execute_copy(original: *mut QueryDesc) -> u64 {
 }
 
 /// Commits now if nothing is left that could fail, because only here can a failed validation still be retried.
-unsafe fn finish_speculation() {
-    if is_speculating() && pg_sys::GetTopTransactionIdIfAny() == pg_sys::InvalidTransactionId {
+unsafe fn finish_speculation(query: *mut QueryDesc) {
+    let has_unsent_rows = (*(*query).dest).mydest == CommandDest::DestTuplestore;
+    if is_speculating()
+        && pg_sys::GetTopTransactionIdIfAny() == pg_sys::InvalidTransactionId
+        && !(has_unsent_rows && output::may_fail_to_format(&*pg_sys::ActivePortal))
+    {
         transaction::commit_early();
     } else {
         validate();

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::ffi::{c_char, c_int};
 
-use pgrx::pg_guard;
+use pgrx::{pg_guard, pg_sys};
 use waterline_client::gateway::block_on;
 
 use crate::local::BackendLocal;
@@ -12,6 +12,8 @@ use crate::{ffi, transaction};
 /// A statement that has more output than this is validated, so that the rest can be streamed.
 const MAX_HELD_BYTES: usize = 64 * 1024;
 const ERROR_MESSAGE: c_char = b'E' as c_char;
+const TEXT_FORMAT: i16 = 0;
+const BINARY_FORMAT: i16 = 1;
 
 type PutMessage = unsafe extern "C-unwind" fn(c_char, *const c_char, usize) -> c_int;
 
@@ -60,6 +62,28 @@ pub unsafe fn release(is_valid: bool) {
     MESSAGES.replace(messages);
 }
 
+/// Returns whether sending the stored rows of `portal` can raise an error: the client's encoding may lack a character,
+/// and a type may lack a binary form.
+pub unsafe fn may_fail_to_format(portal: &pg_sys::PortalData) -> bool {
+    let has_binary_form = |type_oid| {
+        let element_type = pg_sys::get_base_element_type(type_oid);
+        let scalar_type = if element_type == pg_sys::Oid::INVALID { type_oid } else { element_type };
+        let tuple = pg_sys::SearchSysCache1(pg_sys::SysCacheIdentifier::TYPEOID as c_int, scalar_type.into());
+        let definition = &*pg_sys::heap_tuple_get_struct::<pg_sys::FormData_pg_type>(tuple);
+        let is_scalar = matches!(definition.typtype as u8, pg_sys::TYPTYPE_BASE | pg_sys::TYPTYPE_ENUM);
+        let has_send_function = definition.typsend != pg_sys::Oid::INVALID;
+        pg_sys::ReleaseSysCache(tuple);
+        is_scalar && has_send_function
+    };
+    let may_fail = |(index, column): (usize, &pg_sys::FormData_pg_attribute)| match *portal.formats.add(index) {
+        TEXT_FORMAT => false,
+        BINARY_FORMAT => !has_binary_form(pg_sys::getBaseType(column.atttypid)),
+        _ => true,
+    };
+    pg_sys::pg_get_client_encoding() != pg_sys::pg_enc::PG_UTF8 as c_int
+        || !portal.formats.is_null() && ffi::get_attributes(portal.tupDesc).iter().enumerate().any(may_fail)
+}
+
 unsafe fn send_message(message_type: c_char, body: &[u8]) -> c_int {
     let put_message = (*PqCommMethods).put_message.expect("every protocol can send a message");
     ffi::call_guarded!(put_message(message_type, body.as_ptr().cast(), body.len()))
@@ -81,7 +105,7 @@ unsafe extern "C-unwind" fn hold_message(message_type: c_char, body: *const c_ch
     let is_over_limit = MESSAGES.borrow().bodies.len() + length > MAX_HELD_BYTES;
     if is_over_limit {
         // This may run inside the report of a notice, so a failure is raised only when the statement ends.
-        let _ = transaction::try_with(|transaction| block_on(transaction.validate_speculation()));
+        let _ = transaction::with_active(|transaction| block_on(transaction.validate_speculation()));
     }
     // Only a fatal error is sent while a statement runs.
     if message_type == ERROR_MESSAGE || !super::is_speculating() {
