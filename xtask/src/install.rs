@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::Result;
 use xshell::{Shell, cmd};
 
-use crate::{Profile, build, tools};
+use crate::{Profile, build_targets, tools};
 
 const POSTGRES_DIRECTORY: &str = "lib/waterline/postgres";
 const POSTGRES_CLIENTS: [&str; 5] = ["psql", "pgbench", "pg_dump", "pg_dumpall", "pg_restore"];
@@ -30,7 +30,7 @@ pub fn write_archive(shell: &Shell, final_prefix: &Path) -> Result<()> {
 
 /// PostgreSQL's binaries refer to their files by absolute paths, so they work only once moved to `final_prefix`.
 fn install_files(shell: &Shell, prefix: &Path, final_prefix: &Path) -> Result<()> {
-    let build_directory = build(shell, Profile::Release)?;
+    let build_directory = build_targets(shell, Profile::Release, &["--lib", "--bin", "waterline"])?;
     tools::POSTGRES.install_at(shell, &prefix.join(POSTGRES_DIRECTORY), &final_prefix.join(POSTGRES_DIRECTORY))?;
     // `install` unlinks the destination first, so running processes keep their old files.
     cmd!(shell, "install -D -s -t {prefix}/bin {build_directory}/waterline").run()?;

@@ -76,7 +76,9 @@ fn main() -> Result<()> {
     shell.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("xtask is inside the workspace"));
     match Command::parse() {
         Command::Setup => install_all_tools(shell),
-        Command::Build { release } => build(shell, if release { Profile::Release } else { Profile::Dev }).map(drop),
+        Command::Build { release } => {
+            build_targets(shell, if release { Profile::Release } else { Profile::Dev }, &[]).map(drop)
+        }
         Command::Demo(forwarded) => run_python_module(shell, Profile::Dev, "bench.demo", &forwarded.arguments),
         Command::Test(forwarded) => run_tests(shell, &forwarded.arguments),
         Command::Lint => run_linters(shell),
@@ -85,8 +87,7 @@ fn main() -> Result<()> {
             run_python_module(shell, Profile::Release, "bench.distributed", &forwarded.arguments)
         }
         Command::BenchColdTier(forwarded) => {
-            install_build_tools(shell)?;
-            create_cargo_command(shell).args(["build", "--workspace", "--release", "--example", "cold_tier"]).run()?;
+            build_targets(shell, Profile::Release, &["--example", "cold_tier"])?;
             run_python_module(shell, Profile::Release, "bench.cold_tier", &forwarded.arguments)
         }
         Command::BenchShapes(forwarded) => {
@@ -108,6 +109,10 @@ fn install_build_tools(shell: &Shell) -> Result<()> {
 
 fn install_all_tools(shell: &Shell) -> Result<()> {
     install_build_tools(shell)?;
+    install_test_tools(shell)
+}
+
+fn install_test_tools(shell: &Shell) -> Result<()> {
     tools::install_python(shell)?;
     tools::MINIO.install(shell)?;
     tools::TRINO.install(shell)
@@ -121,14 +126,14 @@ fn create_cargo_command(shell: &Shell) -> Cmd<'_> {
         .fold(cmd!(shell, "cargo"), Cmd::env_remove)
 }
 
-/// Returns the directory that holds the binary and the extension.
-fn build(shell: &Shell, profile: Profile) -> Result<PathBuf> {
+/// Returns the directory that holds the binary and the extension. `target_options` select Cargo targets.
+fn build_targets(shell: &Shell, profile: Profile, target_options: &[&str]) -> Result<PathBuf> {
     install_build_tools(shell)?;
     let (profile_name, directory_name) = match profile {
         Profile::Dev => ("dev", "debug"),
         Profile::Release => ("release", "release"),
     };
-    create_cargo_command(shell).args(["build", "--workspace", "--profile", profile_name]).run()?;
+    create_cargo_command(shell).args(["build", "--workspace", "--profile", profile_name]).args(target_options).run()?;
     let target_directory = shell.var_os("CARGO_TARGET_DIR").unwrap_or("target".into());
     Ok(shell.current_dir().join(target_directory).join(directory_name))
 }
@@ -137,7 +142,7 @@ fn run_python_module(shell: &Shell, profile: Profile, module: &str, arguments: &
     let python = tools::install_python(shell)?;
     let binary = match shell.var_os("WATERLINE_BINARY") {
         Some(binary) => binary.into(),
-        None => build(shell, profile)?.join("waterline"),
+        None => build_targets(shell, profile, &[])?.join("waterline"),
     };
     let command = cmd!(shell, "{python} -m {module} {arguments...}");
     Ok(command.env("WATERLINE_BINARY", binary).env("PYTHONPATH", shell.current_dir().join("tests")).run()?)
@@ -145,11 +150,19 @@ fn run_python_module(shell: &Shell, profile: Profile, module: &str, arguments: &
 
 fn run_linters(shell: &Shell) -> Result<()> {
     install_build_tools(shell)?;
+    run_python_linters(shell)?;
+    run_rust_linters(shell)
+}
+
+fn run_python_linters(shell: &Shell) -> Result<()> {
     let python = tools::install_python(shell)?;
-    create_cargo_command(shell).args(["fmt", "--all", "--check"]).run()?;
     cmd!(shell, "{python} -m ruff format --check").run()?;
     cmd!(shell, "{python} -m ruff check").run()?;
-    cmd!(shell, "{python} -m mypy").run()?;
+    Ok(cmd!(shell, "{python} -m mypy").run()?)
+}
+
+fn run_rust_linters(shell: &Shell) -> Result<()> {
+    create_cargo_command(shell).args(["fmt", "--all", "--check"]).run()?;
     Ok(create_cargo_command(shell).args(["clippy", "--workspace", "--all-targets", "--", "-D", "warnings"]).run()?)
 }
 
@@ -162,12 +175,24 @@ fn audit_dependencies(shell: &Shell, should_check_advisories: bool) -> Result<()
 }
 
 fn run_tests(shell: &Shell, pytest_arguments: &[String]) -> Result<()> {
-    install_all_tools(shell)?;
     if !pytest_arguments.is_empty() {
+        install_all_tools(shell)?;
         return run_python_module(shell, Profile::Dev, "pytest", pytest_arguments);
     }
-    run_linters(shell)?;
-    audit_dependencies(shell, false)?;
+    install_build_tools(shell)?;
+    // Installing is bound by the network and compiling by the CPU, so they overlap.
+    std::thread::scope(|scope| {
+        let installer_shell = shell.clone();
+        let installer = scope.spawn(move || {
+            install_test_tools(&installer_shell)?;
+            run_python_linters(&installer_shell)?;
+            audit_dependencies(&installer_shell, false)
+        });
+        run_rust_linters(shell)?;
+        // `cargo test` omits the extension. In one build it compiles while DataFusion leaves cores idle.
+        build_targets(shell, Profile::Dev, &["--lib", "--bins", "--tests", "--examples"])?;
+        installer.join().expect("the installer thread does not panic")
+    })?;
     create_cargo_command(shell).args(["test", "--workspace"]).run()?;
     run_python_module(shell, Profile::Dev, "pytest", &["--numprocesses=auto", "--dist=worksteal"].map(String::from))
 }
