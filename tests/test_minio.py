@@ -6,7 +6,7 @@ import pytest
 
 from harness import ENGINES, Cluster, wait_until, workload
 from harness.bucket import check_engine_key, list_bucket
-from harness.minio_server import MinioServer
+from harness.minio_server import SECRET_KEY, WRITER, MinioServer
 from harness.random_history import RandomHistory
 from harness.readers import CATALOG_ENGINES, attach_engine
 from harness.workload import LoadOptions, PgbenchRun
@@ -80,3 +80,21 @@ def test_compaction_uploads_in_parts_and_its_inputs_are_collected(start_cluster)
     assert list_sizes()[0] > 16 << 20
     for engine in ENGINES:
         assert cluster.query("SELECT count(DISTINCT hash), max(id) FROM hashes", engine) == [(400_000, 400_000)]
+
+
+def test_nodes_take_only_credentials_from_the_environment(start_cluster, minio: MinioServer, monkeypatch) -> None:
+    cluster = start_cluster(computes=1)
+    cluster.remove_node("object-store").kill()
+    with monkeypatch.context() as environment:
+        environment.setenv("AWS_ACCESS_KEY_ID", WRITER)
+        environment.setenv("AWS_SECRET_ACCESS_KEY", SECRET_KEY)
+        # A client that ignored the key would otherwise ask the machine's metadata service.
+        environment.setenv("AWS_METADATA_ENDPOINT", f"http://{minio.address}")
+        # Every request fails if either of these applies.
+        environment.setenv("AWS_ENDPOINT_URL_S3", f"http://{minio.address}/absent-bucket")
+        environment.setenv("AWS_SKIP_SIGNATURE", "true")
+        cluster.start({"object_store.read_write": "environment"})
+    cluster.query("CREATE TABLE answers AS SELECT 42 AS answer")
+    cluster.tier(evict=True)
+    for engine in ENGINES:
+        assert cluster.query("SELECT answer FROM answers", engine) == [(42,)]

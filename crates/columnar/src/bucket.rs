@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::stream::BoxStream;
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
     BackoffConfig, Certificate, ClientOptions, CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload,
     ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, RetryConfig,
 };
-use waterline_protocol::config::ObjectStoreConfig;
+use waterline_protocol::config::{CredentialSource, ObjectStoreConfig};
 use waterline_types::{Error, Result, error};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -24,6 +24,20 @@ const DEFAULT_LIMITS: RequestLimits =
 /// so a part is sent again after a timeout, and outlasts some seconds of S3's `SlowDown`.
 const UPLOAD_LIMITS: RequestLimits =
     RequestLimits { read_timeout: Duration::from_secs(60), max_retries: 20, retry_timeout: Duration::from_secs(90) };
+/// The options that are taken from `AWS_*` variables. The others could change the endpoint or disable conditional puts.
+const CREDENTIAL_OPTIONS: [AmazonS3ConfigKey; 11] = [
+    AmazonS3ConfigKey::AccessKeyId,
+    AmazonS3ConfigKey::SecretAccessKey,
+    AmazonS3ConfigKey::Token,
+    AmazonS3ConfigKey::WebIdentityTokenFile,
+    AmazonS3ConfigKey::RoleArn,
+    AmazonS3ConfigKey::RoleSessionName,
+    AmazonS3ConfigKey::StsEndpoint,
+    AmazonS3ConfigKey::ContainerCredentialsRelativeUri,
+    AmazonS3ConfigKey::ContainerCredentialsFullUri,
+    AmazonS3ConfigKey::ContainerAuthorizationTokenFile,
+    AmazonS3ConfigKey::MetadataEndpoint,
+];
 
 struct RequestLimits {
     /// The longest wait for a response, or for the next bytes of its body.
@@ -33,7 +47,7 @@ struct RequestLimits {
     retry_timeout: Duration,
 }
 
-/// Returns the cluster's store, with paths relative to `config.prefix`. It uses only the credentials in `config`.
+/// Returns the cluster's store, with paths relative to `config.prefix`.
 ///
 /// In an outage a request fails within 10 s, or 150 s for a large upload. Requests are retried, so a conditional put
 /// can report a conflict with its own first attempt.
@@ -73,6 +87,21 @@ pub fn create_client_options(config: &ObjectStoreConfig) -> Result<ClientOptions
     Ok(certificates.into_iter().fold(ClientOptions::new(), ClientOptions::with_root_certificate))
 }
 
+fn create_authenticated_builder(source: &CredentialSource) -> AmazonS3Builder {
+    let builder = AmazonS3Builder::new();
+    match source {
+        CredentialSource::Key(key) => {
+            builder.with_access_key_id(&key.access_key_id).with_secret_access_key(&key.secret_access_key.0)
+        }
+        CredentialSource::Environment => {
+            let environment = AmazonS3Builder::from_env();
+            let options =
+                CREDENTIAL_OPTIONS.into_iter().filter_map(|key| Some((key, environment.get_config_value(&key)?)));
+            options.fold(builder, |builder, (key, value)| builder.with_config(key, value))
+        }
+    }
+}
+
 fn build_client(config: &ObjectStoreConfig, limits: RequestLimits) -> Result<AmazonS3> {
     let RequestLimits { read_timeout, max_retries, retry_timeout } = limits;
     let is_plain_http = config.endpoint.starts_with("http://");
@@ -83,14 +112,12 @@ fn build_client(config: &ObjectStoreConfig, limits: RequestLimits) -> Result<Ama
         .with_read_timeout(read_timeout);
     let backoff =
         BackoffConfig { init_backoff: Duration::from_millis(50), max_backoff: Duration::from_secs(1), base: 3.0 };
-    AmazonS3Builder::new()
+    create_authenticated_builder(&config.read_write)
         .with_client_options(options)
         .with_retry(RetryConfig { backoff, max_retries, retry_timeout })
         .with_endpoint(&config.endpoint)
         .with_region(&config.region)
         .with_bucket_name(&config.bucket)
-        .with_access_key_id(&config.read_write.access_key_id)
-        .with_secret_access_key(&config.read_write.secret_access_key.0)
         // TLS protects the body already, so hashing it for the signature would only cost time.
         .with_unsigned_payload(!is_plain_http)
         .build()

@@ -58,11 +58,13 @@ pub fn run(context: NodeContext) -> anyhow::Result<()> {
         allowed_prefixes: [TABLES_PREFIX, ICEBERG_PREFIX].map(to_absolute).into(),
         denied_prefix: to_absolute(SYSTEM_TABLES_PREFIX),
     });
+    let (read_write_key, read_only_key) =
+        store.read_write.get_key().zip(store.read_only.as_ref()).expect("a valid configuration has both access keys");
     let server = Server::open(ServerOptions {
         data_directory: context.node.data_directory.clone(),
         bucket: store.bucket.clone(),
-        read_write_key: convert_key(&store.read_write),
-        read_only_key: convert_key(&store.read_only),
+        read_write_key: convert_key(read_write_key),
+        read_only_key: convert_key(read_only_key),
         restricted_key,
         latency_ms: context.node.injected_latency_ms,
     })?;

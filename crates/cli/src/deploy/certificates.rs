@@ -56,10 +56,20 @@ fn write_client_bundle(config: &ClusterConfig, ca_path: &Path) -> Result<()> {
     let store_ca_path = config.object_store.ca_certificate.clone().or_else(|| openssl_probe::probe().cert_file);
     let mut bundle = String::new();
     for path in BTreeSet::from_iter(store_ca_path.as_deref().into_iter().chain([ca_path])) {
-        bundle += &fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        bundle += &read_pem(path)?;
         bundle.push('\n');
     }
     write_certificate(&ca_path.with_file_name(BUNDLE_FILE), &bundle)
+}
+
+/// Returns whether the file that clients trust contains `object_store.ca_certificate`, if that is set.
+pub fn is_client_bundle_current(config: &ClusterConfig, ca_path: &Path) -> Result<bool> {
+    let Some(store_ca_path) = &config.object_store.ca_certificate else { return Ok(true) };
+    Ok(read_pem(&find_client_authorities(ca_path))?.contains(&read_pem(store_ca_path)?))
+}
+
+fn read_pem(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 pub fn list_hosts(config: &ClusterConfig) -> Vec<String> {

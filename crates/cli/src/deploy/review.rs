@@ -8,12 +8,13 @@ use waterline_protocol::transport::Transport;
 use waterline_protocol::{ClusterConfig, Role};
 
 use super::PLACEHOLDER_PREFIX;
-use super::certificates::{NodeCertificate, list_hosts};
+use super::certificates::{NodeCertificate, is_client_bundle_current, list_hosts};
 
 pub fn list_warnings(config: &ClusterConfig) -> Vec<String> {
     let mut warnings = review_certificate(config).unwrap_or_else(|error| vec![format!("{error:#}")]);
     let store = &config.object_store;
-    for (name, key) in [("read_write", &store.read_write), ("read_only", &store.read_only)] {
+    for (name, key) in [("read_write", store.read_write.get_key()), ("read_only", store.read_only.as_ref())] {
+        let Some(key) = key else { continue };
         if [&key.access_key_id, &key.secret_access_key.0].iter().any(|text| text.starts_with(PLACEHOLDER_PREFIX)) {
             warnings.push(format!("object_store.{name} still holds a placeholder; enter an access key of the bucket"));
         }
@@ -33,7 +34,15 @@ fn review_certificate(config: &ClusterConfig) -> Result<Vec<String>> {
     let unnamed_hosts = list_hosts(config).into_iter().filter(|host| !certificate.is_valid_for(host));
     let describe_host =
         |host| format!("tls.certificate is not valid for {host}; run `waterline config certificates` for that machine");
-    Ok(unnamed_hosts.map(describe_host).collect())
+    let mut warnings: Vec<_> = unnamed_hosts.map(describe_host).collect();
+    if !is_client_bundle_current(config, &tls.ca_certificate)? {
+        warnings.push(
+            "client-bundle.pem lacks object_store.ca_certificate, so DuckDB cannot read the bucket; \
+             run `waterline config certificates`"
+                .into(),
+        );
+    }
+    Ok(warnings)
 }
 
 fn review_zones(config: &ClusterConfig) -> Vec<String> {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use waterline_columnar::{FileName, FileReader, ScanOptions, View, WriterOptions, open_object_store};
-use waterline_protocol::config::{AccessKey, ObjectStoreConfig, Secret};
+use waterline_protocol::config::{AccessKey, CredentialSource, ObjectStoreConfig, Secret};
 use waterline_types::{ColumnType, ErrorKind, Lsn, Result, Value};
 
 use crate::database::{CACHE_BYTES, Database, TABLE, encode_key, encode_row, scan_all_rows};
@@ -107,8 +107,8 @@ async fn read_from_endpoint(endpoint: std::net::SocketAddr) -> waterline_types::
         region: "local".to_owned(),
         bucket: "bucket".to_owned(),
         prefix: String::new(),
-        read_write: key.clone(),
-        read_only: key,
+        read_write: CredentialSource::Key(key),
+        read_only: None,
     };
     let reader = FileReader::new(open_object_store(&config).unwrap(), CACHE_BYTES);
     let view = View::new(reader, create_database().await.manifest, Lsn::MAX);

@@ -119,9 +119,10 @@ impl CredentialVendor {
         let mut request = axum::http::Request::post(format!("{}/", endpoint.trim_end_matches('/')))
             .header("content-type", "application/x-www-form-urlencoded")
             .body(HttpRequestBody::from(form))?;
+        let key = store.read_only.as_ref().expect("a valid configuration with vending has object_store.read_only");
         let credential = AwsCredential {
-            key_id: store.read_only.access_key_id.clone(),
-            secret_key: store.read_only.secret_access_key.0.clone(),
+            key_id: key.access_key_id.clone(),
+            secret_key: key.secret_access_key.0.clone(),
             token: None,
         };
         AwsAuthorizer::new(&credential, "sts", &store.region).try_authorize(&mut request, None)?;

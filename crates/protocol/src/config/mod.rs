@@ -1,5 +1,6 @@
 //! The TOML file that describes a cluster. Every node and every command reads the same file.
 
+mod object_store;
 mod validation;
 
 use std::path::{Path, PathBuf};
@@ -8,6 +9,8 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use waterline_types::NodeName;
+
+pub use self::object_store::{AccessKey, CredentialSource, ObjectStoreConfig};
 
 /// The rest of a transcoder's disk budget absorbs the intents that are in flight when the limit is reached.
 const STAGING_LIMIT_PERCENT: u64 = 70;
@@ -69,30 +72,6 @@ pub struct TlsConfig {
     pub ca_certificate: PathBuf,
     pub certificate: PathBuf,
     pub private_key: PathBuf,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ObjectStoreConfig {
-    /// The URL of an S3 endpoint.
-    pub endpoint: String,
-    pub region: String,
-    pub bucket: String,
-    /// Prepended to every object name.
-    #[serde(default)]
-    pub prefix: String,
-    /// Authorities that are trusted for the endpoint in addition to the system's.
-    pub ca_certificate: Option<PathBuf>,
-    pub read_write: AccessKey,
-    /// The key from which the catalog derives the temporary credentials of analytics engines.
-    pub read_only: AccessKey,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct AccessKey {
-    pub access_key_id: String,
-    pub secret_access_key: Secret,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -57,6 +57,7 @@ fn require(condition: bool, path: &str, message: impl ToString) -> Result<(), Mi
 
 fn check_config(config: &ClusterConfig) -> Result<(), Mistake> {
     check_credentials(config)?;
+    check_access_keys(config)?;
     let (store, settings) = (&config.object_store, &config.settings);
     let is_url = store.endpoint.starts_with("https://") || store.endpoint.starts_with("http://");
     require(is_url, "object_store.endpoint", "expected a URL that starts with https:// or http://")?;
@@ -102,15 +103,31 @@ fn check_credentials(config: &ClusterConfig) -> Result<(), Mistake> {
         require(secret.0.len() >= MIN_SECRET_LENGTH, &path, format!("needs at least {MIN_SECRET_LENGTH} characters"))?;
         require(seen_secrets.insert(&secret.0), &path, "must differ from the other credentials")?;
     }
+    Ok(())
+}
+
+fn check_access_keys(config: &ClusterConfig) -> Result<(), Mistake> {
     let store = &config.object_store;
-    let engine_key_id = config.analytics.engine_key.as_ref().map(|key| &key.access_key_id);
+    let [read_write_id, read_only_id, engine_key_id] =
+        [store.read_write.get_key(), store.read_only.as_ref(), config.analytics.engine_key.as_ref()]
+            .map(|key| key.map(|key| &key.access_key_id));
     require(
-        [&store.read_write, &store.read_only].iter().all(|key| Some(&key.access_key_id) != engine_key_id),
+        read_only_id.is_some() || config.analytics.credential_vending == CredentialVending::None,
+        "object_store.read_only",
+        "is required unless analytics.credential_vending is \"none\"",
+    )?;
+    require(
+        config.iter_nodes(Role::ObjectStore).next().is_none() || read_write_id.and(read_only_id).is_some(),
+        "object_store",
+        "an object-store node needs access keys in both read_write and read_only",
+    )?;
+    require(
+        engine_key_id.is_none() || ![read_write_id, read_only_id].contains(&engine_key_id),
         "analytics.engine_key.access_key_id",
         "must differ from the keys of [object_store], which can read system tables",
     )?;
     require(
-        store.read_only.access_key_id != store.read_write.access_key_id,
+        read_only_id.is_none() || read_only_id != read_write_id,
         "object_store.read_only.access_key_id",
         "the credentials of analysts derive from this key, so it must differ from object_store.read_write",
     )

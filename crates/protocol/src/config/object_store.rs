@@ -1,0 +1,83 @@
+//! The `[object_store]` section.
+
+use std::path::PathBuf;
+
+use serde::de::value::MapAccessDeserializer;
+use serde::de::{Error, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
+
+use super::Secret;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ObjectStoreConfig {
+    /// The URL of an S3 endpoint.
+    pub endpoint: String,
+    pub region: String,
+    pub bucket: String,
+    /// Prepended to every object name.
+    #[serde(default)]
+    pub prefix: String,
+    /// Authorities that are trusted for the endpoint in addition to the system's.
+    pub ca_certificate: Option<PathBuf>,
+    pub read_write: CredentialSource,
+    /// The key from which the catalog derives the temporary credentials of analytics engines. It must be
+    /// permanent: AWS limits a session that is derived from another session to one hour.
+    pub read_only: Option<AccessKey>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AccessKey {
+    pub access_key_id: String,
+    pub secret_access_key: Secret,
+}
+
+#[derive(Clone, Debug, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum CredentialSource {
+    /// The process's `AWS_*` variables, or else the machine's instance role.
+    Environment,
+    #[serde(untagged)]
+    Key(AccessKey),
+}
+
+impl CredentialSource {
+    pub fn get_key(&self) -> Option<&AccessKey> {
+        match self {
+            Self::Environment => None,
+            Self::Key(key) => Some(key),
+        }
+    }
+}
+
+/// A derived untagged enum would report neither the mistake inside a key nor its line.
+impl<'de> Deserialize<'de> for CredentialSource {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(CredentialSourceVisitor)
+    }
+}
+
+struct CredentialSourceVisitor;
+
+const EXPECTED_SOURCE: &str = "\"environment\", or a table with access_key_id and secret_access_key";
+
+impl<'de> Visitor<'de> for CredentialSourceVisitor {
+    type Value = CredentialSource;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(EXPECTED_SOURCE)
+    }
+
+    fn visit_str<E: Error>(self, text: &str) -> Result<CredentialSource, E> {
+        match text {
+            "environment" => Ok(CredentialSource::Environment),
+            // The message omits the text, which may be a secret.
+            _ => Err(E::custom(format!("expected {EXPECTED_SOURCE}"))),
+        }
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<CredentialSource, A::Error> {
+        AccessKey::deserialize(MapAccessDeserializer::new(map)).map(CredentialSource::Key)
+    }
+}
