@@ -1,11 +1,46 @@
 # Deploying from the docs alone, and stopping a node without failing a commit
 
-**Problem.** Deployment had been tried only on loopback. The trial followed the docs on eight virtual machines of 2 or 4 cores:
-the archive, a TLS cluster of three, a `pg_dump` migration of 300,000 orders, five reports in DuckDB, every online change, a
-destroyed machine, and recovery in place and from a pin. The machines had no systemd, so the unit's command ran under `setpriv`.
-The store was the built-in one. The cluster ran development builds; the release archive ran only `waterline local`.
+**Problem.** Deployment had been tried only on loopback. Two trials followed the docs on virtual machines of 2 or 4 cores.
 
-## Obstacles
+| | First trial | Second trial |
+|---|---|---|
+| Programs | Development builds | The archive from `cargo xtask archive`, after a rehearsal with a development build |
+| Object store | The built-in one | MinIO over TLS with a private authority, and a writer key with only the documented permissions |
+| Supervisor | The unit's command under `setpriv` | Both example units, unchanged, under systemd 252 as process 1 of a PID namespace |
+
+## The second trial
+
+The archive of 7ca4a53, on three database machines, a spare, and one for MinIO, the source database and the clients.
+
+| Step | Result |
+|---|---|
+| `config create`, `systemctl enable --now` | Healthy at the first `status`, about 6 s later |
+| `pg_dump` of 500,000 orders, with roles, two extensions, an enum, a trigger, partitions, a materialized view and a policy | Restored in 14 s. The checksums of eight tables equal the source's |
+| The five reports in DuckDB, with vended credentials | They ran; the first row of the first was compared with the source's |
+| A machine destroyed under 300 transactions a second, and replaced under its name | None of 20,998 transactions failed, on a compute node that survived. Healthy 9 s after the setup began |
+| A fourth machine with a log node and a page server: added and restarted under load, then removed | None of 17,956 transactions failed |
+| Every data directory deleted, then `restore` in place | The checksums from before the loss |
+| `restore --from --pin` into another prefix | The checksums from before a `DELETE` that followed the pin. `verify` passed, and DuckDB counted the same rows as PostgreSQL |
+
+The rehearsal met the obstacles below. The run on the archive used the corrected order of steps. The changes to the programs came
+afterwards, and were checked on one machine by the tests in `test_cli.py` and `test_deployment.py`.
+
+| What happened | Cause | Fix |
+|---|---|---|
+| No page server started, after three machines had been set up | The steps never mentioned a store with a private authority, and none of them contacted the bucket | A table of stores, and `waterline files` as a check before step 2 |
+| DuckDB refused the store's certificate | `client-bundle.pem` was written before `object_store.ca_certificate` was set | `config check` warns of it |
+| A script could not "wait for a healthy status" | `status` exits with 0 whatever it finds | `status --wait` |
+| The trial restore of the schema reported a missing role | A policy names a role, even with `--no-owner --no-privileges` | The roles are copied first |
+| `restore` refused: "log-2 is running" | With nobody to hand over to, `systemctl stop` took 15 to 30 s | Documented. A shorter timeout would cut real hand-overs |
+| "Commit LSN 18695, watermark LSN 4294986051" looked like corruption | The first is the last commit, not the end of the log | Reworded |
+| Each `psql` took 10 s while the first host was down | libpq tries the hosts in order | Documented. A random order would break a parallel `pg_dump` |
+| The archive took 80 CPU-minutes, about 60 of them in a silent link | Thin LTO over DataFusion. It also linked the simulator and the benchmark client | Only the product is built; the time is documented. The gain from LTO was not measured |
+
+A review afterwards found that `connect adbc` always named the first query server, even one that was down.
+
+## Obstacles of the first trial
+
+It migrated 300,000 orders, and made every online change.
 
 | What happened | Cause | Fix |
 |---|---|---|
@@ -39,7 +74,7 @@ that had clients.
 | PostgreSQL's smart shutdown alone | A pool never disconnects, so it ends in the same cut |
 | **SIGTERM hands over; a compute node does a smart shutdown, then sets `idle_session_timeout = 1ms`** | Chosen. PostgreSQL itself closes each session between two transactions. A machine stops in 6 to 10 s |
 
-## The last run
+## Online changes in the first trial
 
 In 150 s under the checker: a page server, a compute node and a compactor were added and one of each removed, the log went from
 three nodes to five, one was replaced, and six machines restarted in turn.

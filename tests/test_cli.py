@@ -10,7 +10,7 @@ import psutil
 import psycopg
 import pytest
 
-from harness import Cluster, CommandError, reserve_ports, wait_until
+from harness import Cluster, CommandError, reserve_ports
 
 
 def list_processes(cluster):
@@ -83,13 +83,15 @@ def test_status_follows_each_node_command(cluster):
     assert status["commit_lsn"] is None
     assert "The log has no leader" in status["problems"][0]
     assert any(problem.startswith("No transcoder node is running") for problem in status["problems"])
+    with pytest.raises(CommandError, match="not healthy after 1s"):
+        cluster.run_command("status", "--wait", 1)
 
     cluster.resume_node("compute-0")
     cluster.restart_node("log-0", "log-1", "transcoder-0")
     old_pid = cluster.get_node_status("pageserver-1")["pid"]
     cluster.restart_node("pageserver-1")
     assert cluster.get_node_status("pageserver-1")["pid"] != old_pid
-    wait_until(lambda: cluster.get_status()["problems"] == [], "a healthy cluster")
+    assert cluster.run_command("status", "--wait", 120).startswith("The cluster is healthy.")
 
     with pytest.raises(CommandError, match='no node is named "log-9"; the nodes are compute-0'):
         cluster.kill_node("log-9")

@@ -152,6 +152,13 @@ def test_reload_starts_added_nodes_and_stops_removed_ones(deployment):
     assert is_healthy(cluster)
 
 
+def test_connect_names_nodes_that_are_running(deployment):
+    cluster, machines = deployment
+    stop_machines(machines[:1])
+    for engine in ("duckdb", "adbc"):
+        assert f"://{HOSTS[1]}:" in cluster.run_command("connect", engine)
+
+
 def test_admin_listener_with_tls_requires_the_monitoring_token(deployment):
     cluster, _ = deployment
     address, credentials = cluster.get_node_config("log-0")["admin_address"], cluster.get_config()["credentials"]
@@ -190,6 +197,16 @@ def test_check_warns_of_placeholders_zones_and_uncertified_hosts(tmp_path):
     output = run_process(WATERLINE_BINARY, "config", "check", "--config", path)
     for text in ("not valid for db3", "read_only still holds a placeholder", "unencrypted", "has 2 of 3 log nodes"):
         assert text in output
+
+
+def test_check_warns_until_the_bundle_has_the_authority_of_the_store(tmp_path):
+    path, store_path = tmp_path / "cluster.toml", tmp_path / "store/cluster.toml"
+    for config_path in (path, store_path):
+        create_config(config_path, "--endpoint", "https://127.0.0.1:9000", "--bucket", "orders")
+    path.write_text(path.read_text().replace("\nbucket =", '\nca_certificate = "store/tls/ca.pem"\nbucket ='))
+    assert "client-bundle.pem lacks" in run_process(WATERLINE_BINARY, "config", "check", "--config", path)
+    run_process(WATERLINE_BINARY, "config", "certificates", "--config", path)
+    assert "client-bundle.pem" not in run_process(WATERLINE_BINARY, "config", "check", "--config", path)
 
 
 def test_new_certificate_keeps_the_authority(tmp_path):

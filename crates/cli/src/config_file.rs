@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -41,11 +40,11 @@ pub fn write_private_file(path: &Path, text: &str) -> Result<()> {
     let write_file = || {
         let directory = std::path::absolute(path)?.with_file_name("");
         fs::create_dir_all(&directory)?;
-        let temporary_path = path.with_extension("tmp");
-        let mut file = fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(&temporary_path)?;
+        // A temporary file is always new, and has mode 0600.
+        let mut file = tempfile::NamedTempFile::new_in(&directory)?;
         file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(temporary_path, path)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
         fs::File::open(directory)?.sync_all()
     };
     write_file().with_context(|| format!("cannot write {}", path.display()))

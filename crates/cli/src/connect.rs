@@ -60,6 +60,9 @@ pub async fn print_connection_settings(arguments: &ConnectArguments) -> Result<(
     if arguments.engine == Engine::Postgres && arguments.user.is_some() {
         bail!("--user names an analytics user, which PostgreSQL does not know");
     }
+    if arguments.engine == Engine::Postgres && arguments.database.contains(['\n', '\r']) {
+        bail!("--database contains a line break, which a libpq service file cannot hold");
+    }
     let token = match &arguments.user {
         None => &config.credentials.analytics_token,
         Some(name) => {
@@ -70,7 +73,7 @@ pub async fn print_connection_settings(arguments: &ConnectArguments) -> Result<(
     let status = collect_status(&config, arguments.target.get_local_cluster()?.as_ref()).await?;
     let endpoints = list_endpoints(&config, |name| status.is_node_running(name));
     let uri = match arguments.engine {
-        Engine::Adbc => endpoints.flight_sql_uris.first().context("the cluster has no query node")?,
+        Engine::Adbc => endpoints.preferred_flight_sql_uri.as_ref().context("the cluster has no query node")?,
         _ => &endpoints.iceberg.as_ref().context("the cluster has no metadata node")?.uri,
     };
     let ca_path = config.tls.as_ref().map(|tls| match arguments.engine {

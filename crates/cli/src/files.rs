@@ -1,53 +1,17 @@
 //! `waterline files`. It reads only the bucket, so it works while the other nodes are down.
 
-use std::io::Write;
-use std::sync::Arc;
-
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
-use comfy_table::{Table, presets};
-use object_store::ObjectStore;
 use serde::Serialize;
-use waterline_columnar::manifest::{Manifest, ManifestReader};
+use waterline_columnar::manifest::Manifest;
 use waterline_columnar::{FileInfo, TableFiles, open_object_store};
 use waterline_metadata::verify::format_table_name;
-use waterline_types::record::LeaseHolder;
 use waterline_types::{Lsn, TableDescriptor};
 
+use crate::position::Position;
+use crate::table::format_table;
 use crate::target::Target;
-
-#[derive(Args)]
-#[group(multiple = false)]
-pub struct Position {
-    /// Use this retained log position instead of the last watermark
-    #[arg(long, value_name = "LSN")]
-    at_lsn: Option<u64>,
-    /// Use the position of this pin
-    #[arg(long, value_name = "NAME")]
-    pin: Option<String>,
-}
-
-impl Position {
-    pub fn is_latest(&self) -> bool {
-        self.at_lsn.is_none() && self.pin.is_none()
-    }
-
-    /// Returns the position and a manifest that covers it.
-    pub async fn load_manifest(&self, store: &Arc<dyn ObjectStore>) -> Result<(Lsn, Arc<Manifest>)> {
-        let reader = ManifestReader::new(store.clone());
-        let latest = reader.load_latest().await?;
-        let lsn = match &self.pin {
-            Some(name) => match latest.control.leases.get(&LeaseHolder::Pin(name.clone())) {
-                Some(lease) => lease.lsn,
-                None => anyhow::bail!("the bucket has no pin named {name:?}"),
-            },
-            None => self.at_lsn.map_or(latest.watermark, Lsn),
-        };
-        ensure!(lsn <= latest.watermark, "LSN {lsn} is not in the bucket, whose watermark is {}", latest.watermark);
-        Ok((lsn, reader.load_for_lsn(lsn).await?))
-    }
-}
 
 #[derive(Args)]
 pub struct FilesArguments {
@@ -113,17 +77,13 @@ pub async fn print_files(arguments: &FilesArguments) -> Result<()> {
     } else {
         format_entries(&manifest, &entries)
     };
-    match writeln!(std::io::stdout(), "{text}") {
-        Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => Ok(()),
-        result => Ok(result?),
-    }
+    println!("{text}");
+    Ok(())
 }
 
 fn format_entries(manifest: &Manifest, entries: &[FileEntry]) -> String {
-    let mut table = Table::new();
-    table.load_style(presets::NOTHING).set_header(["TABLE", "KIND", "LSN RANGE", "ROWS", "DELETED", "SIZE", "PATH"]);
-    for entry in entries {
-        table.add_row([
+    let rows = entries.iter().map(|entry| {
+        [
             entry.table.clone(),
             entry.kind.to_owned(),
             format!("{}-{}", entry.min_lsn, entry.max_lsn),
@@ -131,9 +91,10 @@ fn format_entries(manifest: &Manifest, entries: &[FileEntry]) -> String {
             entry.deleted_row_count.to_string(),
             ByteSize(entry.size_bytes).to_string(),
             entry.path.clone(),
-        ]);
-    }
+        ]
+    });
+    let table = format_table(["TABLE", "KIND", "LSN RANGE", "ROWS", "DELETED", "SIZE", "PATH"], rows);
     let total_size = ByteSize(entries.iter().map(|entry| entry.size_bytes).sum());
     let (file_count, Manifest { number, watermark, .. }) = (entries.len(), manifest);
-    format!("{}\n\n{file_count} files, {total_size}, in manifest {number} at watermark {watermark}", table.trim_fmt())
+    format!("{table}\n\n{file_count} files, {total_size}, in manifest {number} at watermark {watermark}")
 }

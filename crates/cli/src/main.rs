@@ -8,10 +8,12 @@ mod local;
 mod membership;
 mod node;
 mod pin;
+mod position;
 mod process;
 mod query;
 mod restore;
 mod status;
+mod table;
 mod target;
 mod tier;
 mod verify;
@@ -40,7 +42,7 @@ enum Command {
     #[command(subcommand)]
     Log(membership::LogCommand),
     /// Move a node's leadership, locks or active role to another node before a restart
-    HandOver(membership::NodeArguments),
+    HandOver(membership::NodeTarget),
     /// Run one node in the foreground
     Node(node::NodeArguments),
     /// Print the settings that connect PostgreSQL clients or an analytics engine
@@ -99,13 +101,17 @@ fn run_command(command: Command) -> Result<()> {
         Command::Query(arguments) => block_on(query::run_query(arguments)),
         Command::Status(arguments) => block_on(status::print_status(&arguments)),
         Command::Files(arguments) => block_on(files::print_files(&arguments)),
-        Command::Verify(arguments) => tokio::runtime::Runtime::new()?.block_on(verify::verify_bucket(&arguments)),
+        Command::Verify(arguments) => block_on_thread_pool(verify::verify_bucket(&arguments)),
         Command::Pin(command) => block_on(pin::run_command(command)),
-        Command::Restore(arguments) => tokio::runtime::Runtime::new()?.block_on(restore::restore_cluster(&arguments)),
+        Command::Restore(arguments) => block_on_thread_pool(restore::restore_cluster(&arguments)),
         Command::Tier(arguments) => block_on(tier::tier_commits(&arguments)),
     }
 }
 
 fn block_on(future: impl Future<Output = Result<()>>) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future)
+}
+
+fn block_on_thread_pool(future: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Runtime::new()?.block_on(future)
 }

@@ -12,6 +12,7 @@ use waterline_protocol::log::{
 use waterline_protocol::transport::{Peer, Transport};
 use waterline_protocol::{ClusterConfig, LogClient, NodeConfig, Role};
 
+use crate::table::format_table;
 use crate::target::Target;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -25,15 +26,15 @@ pub enum LogCommand {
     /// Show how many shards each page server holds and owns
     Shards(Target),
     /// Make a running log node a member. It must be in the configuration of every log node
-    Add(NodeArguments),
+    Add(NodeTarget),
     /// Remove a log node from the members. Stop it afterwards
-    Remove(NodeArguments),
+    Remove(NodeTarget),
     /// Let the running log nodes elect a leader although they cannot prove that their disks are current
     AcceptDataLossRisk(Target),
 }
 
 #[derive(Args)]
-pub struct NodeArguments {
+pub struct NodeTarget {
     #[command(flatten)]
     target: Target,
     node: String,
@@ -43,13 +44,13 @@ pub async fn run_log_command(command: LogCommand) -> Result<()> {
     match command {
         LogCommand::Members(target) => print_members(&target.load_config()?).await,
         LogCommand::Shards(target) => print_shards(&target.load_config()?).await,
-        LogCommand::Add(NodeArguments { target, node }) => {
+        LogCommand::Add(NodeTarget { target, node }) => {
             let config = target.load_config()?;
             ensure!(config.require_node(&node)?.role == Role::Log, "{node} does not have the role log");
             fetch_status(&config, &node).await.context("start the node before you add it")?;
             change_membership(&config, ChangeMembership::Add(node.into())).await
         }
-        LogCommand::Remove(NodeArguments { target, node }) => {
+        LogCommand::Remove(NodeTarget { target, node }) => {
             let config = target.load_config()?;
             let statuses = fetch_statuses(&config).await?;
             let mut members =
@@ -61,7 +62,7 @@ pub async fn run_log_command(command: LogCommand) -> Result<()> {
     }
 }
 
-pub async fn run_hand_over(arguments: &NodeArguments) -> Result<()> {
+pub async fn run_hand_over(arguments: &NodeTarget) -> Result<()> {
     let config = arguments.target.load_config()?;
     let NodeConfig { name: node, role, .. } = config.require_node(&arguments.node)?;
     let log = LogClient::new(&config, &Transport::new(&config)?);
@@ -110,11 +111,11 @@ async fn fetch_statuses(config: &ClusterConfig) -> Result<Vec<(&NodeConfig, Peer
 }
 
 async fn print_members(config: &ClusterConfig) -> Result<()> {
-    println!("{:<12} {:<12} {:>8} {:>14} {:>14}  MEMBERS", "NODE", "STATE", "TERM", "TRUNCATED_LSN", "COMMITTED_LSN");
-    for (node, _, status) in fetch_statuses(config).await? {
+    let statuses = fetch_statuses(config).await?;
+    let rows = statuses.into_iter().map(|(node, _, status)| {
+        let name = node.name.to_string();
         let Some(LogStatus { term, leader, is_confirmed, members, committed_lsn, truncated_lsn, .. }) = status else {
-            println!("{:<12} unreachable", node.name);
-            continue;
+            return [&name, "unreachable", "", "", "", ""].map(String::from);
         };
         let state = match (members.contains(&node.name), leader.as_ref() == Some(&node.name), is_confirmed) {
             (false, _, _) => "non-member",
@@ -122,12 +123,9 @@ async fn print_members(config: &ClusterConfig) -> Result<()> {
             (_, _, true) => "confirmed",
             _ => "unconfirmed",
         };
-        println!(
-            "{:<12} {state:<12} {term:>8} {truncated_lsn:>14} {committed_lsn:>14}  {}",
-            node.name,
-            members.join(",")
-        );
-    }
+        [name, state.into(), term.to_string(), truncated_lsn.to_string(), committed_lsn.to_string(), members.join(",")]
+    });
+    println!("{}", format_table(["NODE", "STATE", "TERM", "TRUNCATED_LSN", "COMMITTED_LSN", "MEMBERS"], rows));
     Ok(())
 }
 
@@ -141,10 +139,10 @@ async fn print_shards(config: &ClusterConfig) -> Result<()> {
             *owned_count += usize::from(placement.owner.as_ref().is_some_and(|owner| owner.node == *name));
         }
     }
-    println!("{:<16} {:>8} {:>8}", "NODE", "REPLICAS", "OWNED");
-    counts
-        .iter()
-        .for_each(|(name, (replica_count, owned_count))| println!("{name:<16} {replica_count:>8} {owned_count:>8}"));
+    let rows = counts
+        .into_iter()
+        .map(|(name, (replica_count, owned_count))| [name.into(), replica_count.to_string(), owned_count.to_string()]);
+    println!("{}", format_table(["NODE", "REPLICAS", "OWNED"], rows));
     Ok(())
 }
 

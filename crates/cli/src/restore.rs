@@ -14,7 +14,7 @@ use waterline_metadata::restore::{RestoreCopy, is_unused_restore, restore_in_pla
 use waterline_protocol::config::ObjectStoreConfig;
 use waterline_protocol::{ClusterConfig, NodeConfig, Role};
 
-use crate::files::Position;
+use crate::position::Position;
 use crate::status::StatusClient;
 use crate::target::Target;
 

@@ -5,7 +5,7 @@ use clap::Args;
 use waterline_columnar::open_object_store;
 use waterline_metadata::verify::{Report, verify_objects, verify_rows};
 
-use crate::files::Position;
+use crate::position::Position;
 use crate::target::Target;
 
 #[derive(Args)]

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::net::TcpListener;
-
 use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::time::Duration;

@@ -135,13 +135,8 @@ fn list_nodes(hosts: &[String], data_directory: &str) -> Vec<Table> {
         let node_count = match role {
             Role::Compute | Role::Pageserver => hosts.len(),
             // Two log nodes would tolerate no more failures than one.
-            Role::Log => {
-                if hosts.len() < 3 {
-                    1
-                } else {
-                    3
-                }
-            }
+            Role::Log if hosts.len() < 3 => 1,
+            Role::Log => 3,
             _ => 2,
         };
         let indexed_hosts = hosts.iter().take(node_count).enumerate();

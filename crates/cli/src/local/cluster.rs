@@ -4,7 +4,6 @@
 //! process. If `overrides/NODE.toml` exists, that node reads it instead of `cluster.toml`.
 
 use std::fs::{self, File};
-
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;

@@ -7,6 +7,7 @@ use clap::Args;
 use clap::builder::RangedU64ValueParser;
 use toml::{Table, Value, toml};
 use waterline_protocol::Role;
+use waterline_protocol::config::split_address;
 
 use crate::config_file::get_node_name;
 
@@ -124,7 +125,7 @@ fn get_store_endpoint(nodes: &[Table]) -> String {
 
 fn list_ports(nodes: &[Table]) -> impl Iterator<Item = u16> {
     let addresses = nodes.iter().flatten().filter(|(key, _)| key.ends_with("address"));
-    addresses.filter_map(|(_, address)| address.as_str()?.rsplit_once(':')?.1.parse().ok())
+    addresses.filter_map(|(_, address)| Some(split_address(address.as_str()?)?.1))
 }
 
 /// Gives each listener that has no address the lowest unused port. Main listeners come first.

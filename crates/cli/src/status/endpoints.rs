@@ -3,7 +3,7 @@
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use waterline_protocol::analytics::DEFAULT_DATABASE;
-use waterline_protocol::{ClusterConfig, Role};
+use waterline_protocol::{ClusterConfig, NodeConfig, Role};
 
 const PATH_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
 
@@ -11,7 +11,9 @@ const PATH_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remo
 #[derive(Serialize)]
 pub struct Endpoints {
     postgres_urls: Vec<String>,
-    pub flight_sql_uris: Vec<String>,
+    flight_sql_uris: Vec<String>,
+    #[serde(skip)]
+    pub preferred_flight_sql_uri: Option<String>,
     pub iceberg: Option<IcebergEndpoint>,
     status_page_url: Option<String>,
 }
@@ -38,15 +40,14 @@ pub fn list_endpoints(config: &ClusterConfig, is_running: impl Fn(&str) -> bool)
         format!("?sslmode=verify-full&sslrootcert={}", utf8_percent_encode(&path, PATH_ESCAPES))
     });
     let find_node = |role| config.iter_nodes(role).min_by_key(|node| !is_running(&node.name));
+    let format_flight_sql_uri = |node: &NodeConfig| format!("{flight_scheme}://{}", node.address);
     Endpoints {
         postgres_urls: config
             .iter_nodes(Role::Compute)
             .map(|node| format!("postgresql://postgres{password}@{}/{DEFAULT_DATABASE}{tls_parameters}", node.address))
             .collect(),
-        flight_sql_uris: config
-            .iter_nodes(Role::Query)
-            .map(|node| format!("{flight_scheme}://{}", node.address))
-            .collect(),
+        flight_sql_uris: config.iter_nodes(Role::Query).map(format_flight_sql_uri).collect(),
+        preferred_flight_sql_uri: find_node(Role::Query).map(format_flight_sql_uri),
         iceberg: find_node(Role::Metadata).and_then(|node| node.catalog_address.as_ref()).map(|address| {
             IcebergEndpoint {
                 uri: format!("{http_scheme}://{address}"),

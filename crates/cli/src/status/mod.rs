@@ -6,8 +6,9 @@ mod endpoints;
 mod text;
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use futures::future::{join_all, select_ok};
 use serde::Serialize;
@@ -23,6 +24,7 @@ use crate::local::LocalCluster;
 use crate::target::Target;
 
 pub const CERTIFICATE_EXPIRY_METRIC: &str = "waterline_certificate_expiry_timestamp_seconds";
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Args)]
 pub struct StatusArguments {
@@ -30,6 +32,9 @@ pub struct StatusArguments {
     target: Target,
     #[arg(long)]
     json: bool,
+    /// Wait until the cluster is healthy, and exit with status 1 if it is not after this time
+    #[arg(long = "wait", value_name = "SECONDS")]
+    wait_seconds: Option<u64>,
 }
 
 /// The state of a cluster. It holds no credentials.
@@ -101,13 +106,23 @@ struct JsonOutput {
 
 pub async fn print_status(arguments: &StatusArguments) -> Result<()> {
     let config = arguments.target.load_config()?;
-    let status = collect_status(&config, arguments.target.get_local_cluster()?.as_ref()).await?;
+    let local_cluster = arguments.target.get_local_cluster()?;
+    let (start_time, timeout) = (Instant::now(), Duration::from_secs(arguments.wait_seconds.unwrap_or(0)));
+    let status = loop {
+        let status = collect_status(&config, local_cluster.as_ref()).await?;
+        if status.problems.is_empty() || start_time.elapsed() >= timeout {
+            break status;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    };
+    let is_healthy = status.problems.is_empty();
     let endpoints = list_endpoints(&config, |name| status.is_node_running(name));
     if arguments.json {
         println!("{}", serde_json::to_string_pretty(&JsonOutput { status, endpoints })?);
     } else {
         println!("{}\n{}", text::format_status(&status), format_endpoints(&endpoints));
     }
+    ensure!(is_healthy || arguments.wait_seconds.is_none(), "the cluster is not healthy after {timeout:?}");
     Ok(())
 }
 
