@@ -4,9 +4,12 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use waterline_columnar::manifest::{Delta, Manifest, rpc};
+use waterline_columnar::{DataFile, DeleteFile};
 use waterline_protocol::batch::decode_batch;
 use waterline_protocol::change_batch::{Change, ChangeBatch};
 use waterline_protocol::changed_keys::FollowChanges;
+use waterline_protocol::singleton::CheckActive;
 use waterline_protocol::transport::{Call, Service};
 use waterline_protocol::{log, page};
 use waterline_types::key::skip_components;
@@ -46,11 +49,12 @@ proptest! {
     fn messages_are_accepted_or_rejected(bytes in generate_input()) {
         check_calls!(&bytes, log::LogRequest, [
             Submit, SubmitOnce, GetReadPosition, GetLeaderPosition, GetTerm, GetLayout, GetControlState, SessionHeartbeat,
-            NodeHeartbeat, Fetch, Replicate, GetLogStatus, HandOver, ChangeMembership
+            NodeHeartbeat, Fetch, Replicate, GetLogStatus, HandOver, ChangeMembership, AcceptDataLossRisk
         ]);
         check_call::<log::LogRequest, FollowChanges>(&bytes);
         check_calls!(&bytes, page::PageRequest, [
-            Read, GetChanges, Lock, ValidateReads, Release, HandOverRow, Evict, GetWaitEdges, GetBusyTables
+            Read, GetChanges, Lock, ValidateReads, Release, HandOverRow, Evict, GetWaitEdges, GetBusyTables,
+            ReportWaits, TraceVersions
         ]);
     }
 
@@ -64,6 +68,28 @@ proptest! {
             prop_assert_eq!((batch.get_first(), batch.get_last()), (expected.first().copied(), expected.last().copied()));
             batch.remove_first();
         }
+    }
+
+    #[test]
+    fn tiering_messages_are_accepted_or_rejected(bytes in generate_input()) {
+        check_calls!(&bytes, rpc::MetadataRequest, [
+            BeginFold, PublishFold, ClaimCompaction, RenewCompaction, BeginCompactionCommit, PublishCompaction,
+            CancelCompaction, GetTieringState
+        ]);
+        check_call::<rpc::MetadataRequest, CheckActive>(&bytes);
+        check_calls!(&bytes, rpc::TranscoderRequest, [FoldThrough]);
+        check_decoder::<Delta>(&bytes);
+        check_decoder::<Manifest>(&bytes);
+    }
+
+    /// Random input seldom reaches the fields of a file descriptor, so this changes single bytes of an input that does.
+    #[test]
+    fn file_descriptors_are_accepted_or_rejected(changes in proptest::collection::vec((0..64usize, any::<u8>()), 0..6)) {
+        let mut bytes = [0; 256];
+        prop_assert!(postcard::from_bytes::<DataFile>(&bytes).is_ok() && postcard::from_bytes::<DeleteFile>(&bytes).is_ok());
+        changes.into_iter().for_each(|(index, byte)| bytes[index] = byte);
+        check_decoder::<DataFile>(&bytes);
+        check_decoder::<DeleteFile>(&bytes);
     }
 
     #[test]
