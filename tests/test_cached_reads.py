@@ -86,3 +86,21 @@ def test_every_read_sees_the_write_acknowledged_on_another_node(connections: Con
                 if reader.execute(statement, [value]).fetchall() != [(value,)]:
                     stale_names.add(name)
     assert not stale_names
+
+
+def test_row_cache_follows_the_log_across_changes_of_leader(cluster: Cluster) -> None:
+    with cluster.connect_postgres(0) as writer, cluster.connect_postgres(1) as reader:
+        writer.execute(SCHEMA)
+
+        def check_reads() -> None:
+            for _ in range(ROUND_COUNT):
+                [(value,)] = writer.execute(WRITE)
+                assert reader.execute(f"SELECT {READ}").fetchall() == [(value,)]
+
+        check_reads()
+        for stop_node, start_node in (cluster.pause_node, cluster.resume_node), (cluster.kill_node, cluster.restart_node):
+            leader = str(cluster.get_leader())
+            stop_node(leader)
+            check_reads()
+            start_node(leader)
+            check_reads()

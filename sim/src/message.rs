@@ -10,7 +10,7 @@ use waterline_log::node::Attempt;
 use waterline_metadata::writer::{StoreRequest, StoreResponse};
 use waterline_pageserver::locks::Predecessor;
 use waterline_protocol::Role;
-use waterline_protocol::log::{ChangeMembership, NodeHeartbeat, ReadQuorum, Receipt, TermReport};
+use waterline_protocol::log::{ChangeMembership, NodeHeartbeat, PositionWithChanges, ReadQuorum, Receipt, TermReport};
 use waterline_protocol::page::{HandOverRow, Lock, Release};
 use waterline_types::control::Layout;
 use waterline_types::{Epoch, ErrorKind, Lsn, NodeName, ProcessId, Record, Result, SessionId, ShardSet};
@@ -27,6 +27,8 @@ pub enum Request {
     /// A node's committed position, which the client confirms with `GetTerm`.
     GetPosition,
     GetTerm,
+    /// One reply of a subscription to the changes above a position.
+    FollowChanges(Lsn),
     SessionHeartbeat(SessionId),
     NodeHeartbeat(NodeHeartbeat),
     Fetch(Lsn),
@@ -46,6 +48,7 @@ pub enum Reply {
     Layout(Lsn, Rc<Layout>),
     Position(Lsn, Option<ReadQuorum>),
     Term(TermReport),
+    Changes(PositionWithChanges),
     Records(Vec<(Lsn, Record)>),
     Locked(Epoch, Option<Account>),
     /// A grant with the uncommitted row of its predecessor.

@@ -151,6 +151,12 @@ impl Model {
         assert!(is_current, "stale read: {account:?} was replaced at or before LSN {start_lsn}");
     }
 
+    /// Returns whether a commit in `(after, through]` replaced or deleted a version of `key`.
+    pub fn is_replaced_between(&self, key: &Bytes, after: Lsn, through: Lsn) -> bool {
+        let mut pairs = self.history.get(key).into_iter().flat_map(|history| history.windows(2));
+        pairs.any(|pair| pair[0].1.is_some() && after < pair[1].0 && pair[1].0 <= through)
+    }
+
     /// The column files hold `rows` at `watermark`.
     pub fn check_column_files(&self, watermark: Lsn, rows: &[(Bytes, Account)]) {
         let expected_rows: Vec<(Bytes, Account)> = (self.history.iter())

@@ -28,6 +28,7 @@ pub enum PlantedFault {
     ReadFromDeposedLeader,
     IgnorePredecessor,
     OmitCachedRead,
+    IgnoreLostChanges,
 }
 
 /// Equal for equal seeds.

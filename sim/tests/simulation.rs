@@ -17,6 +17,7 @@ fn quick_seeds_keep_every_promise() {
         "refused writes",
         "commits after a hand-over",
         "commits after a cached read",
+        "changes followed",
         "positions confirmed by a client",
     ] {
         assert!(reports.iter().any(|report| report.event_counts.contains_key(event)), "no seed has {event}");
@@ -73,6 +74,11 @@ fn committing_after_an_aborted_predecessor_is_caught() {
 #[test]
 fn committing_with_an_unvalidated_cached_read_is_caught() {
     assert_fault_is_caught(PlantedFault::OmitCachedRead, "stale cached read");
+}
+
+#[test]
+fn keeping_a_row_cache_that_has_missed_changes_is_caught() {
+    assert_fault_is_caught(PlantedFault::IgnoreLostChanges, "lost change");
 }
 
 const THREE_NODES: Bounds = Bounds { node_count: 3, max_term: 3, max_campaigns: 2, max_restarts: 2, omit: None };

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use waterline_protocol::changed_keys::RecentChanges;
 use waterline_protocol::page::{HandOverRow, Lock, LockMode, LockTarget, LockWait, Release};
 use waterline_types::control::Layout;
 use waterline_types::footprint::{CachedRead, CachedReads, Footprint};
@@ -22,6 +23,7 @@ use crate::world::Host;
 
 const ACCOUNT_COUNT: u64 = 24;
 const SLOT_COUNT: u32 = 2;
+const RECENT_CHANGE_COUNT: usize = 64;
 const LOCK_TIMEOUT_MS: u64 = 200;
 
 struct Client {
@@ -57,6 +59,7 @@ pub fn start_client(host: Host) {
         let session = Cell::new(open_session(&host).await);
         let client = Rc::new(Client { host: host.clone(), session, layouts: RefCell::new(vec![Rc::default()]) });
         (0..SLOT_COUNT).for_each(|slot| host.spawn_task(client.clone().run_slot(slot)));
+        host.spawn_task(follow_changes(host.clone()));
         let reader = host.clone();
         host.spawn_task(async move {
             loop {
@@ -71,6 +74,31 @@ pub fn start_client(host: Host) {
             host.sleep_ms(200).await;
         }
     });
+}
+
+/// Follows the changes as a row cache does, across changes of leader, and checks that none is missing.
+async fn follow_changes(host: Host) {
+    let (mut after, mut recent) = (Lsn::ZERO, RecentChanges::new(Lsn::ZERO, RECENT_CHANGE_COUNT));
+    loop {
+        host.sleep_ms(host.world.draw_number(1..100)).await;
+        let reply = host.call_log(|_| Request::FollowChanges(after)).await;
+        let (position, changes) = expect_reply!(reply, Ok(Reply::Changes(reply)) => reply);
+        match changes {
+            _ if position.lsn <= after => continue,
+            Some(changes) => changes.iter().for_each(|(lsn, item)| recent.push_item(lsn, item)),
+            None if host.world.planted_fault == Some(PlantedFault::IgnoreLostChanges) => {}
+            None => recent = RecentChanges::new(position.lsn, RECENT_CHANGE_COUNT),
+        }
+        let mut model = host.world.model.borrow_mut();
+        for key in (0..ACCOUNT_COUNT).map(encode_key) {
+            if model.is_replaced_between(&key, after, position.lsn) {
+                let columns = recent.get_changed_columns(TABLE, hash_table_key(TABLE, &key), after);
+                assert_ne!(columns, ColumnMask::EMPTY, "lost change: {key:?} in ({after}, {}]", position.lsn);
+                model.count_event("changes followed");
+            }
+        }
+        after = position.lsn;
+    }
 }
 
 impl Client {

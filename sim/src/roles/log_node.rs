@@ -147,6 +147,7 @@ impl LogProcess {
                 responder.send(Ok(Reply::Position(position.lsn, quorum)));
             }
             Request::GetTerm => responder.send(Ok(Reply::Term(node.get_consensus().get_term_report()))),
+            Request::FollowChanges(after) => responder.send(node.get_recent_changes(after).map(Reply::Changes)),
             Request::SessionHeartbeat(session) => responder.send(node.renew_session(session).map(|_| Reply::Done)),
             Request::NodeHeartbeat(heartbeat) => responder.send(node.record_heartbeat(heartbeat).map(|_| Reply::Done)),
             Request::ChangeMembership(change) => responder.send(node.change_membership(&change).map(|()| Reply::Done)),
