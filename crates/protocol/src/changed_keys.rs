@@ -9,7 +9,8 @@ use waterline_types::footprint::CachedRead;
 use waterline_types::key::hash_table_key;
 use waterline_types::{ColumnMask, Commit, Lsn, Replaced, TableId, varint};
 
-const CHAIN_COUNT: usize = 1 << 16;
+/// The chains' heads fit in a core's cache, and most look-ups read nothing else.
+const CHAIN_COUNT: usize = 1 << 14;
 /// Bounds a look-up of a hot key from an old position.
 const MAX_VISITED_ITEMS: usize = 4096;
 /// Tables whose ids are equal modulo this number form a group.
@@ -46,7 +47,7 @@ fn get_table_group(table: TableId) -> usize {
 }
 
 impl ChangedKeys {
-    pub fn iter(&self) -> impl Iterator<Item = (Lsn, ChangedItem)> {
+    pub fn iter(&self) -> impl Iterator<Item = (Lsn, ChangedItem)> + Clone {
         let (mut rest, mut lsn) = (&self.items[..], 0u64);
         let items = std::iter::from_fn(move || {
             lsn = lsn.saturating_add(varint::read_u64(&mut rest)?);
@@ -77,8 +78,8 @@ pub struct RecentChanges {
     entries: VecDeque<Entry>,
     /// Entries are numbered from 1. This is the number of the last.
     last_number: u64,
-    /// By key hash, the number of the newest entry.
-    chain_heads: Vec<u64>,
+    /// By key hash, the number and the LSN of the newest entry.
+    chain_heads: Vec<(u64, Lsn)>,
     /// The newest [`ChangedItem::Table`] of each table in `entries`.
     table_lsns: BTreeMap<TableId, Lsn>,
     /// No table of a group was written above its position.
@@ -88,7 +89,7 @@ pub struct RecentChanges {
 impl RecentChanges {
     /// Keeps up to `capacity` of the changes above `base_lsn`.
     pub fn new(base_lsn: Lsn, capacity: usize) -> Self {
-        let (entries, chain_heads) = (VecDeque::new(), vec![0; CHAIN_COUNT.min(capacity)]);
+        let (entries, chain_heads) = (VecDeque::new(), vec![(0, Lsn::ZERO); CHAIN_COUNT.min(capacity)]);
         let (table_lsns, group_lsns) = (BTreeMap::new(), [base_lsn; TABLE_GROUP_COUNT]);
         Self { capacity, base_lsn, entries, last_number: 0, chain_heads, table_lsns, group_lsns }
     }
@@ -130,7 +131,7 @@ impl RecentChanges {
             0
         } else {
             let chain_index = self.get_chain_index(value);
-            let previous_number = std::mem::replace(&mut self.chain_heads[chain_index], self.last_number);
+            let (previous_number, _) = std::mem::replace(&mut self.chain_heads[chain_index], (self.last_number, lsn));
             u32::try_from(self.last_number - previous_number).unwrap_or(0)
         };
         self.entries.push_back(Entry { lsn, value, columns, chain_distance });
@@ -150,8 +151,11 @@ impl RecentChanges {
         if after < self.base_lsn || self.table_lsns.get(&table).is_some_and(|&lsn| lsn > after) {
             return ColumnMask::ALL;
         }
-        let mut changed_columns = ColumnMask::EMPTY;
-        let mut age = self.last_number - self.chain_heads[self.get_chain_index(key_hash)];
+        let (head_number, head_lsn) = self.chain_heads[self.get_chain_index(key_hash)];
+        if head_lsn <= after {
+            return ColumnMask::EMPTY;
+        }
+        let (mut changed_columns, mut age) = (ColumnMask::EMPTY, self.last_number - head_number);
         for _ in 0..MAX_VISITED_ITEMS {
             let entry = self.entries.len().checked_sub(age as usize + 1).map(|index| &self.entries[index]);
             let Some(entry) = entry.filter(|entry| entry.lsn > after) else { return changed_columns };

@@ -147,12 +147,17 @@ impl RowCacheWriter {
     }
 
     /// `changes` are those from at most the cache's position through `position`, or `None` if they are not known.
-    pub fn advance_to(&self, position: &ReadPosition, changes: Option<impl Iterator<Item = (Lsn, ChangedItem)>>) {
+    pub fn advance_to(
+        &self,
+        position: &ReadPosition,
+        changes: Option<impl Iterator<Item = (Lsn, ChangedItem)> + Clone>,
+    ) {
         let (mut state, cache) = (self.state.lock(), &self.cache);
         let previous_lsn = cache.get_position();
         match changes {
             _ if position.lsn <= previous_lsn => return,
             Some(changes) => {
+                self.prefetch_buckets(changes.clone());
                 for (lsn, item) in changes.filter(|&(lsn, _)| lsn > previous_lsn) {
                     state.changes.push_item(lsn, item);
                     self.apply_change(lsn, item);
@@ -167,6 +172,15 @@ impl RowCacheWriter {
         }
         cache.get_words()[SCHEMA_LSN_INDEX].store(position.schema_lsn.0, Ordering::Release);
         cache.get_words()[POSITION_INDEX].store(position.lsn.0, Ordering::Release);
+    }
+
+    /// The loads are independent, so their cache misses overlap.
+    fn prefetch_buckets(&self, changes: impl Iterator<Item = (Lsn, ChangedItem)>) {
+        for (_, item) in changes {
+            if let ChangedItem::Key(hash, _) = item {
+                std::hint::black_box(self.cache.get_bucket(hash)[0].load(Ordering::Relaxed));
+            }
+        }
     }
 
     fn apply_change(&self, lsn: Lsn, item: ChangedItem) {

@@ -41,9 +41,9 @@ pub(super) struct Batch<S> {
     byte_count: usize,
 }
 
-impl<S> Default for Batch<S> {
-    fn default() -> Self {
-        Self { records: Vec::new(), receipts: Vec::new(), byte_count: 0 }
+impl<S> Batch<S> {
+    fn with_capacity(record_count: usize) -> Self {
+        Self { records: Vec::with_capacity(record_count), receipts: Vec::with_capacity(record_count), byte_count: 0 }
     }
 }
 
@@ -80,7 +80,7 @@ impl<S> Sequencer<S> {
             changes: RecentChanges::new(state.lsn, MAX_RECENT_CHANGES),
             state,
             admission: Admission::default(),
-            open_batch: Batch::default(),
+            open_batch: Batch::with_capacity(0),
             sealed_batches: VecDeque::new(),
             last_batch_number: 0,
             proposed_batches: VecDeque::new(),
@@ -212,7 +212,8 @@ impl<S> Sequencer<S> {
         let is_due = pipelined_count < MAX_PIPELINED_ENTRIES || self.is_batch_full();
         (self.has_open_batch() && is_due && consensus.can_propose()).then(|| {
             self.last_batch_number += 1;
-            self.sealed_batches.push_back((None, std::mem::take(&mut self.open_batch)));
+            let next_batch = Batch::with_capacity(2 * self.open_batch.records.len());
+            self.sealed_batches.push_back((None, std::mem::replace(&mut self.open_batch, next_batch)));
             (self.last_batch_number, self.encoder.finish_batch(self.state.lsn))
         })
     }
