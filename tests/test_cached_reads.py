@@ -98,7 +98,10 @@ def test_row_cache_follows_the_log_across_changes_of_leader(cluster: Cluster) ->
                 assert reader.execute(f"SELECT {READ}").fetchall() == [(value,)]
 
         check_reads()
-        for stop_node, start_node in (cluster.pause_node, cluster.resume_node), (cluster.kill_node, cluster.restart_node):
+        for stop_node, start_node in (
+            (cluster.pause_node, cluster.resume_node),
+            (cluster.kill_node, cluster.restart_node),
+        ):
             leader = str(cluster.get_leader())
             stop_node(leader)
             check_reads()

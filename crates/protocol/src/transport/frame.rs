@@ -1,5 +1,6 @@
 //! Frame reading, and the output queue that batches frames into writes.
 
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -21,6 +22,10 @@ const MAX_RETAINED_BYTES: usize = 4 * 1024 * 1024;
 /// Below this rate, waiting for a millisecond would save few packets.
 const BUSY_FRAMES_PER_SECOND: u64 = 1500;
 const FULL_BATCH_BYTES: usize = 32 * 1024;
+/// Smaller batches gain too little from compression, and larger ones would be delayed by it.
+const COMPRESSED_BATCH_SIZES: RangeInclusive<usize> = 512..=2 * FULL_BATCH_BYTES;
+/// Set in the length of a frame that is an LZ4 block of other frames. The previous such frames are its dictionary.
+const COMPRESSED_FLAG: u32 = 1 << 31;
 
 /// Appends one frame. On an error, `output` is unchanged.
 pub(super) fn encode_frame(output: &mut Vec<u8>, payload: &impl Serialize) -> Result<()> {
@@ -40,20 +45,32 @@ pub(super) fn encode_frame(output: &mut Vec<u8>, payload: &impl Serialize) -> Re
 #[derive(Default)]
 pub(super) struct FrameReader {
     buffer: BytesMut,
+    /// The frames of the last compressed batch, and the part of them that is not returned yet.
+    dictionary: Bytes,
+    decompressed: Bytes,
 }
 
 impl FrameReader {
     /// The buffer grows with the bytes received, not with the length that a header claims.
     pub async fn read_frame(&mut self, stream: &mut (impl AsyncRead + Unpin), max_bytes: usize) -> Result<Bytes> {
         loop {
-            if let Some(header) = self.buffer.first_chunk() {
-                let length = u32::from_le_bytes(*header) as usize;
+            if !self.decompressed.is_empty() {
+                return self.take_decompressed_frame();
+            }
+            if let Some(&header) = self.buffer.first_chunk() {
+                let header = u32::from_le_bytes(header);
+                let length = (header & !COMPRESSED_FLAG) as usize;
                 if length > max_bytes {
                     return Err(error!(LimitExceeded, "frame of {length} bytes exceeds the limit of {max_bytes}"));
                 }
                 if self.buffer.len() >= HEADER_BYTES + length {
                     self.buffer.advance(HEADER_BYTES);
-                    return Ok(self.buffer.split_to(length).freeze());
+                    let payload = self.buffer.split_to(length).freeze();
+                    if header & COMPRESSED_FLAG == 0 {
+                        return Ok(payload);
+                    }
+                    self.decompress_batch(&payload)?;
+                    continue;
                 }
             }
             if self.buffer.capacity() - self.buffer.len() < READ_BYTES / 4 {
@@ -64,6 +81,31 @@ impl FrameReader {
             }
         }
     }
+
+    fn decompress_batch(&mut self, payload: &[u8]) -> Result<()> {
+        let (byte_count, block) = postcard::take_from_bytes::<usize>(payload)?;
+        let max_bytes = byte_count.min(*COMPRESSED_BATCH_SIZES.end());
+        let frames = lz4_flex::block::decompress_with_dict(block, max_bytes, &self.dictionary);
+        self.dictionary = frames.map_err(|cause| error!(Corrupt, "cannot decompress a batch: {cause}"))?.into();
+        self.decompressed = self.dictionary.clone();
+        Ok(())
+    }
+
+    fn take_decompressed_frame(&mut self) -> Result<Bytes> {
+        match self.decompressed.try_get_u32_le().map(|length| length as usize) {
+            Ok(length) if length <= self.decompressed.len() => Ok(self.decompressed.split_to(length)),
+            _ => Err(error!(Corrupt, "a compressed batch ends inside a frame")),
+        }
+    }
+}
+
+/// Returns one frame that holds `frames`.
+fn compress_batch(frames: &[u8], dictionary: &[u8]) -> Result<Vec<u8>> {
+    let mut frame = postcard::to_io(&frames.len(), vec![0; HEADER_BYTES])?;
+    frame.extend(lz4_flex::block::compress_with_dict(frames, dictionary));
+    let header = (frame.len() - HEADER_BYTES) as u32 | COMPRESSED_FLAG;
+    frame[..HEADER_BYTES].copy_from_slice(&header.to_le_bytes());
+    Ok(frame)
 }
 
 /// When a queued frame is written. A frame never overtakes an earlier one.
@@ -125,27 +167,87 @@ impl OutputQueue {
         self.frames.lock().bytes.len()
     }
 
-    /// Writes queued frames until the stream fails. With `is_batching`, a busy connection writes once per millisecond.
+    /// Writes queued frames until the stream fails. With `is_batching`, a busy connection writes once per millisecond,
+    /// and compresses what it writes.
     pub async fn run_writer(&self, mut stream: impl AsyncWrite + Unpin, is_batching: bool) -> Result<()> {
         let (mut batch, mut rate, mut is_busy) = (QueuedFrames::default(), RateMeter::new(Instant::now()), false);
+        let mut dictionary = Vec::new();
         loop {
             self.has_frames.notified().await;
             let urgency = self.is_urgent.notified();
-            if is_busy && self.frames.lock().urgency < Urgency::Immediate {
+            let can_wait = self.frames.lock().urgency < Urgency::Immediate;
+            if can_wait && is_busy {
                 metrics::counter!("waterline_transport_delayed_writes_total").increment(1);
                 // The runtime rounds the deadline up to its next millisecond, at which all connections write together.
                 let _ = tokio::time::timeout(Duration::from_nanos(1), urgency).await;
-            } else {
+            } else if can_wait {
                 // Tasks that are already runnable add their frames to this write.
                 tokio::task::yield_now().await;
             }
             std::mem::swap(&mut batch, &mut self.frames.lock());
-            stream.write_all(&batch.bytes).await?;
+            if is_busy && COMPRESSED_BATCH_SIZES.contains(&batch.bytes.len()) {
+                metrics::counter!("waterline_transport_compressed_writes_total").increment(1);
+                stream.write_all(&compress_batch(&batch.bytes, &dictionary)?).await?;
+                dictionary.clone_from(&batch.bytes);
+            } else {
+                stream.write_all(&batch.bytes).await?;
+            }
             stream.flush().await?;
             is_busy = is_batching && rate.add_events(batch.frame_count, Instant::now()) >= BUSY_FRAMES_PER_SECOND;
             batch.bytes.clear();
             batch.bytes.shrink_to(MAX_RETAINED_BYTES);
             (batch.frame_count, batch.urgency) = (0, Urgency::Deferred);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// Returns the payloads of some batches, and the stream that holds them, in which most are compressed.
+    fn generate_stream(random: &mut StdRng) -> (Vec<String>, Vec<u8>) {
+        let (mut payloads, mut stream, mut dictionary) = (Vec::new(), Vec::new(), Vec::new());
+        for _ in 0..20 {
+            let mut frames = Vec::new();
+            for _ in 0..random.random_range(1..10) {
+                payloads.push(random.random_range(0..20).to_string().repeat(random.random_range(0..200)));
+                encode_frame(&mut frames, payloads.last().unwrap()).unwrap();
+            }
+            if random.random_bool(0.7) {
+                stream.extend(compress_batch(&frames, &dictionary).unwrap());
+                dictionary = frames;
+            } else {
+                stream.extend(frames);
+            }
+        }
+        (payloads, stream)
+    }
+
+    #[tokio::test]
+    async fn compressed_and_plain_frames_arrive_in_order() {
+        for seed in 0..50 {
+            let (payloads, stream) = generate_stream(&mut StdRng::seed_from_u64(seed));
+            let (mut reader, mut input) = (FrameReader::default(), &stream[..]);
+            for expected in payloads {
+                let frame = reader.read_frame(&mut input, MAX_FRAME_BYTES).await.unwrap();
+                assert_eq!(postcard::from_bytes::<&str>(&frame).unwrap(), expected);
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_damaged_stream_ends_in_an_error_without_a_panic() {
+        for seed in 0..500 {
+            let random = &mut StdRng::seed_from_u64(seed);
+            let (_, mut stream) = generate_stream(random);
+            let index = random.random_range(0..stream.len());
+            stream[index] = random.random();
+            let (mut reader, mut input) = (FrameReader::default(), &stream[..]);
+            while reader.read_frame(&mut input, MAX_FRAME_BYTES).await.is_ok() {}
         }
     }
 }

@@ -3,7 +3,7 @@
 //! A frame is a little-endian `u32` length and a postcard payload: a request id and a request, or the same id and a
 //! result. Frames that are queued while a write is in progress leave in the next write, so a busy connection batches
 //! without delay. A busy connection to another machine also holds its calls for up to a millisecond, because packets
-//! run out long before bytes do. Requests on one connection arrive in order; replies may come in any order.
+//! run out first, and compresses them. Requests on one connection arrive in order; replies may come in any order.
 
 mod frame;
 mod handshake;
