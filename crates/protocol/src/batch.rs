@@ -1,6 +1,6 @@
 //! The encoding of a batch of records. The log stores batches, and sends them to its readers as they are.
 //!
-//! A batch is a header and a body, which is an LZ4 block if that is smaller. The body has, for each record, the number
+//! A batch is a header and a body, which is an LZ4 block if that is much smaller. The body has, for each record, the number
 //! of LSNs skipped before it and the record. Only filtered batches skip LSNs. Everything is in postcard's format.
 
 use bytes::Bytes;
@@ -11,6 +11,8 @@ use crate::transport::MAX_FRAME_BYTES;
 
 /// Smaller bodies gain too little from compression, and larger ones would hold up the commits behind them.
 const COMPRESSED_SIZES: std::ops::Range<usize> = 512..16 << 20;
+/// Every reader decompresses a batch, which is not worth a saving below this fraction.
+const MIN_SAVING_DIVISOR: usize = 8;
 /// No LZ4 block expands by more than this factor.
 const MAX_LZ4_RATIO: usize = 255;
 const MAX_HEADER_BYTES: usize = 32;
@@ -110,7 +112,9 @@ impl PlainBatch {
     pub fn compress(self) -> Bytes {
         let compressed = COMPRESSED_SIZES.contains(&self.body.len()).then(|| lz4_flex::compress(&self.body));
         let (tag, stored_body) = match &compressed {
-            Some(compressed) if compressed.len() < self.body.len() => (TAG_LZ4, compressed),
+            Some(compressed) if compressed.len() < self.body.len() - self.body.len() / MIN_SAVING_DIVISOR => {
+                (TAG_LZ4, compressed)
+            }
             _ => (TAG_PLAIN, &self.body),
         };
         let mut batch = Vec::with_capacity(MAX_HEADER_BYTES + stored_body.len());

@@ -16,6 +16,7 @@ use crate::rate::RateMeter;
 pub const MAX_FRAME_BYTES: usize = 384 * 1024 * 1024;
 const HEADER_BYTES: usize = size_of::<u32>();
 const READ_BYTES: usize = 64 * 1024;
+const MAX_RESERVED_BYTES: usize = 4 * 1024 * 1024;
 /// A larger output buffer is freed after its write.
 const MAX_RETAINED_BYTES: usize = 4 * 1024 * 1024;
 
@@ -51,7 +52,7 @@ pub(super) struct FrameReader {
 }
 
 impl FrameReader {
-    /// The buffer grows with the bytes received, not with the length that a header claims.
+    /// Beyond `MAX_RESERVED_BYTES`, the buffer grows with the bytes received, not with the length that a header claims.
     pub async fn read_frame(&mut self, stream: &mut (impl AsyncRead + Unpin), max_bytes: usize) -> Result<Bytes> {
         loop {
             if !self.decompressed.is_empty() {
@@ -71,6 +72,11 @@ impl FrameReader {
                     }
                     self.decompress_batch(&payload)?;
                     continue;
+                }
+                // Growing in steps would copy the start of a large frame at each one.
+                if length > READ_BYTES {
+                    self.buffer
+                        .reserve((length.min(MAX_RESERVED_BYTES) + READ_BYTES).saturating_sub(self.buffer.len()));
                 }
             }
             if self.buffer.capacity() - self.buffer.len() < READ_BYTES / 4 {
