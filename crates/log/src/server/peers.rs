@@ -45,6 +45,12 @@ impl Link {
     }
 }
 
+/// The buffer is sized first, because growing it would copy the entries again.
+fn encode_envelope(envelope: &Envelope) -> Replicate {
+    let byte_count = postcard::experimental::serialized_size(envelope).unwrap_or(0);
+    Replicate(append_encoded(envelope, Vec::with_capacity(byte_count)).into())
+}
+
 pub(super) struct Peers {
     config: Arc<ClusterConfig>,
     transport: Transport,
@@ -73,8 +79,7 @@ impl Peers {
             self.links.insert(to.clone(), Link::new(&self.transport, &node.address));
         }
         if let Some(link) = self.links.get(to)
-            && let Err(error) =
-                link.select_peer(&envelope.message).send(&Replicate(append_encoded(envelope, Vec::new()).into()))
+            && let Err(error) = link.select_peer(&envelope.message).send(&encode_envelope(envelope))
         {
             tracing::debug!(%to, %error, "dropped a message");
         }
