@@ -35,6 +35,7 @@ value as the operand of `=`, `<`, `>` and `<>`, in six engines; then random DDL 
 | A partitioned table has its partitions' field ids | One that was attached kept its own, and was refused for good | The ids come from the partitions |
 | A slice of an Arrow array is sent as a slice | A view array sends all its buffers with each slice: 108 MB for 16 MB, and quadratic | Results use `large_string` |
 | DataFusion's decimal `sum` fails on overflow, as its `+` does | It wraps around | 256 bits above 28 digits |
+| Exact decimal literals affect only decimals | DataFusion converts a float beside one to `decimal(30,15)`, so `x > 0.0` lost 1e-20 | The decimal is converted instead |
 | Engines match Parquet statistics by field id | Trino before 436 matches them by name, and loses rows when a query reads two columns of which one has the other's former name | Documented. `parquet.ignore-statistics` had no effect in 434. A field id in each Parquet name would work, but would spoil the files for readers by name |
 
 These agree with the specifications: the field ids of manifests and delete files; explicit sequence numbers in `EXISTING` entries,

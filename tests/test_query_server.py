@@ -170,6 +170,21 @@ def test_sums_of_wide_decimals_are_exact(cluster: Cluster) -> None:
         assert cluster.query(sql, "query-server") == cluster.query(sql), sql
 
 
+def test_floats_are_not_converted_to_decimals(cluster: Cluster) -> None:
+    cluster.query("CREATE TABLE ratios (id int PRIMARY KEY, ratio float8, single real, price numeric(6,2))")
+    cluster.query("INSERT INTO ratios VALUES (1, 1e-20, 2e7, 0.25), (2, 1e300, 0.5, 2), (3, NULL, NULL, 0)")
+    for sql in (
+        "SELECT id FROM ratios WHERE ratio > 0.0 AND single > 0.25 ORDER BY id",
+        "SELECT ratio * 0.5, single * price, ratio BETWEEN 0.0 AND 0.5, ratio IN (0.0, 1.5) FROM ratios ORDER BY id",
+        "SELECT coalesce(ratio, 0.5), CASE WHEN id = 1 THEN ratio ELSE price END FROM ratios ORDER BY id",
+        "SELECT sum(half) + 0.5 FROM (SELECT ratio * 0.5 AS half FROM ratios) AS halves WHERE half > 0.0",
+        "SELECT ratio * 0.5, sum(single * 0.5) FROM ratios GROUP BY ratio * 0.5 ORDER BY 1",
+        "SELECT id FROM ratios WHERE (SELECT min(ratio * 0.5) FROM ratios) > price * 1.0",
+        "SELECT a.id, b.id FROM ratios AS a JOIN ratios AS b ON a.ratio = b.price",
+    ):
+        assert cluster.query(sql, "query-server") == cluster.query(sql), sql
+
+
 def test_optimizer_may_change_the_nullability_of_a_result(cluster: Cluster) -> None:
     sql = "SELECT DISTINCT ON (n % 3) n FROM generate_series(1, 10) AS numbers(n) ORDER BY n % 3, n DESC"
     assert cluster.query(sql, "query-server") == [(9,), (10,), (8,)]

@@ -13,6 +13,7 @@ use datafusion::execution::SessionStateBuilder;
 use datafusion::execution::context::SQLOptions;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::logical_expr::{ColumnarValue, Volatility, create_udf};
+use datafusion::optimizer::Analyzer;
 use datafusion::prelude::{DataFrame, SessionConfig, SessionContext};
 use datafusion::scalar::ScalarValue;
 use futures::stream::BoxStream;
@@ -23,8 +24,8 @@ use waterline_protocol::ClusterConfig;
 use waterline_protocol::analytics::{DEFAULT_DATABASE, Principal};
 use waterline_types::{Lsn, error};
 
+use crate::arithmetic::{FloatRule, register_overflow_checks};
 use crate::catalog::{TableSummary, build_catalog_list, summarize_tables};
-use crate::overflow::register_overflow_checks;
 use crate::snapshot::{Snapshot, SnapshotSource};
 use crate::statement::Statement;
 use crate::status::wrap_storage_error;
@@ -209,7 +210,10 @@ impl Engine {
         statement: &Statement,
         strategy: Strategy,
     ) -> Result<DataFrame> {
+        let mut analyzer_rules = Analyzer::new().rules;
+        analyzer_rules.insert(0, Arc::new(FloatRule));
         let state = SessionStateBuilder::new()
+            .with_analyzer_rules(analyzer_rules)
             .with_config(self.build_session_config(scope, strategy))
             .with_runtime_env(self.environment.clone())
             .with_catalog_list(build_catalog_list(snapshot, &scope.principal)?)

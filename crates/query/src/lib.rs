@@ -2,12 +2,12 @@
 //!
 //! A statement reads all tables at one position, the newest or any retained one. The server keeps no state.
 
+mod arithmetic;
 mod catalog;
 pub mod client;
 mod connection;
 mod engine;
 mod memory;
-mod overflow;
 mod pruning;
 mod scan;
 mod service;

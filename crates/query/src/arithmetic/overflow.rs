@@ -5,17 +5,15 @@ use std::sync::Arc;
 
 use arrow::compute::kernels::numeric;
 use arrow::datatypes::{DataType, Field, FieldRef};
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{DFSchema, internal_err};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::execution::FunctionRegistry;
 use datafusion::functions_aggregate::sum::sum_udaf;
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::type_coercion::functions::fields_with_udf;
-use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator,
     ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, WindowFunctionDefinition,
@@ -25,6 +23,8 @@ use datafusion::physical_expr_common::datum::apply;
 use datafusion::prelude::SessionContext;
 use datafusion::scalar::ScalarValue;
 use datafusion::sql::sqlparser::ast::BinaryOperator;
+
+use super::rewrite_expressions;
 
 pub fn register_overflow_checks(context: &mut SessionContext) -> Result<()> {
     context.register_udaf(Arc::new(UnresolvedSum(Signature::user_defined(Volatility::Immutable)).into()))?;
@@ -75,19 +75,11 @@ impl AnalyzerRule for OverflowRule {
     }
 
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
-        plan.transform_up_with_subqueries(|plan| {
-            let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));
-            plan.map_expressions(|expression| {
-                let name = names.save(&expression);
-                let rewritten = expression.transform_up(|expression| rewrite_expression(expression, &schema))?;
-                Ok(rewritten.update_data(|expression| name.restore(expression)))
-            })
-        })
-        .data()
+        plan.transform_up_with_subqueries(|plan| rewrite_expressions(plan, add_overflow_check)).data()
     }
 }
 
-fn rewrite_expression(mut expression: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+fn add_overflow_check(mut expression: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     let is_integer = |operand: &Expr| operand.get_type(schema).map(|data_type| data_type.is_integer());
     let call_checked = |operator, operands| Ok(Transformed::yes(build_checked_call(operator, operands)));
     let (function, arguments) = match expression {
