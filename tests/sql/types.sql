@@ -64,3 +64,13 @@ SELECT * FROM spans WHERE span > ROW(1, 'a'::text);
 SELECT * FROM spans WHERE span > ROW(0);
 DO $$ BEGIN PERFORM FROM spans WHERE span = ROW(1, 2); EXCEPTION WHEN datatype_mismatch THEN RAISE '%', SQLERRM; END $$;
 RESET enable_seqscan;
+-- Values whose text PostgreSQL rejects, or reads as another value.
+CREATE TYPE timed AS (label text, duration interval);
+CREATE TABLE oddities (id int PRIMARY KEY, duration interval, zoned timetz[], query tsquery, path jsonpath, circle circle, timed timed);
+INSERT INTO oddities VALUES (1, '1 day', '{12:00+01}', 'a & b', '$.a', circle(point(0, 0), 1), ROW('a', '1 day'));
+INSERT INTO oddities SELECT 2, duration, ARRAY[timetz '12:00+00' AT TIME ZONE interval '20 hours'], 'a & (b & c)',
+    '(exists($.a)).type()', circle(point(0, 0), -1), ROW(repeat('a', 10000), duration)::timed
+    FROM (SELECT interval '-9223372036854775807 microseconds' - interval '1 microsecond') AS minimum (duration);
+SELECT *, query = 'a & (b & c)' FROM oddities;
+\evict
+UPDATE oddities SET id = id + 10 RETURNING *, query = 'a & (b & c)';

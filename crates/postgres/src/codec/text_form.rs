@@ -3,15 +3,25 @@
 use std::ffi::{CStr, c_int};
 
 use pgrx::pg_sys::{self, Datum, Oid};
+use waterline_types::{Value, error};
 
 use super::stable_text::IS_STORED_VALUE;
-use crate::ffi::with_temporary_context;
+use crate::error::raise_error;
+use crate::ffi::{call_guarded, with_temporary_context};
 
 unsafe extern "C" {
     static mut bytea_output: c_int;
     static mut xmloption: c_int;
 }
 
+unsafe extern "C-unwind" {
+    fn datumEstimateSpace(datum: Datum, is_null: bool, is_by_value: bool, length: c_int) -> usize;
+    fn datumSerialize(datum: Datum, is_null: bool, is_by_value: bool, length: c_int, output: &mut *mut u8);
+    fn datumRestore(input: &mut *const u8, is_null: &mut bool) -> Datum;
+}
+
+/// Precedes the output of `datumSerialize` in an exceptional value. No text has this byte.
+const IMAGE_MARKER: u8 = 0;
 const BYTEA_OUTPUT_HEX: c_int = 1;
 const XMLOPTION_CONTENT: c_int = 1;
 
@@ -75,6 +85,7 @@ impl Drop for CanonicalSettings {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TextForm {
+    type_oid: Oid,
     input_function: Oid,
     input_parameter: Oid,
     output_function: Oid,
@@ -82,11 +93,10 @@ pub struct TextForm {
 
 impl TextForm {
     pub unsafe fn for_type(type_oid: Oid) -> Self {
-        let mut form =
-            Self { input_function: Oid::INVALID, input_parameter: Oid::INVALID, output_function: Oid::INVALID };
-        pg_sys::getTypeInputInfo(type_oid, &mut form.input_function, &mut form.input_parameter);
-        pg_sys::getTypeOutputInfo(type_oid, &mut form.output_function, &mut false);
-        form
+        let (mut input_function, mut input_parameter, mut output_function) = Default::default();
+        pg_sys::getTypeInputInfo(type_oid, &mut input_function, &mut input_parameter);
+        pg_sys::getTypeOutputInfo(type_oid, &mut output_function, &mut false);
+        Self { type_oid, input_function, input_parameter, output_function }
     }
 
     pub unsafe fn with_text<T>(self, datum: Datum, visit: impl FnOnce(&[u8]) -> T) -> T {
@@ -96,10 +106,82 @@ impl TextForm {
         })
     }
 
-    /// Allocates the value in the current memory context.
-    pub unsafe fn parse(self, text: &[u8]) -> Datum {
+    /// Appends the text of `datum` to `row` if that parses to an equal value. Otherwise appends the datum's image as an
+    /// exceptional value.
+    pub unsafe fn encode_verified(self, datum: Datum, row: &mut Vec<u8>) {
+        self.with_text(datum, |text| {
+            let flags = pg_sys::TYPECACHE_EQ_OPR_FINFO as c_int;
+            let definition = &mut *pg_sys::lookup_type_cache(self.type_oid, flags);
+            let equality = &mut definition.eq_opr_finfo;
+            let is_exact = self.try_parse(text).is_some_and(|parsed| {
+                equality.fn_oid == Oid::INVALID
+                    || pg_sys::FunctionCall2Coll(equality, pg_sys::DEFAULT_COLLATION_OID, datum, parsed).value() != 0
+            });
+            if is_exact {
+                return Value::Bytes(text).encode(row);
+            }
+            let (is_by_value, length) = (definition.typbyval, c_int::from(definition.typlen));
+            let datum = if length == -1 { pg_sys::pg_detoast_datum(datum.cast_mut_ptr()).into() } else { datum };
+            let mut image =
+                vec![IMAGE_MARKER; 1 + call_guarded!(datumEstimateSpace(datum, false, is_by_value, length))];
+            call_guarded!(datumSerialize(datum, false, is_by_value, length, &mut image[1..].as_mut_ptr()));
+            Value::Exceptional(&image).encode(row);
+        });
+    }
+
+    /// Returns the value that has the text or the image `bytes`, in the current memory context.
+    pub unsafe fn parse(self, bytes: &[u8]) -> Datum {
+        if let [IMAGE_MARKER, image @ ..] = bytes {
+            return call_guarded!(datumRestore(&mut image.as_ptr(), &mut false));
+        }
         let _settings = CanonicalSettings::install();
-        let c_string = pg_sys::pnstrdup(text.as_ptr().cast(), text.len());
-        pg_sys::OidInputFunctionCall(self.input_function, c_string, self.input_parameter, -1)
+        self.try_parse(bytes).unwrap_or_else(|| {
+            let text = String::from_utf8_lossy(bytes);
+            raise_error(error!(Corrupt, "the stored text {text:?} is not a value of type {}", self.type_oid.to_u32()))
+        })
+    }
+
+    /// The canonical settings must be installed. An input function that can fail softly also sends no notices.
+    unsafe fn try_parse(self, text: &[u8]) -> Option<Datum> {
+        let (mut function, mut datum) = (pg_sys::FmgrInfo::default(), Datum::null());
+        let mut errors = pg_sys::ErrorSaveContext { type_: pg_sys::NodeTag::T_ErrorSaveContext, ..Default::default() };
+        pg_sys::fmgr_info(self.input_function, &mut function);
+        let (text, errors) = (pg_sys::pnstrdup(text.as_ptr().cast(), text.len()), (&raw mut errors).cast());
+        pg_sys::InputFunctionCallSafe(&mut function, text, self.input_parameter, -1, errors, &mut datum)
+            .then_some(datum)
+    }
+}
+
+/// Returns whether every value of `type_oid` is known to parse from its text. Many types have values that do not, such
+/// as a `circle` with a negative radius, or whose text loses something, such as the grouping in a `tsquery`.
+pub unsafe fn is_text_exact(type_oid: Oid) -> bool {
+    use pg_sys::*;
+    let base_type = getBaseType(type_oid);
+    match get_typtype(base_type) as u8 {
+        TYPTYPE_ENUM => true,
+        TYPTYPE_RANGE => is_text_exact(get_range_subtype(base_type)),
+        TYPTYPE_BASE if get_element_type(base_type) != Oid::INVALID => is_text_exact(get_element_type(base_type)),
+        _ => [
+            BOOLOID,
+            BPCHAROID,
+            BYTEAOID,
+            CIDROID,
+            DATEOID,
+            FLOAT4OID,
+            FLOAT8OID,
+            INETOID,
+            INT2OID,
+            INT4OID,
+            INT8OID,
+            JSONBOID,
+            JSONOID,
+            NUMERICOID,
+            TEXTOID,
+            TIMESTAMPOID,
+            TIMESTAMPTZOID,
+            UUIDOID,
+            VARCHAROID,
+        ]
+        .contains(&base_type),
     }
 }

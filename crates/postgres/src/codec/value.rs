@@ -6,7 +6,7 @@ use pgrx::pg_sys::{self, Datum, Oid};
 use waterline_types::{ColumnType, Value, error};
 
 use super::numeric::{self, MAX_DECIMAL_BYTES, Numeric};
-use super::text_form::TextForm;
+use super::text_form::{TextForm, is_text_exact};
 use crate::error::raise_error;
 use crate::ffi::{self, ContextSwitch, VARLENA_HEADER_BYTES};
 
@@ -30,16 +30,23 @@ enum Representation {
     Oid,
     Float32,
     Float64,
-    Decimal { precision: u8, scale: u8 },
+    Decimal {
+        precision: u8,
+        scale: u8,
+    },
     Money,
     Date,
     Time,
-    Timestamp { has_time_zone: bool },
+    Timestamp {
+        has_time_zone: bool,
+    },
     Uuid,
     Text,
     Name,
     Binary,
     TextForm,
+    /// As `TextForm`, but each value is parsed again before it is stored.
+    VerifiedTextForm,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,7 +128,8 @@ impl ValueCodec {
             pg_sys::PG_NODE_TREEOID => Representation::Text,
             pg_sys::PG_NDISTINCTOID | pg_sys::PG_DEPENDENCIESOID | pg_sys::PG_MCV_LISTOID => Representation::Binary,
             _ if OID_TYPES.contains(&base_type.to_u32()) => Representation::Oid,
-            _ => Representation::TextForm,
+            _ if is_text_exact(base_type) => Representation::TextForm,
+            _ => Representation::VerifiedTextForm,
         };
         Self { representation, text_form: TextForm::for_type(base_type) }
     }
@@ -140,7 +148,10 @@ impl ValueCodec {
             Representation::Timestamp { has_time_zone: false } => ColumnType::Timestamp,
             Representation::Timestamp { has_time_zone: true } => ColumnType::TimestampTz,
             Representation::Uuid => ColumnType::Uuid,
-            Representation::Text | Representation::Name | Representation::TextForm => ColumnType::Text,
+            Representation::Text
+            | Representation::Name
+            | Representation::TextForm
+            | Representation::VerifiedTextForm => ColumnType::Text,
             Representation::Binary => ColumnType::Binary,
         }
     }
@@ -172,6 +183,7 @@ impl ValueCodec {
             Representation::Text | Representation::Binary => Some(Value::Bytes(ffi::get_varlena_bytes(datum))),
             Representation::Name => Some(Value::Bytes(CStr::from_ptr(datum.cast_mut_ptr()).to_bytes())),
             Representation::TextForm => return self.text_form.with_text(datum, |text| Value::Bytes(text).encode(row)),
+            Representation::VerifiedTextForm => return self.text_form.encode_verified(datum, row),
         };
         match value {
             Some(value) => value.encode(row),
@@ -210,7 +222,8 @@ impl ValueCodec {
             (Value::Bytes(bytes), Representation::Name) if bytes.len() < NAME_BYTES => {
                 memory.copy_padded(bytes, NAME_BYTES)
             }
-            (Value::Bytes(text), Representation::TextForm) | (Value::Exceptional(text), _) => {
+            (Value::Bytes(text), Representation::TextForm | Representation::VerifiedTextForm)
+            | (Value::Exceptional(text), _) => {
                 let _switch = ContextSwitch::new((memory.get_context)());
                 self.text_form.parse(text)
             }
