@@ -9,7 +9,7 @@ use waterline_types::{Lsn, Result, error};
 use crate::LogClient;
 use crate::batch::decode_batch;
 use crate::log::{FeedFilter, Fetch, FetchReply, MAX_FETCH_WAIT, RecordBatch};
-use crate::log_client::{MAX_CONNECTION_TIMEOUT, RETRY_INTERVAL, is_retryable};
+use crate::log_client::{MAX_CONNECTION_TIMEOUT, RETRY_INTERVAL};
 use crate::transport::{ReplyStream, is_loopback_address};
 
 const FETCH_TIMEOUT: Duration = MAX_FETCH_WAIT.saturating_add(Duration::from_millis(500));
@@ -69,7 +69,7 @@ impl LogFeed {
             for _ in 0..node_count {
                 match tokio::time::timeout(timeout, self.receive_batch()).await {
                     Ok(Ok(batch)) => return Ok(batch),
-                    Ok(Err(error)) if !is_retryable(&error) => final_error = Some(error),
+                    Ok(Err(error)) if !error.is_retryable() => final_error = Some(error),
                     _ => {}
                 }
                 self.node_index = (self.node_index + 1) % node_count;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use waterline_types::record::SingletonRole;
-use waterline_types::{Epoch, ErrorKind, Lsn, Result, error};
+use waterline_types::{Epoch, Lsn, Result, error};
 
 use crate::log::{GetLayout, HEARTBEAT_INTERVAL, NodeHeartbeat, ReadPosition};
 use crate::transport::{Call, Peer, Service, Transport};
@@ -92,7 +92,7 @@ where
                 error = wait_for_probe_failure(peer) => Err(error),
             };
             match result {
-                Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::WrongNode) => {
+                Err(error) if error.is_retryable() => {
                     causes.push(error.message);
                 }
                 result => {

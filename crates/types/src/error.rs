@@ -86,6 +86,12 @@ impl Error {
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
         Self { kind, message: message.into() }
     }
+
+    /// Returns whether another node, or a later attempt, may serve the request. One node that refuses the cluster's
+    /// secret is misconfigured, and must not fail a request that the others can serve.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self.kind, ErrorKind::Unavailable | ErrorKind::WrongNode | ErrorKind::Unauthorized)
+    }
 }
 
 /// Builds an [`Error`] from a kind and format arguments: `error!(Corrupt, "page {index} is truncated")`.

@@ -104,7 +104,7 @@ impl Channel {
             return outcome.map(Reply::Receipt);
         }
         let receipt = outcome.map_err(|cause| match cause.kind {
-            ErrorKind::Unavailable | ErrorKind::SessionFenced => {
+            ErrorKind::Unavailable | ErrorKind::Unauthorized | ErrorKind::SessionFenced => {
                 error!(OutcomeUnknown, "the outcome of the commit is unknown: {cause}")
             }
             // The log recorded nothing, and an abort record for each refusal would fill its disk.

@@ -17,7 +17,7 @@ use waterline_protocol::page::{PageRequest, Read};
 use waterline_protocol::transport::{Call, Peer, Transport, Urgency};
 use waterline_protocol::{ClusterConfig, LogClient, Role};
 use waterline_types::control::Layout;
-use waterline_types::{Epoch, Error, ErrorKind, Lsn, NodeName, Result, SHARD_COUNT, ShardId, ShardSet, TableId, error};
+use waterline_types::{Epoch, Error, Lsn, NodeName, Result, SHARD_COUNT, ShardId, ShardSet, TableId, error};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -186,7 +186,7 @@ impl Router {
     }
 
     /// Sends `build_request(group)` to the server of each group of `shards`, in parallel, and passes each reply to
-    /// `accept_reply`. A group is retried if its call or `accept_reply` fails with `Unavailable` or `WrongNode`.
+    /// `accept_reply`. A group is retried if its call or `accept_reply` fails with a retryable error.
     pub async fn call_shards<C: Call<PageRequest>>(
         &self,
         mut shards: ShardSet,
@@ -230,7 +230,7 @@ impl Router {
 /// The outer error is final, and the inner one calls for a retry.
 fn separate_retryable_error<T>(result: Result<T>) -> Result<Result<T, Error>> {
     match result {
-        Err(error) if !matches!(error.kind, ErrorKind::Unavailable | ErrorKind::WrongNode) => Err(error),
+        Err(error) if !error.is_retryable() => Err(error),
         result => Ok(result),
     }
 }

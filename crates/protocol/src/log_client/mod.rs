@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use waterline_types::{Error, ErrorKind, NodeName, Record, Result, error};
+use waterline_types::{ErrorKind, NodeName, Record, Result, error};
 
 use crate::log::{GetLogStatus, LogRequest, LogStatus, Receipt, Submit, SubmitOnce};
 use crate::transport::{Call, Peer, Transport};
@@ -73,10 +73,6 @@ pub(crate) struct Directory {
     leader_index: AtomicUsize,
     /// The highest term in which a survey found a leader.
     leader_term: Mutex<u64>,
-}
-
-pub(crate) fn is_retryable(error: &Error) -> bool {
-    matches!(error.kind, ErrorKind::Unavailable | ErrorKind::WrongNode)
 }
 
 impl Directory {
@@ -153,7 +149,7 @@ impl LogClient {
     pub async fn submit(&self, record: Record) -> Result<Receipt> {
         let (request, deadline) = (SubmitOnce(record), Instant::now() + self.retry_timeout);
         match self.call_node(self.directory.get_leader_index(), &request, deadline).await {
-            Err(error) if is_retryable(&error) => {
+            Err(error) if error.is_retryable() => {
                 let timeout = deadline.saturating_duration_since(Instant::now());
                 self.call_leader_with_timeout(&Submit(request.0), timeout).await
             }
@@ -161,7 +157,8 @@ impl LogClient {
         }
     }
 
-    /// Resends `request` until a leader answers it, or fails with `Unavailable` after the retry timeout.
+    /// Resends `request` until a leader answers it, or fails with `Unavailable` after the retry timeout. Fails
+    /// with `Unauthorized` at once if every node refuses the secret.
     pub async fn call_leader<C: Call<LogRequest>>(&self, request: &C) -> Result<C::Reply> {
         self.call_leader_with_timeout(request, self.retry_timeout).await
     }
@@ -177,7 +174,7 @@ impl LogClient {
             let mut causes = Vec::new();
             for index in (first_index..node_count).chain(0..first_index) {
                 match self.call_node(index, request, deadline).await {
-                    Err(error) if is_retryable(&error) => causes.push(error.message),
+                    Err(error) if error.is_retryable() => causes.push(error),
                     result => {
                         if index != first_index {
                             directory.leader_index.store(index, Ordering::Relaxed);
@@ -186,8 +183,12 @@ impl LogClient {
                     }
                 }
             }
+            if causes.iter().all(|cause| cause.kind == ErrorKind::Unauthorized) {
+                return Err(causes.swap_remove(0));
+            }
             directory.survey_nodes();
             if Instant::now() >= deadline {
+                let causes: Vec<_> = causes.into_iter().map(|cause| cause.message).collect();
                 return Err(error!(Unavailable, "no log leader answered within {timeout:.1?}: {}", causes.join("; ")));
             }
             tokio::time::sleep(RETRY_INTERVAL).await;

@@ -242,8 +242,7 @@ impl ConnectionTask {
 impl Drop for ConnectionTask {
     fn drop(&mut self) {
         let cause = self.cause.take().unwrap_or_else(|| error!(Unavailable, "connection closed"));
-        let is_permanent = matches!(cause.kind, ErrorKind::Unauthorized | ErrorKind::InvalidInput);
-        let kind = if is_permanent { cause.kind } else { ErrorKind::Unavailable };
+        let kind = if cause.kind == ErrorKind::Unauthorized { cause.kind } else { ErrorKind::Unavailable };
         let mut calls = self.connection.calls.lock();
         calls.failure = Some(Error::new(kind, format!("{}: {cause}", self.address)));
         calls.senders.clear();
