@@ -11,7 +11,7 @@ use pgrx::pg_sys::{self, Cost, IndexOptInfo, NodeTag, Oid, PlannerInfo, RelOptIn
 use crate::error::raise_unsupported;
 use crate::index::{IndexKind, IndexLayout};
 use crate::local::BackendLocal;
-use crate::{ddl, ffi, handle, relation, snapshot};
+use crate::{ddl, ffi, handle, relation, sequence, snapshot};
 
 /// Assumed for a table that was never analyzed or was empty then. Too many rows only cost a small table a few
 /// look-ups, whereas too few would make every statement scan a table that has grown.
@@ -42,22 +42,27 @@ unsafe extern "C-unwind" fn plan_query(
     options: c_int,
     parameters: pg_sys::ParamListInfo,
 ) -> *mut pg_sys::PlannedStmt {
+    let query = sequence::replace_identity_values(query);
     let statement = match NEXT_PLANNER_HOOK.get() {
         Some(hook) => ffi::call_guarded!(hook(query, text, options, parameters)),
         None => pg_sys::standard_planner(query, text, options, parameters),
     };
-    ffi::iter_pointers((*statement).permInfos).for_each(|permissions| check_system_columns(permissions));
+    ffi::iter_pointers((*statement).permInfos).for_each(|permissions| check_system_columns(statement, permissions));
     statement
 }
 
-unsafe fn check_system_columns(permissions: *mut pg_sys::RTEPermissionInfo) {
+unsafe fn check_system_columns(statement: *mut pg_sys::PlannedStmt, permissions: *mut pg_sys::RTEPermissionInfo) {
     for attribute in ffi::iter_attribute_numbers((*permissions).selectedCols).take_while(|&number| number < 0) {
         let table = relation::open_relation((*permissions).relid);
         if !relation::is_stored(table.as_ptr()) && (*table.rd_rel).relkind as u8 != pg_sys::RELKIND_PARTITIONED_TABLE {
             return;
         }
         match attribute {
-            pg_sys::SelfItemPointerAttributeNumber => handle::expose_identifiers(),
+            pg_sys::SelfItemPointerAttributeNumber => {
+                handle::expose_identifiers();
+                // Each process numbers the rows by itself, so the plan must run without its workers.
+                (*statement).parallelModeNeeded = false;
+            }
             pg_sys::TableOidAttributeNumber | pg_sys::MaxTransactionIdAttributeNumber => {}
             _ => raise_unsupported("reading xmin, cmin or cmax", "For optimistic locking, keep a version column."),
         }

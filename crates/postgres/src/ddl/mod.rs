@@ -53,7 +53,7 @@ pub use self::fence::{exists_at, fence_writers, get_wait_policy};
 pub use self::launcher::{describe_process, wait_for_latch};
 pub use self::progress::wait_for_schema;
 pub use self::publish::{prepare_commit, record_commit};
-pub use self::utility::is_running_reindex;
+pub use self::utility::{is_running_reindex, run_utility};
 use crate::ffi::call_guarded;
 
 type AuthenticationHook = Option<unsafe extern "C-unwind" fn(*mut c_void, c_int)>;

@@ -1,7 +1,7 @@
-//! The hooks around utility statements.
+//! What runs around utility statements.
 
 use std::cell::Cell;
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{c_int, c_void};
 
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, NodeTag, Oid};
@@ -24,12 +24,9 @@ enum StatementKind {
 static RUNNING_KIND: BackendLocal<Cell<StatementKind>> = BackendLocal::new(Cell::new(StatementKind::Other));
 /// The innermost such statement is REINDEX.
 static IS_REINDEX: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
-static mut NEXT_UTILITY_HOOK: pg_sys::ProcessUtility_hook_type = None;
 static mut NEXT_ACCESS_HOOK: pg_sys::object_access_hook_type = None;
 
 pub unsafe fn install_hooks() {
-    NEXT_UTILITY_HOOK = pg_sys::ProcessUtility_hook;
-    pg_sys::ProcessUtility_hook = Some(process_utility);
     NEXT_ACCESS_HOOK = pg_sys::object_access_hook;
     pg_sys::object_access_hook = Some(observe_object_access);
 }
@@ -71,40 +68,17 @@ impl Drop for RunningStatement {
     }
 }
 
-#[pg_guard]
-#[allow(clippy::too_many_arguments)]
-unsafe extern "C-unwind" fn process_utility(
+/// Runs `plan` through `run_statement`, which takes a plan and whether it must leave that unchanged.
+pub unsafe fn run_utility(
     plan: *mut pg_sys::PlannedStmt,
-    source: *const c_char,
     is_read_only_tree: bool,
     context: pg_sys::ProcessUtilityContext::Type,
-    parameters: pg_sys::ParamListInfo,
-    environment: *mut pg_sys::QueryEnvironment,
-    destination: *mut pg_sys::DestReceiver,
-    completion: *mut pg_sys::QueryCompletion,
+    run_statement: impl Fn(*mut pg_sys::PlannedStmt, bool),
 ) {
-    let run_statement = |plan, is_read_only| match NEXT_UTILITY_HOOK {
-        Some(next_hook) => call_guarded!(next_hook(
-            plan,
-            source,
-            is_read_only,
-            context,
-            parameters,
-            environment,
-            destination,
-            completion
-        )),
-        None => pg_sys::standard_ProcessUtility(
-            plan,
-            source,
-            is_read_only,
-            context,
-            parameters,
-            environment,
-            destination,
-            completion,
-        ),
-    };
+    // The bootstrap script runs in single-user mode, and its objects are not replicated.
+    if !pg_sys::IsPostmasterEnvironment {
+        return run_statement(plan, is_read_only_tree);
+    }
     let tag = (*(*plan).utilityStmt).type_;
     if tag == NodeTag::T_VariableSetStmt
         && let Some((local_plan, lsn)) = super::exported_snapshot::split_import(plan)
@@ -114,10 +88,7 @@ unsafe extern "C-unwind" fn process_utility(
     }
     let kind = classify_statement(tag);
     if kind == StatementKind::Other {
-        let is_handled = tag == NodeTag::T_CopyStmt && crate::sequence::run_copy(plan, source, environment, completion);
-        if !is_handled {
-            run_statement(plan, is_read_only_tree);
-        }
+        run_statement(plan, is_read_only_tree);
         if tag == NodeTag::T_DiscardStmt {
             discard_session_state(&*(*plan).utilityStmt.cast());
         }

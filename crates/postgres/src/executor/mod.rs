@@ -14,7 +14,7 @@ use pgrx::pg_sys::{self, QueryDesc};
 
 pub use self::reuse::forbid_reuse;
 use crate::local::BackendLocal;
-use crate::{ffi, parallel, snapshot, speculation, transaction};
+use crate::{ddl, ffi, parallel, sequence, snapshot, speculation, transaction};
 
 static NEXT_START_HOOK: BackendLocal<Cell<pg_sys::ExecutorStart_hook_type>> = BackendLocal::new(Cell::new(None));
 static NEXT_RUN_HOOK: BackendLocal<Cell<pg_sys::ExecutorRun_hook_type>> = BackendLocal::new(Cell::new(None));
@@ -189,29 +189,32 @@ unsafe extern "C-unwind" fn run_utility(
     destination: *mut pg_sys::DestReceiver,
     completion: *mut pg_sys::QueryCompletion,
 ) {
-    speculation::validate();
-    run_statement_step(StatementKind::Utility, || match NEXT_UTILITY_HOOK.get() {
-        Some(hook) => {
-            ffi::call_guarded!(hook(
-                statement,
-                text,
-                is_read_only_tree,
-                context,
-                parameters,
-                environment,
-                destination,
-                completion
-            ))
-        }
-        None => pg_sys::standard_ProcessUtility(
-            statement,
+    let run_statement = |plan, is_read_only| match NEXT_UTILITY_HOOK.get() {
+        Some(hook) => ffi::call_guarded!(hook(
+            plan,
             text,
-            is_read_only_tree,
+            is_read_only,
+            context,
+            parameters,
+            environment,
+            destination,
+            completion
+        )),
+        None => pg_sys::standard_ProcessUtility(
+            plan,
+            text,
+            is_read_only,
             context,
             parameters,
             environment,
             destination,
             completion,
         ),
+    };
+    speculation::validate();
+    run_statement_step(StatementKind::Utility, || {
+        if !sequence::run_copy(statement, text, environment, completion) {
+            ddl::run_utility(statement, is_read_only_tree, context, run_statement);
+        }
     });
 }

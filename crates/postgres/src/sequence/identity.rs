@@ -3,7 +3,7 @@
 //! PostgreSQL evaluates their `NextValueExpr` without the function manager. The planner hook replaces that node in
 //! queries. COPY plans its defaults without the hook, so a COPY that needs them is started here.
 
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{c_char, c_void};
 use std::ptr::null_mut;
 
 use pgrx::pg_guard;
@@ -11,7 +11,7 @@ use pgrx::pg_sys::{self, CoercionForm, Node, NodeTag, Oid};
 
 use crate::ddl::catalog::OpenRelation;
 use crate::error::Report;
-use crate::ffi::{call_guarded, get_attributes, iter_pointers};
+use crate::ffi::{get_attributes, iter_pointers};
 
 /// Marks a call of `nextval` for an identity column, which needs no privilege on the sequence. SQL text cannot
 /// produce this form for `nextval`.
@@ -19,13 +19,6 @@ const IDENTITY_CALL_FORM: CoercionForm::Type = CoercionForm::COERCE_SQL_SYNTAX;
 
 unsafe extern "C" {
     fn waterline_get_copy_defaults(state: pg_sys::CopyFromState) -> *mut *mut pg_sys::ExprState;
-}
-
-static mut NEXT_PLANNER_HOOK: pg_sys::planner_hook_type = None;
-
-pub unsafe fn install_hooks() {
-    NEXT_PLANNER_HOOK = pg_sys::planner_hook;
-    pg_sys::planner_hook = Some(plan_query);
 }
 
 pub unsafe fn is_identity_call(call: pg_sys::FunctionCallInfo) -> bool {
@@ -74,33 +67,25 @@ unsafe extern "C-unwind" fn has_next_value(node: *mut Node, context: *mut c_void
         }
 }
 
-#[pg_guard]
-unsafe extern "C-unwind" fn plan_query(
-    query: *mut pg_sys::Query,
-    source: *const c_char,
-    options: c_int,
-    parameters: pg_sys::ParamListInfo,
-) -> *mut pg_sys::PlannedStmt {
+/// Returns `query`, or a copy in which identity columns call `nextval`.
+pub unsafe fn replace_identity_values(query: *mut pg_sys::Query) -> *mut pg_sys::Query {
     let may_write = (*query).commandType != pg_sys::CmdType::CMD_SELECT || (*query).hasModifyingCTE;
     let has_identity = may_write && has_next_value(query.cast(), null_mut());
-    let query = if has_identity { replace_next_value(query.cast(), null_mut()).cast() } else { query };
-    match NEXT_PLANNER_HOOK {
-        Some(next_hook) => call_guarded!(next_hook(query, source, options, parameters)),
-        None => pg_sys::standard_planner(query, source, options, parameters),
-    }
+    if has_identity { replace_next_value(query.cast(), null_mut()).cast() } else { query }
 }
 
-/// Runs a COPY FROM into a permanent table with identity columns. Returns false for any other COPY.
+/// Runs a COPY FROM into a permanent table with identity columns. Returns false for any other statement.
 pub unsafe fn run_copy(
     plan: *mut pg_sys::PlannedStmt,
     source: *const c_char,
     environment: *mut pg_sys::QueryEnvironment,
     completion: *mut pg_sys::QueryCompletion,
 ) -> bool {
-    let statement = &*(*plan).utilityStmt.cast::<pg_sys::CopyStmt>();
-    if !statement.is_from {
+    let statement = (*plan).utilityStmt.cast::<pg_sys::CopyStmt>();
+    if !pgrx::is_a(statement.cast(), NodeTag::T_CopyStmt) || !(*statement).is_from {
         return false;
     }
+    let statement = &*statement;
     let table = OpenRelation(pg_sys::table_openrv(statement.relation, pg_sys::RowExclusiveLock as i32));
     let has_identity = get_attributes((*table.0).rd_att).iter().any(|column| column.attidentity != 0);
     let has_row_security = pg_sys::check_enable_rls((*table.0).rd_id, Oid::INVALID, true)

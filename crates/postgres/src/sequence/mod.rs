@@ -18,7 +18,7 @@ use waterline_client::gateway::block_on;
 use waterline_types::record::{SequenceDefinition, SequenceState};
 use waterline_types::{ErrorKind, Record, SequenceId};
 
-pub use self::identity::run_copy;
+pub use self::identity::{replace_identity_values, run_copy};
 pub use self::page::{create_page, forget_cluster_state, read_page, refresh_page};
 pub use self::ranges::RangeCache;
 use crate::builtin::{BuiltinFunction, replace_function};
@@ -72,7 +72,6 @@ pub unsafe fn initialize() {
     for (oid, name, replacement) in replacements {
         ORIGINALS.borrow_mut().insert(oid, replace_function(oid, name, replacement).or_raise());
     }
-    identity::install_hooks();
     NEXT_PERMISSION_HOOK = pg_sys::ExecutorCheckPerms_hook;
     pg_sys::ExecutorCheckPerms_hook = Some(refresh_scanned_sequences);
 }
