@@ -2,7 +2,7 @@
 
 use pgrx::pg_sys::{Datum, FunctionCallInfo};
 
-use crate::{snapshot, table};
+use crate::{ddl, snapshot, table};
 
 /// Exports `$name` as a version-1 function, with the record `$info_name` that PostgreSQL looks for.
 macro_rules! export_function {
@@ -13,11 +13,12 @@ macro_rules! export_function {
         }
 
         #[unsafe(no_mangle)]
-        pub unsafe extern "C-unwind" fn $name(_call: FunctionCallInfo) -> Datum {
-            pgrx::pgrx_extern_c_guard(|| $body)
+        pub unsafe extern "C-unwind" fn $name(call: FunctionCallInfo) -> Datum {
+            pgrx::pgrx_extern_c_guard(|| $body(call))
         }
     };
 }
 
-export_function!(waterline_table_handler, pg_finfo_waterline_table_handler, table::get_routine().into());
-export_function!(waterline_current_lsn, pg_finfo_waterline_current_lsn, snapshot::fetch_newest_lsn().0.into());
+export_function!(waterline_table_handler, pg_finfo_waterline_table_handler, |_| table::get_routine().into());
+export_function!(waterline_current_lsn, pg_finfo_waterline_current_lsn, |_| snapshot::fetch_newest_lsn().0.into());
+export_function!(waterline_serve_peer, pg_finfo_waterline_serve_peer, ddl::serve_peer);

@@ -5,28 +5,28 @@
 
 #![allow(unsafe_op_in_unsafe_fn, clippy::missing_safety_doc)]
 
-pub mod builtin;
-pub mod codec;
-pub mod ddl;
-pub mod error;
+mod builtin;
+mod codec;
+mod ddl;
+mod error;
 mod executor;
-pub mod ffi;
+mod ffi;
 mod functions;
 mod handle;
 mod huge_pages;
 mod index;
-pub mod local;
+mod local;
 mod parallel;
 mod planner;
-pub mod relation;
+mod relation;
 mod scan;
-pub mod sequence;
+mod sequence;
 mod settings;
 mod slot;
-pub mod snapshot;
+mod snapshot;
 mod speculation;
 mod table;
-pub mod transaction;
+mod transaction;
 mod waits;
 
 use pgrx::{pg_guard, pg_sys};

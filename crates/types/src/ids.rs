@@ -51,9 +51,6 @@ impl Lsn {
     }
 }
 
-/// Table and sequence ids below this value are reserved for system objects with fixed ids.
-pub const FIRST_ALLOCATED_ID: u32 = 64;
-
 impl SequenceId {
     /// The sequence that table and sequence ids are allocated from.
     pub const OBJECT_IDS: SequenceId = SequenceId(0);

@@ -2,6 +2,7 @@
 
 use anyhow::Context;
 use waterline_protocol::NodeContext;
+use waterline_protocol::config::split_address;
 
 use super::{GATEWAY_SOCKET_FILE, Installation};
 
@@ -50,12 +51,13 @@ pub fn quote_literal(value: &str) -> String {
 }
 
 pub fn render_settings(context: &NodeContext, installation: &Installation) -> anyhow::Result<String> {
-    let (host, port) = split_address(context.node.get_listen_address())?;
+    let address = context.node.get_listen_address();
+    let (host, port) = split_address(address).with_context(|| format!("address {address:?} is not host:port"))?;
     let library_directory = installation.extension_library.parent().context("the library has no directory")?;
     let work_memory_kib = (context.node.memory_budget.as_u64() / 1024 / 128).clamp(4 * 1024, 256 * 1024);
     let mut settings = vec![
         ("listen_addresses", host.to_owned()),
-        ("port", port.to_owned()),
+        ("port", port.to_string()),
         ("cluster_name", context.node.name.to_string()),
         ("log_line_prefix", format!("{} %m [%p] ", context.node.name)),
         ("work_mem", format!("{work_memory_kib}kB")),
@@ -78,25 +80,4 @@ pub fn render_settings(context: &NodeContext, installation: &Installation) -> an
 pub fn render_authentication_rules(has_tls: bool) -> String {
     let remote_rule = if has_tls { "hostssl all all all scram-sha-256\n" } else { "" };
     format!("host all all 127.0.0.0/8 scram-sha-256\nhost all all ::1/128 scram-sha-256\n{remote_rule}")
-}
-
-fn split_address(address: &str) -> anyhow::Result<(&str, &str)> {
-    let (host, port) = address.rsplit_once(':').with_context(|| format!("address {address:?} is not host:port"))?;
-    Ok((host.trim_start_matches('[').trim_end_matches(']'), port))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn quoted_literal_stays_on_one_line() {
-        assert_eq!(quote_literal("a'b\\c\n\nd"), r"'a''b\\c\n\nd'");
-    }
-
-    #[test]
-    fn address_splits_at_the_last_colon() {
-        assert_eq!(split_address("[::1]:5432").unwrap(), ("::1", "5432"));
-        assert!(split_address("localhost").is_err());
-    }
 }

@@ -61,10 +61,6 @@ impl Page {
         Ok(Self { bytes, entry_offsets, lsn_offset })
     }
 
-    pub fn get_entry_count(&self) -> usize {
-        self.entry_offsets.len()
-    }
-
     pub fn get_memory_bytes(&self) -> usize {
         self.bytes.len() + self.entry_offsets.capacity() * size_of::<u32>() + 2 * size_of::<Self>()
     }

@@ -143,31 +143,11 @@ unsafe extern "C-unwind" fn call_function(call: FunctionCallInfo) -> Datum {
     }
     // The next statement must see what the previous holder committed.
     crate::snapshot::discard_position();
-    register_release_callback();
+    super::release::register_callback();
     result
 }
 
-unsafe fn register_release_callback() {
-    static mut IS_REGISTERED: bool = false;
-    if !IS_REGISTERED {
-        IS_REGISTERED = true;
-        pg_sys::RegisterResourceReleaseCallback(Some(release_after_transaction), std::ptr::null_mut());
-    }
-}
-
-#[pg_guard]
-unsafe extern "C-unwind" fn release_after_transaction(
-    phase: pg_sys::ResourceReleasePhase::Type,
-    is_commit: bool,
-    is_top_level: bool,
-    _argument: *mut std::ffi::c_void,
-) {
-    if phase == pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_AFTER_LOCKS && (is_top_level || !is_commit) {
-        release_unheld_locks();
-    }
-}
-
-/// While it does, a commit must pass through `require_held_locks`.
+/// While the session holds one, a commit must pass through `require_held_locks`.
 #[inline]
 pub fn holds_advisory_locks() -> bool {
     SESSION.borrow().as_ref().is_some_and(|session| !session.locks.is_empty())

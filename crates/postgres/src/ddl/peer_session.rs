@@ -2,7 +2,6 @@
 
 use std::cell::Cell;
 
-use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum};
 
 use super::locks::APPLY_LOCK;
@@ -17,14 +16,7 @@ use crate::local::BackendLocal;
 static IS_SERVING: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 static IS_ENTRY_WRITTEN: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
-#[unsafe(no_mangle)]
-pub extern "C" fn pg_finfo_waterline_serve_peer() -> &'static pg_sys::Pg_finfo_record {
-    &pg_sys::Pg_finfo_record { api_version: 1 }
-}
-
-#[pg_guard]
-#[unsafe(no_mangle)]
-pub unsafe extern "C-unwind" fn waterline_serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
+pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
     let payload = get_varlena_bytes((*call).args.as_slice(1)[0].value);
     match postcard::from_bytes(payload).map_err(Into::into).or_raise() {
         PeerRequest::Begin { node_name, pid } => {

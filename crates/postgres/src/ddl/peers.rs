@@ -4,12 +4,12 @@
 //! No promise depends on this module. A node that does not answer is skipped: the log rejects its writes under the
 //! old schema, and its next read position makes it catch up. With the module, its transactions wait instead of failing.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::ffi::CStr;
 use std::time::{Duration, Instant};
 
-use pgrx::{pg_guard, pg_sys};
+use pgrx::pg_sys;
 use serde::{Deserialize, Serialize};
 use waterline_types::{Lsn, SequenceId};
 
@@ -221,7 +221,7 @@ pub unsafe fn acquire_locks_within(locks: &[HeldLock], timeout: Option<Duration>
     if locks.is_empty() {
         return false;
     }
-    register_release_callback();
+    super::release::register_callback();
     PEERS.borrow_mut().requested_locks.extend(&locks);
     let (mut peers, mut refusal) = (take_active_peers(), None);
     let deadline = timeout.map(|timeout| Instant::now() + timeout);
@@ -289,23 +289,9 @@ pub unsafe fn broadcast_after_commit(request: &PeerRequest) {
     PEERS.borrow_mut().idle = peers;
 }
 
-unsafe fn register_release_callback() {
-    static IS_REGISTERED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
-    if !IS_REGISTERED.replace(true) {
-        pg_sys::RegisterResourceReleaseCallback(Some(release_after_subtransaction), std::ptr::null_mut());
-    }
-}
-
 /// Releases on the other nodes what an aborted subtransaction has released here.
-#[pg_guard]
-unsafe extern "C-unwind" fn release_after_subtransaction(
-    phase: pg_sys::ResourceReleasePhase::Type,
-    is_commit: bool,
-    is_top_level: bool,
-    _argument: *mut std::ffi::c_void,
-) {
-    if phase == pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_AFTER_LOCKS
-        && !(is_commit || is_top_level || pg_sys::proc_exit_inprogress)
+pub unsafe fn release_unheld_locks() {
+    if !pg_sys::proc_exit_inprogress
         && let Ok(mut state) = PEERS.try_borrow_mut()
     {
         let locks: Vec<_> = state.requested_locks.extract_if(.., |lock| !lock.is_held()).collect();

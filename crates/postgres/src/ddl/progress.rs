@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use pgrx::{pg_guard, pg_sys};
+use pgrx::pg_sys;
 use waterline_types::Lsn;
 
 use super::locks::get_blocking_pids;
@@ -19,11 +19,7 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
 static PENDING_ADVANCE: BackendLocal<Cell<Option<(u64, Lsn)>>> = BackendLocal::new(Cell::new(None));
 
 pub fn advance_at_commit(version: u64, lsn: Lsn) {
-    static IS_REGISTERED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
-    if !IS_REGISTERED.replace(true) {
-        // SAFETY: the callback is a static function without an argument.
-        unsafe { pg_sys::RegisterResourceReleaseCallback(Some(announce_after_commit), std::ptr::null_mut()) };
-    }
+    super::release::register_callback();
     PENDING_ADVANCE.set(Some((version, lsn)));
 }
 
@@ -39,17 +35,8 @@ pub fn end_transaction(is_committed: bool) {
 }
 
 /// Runs after the commit has sent its cache invalidations.
-#[pg_guard]
-unsafe extern "C-unwind" fn announce_after_commit(
-    phase: pg_sys::ResourceReleasePhase::Type,
-    is_commit: bool,
-    is_top_level: bool,
-    _argument: *mut std::ffi::c_void,
-) {
-    if phase == pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_AFTER_LOCKS
-        && is_commit
-        && is_top_level
-        && !pg_sys::IsTransactionState()
+pub unsafe fn announce_after_commit() {
+    if !pg_sys::IsTransactionState()
         && let Some((_, lsn)) = PENDING_ADVANCE.take()
     {
         get_state().announce_progress(lsn);

@@ -74,11 +74,6 @@ impl<R: Serialize> Responder<R> {
         self.inner.send(result, Urgency::Normal);
     }
 
-    /// Sends a borrowed or pre-encoded value that serializes exactly as `R` does.
-    pub fn send_equivalent(mut self, reply: &impl Serialize) {
-        self.inner.send(Ok(reply), Urgency::Normal);
-    }
-
     /// Sends one of the replies to a [`Peer::call_stream`](super::Peer::call_stream). [`Self::send`] sends the last.
     pub fn send_partial(&self, reply: &R) -> Result<()> {
         self.push_partial(reply, Urgency::Normal)
