@@ -49,11 +49,28 @@ row groups under a filter.
 The REST specification has 404 for an unknown warehouse and an unknown `parent`. The catalog returns empty listings, because it
 knows databases and schemas only through their tables.
 
+## PostgreSQL
+
+Sources: `tableam.h`, `amapi.h` and `xact.c` of 18, and the contrib modules that ship with it. Each suspicion became a script that
+ran on Waterline and on stock PostgreSQL.
+
+| Assumption | Fact | Change |
+|---|---|---|
+| A scan key has its index column's type | The operand of a composite column can be any record. `ROW(...)` gave wrong rows and crashed the server | Such a key is a filter |
+| A type reads back what it prints | The smallest `interval`, a large `timetz` zone and some `jsonpath` and `circle` values do not, which made the row unreadable. `tsquery` and `seg` read back as another value | A text form is verified when it is written. The binary image is the fallback |
+| Nothing fails after `XACT_EVENT_PRE_COMMIT` | The ON COMMIT actions of temporary tables run later | They run before the commit |
+| Rows in a portal's store are ready to send | They are formatted later, which can fail after an early commit | No early commit if it can |
+| A function is announced in each statement that calls it | PL/pgSQL keeps an expression for the whole transaction, so a repeated statement ran its side effects twice | No further speculation in that transaction |
+| An error belongs to the subtransaction that sees it | Starting an exception block checks the enclosing statement. Its handler caught that error and could loop forever | A SQLSTATE that `WHEN OTHERS` does not catch |
+| A plan that reads `ctid` runs in one process | Workers number their rows independently | Such a plan starts no workers |
+| Extensions reach sequences, notifications and locks through SQL | `autoinc`, `tcn` and `pgrowlocks` use the C functions, and so see one node's state. `autoinc` repeated values | They are refused |
+
 ## No mismatch found
 
 - S3: a 409 on a conditional put is retried by the library and then resolved by reading. Listings are paged by the library.
   Parts are equal and within the limits. The library detects an error inside a 200 reply to CompleteMultipartUpload.
-- raft-rs: the order of writes and messages, and temporary storage errors. Also a reading of the calling code only.
+- raft-rs, by reading `raft.rs` and `raft_log.rs` of 0.7.0: the order of writes, messages and persistence reports; temporary storage
+  errors; snapshots; membership changes at apply time; leader transfer; pre-vote.
 - PostgreSQL: about 60 statements aimed at the access-method entries that are left out crashed nothing. A refused
   `CREATE INDEX CONCURRENTLY` left an index that blocked VACUUM FULL, and extensions that read pages, such as `amcheck`,
   reported XX001.
@@ -63,3 +80,4 @@ knows databases and schemas only through their tables.
 - Only permanent keys work. Instance roles would need a credential provider, and role chaining limits a vended session to
   one hour, which is less than the default `max_scan_seconds`.
 - Each table's files share one prefix, so a sudden rate of cold reads can be throttled until S3 has repartitioned it.
+- A NaN in a float array loses its sign.
