@@ -65,8 +65,9 @@ impl RowCacheWriter {
 
     /// Caches a version that was live at `read_lsn`.
     pub fn insert_read(&self, table: TableId, key: &[u8], version_lsn: Lsn, row: &[u8], read_lsn: Lsn) {
-        self.record_point_read(table);
-        self.insert_entry(&self.state.lock(), table, key, version_lsn, row, read_lsn);
+        let mut state = self.state.lock();
+        state.read_tables[table.0 as usize % TABLE_FLOOR_COUNT] = true;
+        self.insert_entry(&state, table, key, version_lsn, row, read_lsn);
     }
 
     /// Caches the rows of a commit, in the tables that have had point reads.
