@@ -35,3 +35,17 @@ average of 115, so only the ratio means anything, and it includes the gain of sp
 
 A waiter that cannot accept a hand-over stalls the chain for a whole commit, so a statement's first rerun is now speculative
 too. On the hot row's owner, hand-overs were 67% of contended grants before that change and 72% after, in one run each.
+
+## The backoff switched it off
+
+A hand-over is wasted if the transaction then reads or locks anything else, so the backend declined the next 1,024 on that
+table. The stress test's counters showed the cost: 7% of its customer locks are followed by another request, which kept every
+backend in the backoff, and a waiter that declines also stops the chain for those behind it. The backoff now starts at zero,
+doubles with each wasted hand-over and halves with each other one.
+
+The stress test's clients on 10 customers, 128 connections, 8 s, alternating, development build on 16 cores:
+
+| Backoff | Writes per second | Commits after a hand-over | `place_order` p99, ms |
+|---|---|---|---|
+| 1,024 requests | 3,263, 2,882, 3,259 | 0.2%, 0.2%, 0.0% | 223, 220, 165 |
+| Adaptive | 3,876, 3,982, 4,342 | 58%, 58%, 58% | 159, 156, 133 |
