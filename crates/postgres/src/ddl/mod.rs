@@ -139,13 +139,14 @@ unsafe extern "C-unwind" fn observe_subtransaction(
     }
 }
 
-/// A node without its catalog would accept passwords that have since been changed.
+/// A node without its catalog would accept passwords that have since been changed. DDL skips a node while it loads, so
+/// the node must also have caught up once after the load.
 #[pg_guard]
 unsafe extern "C-unwind" fn check_catalog_is_loaded(port: *mut c_void, status: c_int) {
     if let Some(next_hook) = NEXT_AUTHENTICATION_HOOK {
         call_guarded!(next_hook(port, status));
     }
-    if !shared::get_state().has_catalog.load(Ordering::SeqCst) {
+    if shared::get_state().visible_schema_lsn.load(Ordering::SeqCst) == 0 {
         crate::error::Report::new("57P03", "the compute node is loading its catalog from storage").raise();
     }
 }
