@@ -3,10 +3,11 @@
 import pytest
 
 from faults.injector import Schedule
-from faults.runner import CLUSTER_OPTIONS, CLUSTER_SETTINGS
+from faults.runner import CLUSTER_OPTIONS
 from stress.checker import check_records, find_violations, list_violation_names
-from stress.local_run import record_under_faults
+from stress.local_run import STRESS_SETTINGS, record_under_faults
 from stress.recorder import Load
+from stress.workload import Kind
 
 # Acknowledged writes from the middle of the run, by kind, and the snapshots with the fewest and the most commits.
 PLANTING_MACROS = """
@@ -25,6 +26,10 @@ FINAL_TIME = "(SELECT end_time FROM last_snapshot)"
 INSERT_READ = f"""
     INSERT INTO operations SELECT * REPLACE (6 AS kind, -1 AS session, 0 AS token, {{}})
     FROM (SELECT * REPLACE (0 AS start_time, {FINAL_TIME} AS end_time) FROM operations WHERE {IS_REFUND})"""
+# Two commits of the given kind with one amount.
+COPY_RECEIPT = f"""
+    UPDATE operations SET kind = {{}} WHERE {IS_REFUND};
+    INSERT INTO final_receipts FROM final_receipts WHERE {IS_REFUND}"""
 OLD_ORDER = "order_version - 1 AS order_version, order_checksum - token AS order_checksum"
 OLD_CUSTOMER = "customer_version - 1 AS customer_version, customer_checksum - token AS customer_checksum"
 PLANTED_VIOLATIONS = [
@@ -34,6 +39,13 @@ PLANTED_VIOLATIONS = [
     ("refused_or_unsent_write", f"DELETE FROM operations WHERE {IS_REFUND}"),
     ("reply_differs_from_commit", f"UPDATE operations SET amount = amount + 1 WHERE {IS_REFUND}"),
     ("undocumented_error", "INSERT INTO errors VALUES ('session', '23505', 'duplicate key', 1)"),
+    ("compute_node_did_not_recover", f"UPDATE operations SET compute_index = 9, outcome = 2 WHERE {IS_REFUND}"),
+    ("key_inserted_twice", COPY_RECEIPT.format(Kind.CLAIM_COUPON)),
+    ("false_duplicate", INSERT_READ.format("-1 AS amount").replace("6 AS kind", "8 AS kind")),
+    ("write_skew", COPY_RECEIPT.format(Kind.ADVANCE_COUNTER)),
+    ("sequence_value_issued_twice", "UPDATE operations SET order_id = 1 WHERE kind = 0"),
+    ("stale_definition", "INSERT INTO definitions VALUES (0, 2, 1)"),
+    ("untouched_column_changed", "UPDATE final_orders SET address = '' WHERE order_id = 1"),
     ("lost_update", f"UPDATE final_receipts SET order_version = order_version - 1 WHERE {IS_REFUND}"),
     ("uncommitted_read", INSERT_READ.format("order_checksum + 1 AS order_checksum")),
     ("fractured_read", INSERT_READ.format(OLD_ORDER)),
@@ -94,7 +106,7 @@ def test_order_workload_keeps_the_promises_and_planted_violations_are_found(star
     """One test, because the records are too expensive to make once in each pytest process."""
     schedule = Schedule(1, ["log", "pageserver", "compute"], ["kill"], combination_count=30 if is_full_size else 0)
     load = Load(connection_count=32, process_count=1, rate=0 if is_full_size else 1000, snapshot_interval_seconds=1)
-    records = record_under_faults(start_cluster(CLUSTER_SETTINGS, **CLUSTER_OPTIONS), schedule, load, 10_000, tmp_path)
+    records = record_under_faults(start_cluster(STRESS_SETTINGS, **CLUSTER_OPTIONS), schedule, load, 10_000, tmp_path)
     records.execute("SET threads = 1")
     check_records(records)
 

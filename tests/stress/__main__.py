@@ -9,11 +9,11 @@ import time
 from pathlib import Path
 
 from faults.injector import KINDS, ROLES, Schedule
-from faults.runner import CLUSTER_OPTIONS, CLUSTER_SETTINGS
+from faults.runner import CLUSTER_OPTIONS
 from harness import Cluster
 from harness.command import run_main
 from stress.checker import check_records, load_records
-from stress.local_run import record_under_faults
+from stress.local_run import STRESS_SETTINGS, record_under_faults
 from stress.recorder import Load, create_machine, create_tables, record_final_state, record_load
 from stress.snapshots import READERS
 
@@ -67,7 +67,7 @@ def create_load(arguments: argparse.Namespace) -> Load:
 def run_local(arguments: argparse.Namespace, directory: Path) -> None:
     print(f"Seed {arguments.seed}", flush=True)
     schedule = Schedule(arguments.seed, arguments.roles, arguments.kinds, arguments.combinations)
-    with Cluster.create(directory, CLUSTER_SETTINGS, log_nodes=arguments.log_nodes, **CLUSTER_OPTIONS) as cluster:
+    with Cluster.create(directory, STRESS_SETTINGS, log_nodes=arguments.log_nodes, **CLUSTER_OPTIONS) as cluster:
         records = record_under_faults(
             cluster, schedule, create_load(arguments), arguments.orders, directory / "records"
         )

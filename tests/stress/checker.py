@@ -14,6 +14,7 @@ JSON_COLUMNS = {
         "receipts": "bigint[][]",
         "totals": "struct(name text, aggregates bigint[])[]",
     },
+    "definitions": dict.fromkeys(("compute_index", "expected", "actual"), "bigint"),
     "errors": {"client": "text", "code": "text", "message": "text", "count": "bigint"},
 }
 EXAMPLE_COUNT = 3
@@ -27,6 +28,15 @@ SUMMARY_QUERIES = (
               (SELECT count(*) FROM commits WHERE outcome_name = 'unknown') AS unknown_that_committed,
               (SELECT count(*) FROM observations) AS rows_in_replies
        FROM seconds""",
+    """SELECT kind_name, round(approx_quantile(end_time - start_time, 0.5) / 1e3, 1) AS p50_ms,
+              round(approx_quantile(end_time - start_time, 0.99) / 1e3, 1) AS p99_ms
+       FROM requests WHERE outcome_name = 'acknowledged' GROUP BY ALL ORDER BY ALL""",
+    # A row with a long queue has a median far above that of its kinds of operation.
+    """SELECT customer_id AS busiest_customer, count(*) AS writes,
+              round(approx_quantile(end_time - start_time, 0.5) / 1e3, 1) AS p50_ms,
+              round(approx_quantile(end_time - start_time, 0.99) / 1e3, 1) AS p99_ms
+       FROM commits WHERE customer_id <> 0 GROUP BY ALL ORDER BY writes DESC LIMIT 3""",
+    "SELECT count(DISTINCT expected) AS definitions, count(*) AS reads_of_them FROM definitions",
     """SELECT reader, engine, count(*) AS snapshots, round(greatest(max(lag), 0) / 1e6, 1) AS max_lag_seconds
        FROM snapshot_headers LEFT JOIN (SELECT rank, lag FROM snapshot_lags) USING (rank) GROUP BY ALL ORDER BY ALL""",
     """SELECT client, code, sum(count) AS count, left(arg_max(message, count), 110) AS commonest_message

@@ -8,7 +8,10 @@ CREATE OR REPLACE TEMPORARY TABLE kinds AS FROM (VALUES
     (4, 'change_price', ['product'],                      0, 0, 0),
     (5, 'toggle_cart',  ['customer'],                     0, 0, 1),
     (6, 'read_order',   [],                               0, 0, 0),
-    (7, 'count_orders', [],                               0, 0, 0)
+    (7, 'count_orders', [],                               0, 0, 0),
+    (8, 'claim_coupon',    ['coupon'],                    0, 0, 0),
+    (9, 'advance_counter', ['counter'],                   0, 0, 0),
+    (10, 'load_events',    ['event'],                     0, 0, 0)
 ) AS kinds (kind, kind_name, written_tables, new_order_count, refund_count, toggle_count);
 
 CREATE OR REPLACE TEMPORARY VIEW requests AS
@@ -27,8 +30,8 @@ FROM (SELECT rank, unnest(receipts) AS receipt FROM ranked_snapshots);
 
 -- Every committed transaction, with the rank of the first snapshot that contains it.
 CREATE OR REPLACE TEMPORARY TABLE commits AS
-SELECT r.*, machine, token, kind, outcome_name, start_time, end_time, new_order_count, refund_count, toggle_count,
-       coalesce(s.rank, 1 << 30) AS first_rank
+SELECT r.*, machine, token, kind, kind_name, outcome_name, start_time, end_time, new_order_count, refund_count,
+       toggle_count, coalesce(s.rank, 1 << 30) AS first_rank
 FROM (SELECT * EXCLUDE (receipt_id) FROM final_receipts) AS r
 JOIN requests USING (session, sequence)
 ASOF LEFT JOIN (SELECT session, sequence, min(rank) AS rank FROM snapshot_sessions GROUP BY ALL) AS s
@@ -84,7 +87,11 @@ WITH changes AS (
                                       sum(amount * refund_count)]},
         {name: 'order_lines', aggregates: [NULL, sum(amount * new_order_count), 0, 0]},
         {name: 'refunds', aggregates: [sum(refund_count), sum(amount * refund_count), sum(order_id * refund_count), 0]},
-        {name: 'cart_items', aggregates: [sum(amount * toggle_count), sum(customer_id * amount * toggle_count), 0, 0]}
+        {name: 'cart_items', aggregates: [sum(amount * toggle_count), sum(customer_id * amount * toggle_count), 0, 0]},
+        {name: 'coupons', aggregates: [count_if(kind_name = 'claim_coupon'),
+                                       sum(token * (kind_name = 'claim_coupon')::integer), 0, 0]},
+        {name: 'events', aggregates: [sum(amount * (kind_name = 'load_events')::integer),
+                                      sum(token * (amount * (kind_name = 'load_events')::integer)), 0, 0]}
     ], recursive := true)
     FROM commits
     JOIN (SELECT kind, list_contains(written_tables, 'product') AS is_product_write FROM kinds) USING (kind)
@@ -96,7 +103,9 @@ WITH changes AS (
         {name: 'orders', aggregates: [order_count, 0, order_count * 10000, 0]},
         {name: 'order_lines', aggregates: [NULL, order_count * 10000, 0, 0]},
         {name: 'refunds', aggregates: [0, 0, 0, 0]},
-        {name: 'cart_items', aggregates: [0, 0, 0, 0]}
+        {name: 'cart_items', aggregates: [0, 0, 0, 0]},
+        {name: 'coupons', aggregates: [0, 0, 0, 0]},
+        {name: 'events', aggregates: [0, 0, 0, 0]}
     ], recursive := true)
     FROM (SELECT *, customer_count::bigint * orders_per_customer AS order_count FROM final_parameters)
 )

@@ -6,6 +6,7 @@ from pathlib import Path
 import duckdb
 
 from faults.injector import Injector, Schedule
+from faults.runner import CLUSTER_SETTINGS
 from harness import Cluster, wait_until
 from harness.network import create_network
 from stress.checker import load_records
@@ -21,6 +22,8 @@ from stress.recorder import (
 from stress.snapshots import READERS
 
 RECOVERY_COMMIT_COUNT = 500
+# On one machine, requests are otherwise never held for a batch.
+STRESS_SETTINGS = CLUSTER_SETTINGS | {"settings.request_batching": "always"}
 
 
 class LoadMonitor:
@@ -59,6 +62,7 @@ def record_under_faults(
             monitor.wait_for_full_service()
             for faults in injector.generate_rounds(schedule):
                 injector.run_round(faults)
+            print(injector.fast_paths.format_counts())
             wait_until(
                 lambda: len(list(directory.glob("*.snapshots.json"))) == len(READERS),
                 "a snapshot from every reader",

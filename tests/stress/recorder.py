@@ -9,14 +9,17 @@ from pathlib import Path
 
 from harness import ENGINES, Cluster, wait_until
 from harness.engines import quote_literal
+from stress.definitions import run_definition_changes
 from stress.records import Machine
 from stress.sessions import SessionOptions, run_sessions
 from stress.snapshots import READERS, SnapshotReader, run_reader
-from stress.workload import ORDERS_PER_CUSTOMER, PRODUCT_COUNT
+from stress.workload import COUNTER_PAIR_COUNT, ORDERS_PER_CUSTOMER, PRODUCT_COUNT
 
 FINAL_TABLES = ("parameters", "receipts", "customers", "orders", "products")
 # The index of the machine that reads the final state. Its clock is compared with no other without the allowed skew.
 FINAL_MACHINE_INDEX = -1
+# Times the interval of snapshots. Each DDL statement fails the speculations in flight on every node.
+DDL_INTERVAL_FACTOR = 3
 LOCK_TIMEOUT_SECONDS = 120
 RECOVERY_TIMEOUT_SECONDS = 120
 
@@ -42,6 +45,7 @@ def create_tables(cluster: Cluster, order_count: int) -> None:
         f"--variable=customer_count={max(1, order_count // ORDERS_PER_CUSTOMER)}",
         f"--variable=product_count={PRODUCT_COUNT}",
         f"--variable=orders_per_customer={ORDERS_PER_CUSTOMER}",
+        f"--variable=pair_count={COUNTER_PAIR_COUNT}",
         f"--file={Path(__file__).with_name('schema.sql')}",
     )
     cluster.tier(evict=True)
@@ -62,6 +66,9 @@ class Recorder:
         for name in load.readers:
             arguments = cluster, machine, name, load.snapshot_interval_seconds, self.stop_event
             self.processes.append(context.Process(target=run_reader, args=arguments, name=f"reader {name}"))
+        if machine.index == 0:
+            ddl_arguments = cluster, machine, DDL_INTERVAL_FACTOR * load.snapshot_interval_seconds, self.stop_event
+            self.processes.append(context.Process(target=run_definition_changes, args=ddl_arguments, name="DDL"))
 
     def count_commits(self) -> list[int]:
         """Returns the number of acknowledged writes on each compute node."""

@@ -16,11 +16,15 @@ from stress.workload import STATEMENTS, Kind, Request, Workload
 SESSIONS_PER_PROCESS = 10**6
 PROCESSES_PER_MACHINE = 1000
 INTERACTIVE_PROBABILITY = 0.04
+INTERACTIVE_KINDS = (Kind.ADVANCE_COUNTER, Kind.LOAD_EVENTS)
 ROLLBACK_PROBABILITY = 0.2
 ISOLATION_LEVELS = ("READ COMMITTED", "READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE")
 # One client in this many has a `statement_timeout` near its latency, so that cancellations race with commits.
 CLIENTS_PER_STATEMENT_TIMEOUT = 16
 ERROR_DELAY_SECONDS = 0.2
+# A load of events stays open across folds.
+MAX_OPEN_LOAD_SECONDS = 4
+REREAD_DELAY_SECONDS = 0.05
 # A session makes up for at most this much lost time, so that a fault is followed by a burst of bounded length.
 MAX_BACKLOG_SECONDS = 2
 # Every fault is repaired before the stop, so an operation that takes longer than this is blocked for good.
@@ -45,7 +49,7 @@ class SessionGroup:
         self.options, self.commit_counts, self.is_stopping = options, commit_counts, False
         process_id = options.machine.index * PROCESSES_PER_MACHINE + options.process_index
         self.session_ids = itertools.count(1 + process_id * SESSIONS_PER_PROCESS)
-        self.workload = Workload(options.customer_count, hash((options.seed, process_id)))
+        self.workload = Workload(options.customer_count, hash((options.seed, process_id)), options.process_index == 0)
         self.writer = RecordWriter(options.machine, f"sessions-{options.process_index}")
 
     async def run_until_stopped(self, stop_event: Event) -> None:
@@ -108,7 +112,7 @@ class Session:
                 if self.outcome == Outcome.UNKNOWN:
                     # An application keeps a usable connection.
                     self.session_id, self.outcome = next(self.group.session_ids), Outcome.REFUSED
-                if code not in ("40001", "P0001", "timeout"):
+                if code not in ("40001", "P0001", "timeout", "claimed"):
                     await asyncio.sleep(ERROR_DELAY_SECONDS)
             if options.rate:
                 now = time.monotonic()
@@ -118,13 +122,13 @@ class Session:
                     await asyncio.sleep(due_time - now)
 
     async def record_operation(self, request: Request) -> None:
-        machine, is_write = self.group.options.machine, request.kind < Kind.READ_ORDER
+        machine, is_write = self.group.options.machine, request.kind.is_write()
         self.sequence += 1
         token = 1 + self.generator.getrandbits(30) if is_write else 0
         parameters = (self.session_id, self.sequence, token, *request.arguments) if is_write else request.arguments
         self.reply, start_time = NO_REPLY, machine.get_time()
         try:
-            if self.generator.random() < INTERACTIVE_PROBABILITY:
+            if request.kind in INTERACTIVE_KINDS or self.generator.random() < INTERACTIVE_PROBABILITY:
                 await self.run_interactive(request.kind, parameters)
             else:
                 self.outcome = Outcome.UNKNOWN if is_write else Outcome.REFUSED
@@ -133,6 +137,9 @@ class Session:
         except StatementError as error:
             if not error.is_outcome_unknown():
                 self.outcome = Outcome.REFUSED
+            if request.kind == Kind.CLAIM_COUPON and error.sqlstate == "23505":
+                self.reply = (*NO_REPLY[:-1], -request.arguments[0])
+                raise StatementError("claimed", str(error)) from error
             raise
         finally:
             identity = machine.index, self.compute_index, self.session_id, self.sequence, token, request.kind
@@ -143,9 +150,16 @@ class Session:
 
     async def run_interactive(self, kind: Kind, parameters: tuple[int, ...]) -> None:
         self.outcome = Outcome.REFUSED
-        await self.connection.execute(f"BEGIN ISOLATION LEVEL {self.generator.choice(ISOLATION_LEVELS)}")
+        level = "SERIALIZABLE" if kind == Kind.ADVANCE_COUNTER else self.generator.choice(ISOLATION_LEVELS)
+        await self.connection.execute(f"BEGIN ISOLATION LEVEL {level}")
         self.reply = await self.fetch_reply(kind, parameters)
-        if kind in (Kind.PLACE_ORDER, Kind.REFUND):
+        if kind == Kind.LOAD_EVENTS:
+            await asyncio.sleep(self.generator.random() * MAX_OPEN_LOAD_SECONDS)
+        elif not kind.is_write() and level != "READ COMMITTED":
+            await asyncio.sleep(REREAD_DELAY_SECONDS)
+            if (second_reply := await self.fetch_reply(kind, parameters)) != self.reply:
+                raise StatementError("wrong", f"a {level} transaction read {self.reply} and then {second_reply}")
+        elif kind in (Kind.PLACE_ORDER, Kind.REFUND):
             own_rows = await self.fetch_reply(Kind.READ_ORDER, (self.reply[3], 1))
             if own_rows[:6] != self.reply[:6]:
                 raise StatementError("wrong", f"the transaction wrote {self.reply[:6]} and then read {own_rows[:6]}")

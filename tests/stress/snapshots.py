@@ -2,6 +2,7 @@
 
 import random
 import re
+import time
 from collections import deque
 from multiprocessing.synchronize import Event
 
@@ -14,9 +15,11 @@ from harness import Cluster, Engine
 from harness.engines import UNEXPECTED_ERROR_PATTERN, Row
 from stress.records import Machine, RecordWriter
 
-READERS = ("postgres", "query-server", "position", "catalog", "old-attachment")
+READERS = ("postgres", "query-server", "position", "catalog", "old-attachment", "transaction")
 FLIGHT_TIMEOUT_SECONDS = 100
 POSITION_COUNT = 4
+# Exceeds the retention of a local cluster, so that only the lease keeps the files of the snapshot.
+TRANSACTION_SECONDS = 40
 # The name and the aggregates of each table. `history.sql` computes the same ones from the receipts.
 TOTALS = {
     "customers": ("sum(version)", "sum(checksum)", "sum(balance) * 100"),
@@ -25,6 +28,8 @@ TOTALS = {
     "order_lines": ("sum(unit_price) * 100", "0", "0"),
     "refunds": ("sum(amount) * 100", "sum(order_id)", "0"),
     "cart_items": ("sum(customer_id)", "0", "0"),
+    "coupons": ("sum(token)", "0", "0"),
+    "events": ("sum(token)", "0", "0"),
 }
 
 
@@ -49,6 +54,9 @@ class SnapshotReader:
         self.duckdb: DuckDbProcess | None = None
         self.is_attached = False
         self.positions: deque[tuple[int, int, int]] = deque(maxlen=POSITION_COUNT)
+        self.transaction: psycopg.Connection[Row] | None = None
+        self.transaction_deadline = 0.0
+        self.transaction_rows: list[Row] = []
 
     def choose_node_index(self, role: str) -> int:
         return random.randrange(len(self.cluster.get_node_names(role)))
@@ -84,6 +92,24 @@ class SnapshotReader:
         rows = self.cluster.query(SNAPSHOT_QUERY, engine, compute_index, at_lsn=lsn)
         self.add_snapshot(engine, (start_time, end_time), rows, lsn)
 
+    def read_in_transaction(self) -> None:
+        """Repeats the query in one REPEATABLE READ transaction, while its files are compacted and collected."""
+        if self.transaction and time.monotonic() < self.transaction_deadline:
+            # An error ends the transaction.
+            deadline, self.transaction_deadline = self.transaction_deadline, 0
+            if sorted(self.transaction.execute(SNAPSHOT_QUERY)) != self.transaction_rows:
+                self.writer.add_error("postgres", "wrong", "the snapshot of a transaction has changed")
+            self.transaction_deadline = deadline
+            return
+        if self.transaction:
+            self.transaction.close()
+        self.transaction = self.cluster.connect_postgres(self.choose_node_index("compute"))
+        self.transaction.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        start_time = self.machine.get_time()
+        self.transaction_rows = sorted(self.transaction.execute(SNAPSHOT_QUERY))
+        self.transaction_deadline = time.monotonic() + TRANSACTION_SECONDS
+        self.add_snapshot("postgres", (start_time, self.machine.get_time()), self.transaction_rows)
+
     def read_catalog(self) -> None:
         """The reader `old-attachment` keeps its attachment until a query on it fails."""
         was_attached, self.is_attached = self.is_attached, False
@@ -103,6 +129,8 @@ class SnapshotReader:
                     self.read_newest(self.name, self.choose_node_index("compute"))
                 case "position":
                     self.read_position()
+                case "transaction":
+                    self.read_in_transaction()
                 case _:
                     self.read_catalog()
         except psycopg.Error as error:

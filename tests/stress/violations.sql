@@ -24,8 +24,34 @@ WHERE (outcome_name = 'acknowledged' OR o.customer_id + o.order_id + o.product_i
 CREATE OR REPLACE TEMPORARY VIEW violation_undocumented_error AS
 FROM errors
 WHERE (client <> 'analytics' OR code = 'unexpected')
-  AND NOT regexp_full_match(code, '08...|57P0[1235]|40001|53100|58000|58030|P0001|timeout')
+  AND NOT regexp_full_match(code, '08...|57P0[1235]|40001|53100|58000|58030|P0001|timeout|claimed')
   AND NOT (client = 'postgres' AND code = '72000');
+
+-- The faults were repaired before the end of the record, and yet a compute node commits nothing in its last 30 s.
+CREATE OR REPLACE TEMPORARY VIEW violation_compute_node_did_not_recover AS
+SELECT machine, compute_index FROM requests
+JOIN (SELECT machine, max(start_time) AS stop_time FROM operations GROUP BY ALL) USING (machine)
+GROUP BY ALL HAVING NOT bool_or(is_write AND outcome_name = 'acknowledged' AND end_time > stop_time - 30e6);
+
+-- Constraints and definitions
+
+CREATE OR REPLACE TEMPORARY VIEW violation_key_inserted_twice AS
+SELECT amount AS coupon_id FROM commits WHERE kind_name = 'claim_coupon' GROUP BY ALL HAVING count(*) > 1;
+
+-- A claim that failed with 23505 has the negated coupon as its amount. No claim that began before its end committed.
+CREATE OR REPLACE TEMPORARY VIEW violation_false_duplicate AS
+FROM (FROM requests WHERE kind_name = 'claim_coupon' AND amount < 0) AS o
+ANTI JOIN (FROM commits WHERE kind_name = 'claim_coupon') AS c
+    ON c.amount = -o.amount AND c.start_time < o.end_time + get_skew(c.machine, o.machine);
+
+CREATE OR REPLACE TEMPORARY VIEW violation_write_skew AS
+SELECT amount FROM commits WHERE kind_name = 'advance_counter' GROUP BY ALL HAVING count(*) > 1;
+
+-- Also counts the values of transactions that rolled back.
+CREATE OR REPLACE TEMPORARY VIEW violation_sequence_value_issued_twice AS
+SELECT order_id FROM requests WHERE new_order_count = 1 AND order_id <> 0 GROUP BY ALL HAVING count(*) > 1;
+
+CREATE OR REPLACE TEMPORARY VIEW violation_stale_definition AS FROM definitions WHERE actual IS DISTINCT FROM expected;
 
 -- Rows
 
@@ -56,7 +82,7 @@ WHERE o.version < returned_version;
 -- One statement saw a transaction's write of an order without its write of the customer, or the reverse.
 CREATE OR REPLACE TEMPORARY VIEW violation_fractured_read AS
 FROM requests AS o JOIN commits AS c USING (order_id, customer_id)
-WHERE kind_name = 'read_order'
+WHERE o.kind_name = 'read_order'
   AND (c.order_version <= o.order_version) <> (c.customer_version <= o.customer_version);
 
 CREATE OR REPLACE TEMPORARY VIEW violation_index_differs_from_table AS
@@ -84,6 +110,13 @@ WITH stored AS (
 FROM stored AS s FULL JOIN replayed AS r USING (table_name, id)
 WHERE (s.version, s.checksum, s.amount)
       IS DISTINCT FROM (coalesce(r.version, 0), coalesce(r.checksum, 0), coalesce(r.amount, 0));
+
+-- No transaction changes an address, but each update copies it, also from a cached, cold or handed-over row.
+CREATE OR REPLACE TEMPORARY VIEW violation_untouched_column_changed AS
+SELECT 'customer' AS table_name, customer_id AS id FROM final_customers WHERE address <> md5(customer_id::text)
+UNION ALL
+SELECT 'order', order_id FROM final_orders, final_parameters
+WHERE address <> md5((CASE WHEN order_id <= customer_count * orders_per_customer THEN order_id ELSE customer_id END)::text);
 
 -- Snapshots
 

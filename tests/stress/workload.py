@@ -1,6 +1,7 @@
 """The mix of operations, and the distributions of their keys."""
 
 import random
+import time
 from collections import deque
 from enum import IntEnum
 from typing import NamedTuple
@@ -12,6 +13,12 @@ RECENT_ORDER_COUNT = 64
 CUSTOMER_RANK_OFFSET = 100
 # Price changes and some orders concentrate on these, so that cached products are often invalid.
 VOLATILE_PRODUCT_COUNT = 50
+COUNTER_PAIR_COUNT = 50
+# The coupon follows the clock, so that all machines claim the same one.
+COUPONS_PER_SECOND = 50
+# A load has over 8,192 keys and 1 MiB, so it uses background checks and intents.
+EVENTS_PER_LOAD = 8500
+LOAD_INTERVAL_SECONDS = 4
 
 
 class Kind(IntEnum):
@@ -25,6 +32,12 @@ class Kind(IntEnum):
     TOGGLE_CART = 5
     READ_ORDER = 6
     COUNT_ORDERS = 7
+    CLAIM_COUPON = 8
+    ADVANCE_COUNTER = 9
+    LOAD_EVENTS = 10
+
+    def is_write(self) -> bool:
+        return self not in (Kind.READ_ORDER, Kind.COUNT_ORDERS)
 
 
 WEIGHTS = {
@@ -36,6 +49,8 @@ WEIGHTS = {
     Kind.TOGGLE_CART: 40,
     Kind.READ_ORDER: 80,
     Kind.COUNT_ORDERS: 2,
+    Kind.CLAIM_COUPON: 2,
+    Kind.ADVANCE_COUNTER: 2,
 }
 WEIGHTED_KINDS = [kind for kind, weight in WEIGHTS.items() for _ in range(weight)]
 # The first three parameters of a write are its session, sequence and token.
@@ -46,6 +61,9 @@ STATEMENTS = {
     Kind.REFUND: "SELECT stress.refund_order($1, $2, $3, $4, $5)",
     Kind.CHANGE_PRICE: "SELECT stress.change_price($1, $2, $3, $4)",
     Kind.TOGGLE_CART: "SELECT stress.toggle_cart($1, $2, $3, $4, $5)",
+    Kind.CLAIM_COUPON: "SELECT stress.claim_coupon($1, $2, $3, $4)",
+    Kind.ADVANCE_COUNTER: "SELECT stress.advance_counter($1, $2, $3, $4, $5)",
+    Kind.LOAD_EVENTS: "SELECT stress.load_events($1, $2, $3, $4)",
     Kind.READ_ORDER: """
         SELECT ARRAY[customer_id, c.version, c.checksum, order_id, o.version, o.checksum,
                      product_id, p.version, p.checksum, 0]
@@ -66,11 +84,12 @@ class Request(NamedTuple):
 class Workload:
     """Shared by the sessions of one process, so that they access each other's orders from other compute nodes."""
 
-    def __init__(self, customer_count: int, seed: int) -> None:
+    def __init__(self, customer_count: int, seed: int, loads_events: bool) -> None:
         self.customer_count, self.generator = customer_count, random.Random(seed)
         self.recent_order_ids = deque([1], RECENT_ORDER_COUNT)
         self.last_refunded_order_id = self.last_cart_customer_id = self.last_changed_product_id = 1
         self.next_request: Request | None = None
+        self.next_load_time = 0 if loads_events else float("inf")
 
     def choose_integer(self, maximum: int) -> int:
         return 1 + int(self.generator.random() * maximum)
@@ -99,6 +118,9 @@ class Workload:
         if request := self.next_request:
             self.next_request = None
             return request
+        if (now := time.time()) > self.next_load_time:
+            self.next_load_time = now + LOAD_INTERVAL_SECONDS
+            return Request(Kind.LOAD_EVENTS, (EVENTS_PER_LOAD,))
         kind, draw = self.generator.choice(WEIGHTED_KINDS), self.generator.random()
         match kind:
             case Kind.PLACE_ORDER:
@@ -122,3 +144,10 @@ class Workload:
                 return Request(kind, (order_id, self.last_changed_product_id))
             case Kind.COUNT_ORDERS:
                 return Request(kind, (self.choose_customer(),))
+            case Kind.CLAIM_COUPON:
+                self.next_request = Request(kind, (int(now * COUPONS_PER_SECOND),))
+                return self.next_request
+            case _:
+                pair = self.choose_integer(COUNTER_PAIR_COUNT)
+                self.next_request = Request(Kind.ADVANCE_COUNTER, (pair, 2))
+                return Request(Kind.ADVANCE_COUNTER, (pair, 1))
