@@ -54,6 +54,7 @@ def create_snapshot(engine, time, indexes, lsn=None):
 
 def create_history():
     _, transfers, rows = replay_transfers(range(len(TRANSFERS)))
+    transfers[1].total_changes["items"] = 5
     return History(
         max_staleness_seconds=10,
         transfers=[
@@ -107,6 +108,9 @@ DEFECTS = {
     "P2: accounts are missing or doubled": lambda history: history.snapshots[2].accounts.append(AccountState(1, 0, 0)),
     "P2: version 1 of account 1 does not match": lambda history: history.snapshots[2].sessions.clear(),
     "P2: bulk_rows has the groups": lambda history: history.snapshots[2].bulk_groups.append((1, 1)),
+    "P2: the total of items is 5 by query 0, expected 0": lambda history: history.snapshots[2].totals.append(
+        ("items", 5)
+    ),
     "P2: no order of commits explains": add_snapshot("duckdb", 5, [0, 1, 3]),
     "P2: a write acknowledged at 3.000 is missing, and a later one": add_snapshot("duckdb", 9, [0, 2, 3]),
     "P2: a write that started at 2.000 is visible": add_snapshot("postgres", 1.5, [0, 1]),
@@ -131,7 +135,9 @@ DEFECTS = {
 
 
 def test_correct_history_has_no_violation():
-    assert check_history(create_history()) == []
+    history = create_history()
+    history.snapshots[0].totals.append(("items", 5))
+    assert check_history(history) == []
 
 
 @pytest.mark.parametrize("expected_prefix", DEFECTS)

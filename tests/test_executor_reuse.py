@@ -10,6 +10,7 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.engines import Row
+from harness.sessions import count_idle_executors
 
 Connection = psycopg.Connection[Row]
 EXECUTION_COUNT = 8
@@ -89,15 +90,6 @@ def run_statement(connection: Connection, statement: str, parameters: list[objec
 
 def warm_up(connection: Connection, statement: str) -> list[Row]:
     return [connection.execute(statement.encode(), [1]).fetchall() for _ in range(EXECUTION_COUNT)][-1]
-
-
-def count_idle_executors(connection: Connection) -> int:
-    [(count,)] = connection.execute(
-        """SELECT count(*) FROM pg_backend_memory_contexts AS child, pg_backend_memory_contexts AS parent
-           WHERE child.name = 'ExecutorState' AND parent.name = 'CachedPlan'
-             AND parent.path = trim_array(child.path, 1)"""
-    ).fetchall()
-    return int(count)
 
 
 def test_random_statements_match_heap_tables(shared_cluster: Cluster, schema: str) -> None:

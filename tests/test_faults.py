@@ -14,6 +14,7 @@ def run_and_check(start_cluster, log_node_count, schedule):
     assert any(item.form == "bulk" and item.outcome == "committed" for item in history.transfers)
     assert any(snapshot.lsn is not None for snapshot in history.snapshots)
     assert history.point_reads
+    assert history.idle_executor_count
     assert history.keys_in_files
 
 

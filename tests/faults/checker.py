@@ -26,6 +26,8 @@ from harness.engines import UNEXPECTED_ERROR_PATTERN
 # What a fault may cause: a lost connection or an unknown outcome, a conflict, backpressure, a shutdown, an unavailable
 # role or object store, and an expired snapshot. A damaged page or log segment must be repaired without an error.
 EXPECTED_SQLSTATE_PREFIXES = ("08", "40001", "53100", "57P0", "58000", "58030", "72000")
+# The clients of `batches.py` load the same codes, refer to shipments that others delete, and lock in no fixed order.
+EXPECTED_CLIENT_SQLSTATES = {"BatchWriter": ("23503", "23505", "40P01"), "IndexBuilder": ("40P01",)}
 # A query server that loses power never replies, so its clients need a timeout.
 FLIGHT_TIMEOUT_SECONDS = 60
 NEVER = float("inf")
@@ -56,7 +58,7 @@ def check_errors(history: History) -> Iterator[str]:
 
 def is_explained(error: ClientError, history: History) -> bool:
     if error.sqlstate:
-        return error.sqlstate.startswith(EXPECTED_SQLSTATE_PREFIXES)
+        return error.sqlstate.startswith(EXPECTED_SQLSTATE_PREFIXES + EXPECTED_CLIENT_SQLSTATES.get(error.client, ()))
     if "DeadlineExceeded" in error.message:
         # While another node is down, a query must fail by itself after `retry_timeout_ms`.
         return history.has_external_faults or has_query_server_fault(history, error.time)
@@ -139,6 +141,7 @@ class Model:
         rows = history.final_rows["postgres"]
         transfers = {transfer.key: transfer for transfer in history.transfers}
         self.rows = {row.key: row for row in rows}
+        self.batch_transfers = [transfers[row.key] for row in rows if transfers[row.key].total_changes]
 
         # Indexed by account, then by version.
         self.account_chains, self.balances, self.outgoing_counts = {}, {}, {}
@@ -185,7 +188,8 @@ class Model:
         for read in self.history.point_reads:
             yield from (f"{text} in {read}" for text in self.check_read(read.state, read.start_time, read.end_time))
             account, version, _ = read.state
-            if self.is_committed_state(read.state) and read.outgoing_count != self.outgoing_counts[account][version]:
+            is_counted = read.outgoing_count is not None and self.is_committed_state(read.state)
+            if is_counted and read.outgoing_count != self.outgoing_counts[account][version]:
                 yield f"P2: the index gives a count other than {self.outgoing_counts[account][version]} in {read}"
 
     def check_snapshot(self, snapshot: Snapshot) -> Iterator[str]:
@@ -213,6 +217,10 @@ class Model:
                 yield f"P2: version {version} of account {account} does not match the visible transfers"
             if account == BULK_ACCOUNT and snapshot.bulk_groups != [(version, BULK_ROW_COUNT)]:
                 yield f"P2: bulk_rows has the groups {snapshot.bulk_groups[:4]} at version {version}"
+        for index, (table, total) in enumerate(snapshot.totals):
+            expected = sum(item.total_changes.get(table, 0) for item in self.batch_transfers if not is_excluded(item))
+            if total != expected:
+                yield f"P2: the total of {table} is {total} by query {index}, expected {expected}"
         if sum(state.version for state in snapshot.accounts) != 2 * count_transfers(snapshot):
             yield f"P2: the account versions do not add up to twice the {count_transfers(snapshot)} transfers"
 

@@ -12,6 +12,7 @@ from faults.duckdb_process import DuckDbProcess
 from faults.history import (
     ACCOUNT_COUNT,
     BULK_ACCOUNT,
+    ITEM_COUNT,
     AccountState,
     History,
     PointRead,
@@ -22,19 +23,40 @@ from faults.history import (
 )
 from harness import Cluster, Engine
 from harness.engines import Row
+from harness.sessions import count_idle_executors
 
 HOT_ACCOUNT_COUNT = 8
 ROLLBACK_PROBABILITY = 0.1
-FORMS = ("function", "function", "read committed", "repeatable read", "serializable")
+FORMS = ("function", "function", "function with read", "read committed", "repeatable read", "serializable")
 SNAPSHOT_QUERY = """
     SELECT 0 AS kind, session AS id, count(*) AS a, CAST(max(sequence) AS bigint) AS b,
            CAST(sum(sequence) AS bigint) AS c, CAST(sum(amount) AS bigint) AS d FROM transfers GROUP BY session
     UNION ALL SELECT 1 AS kind, account, version, balance, 0 AS c, 0 AS d FROM accounts
     UNION ALL SELECT 2 AS kind, 0 AS id, version, count(*), 0 AS c, 0 AS d FROM bulk_rows GROUP BY version"""
+# Each reads the total of a table in another way: whole, with a pushed filter, or through an index.
+TOTAL_QUERIES = (
+    ("items", f"sum(checksum * (1 + item % 1000)) + count(*) - {ITEM_COUNT}", "items"),
+    ("items", "sum(checksum * (1 + item % 1000))", "items WHERE checksum > 0"),
+    ("shipments", "sum(checksum)", "shipments"),
+    ("parcels", "sum(checksum)", "(SELECT max(checksum) AS checksum FROM parcels GROUP BY code) AS codes"),
+    ("parcels", "sum(checksum)", "parcels WHERE checksum > 0"),
+    ("parcels", "sum(checksum)", "parcels WHERE code >= 0"),
+    ("parcels", "sum(p.checksum)", "shipments AS s LEFT JOIN parcels AS p ON p.shipment = s.shipment"),
+)
+FULL_SNAPSHOT_QUERY = SNAPSHOT_QUERY + "".join(
+    f" UNION ALL SELECT 3 AS kind, {index} AS id, CAST(coalesce({total}, 0) AS bigint) AS a, 0 AS b, 0 AS c, 0 AS d"
+    f" FROM {source}"
+    for index, (_, total, source) in enumerate(TOTAL_QUERIES)
+)
+FULL_SNAPSHOT_PROBABILITY = 0.1
 
 
 def format_marker(key: TransferKey) -> str:
     return f"transfer-{key.session}-{key.sequence}"
+
+
+def list_arguments(transfer: Transfer) -> list[int | str]:
+    return [*transfer.key, transfer.source, transfer.target, transfer.amount, format_marker(transfer.key)]
 
 
 def choose_account(generator: random.Random) -> int:
@@ -61,6 +83,9 @@ class Client:
                 self.connection = connection
         self.connection = self.connection or self.cluster.connect_postgres(self.compute_index)
         return self.connection
+
+    def choose_snapshot_query(self) -> str:
+        return FULL_SNAPSHOT_QUERY if self.generator.random() < FULL_SNAPSHOT_PROBABILITY else SNAPSHOT_QUERY
 
     def close(self) -> None:
         if self.connection:
@@ -89,11 +114,15 @@ class Writer(Client):
 
     def run_operation(self) -> None:
         connection = self.get_connection()
+        if self.key.sequence > 20 and not self.history.idle_executor_count:
+            self.history.idle_executor_count = count_idle_executors(connection)
         transfer = self.create_transfer()
         self.history.transfers.append(transfer)
         try:
-            if transfer.form == "function":
+            if transfer.form in ("function", "hot function"):
                 self.call_function(connection, transfer)
+            elif transfer.form == "function with read":
+                self.call_function_with_read(connection, transfer)
             else:
                 self.run_statements(connection, transfer)
         except psycopg.Error as error:
@@ -106,15 +135,23 @@ class Writer(Client):
                 self.key = TransferKey(next(self.session_ids), 0)
 
     def call_function(self, connection: psycopg.Connection[Row], transfer: Transfer) -> None:
-        parameters = [*transfer.key, transfer.source, transfer.target, transfer.amount, format_marker(transfer.key)]
-        rows = connection.execute("SELECT * FROM transfer(%s, %s, %s, %s, %s, %s)", parameters).fetchall()
+        rows = connection.execute("SELECT * FROM transfer(%s, %s, %s, %s, %s, %s)", list_arguments(transfer)).fetchall()
         transfer.written_states, transfer.outcome = [AccountState(*row) for row in rows], "committed"
+
+    def call_function_with_read(self, connection: psycopg.Connection[Row], transfer: Transfer) -> None:
+        """Reads an account of one of the last transfers, which the row cache is the least likely to have current."""
+        arguments = [self.generator.choice(self.history.transfers[-20:]).target, *list_arguments(transfer)]
+        rows = connection.execute("SELECT * FROM read_and_transfer(%s, %s, %s, %s, %s, %s, %s)", arguments)
+        read_state, *transfer.written_states = (AccountState(*row) for row in rows)
+        transfer.outcome = "committed"
+        self.history.point_reads.append(PointRead(transfer.start_time, time.monotonic(), read_state, None))
 
     def run_statements(self, connection: psycopg.Connection[Row], transfer: Transfer) -> None:
         # It cannot commit before COMMIT is sent.
         transfer.outcome = "failed"
         has_snapshot = transfer.form in ("repeatable read", "serializable")
         connection.execute(f"BEGIN ISOLATION LEVEL {transfer.form if has_snapshot else 'read committed'}")
+        self.write_other_tables(connection, transfer)
         for account in sorted((transfer.source, transfer.target)):
             change = -transfer.amount if account == transfer.source else transfer.amount
             transfer.written_states.append(update_account(connection, account, change, has_snapshot))
@@ -137,6 +174,19 @@ class Writer(Client):
             return
         transfer.outcome = "unknown"
         transfer.outcome = "committed" if connection.execute("COMMIT").statusmessage == "COMMIT" else "failed"
+
+    def write_other_tables(self, connection: psycopg.Connection[Row], transfer: Transfer) -> None:
+        """Runs in the transfer's transaction, before it locks its accounts."""
+
+
+class HotRowWriter(Writer):
+    """Calls the function on one target account. That is its last lock, so the previous holder can hand it over."""
+
+    def create_transfer(self) -> Transfer:
+        transfer = super().create_transfer()
+        transfer.form, transfer.target = "hot function", ACCOUNT_COUNT - 1
+        transfer.source = self.generator.randrange(1 + HOT_ACCOUNT_COUNT, transfer.target)
+        return transfer
 
 
 def update_account(connection: psycopg.Connection[Row], account: int, change: int, has_snapshot: bool) -> AccountState:
@@ -167,7 +217,9 @@ def create_snapshot(
 ) -> Snapshot:
     sessions = {row[1]: SessionSummary(*row[2:]) for row in rows if row[0] == 0}
     accounts = [AccountState(*row[1:4]) for row in rows if row[0] == 1]
-    return Snapshot(engine, start_time, end_time, sessions, accounts, [row[2:4] for row in rows if row[0] == 2], lsn)
+    bulk_groups = [row[2:4] for row in rows if row[0] == 2]
+    totals = [(TOTAL_QUERIES[row[1]][0], row[2]) for row in sorted(rows) if row[0] == 3]
+    return Snapshot(engine, start_time, end_time, sessions, accounts, bulk_groups, lsn, totals)
 
 
 class SnapshotReader(Client):
@@ -179,7 +231,7 @@ class SnapshotReader(Client):
 
     def run_operation(self) -> None:
         start_time = time.monotonic()
-        rows = self.cluster.query(SNAPSHOT_QUERY, self.engine, self.compute_index)
+        rows = self.cluster.query(self.choose_snapshot_query(), self.engine, self.compute_index)
         self.history.snapshots.append(create_snapshot(self.engine, start_time, time.monotonic(), rows))
 
 
@@ -198,7 +250,7 @@ class CatalogReader(Client):
             catalog_count = len(self.cluster.get_node_names("metadata"))
             self.engine.send_request(metadata_index=self.generator.randrange(catalog_count))
         start_time = time.monotonic()
-        rows = [tuple(row) for row in self.engine.send_request(sql=SNAPSHOT_QUERY)]
+        rows = [tuple(row) for row in self.engine.send_request(sql=self.choose_snapshot_query())]
         self.history.snapshots.append(create_snapshot("duckdb", start_time, time.monotonic(), rows))
         self.is_attached = True
 
@@ -221,5 +273,5 @@ class PositionReader(Client):
             self.positions = [*self.positions[-7:], (start_time, time.monotonic(), lsn)]
         start_time, end_time, lsn = self.generator.choice(self.positions)
         engine: Engine = "postgres" if self.generator.random() < 0.5 else "query-server"
-        rows = self.cluster.query(SNAPSHOT_QUERY, engine, self.compute_index, at_lsn=lsn)
+        rows = self.cluster.query(self.choose_snapshot_query(), engine, self.compute_index, at_lsn=lsn)
         self.history.snapshots.append(create_snapshot(engine, start_time, end_time, rows, lsn))

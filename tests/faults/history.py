@@ -16,6 +16,8 @@ ACCOUNT_COUNT = 300
 # A bulk transfer draws on this account, which no other transfer uses, and also rewrites every row of `bulk_rows`.
 BULK_ACCOUNT = 0
 BULK_ROW_COUNT = 1500
+# PostgreSQL scans a table of at least 100,000 rows in the column files, even while it is hot.
+ITEM_COUNT = 105_000
 
 Outcome = Literal["committed", "failed", "unknown"]
 
@@ -45,6 +47,8 @@ class Transfer:
     outcome: Outcome = "unknown"
     # The accounts after its updates, as far as the client received them.
     written_states: list[AccountState] = field(default_factory=list)
+    # What a transfer of `batches.py` adds to the total of each table that it writes.
+    total_changes: dict[str, int] = field(default_factory=dict)
 
 
 class TransferRow(NamedTuple):
@@ -67,7 +71,7 @@ class SessionSummary(NamedTuple):
 
 @dataclass
 class Snapshot:
-    """The result of one statement that reads all three tables."""
+    """The result of one statement that reads `accounts`, `transfers` and `bulk_rows`, and maybe the other tables."""
 
     engine: Engine
     start_time: float
@@ -78,6 +82,8 @@ class Snapshot:
     bulk_groups: list[tuple[int, int]]
     # Set if the client chose the position. The times are then those of the request that returned the position.
     lsn: int | None = None
+    # (table, total) for each of `clients.TOTAL_QUERIES`, if the statement included them.
+    totals: list[tuple[str, int]] = field(default_factory=list)
 
 
 @dataclass
@@ -85,8 +91,8 @@ class PointRead:
     start_time: float
     end_time: float
     state: AccountState
-    # The number of transfers from the account, counted through a secondary index in the same statement.
-    outgoing_count: int
+    # The number of transfers from the account, counted through a secondary index in the same statement, if any.
+    outgoing_count: int | None
 
 
 @dataclass
@@ -108,6 +114,8 @@ class History:
     errors: list[ClientError] = field(default_factory=list)
     # (time, description) of each fault and repair.
     events: list[tuple[float, str]] = field(default_factory=list)
+    # The executors that one writer's backend had kept for reuse.
+    idle_executor_count: int = 0
     # Read after the clients have stopped.
     final_rows: dict[Engine, list[TransferRow]] = field(default_factory=dict)
     # The keys of the transfers that have left a value in any Parquet file.

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
 
+from faults.fast_paths import FastPathMeter
 from harness.cluster import Cluster, run_process
 from harness.network import Network
 
@@ -73,6 +74,7 @@ class Injector:
     def __init__(self, cluster: Cluster, monitor: ServiceMonitor, network: Network, seed: int) -> None:
         self.cluster, self.monitor, self.network = cluster, monitor, network
         self.generator = random.Random(seed)
+        self.fast_paths = FastPathMeter(cluster)
 
     def choose_node(self, role: str, leader_probability: float) -> str:
         leader = self.cluster.get_leader(role)
@@ -110,8 +112,11 @@ class Injector:
     def list_total_crash(self) -> list[Fault]:
         return [Fault("kill", name) for name in self.cluster.get_node_names()]
 
-    def run_round(self, faults: list[Fault]) -> None:
-        """Injects `faults` in order, holds them, repairs them in another order, and waits for full service."""
+    def run_round(self, faults: list[Fault], required_paths: Sequence[str] = ()) -> None:
+        """Injects `faults` in order, holds them, repairs them in another order, and waits for full service.
+
+        A single fault that the cluster must survive is held until each of `required_paths` has run during some fault.
+        """
         self.copy_old_disks([fault.node_name for fault in faults if fault.kind == "old-disk"])
         active_faults: list[Fault] = []
         if faults == self.list_total_crash():
@@ -122,10 +127,12 @@ class Injector:
             active_faults.append(fault)
             self.inject_fault(fault, active_faults)
             time.sleep(self.generator.choice((0, 0.1, 1)))
+        self.fast_paths.start_interval({fault.node_name for fault in faults})
         if len(faults) == 1:
-            self.wait_for_failover(faults[0])
+            self.wait_for_failover(faults[0], required_paths)
         # Some rounds end before any timeout, and some after all of them.
         time.sleep(self.generator.choice((0, 0.5, 2, 4, 7)))
+        self.fast_paths.update_counts()
         for fault in self.generator.sample(faults, len(faults)):
             active_faults.remove(fault)
             self.repair_fault(fault, active_faults)
@@ -173,7 +180,7 @@ class Injector:
         else:
             self.cluster.restart_node(fault.node_name, is_waiting=False)
 
-    def wait_for_failover(self, fault: Fault) -> None:
+    def wait_for_failover(self, fault: Fault, required_paths: Sequence[str]) -> None:
         """While one node is down, the others must commit and fold."""
         role = self.cluster.get_node_config(fault.node_name)["role"]
         if role == "object-store":
@@ -183,3 +190,4 @@ class Injector:
         indexes = {index for index, name in enumerate(compute_names) if name != fault.node_name}
         self.monitor.wait_for_commits(indexes, FAILOVER_TIMEOUT_SECONDS)
         self.cluster.wait_for_fold(FAILOVER_TIMEOUT_SECONDS)
+        self.fast_paths.wait_for_paths(required_paths, FAILOVER_TIMEOUT_SECONDS)

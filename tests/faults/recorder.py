@@ -14,21 +14,25 @@ import duckdb
 import psycopg
 import pyarrow.parquet
 
+from faults.batches import BatchWriter, IndexBuilder, ScanReader
 from faults.checker import FLIGHT_TIMEOUT_SECONDS, check_history
 from faults.clients import (
-    SNAPSHOT_QUERY,
+    FORMS,
+    FULL_SNAPSHOT_QUERY,
     CatalogReader,
     Client,
+    HotRowWriter,
     PointReader,
     PositionReader,
     SnapshotReader,
     Writer,
     create_snapshot,
 )
-from faults.history import ACCOUNT_COUNT, BULK_ROW_COUNT, ClientError, History, TransferKey, TransferRow
+from faults.history import ACCOUNT_COUNT, BULK_ROW_COUNT, ITEM_COUNT, ClientError, History, TransferKey, TransferRow
 from harness import ENGINES, Cluster, CommandError, wait_until
 
 WRITERS_PER_COMPUTE = 4
+HOT_ROW_WRITERS_PER_COMPUTE = 3
 # Flight SQL and DuckDB report an error in the middle of a stream through Arrow, as OSError.
 CLIENT_ERRORS = (psycopg.Error, duckdb.Error, adbc_driver_manager.Error, OSError)
 ERROR_DELAY_SECONDS = 0.1
@@ -54,10 +58,14 @@ class Recorder:
         for index in range(self.compute_count):
             yield from ((Writer(*get_arguments(index)), 0) for _ in range(WRITERS_PER_COMPUTE))
             yield Writer(*get_arguments(index), is_bulk=True), 1
+            yield from ((HotRowWriter(*get_arguments(index)), 0) for _ in range(HOT_ROW_WRITERS_PER_COMPUTE))
+            yield BatchWriter(*get_arguments(index)), 0.3
+            yield ScanReader(*get_arguments(index)), 1
             yield PointReader(*get_arguments(index)), 0.01
             yield SnapshotReader(*get_arguments(index), engine="postgres"), 0.2
             yield PositionReader(*get_arguments(index)), 0.3
         yield SnapshotReader(*get_arguments(), engine="query-server"), 0.1
+        yield IndexBuilder(*get_arguments()), 3
         yield CatalogReader(*get_arguments()), 0.3
 
     def run_client(self, client: Client, delay_seconds: float) -> None:
@@ -86,7 +94,9 @@ class Recorder:
 
         def has_commits() -> bool:
             self.raise_client_failure()
-            commits = [item for item in self.history.transfers[first_index:] if item.outcome == "committed"]
+            # The other forms may avoid the hot accounts, so a leaked lock would not stop them.
+            transfers = (item for item in self.history.transfers[first_index:] if item.form in (*FORMS, "bulk"))
+            commits = [item for item in transfers if item.outcome == "committed"]
             return all(
                 sum(item.compute_index == index for item in commits) >= RECOVERY_COMMIT_COUNT
                 for index in compute_indexes
@@ -120,7 +130,7 @@ class Recorder:
             rows = self.cluster.query(f"SELECT {columns} FROM transfers", engine)
             self.history.final_rows[engine] = [TransferRow(TransferKey(*row[:2]), *row[2:]) for row in rows]
             start_time = time.monotonic()
-            rows = self.cluster.query(SNAPSHOT_QUERY, engine)
+            rows = self.cluster.query(FULL_SNAPSHOT_QUERY, engine)
             self.history.snapshots.append(create_snapshot(engine, start_time, time.monotonic(), rows))
 
     def scan_files_periodically(self) -> None:
@@ -151,7 +161,8 @@ def record_history(cluster: Cluster, seed: int = 0) -> Iterator[Recorder]:
 
     The history is written to `history.json` in the cluster's directory if anything fails.
     """
-    variables = [f"--variable=account_count={ACCOUNT_COUNT}", f"--variable=bulk_row_count={BULK_ROW_COUNT}"]
+    counts = {"account_count": ACCOUNT_COUNT, "bulk_row_count": BULK_ROW_COUNT, "item_count": ITEM_COUNT}
+    variables = [f"--variable={name}={count}" for name, count in counts.items()]
     cluster.run_psql(*variables, f"--file={Path(__file__).with_name('schema.sql')}")
     cluster.tier()
     cluster.flight_timeout_seconds = FLIGHT_TIMEOUT_SECONDS

@@ -4,6 +4,7 @@ import itertools
 import time
 from collections import Counter
 
+from faults.fast_paths import FAST_PATHS
 from faults.history import History
 from faults.injector import Injector, Schedule
 from faults.recorder import record_history
@@ -28,8 +29,9 @@ def run_schedule(cluster: Cluster, schedule: Schedule) -> History:
         for faults in injector.generate_rounds(schedule):
             start_time = time.monotonic()
             print(f"{start_time:.1f} {', '.join(map(str, faults))}: ", end="", flush=True)
-            injector.run_round(faults)
+            injector.run_round(faults, FAST_PATHS)
             print(f"longest pause in commits {measure_longest_pause(recorder.history, start_time):.1f} s", flush=True)
+        print(injector.fast_paths.format_counts())
     return recorder.history
 
 
@@ -42,8 +44,10 @@ def measure_longest_pause(history: History, start_time: float) -> float:
 def summarize_history(history: History) -> str:
     outcomes = Counter(transfer.outcome for transfer in history.transfers)
     snapshots = Counter(snapshot.engine for snapshot in history.snapshots)
+    forms = Counter(transfer.form for transfer in history.transfers if transfer.outcome == "committed")
     errors = Counter(error.sqlstate or f"{error.client} without SQLSTATE" for error in history.errors)
     return (
-        f"transfers: {dict(outcomes)}\nsnapshots: {dict(snapshots)}\npoint reads: {len(history.point_reads)}\n"
+        f"transfers: {dict(outcomes)}\ncommitted: {dict(forms)}\n"
+        f"snapshots: {dict(snapshots)}\npoint reads: {len(history.point_reads)}\n"
         f"transfers found in Parquet files: {len(set(history.keys_in_files))}\nerrors: {dict(errors)}"
     )

@@ -21,6 +21,21 @@ CREATE TABLE bulk_rows (row_index integer PRIMARY KEY, version bigint NOT NULL, 
 INSERT INTO bulk_rows
 SELECT row_index, 0, '', repeat(md5(row_index::text), 50) FROM generate_series(1, :bulk_row_count) AS row_index;
 
+-- The tables of batches.py.
+CREATE TABLE items (item integer PRIMARY KEY, checksum bigint NOT NULL) WITH (parallel_workers = 2);
+INSERT INTO items SELECT item, 0 FROM generate_series(1, :item_count) AS item;
+CREATE TABLE shipments (shipment integer PRIMARY KEY, checksum bigint NOT NULL);
+CREATE TABLE parcels (
+    parcel   bigint PRIMARY KEY,
+    shipment integer NOT NULL REFERENCES shipments ON DELETE CASCADE,
+    code     integer NOT NULL UNIQUE,
+    checksum bigint NOT NULL,
+    marker   text NOT NULL,
+    padding  text NOT NULL
+);
+CREATE INDEX ON parcels (shipment);
+ANALYZE items;
+
 -- Locks the lower account first, so that transfers cannot deadlock.
 CREATE FUNCTION transfer(p_session integer, p_sequence integer, p_source integer, p_target integer, p_amount integer,
                          p_marker text) RETURNS SETOF accounts
@@ -40,4 +55,16 @@ BEGIN
     END LOOP;
     INSERT INTO transfers
     VALUES (p_session, p_sequence, p_source, p_target, p_amount, v_source_version, v_target_version, p_marker);
+END $$;
+
+-- First returns an account that it does not lock, which the log leader has to validate.
+CREATE FUNCTION read_and_transfer(p_account integer, p_session integer, p_sequence integer, p_source integer,
+                                  p_target integer, p_amount integer, p_marker text) RETURNS SETOF accounts
+LANGUAGE plpgsql AS $$
+DECLARE
+    v_state accounts;
+BEGIN
+    SELECT * INTO STRICT v_state FROM accounts WHERE account = p_account;
+    RETURN NEXT v_state;
+    RETURN QUERY SELECT * FROM transfer(p_session, p_sequence, p_source, p_target, p_amount, p_marker);
 END $$;

@@ -5,7 +5,10 @@ from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
+import psycopg
+
 from harness.cluster import Cluster
+from harness.engines import Row
 from harness.oracle import Outcome, run_statement
 from harness.polling import wait_until
 
@@ -64,3 +67,12 @@ def open_sessions(cluster: Cluster, *compute_indexes: int) -> Iterator[list[Sess
     cluster.query(f"CREATE SCHEMA {schema}")
     with ExitStack() as stack:
         yield [Session(stack, cluster, compute_index, schema) for compute_index in compute_indexes]
+
+
+def count_idle_executors(connection: psycopg.Connection[Row]) -> int:
+    [(count,)] = connection.execute(
+        """SELECT count(*) FROM pg_backend_memory_contexts AS child, pg_backend_memory_contexts AS parent
+           WHERE child.name = 'ExecutorState' AND parent.name = 'CachedPlan'
+             AND parent.path = trim_array(child.path, 1)"""
+    ).fetchall()
+    return int(count)
