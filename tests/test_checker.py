@@ -14,6 +14,7 @@ from faults.history import (
     Snapshot,
     Transfer,
     TransferKey,
+    TransferRead,
     TransferRow,
 )
 from harness import ENGINES
@@ -123,6 +124,12 @@ DEFECTS = {
     ),
     "P2: AccountState(account=3, version=2, balance=15) was never": lambda history: history.point_reads.append(
         PointRead(7, 8, AccountState(3, 2, 15), 1)
+    ),
+    "P2: a transfer that did not commit was found": lambda history: history.transfer_reads.append(
+        TransferRead(7, FAILED_KEY, True)
+    ),
+    "P3: an acknowledged transfer was not found": lambda history: history.transfer_reads.append(
+        TransferRead(2, TRANSFERS[0][0], False)
     ),
     "P2: the index gives a count": lambda history: setattr(history.point_reads[0], "outgoing_count", 1),
     "P3: AccountState(account=3, version=0, balance=0) misses": lambda history: setattr(

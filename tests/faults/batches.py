@@ -11,16 +11,15 @@ from typing import Any
 import psycopg
 
 from faults.clients import FULL_SNAPSHOT_QUERY, HOT_ACCOUNT_COUNT, Client, Writer, create_snapshot, format_marker
-from faults.history import ACCOUNT_COUNT, ITEM_COUNT, Transfer
+from faults.history import ACCOUNT_COUNT, ITEM_COUNT, PARCELS_PER_GROUP, PARCELS_PER_SHIPPED_PARCEL, Transfer
 from harness.engines import Row
 
 # Exceeds one batch of locks.
 ITEMS_PER_UPDATE = 2500
+SHARED_ITEM_COUNT = 100
 # Writers on all nodes delete, upsert and load the same few groups of shipments.
 GROUP_COUNT = 2
-SHIPMENTS_PER_GROUP = 200
-# A load has over 8,192 unique keys, which starts a background check, and over 1 MiB, which spills and streams intents.
-PARCELS_PER_GROUP = 4200
+SHIPMENTS_PER_GROUP = 20
 PADDING = "x" * 200
 SCAN_SETTINGS = """
     SET parallel_setup_cost = 0; SET parallel_tuple_cost = 0; SET enable_seqscan = off;
@@ -50,16 +49,31 @@ class BatchWriter(Writer):
                 self.update_items(connection, transfer, "WHERE item BETWEEN {} AND {}")
                 upsert_shipments(connection, transfer, shipments)
             case _:
+                self.update_locked_items(connection, transfer)
                 copy_parcels(connection, transfer, shipments)
 
-    def update_items(self, connection: psycopg.Connection[Row], transfer: Transfer, clause: str) -> None:
-        """Most ranges overlap those of other writers. The others are usually evicted."""
-        max_first_item = ITEMS_PER_UPDATE if self.generator.random() < 0.7 else ITEM_COUNT - ITEMS_PER_UPDATE
-        first_item = self.generator.randint(1, max_first_item)
+    def choose_items(self, transfer: Transfer) -> range:
+        """Most ranges overlap that of the writer on the next compute node. The others are usually evicted."""
+        first_item = self.generator.randint(1, ITEM_COUNT - ITEMS_PER_UPDATE)
+        if self.generator.random() < 0.7:
+            first_item = 1 + self.compute_index % 8 * (ITEMS_PER_UPDATE - SHARED_ITEM_COUNT)
         items = range(first_item, first_item + ITEMS_PER_UPDATE)
+        transfer.total_changes["items"] = transfer.amount * sum(1 + item % 1000 for item in items)
+        return items
+
+    def update_items(self, connection: psycopg.Connection[Row], transfer: Transfer, clause: str) -> None:
+        items = self.choose_items(transfer)
         clause = clause.format(items[0], items[-1])
         connection.execute(f"UPDATE items SET checksum = checksum + {transfer.amount} {clause}")
-        transfer.total_changes["items"] = transfer.amount * sum(1 + item % 1000 for item in items)
+
+    def update_locked_items(self, connection: psycopg.Connection[Row], transfer: Transfer) -> None:
+        """The new values come from the locking read, so only its locks prevent a lost update."""
+        items = self.choose_items(transfer)
+        condition = f"item BETWEEN {items[0]} AND {items[-1]}"
+        rows = connection.execute(f"SELECT item, checksum FROM items WHERE {condition} FOR UPDATE")
+        checksums = ",".join(str(checksum + transfer.amount) for _, checksum in sorted(rows))
+        new_checksum = f"('{{{checksums}}}'::bigint[])[item - {items[0] - 1}]"
+        connection.execute(f"UPDATE items SET checksum = {new_checksum} WHERE {condition}")
 
 
 def upsert_shipments(connection: psycopg.Connection[Row], transfer: Transfer, shipments: range) -> None:
@@ -70,28 +84,36 @@ def upsert_shipments(connection: psycopg.Connection[Row], transfer: Transfer, sh
     transfer.total_changes["shipments"] = transfer.amount * len(shipments)
 
 
+def list_codes(shipments: range) -> range:
+    return range(shipments[0] * PARCELS_PER_GROUP, (shipments[0] + 1) * PARCELS_PER_GROUP)
+
+
 def copy_parcels(connection: psycopg.Connection[Row], transfer: Transfer, shipments: range) -> None:
     """Fails with 23503 if `shipments` are absent, and with 23505 if they already have parcels."""
     first_parcel = ((transfer.key.session << 20) + transfer.key.sequence) * PARCELS_PER_GROUP
     other_values = f"{transfer.amount}\t{format_marker(transfer.key)}\t{PADDING}"
     lines = (
-        f"{first_parcel + index}\t{shipments[-1 - index % len(shipments)]}\t"
-        f"{shipments[0] * PARCELS_PER_GROUP + index}\t{other_values}\n"
-        for index in range(PARCELS_PER_GROUP)
+        f"{first_parcel + index}\t{'' if index % PARCELS_PER_SHIPPED_PARCEL else shipments[~(index % len(shipments))]}"
+        f"\t{code}\t{other_values}\n"
+        for index, code in enumerate(list_codes(shipments))
     )
     connection.execute("SET LOCAL waterline.transaction_memory = '1MB'")
-    with connection.cursor().copy("COPY parcels FROM STDIN") as copy:
+    with connection.cursor().copy("COPY parcels FROM STDIN (NULL '')") as copy:
         copy.write("".join(lines))
     transfer.total_changes["parcels"] = transfer.amount * PARCELS_PER_GROUP
 
 
 def delete_shipments(connection: psycopg.Connection[Row], transfer: Transfer, shipments: range) -> None:
-    """Sums the parcels before the cascade. Only the batched lock of their foreign key excludes a load meanwhile."""
+    """Sums the parcels before it deletes them. Only the batched lock of a foreign key excludes a load meanwhile."""
     if not connection.execute(f"SELECT FROM shipments WHERE shipment = {shipments[0]} FOR UPDATE").rowcount:
         return
-    condition = f"shipment BETWEEN {shipments[0]} AND {shipments[-1]}"
+    codes = list_codes(shipments)
+    condition = f"code BETWEEN {codes[0]} AND {codes[-1]}"
     [(parcel_total,)] = connection.execute(f"SELECT coalesce(sum(checksum), 0) FROM parcels WHERE {condition}")
-    rows = connection.execute(f"DELETE FROM shipments WHERE {condition} RETURNING checksum")
+    connection.execute(f"DELETE FROM parcels WHERE {condition} AND shipment IS NULL")
+    rows = connection.execute(
+        f"DELETE FROM shipments WHERE shipment BETWEEN {shipments[0]} AND {shipments[-1]} RETURNING checksum"
+    )
     transfer.total_changes |= {"parcels": -int(parcel_total), "shipments": -sum(checksum for (checksum,) in rows)}
 
 

@@ -42,6 +42,7 @@ def check_history(history: History) -> list[str]:
     model = Model(history)
     violations += model.check_writes()
     violations += model.check_point_reads()
+    violations += model.check_transfer_reads()
     for snapshot in history.snapshots:
         violations += (f"{text} in {describe_snapshot(snapshot)}" for text in model.check_snapshot(snapshot))
     return [*violations, *check_snapshot_order(history.snapshots)]
@@ -139,7 +140,7 @@ class Model:
     def __init__(self, history: History) -> None:
         self.history = history
         rows = history.final_rows["postgres"]
-        transfers = {transfer.key: transfer for transfer in history.transfers}
+        self.transfers = transfers = {transfer.key: transfer for transfer in history.transfers}
         self.rows = {row.key: row for row in rows}
         self.batch_transfers = [transfers[row.key] for row in rows if transfers[row.key].total_changes]
 
@@ -191,6 +192,13 @@ class Model:
             is_counted = read.outgoing_count is not None and self.is_committed_state(read.state)
             if is_counted and read.outgoing_count != self.outgoing_counts[account][version]:
                 yield f"P2: the index gives a count other than {self.outgoing_counts[account][version]} in {read}"
+
+    def check_transfer_reads(self) -> Iterator[str]:
+        for read in self.history.transfer_reads:
+            if read.is_found and read.key not in self.rows:
+                yield f"P2: a transfer that did not commit was found by {read}"
+            elif not read.is_found and get_acknowledgement_time(self.transfers[read.key]) < read.start_time:
+                yield f"P3: an acknowledged transfer was not found by {read}"
 
     def check_snapshot(self, snapshot: Snapshot) -> Iterator[str]:
         """Yields the first violation."""

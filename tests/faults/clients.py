@@ -13,6 +13,7 @@ from faults.history import (
     ACCOUNT_COUNT,
     BULK_ACCOUNT,
     ITEM_COUNT,
+    PARCELS_PER_SHIPPED_PARCEL,
     AccountState,
     History,
     PointRead,
@@ -20,6 +21,7 @@ from faults.history import (
     Snapshot,
     Transfer,
     TransferKey,
+    TransferRead,
 )
 from harness import Cluster, Engine
 from harness.engines import Row
@@ -41,7 +43,11 @@ TOTAL_QUERIES = (
     ("parcels", "sum(checksum)", "(SELECT max(checksum) AS checksum FROM parcels GROUP BY code) AS codes"),
     ("parcels", "sum(checksum)", "parcels WHERE checksum > 0"),
     ("parcels", "sum(checksum)", "parcels WHERE code >= 0"),
-    ("parcels", "sum(p.checksum)", "shipments AS s LEFT JOIN parcels AS p ON p.shipment = s.shipment"),
+    (
+        "parcels",
+        f"{PARCELS_PER_SHIPPED_PARCEL} * sum(p.checksum)",
+        "shipments AS s LEFT JOIN parcels AS p ON p.shipment = s.shipment",
+    ),
 )
 FULL_SNAPSHOT_QUERY = SNAPSHOT_QUERY + "".join(
     f" UNION ALL SELECT 3 AS kind, {index} AS id, CAST(coalesce({total}, 0) AS bigint) AS a, 0 AS b, 0 AS c, 0 AS d"
@@ -210,6 +216,22 @@ class PointReader(Client):
             [choose_account(self.generator)],
         )
         self.history.point_reads.append(PointRead(start_time, time.monotonic(), AccountState(*state), outgoing_count))
+
+
+class KeyReader(Client):
+    """Reads one row of a recent transfer by its key, which runs beside the request for a position."""
+
+    def run_operation(self) -> None:
+        if not self.history.transfers:
+            return
+        connection, transfer = self.get_connection(), self.generator.choice(self.history.transfers[-30:])
+        start_time = time.monotonic()
+        if self.generator.random() < 0.5:
+            cursor = connection.execute("SELECT FROM transfers WHERE session = %s AND sequence = %s", transfer.key)
+            self.history.transfer_reads.append(TransferRead(start_time, transfer.key, cursor.rowcount > 0))
+        else:
+            [row] = connection.execute("SELECT * FROM accounts WHERE account = %s", [transfer.source])
+            self.history.point_reads.append(PointRead(start_time, time.monotonic(), AccountState(*row), None))
 
 
 def create_snapshot(

@@ -8,10 +8,10 @@ from harness import Cluster, wait_until
 
 # The values of `path` in `waterline_client_fast_paths_total`.
 FAST_PATHS = (
-    *("cached_read_commit", "statement_validation", "hand_over_commit"),
-    *("background_checks", "lock_batch", "intent", "range_batch", "column_scan", "parallel_scan"),
+    *("cached_read_commit", "statement_validation", "hand_over_commit", "read_with_position"),
+    *("background_checks", "background_locks", "lock_batch", "intent", "range_batch", "column_scan", "parallel_scan"),
 )
-METRIC_PATTERN = r'waterline_client_fast_paths_total\{.*path="(\w+)".*|waterline_transport_(delayed_writes)_total.*'
+METRIC_PATTERN = r'waterline_client_fast_paths_total\{.*path="(\w+)".*|waterline_transport_(\w+_writes)_total.*'
 
 
 class FastPathMeter:

@@ -18,6 +18,10 @@ BULK_ACCOUNT = 0
 BULK_ROW_COUNT = 1500
 # PostgreSQL scans a table of at least 100,000 rows in the column files, even while it is hot.
 ITEM_COUNT = 105_000
+# A load has over 8,192 unique keys, which starts a background check, and over 1 MiB, which spills and streams intents.
+PARCELS_PER_GROUP = 4200
+# The others refer to no shipment.
+PARCELS_PER_SHIPPED_PARCEL = 21
 
 Outcome = Literal["committed", "failed", "unknown"]
 
@@ -96,6 +100,13 @@ class PointRead:
 
 
 @dataclass
+class TransferRead:
+    start_time: float
+    key: TransferKey
+    is_found: bool
+
+
+@dataclass
 class ClientError:
     time: float
     client: str
@@ -111,6 +122,7 @@ class History:
     transfers: list[Transfer] = field(default_factory=list)
     snapshots: list[Snapshot] = field(default_factory=list)
     point_reads: list[PointRead] = field(default_factory=list)
+    transfer_reads: list[TransferRead] = field(default_factory=list)
     errors: list[ClientError] = field(default_factory=list)
     # (time, description) of each fault and repair.
     events: list[tuple[float, str]] = field(default_factory=list)

@@ -14,7 +14,12 @@ from harness.cluster import Cluster, run_process
 from harness.network import Network
 
 ROLES = ("log", "pageserver", "compute", "transcoder", "metadata", "compactor", "query", "object-store")
-PARTITIONS = {"cut-off": (True, True), "cut-inbound": (True, False), "cut-outbound": (False, True)}
+PARTITIONS = {
+    "cut-off": (True, True),
+    "cut-inbound": (True, False),
+    "cut-outbound": (False, True),
+    "split": (True, True),
+}
 DISK_LOSSES = ("empty-disk", "old-disk", "corrupt-disk")
 KINDS = ("kill", "pause", *PARTITIONS, *DISK_LOSSES)
 # How long commits may take to resume while one redundant node is down. This is a liveness check, not a target.
@@ -26,9 +31,14 @@ OLD_DISK_AGE_SECONDS = 1.5
 class Fault:
     kind: str
     node_name: str
+    # The other nodes on its side of a split.
+    peer_names: tuple[str, ...] = ()
 
     def __str__(self) -> str:
-        return f"{self.kind} {self.node_name}"
+        return " ".join((self.kind, *self.list_node_names()))
+
+    def list_node_names(self) -> tuple[str, ...]:
+        return self.node_name, *self.peer_names
 
 
 @dataclass(frozen=True)
@@ -52,8 +62,8 @@ class ServiceMonitor(Protocol):
 
 
 def is_tolerated(role: str, kind: str) -> bool:
-    """The bucket is the only copy of the cold tier, so no promise covers the loss of its disk."""
-    return role != "object-store" or kind not in DISK_LOSSES
+    """A split is named by its log node. The bucket is the only copy of the cold tier, so it may not lose its disk."""
+    return role == "log" if kind == "split" else role != "object-store" or kind not in DISK_LOSSES
 
 
 def damage_files(directory: Path, seed: float) -> None:
@@ -82,6 +92,15 @@ class Injector:
         is_leader_chosen = self.generator.random() < leader_probability
         return leader if leader and (is_leader_chosen or not other_names) else self.generator.choice(other_names)
 
+    def create_fault(self, kind: str, node_name: str) -> Fault:
+        """A split leaves a compute node and a page server connected to only the largest minority of the log."""
+        if kind != "split":
+            return Fault(kind, node_name)
+        other_log_names = [name for name in self.cluster.get_node_names("log") if name != node_name]
+        peer_names = self.generator.sample(other_log_names, len(other_log_names) // 2 - 1)
+        peer_names += (self.generator.choice(self.cluster.get_node_names(role)) for role in ("compute", "pageserver"))
+        return Fault(kind, node_name, tuple(peer_names))
+
     def generate_rounds(self, schedule: Schedule) -> Iterator[list[Fault]]:
         yield from self.generate_single_faults(schedule.roles, schedule.kinds)
         yield from self.generate_combinations(schedule.combination_count)
@@ -93,7 +112,7 @@ class Injector:
         for role in roles:
             for kind in (kind for kind in kinds if is_tolerated(role, kind)):
                 for leader_probability in (1, 0) if role == "log" else (1,):
-                    yield [Fault(kind, self.choose_node(role, leader_probability))]
+                    yield [self.create_fault(kind, self.choose_node(role, leader_probability))]
 
     def generate_combinations(self, round_count: int) -> Iterator[list[Fault]]:
         """Yields random sets of faults. Any number of log nodes may be down, and a minority may lose their disks."""
@@ -102,7 +121,7 @@ class Injector:
         for _ in range(round_count):
             faults: dict[str, Fault] = {}
             for role in self.generator.choices(ROLES, weights, k=self.generator.randint(2, 5)):
-                fault = Fault(self.generator.choice(KINDS), self.choose_node(role, 0.5))
+                fault = self.create_fault(self.generator.choice(KINDS), self.choose_node(role, 0.5))
                 loss_count = sum(item.kind in DISK_LOSSES and item.node_name in log_names for item in faults.values())
                 is_majority_loss = role == "log" and fault.kind in DISK_LOSSES and loss_count == len(log_names) // 2
                 is_allowed = is_tolerated(role, fault.kind) and not is_majority_loss
@@ -127,7 +146,7 @@ class Injector:
             active_faults.append(fault)
             self.inject_fault(fault, active_faults)
             time.sleep(self.generator.choice((0, 0.1, 1)))
-        self.fast_paths.start_interval({fault.node_name for fault in faults})
+        self.fast_paths.start_interval({name for fault in faults for name in fault.list_node_names()})
         if len(faults) == 1:
             self.wait_for_failover(faults[0], required_paths)
         # Some rounds end before any timeout, and some after all of them.
@@ -153,7 +172,11 @@ class Injector:
     def update_partitions(self, active_faults: list[Fault]) -> None:
         partitions = (fault for fault in active_faults if fault.kind in PARTITIONS)
         self.network.set_blocked_links(
-            link for fault in partitions for link in self.network.list_links(fault.node_name, *PARTITIONS[fault.kind])
+            link
+            for fault in partitions
+            for name in fault.list_node_names()
+            for link in self.network.list_links(name, *PARTITIONS[fault.kind])
+            if not set(link) <= set(fault.list_node_names())
         )
 
     def inject_fault(self, fault: Fault, active_faults: list[Fault]) -> None:
@@ -187,7 +210,7 @@ class Injector:
             # The clients read evicted rows.
             return
         compute_names = self.cluster.get_node_names("compute")
-        indexes = {index for index, name in enumerate(compute_names) if name != fault.node_name}
+        indexes = {index for index, name in enumerate(compute_names) if name not in fault.list_node_names()}
         self.monitor.wait_for_commits(indexes, FAILOVER_TIMEOUT_SECONDS)
         self.cluster.wait_for_fold(FAILOVER_TIMEOUT_SECONDS)
         self.fast_paths.wait_for_paths(required_paths, FAILOVER_TIMEOUT_SECONDS)

@@ -22,6 +22,7 @@ from faults.clients import (
     CatalogReader,
     Client,
     HotRowWriter,
+    KeyReader,
     PointReader,
     PositionReader,
     SnapshotReader,
@@ -58,9 +59,10 @@ class Recorder:
         for index in range(self.compute_count):
             yield from ((Writer(*get_arguments(index)), 0) for _ in range(WRITERS_PER_COMPUTE))
             yield Writer(*get_arguments(index), is_bulk=True), 1
-            yield from ((HotRowWriter(*get_arguments(index)), 0) for _ in range(HOT_ROW_WRITERS_PER_COMPUTE))
+            yield from ((HotRowWriter(*get_arguments(index)), 0.01) for _ in range(HOT_ROW_WRITERS_PER_COMPUTE))
             yield BatchWriter(*get_arguments(index)), 0.3
             yield ScanReader(*get_arguments(index)), 1
+            yield KeyReader(*get_arguments(index)), 0.01
             yield PointReader(*get_arguments(index)), 0.01
             yield SnapshotReader(*get_arguments(index), engine="postgres"), 0.2
             yield PositionReader(*get_arguments(index)), 0.3

@@ -27,7 +27,7 @@ INSERT INTO items SELECT item, 0 FROM generate_series(1, :item_count) AS item;
 CREATE TABLE shipments (shipment integer PRIMARY KEY, checksum bigint NOT NULL);
 CREATE TABLE parcels (
     parcel   bigint PRIMARY KEY,
-    shipment integer NOT NULL REFERENCES shipments ON DELETE CASCADE,
+    shipment integer REFERENCES shipments ON DELETE CASCADE,
     code     integer NOT NULL UNIQUE,
     checksum bigint NOT NULL,
     marker   text NOT NULL,
