@@ -15,6 +15,8 @@ use waterline_protocol::{ClusterConfig, LogClient, NodeConfig, Role};
 use crate::table::format_table;
 use crate::target::Target;
 
+/// Above the 10 s after which the log moves a shard that is locked without a break.
+pub const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(15);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const START_TIMEOUT: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -66,7 +68,9 @@ pub async fn run_hand_over(arguments: &NodeTarget) -> Result<()> {
     let config = arguments.target.load_config()?;
     let NodeConfig { name: node, role, .. } = config.require_node(&arguments.node)?;
     let log = LogClient::new(&config, &Transport::new(&config)?);
-    log.call_leader(&HandOver(node.clone())).await.with_context(|| format!("cannot hand over from {node}"))?;
+    let timeout = HAND_OVER_TIMEOUT.max(Duration::from_millis(config.settings.retry_timeout_ms));
+    let result = log.call_leader_with_timeout(&HandOver(node.clone()), timeout).await;
+    result.with_context(|| format!("cannot hand over from {node}"))?;
     match role {
         Role::Compute => println!("{node} keeps its clients; stop it with SIGTERM, which lets their transactions end"),
         _ => println!("{node} can be stopped"),

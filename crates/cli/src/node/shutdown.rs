@@ -1,15 +1,12 @@
 //! SIGTERM stops a node after it has handed over its duties, and SIGINT stops it at once.
 
-use std::time::Duration;
-
 use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
 use waterline_protocol::log::HandOver;
 use waterline_protocol::transport::Transport;
 use waterline_protocol::{LogClient, NodeContext, Role};
 
-/// Above the 10 s after which the log moves a shard that is locked without a break.
-const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(15);
+use crate::membership::HAND_OVER_TIMEOUT;
 
 /// Installs the signal handlers on the current runtime. The compute role has its own, which stop PostgreSQL.
 pub fn install_handlers(context: NodeContext) -> Result<()> {
