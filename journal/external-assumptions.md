@@ -16,6 +16,7 @@ pull request 1774 on SSE-KMS, and the source of DuckDB's Iceberg extension.
 | A prefix is plain text in a policy | `*`, `?` and `$` are not | The configuration is refused |
 | A store that accepts `If-None-Match` honours it | Nothing checked that, and the manifest's fencing depends on it | Tested at each takeover |
 | Five retries in 6 s suit every request | The 6 s count from the first attempt, so a part that timed out after 60 s was never retried | 20 retries in 90 s for large uploads |
+| Everything under `iceberg/` is Waterline's | Without `object_store.prefix`, a shared bucket may keep other tables there, and they were deleted by age | Only the catalog's own names are deleted |
 | An engine uses a credential for its prefix only | DuckDB ignores the prefix of a single one | Every table lists at least two |
 
 Wildcards cannot shorten the list of partitions for a restricted token: their ids are interleaved with those of other tables.

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::TryStreamExt;
-use object_store::ObjectStore;
 use object_store::memory::InMemory;
+use object_store::{ObjectStore, ObjectStoreExt};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use waterline_columnar::manifest::Manifest;
@@ -92,4 +92,22 @@ async fn a_request_writes_only_the_manifests_that_changed() {
     assert_eq!(measure_store(&*store).await, published);
     publisher.collect_garbage(SystemTime::now() + 2 * MAX_SCAN_DURATION).await.unwrap();
     assert_eq!(measure_store(&*store).await, (0, 0));
+}
+
+#[tokio::test]
+async fn collection_keeps_the_objects_of_other_applications() {
+    const UUID: &str = "f79c3e09-677c-4bbd-a479-3f349cb785e7";
+    let store = Arc::new(InMemory::new());
+    let paths = [
+        format!("iceberg/sales/orders/metadata/00001-{UUID}.metadata.json"),
+        format!("iceberg/sales/00001-{UUID}.metadata.json"),
+        format!("iceberg/2024/data-{UUID}.parquet"),
+        "iceberg/2024/snap-1.avro".to_owned(),
+    ];
+    for path in &paths {
+        store.put(&path.as_str().into(), "x".into()).await.unwrap();
+    }
+    let publisher = Publisher::new(store.clone(), "s3://bucket".to_owned(), MAX_SCAN_DURATION);
+    publisher.collect_garbage(SystemTime::now() + 2 * MAX_SCAN_DURATION).await.unwrap();
+    assert_eq!(measure_store(&*store).await.0, paths.len());
 }

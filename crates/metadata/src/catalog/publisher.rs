@@ -11,8 +11,8 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use quick_cache::sync::Cache;
-use waterline_columnar::ICEBERG_PREFIX;
-use waterline_columnar::convert_store_error;
+use uuid::Uuid;
+use waterline_columnar::{ICEBERG_PREFIX, convert_store_error};
 use waterline_types::{Lsn, Result, TableId, error};
 
 use super::avro::{ManifestEntry, encode_manifest, encode_manifest_list};
@@ -24,6 +24,29 @@ const CACHED_MANIFEST_COUNT: usize = 32 * 1024;
 const CONCURRENT_WRITE_COUNT: usize = 32;
 /// Allows for a difference between this machine's clock and the object store's.
 const CLOCK_SKEW_ALLOWANCE: Duration = Duration::from_secs(60);
+
+const MANIFEST_NAME: NamePattern = NamePattern { prefix: "manifest-", suffix: ".avro" };
+const MANIFEST_LIST_NAME: NamePattern = NamePattern { prefix: "snap-", suffix: ".avro" };
+/// ClickHouse parses a version number from the start of the name.
+const METADATA_NAME: NamePattern = NamePattern { prefix: "00001-", suffix: ".metadata.json" };
+
+/// The text around the UUID in an object's name.
+struct NamePattern {
+    prefix: &'static str,
+    suffix: &'static str,
+}
+
+impl NamePattern {
+    fn generate_path(&self, table: TableId) -> Path {
+        format!("{ICEBERG_PREFIX}/{table}/{}{}{}", self.prefix, Uuid::from_u128(rand::random()), self.suffix).into()
+    }
+
+    fn matches_path(&self, path: &Path) -> bool {
+        let [ICEBERG_PREFIX, table, name] = path.as_ref().split('/').collect::<Vec<_>>()[..] else { return false };
+        let uuid = name.strip_prefix(self.prefix).and_then(|rest| rest.strip_suffix(self.suffix));
+        table.parse::<u32>().is_ok() && uuid.is_some_and(|uuid| Uuid::try_parse(uuid).is_ok())
+    }
+}
 
 #[derive(Clone)]
 struct Expiring<T> {
@@ -89,9 +112,8 @@ impl Publisher {
         let stored_column_count = manifests.iter().map(|manifest| manifest.value.stored_column_count).min();
         let entries: Vec<_> = manifests.into_iter().map(|manifest| manifest.value.entry).collect();
 
-        let list_path = generate_path(table.id, "snap", "avro");
-        // ClickHouse parses a version number from the start of the name.
-        let metadata_path = generate_path(table.id, "00001", "metadata.json");
+        let list_path = MANIFEST_LIST_NAME.generate_path(table.id);
+        let metadata_path = METADATA_NAME.generate_path(table.id);
         let list_uri = format!("{}/{list_path}", self.root_uri);
         let metadata = source.build_metadata(&self.root_uri, &list_uri, stored_column_count.unwrap_or(usize::MAX))?;
         tokio::try_join!(
@@ -109,7 +131,7 @@ impl Publisher {
         let schema = build_schema(table, usize::MAX)?;
         let encoded = tokio::task::spawn_blocking(move || encode_manifest(content, &schema, files)).await;
         let bytes = encoded.map_err(|cause| error!(Internal, "encoding a manifest failed: {cause}"))??;
-        let path = generate_path(table.id, "manifest", "avro");
+        let path = MANIFEST_NAME.generate_path(table.id);
         let uri = format!("{}/{path}", self.root_uri);
         let entry = ManifestEntry { uri, content, size_bytes: bytes.len() as u64, file_count, row_count };
         self.write_object(&path, bytes).await?;
@@ -134,17 +156,17 @@ impl Publisher {
         }
     }
 
-    /// Deletes the objects that no scan can need at `now`.
+    /// Deletes the objects that no scan can need at `now`. Other applications may have objects under the same prefix.
     pub async fn collect_garbage(&self, now: SystemTime) -> Result<()> {
         let cutoff = now - (self.get_reuse_period() + self.max_scan_duration + CLOCK_SKEW_ALLOWANCE);
         let objects = self.store.list(Some(&ICEBERG_PREFIX.into()));
-        let expired = objects.try_filter(move |object| future::ready(SystemTime::from(object.last_modified) < cutoff));
+        let expired = objects.try_filter(move |object| {
+            let patterns = [MANIFEST_NAME, MANIFEST_LIST_NAME, METADATA_NAME];
+            let is_own = patterns.iter().any(|pattern| pattern.matches_path(&object.location));
+            future::ready(is_own && SystemTime::from(object.last_modified) < cutoff)
+        });
         let deleted = self.store.delete_stream(expired.map_ok(|object| object.location).boxed());
         let result = deleted.try_for_each(|_| future::ok(())).await;
         result.map_err(|cause| convert_store_error("deleting Iceberg metadata", &cause))
     }
-}
-
-fn generate_path(table: TableId, stem: &str, extension: &str) -> Path {
-    format!("{ICEBERG_PREFIX}/{table}/{stem}-{}.{extension}", uuid::Uuid::from_u128(rand::random())).into()
 }
