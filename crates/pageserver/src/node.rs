@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use waterline_columnar::{ColumnStore, open_object_store};
 use waterline_protocol::log::{FeedFilter, GetLayout, HEARTBEAT_INTERVAL, NodeHeartbeat, ReadPosition};
 use waterline_protocol::page::PageRequest;
+use waterline_protocol::priority::raise_thread_priority;
 use waterline_protocol::transport::{Listener, Peer, Transport};
 use waterline_protocol::{LogClient, LogFeed, NodeContext, Role};
 use waterline_types::control::Layout;
@@ -32,10 +33,10 @@ const CORES_PER_BACKGROUND_THREAD: usize = 4;
 const MEMORY_PER_BACKGROUND_THREAD_BYTES: u64 = 256 << 20;
 const MAX_BLOCKING_THREAD_COUNT: usize = 64;
 
-fn build_runtime(thread_name: &str, thread_count: usize) -> std::io::Result<Runtime> {
+fn build_runtime(thread_name: &str, thread_count: usize, prepare_thread: fn()) -> std::io::Result<Runtime> {
     let mut builder = Builder::new_multi_thread();
     builder.thread_name(thread_name).worker_threads(thread_count).max_blocking_threads(MAX_BLOCKING_THREAD_COUNT);
-    builder.enable_all().build()
+    builder.on_thread_start(prepare_thread).enable_all().build()
 }
 
 /// Runs the page server until it fails.
@@ -47,8 +48,9 @@ pub fn run(mut context: NodeContext) -> anyhow::Result<()> {
     let core_count = std::thread::available_parallelism()?.get();
     let background_thread_count = (core_count / CORES_PER_BACKGROUND_THREAD).min(max_thread_count).max(2);
     loop {
-        let background_runtime = build_runtime("background", background_thread_count)?;
-        let request_runtime = build_runtime("requests", context.config.settings.page_server_request_threads.get())?;
+        let background_runtime = build_runtime("background", background_thread_count, || ())?;
+        let request_thread_count = context.config.settings.page_server_request_threads.get();
+        let request_runtime = build_runtime("requests", request_thread_count, raise_thread_priority)?;
         match background_runtime.block_on(serve_node(context.clone(), request_runtime.handle())) {
             Err(error) if error.kind == ErrorKind::LogTruncated => {
                 tracing::warn!(%error, "restarting from the manifest");

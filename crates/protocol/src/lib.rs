@@ -11,6 +11,7 @@ pub mod log_client;
 mod log_feed;
 pub mod node;
 pub mod page;
+pub mod priority;
 pub mod rate;
 pub mod singleton;
 pub mod transport;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tokio::net::UnixListener;
 use tokio::runtime::{Builder, Handle};
 use waterline_protocol::NodeContext;
+use waterline_protocol::priority::raise_thread_priority;
 use waterline_types::{Result, error};
 
 use super::Message;
@@ -21,8 +22,12 @@ const ACCEPT_RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_mil
 pub fn run(context: &NodeContext, listener: std::os::unix::net::UnixListener) -> Result<()> {
     let core_count = std::thread::available_parallelism()?.get();
     let thread_count = core_count.div_ceil(CORES_PER_REQUEST_THREAD);
-    let runtime =
-        Builder::new_multi_thread().worker_threads(thread_count).thread_name("gateway").enable_all().build()?;
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .thread_name("gateway")
+        .on_thread_start(raise_thread_priority)
+        .enable_all()
+        .build()?;
     let scan_runtime = Builder::new_multi_thread().thread_name("gateway-scan").enable_all().build()?;
     listener.set_nonblocking(true)?;
     runtime.block_on(async {

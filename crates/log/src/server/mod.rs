@@ -20,6 +20,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use waterline_protocol::log::LogRequest;
 use waterline_protocol::node::NodeStatus;
+use waterline_protocol::priority::raise_thread_priority;
 use waterline_protocol::transport::{Listener, Transport, is_loopback_address};
 use waterline_protocol::{ClusterConfig, NodeConfig, NodeContext};
 use waterline_types::{ControlState, Error, ErrorKind, Lsn, NodeName, Result};
@@ -64,7 +65,13 @@ pub fn run(context: NodeContext) -> anyhow::Result<()> {
 }
 
 fn build_runtime(thread_name: &str, thread_count: usize) -> std::io::Result<Runtime> {
-    Builder::new_multi_thread().worker_threads(thread_count).thread_name(thread_name).enable_all().build()
+    let mut builder = Builder::new_multi_thread();
+    builder
+        .worker_threads(thread_count)
+        .thread_name(thread_name)
+        .on_thread_start(raise_thread_priority)
+        .enable_all()
+        .build()
 }
 
 /// Prepares the empty data directory of a log node so that the log continues from `control`.

@@ -19,8 +19,8 @@ use crate::transaction;
 
 const EXTENDED_STATISTIC_DATA: u32 = 3429;
 /// Autovacuum leaves a table alone for this long after any node has analyzed it, unless it has doubled. Each ANALYZE
-/// makes all sessions of all nodes plan again.
-const MIN_ANALYZE_INTERVAL_US: i64 = 60_000_000;
+/// makes all sessions of all nodes plan again, which stalls a busy node for about 100 ms.
+const MIN_ANALYZE_INTERVAL_US: i64 = 600_000_000;
 
 /// Returns whether changes to `catalogs`, under no lock that other nodes hold too, are those of ANALYZE.
 pub fn are_statistics(mut catalogs: impl Iterator<Item = u32>) -> bool {
