@@ -64,6 +64,7 @@ ran on Waterline and on stock PostgreSQL.
 | A function is announced in each statement that calls it | PL/pgSQL keeps an expression for the whole transaction, so a repeated statement ran its side effects twice | No further speculation in that transaction |
 | An error belongs to the subtransaction that sees it | Starting an exception block checks the enclosing statement. Its handler caught that error and could loop forever | A SQLSTATE that `WHEN OTHERS` does not catch |
 | A plan that reads `ctid` runs in one process | Workers number their rows independently | Such a plan starts no workers |
+| Only ALTER TABLE and ALTER TYPE of a relation change its columns | So do CREATE OR REPLACE VIEW, DROP ... CASCADE and a change to a parent, which may be foreign. Stored values of the row type became unreadable | The check follows the object access hook, and covers index keys |
 | Extensions reach sequences, notifications and locks through SQL | `autoinc`, `tcn` and `pgrowlocks` use the C functions, and so see one node's state. `autoinc` repeated values | They are refused |
 
 ## No mismatch found

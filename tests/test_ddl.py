@@ -198,9 +198,11 @@ def test_temporary_objects_stay_in_their_session(shared_cluster, first, second):
         "SELECT pg_current_snapshot()",
         "SELECT txid_status(3)",
         "CREATE TABLE fees (fee numeric(4,2) GENERATED ALWAYS AS (1) STORED); ALTER TABLE fees ALTER fee TYPE numeric",
+        """CREATE FOREIGN DATA WRAPPER wrapper; CREATE SERVER server FOREIGN DATA WRAPPER wrapper;
+        CREATE FOREIGN TABLE remote (fee numeric(4,2)) SERVER server; CREATE TABLE child () INHERITS (remote);
+        ALTER FOREIGN TABLE remote ALTER fee TYPE numeric""",
         "CREATE EXTENSION amcheck",
         "CREATE EXTENSION autoinc",
-        "CREATE TYPE pair AS (a int); CREATE TABLE pairs (p pair[]); ALTER TYPE pair ADD ATTRIBUTE b int",
         "CREATE PUBLICATION everything FOR ALL TABLES",
         "CREATE TABLE on_one_node (id int) USING local_heap",
         "CREATE DATABASE latin TEMPLATE template0 ENCODING LATIN1 LOCALE_PROVIDER libc LOCALE 'C'",
@@ -210,6 +212,28 @@ def test_node_local_features_are_refused_with_a_hint(first, sql):
     with pytest.raises(errors.FeatureNotSupported) as error:
         first.execute(sql)
     assert error.value.diag.message_hint
+
+
+@pytest.mark.parametrize(
+    ("setup", "change"),
+    [
+        ("CREATE TYPE r AS (a int); CREATE TABLE t (v r[])", "ALTER TYPE r ADD ATTRIBUTE b int"),
+        ("CREATE VIEW r AS SELECT 1 AS a; CREATE TABLE t (v r)", "CREATE OR REPLACE VIEW r AS SELECT 1 AS a, 2 AS b"),
+        ("CREATE TABLE p (a int); CREATE TABLE r () INHERITS (p); CREATE TABLE t (v r)", "ALTER TABLE p ADD b int"),
+        ("CREATE DOMAIN d AS int; CREATE TYPE r AS (a d, b int); CREATE TABLE t (v r)", "DROP DOMAIN d CASCADE"),
+        ("CREATE TABLE t (a int); CREATE INDEX ON t ((t))", "ALTER TABLE t ADD b int"),
+        (
+            "CREATE TYPE r AS (a int); CREATE TABLE t (a int); CREATE INDEX ON t ((ROW(a)::r))",
+            "ALTER TYPE r ADD ATTRIBUTE b int",
+        ),
+    ],
+)
+def test_a_stored_row_type_keeps_its_attributes(first, setup, change):
+    first.execute(f"CREATE SCHEMA shapes; SET search_path = shapes; {setup}")
+    with pytest.raises(errors.FeatureNotSupported, match="stores that type"):
+        first.execute(change)
+    first.execute("COMMENT ON TABLE t IS 'unchanged'")
+    first.execute("DROP SCHEMA shapes CASCADE")
 
 
 def test_statistics_are_shared(first, second):

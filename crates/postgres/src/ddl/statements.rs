@@ -9,7 +9,7 @@ use waterline_client::WaitPolicy;
 
 use super::catalog::{FIRST_USER_OID, OpenRelation, to_string};
 use super::sequence_rewrite::{prepare_sequence_rewrite, require_copied_states};
-use super::type_changes::{check_row_type_is_unused, force_rewrite, rewrite_renamed_labels};
+use super::type_changes::{check_reshaped_relations, force_rewrite, rewrite_renamed_labels};
 use super::{databases, fence, locks, partitions, peers};
 use crate::ffi::{iter_oids, iter_pointers};
 use crate::relation::is_stored;
@@ -91,6 +91,7 @@ pub unsafe fn finish_statement(statement: *mut Node) {
     if has_new_locks {
         crate::snapshot::discard_position();
     }
+    check_reshaped_relations();
     match (*statement).type_ {
         NodeTag::T_LockStmt => {
             let oids = cluster_locks.iter().filter_map(locks::HeldLock::get_relation_oid);
@@ -145,12 +146,13 @@ unsafe fn prepare_alter_table(statement: &pg_sys::AlterTableStmt) {
     queue_for_relation(statement.relation, fence::get_wait_policy());
     let lock_mode = pg_sys::AlterTableGetLockLevel(statement.cmds);
     let oid = pg_sys::AlterTableLookupRelation(std::ptr::from_ref(statement).cast_mut(), lock_mode);
-    let Some(relation) = OpenRelation::try_open(oid, pg_sys::NoLock) else { return };
+    if oid == Oid::INVALID {
+        return;
+    }
     peers::acquire_locks(&locks::list_cluster_locks());
     for command in iter_pointers::<pg_sys::AlterTableCmd>(statement.cmds) {
         match (*command).subtype {
             AlterTableType::AT_AlterColumnType => force_rewrite(oid, &*command),
-            AlterTableType::AT_AddColumn | AlterTableType::AT_DropColumn => check_row_type_is_unused(&relation),
             AlterTableType::AT_SetLogged | AlterTableType::AT_SetUnLogged => {
                 for sequence in iter_oids(pg_sys::getOwnedSequences(oid)).chain([oid]) {
                     prepare_sequence_rewrite(sequence);

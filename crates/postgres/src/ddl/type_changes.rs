@@ -1,5 +1,6 @@
 //! Type changes that keep a heap's datums valid, but not the stored form of values.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::ptr::null_mut;
 
@@ -11,14 +12,19 @@ use super::catalog::{self, OpenRelation, get_form, scan_catalog, to_string};
 use crate::codec::ValueCodec;
 use crate::codec::stable_text::{RenamedLabel, with_renamed_label};
 use crate::error::raise_unsupported;
-use crate::ffi::{allocate_zeroed, call_guarded};
+use crate::ffi::{allocate_zeroed, call_guarded, get_attributes, iter_oids};
+use crate::local::BackendLocal;
 use crate::relation::is_stored;
 
 const DEPEND_REFERENCE_INDEX: u32 = 2674;
 const REFERENCED_CATALOG_COLUMN: i16 = 4;
 const REFERENCED_OBJECT_COLUMN: i16 = 5;
 
+/// The relations to which the running statement has added a column, or from which it has dropped one.
+static RESHAPED_RELATIONS: BackendLocal<RefCell<Vec<Oid>>> = BackendLocal::new(RefCell::new(Vec::new()));
+
 /// The leading fields of `FormData_pg_depend`.
+#[derive(Clone, Copy)]
 #[repr(C)]
 struct Dependent {
     classid: Oid,
@@ -29,10 +35,10 @@ struct Dependent {
 unsafe extern "C-unwind" {
     /// Closes `table`. `options` is a `ClusterParams`.
     fn cluster_rel(table: pg_sys::Relation, index: Oid, options: *mut u32);
+    fn has_subclass(table: Oid) -> bool;
 }
 
-/// Adds the stored tables with values of `type_oid`, directly or inside another type.
-unsafe fn add_dependent_tables(type_oid: Oid, tables: &mut BTreeSet<u32>) {
+unsafe fn list_dependents(type_oid: Oid) -> Vec<Dependent> {
     let dependencies = OpenRelation::open(catalog::DEPEND.into(), pg_sys::AccessShareLock);
     let columns = [(REFERENCED_CATALOG_COLUMN, pg_sys::TypeRelationId), (REFERENCED_OBJECT_COLUMN, type_oid)];
     let mut keys = columns.map(|(column, oid)| {
@@ -40,8 +46,13 @@ unsafe fn add_dependent_tables(type_oid: Oid, tables: &mut BTreeSet<u32>) {
         pg_sys::ScanKeyInit(&mut key, column, strategy, pg_sys::F_OIDEQ.into(), oid.into());
         key
     });
-    for tuple in scan_catalog(&dependencies, DEPEND_REFERENCE_INDEX.into(), &mut keys) {
-        let dependency = get_form::<Dependent>(tuple);
+    let tuples = scan_catalog(&dependencies, DEPEND_REFERENCE_INDEX.into(), &mut keys);
+    tuples.into_iter().map(|tuple| *get_form::<Dependent>(tuple)).collect()
+}
+
+/// Adds the stored tables with values of `type_oid`, directly or inside another type.
+unsafe fn add_dependent_tables(type_oid: Oid, tables: &mut BTreeSet<u32>) {
+    for dependency in list_dependents(type_oid) {
         if dependency.classid == pg_sys::TypeRelationId {
             add_dependent_tables(dependency.objid, tables);
         } else if dependency.classid == pg_sys::RelationRelationId && dependency.objsubid > 0 {
@@ -61,19 +72,51 @@ unsafe fn list_dependent_tables(type_oid: Oid) -> BTreeSet<u32> {
     tables
 }
 
-/// A stored value of a composite type is text with one field per attribute.
-pub unsafe fn check_row_type_is_unused(relation: &OpenRelation) {
+/// Returns a stored table with an index on an expression of `relation`'s row type.
+unsafe fn find_table_with_row_key(relation: &OpenRelation) -> Option<Oid> {
     let row_type = relation.get_class().reltype;
-    if row_type != Oid::INVALID
-        && let Some(&table) = list_dependent_tables(row_type).first()
-    {
+    // A whole-row reference records no dependency on its type.
+    let own_indexes = iter_oids(pg_sys::RelationGetIndexList(relation.0));
+    let dependents =
+        list_dependents(row_type).into_iter().filter(|object| object.classid == pg_sys::RelationRelationId);
+    let oids = own_indexes.chain(dependents.map(|object| object.objid));
+    oids.filter(|&oid| pg_sys::get_rel_relkind(oid) as u8 == pg_sys::RELKIND_INDEX).find_map(|oid| {
+        let index = OpenRelation::try_open(oid, pg_sys::AccessShareLock)?;
+        let mut key_types = get_attributes((*index.0).rd_att).iter().map(|column| column.atttypid);
+        key_types.find(|&key_type| key_type == row_type || pg_sys::get_element_type(key_type) == row_type)?;
+        let table = OpenRelation::try_open((*(*index.0).rd_index).indrelid, pg_sys::AccessShareLock)?;
+        is_stored(table.0).then_some((*table.0).rd_id)
+    })
+}
+
+pub fn record_reshaped_relation(oid: Oid) {
+    RESHAPED_RELATIONS.borrow_mut().push(oid);
+}
+
+pub fn forget_reshaped_relations() {
+    RESHAPED_RELATIONS.borrow_mut().clear();
+}
+
+/// Must run when the statement has ended, because CASCADE may drop a column and then the tables that store its row type.
+pub unsafe fn check_reshaped_relations() {
+    let relations = RESHAPED_RELATIONS.take().into_iter().filter_map(|oid| OpenRelation::try_open(oid, pg_sys::NoLock));
+    relations
+        .filter(|relation| relation.get_class().reltype != Oid::INVALID)
+        .for_each(|relation| check_row_type_is_unused(&relation));
+}
+
+/// A stored value or key of a composite type has one field per attribute.
+unsafe fn check_row_type_is_unused(relation: &OpenRelation) {
+    let row_type = relation.get_class().reltype;
+    let storing_table = list_dependent_tables(row_type).pop_first().map(Oid::from);
+    if let Some(table) = storing_table.or_else(|| find_table_with_row_key(relation)) {
         let [type_name, table_name] =
-            [pg_sys::format_type_be(row_type), pg_sys::get_rel_name(table.into())].map(|name| to_string(name));
+            [pg_sys::format_type_be(row_type), pg_sys::get_rel_name(table)].map(|name| to_string(name));
         raise_unsupported(
             format_args!(
                 "adding or dropping an attribute of {type_name} while table \"{table_name}\" stores that type"
             ),
-            "Change the column to jsonb or text first, and back afterwards.",
+            "Change the column to jsonb or text, or drop the index, and restore it afterwards.",
         );
     }
 }
@@ -120,9 +163,12 @@ pub unsafe fn force_rewrite(table: Oid, command: &pg_sys::AlterTableCmd) {
     let (mut old_type, mut old_modifier, mut collation) = (Oid::INVALID, 0, Oid::INVALID);
     let (mut new_type, mut new_modifier) = (Oid::INVALID, 0);
     let kind = pg_sys::get_rel_relkind(table) as u8;
-    let reaches_typed_tables =
-        kind == pg_sys::RELKIND_COMPOSITE_TYPE && command.behavior == pg_sys::DropBehavior::DROP_CASCADE;
-    let is_table = reaches_typed_tables || matches!(kind, pg_sys::RELKIND_RELATION | pg_sys::RELKIND_PARTITIONED_TABLE);
+    let reaches_other_tables = match kind {
+        pg_sys::RELKIND_COMPOSITE_TYPE => command.behavior == pg_sys::DropBehavior::DROP_CASCADE,
+        pg_sys::RELKIND_FOREIGN_TABLE => call_guarded!(has_subclass(table)),
+        _ => false,
+    };
+    let is_table = reaches_other_tables || matches!(kind, pg_sys::RELKIND_RELATION | pg_sys::RELKIND_PARTITIONED_TABLE);
     if column_number <= 0
         || !is_table
         || pg_sys::LookupTypeNameOid(null_mut(), definition.typeName, true) == Oid::INVALID
@@ -141,10 +187,10 @@ pub unsafe fn force_rewrite(table: Oid, command: &pg_sys::AlterTableCmd) {
         let generation = pg_sys::get_attgenerated(table, column_number) as u8;
         if !may_skip_rewrite(old_type, new_type) || generation == pg_sys::ATTRIBUTE_GENERATED_VIRTUAL {
             return;
-        } else if reaches_typed_tables || generation == pg_sys::ATTRIBUTE_GENERATED_STORED {
+        } else if reaches_other_tables || generation == pg_sys::ATTRIBUTE_GENERATED_STORED {
             // These columns accept no USING clause.
             raise_unsupported(
-                "this type change of a generated column or of a typed table",
+                "this type change of a generated column, a typed table or an inherited foreign table",
                 "Drop the column and add it again.",
             );
         }

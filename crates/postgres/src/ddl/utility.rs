@@ -6,7 +6,7 @@ use std::ffi::{c_int, c_void};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, NodeTag, Oid};
 
-use super::{concurrent_index, locks, object_ids, refusals, statements};
+use super::{concurrent_index, locks, object_ids, refusals, statements, type_changes};
 use crate::error::OrRaise;
 use crate::ffi::call_guarded;
 use crate::local::BackendLocal;
@@ -65,6 +65,9 @@ impl Drop for RunningStatement {
     fn drop(&mut self) {
         RUNNING_KIND.set(self.0);
         IS_REINDEX.set(self.1);
+        if std::thread::panicking() {
+            type_changes::forget_reshaped_relations();
+        }
     }
 }
 
@@ -133,10 +136,17 @@ unsafe extern "C-unwind" fn observe_object_access(
     column: c_int,
     argument: *mut c_void,
 ) {
-    if access == pg_sys::ObjectAccessType::OAT_POST_CREATE && column == 0 {
-        refusals::check_catalog(catalog.into());
-        locks::record_created_object(object.into());
-        object_ids::renew_lease().or_raise();
+    use pg_sys::ObjectAccessType::{OAT_DROP, OAT_POST_CREATE};
+    match access {
+        OAT_POST_CREATE if column == 0 => {
+            refusals::check_catalog(catalog.into());
+            locks::record_created_object(object.into());
+            object_ids::renew_lease().or_raise();
+        }
+        OAT_POST_CREATE | OAT_DROP if catalog == pg_sys::RelationRelationId && column > 0 && is_running_ddl() => {
+            type_changes::record_reshaped_relation(object);
+        }
+        _ => {}
     }
     if let Some(next_hook) = NEXT_ACCESS_HOOK {
         call_guarded!(next_hook(access, catalog, object, column, argument));
