@@ -41,15 +41,15 @@ fn build_runtime(thread_name: &str, thread_count: usize, prepare_thread: fn()) -
 
 /// Runs the page server until it fails.
 ///
-/// Requests and replay have a runtime of their own, by default with one thread: they cost microseconds each, which is
+/// Requests and replay have a runtime of their own, with few threads: they cost microseconds each, which is
 /// less than waking another thread. Everything that can take longer runs on the background runtime.
 pub fn run(mut context: NodeContext) -> anyhow::Result<()> {
     let max_thread_count = (context.node.memory_budget.as_u64() / MEMORY_PER_BACKGROUND_THREAD_BYTES) as usize;
     let core_count = std::thread::available_parallelism()?.get();
     let background_thread_count = (core_count / CORES_PER_BACKGROUND_THREAD).min(max_thread_count).max(2);
+    let request_thread_count = context.node.choose_thread_count(context.config.settings.page_server_request_threads);
     loop {
         let background_runtime = build_runtime("background", background_thread_count, || ())?;
-        let request_thread_count = context.config.settings.page_server_request_threads.get();
         let request_runtime = build_runtime("requests", request_thread_count, raise_thread_priority)?;
         match background_runtime.block_on(serve_node(context.clone(), request_runtime.handle())) {
             Err(error) if error.kind == ErrorKind::LogTruncated => {
@@ -179,7 +179,10 @@ impl Node {
 
     async fn follow_log(self: Arc<Self>, server: Arc<Server>, mut replayer: Replayer) -> Result<()> {
         let start_lsn = replayer.control.get_restart_lsn();
-        let mut feed = LogFeed::new(Arc::clone(&self.log), start_lsn, FeedFilter::All);
+        let server_index =
+            self.context.config.iter_nodes(Role::Pageserver).position(|node| node.name == self.context.node.name);
+        let mut feed = LogFeed::new(Arc::clone(&self.log), start_lsn, FeedFilter::All)
+            .with_reader_index(server_index.unwrap_or(0));
         let mut catch_up_lsn = Lsn::MAX;
         loop {
             feed.set_filter(FeedFilter::Shards(replayer.assigned_shards));

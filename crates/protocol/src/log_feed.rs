@@ -22,7 +22,10 @@ const FOLLOWER_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 pub struct LogFeed {
     client: Arc<LogClient>,
     request: Fetch,
-    node_index: usize,
+    /// Selects the follower that is tried first.
+    reader_index: usize,
+    /// `None` until the first request.
+    node_index: Option<usize>,
     /// The remaining replies to the last request.
     replies: Option<ReplyStream<FetchReply>>,
     /// Until then the feed stays with the leader, because the followers failed it.
@@ -31,9 +34,9 @@ pub struct LogFeed {
 
 impl LogFeed {
     pub fn new(client: Arc<LogClient>, after: Lsn, filter: FeedFilter) -> Self {
-        let node_index = rand::random_range(0..client.directory.iter_nodes().count());
+        let reader_index = rand::random::<u8>().into();
         let request = Fetch { after, filter, max_bytes: MAX_FETCH_BYTES, pause_ms: 0 };
-        Self { client, request, node_index, replies: None, follower_retry_time: Instant::now() }
+        Self { client, request, reader_index, node_index: None, replies: None, follower_retry_time: Instant::now() }
     }
 
     /// For a reader that can wait: records are collected for up to `pause_ms` instead of being sent as they commit.
@@ -41,6 +44,26 @@ impl LogFeed {
     pub fn with_pause_ms(mut self, pause_ms: u32) -> Self {
         self.request.pause_ms = pause_ms;
         self
+    }
+
+    /// Readers with consecutive indexes are spread evenly over the followers.
+    #[must_use]
+    pub fn with_reader_index(mut self, reader_index: usize) -> Self {
+        self.reader_index = reader_index;
+        self
+    }
+
+    /// Returns every node's index in the order in which to try them: the current node, the followers, the leader.
+    fn list_candidates(&self) -> Vec<usize> {
+        let directory = &self.client.directory;
+        let (leader_index, node_count) = (directory.get_leader_index(), directory.iter_nodes().count());
+        let mut indexes: Vec<usize> = (0..node_count).filter(|&index| index != leader_index).collect();
+        indexes.rotate_left(self.reader_index % (node_count - 1).max(1));
+        indexes.push(leader_index);
+        let leaves_leader = self.replies.is_none() && Instant::now() >= self.follower_retry_time;
+        let current_index = self.node_index.filter(|&index| index != leader_index || !leaves_leader);
+        indexes.sort_by_key(|&index| Some(index) != current_index);
+        indexes
     }
 
     pub fn get_position(&self) -> Lsn {
@@ -57,22 +80,17 @@ impl LogFeed {
     /// has the records, and otherwise retries without limit. Cancel safe.
     pub async fn read_batch(&mut self) -> Result<RecordBatch> {
         let directory = self.client.directory.clone();
-        if self.replies.is_none()
-            && self.node_index == directory.get_leader_index()
-            && Instant::now() >= self.follower_retry_time
-        {
-            self.node_index = (self.node_index + rand::random_range(1..=2)) % directory.iter_nodes().count();
-        }
         let mut timeout = FETCH_TIMEOUT;
         loop {
-            let (mut final_error, node_count, round_start) = (None, directory.iter_nodes().count(), Instant::now());
-            for _ in 0..node_count {
-                match tokio::time::timeout(timeout, self.receive_batch()).await {
+            let (mut final_error, round_start) = (None, Instant::now());
+            for node_index in self.list_candidates() {
+                self.node_index = Some(node_index);
+                match tokio::time::timeout(timeout, self.receive_batch(node_index)).await {
                     Ok(Ok(batch)) => return Ok(batch),
                     Ok(Err(error)) if !error.is_retryable() => final_error = Some(error),
                     _ => {}
                 }
-                self.node_index = (self.node_index + 1) % node_count;
+                self.node_index = None;
                 self.follower_retry_time = Instant::now() + FOLLOWER_RETRY_INTERVAL;
                 directory.survey_nodes();
             }
@@ -84,8 +102,8 @@ impl LogFeed {
     }
 
     /// After an error or a cancellation, the next call sends a new request.
-    async fn receive_batch(&mut self) -> Result<RecordBatch> {
-        let peer = &self.client.directory.get_node(self.node_index).peer;
+    async fn receive_batch(&mut self, node_index: usize) -> Result<RecordBatch> {
+        let peer = &self.client.directory.get_node(node_index).peer;
         let mut replies = match self.replies.take() {
             Some(replies) => replies,
             // Filtering saves bytes at the cost of the log node's CPU, which is a loss on one machine.

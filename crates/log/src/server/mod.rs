@@ -21,7 +21,7 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use waterline_protocol::log::LogRequest;
 use waterline_protocol::node::NodeStatus;
 use waterline_protocol::priority::raise_thread_priority;
-use waterline_protocol::transport::{Listener, Transport, is_loopback_address};
+use waterline_protocol::transport::{Listener, Transport};
 use waterline_protocol::{ClusterConfig, NodeConfig, NodeContext};
 use waterline_types::{ControlState, Error, ErrorKind, Lsn, NodeName, Result};
 
@@ -37,9 +37,6 @@ use crate::entry::{Checkpoint, append_encoded};
 use crate::node::{BatchId, LogNode};
 use crate::storage::LogWriter;
 
-/// Between machines, TLS and the kernel's network code would not fit on the driver's thread. Three threads were best on
-/// eight cores; see journal/cluster-runs.md.
-const MAX_DEFAULT_THREAD_COUNT: usize = 3;
 /// Filtering costs about a microsecond for each commit and reader, so it must not delay acknowledgements.
 const FILTER_THREAD_COUNT: usize = 4;
 const RESTART_DELAY: Duration = Duration::from_secs(1);
@@ -58,9 +55,7 @@ enum Event {
 /// Runs a log node until the process ends. Returns only errors that a restart cannot clear.
 pub fn run(context: NodeContext) -> anyhow::Result<()> {
     let filter_runtime = build_runtime("log-filter", FILTER_THREAD_COUNT)?;
-    let network_thread_count = std::thread::available_parallelism()?.get().div_ceil(2).min(MAX_DEFAULT_THREAD_COUNT);
-    let default_thread_count = if is_loopback_address(&context.node.address) { 1 } else { network_thread_count };
-    let runtime = build_runtime("log", context.config.settings.log_threads.map_or(default_thread_count, usize::from))?;
+    let runtime = build_runtime("log", context.node.choose_thread_count(context.config.settings.log_threads))?;
     runtime.block_on(runtime.spawn(serve(context, filter_runtime.handle().clone())))?
 }
 

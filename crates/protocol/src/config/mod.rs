@@ -97,11 +97,10 @@ pub struct Settings {
     pub resident_tables: Vec<String>,
     /// A busy table with at most this many rows becomes resident without being listed.
     pub max_resident_table_rows: u64,
-    /// The threads of a page server that answer requests and replay the log. More threads cost more CPU for each
-    /// request, so raise this only if one is saturated; see journal/page-server-threads.md.
-    pub page_server_request_threads: std::num::NonZeroUsize,
-    /// The threads of a log node that sequence records and serve connections: by default one on a loopback address,
-    /// otherwise two. More threads cost more CPU for each commit, so raise this only if they are saturated.
+    /// The threads of a page server that answer requests and replay the log. See [`NodeConfig::choose_thread_count`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub page_server_request_threads: Option<std::num::NonZeroUsize>,
+    /// The threads of a log node that sequence records and serve connections, likewise.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub log_threads: Option<std::num::NonZeroUsize>,
     pub request_batching: RequestBatching,
@@ -132,7 +131,7 @@ impl Default for Settings {
             retry_timeout_ms: 30_000,
             resident_tables: Vec::new(),
             max_resident_table_rows: 2_000_000,
-            page_server_request_threads: std::num::NonZeroUsize::MIN,
+            page_server_request_threads: None,
             log_threads: None,
             request_batching: RequestBatching::Remote,
         }
@@ -205,6 +204,16 @@ impl NodeConfig {
 
     pub fn get_host(&self) -> &str {
         split_address(&self.address).map_or(&self.address, |(host, _)| host)
+    }
+
+    /// Returns `setting`, or else the default number of threads that serve connections. More threads cost more CPU for
+    /// each request, but between machines TLS and the kernel's network code saturate one. See
+    /// journal/page-server-threads.md.
+    pub fn choose_thread_count(&self, setting: Option<std::num::NonZeroUsize>) -> usize {
+        const MAX_DEFAULT_COUNT: usize = 3;
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let is_local = crate::transport::is_loopback_address(&self.address);
+        setting.map_or(if is_local { 1 } else { core_count.div_ceil(2).min(MAX_DEFAULT_COUNT) }, usize::from)
     }
 
     pub fn get_listen_address(&self) -> &str {

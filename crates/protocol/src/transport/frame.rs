@@ -22,6 +22,8 @@ const MAX_RETAINED_BYTES: usize = 4 * 1024 * 1024;
 
 /// Below this rate, waiting for a millisecond would save few packets.
 const BUSY_FRAMES_PER_SECOND: u64 = 1500;
+/// A busy connection stays so down to this rate, since the rate of a short window is noisy.
+const MIN_BUSY_FRAMES_PER_SECOND: u64 = 1000;
 const FULL_BATCH_BYTES: usize = 32 * 1024;
 /// Smaller batches gain too little from compression, and larger ones would be delayed by it.
 const COMPRESSED_BATCH_SIZES: RangeInclusive<usize> = 512..=2 * FULL_BATCH_BYTES;
@@ -199,7 +201,8 @@ impl OutputQueue {
                 stream.write_all(&batch.bytes).await?;
             }
             stream.flush().await?;
-            is_busy = is_batching && rate.add_events(batch.frame_count, Instant::now()) >= BUSY_FRAMES_PER_SECOND;
+            let busy_rate = if is_busy { MIN_BUSY_FRAMES_PER_SECOND } else { BUSY_FRAMES_PER_SECOND };
+            is_busy = is_batching && rate.add_events(batch.frame_count, Instant::now()) >= busy_rate;
             batch.bytes.clear();
             batch.bytes.shrink_to(MAX_RETAINED_BYTES);
             (batch.frame_count, batch.urgency) = (0, Urgency::Deferred);
