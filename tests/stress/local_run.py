@@ -23,7 +23,12 @@ from stress.snapshots import READERS
 
 RECOVERY_COMMIT_COUNT = 500
 # On one machine, requests are otherwise never held for a batch.
-STRESS_SETTINGS = CLUSTER_SETTINGS | {"settings.request_batching": "always"}
+# The defaults of nodes on separate machines.
+STRESS_SETTINGS = CLUSTER_SETTINGS | {
+    "settings.request_batching": "always",
+    "settings.log_threads": 3,
+    "settings.page_server_request_threads": 3,
+}
 
 
 class LoadMonitor:

@@ -279,21 +279,50 @@ impl Owner {
         let transaction = get_transaction(slot);
         self.0.hand_over_row(HandOverRow { transaction, table: TABLE, key: build_key(5), row: row.into() });
         let completion = self.0.take_completions().pop()?;
-        Some((completion.request.transaction.slot, completion.result.unwrap().predecessor.unwrap().row))
+        Some((completion.request.transaction.slot, completion.result.unwrap().predecessor.unwrap().row.unwrap()))
     }
 }
 
 #[test]
 fn hand_over_passes_the_last_submitted_row_and_survives_a_rollback() {
     let mut owner = Owner::new();
-    assert_eq!([1, 2, 3].map(|slot| owner.request_hot_row(slot)), [Some(None), None, None]);
-    assert_eq!(owner.hand_over_hot_row(3, "not the holder"), None);
+    assert_eq!([1, 2].map(|slot| owner.request_hot_row(slot)), [Some(None), None]);
+    assert_eq!(owner.hand_over_hot_row(2, "not the holder"), None);
     assert_eq!(owner.hand_over_hot_row(1, "first"), Some((2, "first".into())));
+    assert_eq!(owner.request_hot_row(3), None);
     assert_eq!(owner.request_hot_row(2), Some(Some(1)), "a retry is still dependent");
     assert_eq!(owner.release_requests(2, 1, 1), [(3, Ok(()))]);
     assert_eq!(owner.request_hot_row(3), Some(Some(1)));
     owner.commit_transaction(1);
     assert_eq!(owner.request_hot_row(3), Some(None));
+}
+
+#[test]
+fn waiters_of_one_session_are_granted_as_a_group_that_blocks_others_until_all_have_submitted() {
+    let mut owner = Owner::new();
+    let stranger = TransactionId { session: SessionId(2), ..get_transaction(9) };
+    owner.0.open_session(stranger.session);
+    owner.request_hot_row(1);
+    owner.request_hot_row(2);
+    let request = Lock { transaction: stranger, accepts_hand_over: true, ..build_request(9, 1, [5], NoKeyUpdate) };
+    assert!(owner.0.acquire_locks(request, ()).is_none());
+    owner.request_hot_row(3);
+    owner.request_hot_row(4);
+    owner.0.hand_over_row(HandOverRow {
+        transaction: get_transaction(1),
+        table: TABLE,
+        key: build_key(5),
+        row: "first".into(),
+    });
+    let grants = owner.0.take_completions().into_iter().map(|completion| {
+        let predecessor = completion.result.unwrap().predecessor.unwrap();
+        (completion.request.transaction.slot, predecessor.transaction.slot, predecessor.row)
+    });
+    assert_eq!(grants.collect::<Vec<_>>(), [(2, 1, Some("first".into())), (3, 2, None), (4, 3, None)]);
+    assert_eq!([2, 3, 4].map(|slot| owner.request_hot_row(slot)), [1, 2, 3].map(|slot| Some(Some(slot))), "retries");
+    assert_eq!(owner.hand_over_hot_row(4, "fourth"), None);
+    assert_eq!(owner.hand_over_hot_row(2, "second"), None);
+    assert_eq!(owner.hand_over_hot_row(3, "third"), Some((9, "fourth".into())));
 }
 
 #[test]
@@ -319,8 +348,8 @@ fn chain_drains_for_a_waiter_that_needs_a_committed_row() {
     owner.request_hot_row(1);
     owner.request_hot_row(2);
     owner.lock_row(3, 1, 5, Share);
-    owner.request_hot_row(4);
     assert!(owner.hand_over_hot_row(1, "first").is_some());
+    owner.request_hot_row(4);
     assert_eq!(owner.hand_over_hot_row(2, "second"), None);
     assert_eq!(owner.commit_transaction(1), []);
     assert_eq!(owner.commit_transaction(2), [(3, Ok(()))]);

@@ -154,6 +154,9 @@ pub struct LockReply {
     pub contention: Contention,
     /// If set, the version is the uncommitted row of this transaction and has the LSN `Lsn::MAX`. Nothing derived from
     /// it may reach a client before a commit that names the predecessor has succeeded.
+    ///
+    /// If the version is `None`, the predecessor is of the same session and has not submitted its commit yet. The client
+    /// takes the row from that commit, or gives up the lock.
     pub predecessor: Option<TransactionId>,
 }
 

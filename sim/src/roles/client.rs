@@ -1,7 +1,7 @@
 //! A client that locks a few accounts, reads them, and rewrites or deletes them, in one record or through intents.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -31,6 +31,8 @@ struct Client {
     session: Cell<SessionId>,
     /// Every layout seen so far. Requests sometimes go by an old one, as if they had been delayed.
     layouts: RefCell<Vec<Rc<Layout>>>,
+    /// The rows of the commits that were sent, for the next member of a group.
+    submitted_rows: RefCell<BTreeMap<(TransactionId, Bytes), Bytes>>,
 }
 
 /// What a transaction has sent so far.
@@ -57,7 +59,12 @@ pub async fn create_table(host: &Host) {
 pub fn start_client(host: Host) {
     host.clone().spawn_task(async move {
         let session = Cell::new(open_session(&host).await);
-        let client = Rc::new(Client { host: host.clone(), session, layouts: RefCell::new(vec![Rc::default()]) });
+        let client = Rc::new(Client {
+            host: host.clone(),
+            session,
+            layouts: RefCell::new(vec![Rc::default()]),
+            submitted_rows: RefCell::default(),
+        });
         (0..SLOT_COUNT).for_each(|slot| host.spawn_task(client.clone().run_slot(slot)));
         host.spawn_task(follow_changes(host.clone()));
         let reader = host.clone();
@@ -142,8 +149,10 @@ impl Client {
 
     async fn run_transaction(&self, progress: &mut Progress) -> Result<Lsn> {
         let (world, transaction) = (&self.host.world, progress.commit.transaction);
-        let keys: BTreeSet<Bytes> =
+        let mut keys: BTreeSet<Bytes> =
             (0..world.draw_number(1..4)).map(|_| encode_key(world.draw_number(0..ACCOUNT_COUNT))).collect();
+        // A hot account, which is locked last.
+        keys.extend(world.draw_chance(0.5).then(|| encode_key(ACCOUNT_COUNT - 1)));
         if world.draw_chance(0.2) {
             self.read_without_lock(&mut progress.commit, encode_key(world.draw_number(0..ACCOUNT_COUNT)));
         }
@@ -192,10 +201,22 @@ impl Client {
             let owner = self.choose_layout().shards[write.shard.to_index()].owner.clone();
             let Some((owner, row)) = owner.zip(write.row) else { continue };
             let (key, row) = (Bytes::copy_from_slice(write.key), Bytes::copy_from_slice(row));
+            self.submitted_rows.borrow_mut().insert((commit.transaction, key.clone()), row.clone());
             let request = Request::HandOverRow(HandOverRow { transaction: commit.transaction, table: TABLE, key, row });
             let host = self.host.clone();
             self.host.spawn_task(async move { drop(host.call_node(&owner.node, request, LOCK_TIMEOUT_MS).await) });
         }
+    }
+
+    async fn receive_group_row(&self, predecessor: TransactionId, key: &Bytes) -> Result<Bytes> {
+        for _ in 0..LOCK_TIMEOUT_MS {
+            if let Some(row) = self.submitted_rows.borrow_mut().remove(&(predecessor, key.clone())) {
+                self.host.world.model.borrow_mut().count_event("rows passed within a group");
+                return Ok(row);
+            }
+            self.host.sleep_ms(1).await;
+        }
+        Err(error!(SerializationFailure, "{predecessor} did not pass on the row"))
     }
 
     /// One statement: locks `key`, and shows its value to the user.
@@ -218,7 +239,11 @@ impl Client {
             let ignores_predecessor = world.planted_fault == Some(PlantedFault::IgnorePredecessor);
             progress.commit.lock_epochs.push((shard, epoch));
             progress.commit.predecessor = (!ignores_predecessor).then_some(predecessor.transaction);
-            world.model.borrow_mut().handed_rows.insert(progress.commit.transaction, (key.clone(), predecessor.row));
+            let row = match predecessor.row {
+                Some(row) => row,
+                None => self.receive_group_row(predecessor.transaction, key).await?,
+            };
+            world.model.borrow_mut().handed_rows.insert(progress.commit.transaction, (key.clone(), row));
             return Ok(Replaced::Unknown);
         }
         let (epoch, account) = expect_reply!(reply, Reply::Locked(epoch, account) => (epoch, account));

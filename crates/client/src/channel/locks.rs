@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use waterline_protocol::page::{Lock, LockMode, LockReply, LockTarget, LockWait, Release, ShardEpochs};
 use waterline_types::{ErrorKind, Lsn, Result, ShardId, ShardSet, TableId, TransactionId, error};
 
+use super::hand_over::receive_group_row;
 use super::{Channel, OpenTransaction};
 use crate::cluster::{Router, Target};
 use crate::request::{LockRequest, NUMBERS_PER_LOCK_ATTEMPT, Reply};
@@ -267,10 +268,12 @@ impl Channel {
             }
         };
         transaction.record_epochs(&reply.epochs)?;
+        receive_group_row(client, &targets, &mut reply).await?;
         // A row of a table without a key is inserted without a lock, so an owner that lags reports it as absent.
         if requires_row && reply.applied_lsn < known_lsn && reply.versions.iter().any(Option::is_none) {
             target_call.min_lsn = known_lsn;
             reply = Box::pin(target_call.lock_targets(&targets, wait_policy)).await?;
+            Box::pin(receive_group_row(client, &targets, &mut reply)).await?;
             transaction.record_epochs(&reply.epochs)?;
         }
         transaction.record_contention(client, &targets, &reply);

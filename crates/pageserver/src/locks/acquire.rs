@@ -105,7 +105,7 @@ impl<T> LockTable<T> {
             return Ok(Grant { epochs, contention, predecessor: None });
         }
         let row = get_target_lock(request, 0);
-        let predecessor = self.get_predecessor(&row);
+        let predecessor = self.get_predecessor(request.transaction, &row);
         let contention = self.recent_conflicts.record_grant(row.key_hash, *has_waited || predecessor.is_some());
         Ok(Grant { epochs, contention, predecessor })
     }
@@ -141,10 +141,12 @@ impl<T> LockTable<T> {
     ///
     /// A range lock only excludes others. Its owner still requests each row, so it need not be free of other locks.
     fn escalate_rows(&mut self, id: TransactionId) {
-        let transaction = self.transactions.entry(id).or_default();
-        if transaction.rows.len() < self.limits.escalation_row_count {
+        let row_count = self.transactions.get(&id).map_or(0, |transaction| transaction.rows.len());
+        // Escalation would remove a link, on which the order of its group depends.
+        if row_count < self.limits.escalation_row_count || self.is_in_chain(id) {
             return;
         }
+        let transaction = self.transactions.entry(id).or_default();
         transaction.has_range_locks = true;
         let rows = std::mem::take(&mut transaction.rows);
         for row in &rows {

@@ -143,7 +143,7 @@ impl<T> LockTable<T> {
         }
     }
 
-    fn resume_waiter(&mut self, waiter_id: WaiterId) {
+    pub(super) fn resume_waiter(&mut self, waiter_id: WaiterId) {
         let completion = self.remove_waiter(waiter_id).and_then(|waiter| self.advance_request(waiter));
         self.completions.extend(completion);
     }
