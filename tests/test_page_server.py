@@ -1,5 +1,6 @@
 """Page servers under disk pressure, damage, outages and failover."""
 
+import functools
 import hashlib
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -168,6 +169,36 @@ def test_object_store_outage_fails_only_cold_reads(start_replica_pair):
 
         cluster.set_object_store_faults({})
         assert connection.execute("UPDATE items SET quantity = 1 WHERE id = 5").rowcount == 1
+
+
+def test_inserts_do_not_wait_for_the_output_of_a_compaction(start_replica_pair):
+    cluster = start_replica_pair(FAST_FOLDS | NO_AUTOMATIC_RESIDENCY)
+    create_items(cluster)
+    cluster.kill_node("compactor-0")
+    for start in range(0, 40_000, 2000):
+        insert_items(cluster, range(start, start + 100))
+        cluster.tier()
+    cluster.tier(evict=True)
+    page_servers = cluster.get_node_names("pageserver")
+    with cluster.connect_postgres() as connection:
+        connection.execute("INSERT INTO items VALUES (1000, 0, '')")
+        for node_name in page_servers:
+            cluster.pause_node(node_name)
+        cluster.restart_node("compactor-0")
+        cluster.run_command("tier", "--compact")
+        cluster.set_object_store_faults({"rules": [{"action": "hang", "methods": ["GET"], "key_contains": "/data/"}]})
+        for node_name in page_servers:
+            cluster.resume_node(node_name)
+        for item_id in range(1001, 1005):
+            wait_until(
+                functools.partial(connection.execute, "INSERT INTO items VALUES (%s, 0, '')", [item_id]),
+                "a lock owner",
+                ignored_errors=(psycopg.errors.SerializationFailure,),
+            )
+            # A fold announces the newest manifest.
+            cluster.tier()
+    cluster.set_object_store_faults({})
+    assert cluster.query("SELECT count(*) FROM items") == [(2005,)]
 
 
 def test_locks_of_a_paused_owner_are_void(cluster):

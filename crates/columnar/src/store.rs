@@ -43,7 +43,9 @@ impl ColumnStore {
 
     /// Loads at least manifest `number`, which a watermark record has announced.
     pub async fn advance_to_number(&self, number: u64) -> Result<Arc<Manifest>> {
-        self.manifests.load_at_least(number).await.inspect(|manifest| self.reader.sweep_caches(manifest))
+        // The caller reads the current manifest's files until it has switched to the new one.
+        self.reader.sweep_caches(&self.manifests.get_cached_latest());
+        self.manifests.load_at_least(number).await
     }
 
     /// Loads a manifest whose watermark reaches `watermark`, unless one is in memory.

@@ -95,7 +95,8 @@ async fn follow_manifests(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
         let (number, watermark) =
             (node.manifest_number.load(Ordering::Relaxed), node.log_position.borrow().watermark_lsn);
         if number > server.cold.get_newest_view().get_manifest().number || watermark > server.cold.get_watermark() {
-            let error = server.cold.advance_manifest(number, watermark).await.err();
+            let horizon = server.store.get_view().get_max_horizon();
+            let error = server.cold.advance_manifest(number, watermark, horizon).await.err();
             node.problems.lock().manifest = error.as_ref().map(|error| format!("cannot load the manifest: {error}"));
             if error.is_some() {
                 sleep(FAILURE_RETRY_INTERVAL).await;
@@ -104,14 +105,14 @@ async fn follow_manifests(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
     }
 }
 
+/// Follows the horizon. A new manifest's filters are prefetched when it is loaded.
 async fn prefetch_key_filters(server: Arc<Server>) -> Result<()> {
-    let mut prefetched = (0, Lsn::ZERO);
+    let mut prefetched_horizon = Lsn::ZERO;
     loop {
         let horizon = server.store.get_view().get_max_horizon();
-        let current = (server.cold.get_newest_view().get_manifest().number, horizon);
-        if horizon > Lsn::ZERO && current != prefetched {
+        if horizon != prefetched_horizon {
             server.cold.prefetch_greatest_keys(horizon).await;
-            prefetched = current;
+            prefetched_horizon = horizon;
         }
         sleep(POLL_INTERVAL).await;
     }

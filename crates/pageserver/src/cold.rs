@@ -14,6 +14,8 @@ use waterline_types::{Lsn, Result, RowVersion, TableId, error};
 const COLD_READ_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_CONCURRENT_READ_COUNT: usize = 2048;
 const MAX_CONCURRENT_PREFETCH_COUNT: usize = 32;
+/// Bounds the time for which an unreadable file delays a new manifest, and with it eviction.
+const MAX_PREFETCH_ATTEMPT_COUNT: usize = 4;
 
 /// Keys of one table that have not changed between `horizon` and `lsn`.
 pub struct ColdRead {
@@ -51,10 +53,17 @@ impl ColdReader {
     }
 
     /// Loads a manifest whose number and watermark are at least those given, which have been published.
-    pub async fn advance_manifest(&self, number: u64, watermark: Lsn) -> Result<()> {
+    ///
+    /// Insert checks stay on the previous manifest until the filters of compaction's outputs at `horizon` are cached.
+    pub async fn advance_manifest(&self, number: u64, watermark: Lsn, horizon: Lsn) -> Result<()> {
         self.column_store.advance_to_number(number).await?;
         self.column_store.advance_to(watermark).await?;
         let view = Arc::new(self.column_store.view_at(self.column_store.get_watermark()).await?);
+        for _ in 0..MAX_PREFETCH_ATTEMPT_COUNT {
+            if prefetch_greatest_keys(&view, horizon).await {
+                break;
+            }
+        }
         *self.newest_view.write() = view;
         Ok(())
     }
@@ -79,17 +88,8 @@ impl ColdReader {
         Ok(rows)
     }
 
-    /// Loads the filters for the greatest keys at `horizon` of every table. Clients draw ids from cached ranges, so new
-    /// keys arrive just below those, and their checks then need no object storage.
     pub async fn prefetch_greatest_keys(&self, horizon: Lsn) {
-        let view = self.get_newest_view().with_max_commit_lsn(horizon);
-        let tables: Vec<TableId> = view.get_manifest().tables.keys().copied().collect();
-        let prefetch = stream::iter(tables).for_each_concurrent(MAX_CONCURRENT_PREFETCH_COUNT, async |table| {
-            if let Err(error) = view.prefetch_greatest_keys(table).await {
-                tracing::debug!(%table, %error, "cannot prefetch key filters");
-            }
-        });
-        let _ = tokio::time::timeout(COLD_READ_TIMEOUT, prefetch).await;
+        prefetch_greatest_keys(&self.get_newest_view(), horizon).await;
     }
 
     async fn read_column_files(&self, read: &ColdRead) -> Result<Vec<Option<RowVersion>>> {
@@ -101,4 +101,19 @@ impl ColdReader {
         let lsns = view.get_versions(read.table, &read.keys).await?;
         Ok(lsns.into_iter().map(|lsn| Some(RowVersion { lsn: lsn?, row: Bytes::new() })).collect())
     }
+}
+
+/// Loads the filters for the greatest keys at `horizon` of every table, and returns whether it succeeded. Clients draw
+/// ids from cached ranges, so new keys arrive just below those, and their checks then need no object storage.
+async fn prefetch_greatest_keys(view: &View, horizon: Lsn) -> bool {
+    if horizon == Lsn::ZERO {
+        return true;
+    }
+    let view = view.with_max_commit_lsn(horizon);
+    let tables: Vec<TableId> = view.get_manifest().tables.keys().copied().collect();
+    let results = stream::iter(tables).map(|table| view.prefetch_greatest_keys(table));
+    let prefetch = results.buffer_unordered(MAX_CONCURRENT_PREFETCH_COUNT).fold(true, async |is_complete, result| {
+        result.inspect_err(|error| tracing::debug!(%error, "cannot prefetch key filters")).is_ok() && is_complete
+    });
+    tokio::time::timeout(COLD_READ_TIMEOUT, prefetch).await.unwrap_or(false)
 }
