@@ -8,7 +8,7 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-from bench.measurement import Measurement, measure_cluster
+from bench.measurement import Measurement, format_peak_memory, measure_cluster
 from bench.options import add_load_arguments, build_load_options
 from bench.peer import Peer, start_peer
 from bench.plots import plot_measurements
@@ -112,6 +112,8 @@ def run_benchmark() -> None:
         is_rust = arguments.driver == "rust"
         result = run_rust_client(arguments, cluster) if is_rust else run_pgbench(arguments, cluster, peer)
         workload.check_final_state(cluster)
+        if not arguments.config:
+            print(format_peak_memory(cluster))
     print(result)
 
 

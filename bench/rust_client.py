@@ -1,12 +1,10 @@
 """One run of `bench/client`, which drives the storage layer without PostgreSQL."""
 
 import argparse
-import re
 import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
-from pathlib import Path
 
 from bench.measurement import add_client_usage, format_usage, get_cluster_usage, subtract_usage
 from harness import Cluster, workload
@@ -14,7 +12,6 @@ from harness.cluster import run_process
 from harness.paths import WATERLINE_BINARY
 
 CLIENTS_PER_THREAD = 128
-STORAGE_ROLES = ("log", "pageserver", "transcoder")
 
 
 def parse_fields(line: str) -> dict[str, str]:
@@ -46,16 +43,6 @@ def drain_backlog(cluster: Cluster, transaction_count: int) -> str:
     return f"  folded {transaction_count:,} transactions in {seconds:.1f} s: {transaction_count / seconds:.0f}/s"
 
 
-def format_peak_memory(cluster: Cluster) -> str:
-    """Gives the largest peak among the nodes of each role, which must be on this machine."""
-    peaks_mib = dict.fromkeys(STORAGE_ROLES, 0)
-    for node in cluster.get_status()["nodes"]:
-        if node["role"] in peaks_mib:
-            peak_kib = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[0]
-            peaks_mib[node["role"]] = max(peaks_mib[node["role"]], int(peak_kib) // 1024)
-    return "  peak memory: " + ", ".join(f"{role} {peak_mib} MiB" for role, peak_mib in peaks_mib.items())
-
-
 def run_rust_client(arguments: argparse.Namespace, cluster: Cluster) -> str:
     """Prints the details, checks that exactly the acknowledged rows were added, and returns the rate and the p99."""
     cluster.tier(evict=arguments.history == "cold")
@@ -80,8 +67,6 @@ def run_rust_client(arguments: argparse.Namespace, cluster: Cluster) -> str:
     if not arguments.kill:
         usage = subtract_usage(add_client_usage(get_cluster_usage(cluster)), old_usage)
         details.append(format_usage(usage, transaction_count))
-    if not arguments.config:
-        details.append(format_peak_memory(cluster))
     print(*details, sep="\n", flush=True)
     workload.check_row_growth(cluster, old_counts, acknowledged_counts)
     return "{tps} transactions/s, p99 {p99_ms} ms".format(**parse_fields(result_line))
