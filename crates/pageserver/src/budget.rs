@@ -12,6 +12,9 @@ const FIXED_MEMORY_BYTES: u64 = 128 * MIB;
 const MAX_FROZEN_TABLE_COUNT: u64 = 3;
 /// A key hash in a hash set that has just grown.
 const KEY_HASH_BYTES: u64 = 20;
+/// A cold read of a row holds a page of each column until the last one arrives.
+const COLD_READ_BYTES: u64 = MIB / 2;
+const MIN_COLD_READ_COUNT: u64 = 32;
 
 #[derive(Clone, Debug)]
 pub struct Budget {
@@ -19,12 +22,14 @@ pub struct Budget {
     pub locks: LockLimits,
     pub max_unflushed_bytes: u64,
     pub column_cache_bytes: u64,
+    /// The limit on concurrent cold reads that return rows.
+    pub max_cold_read_count: usize,
     /// The disk space for tables that stay resident.
     pub resident_bytes: u64,
 }
 
 impl Budget {
-    /// The shares add up to 13/16 of the divisible memory. The rest is for requests and replies.
+    /// The shares add up to 15/16 of the divisible memory. The rest is for requests and replies.
     pub fn for_node(node: &NodeConfig) -> Self {
         let (memory_bytes, disk_bytes) = (node.memory_budget.as_u64(), node.disk_budget.as_u64());
         let memory_bytes = memory_bytes - FIXED_MEMORY_BYTES.min(memory_bytes / 2);
@@ -43,6 +48,7 @@ impl Budget {
             },
             max_unflushed_bytes: MAX_FROZEN_TABLE_COUNT * memory_table_bytes,
             column_cache_bytes: memory_bytes / 8,
+            max_cold_read_count: (memory_bytes / 8 / COLD_READ_BYTES).max(MIN_COLD_READ_COUNT) as usize,
             resident_bytes: disk_bytes / 4,
         }
     }

@@ -12,7 +12,8 @@ use waterline_types::{Lsn, Result, RowVersion, TableId, error};
 
 /// A cold read that takes longer fails, so that an object-store outage does not hold locks and clients.
 const COLD_READ_TIMEOUT: Duration = Duration::from_secs(8);
-const MAX_CONCURRENT_READ_COUNT: usize = 2048;
+/// An existence check holds only a page of keys and one of LSNs, and usually finds them cached.
+const MAX_CONCURRENT_CHECK_COUNT: usize = 2048;
 const MAX_CONCURRENT_PREFETCH_COUNT: usize = 32;
 /// Bounds the time for which an unreadable file delays a new manifest, and with it eviction.
 const MAX_PREFETCH_ATTEMPT_COUNT: usize = 4;
@@ -31,15 +32,17 @@ pub struct ColdReader {
     pub column_store: ColumnStore,
     /// The files at the newest loaded watermark.
     newest_view: RwLock<Arc<View>>,
-    permits: Semaphore,
+    row_permits: Semaphore,
+    /// Separate, so that inserts do not queue behind reads that wait for the object store.
+    check_permits: Semaphore,
 }
 
 impl ColdReader {
     /// `column_store` must have loaded a manifest.
-    pub async fn new(column_store: ColumnStore) -> Result<Self> {
+    pub async fn new(column_store: ColumnStore, max_row_read_count: usize) -> Result<Self> {
         let newest_view = RwLock::new(Arc::new(column_store.view_at(column_store.get_watermark()).await?));
-        let permits = Semaphore::new(MAX_CONCURRENT_READ_COUNT);
-        Ok(Self { column_store, newest_view, permits })
+        let [row_permits, check_permits] = [max_row_read_count, MAX_CONCURRENT_CHECK_COUNT].map(Semaphore::new);
+        Ok(Self { column_store, newest_view, row_permits, check_permits })
     }
 
     pub fn get_newest_view(&self) -> Arc<View> {
@@ -93,7 +96,7 @@ impl ColdReader {
     }
 
     async fn read_column_files(&self, read: &ColdRead) -> Result<Vec<Option<RowVersion>>> {
-        let _permit = self.permits.acquire().await;
+        let _permit = if read.returns_rows { &self.row_permits } else { &self.check_permits }.acquire().await;
         let view = self.column_store.view_at(read.lsn).await?.with_max_commit_lsn(read.horizon);
         if read.returns_rows {
             return view.get_rows(read.table, &read.keys).await;

@@ -148,7 +148,8 @@ impl Node {
         };
         self.problems.lock().startup = None;
         tracing::info!(watermark = %manifest.watermark, "starting from manifest {}", manifest.number);
-        let (cold, locks) = (ColdReader::new(column_store).await?, LockTable::new(self.budget.locks));
+        let cold = ColdReader::new(column_store, self.budget.max_cold_read_count).await?;
+        let locks = LockTable::new(self.budget.locks);
         let server = Arc::new(Server::new(store, cold, locks, manifest.watermark));
         let control = waterline_types::ControlState::clone(&manifest.control);
         let replayer = Replayer::new(Arc::clone(&server), self.context.process.clone(), control, &layout);
