@@ -12,6 +12,7 @@ pub(crate) enum FastPath {
     BackgroundLocks,
     CachedReadCommit,
     ColumnScan,
+    GroupHandOver,
     HandOverCommit,
     Intent,
     LockBatch,
@@ -22,11 +23,12 @@ pub(crate) enum FastPath {
 }
 
 /// In the order of the variants.
-const LABELS: [&str; 11] = [
+const LABELS: [&str; 12] = [
     "background_checks",
     "background_locks",
     "cached_read_commit",
     "column_scan",
+    "group_hand_over",
     "hand_over_commit",
     "intent",
     "lock_batch",

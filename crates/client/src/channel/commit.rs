@@ -39,6 +39,9 @@ impl Channel {
         let mut footprint = Footprint { cached_reads: None, changed_columns };
         if let Some(mut validation) = validation {
             self.take_noted_locks(&mut validation, locks).await?;
+            if let Some(renewed) = &self.get_or_begin_transaction().1.renewed_reads {
+                renewed.renew_reads(&mut validation.reads);
+            }
             footprint.cached_reads = Some(validation.reads);
         } else if !locks.checks.is_empty()
             && let Reply::Violation(index) = self.acquire_locks(locks).await?

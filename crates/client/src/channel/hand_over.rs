@@ -10,6 +10,7 @@ use waterline_types::{Lsn, Result, RowVersion, TableId, WriteBatch, error};
 
 use super::{Channel, OpenTransaction};
 use crate::Client;
+use crate::fast_path::FastPath;
 use crate::request::Request;
 use crate::row_cache::Conflict;
 
@@ -27,6 +28,7 @@ pub(super) async fn receive_group_row(client: &Client, targets: &[LockTarget], r
     };
     match tokio::time::timeout(GROUP_TIMEOUT, client.0.session.subscribe_to_submitted_row(predecessor)).await {
         Ok(Ok(HandOverRow { table, key, row, .. })) if table == target.table && key == target.key => {
+            FastPath::GroupHandOver.count_use();
             *version = Some(RowVersion { lsn: Lsn::MAX, row });
             Ok(())
         }

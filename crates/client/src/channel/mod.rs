@@ -56,6 +56,7 @@ struct OpenTransaction {
     /// The log may have a record of the transaction, so only the log can end it.
     is_submitted: bool,
     contended_keys: hand_over::ContendedKeys,
+    renewed_reads: Option<Box<validation::RenewedReads>>,
     /// The transaction whose uncommitted row this one was handed.
     predecessor: Option<TransactionId>,
 }
@@ -90,6 +91,7 @@ impl Channel {
                 background: Default::default(),
                 is_submitted: false,
                 contended_keys: Vec::new(),
+                renewed_reads: None,
                 predecessor: None,
             }
         });

@@ -30,12 +30,32 @@ impl Client {
         Ok(position.lsn)
     }
 
-    /// Never returns if the reads are valid.
-    async fn detect_outdated_reads(&self, reads: &CachedReads) -> Error {
-        tokio::time::sleep(UNVALIDATED_WAIT).await;
-        match self.validate_cached_reads(reads).await {
-            Ok(_) => std::future::pending().await,
-            Err(error) => error,
+    /// Never returns if the reads are valid, and raises `valid_lsn` to each position at which they were.
+    async fn detect_outdated_reads(&self, reads: &CachedReads, valid_lsn: &mut Lsn) -> Error {
+        loop {
+            tokio::time::sleep(UNVALIDATED_WAIT).await;
+            let mut renewed_reads = reads.clone();
+            renewed_reads.rows.iter_mut().for_each(|read| read.valid_lsn = read.valid_lsn.max(*valid_lsn));
+            match self.validate_cached_reads(&renewed_reads).await {
+                Ok(lsn) => *valid_lsn = lsn,
+                Err(error) => return error,
+            }
+        }
+    }
+}
+
+/// Reads that were validated during a lock wait. The log leader keeps only a few seconds of changes, and would reject
+/// them at their original positions, together with every successor in a chain of hand-overs.
+pub(super) struct RenewedReads {
+    reads: CachedReads,
+    valid_lsn: Lsn,
+}
+
+impl RenewedReads {
+    /// Raises the positions of the reads that the transaction has not extended since.
+    pub fn renew_reads(&self, reads: &mut CachedReads) {
+        for (read, _) in reads.rows.iter_mut().zip(&self.reads.rows).filter(|(read, renewed)| **read == **renewed) {
+            read.valid_lsn = read.valid_lsn.max(self.valid_lsn);
         }
     }
 }
@@ -104,11 +124,16 @@ impl Channel {
             client.get_row_cache_writer()?.record_point_read(target.table);
         }
         let noted_locks = self.request_noted_locks(&mut validation, &mut request);
+        let mut valid_lsn = Lsn::ZERO;
         let (noted_reply, reply) = tokio::select! {
             biased;
             replies = async { tokio::try_join!(noted_locks, self.acquire_locks(request)) } => replies?,
-            error = client.detect_outdated_reads(&validation.reads) => return Err(error),
+            error = client.detect_outdated_reads(&validation.reads, &mut valid_lsn) => return Err(error),
         };
+        if valid_lsn > Lsn::ZERO {
+            self.get_or_begin_transaction().1.renewed_reads =
+                Some(Box::new(RenewedReads { reads: validation.reads, valid_lsn }));
+        }
         self.record_grant(&noted_reply).map(|()| reply)
     }
 
@@ -131,5 +156,30 @@ impl Channel {
         self.check_granted_epochs()?;
         self.snapshot_guard.hold(lsn);
         Ok(Reply::Validated { lsn, applied_lsn: reply.applied_lsn })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use waterline_types::footprint::CachedRead;
+    use waterline_types::{ColumnMask, TableId};
+
+    use super::*;
+
+    #[test]
+    fn only_the_reads_that_were_validated_are_renewed() {
+        let build_reads = |rows: &[(u32, u32)]| {
+            let rows = rows.iter().map(|&(key_hash, bits)| CachedRead {
+                table: TableId(100),
+                key_hash,
+                columns: ColumnMask(bits),
+                valid_lsn: Lsn(5),
+            });
+            CachedReads { schema_lsn: Lsn(1), rows: rows.collect() }
+        };
+        let renewed = RenewedReads { reads: build_reads(&[(1, 2), (2, 2)]), valid_lsn: Lsn(9) };
+        let mut reads = build_reads(&[(1, 2), (2, 6), (3, 2)]);
+        renewed.renew_reads(&mut reads);
+        assert_eq!(reads.rows.iter().map(|read| read.valid_lsn.0).collect::<Vec<_>>(), [9, 5, 5]);
     }
 }
