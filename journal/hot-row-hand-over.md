@@ -49,3 +49,40 @@ The stress test's clients on 10 customers, 128 connections, 8 s, alternating, de
 |---|---|---|---|
 | 1,024 requests | 3,263, 2,882, 3,259 | 0.2%, 0.2%, 0.0% | 223, 220, 165 |
 | Adaptive | 3,876, 3,982, 4,342 | 58%, 58%, 58% | 159, 156, 133 |
+
+## The first waiter
+
+Only a holder that had itself waited sent a hand-over, so the first waiter of each queue waited for a whole commit and its replay,
+about four round trips. With the workload's skew, 40,000 transactions a second and locks held for 11 ms, about 4% of transactions
+are such a waiter (computed), which is inside the p99. The owner now remembers recent conflicts, and the next 16 holders of the row
+send their hand-over in the packet of their node's next request. Sending one for every write was rejected for the page servers' CPU.
+
+Its own gain was not resolved: on a loaded machine identical runs ranged from 22,000 to 74,000 a second.
+
+## Groups
+
+On separate machines the busiest customer was passed on every 7 to 10 ms, which capped the cluster at 155,000 a second. More
+connections then only lengthened its queue, to waits of 17 s. No tuning removes that round trip, but a long queue has several
+waiters from each compute node. The owner now grants up to eight of them together, and fixes their order. The gateway passes the
+row from one to the next, so the rate on a row grows with its queue.
+
+| Detail | Why |
+|---|---|
+| The order is fixed at the grant | Hand-overs can be reordered by a reconnection, and the next waiter would get the older row. |
+| A group starts only at a transaction that was itself handed the row | That one can only commit or fail, so it does not keep the others waiting. |
+| A member waits for at most 100 ms | Deadlock detection cannot see this wait. |
+| A link's locks are not escalated | Escalation removes the link, and a retried request would then skip that member. |
+
+Flash sale, development build, 16 cores of a loaded machine. Transactions per second, and the p99 in ms:
+
+| | Without groups | With groups |
+|---|---|---|
+| Rust client, 4 sessions of 64 clients | 17,117 (95), 15,966 (105) | 34,338 (30), 22,471 (43) |
+| PostgreSQL, 2 nodes of 64 clients | 6,966 (94) | 6,707 (81) |
+
+A third round was lost to other work on the machine. Through PostgreSQL on one machine the step is the backend's wake-up and not
+the round trip, so nothing was gained there. The Rust client's reruns rose from 1.5% of transactions to 3 to 3.5%.
+
+The collapse had a second cause, found by reading. The leader keeps 524,288 changes, 3.5 s at that rate, and rejects older cached
+reads. After a longer wait every speculation therefore aborted, with all its successors. A waiter now validates its reads every
+100 ms and commits with the newest position at which they held.

@@ -21,6 +21,19 @@ again on an idle machine. A first comparison with closed-loop pgbench showed no 
 The cost is mostly for each batch, not each row: with one thread at 12,700 transactions per second it fell to about 68 µs,
 flushes included.
 
+Between machines that one thread was 81% busy at 150,000 transactions a second on eight servers, so there the default is three.
+Two saturated servers under the Rust client, 16 cores of a loaded machine, alternating:
+
+| Request threads | Transactions per second | CPU of both servers per transaction, µs |
+|---|---|---|
+| 1 | 64,732, 53,006 | 34, 37 |
+| 2 | 67,768, 58,945 | 44, 49 |
+| 3 | 77,835, 65,535 | 49, 53 |
+
+A background task now faults in the next 4 MiB of the memory table's arena. Page faults fell from 8.3% to 4.1% of the request
+threads' samples, in one run each; the total CPU time is the same. They had first seemed to be 22%, because `perf report --comm`
+merges the samples of all threads when it sorts by symbol alone.
+
 ## Memory
 
 With a budget of 256 MiB the servers peaked at 372 to 416 MiB, although their caches and tables were within their shares.

@@ -10,19 +10,20 @@ not measured.
 |---|---|---|
 | Latency | the client's round trip, a quorum's, a sync, and under load 0.5 ms each for the call's batch and the entry's gap | 2.2 to 3.2 ms at a 0.92 ms round trip, computed |
 | The leader's CPU | 4.1 to 5.6 µs | 266,000 to 317,000, measured on the log alone |
-| The leader's bytes | 2 x 192 out, 312 and the cached reads in | 740,000, computed; 370,000 with five nodes |
-| The leader's packets | at most 1,000 a second each way for each compute node, besides read positions | none below about 40 compute nodes, computed |
+| The leader's bytes | 2 x 192 and 6.3 for each compute node out, about 250 in | 510,000 with 24 compute nodes, computed; 300,000 with five log nodes |
+| The leader's packets | at most 1,000 a second each way for each compute node, besides read positions; [details](leader-packets.md) | none below about 40 compute nodes, computed |
 | A disk | 192 bytes, and 4 KiB for each sync | 500,000, computed |
 | A follower's bytes | the whole log for the transcoder, and under half for each of six page servers | 370,000 if one follower feeds all, computed |
-| A hot row | one round trip between its owner and a client for each hand-over | about 1,000 on that row at 0.92 ms, computed |
+| A hot row | one round trip between its owner and a client for each group of up to eight waiters | about 1,000 groups on that row at 0.92 ms, computed |
 
 The hot row binds first. With a million orders, the busiest customer is in 0.15% of them, so 500,000 transactions a second put
-500 on that row, each of which needs a turn of two saturated threads.
+500 on that row, each of which needs a turn of two saturated threads. On separate machines a turn took 7 to 10 ms under load,
+which led to [groups](hot-row-hand-over.md#groups).
 
 ## Read path
 
 A lock request with its row costs about 1 µs in the page server's data structures. A packet adds two system calls and a
-wake-up, so the cost depends on the requests in each packet. Every server also replays on its one request thread.
+wake-up, so the cost depends on the requests in each packet. Every server also replays on its request threads.
 On one machine each decodes the whole log.
 
 | Page servers | Rate | CPU of all servers for each transaction |
@@ -53,8 +54,19 @@ like a compute node, and its second attempts declined hand-overs while colliding
 waited on hot rows. Both are fixed (`batching.md`), and the run was not repeated on an idle machine.
 
 The client is the largest part. Its profile has waking the receivers of its 126 connections (15%) and applying every row-cache
-invalidation once in each of 14 threads (8%). Reaching the target needs one connection set and one cache for the process, and
-page servers that share one decoding of the log.
+invalidation once in each of 14 threads (8%). The guess was that one connection set and one cache for the process, and one decoding of
+the log for all page servers, would reach the target. Later profiles (development build, four page servers, four to six client threads) say
+otherwise, and none of the three was built:
+
+| Item | Share |
+|---|---|
+| The client's sockets | 13% of the client |
+| Applying changes to its row caches | 3 to 6% of the client |
+| `Channel::execute`, whose future is over 9 KiB for each transaction in flight | 18% of the client, with its callees in other crates; its samples are mostly after loads |
+| Decoding and filtering the log | about 13% of the page servers |
+
+The rest is flat, with no other item above 6%. Sharing would remove about a fifth of the CPU time and add contended locks, where
+the target needs 57% removed. That takes fewer allocations and less state for each transaction in every role.
 
 ## Fold
 
