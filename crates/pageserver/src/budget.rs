@@ -7,7 +7,7 @@ use crate::store::StoreOptions;
 
 const MIB: u64 = 1024 * 1024;
 /// The memory that does not scale with the budget: code, thread stacks, connections and the allocator's free pages.
-const FIXED_MEMORY_BYTES: u64 = 128 * MIB;
+const FIXED_MEMORY_BYTES: u64 = 192 * MIB;
 /// Replay pauses while this many frozen memory tables wait for a flush.
 const MAX_FROZEN_TABLE_COUNT: u64 = 3;
 /// A key hash in a hash set that has just grown.
