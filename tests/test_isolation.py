@@ -263,6 +263,34 @@ def test_skipped_conflict_leaves_the_row_unlocked(sessions: Sessions) -> None:
     assert get_summary(insert) == "23505"
 
 
+def build_key_change(old_id: int, new_id: int) -> str:
+    return f"UPDATE accounts SET id = {new_id} WHERE id = {old_id}"
+
+
+@pytest.mark.parametrize(
+    ("transactions", "expected"),
+    [
+        ([[build_key_change(2, 3), build_key_change(1, 2)]], "2,a 3,b"),
+        ([[build_key_change(2, 3)], ["INSERT INTO accounts VALUES (2, 'c')"], [build_key_change(2, 4)]], "1,a 3,b"),
+        ([["DELETE FROM accounts WHERE id = 2"], ["INSERT INTO accounts VALUES (2)"], [build_key_change(2, 4)]], "1,a"),
+        ([[build_key_change(2, 3), build_key_change(3, 4)]], "40001"),
+    ],
+)
+def test_waiting_update_follows_each_row_through_reused_keys(
+    sessions: Sessions, transactions: list[list[str]], expected: str
+) -> None:
+    first, second = sessions
+    first.run_checked("INSERT INTO accounts VALUES (0); SELECT pg_advisory_lock(1)")
+    update = second.start_blocked("""
+        UPDATE accounts SET balance = 0
+        WHERE id > (SELECT id FROM accounts WHERE id = 0 AND pg_advisory_xact_lock(id + 1) IS NOT NULL)
+        RETURNING id, name""")
+    for statements in transactions:
+        first.run_checked("; ".join(statements))
+    first.run_checked("SELECT pg_advisory_unlock(1)")
+    assert get_summary(update) == expected
+
+
 @pytest.mark.parametrize("key_clause", ["", "PRIMARY KEY"])
 def test_row_that_moved_to_another_partition_is_not_skipped(sessions: Sessions, key_clause: str) -> None:
     first, second = sessions

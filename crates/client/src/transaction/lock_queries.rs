@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use waterline_protocol::page::{ReportWaits, TraceVersions, WaitEdge};
-use waterline_types::{Result, ShardSet, TableId};
+use waterline_types::{Lsn, Result, ShardSet, TableId};
 
 use super::Transaction;
 use crate::request::{LockProof, LockWaits, Reply, Request, execute};
@@ -21,14 +21,15 @@ impl<S: Storage> Transaction<S> {
     }
 
     /// Returns whether the key of `versions` was absent at some point between them, and the committed row of
-    /// `other_key` at the newest known position.
+    /// `other_key` at `max_lsn` or, if that is lower, at the newest known position.
     pub async fn trace_row(
         &mut self,
         versions: TraceVersions,
         other_key: (TableId, Bytes),
+        max_lsn: Lsn,
     ) -> Result<(bool, Option<Row>)> {
         self.validate_speculation().await?;
-        let request = Request::TraceRow(versions, other_key, self.newest_known_lsn);
+        let request = Request::TraceRow(versions, other_key, self.newest_known_lsn.min(max_lsn));
         execute!(self.storage, request, Reply::RowTrace { was_absent, version } => Ok((was_absent, version.map(Row::from))))
     }
 

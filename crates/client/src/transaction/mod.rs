@@ -249,6 +249,12 @@ impl<S: Storage> Transaction<S> {
         Ok(self.writes.get(table, key, CommandId::MAX)?.map(|write| (write.command, write.row)))
     }
 
+    /// Returns whether the transaction's newest write of `key` directly replaces the version from `origin`.
+    pub fn has_replaced_version(&mut self, table: TableId, key: &[u8], origin: Origin) -> Result<bool> {
+        let replaced = self.writes.get(table, key, CommandId::MAX)?.map(|write| write.replaced);
+        Ok(matches!(origin, Origin::Committed(lsn) if replaced == Some(Replaced::Version(lsn))))
+    }
+
     /// Buffers a write; `None` deletes the key. Only the `replaced` of a key's first write counts.
     ///
     /// The caller must hold a lock that excludes other writers of `key`: its own, or for an index entry, its row's.

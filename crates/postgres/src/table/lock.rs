@@ -115,13 +115,16 @@ pub unsafe fn lock_version(
         let is_invisible = matches!(row.origin, Origin::Own(write_command) if write_command >= command);
         return if is_invisible { Outcome::Invisible } else { Outcome::Current };
     }
-    if let Some((write_command, _)) = transaction::with(|transaction| transaction.get_own_write(layout.id, &row.key)) {
-        return Outcome::ChangedBySelf(write_command);
-    }
-    match (moves::find_committed_move(row, newest.as_ref()), newest) {
-        (Some(Move { destination: Destination::Deleted, .. }), _) | (None, None) => Outcome::Deleted,
-        (Some(row_move), _) => Outcome::Moved(row_move),
-        (None, Some(Row { origin, row: new_row })) => {
+    let own_write = transaction::with(|transaction| transaction.get_own_write(layout.id, &row.key));
+    // An own write may be to another row, which took the key after this one had left it.
+    let may_have_moved = matches!(row.origin, Origin::Committed(_))
+        && !transaction::with(|transaction| transaction.has_replaced_version(layout.id, &row.key, row.origin));
+    let row_move = may_have_moved.then(|| moves::find_committed_move(row, newest.as_ref())).flatten();
+    match (row_move, own_write, newest) {
+        (Some(Move { destination: Destination::Deleted, .. }), ..) | (None, None, None) => Outcome::Deleted,
+        (Some(row_move), ..) => Outcome::Moved(row_move),
+        (None, Some((write_command, _)), _) => Outcome::ChangedBySelf(write_command),
+        (None, None, Some(Row { origin, row: new_row })) => {
             Outcome::Updated(Handle { table: layout.id, origin, key: row.key.clone(), row: new_row })
         }
     }
@@ -175,6 +178,10 @@ unsafe fn lock_newest_version(
                 "tuple to be locked was already moved to another partition due to concurrent update",
             )
             .raise(),
+            Outcome::Moved(Move { destination: Destination::Unknown, .. }) => {
+                Report::new("40001", "tuple to be locked had its primary key changed twice by a concurrent transaction")
+                    .raise()
+            }
             Outcome::Moved(Move { origin, destination: Destination::Key(key) }) => {
                 (has_moved, row.origin, row.key) = (true, origin, key);
                 outcome = lock(row);

@@ -214,6 +214,7 @@ pub unsafe extern "C-unwind" fn delete_row(
         return outcome.report(*identifier, failure);
     }
     index::delete_entries(table, &layout, layout.secondary_indexes.iter().map(|index| &**index), &old, command);
+    moves::record_removal(&old, command);
     replace_version(&old, None, command);
     if is_changing_partition {
         moves::record_move(layout.id, &old.key, Destination::OtherPartition, command);
@@ -259,6 +260,7 @@ pub unsafe extern "C-unwind" fn update_row(
         .partition(|index| new_key.is_some() || changes.affects_index(index));
     index::delete_entries(table, &layout, changed_indexes.iter().copied(), &old, command);
     if let Some(new_key) = &new_key {
+        moves::record_removal(&old, command);
         replace_version(&old, None, command);
         moves::record_move(layout.id, &old.key, Destination::Key(new_key.clone()), command);
         insert_keyed_row(&layout, new_key, &row, command);
