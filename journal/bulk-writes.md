@@ -37,8 +37,8 @@ loop that alternates inserts and range reads stays O(n log n).
 
 ## Batches are only attempts
 
-Every batch is a request that never waits. If it meets a lock it is released, and PostgreSQL's own path handles those rows
-one by one. Waits, deadlocks and error messages therefore need no second implementation.
+Every batch is a request that never waits. If it meets a lock it is released and halved, and PostgreSQL's own path handles the
+locked row. Waits, deadlocks and error messages therefore need no second implementation.
 
 - A foreign key's trigger is given one row. The next rows are found as the handles that follow that row's.
 - One `DELETE ... WHERE parent_id = ANY (...)` for a batch of parents was rejected, because it changes how often and in
@@ -51,8 +51,45 @@ one by one. Waits, deadlocks and error messages therefore need no second impleme
 - The cache of held locks was cleared when it was full, which could drop a batch before its rows were changed.
 - When deletes got a stronger lock mode, two batches kept the weaker one, so each row made its own request again. Every
   test of results still passed. `tests/test_request_counts.py` exists because of that.
+- A failed batch of row locks still went row by row, so one locked row cost 2,048 round trips, and a fault test's update took
+  43 s. Halving the batch costs a few dozen.
+
+## Locks in the background
+
+A delete's backend waited about as long as it computed. A scan now locks its next batch, with the entries of unique indexes in
+the same request, while the executor changes the current one. Any other lock request first releases that batch, so the statement
+never waits while it holds later rows. The scan also decodes only the columns of its filter, and the commit loads its records
+in groups. These were built together. SELECT FOR UPDATE uses the batches too, but caches the rows for the updates that follow it.
+
+Release builds on an idle machine, 7ca4a53 against c5755e0, three alternating runs:
+
+| Shape, rows | Before, ms | After, ms |
+|---|---|---|
+| `delete-half`, 1,000,000 | 2,211 / 2,222 / 2,528 | 1,610 / 1,785 / 1,690 |
+| `delete-6-indexes`, 1,000,000 | 2,460 / 2,338 / 2,144 | 1,339 / 1,340 / 1,206 |
+| `update-all`, 20,000 | 183 / 95 / 114 | 74 / 85 / 89 |
+| `lock-tenth`, 20,000 | 639 / 734 / 849 | 23 / 23 / 24 |
+| `create-index`, 1,000,000 | 1,165 / 1,114 / 1,006 | 1,137 / 1,136 / 1,077 |
+| `copy-1kb-rows`, 1,000,000 | 2,544 / 2,504 / 2,302 | 2,195 / 2,413 / 3,206 |
+
+The last two did not change.
+
+## Wide rows: no gain
+
+About half of a COPY of 1 KB rows is its commit. Development builds on a loaded machine, in ms for the commit:
+
+| Attempt | Without | With | Outcome |
+|---|---|---|---|
+| Frame buffers sized at once; no LZ4 for a saving under an eighth (600,000) | 2,147 / 1,118 / 782 | 1,581 / 1,193 / 716 | Kept: CPU time of the log nodes and page servers was 2,940 against 3,500 in the last run |
+| 12 intents in flight instead of 4 (600,000) | 1,581 / 1,193 / 716 | 2,128 / 877 / 741 | Dropped |
+| The backend builds the next intent without waiting for the gateway (400,000) | 936 / 561 / 681 / 489 | 986 / 633 / 740 / 485 | Dropped |
+
+Both dropped attempts guessed at a wait. With the cluster in memory, the leader's thread was busy for 362 ms of a commit of
+392 ms, and copying was the largest item of the log nodes. Sizing its messages' buffers removed one copy for each follower,
+which was not measured alone. On the disk, three writers that each extend a file with syncs got 185 MB/s, about the commit's rate.
 
 ## Not tried
 
-- Locking the next batch of an update while the executor changes the current one.
+- Locking the old entries of unique columns in batches for an UPDATE. Whether a value changes is known only row by row.
+- Passing a frame's buffer through the log without copying it.
 - Streaming intents during a load. The commit of a COPY still starts after its last row; see [large transactions](large-transactions.md).
