@@ -155,6 +155,10 @@ def test_roles_and_grants_apply_on_every_node(shared_cluster, first):
         first.execute("REVOKE SELECT ON ledger FROM clerk")
         with pytest.raises(errors.InsufficientPrivilege):
             clerk.execute("SELECT id FROM ledger")
+        with pytest.raises(errors.InsufficientPrivilege):
+            clerk.execute("SET waterline.read_lsn = 1")
+        first.execute("GRANT SET ON PARAMETER waterline.read_lsn TO clerk")
+        clerk.execute("SET waterline.read_lsn = 1")
 
 
 def test_databases_are_created_renamed_and_dropped(shared_cluster, first, second):

@@ -68,7 +68,8 @@ pub unsafe fn define_settings() {
         c"Log position that queries read at.",
         c"While it is set, writes and row locks are refused. Empty means the newest position.",
         &READ_LSN_TEXT,
-        GucContext::Userset,
+        // The past has rows that were deleted before a role could read their table.
+        GucContext::Suset,
         GucFlags::default(),
         Some(check_read_lsn),
         Some(assign_read_lsn),
