@@ -81,5 +81,7 @@ ran on Waterline and on stock PostgreSQL.
 
 - Only permanent keys work. Instance roles would need a credential provider, and role chaining limits a vended session to
   one hour, which is less than the default `max_scan_seconds`.
+- Iceberg engines verify no checksum of a column file. The `parquet` crate has no option for zstd frame checksums or page CRCs,
+  so each page would have to be framed again after encoding. Page headers, the footer and the Avro manifests would stay uncovered.
 - Each table's files share one prefix, so a sudden rate of cold reads can be throttled until S3 has repartitioned it.
 - A NaN in a float array loses its sign.

@@ -118,8 +118,6 @@ fn build_client(config: &ObjectStoreConfig, limits: RequestLimits) -> Result<Ama
         .with_endpoint(&config.endpoint)
         .with_region(&config.region)
         .with_bucket_name(&config.bucket)
-        // TLS protects the body already, so hashing it for the signature would only cost time.
-        .with_unsigned_payload(!is_plain_http)
         .build()
         .map_err(|cause| error!(InvalidInput, "the object_store configuration is invalid: {cause}"))
 }
