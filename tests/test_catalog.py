@@ -194,7 +194,7 @@ def test_table_with_more_partitions_than_one_session_policy_holds_is_readable(st
         with attach_engine(cluster, engine, *options) as reader:
             assert sorted(reader.read_rows("events")) == [(index,) for index in range(100)]
     table = call_catalog(cluster, f"{attach_warehouse(cluster)}/public/tables/events", ANALYST_TOKEN)[1]
-    assert len(table["storage-credentials"]) == 102
+    assert len(table["storage-credentials"]) == 103
 
 
 def test_duckdb_reads_two_tables_without_files_in_one_query(granting_cluster: Cluster) -> None:

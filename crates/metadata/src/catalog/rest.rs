@@ -279,10 +279,13 @@ async fn load_table(
     // The object store or the log may have taken seconds.
     namespace.check_freshness(&catalog)?;
     let root_uri = get_root_uri(&catalog.config.object_store);
-    let credentials = scopes.iter().flat_map(|scope| {
-        let build_entry = |prefix| json!({ "prefix": format!("{root_uri}/{prefix}"), "config": scope.properties });
-        scope.key_prefixes.iter().map(build_entry)
-    });
+    // For each reference to a table, DuckDB replaces these entries one by one while it reads the manifests. A read that
+    // finds none takes another table's entry, so two entries cover the manifests.
+    let manifest_prefix = format!("{}manifest-", scopes[0].key_prefixes[0]);
+    let prefixes = scopes.iter().flat_map(|scope| scope.key_prefixes.iter().map(move |prefix| (prefix, scope)));
+    let credentials = prefixes
+        .chain([(&manifest_prefix, &scopes[0])])
+        .map(|(prefix, scope)| json!({ "prefix": format!("{root_uri}/{prefix}"), "config": scope.properties }));
     Ok(Json(json!({
         "metadata-location": published.metadata_location,
         "metadata": published.metadata,
