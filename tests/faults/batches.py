@@ -20,6 +20,7 @@ SHARED_ITEM_COUNT = 100
 # Writers on all nodes delete, upsert and load the same few groups of shipments.
 GROUP_COUNT = 2
 SHIPMENTS_PER_GROUP = 20
+SHARED_CODE_COUNT = 4000
 PADDING = "x" * 200
 SCAN_SETTINGS = """
     SET parallel_setup_cost = 0; SET parallel_tuple_cost = 0; SET enable_seqscan = off;
@@ -84,8 +85,13 @@ def upsert_shipments(connection: psycopg.Connection[Row], transfer: Transfer, sh
     transfer.total_changes["shipments"] = transfer.amount * len(shipments)
 
 
-def list_codes(shipments: range) -> range:
-    return range(shipments[0] * PARCELS_PER_GROUP, (shipments[0] + 1) * PARCELS_PER_GROUP)
+def list_codes(transfer: Transfer, shipments: range) -> list[int]:
+    """Two loads of one group usually share only the codes that are checked in the background."""
+    own_shipment = shipments[1 + transfer.amount % (len(shipments) - 1)]
+    return [
+        (shipments[0] if index < SHARED_CODE_COUNT else own_shipment) * PARCELS_PER_GROUP + index
+        for index in range(PARCELS_PER_GROUP)
+    ]
 
 
 def copy_parcels(connection: psycopg.Connection[Row], transfer: Transfer, shipments: range) -> None:
@@ -95,7 +101,7 @@ def copy_parcels(connection: psycopg.Connection[Row], transfer: Transfer, shipme
     lines = (
         f"{first_parcel + index}\t{'' if index % PARCELS_PER_SHIPPED_PARCEL else shipments[~(index % len(shipments))]}"
         f"\t{code}\t{other_values}\n"
-        for index, code in enumerate(list_codes(shipments))
+        for index, code in enumerate(list_codes(transfer, shipments))
     )
     connection.execute("SET LOCAL waterline.transaction_memory = '1MB'")
     with connection.cursor().copy("COPY parcels FROM STDIN (NULL '')") as copy:
@@ -107,8 +113,7 @@ def delete_shipments(connection: psycopg.Connection[Row], transfer: Transfer, sh
     """Sums the parcels before it deletes them. Only the batched lock of a foreign key excludes a load meanwhile."""
     if not connection.execute(f"SELECT FROM shipments WHERE shipment = {shipments[0]} FOR UPDATE").rowcount:
         return
-    codes = list_codes(shipments)
-    condition = f"code BETWEEN {codes[0]} AND {codes[-1]}"
+    condition = f"code >= {shipments.start * PARCELS_PER_GROUP} AND code < {shipments.stop * PARCELS_PER_GROUP}"
     [(parcel_total,)] = connection.execute(f"SELECT coalesce(sum(checksum), 0) FROM parcels WHERE {condition}")
     connection.execute(f"DELETE FROM parcels WHERE {condition} AND shipment IS NULL")
     rows = connection.execute(
