@@ -22,7 +22,8 @@ use crate::model::{TABLE, encode_key, encode_row};
 use crate::world::Host;
 
 const ACCOUNT_COUNT: u64 = 24;
-const SLOT_COUNT: u32 = 2;
+/// Enough for a group of waiters to have middle members.
+const SLOT_COUNT: u32 = 5;
 const RECENT_CHANGE_COUNT: usize = 64;
 const LOCK_TIMEOUT_MS: u64 = 200;
 
