@@ -2,8 +2,8 @@
 
 **Problem.** Reads by key ran at 0.17 to 0.28 times PostgreSQL's speed, and short ranges at 0.12 to 0.16. The cores were half idle
 and the profile was flat but for wake-ups, so the cost was the number of passes between processes: 2 in PostgreSQL, 8 for a
-cached row, 12 for another and 16 through an index. The first guess, that the second wait was the larger part, was wrong. With
-every row cached the rate was the same within 10%.
+cached row, 12 for another and 16 through an index. The first guess, that the second wait was the larger part, was wrong. On
+a table of 20,000 rows, most of them cached, the rate was only 10% higher.
 
 **Roofline.** P3 without clocks needs one round trip to a majority of the log after the statement arrives. With the page
 server asked at the same time that is 6 passes, or a third of PostgreSQL's speed.
