@@ -18,9 +18,8 @@ The figures are in `docs/sizing.md` and `docs/tiering.md`. This is what the runs
 - **Garbage stayed after a kill in one test.** It was not a leak: a compaction's inputs become garbage only with the next fold, and
   that test's fold interval was an hour.
 - **A checkpoint in an older, incompatible encoding is reported as a missing delta**, because unreadable checkpoints are skipped with
-  only a warning. Not changed.
+  only a warning. The error now names the checkpoint.
 - **Two hours of steady load** left every count level except the files of rewrites, which grow with the number of size tiers, and the
-  transcoder's memory, which rose by 20 to 32 MiB in each half hour. Whether that is its cache, the allocator or a leak is not known.
-  The run predates page copies and the new look-up order.
+  transcoder's memory, which rose by 20 to 32 MiB in each half hour. `steady-state.md` has the causes.
 - **The ClickHouse tests took minutes each.** The first guess, a product of data files and delete files, explained only why the
   following tests failed. With one table of one row, chdb still spun in `close()`, against an old build too.
