@@ -36,6 +36,42 @@ On one heavily loaded 32-core machine, so the pauses are upper bounds:
 With one log node or page server down, the longest pause in commits was 2.0 s, except 4.9 s for a page server that could send
 but not receive.
 
+## Fast paths
+
+A test that passes says nothing about a path that it never takes, so compute nodes now count them. The first reading showed
+that the test had never sent a cached read to the leader, because a transfer reads only rows that it locks. Nor had it
+committed after a hand-over, because most contended locks were not a transfer's last. Each got a client of its own.
+
+Bulk statements are part of a transfer, so the existing checks give them an outcome and an order. A second history with its own
+checker would have repeated all of that. The client computes what a statement adds to each table's total.
+
+Bugs planted in the product, each in one run of two faults on a machine with a load average near 150:
+
+| Planted bug | Found |
+|---|---|
+| A filtered column scan ignores the changes above the watermark | Yes, 18 wrong totals among the first 20 violations |
+| A read beside its position is never repeated | Yes, 3 violations |
+| The leader accepts every cached read | No. The run had about 50 such commits, and a cache is stale for a millisecond |
+| A client accepts a position without its quorum | No. Probably the deposed leader steps down before its successor commits |
+| A background check ignores duplicates | No: the last 208 keys, which are checked at the end, were duplicates too. Loads now share only earlier keys |
+
+The simulator has planted faults for the third and fourth.
+
+### What it found
+
+- A bulk UPDATE that met one lock took the rest of its batch row by row. It held two accounts for 43 s on a loaded machine, and
+  failed the liveness check (seed 52). The batch now halves and doubles.
+- Rows that the lock's holder then commits still cost the waiter two requests each: 5,092 for 2,500 rows, against 68 after a
+  rollback. The writers' ranges overlap by 100 rows for that reason.
+- `waterline hand-over` gave up after `retry_timeout_ms`, before the log's 10 s for a shard that is locked without a break.
+- DuckDB read a manifest with another table's credential, got 403 and aborted, in about one of 100 queries that name a table
+  more than once, on an overloaded machine and also without a fault. Its source replaces a table's credentials for each reference
+  while the first reference's manifests are read in the background, so two entries now cover the manifests. That cause is not
+  confirmed: thousands of such queries on idle tables never failed. One session for all of `iceberg/` would be safe by
+  construction, but a shared bucket may hold other data there.
+- At a load average of 200 to 290 the test itself starves. Three runs fell to a few commits a second, reads included, and failed
+  the liveness check.
+
 ## Wrong guesses
 
 - The outage test first restarted each page server during the outage. A page server starts from the manifest, so it stays

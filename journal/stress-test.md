@@ -41,6 +41,10 @@ compute node, the exact comparison already covers P3 across nodes.
   separate machines it cut the rate by over 90%, beginning before any fault: a sequence refill waited for a new connection
   while other backends held hot rows and waited for that refill. That run was not checked.
 - A statement timeout during a backend's first connection to the gateway gave 58000 instead of 57014.
+- A compute node that had just restarted gave 42883 for a function whose creation was acknowledged. DDL skips a node that is
+  loading its catalog, and the node accepted clients before it had caught up. It now catches up first. That narrows the window
+  but cannot close it, also for a paused node, because PostgreSQL has no hook before parsing. The check first called the function at
+  once. It now takes a position on that node first, which is what the design promises, so it is weaker than the version that failed.
 
 ## Earlier test changes, reviewed
 
@@ -52,6 +56,8 @@ compute node, the exact comparison already covers P3 across nodes.
 | Waiting for Trino's worker (79c11d6) | As strict: it retries one error of Trino's own start |
 | The simulator's deposed owner (7d0b89e) | Stricter: it only appends a case |
 | The Flight SQL timeout (34ef496) | Too lax: a query that hung for 60 s counted as an ordinary error, as did every analytics error and XX001. A timeout now needs a fault of the query server |
+| Waiting for the flush of the page server without a disk (0df41ed) | As strict: it still requires a layer file after the directory returns. Only the time of the flush is free, and that was never promised |
+| A new name for each prepare request (d5b1ba2) | As strict: no SQLSTATE was added to the accepted ones, and a failed prepare is still recorded as an error |
 
 ## Runs
 
@@ -63,7 +69,9 @@ compute node, the exact comparison already covers P3 across nodes.
 | 27 machines, release build of edaddb0 | The same | 8,172,343 | 40,019 | 0 |
 
 In the third run, about 30 sessions per compute node were waiting for row locks when sampled, for 2.5 s on average and up
-to 8.5 s. The hottest customers were probably past their limit; that was not investigated.
+to 8.5 s. A queue of 330 sessions that takes 8 s is one row at about 40 commits a second, and the busiest customer was offered
+about 34. It was that slow because [the backoff had switched hand-overs off](hot-row-hand-over.md#the-backoff-switched-it-off), so
+each lock was held until its commit was replayed. That run's records are gone, so this is inferred from a local reproduction.
 
 ## Directed reads on an idle cluster
 
