@@ -61,6 +61,7 @@ ran on Waterline and on stock PostgreSQL.
 | A type reads back what it prints | The smallest `interval`, a large `timetz` zone and some `jsonpath` and `circle` values do not, which made the row unreadable. `tsquery` and `seg` read back as another value | A text form is verified when it is written. The binary image is the fallback |
 | Nothing fails after `XACT_EVENT_PRE_COMMIT` | The ON COMMIT actions of temporary tables run later | They run before the commit |
 | Rows in a portal's store are ready to send | They are formatted later, which can fail after an early commit | No early commit if it can |
+| A cancellation that is held off during an early commit is dropped afterwards | An expired `statement_timeout` is raised even while the backend reads the next command | Both are cleared when the transaction ends |
 | A function is announced in each statement that calls it | PL/pgSQL keeps an expression for the whole transaction, so a repeated statement ran its side effects twice | No further speculation in that transaction |
 | An error belongs to the subtransaction that sees it | Starting an exception block checks the enclosing statement. Its handler caught that error and could loop forever | A SQLSTATE that `WHEN OTHERS` does not catch |
 | A plan that reads `ctid` runs in one process | Workers number their rows independently | Such a plan starts no workers |

@@ -1,5 +1,6 @@
 """A statement that runs on cached rows shows nothing, and repeats no side effect, if those rows were out of date."""
 
+import time
 import uuid
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -257,3 +258,19 @@ def test_row_is_locked_again_after_a_savepoint_released_it(connections: Connecti
         connection.execute("SELECT * FROM counters WHERE id + 0 = 1 FOR NO KEY UPDATE")
         with pytest.raises(psycopg.errors.LockNotAvailable):
             other.execute("SELECT * FROM counters WHERE id = 1 FOR UPDATE NOWAIT")
+
+
+def test_timeout_during_the_commit_fails_no_statement(cluster: Cluster) -> None:
+    update, log_nodes = "UPDATE counters SET value = value + 1 WHERE id = 1", cluster.get_node_names("log")
+    with cluster.connect_postgres(0) as connection, ThreadPoolExecutor() as pool:
+        connection.execute(SCHEMA)
+        connection.execute(update)
+        connection.execute("SET statement_timeout = 1000")
+        cluster.pause_node(*log_nodes)
+        paused_update = pool.submit(connection.execute, update)
+        time.sleep(1.5)
+        cluster.resume_node(*log_nodes)
+        # On a slow machine the timeout can come before the commit.
+        expected = 1 if isinstance(paused_update.exception(), psycopg.errors.QueryCanceled) else 2
+        connection.execute("RESET statement_timeout")
+        assert connection.execute("SELECT value FROM counters WHERE id = 1").fetchall() == [(expected,)]

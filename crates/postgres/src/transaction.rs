@@ -4,7 +4,7 @@
 //! point: the local commit that follows only records catalog changes that the log already holds.
 
 use std::cell::{Cell, RefCell};
-use std::ffi::c_void;
+use std::ffi::{c_int, c_void};
 
 use pgrx::{pg_guard, pg_sys};
 use waterline_client::gateway::{Connection, block_on};
@@ -18,6 +18,13 @@ use crate::{ddl, handle, index, scan, settings, snapshot, speculation, table};
 /// Relative to the data directory, which is a backend's working directory.
 pub const SPILL_DIRECTORY: &str = "base";
 const TOP_NESTING_LEVEL: i32 = 1;
+/// In PostgreSQL's `TimeoutId`.
+const STATEMENT_TIMEOUT: c_int = 3;
+
+unsafe extern "C" {
+    /// Raises no error, and so needs no guard.
+    fn disable_timeout(id: c_int, keeps_indicator: bool);
+}
 
 pub type StorageTransaction = Transaction<Connection>;
 
@@ -184,6 +191,9 @@ unsafe fn end_transaction() {
     crate::huge_pages::count_transaction();
     NESTING_LEVEL.set(TOP_NESTING_LEVEL);
     if HAS_COMMITTED_EARLY.take() {
+        // A cancellation or timeout during the commit would fail this statement after all, or else the next one.
+        disable_timeout(STATEMENT_TIMEOUT, false);
+        (&raw mut pg_sys::QueryCancelPending).write_volatile(0);
         // An error has already reset the count.
         pg_sys::QueryCancelHoldoffCount = pg_sys::QueryCancelHoldoffCount.saturating_sub(1);
     }
