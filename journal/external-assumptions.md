@@ -84,5 +84,6 @@ ran on Waterline and on stock PostgreSQL.
   one hour, which is less than the default `max_scan_seconds`.
 - Iceberg engines verify no checksum of a column file. The `parquet` crate has no option for zstd frame checksums or page CRCs,
   so each page would have to be framed again after encoding. Page headers, the footer and the Avro manifests would stay uncovered.
+  The local store checks its blocks instead.
 - Each table's files share one prefix, so a sudden rate of cold reads can be throttled until S3 has repartitioned it.
 - A NaN in a float array loses its sign.

@@ -4,6 +4,7 @@ import json
 from collections.abc import Iterator
 from pathlib import Path
 
+import duckdb
 import psycopg
 import pytest
 
@@ -81,6 +82,8 @@ def test_files_lists_log_ranges_and_verify_finds_damage(cluster):
     path.write_bytes(content)
     with pytest.raises(CommandError, match=f"{path.name}.*checksum|checksum.*{path.name}"):
         cluster.run_command("verify")
+    with pytest.raises(duckdb.Error, match="500"):
+        cluster.query("SELECT sum(id) FROM items", "duckdb")
     path.unlink()
     with pytest.raises(CommandError, match=f"{path.name} is missing"):
         cluster.run_command("verify", "--quick")

@@ -1,6 +1,8 @@
 """The Iceberg REST catalog: staleness, positions, pins and credentials."""
 
 import json
+import random
+import shutil
 import time
 import urllib.error
 import urllib.request
@@ -10,7 +12,7 @@ import duckdb
 import pytest
 
 from harness import Cluster, CommandError, wait_until
-from harness.bucket import check_engine_key, check_key_reads_only, list_bucket
+from harness.bucket import check_engine_key, check_key_reads_only, list_bucket, open_bucket
 from harness.engines import create_duckdb
 from harness.readers import attach_engine
 
@@ -224,3 +226,31 @@ def test_vended_credentials_read_only_the_objects_of_their_table(granting_cluste
     prefixes = tuple(entry["prefix"].removeprefix(f"{location}/") for entry in table["storage-credentials"])
     assert sum(key.startswith(prefixes) and key.endswith(".parquet") for key in list_bucket(granting_cluster)) == 1
     check_key_reads_only(granting_cluster, access_key, lambda key: key.startswith(prefixes))
+
+
+def test_store_checks_the_blocks_of_each_read_by_an_engine(start_cluster, external_store) -> None:
+    if external_store:
+        pytest.skip("tests the local object store")
+    cluster: Cluster = start_cluster(computes=1)
+    keys = cluster.get_config()["object_store"]
+    writer, reader = open_bucket(cluster, keys["read_write"]), open_bucket(cluster, keys["read_only"])
+    for size_bytes in (0, 65_536, 12_000_001):
+        content = random.Random(size_bytes).randbytes(size_bytes)
+        with writer.open_output_stream("sample") as output:
+            output.write(content)
+        assert reader.open_input_file("sample").read() == content
+    [path] = cluster.list_objects("sample")
+    with path.open("r+b") as file:
+        file.seek(3_000_000)
+        file.write(bytes([content[3_000_000] ^ 1]))
+    cluster.kill_node("object-store")
+    cluster.restart_node("object-store")
+    stored = reader.open_input_file("sample")
+    for offset, length in ((1, 1), (65_535, 2), (70_000, 2_500_000), (11_999_990, 11)):
+        assert stored.read_at(length, offset) == content[offset : offset + length]
+    for offset, length in ((3_000_001, 1), (0, len(content))):
+        with pytest.raises(OSError):
+            stored.read_at(length, offset)
+    # An object without checksums is served unchecked.
+    shutil.rmtree(cluster.directory / "object-store/checksums")
+    assert stored.read_at(1, 3_000_001) == content[3_000_001:3_000_002]

@@ -1,14 +1,14 @@
 //! Moves request and response bodies between sockets and files in bounded memory.
 
-use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
+use std::ops::Range;
 
-use bytes::Bytes;
 use futures::TryStreamExt;
 use s3s::dto::StreamingBlob;
 use s3s::{Body, S3Result, s3_error};
 use tempfile::NamedTempFile;
 
+use crate::checksums::ObjectReader;
 use crate::storage::{Storage, convert_io_error};
 
 const CHUNK_BYTES: u64 = 1 << 20;
@@ -49,27 +49,19 @@ pub async fn receive_body(storage: &Storage, body: Option<StreamingBlob>) -> S3R
     Ok(staged)
 }
 
-/// Streams `length` bytes from the current offset of `file`.
-pub fn send_file(file: File, length: u64) -> io::Result<StreamingBlob> {
-    if length <= CHUNK_BYTES {
+/// Damage fails the request for a range of one chunk, and ends the stream of a longer one early.
+pub fn send_range(object: ObjectReader, range: Range<u64>) -> io::Result<StreamingBlob> {
+    if range.end - range.start <= CHUNK_BYTES {
         // Point reads mostly hit the page cache, where the read costs less than a switch to the blocking pool.
-        return Ok(Body::from(read_chunk(&file, length)?).into());
+        return Ok(Body::from(object.read_range(range.start, range.end - range.start)?).into());
     }
-    let chunks = futures::stream::try_unfold((file, length), |(file, remaining)| async move {
-        let chunk_length = remaining.min(CHUNK_BYTES);
-        if chunk_length == 0 {
+    let chunks = futures::stream::try_unfold((object, range.start), move |(object, offset)| async move {
+        let length = (range.end - offset).min(CHUNK_BYTES);
+        if length == 0 {
             return Ok(None);
         }
-        let read_next = move || Ok(Some((read_chunk(&file, chunk_length)?, (file, remaining - chunk_length))));
+        let read_next = move || Ok(Some((object.read_range(offset, length)?, (object, offset + length))));
         tokio::task::spawn_blocking(read_next).await.unwrap_or_else(|error| Err(io::Error::other(error)))
     });
     Ok(StreamingBlob::wrap(chunks))
-}
-
-fn read_chunk(file: &File, length: u64) -> io::Result<Bytes> {
-    let mut buffer = Vec::with_capacity(length as usize);
-    if file.take(length).read_to_end(&mut buffer)? as u64 != length {
-        return Err(io::ErrorKind::UnexpectedEof.into());
-    }
-    Ok(buffer.into())
 }

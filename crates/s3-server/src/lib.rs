@@ -3,6 +3,7 @@
 
 mod access;
 mod body;
+mod checksums;
 mod faults;
 mod multipart;
 mod operations;

@@ -1,13 +1,12 @@
 //! The S3 operations that Waterline and analytics engines use, on one bucket. Others answer 501.
 
-use std::io::{Seek, SeekFrom};
 use std::sync::Arc;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
-use crate::body::{receive_body, run_blocking, send_file};
+use crate::body::{receive_body, run_blocking, send_range};
 use crate::faults::FaultAction;
 use crate::multipart::Uploads;
 use crate::storage::{Storage, WriteCondition, convert_io_error};
@@ -19,6 +18,8 @@ const ESCAPED_IN_LISTING: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-'
 pub struct Operations {
     pub storage: Arc<Storage>,
     pub uploads: Arc<Uploads>,
+    /// Reads with this key are not checked. Waterline's roles verify what they read, and must tell damage from an outage.
+    pub read_write_key_id: String,
 }
 
 type Reply<T> = S3Result<S3Response<T>>;
@@ -44,7 +45,8 @@ impl S3 for Operations {
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
         let input = request.input;
-        let (mut file, version) = self.storage.open_object(&input.key)?;
+        let is_checked = request.credentials.is_none_or(|credentials| credentials.access_key != self.read_write_key_id);
+        let (object, version) = self.storage.open_reader(&input.key, is_checked)?;
         if input.if_match.is_some_and(|condition| !version.matches_condition(&condition)) {
             return Err(s3_error!(PreconditionFailed, "If-Match differs from the object's ETag"));
         }
@@ -55,9 +57,8 @@ impl S3 for Operations {
         let range = input.range.map(|range| range.check(size_bytes)).transpose()?.filter(|range| !range.is_empty());
         let content_range = range.as_ref().map(|range| format!("bytes {}-{}/{size_bytes}", range.start, range.end - 1));
         let range = range.unwrap_or(0..size_bytes);
-        file.seek(SeekFrom::Start(range.start)).map_err(convert_io_error)?;
         Ok(S3Response::new(GetObjectOutput {
-            body: Some(send_file(file, range.end - range.start).map_err(convert_io_error)?),
+            body: Some(send_range(object, range.clone()).map_err(convert_io_error)?),
             content_length: Some((range.end - range.start) as i64),
             content_range,
             accept_ranges: Some("bytes".to_owned()),

@@ -53,7 +53,11 @@ impl Server {
         let storage = Storage::open(&options.data_directory, &options.bucket)
             .with_context(|| format!("cannot open the object store in {}", options.data_directory.display()))?;
         let uploads = Arc::new(Uploads::default());
-        let mut builder = S3ServiceBuilder::new(Operations { storage: Arc::new(storage), uploads: uploads.clone() });
+        let mut builder = S3ServiceBuilder::new(Operations {
+            storage: Arc::new(storage),
+            uploads: uploads.clone(),
+            read_write_key_id: options.read_write_key.id.clone(),
+        });
         let access_control = AccessControl::new(options.clone());
         builder.set_route(access_control.clone());
         builder.set_auth(access_control.clone());

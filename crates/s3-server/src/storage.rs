@@ -1,4 +1,4 @@
-//! Objects as plain files: the key `a/b` is the file `objects/BUCKET/a/b`.
+//! Objects as plain files: the key `a/b` is the file `objects/BUCKET/a/b`, checked by `checksums/BUCKET/a/b.crc`.
 //!
 //! A write goes to a staging file, which is synced and then renamed under the key's lock. The in-memory index learns
 //! of the object only after its directory is synced, so no client sees an object that a power loss could remove. The
@@ -16,6 +16,8 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use s3s::dto::{ETag, ETagCondition};
 use s3s::{S3Error, S3Result, s3_error};
 use tempfile::NamedTempFile;
+
+use crate::checksums::{BlockChecksums, ObjectReader, remove_checksums_durably};
 
 const KEY_LOCK_COUNT: usize = 1024;
 const MAX_KEY_SEGMENT_BYTES: usize = 255;
@@ -77,6 +79,7 @@ pub struct ListingPage {
 
 pub struct Storage {
     bucket_directory: PathBuf,
+    checksum_directory: PathBuf,
     staging_directory: PathBuf,
     index: RwLock<BTreeMap<String, ObjectVersion>>,
     key_locks: Vec<Mutex<()>>,
@@ -101,6 +104,7 @@ impl Storage {
         index_directory(&bucket_directory, "", &mut index)?;
         Ok(Self {
             bucket_directory,
+            checksum_directory: data_directory.join("checksums").join(bucket),
             staging_directory,
             index: RwLock::new(index),
             key_locks: (0..KEY_LOCK_COUNT).map(|_| Mutex::new(())).collect(),
@@ -123,6 +127,8 @@ impl Storage {
     ) -> S3Result<ObjectVersion> {
         let path = self.resolve_path(key)?;
         let directory = path.parent().expect("an object path is below the bucket directory");
+        let checksums = BlockChecksums::compute_for(staged.as_file()).map_err(convert_io_error)?;
+        let checksum_path = self.get_checksum_path(key);
         let _key_guard = self.lock_key(key);
         let current = self.index.read().get(key).copied();
         condition.check_against(current)?;
@@ -136,13 +142,28 @@ impl Storage {
                 let _directory_guard = self.directory_lock.lock();
                 create_directory_durably(directory)?;
             }
+            remove_checksums_durably(&checksum_path)?;
             staged.persist(&path)?;
             File::open(directory)?.sync_all()?;
             Ok(version)
         };
         let version = write_durably().map_err(convert_io_error)?;
         self.index.write().insert(key.to_owned(), version);
+        checksums.write_to(&checksum_path).map_err(convert_io_error)?;
         Ok(version)
+    }
+
+    pub fn open_reader(&self, key: &str, is_checked: bool) -> S3Result<(ObjectReader, ObjectVersion)> {
+        let get_indexed_version = || self.index.read().get(key).copied();
+        loop {
+            let indexed = get_indexed_version();
+            let (file, version) = self.open_object(key)?;
+            let checksums = is_checked.then(|| BlockChecksums::read_from(&self.get_checksum_path(key))).flatten();
+            // A write changes the index before it stores its checksums.
+            if get_indexed_version() == indexed {
+                return Ok((ObjectReader { file, checksums }, version));
+            }
+        }
     }
 
     pub fn open_object(&self, key: &str) -> S3Result<(File, ObjectVersion)> {
@@ -172,6 +193,7 @@ impl Storage {
         if !self.index.read().contains_key(key) {
             return Ok(());
         }
+        remove_checksums_durably(&self.get_checksum_path(key)).map_err(convert_io_error)?;
         let path = self.bucket_directory.join(key);
         match fs::remove_file(&path) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(convert_io_error(error)),
@@ -204,6 +226,10 @@ impl Storage {
                 cursor.clone_from(key);
             }
         }
+    }
+
+    fn get_checksum_path(&self, key: &str) -> PathBuf {
+        self.checksum_directory.join(format!("{key}.crc"))
     }
 
     fn lock_key(&self, key: &str) -> MutexGuard<'_, ()> {

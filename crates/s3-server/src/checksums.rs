@@ -1,0 +1,88 @@
+//! Detects damage on the server's disk, which the engines that read column files would not notice.
+//!
+//! An object's checksum file holds its size, the CRC-32C of each block, and the CRC-32C of those, all little-endian.
+//! It is removed durably before its object changes, and written afterwards without a sync. So a crash can leave it
+//! missing or incomplete, and the object is then served unchecked, but never leaves it with another version.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use bytes::Bytes;
+
+const BLOCK_BYTES: u64 = 64 << 10;
+
+pub struct BlockChecksums {
+    size_bytes: u64,
+    checksums: Vec<[u8; 4]>,
+}
+
+impl BlockChecksums {
+    pub fn compute_for(file: &File) -> io::Result<Self> {
+        let (size_bytes, mut block) = (file.metadata()?.len(), vec![0; BLOCK_BYTES as usize]);
+        let checksums = (0..size_bytes).step_by(block.len()).map(|offset| {
+            let block = &mut block[..BLOCK_BYTES.min(size_bytes - offset) as usize];
+            file.read_exact_at(block, offset).map(|()| compute_checksum(block))
+        });
+        Ok(Self { size_bytes, checksums: checksums.collect::<io::Result<_>>()? })
+    }
+
+    /// Returns `None` if the file is missing or incomplete.
+    pub fn read_from(path: &Path) -> Option<Self> {
+        let bytes = fs::read(path).ok()?;
+        let (content, _) = bytes.split_last_chunk().filter(|(content, sum)| compute_checksum(content) == **sum)?;
+        let (size_bytes, checksums) = content.split_first_chunk()?;
+        Some(Self { size_bytes: u64::from_le_bytes(*size_bytes), checksums: checksums.as_chunks().0.to_vec() })
+    }
+
+    pub fn write_to(&self, path: &Path) -> io::Result<()> {
+        let mut bytes = [&self.size_bytes.to_le_bytes(), self.checksums.as_flattened()].concat();
+        bytes.extend(compute_checksum(&bytes));
+        fs::create_dir_all(path.parent().expect("a checksum file is in a directory"))?;
+        fs::write(path, bytes)
+    }
+}
+
+fn compute_checksum(bytes: &[u8]) -> [u8; 4] {
+    crc32c::crc32c(bytes).to_le_bytes()
+}
+
+pub fn remove_checksums_durably(path: &Path) -> io::Result<()> {
+    if !path.is_file() {
+        return Ok(());
+    }
+    fs::remove_file(path)?;
+    File::open(path.parent().expect("a checksum file is in a directory"))?.sync_all()
+}
+
+pub struct ObjectReader {
+    pub file: File,
+    pub checksums: Option<BlockChecksums>,
+}
+
+impl ObjectReader {
+    /// Verifies the blocks that the range touches.
+    pub fn read_range(&self, offset: u64, length: u64) -> io::Result<Bytes> {
+        let (start, end) = match &self.checksums {
+            Some(expected) if self.file.metadata()?.len() != expected.size_bytes => {
+                return Err(io::Error::other(format!("the object no longer has {} bytes", expected.size_bytes)));
+            }
+            Some(expected) => (
+                offset - offset % BLOCK_BYTES,
+                (offset + length).next_multiple_of(BLOCK_BYTES).min(expected.size_bytes),
+            ),
+            None => (offset, offset + length),
+        };
+        let mut buffer = vec![0; (end - start) as usize];
+        self.file.read_exact_at(&mut buffer, start)?;
+        if let Some(expected) = &self.checksums {
+            for (block, index) in buffer.chunks(BLOCK_BYTES as usize).zip((start / BLOCK_BYTES) as usize..) {
+                if expected.checksums.get(index) != Some(&compute_checksum(block)) {
+                    return Err(io::Error::other(format!("block {index} of the object fails its checksum")));
+                }
+            }
+        }
+        Ok(Bytes::from(buffer).slice((offset - start) as usize..(offset - start + length) as usize))
+    }
+}
