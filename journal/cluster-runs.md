@@ -16,6 +16,10 @@ are observations, not measured gains. `docs/performance.md` has the final runs.
 | Fewer compute nodes | 20, 4,000 | 98,000-107,000 | 32-34, 112-152 |
 | Key hashes fixed, one log thread, requests batched for 2 ms | 28, 5,040 | 64,000-104,000 | 39-49, 170-437 |
 | Three log threads, the default batching | 24, 5,040 | 95,000-127,000 | 31-36, 128-327 |
+| [Fewer packets at the leader](leader-packets.md), [batch scheduling](scheduling.md), eight page servers; development build | 24, 5,040 | 128,000-162,000 | 28-31, 75-218 |
+| The same with fewer connections | 24, 2,040 | 95,000-107,000 | 17-18, 42-82 |
+| The same with more, which piled up on the busiest customer | 24, 8,400 | 156,000, then 44,000 | 26-43, up to 17 s |
+| [Groups of waiters](hot-row-hand-over.md#groups); release build, on machines that lost up to 27% | 24, 5,040 | 112,000-146,000 | 31-36, 77-226 |
 
 ## What was learned
 
@@ -38,14 +42,32 @@ A function call needs the client's round trip, the lock's and the commit's two, 
 and the entry gap add about 1.5 ms. At a 2 ms round trip that is 10 to 12 ms, and 13 were measured. The round trip's own p99 was
 4 to 6 ms, so a p99 of 20 ms is out of reach on this network without removing the lock's round trip.
 
-## The 30-minute run
+## The 30-minute runs
 
-Its p99 was 226 ms although the median second's was 42 ms, because of spikes about every 65 s, and twice as often toward the end.
-The suspects are a page server's flush and automatic ANALYZE, whose new statistics still make every backend plan again. Neither
-was checked. A run with ANALYZE off would tell them apart.
+The first had a p99 of 226 ms although the median second's was 42 ms, because of spikes about every 65 s. There were two suspects,
+and both were changed before the second run, whose p99 was 75 ms with no such period.
+
+- **A page server's flush.** Its memory table fills in about that time. The replacement allocated 128 MiB of hash slots on the request
+  thread. The index now grows in 256 partitions. The stall was inferred from the period and the code, not traced.
+- **ANALYZE.** A manual one at 40,000 a second raised the p99 from 30 ms to between 59 and 136 for ten seconds, as each node's backends
+  planned again. Autovacuum now analyzes a table at most once in ten minutes, unless it doubles.
+
+The second run's latency rose in its second half, from a median of 13 ms to 20, and its p99 was above a second for about 40 s. Neither is
+explained. Its query-server analyst got a timeout from the object store and stopped. The guess is that the development build's
+unoptimized operators kept the runtime from polling a response for 4 s; the release build did not do that beside 50 analysts.
+
+## Analysts reached the writers through the object store
+
+With 50 analysts the one machine of the object store was saturated. The rate held at 100,000 for 30 s, then fell to 15,000, and
+refunds failed. A page server switched to each new manifest first and fetched its key filters second, so after every compaction the
+insert checks waited for the store. It now switches second. The repeat lost 7% and failed nothing, although it was also a release
+build, whose store was 84% busy instead of 98%.
+
+A step to 40,000 a second on a wholly evicted cluster, with no resident table declared, also saturated the store. Loading the customers
+took 15 s among the point reads of that table, and some transactions failed with 58030. The later runs declare `resident_tables`.
 
 ## Not tried
 
-1. Serve the row caches' changes from the followers, and pace the leader's replies by the number of compute nodes.
-2. Let a compute node keep the locks of the rows that it wrote last, and of the key ranges that its sequences gave it.
-3. Send an update such as `n = n + $1` to the row's owner, so that a hot row costs no round trip per transaction.
+1. Let a compute node keep the locks of the rows that it wrote last, and of the key ranges that its sequences gave it. That removes a
+   round trip, and most of the page servers' packets.
+2. Send an update such as `n = n + $1` to the row's owner, so that a hot row costs no round trip per transaction.

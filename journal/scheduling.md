@@ -34,6 +34,24 @@ Transactions per second, in three rounds unless fewer are given.
 |---|---|---|
 | Without `SCHED_BATCH` | 17,839, 21,197 | |
 | **With it** | 20,205, 21,623 | Chosen. It needs no privilege. |
-| With it, and the nodes at nice -10 | 22,242, 21,139 | Not worth a privilege; the p99 rose from 52-58 to 61-82 ms. |
+| With it, and the nodes at nice -10 | 22,242, 21,139 | No clear gain on 16 cores; the p99 rose from 52-58 to 61-82 ms. |
 
 The real-time row was the surprise. Some waiting is what fills the batches, so the least latency at each step is not the most throughput.
+
+## On 32 cores, priority was needed after all
+
+Sessions and `SCHED_BATCH` alone gave 42,266, 35,147 and 29,443 a second on an idle 32-core machine whose host grew busier during
+the runs. That is no better than the 40,000 to 42,000 before. Half as many gateway threads changed nothing, and one or four compute nodes
+were no better than two. At that rate the log leader's one thread needs over half a core, which is more than its share beside a backend:
+on 28 cores it ran for 0.39 core-seconds a second and waited for 1.0.
+
+| 28 cores, 512 clients, alternating | Transactions per second | The leader ran, waited |
+|---|---|---|
+| Normal priority | 28,937, 30,356, 22,811 | 0.39, 1.0 |
+| **Log, page servers and gateways at nice -10** | 30,843, 37,193, 38,461 | 0.61, 0.54 |
+
+So those threads raise their priority where they may, and the systemd units allow it. On separate machines it made no difference
+that a run of 50 s could show: 114,000 to 146,000 a second with it, and 112,000 to 137,000 without.
+
+The kernel of these virtual machines also packs tasks onto few cores (`sched_vcpu_pack=15`), which may explain the cores that stay idle.
+That was not tested, because it is a boot parameter.
