@@ -197,3 +197,20 @@ def test_commit_fails_if_a_failover_takes_the_advisory_lock_during_it(cluster: C
         second.run_checked("ROLLBACK")
         assert get_summary(insert) == "40001"
         assert second.run("TABLE protected") == "SELECT 0"
+
+
+def test_waiting_for_an_own_undecided_transaction_is_no_deadlock(start_cluster):
+    cluster = start_cluster({"settings.retry_timeout_ms": 4000}, computes=1)
+    with cluster.connect_postgres() as connection:
+        connection.execute("CREATE TABLE counters (id int PRIMARY KEY, value int); INSERT INTO counters VALUES (1, 0)")
+        connection.execute("SET waterline.enable_speculation = off")
+        connection.execute("BEGIN; UPDATE counters SET value = 1 WHERE id = 1")
+        cluster.pause_node(*cluster.get_node_names("log"))
+        for statement, expected_sqlstate in (
+            ("COMMIT", "08007"),
+            ("UPDATE counters SET value = 2 WHERE id = 1", "58000"),
+        ):
+            with pytest.raises(errors.OperationalError) as error:
+                connection.execute(statement)
+            assert error.value.sqlstate == expected_sqlstate
+        cluster.resume_node(*cluster.get_node_names("log"))

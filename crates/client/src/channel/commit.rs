@@ -146,6 +146,7 @@ impl Channel {
     pub(super) fn spawn_abort(&mut self) -> Option<JoinHandle<()>> {
         let mut transaction = self.open_transaction.take()?;
         transaction.background = Default::default();
+        self.client.0.session.detach_slot(&transaction.slot);
         Some(self.client.0.runtime.spawn(abort_transaction(self.client.clone(), transaction)))
     }
 }

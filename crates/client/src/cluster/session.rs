@@ -83,6 +83,13 @@ impl Session {
         pool.free_slots.push(slot);
     }
 
+    /// The slot's transaction ends without its process, so a wait of that process for it is no deadlock.
+    pub fn detach_slot(&self, slot: &Slot) {
+        if let Some(user) = &mut self.slots.lock().users[slot.index as usize] {
+            user.pid = 0;
+        }
+    }
+
     /// Returns each open transaction with the process that runs it.
     pub fn list_transactions(&self) -> Vec<(TransactionId, i32)> {
         let (session, pool) = (self.get_id(), self.slots.lock());
