@@ -53,7 +53,7 @@ Bugs planted in the product, each in one run of two faults on a machine with a l
 | A read beside its position is never repeated | Yes, 3 violations |
 | The leader accepts every cached read | No. The run had about 50 such commits, and a cache is stale for a millisecond |
 | A client accepts a position without its quorum | No. Probably the deposed leader steps down before its successor commits |
-| A background check ignores duplicates | No: the last 208 keys, which are checked at the end, were duplicates too. Loads now share only earlier keys |
+| A background check ignores duplicates | No: the last 208 keys, which are checked at the end, were duplicates too. Loads now share only earlier keys, and a second run found it |
 
 The simulator has planted faults for the third and fourth.
 
@@ -69,8 +69,19 @@ The simulator has planted faults for the third and fourth.
   while the first reference's manifests are read in the background, so two entries now cover the manifests. That cause is not
   confirmed: thousands of such queries on idle tables never failed. One session for all of `iceberg/` would be safe by
   construction, but a shared bucket may hold other data there.
-- At a load average of 200 to 290 the test itself starves. Three runs fell to a few commits a second, reads included, and failed
+- A false 40P01 (seed 63). During an outage of the log, a statement waited for the lock of its own session's undecided
+  transaction, which the wait-for graph still showed as waiting for that backend.
+- At a load average of 200 to 290 the test itself starves. Four runs fell to a few commits a second, reads included, and failed
   the liveness check.
+
+### The whole matrix, at 97b771d
+
+Each run had 92 rounds and no violation. DuckDB was never denied a manifest.
+
+| Run | Committed, of which batches | Snapshots | During faults: cached reads, hand-overs, background checks, lock batches, parallel scans |
+|---|---|---|---|
+| 3 log nodes, seed 61 | 183,756; 1,240 | 11,977 | 1,611; 24,423; 220; 11,191; 1,802 |
+| 5 log nodes, seed 62 | 188,184; 1,471 | 12,808 | 1,843; 28,586; 277; 13,955; 2,156 |
 
 ## Wrong guesses
 
