@@ -66,6 +66,19 @@ build, whose store was 84% busy instead of 98%.
 A step to 40,000 a second on a wholly evicted cluster, with no resident table declared, also saturated the store. Loading the customers
 took 15 s among the point reads of that table, and some transactions failed with 58030. The later runs declare `resident_tables`.
 
+## The ten-minute burst collapsed
+
+Every earlier run above 100,000 a second had lasted at most 150 s. With 200,000 offered on 7,680 connections, the release build held 132,000
+for 165 s. It then fell, 45 s before the planned kill of the leader, and averaged 32,000 for the remaining seven minutes.
+
+What is known: commits were delayed or failed because an owner "replays the log more slowly than it is written"; the leaders reassigned
+shards about 50 times; statements found no page server for 30 s; no page server logged a warning, evicted a layer or had more than seven layers
+afterwards; and the cluster was healthy once the load had ended. No probe ran during the collapse.
+
+The first suspect is a loop in which a lagging owner loses its shards, its replica takes twice the requests and lags too, and every move
+aborts the locks in flight. The second is a follower that serves lagging feeds from its disk too slowly for them to catch up. What started it
+is unknown; a page server's first merge of six layers falls at about that time. Reproduce it with an overload of several minutes before changing anything.
+
 ## Not tried
 
 1. Let a compute node keep the locks of the rows that it wrote last, and of the key ranges that its sequences gave it. That removes a

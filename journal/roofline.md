@@ -48,10 +48,11 @@ idle 32-core AMD EPYC virtual machine, release builds, a million orders, 5 s:
 | 1335dd8 | 8, 14, 7,168, 2 | 153,272 | 377 | 78, 25, 55, 8 |
 | 1335dd8 | 6, 16, 2,048, 1 | 139,430 | 50 | 74, 15, 43, 7 |
 | 1335dd8, `request_batching = "always"` | 8, 14, 7,168, 3 | 140,229 | 1,073 | 71, 27, 50, 7 |
+| fc25568, the median of three | 8, 16, 4,096, 3 | 193,623 | 185 | 61, 19, 41, 8 |
 
-That is 137 to 165 µs, so this design ends near 230,000 on this machine. The later build was not faster. Its driver speculates
+That is 133 to 165 µs, so this design ends near 240,000 on this machine. 1335dd8 was not faster than 8eb7d5f. Its driver speculates
 like a compute node, and its second attempts declined hand-overs while colliding key hashes broke the chains; most clients
-waited on hot rows. Both are fixed (`batching.md`), and the run was not repeated on an idle machine.
+waited on hot rows. Both are fixed (`batching.md`).
 
 The client is the largest part. Its profile has waking the receivers of its 126 connections (15%) and applying every row-cache
 invalidation once in each of 14 threads (8%). The guess was that one connection set and one cache for the process, and one decoding of

@@ -38,7 +38,7 @@ Transactions per second, in three rounds unless fewer are given.
 
 The real-time row was the surprise. Some waiting is what fills the batches, so the least latency at each step is not the most throughput.
 
-## On 32 cores, priority was needed after all
+## On 32 cores
 
 Sessions and `SCHED_BATCH` alone gave 42,266, 35,147 and 29,443 a second on an idle 32-core machine whose host grew busier during
 the runs. That is no better than the 40,000 to 42,000 before. Half as many gateway threads changed nothing, and one or four compute nodes
@@ -52,6 +52,10 @@ on 28 cores it ran for 0.39 core-seconds a second and waited for 1.0.
 
 So those threads raise their priority where they may, and the systemd units allow it. On separate machines it made no difference
 that a run of 50 s could show: 114,000 to 146,000 a second with it, and 112,000 to 137,000 without.
+
+The gain did not hold on an idle 32-core machine with a release build: 41,640, 42,868 and 44,838 with the priority, and 43,548, 43,307 and
+43,394 without. The trial above had compilers running beside it, so the priority seems to protect against other work, not against the backends.
+None of this entry's changes has a gain on an idle machine that is larger than the noise.
 
 The kernel of these virtual machines also packs tasks onto few cores (`sched_vcpu_pack=15`), which may explain the cores that stay idle.
 That was not tested, because it is a boot parameter.
