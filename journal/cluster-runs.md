@@ -76,7 +76,8 @@ shards about 50 times; statements found no page server for 30 s; no page server 
 afterwards; and the cluster was healthy once the load had ended. No probe ran during the collapse.
 
 The first suspect is a loop in which a lagging owner loses its shards, its replica takes twice the requests and lags too, and every move
-aborts the locks in flight. The second is a follower that serves lagging feeds from its disk too slowly for them to catch up. What started it
+aborts the locks in flight. The second is `Feed::stream_batches`: for a lagging reader it filters up to 8 MiB of output without yielding, on one
+of four threads that a follower's four page servers and the transcoder share, so one lag may cause the next. Both come from reading. What started it
 is unknown; a page server's first merge of six layers falls at about that time. Reproduce it with an overload of several minutes before changing anything.
 
 ## Not tried
