@@ -33,3 +33,28 @@ rewritten for each byte folded, and in parentheses the most small files:
 | 30 | 4.4 (28) | 9.0 | 6.2 | 5.0 |
 | 300 | 3.0 (21) | 4.0 | 3.8 | 3.3 |
 | 3,000 | 2.0 (14) | 2.0 | 1.9 | 2.0 |
+
+## The two-hour runs
+
+Three ran side by side: the unchanged build, one with the sweep and the limit on small files, and one that also had the page
+server's two background threads and its sweep of row pages. All predate the index blocks in layer files and the limit on cold reads.
+The figures are the quarters' medians, and memory is anonymous memory in MiB.
+
+| | Unchanged | Sweep and limit | Also two threads |
+|---|---|---|---|
+| Files | 82, 102, 109, 97 | 80, 93, 95, 91 | 85, 92, 95, 90 |
+| Files of rewrites | 8, 13, 14, 12 | 9, 11, 12, 10 | 11, 10, 10, 11 |
+| Transcoder | 206, 230, 239, 266 | 91, 102, 104, 117 | 86, 102, 115, 118 |
+| Page server 0 | 189, 192, 195, 271 | 171, 179, 186, 204 | 128, 137, 152, 163 |
+| Page server 1 | 188, 193, 192, 194 | 176, 185, 184, 195 | 130, 190, 200, 215 |
+| Page server 2 | 185, 190, 198, 202 | 171, 173, 177, 190 | 155, 172, 177, 192 |
+
+**Both changed builds failed the new check of memory**, and the check was left as it is.
+
+The load was not steady. For 18 minutes the machine managed 130 to 360 transactions a second, and `pgbench` then caught up at up to
+1,069. In those six minutes the transcoder's memory stepped up in all three runs at once, although they had started 20 minutes apart.
+In the last run it was 97 to 108 MiB for the 20 minutes before the step and 111 to 124 for the 40 minutes after it, with no trend.
+That suggests a high-water mark of the allocator, and no growth with time, but only a run on a quiet machine can show it.
+
+The page servers also rose outside that step, and the cause is open. Their caches grew with the live data, from 1,460 to 2,350
+entries, but that is only 5 MiB. The guess that the entries of live files pin partly used pages of the allocator is untested.
