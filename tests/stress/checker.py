@@ -31,11 +31,11 @@ SUMMARY_QUERIES = (
     """SELECT kind_name, round(approx_quantile(end_time - start_time, 0.5) / 1e3, 1) AS p50_ms,
               round(approx_quantile(end_time - start_time, 0.99) / 1e3, 1) AS p99_ms
        FROM requests WHERE outcome_name = 'acknowledged' GROUP BY ALL ORDER BY ALL""",
-    # A row with a long queue has a median far above that of its kinds of operation.
+    # The first customers are the busiest. A quantile for every customer would exhaust the memory.
     """SELECT customer_id AS busiest_customer, count(*) AS writes,
               round(approx_quantile(end_time - start_time, 0.5) / 1e3, 1) AS p50_ms,
               round(approx_quantile(end_time - start_time, 0.99) / 1e3, 1) AS p99_ms
-       FROM commits WHERE customer_id <> 0 GROUP BY ALL ORDER BY writes DESC LIMIT 3""",
+       FROM commits WHERE customer_id BETWEEN 1 AND 3 GROUP BY ALL ORDER BY ALL""",
     "SELECT count(DISTINCT expected) AS definitions, count(*) AS reads_of_them FROM definitions",
     """SELECT reader, engine, count(*) AS snapshots, round(greatest(max(lag), 0) / 1e6, 1) AS max_lag_seconds
        FROM snapshot_headers LEFT JOIN (SELECT rank, lag FROM snapshot_lags) USING (rank) GROUP BY ALL ORDER BY ALL""",
