@@ -65,13 +65,23 @@ compute node, the exact comparison already covers P3 across nodes.
 |---|---|---|---|---|
 | One overloaded machine, f4bcbe7, seed 101 | 20 single, 8 combined, a total crash | 141,918 | 297 | 0 |
 | The same, 2b93633, seed 102, five log nodes | 4 single, 8 combined, a total crash | 101,280 | 749 | 0 |
-| 27 machines, development build of 2b93633 | As in `docs/promises.md` | 6,459,006 | 36,586 | 0 |
+| 27 machines, development build of 2b93633 | Kills, pauses, cuts and power loss | 6,459,006 | 36,586 | 0 |
 | 27 machines, release build of edaddb0 | The same | 8,172,343 | 40,019 | 0 |
+| One overloaded machine, 70e3975, seed 71, 20 customers | 14 single, 4 combined, a total crash; 6,936 hand-overs inside a group | 114,082 | 279 | 0 |
+| 54 machines, development build of 8cde82c | As in `docs/promises.md` | 7,649,628 | 45,651 | 0 |
 
 In the third run, about 30 sessions per compute node were waiting for row locks when sampled, for 2.5 s on average and up
 to 8.5 s. A queue of 330 sessions that takes 8 s is one row at about 40 commits a second, and the busiest customer was offered
 about 34. It was that slow because [the backoff had switched hand-overs off](hot-row-hand-over.md#the-backoff-switched-it-off), so
 each lock was held until its commit was replayed. That run's records are gone, so this is inferred from a local reproduction.
+
+That was not the whole cause. In the last run a tenth of all commits followed a hand-over, and the three busiest customers still
+had medians of 76 to 269 ms, against 40 ms for all orders, and a p99 of up to 5.2 s. They took about 40 writes a second each, so
+a queue left by a fault drains slowly. What bounds such a row was not measured. The suspects are the transactions that cannot
+pass it on: interactive ones hold it across the client's round trips, and a cart reads after its lock.
+
+The first `check` of that run was killed for lack of memory, in a new summary with a quantile for each of 200,000 customers.
+The same records were checked again after that query was changed.
 
 ## Directed reads on an idle cluster
 
