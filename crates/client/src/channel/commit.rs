@@ -97,7 +97,12 @@ impl Channel {
         let writes = commit.writes.clone();
         let cached_reads = commit.footprint.as_ref().and_then(|footprint| footprint.cached_reads.clone());
         let hand_over = async { transaction.hand_over_rows(client, &writes) };
-        let (outcome, ()) = tokio::join!(biased; client.0.log.submit(Record::Commit(commit)), hand_over);
+        let submission = async {
+            client.0.router.delay_injector.inject_delay().await;
+            client.0.log.submit(Record::Commit(commit)).await
+        };
+        let (outcome, ()) = tokio::join!(biased; submission, hand_over);
+        client.0.router.delay_injector.inject_delay().await;
         if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::SerializationFailure) {
             // The conflicts that this records keep later speculations from failing in the same way.
             if let Some((client, reads)) = cached_reads.map(|reads| (client.clone(), reads)) {

@@ -1,5 +1,6 @@
 //! The state that all transactions of a process share.
 
+mod delay_injector;
 mod leases;
 mod range_scan;
 mod read_index;
@@ -21,6 +22,7 @@ use waterline_protocol::transport::Transport;
 use waterline_protocol::{ClusterConfig, LogClient};
 use waterline_types::{ControlState, Lsn, Result, error};
 
+use self::delay_injector::DelayInjector;
 use self::leases::Leases;
 pub use self::leases::SnapshotGuard;
 pub(crate) use self::range_scan::RangeScan;
@@ -70,7 +72,7 @@ impl Client {
         let column_store = ColumnStore::new(open_object_store(&config.object_store)?, cache_bytes);
         column_store.spawn_follower(MANIFEST_POLL_INTERVAL);
         let session = Arc::new(Session::open(log.clone(), name).await?);
-        let router = Arc::new(Router::new(config, &transport, log.clone()));
+        let router = Arc::new(Router::new(config, &transport, log.clone(), DelayInjector::new(config, name)));
         let read_index = Arc::new(ReadIndex::new(log.clone(), router.clone(), row_cache.is_some()));
         let leases = Arc::new(Leases::new(log.clone(), session.clone()));
 

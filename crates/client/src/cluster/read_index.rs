@@ -42,10 +42,13 @@ impl ReadIndex {
     }
 
     pub async fn fetch_position(&self) -> Result<ReadPosition> {
+        self.router.delay_injector.inject_delay().await;
         let (sender, receiver) = oneshot::channel();
         self.waiters.lock().push(sender);
         self.has_waiters.notify_one();
-        receiver.await.map_err(|_| error!(Unavailable, "the client is shutting down"))?
+        let position = receiver.await.map_err(|_| error!(Unavailable, "the client is shutting down"))?;
+        self.router.delay_injector.inject_delay().await;
+        position
     }
 
     pub async fn serve_waiters(self: Arc<Self>) {
@@ -75,6 +78,7 @@ impl ReadIndex {
         let mut feed = ChangeFeed::new(self.log.clone());
         loop {
             let (position, changes) = feed.read_changes().await;
+            self.router.delay_injector.inject_delay().await;
             writer.advance_to(&position, changes.as_ref().map(ChangedKeys::iter));
             self.cache_lsn.send_replace(writer.cache.get_position());
             // A request that needs the routes reports the failure.

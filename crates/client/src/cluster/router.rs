@@ -19,6 +19,8 @@ use waterline_protocol::{ClusterConfig, LogClient, Role};
 use waterline_types::control::Layout;
 use waterline_types::{Epoch, Error, Lsn, NodeName, Result, SHARD_COUNT, ShardId, ShardSet, TableId, error};
 
+use super::DelayInjector;
+
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
@@ -86,10 +88,16 @@ pub(crate) struct Router {
     routes: RwLock<Routes>,
     schema_lsn: AtomicU64,
     retry_timeout: Duration,
+    pub delay_injector: DelayInjector,
 }
 
 impl Router {
-    pub fn new(config: &ClusterConfig, transport: &Transport, log: Arc<LogClient>) -> Self {
+    pub fn new(
+        config: &ClusterConfig,
+        transport: &Transport,
+        log: Arc<LogClient>,
+        delay_injector: DelayInjector,
+    ) -> Self {
         let addresses = config.iter_nodes(Role::Pageserver).map(|node| (node.name.clone(), node.address.clone()));
         Self {
             log,
@@ -102,6 +110,7 @@ impl Router {
             }),
             schema_lsn: AtomicU64::new(0),
             retry_timeout: Duration::from_millis(config.settings.retry_timeout_ms),
+            delay_injector,
         }
     }
 
@@ -199,10 +208,15 @@ impl Router {
             let attempt_start = first_failure.map(|_| Instant::now());
             let groups = self.group_shards(shards, target, attempt);
             let calls = groups.iter().map(|(server, group)| {
-                let call = server.as_ref().map(|server| server.peer.call(&build_request(group)));
+                let request = build_request(group);
                 async move {
-                    let Some(call) = call else { return Ok(Err(error!(Unavailable, "a shard has no page server"))) };
-                    separate_retryable_error(call.await)
+                    let Some(server) = server else {
+                        return Ok(Err(error!(Unavailable, "a shard has no page server")));
+                    };
+                    self.delay_injector.inject_delay().await;
+                    let reply = server.peer.call(&request).await;
+                    self.delay_injector.inject_delay().await;
+                    separate_retryable_error(reply)
                 }
             });
             let replies = try_join_all(calls.collect::<SmallVec<[_; 2]>>()).await?;

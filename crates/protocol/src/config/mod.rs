@@ -104,6 +104,9 @@ pub struct Settings {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub log_threads: Option<std::num::NonZeroUsize>,
     pub request_batching: RequestBatching,
+    /// For tests: clients delay random requests and replies by up to this long.
+    pub injected_delay_ms: u64,
+    pub injected_delay_seed: u64,
 }
 
 /// Which busy connections hold their calls for up to a millisecond, to send them in fewer packets.
@@ -134,6 +137,8 @@ impl Default for Settings {
             page_server_request_threads: None,
             log_threads: None,
             request_batching: RequestBatching::Remote,
+            injected_delay_ms: 0,
+            injected_delay_seed: 0,
         }
     }
 }
