@@ -12,7 +12,7 @@ use std::os::unix::fs::FileExt;
 use bytes::{Buf, BufMut, Bytes};
 use foldhash::HashMap;
 use pgrx::pg_sys::{self, ItemPointerData};
-use waterline_client::{CommandId, Origin, RowRef};
+use waterline_client::{Origin, RowRef};
 use waterline_types::{Lsn, Result, TableId};
 
 use crate::error::{OrRaise, raise_unsupported};
@@ -207,17 +207,6 @@ pub fn iter_handles_from(identifier: ItemPointerData) -> impl Iterator<Item = (u
 /// From now on, gives each row version one identifier per transaction. That costs memory for every handle.
 pub fn expose_identifiers() {
     STORE.borrow_mut().positions_by_version.get_or_insert_default();
-}
-
-/// Gives new identifiers to the uncommitted versions of an attempt that was undone. The next attempt has the same
-/// command number, but may write other rows.
-pub fn forget_uncommitted_versions(first_command: CommandId) {
-    if let Some(positions) = &mut STORE.borrow_mut().positions_by_version {
-        positions.retain(|(_, origin, _), _| match *origin {
-            Origin::Committed(lsn) => lsn != Lsn::MAX,
-            Origin::Own(command) => command < first_command,
-        });
-    }
 }
 
 pub fn are_identifiers_exposed() -> bool {

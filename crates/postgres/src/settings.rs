@@ -110,10 +110,6 @@ pub fn get_read_lsn() -> Option<Lsn> {
     READ_LSN.get()
 }
 
-pub fn is_speculation_enabled() -> bool {
-    IS_SPECULATION_ENABLED.get()
-}
-
 pub fn is_executor_reuse_enabled() -> bool {
     IS_EXECUTOR_REUSE_ENABLED.get()
 }

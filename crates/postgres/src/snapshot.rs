@@ -38,7 +38,6 @@ struct Positions {
     /// The start of the client message in which the log was last asked, and when that was.
     last_request: Option<(pg_sys::TimestampTz, Instant)>,
     is_latest_marked: bool,
-    has_cursor: bool,
 }
 
 static POSITIONS: BackendLocal<RefCell<Positions>> = BackendLocal::new(RefCell::new(Positions {
@@ -48,36 +47,18 @@ static POSITIONS: BackendLocal<RefCell<Positions>> = BackendLocal::new(RefCell::
     leased_history_lsn: None,
     last_request: None,
     is_latest_marked: false,
-    has_cursor: false,
 }));
 
 pub fn end_transaction() {
     let mut positions = POSITIONS.borrow_mut();
     positions.assigned.clear();
-    (positions.next_number, positions.has_cursor) = (FIRST_NUMBER, false);
+    positions.next_number = FIRST_NUMBER;
     (positions.transaction_lsn, positions.leased_history_lsn, positions.last_request) = (None, None, None);
 }
 
 /// Makes the next snapshot ask the log for its position, as is needed after waiting for a table or advisory lock.
 pub fn discard_position() {
     POSITIONS.borrow_mut().last_request = None;
-}
-
-/// Makes the snapshots of this client message use the newest known position, because their reads will be validated.
-pub unsafe fn accept_known_position() {
-    POSITIONS.borrow_mut().last_request = Some((pg_sys::GetCurrentStatementStartTimestamp(), Instant::now()));
-}
-
-/// Makes the transaction's snapshots get their positions again.
-pub fn forget_positions() {
-    let mut positions = POSITIONS.borrow_mut();
-    positions.assigned.clear();
-    positions.last_request = None;
-}
-
-/// Returns whether the transaction has opened a cursor, which reads at its snapshot during later statements.
-pub fn has_cursor() -> bool {
-    POSITIONS.borrow().has_cursor
 }
 
 pub unsafe fn uses_transaction_snapshot() -> bool {
@@ -224,11 +205,6 @@ pub unsafe fn register_query(snapshot: pg_sys::Snapshot, is_cursor: bool) {
     if is_transaction_snapshot && !POSITIONS.borrow().is_latest_marked {
         (*pg_sys::GetLatestSnapshot()).speculativeToken = LATEST;
         POSITIONS.borrow_mut().is_latest_marked = true;
-    }
-    POSITIONS.borrow_mut().has_cursor |= is_cursor;
-    // The cursor may outlive the statement, and with it the validated position.
-    if is_cursor && speculation::is_running_statement() {
-        end_speculation();
     }
     if is_cursor || is_transaction_snapshot {
         get_snapshot_lsn(snapshot);

@@ -4,7 +4,7 @@
 //! point: the local commit that follows only records catalog changes that the log already holds.
 
 use std::cell::{Cell, RefCell};
-use std::ffi::{c_int, c_void};
+use std::ffi::c_void;
 
 use pgrx::{pg_guard, pg_sys};
 use waterline_client::gateway::{Connection, block_on};
@@ -13,18 +13,11 @@ use waterline_types::{Error, ErrorKind, Result};
 
 use crate::error::{Report, raise_error, raise_unsupported};
 use crate::local::BackendLocal;
-use crate::{ddl, handle, index, scan, settings, snapshot, speculation, table};
+use crate::{ddl, handle, index, scan, settings, snapshot, table};
 
 /// Relative to the data directory, which is a backend's working directory.
 pub const SPILL_DIRECTORY: &str = "base";
 const TOP_NESTING_LEVEL: i32 = 1;
-/// In PostgreSQL's `TimeoutId`.
-const STATEMENT_TIMEOUT: c_int = 3;
-
-unsafe extern "C" {
-    /// Raises no error, and so needs no guard.
-    fn disable_timeout(id: c_int, keeps_indicator: bool);
-}
 
 pub type StorageTransaction = Transaction<Connection>;
 
@@ -39,9 +32,6 @@ struct Session {
 
 static SESSION: BackendLocal<RefCell<Option<Session>>> = BackendLocal::new(RefCell::new(None));
 static NESTING_LEVEL: BackendLocal<Cell<i32>> = BackendLocal::new(Cell::new(TOP_NESTING_LEVEL));
-/// 1 while a subtransaction is open that stands for the whole transaction, and so needs no savepoint.
-static HIDDEN_LEVEL_COUNT: BackendLocal<Cell<i32>> = BackendLocal::new(Cell::new(0));
-static HAS_COMMITTED_EARLY: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 pub unsafe fn install_hooks() {
     pg_sys::RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut());
@@ -151,19 +141,6 @@ pub fn is_in_subtransaction() -> bool {
     NESTING_LEVEL.get() > TOP_NESTING_LEVEL
 }
 
-/// Treats the subtransaction that has just begun as the top level, until this is called again just before it ends.
-pub fn set_subtransaction_hidden(is_hidden: bool) {
-    HIDDEN_LEVEL_COUNT.set(is_hidden.into());
-    NESTING_LEVEL.set(TOP_NESTING_LEVEL);
-}
-
-/// Commits before PostgreSQL does. The statement cannot be canceled any more, or its client would expect a rollback.
-pub unsafe fn commit_early() {
-    commit();
-    pg_sys::QueryCancelHoldoffCount += 1;
-    HAS_COMMITTED_EARLY.set(true);
-}
-
 fn commit() {
     if with_active(|_| ()).is_some() {
         let schema_lsn = ddl::get_schema_lsn();
@@ -187,21 +164,13 @@ unsafe fn end_transaction() {
     handle::clear_handles();
     table::forget_new_storage();
     snapshot::end_transaction();
-    speculation::forget_sequence_values();
     crate::huge_pages::count_transaction();
     NESTING_LEVEL.set(TOP_NESTING_LEVEL);
-    if HAS_COMMITTED_EARLY.take() {
-        // A cancellation or timeout during the commit would fail this statement after all, or else the next one.
-        disable_timeout(STATEMENT_TIMEOUT, false);
-        (&raw mut pg_sys::QueryCancelPending).write_volatile(0);
-        // An error has already reset the count.
-        pg_sys::QueryCancelHoldoffCount = pg_sys::QueryCancelHoldoffCount.saturating_sub(1);
-    }
     roll_back();
 }
 
 /// Rolls back whatever was not committed. Never raises: closing the connection rolls back too.
-pub fn roll_back() {
+fn roll_back() {
     let Ok(mut current) = SESSION.try_borrow_mut() else { return };
     let Some(session) = &mut *current else { return };
     session.savepoints.clear();
@@ -240,7 +209,7 @@ unsafe extern "C-unwind" fn handle_subtransaction_event(
     _argument: *mut c_void,
 ) {
     use pg_sys::SubXactEvent::{SUBXACT_EVENT_ABORT_SUB, SUBXACT_EVENT_COMMIT_SUB, SUBXACT_EVENT_START_SUB};
-    let level = pg_sys::GetCurrentTransactionNestLevel() - HIDDEN_LEVEL_COUNT.get();
+    let level = pg_sys::GetCurrentTransactionNestLevel();
     match event {
         SUBXACT_EVENT_START_SUB => return NESTING_LEVEL.set(level),
         SUBXACT_EVENT_COMMIT_SUB | SUBXACT_EVENT_ABORT_SUB => NESTING_LEVEL.set(level - 1),

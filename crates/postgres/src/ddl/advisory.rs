@@ -147,12 +147,6 @@ unsafe extern "C-unwind" fn call_function(call: FunctionCallInfo) -> Datum {
     result
 }
 
-/// While the session holds one, a commit must pass through `require_held_locks`.
-#[inline]
-pub fn holds_advisory_locks() -> bool {
-    SESSION.borrow().as_ref().is_some_and(|session| !session.locks.is_empty())
-}
-
 /// Makes the commit of a transaction that wrote fail if a failover takes the session's locks before it.
 #[inline]
 pub unsafe fn require_held_locks() {

@@ -49,7 +49,6 @@ use std::sync::atomic::Ordering;
 use pgrx::{pg_guard, pg_sys};
 use waterline_types::Lsn;
 
-pub use self::advisory::holds_advisory_locks;
 pub use self::fence::{exists_at, fence_writers, get_wait_policy};
 pub use self::launcher::{describe_process, wait_for_latch};
 pub use self::peer_session::serve_peer;

@@ -88,7 +88,6 @@ impl Drop for StatementScope {
 /// Runs a step of a statement, and checks its inserts unless a later check is indistinguishable.
 ///
 /// Inside a function the outer statement checks them, unless an exception handler could catch the error in between.
-/// A lone statement of the simple protocol leaves them to its commit, which precedes its reply.
 unsafe fn run_statement_step(kind: StatementKind, step: impl FnOnce()) {
     let scope = StatementScope::enter(kind);
     let result = catch_unwind(AssertUnwindSafe(step));
@@ -100,20 +99,9 @@ unsafe fn run_statement_step(kind: StatementKind, step: impl FnOnce()) {
         }
         resume_unwind(panic);
     }
-    if transaction::is_in_subtransaction()
-        || QUERY_DEPTH.get() == 0 && !(kind != StatementKind::Utility && is_commit_next())
-    {
+    if transaction::is_in_subtransaction() || QUERY_DEPTH.get() == 0 {
         transaction::check_inserts();
     }
-}
-
-/// Only the portal of the simple protocol is hidden from `pg_cursors`.
-unsafe fn is_commit_next() -> bool {
-    pg_sys::ActivePortal.as_ref().is_some_and(|portal| {
-        !portal.visible
-            && portal.commandTag != pg_sys::CommandTag::CMDTAG_DO
-            && portal.commandTag != pg_sys::CommandTag::CMDTAG_CALL
-    }) && !pg_sys::IsTransactionBlock()
 }
 
 /// Returns whether `error` was caused by values, and so left the catalog readable.
@@ -158,14 +146,11 @@ unsafe extern "C-unwind" fn end_query(query: *mut QueryDesc) {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn run_query(query: *mut QueryDesc, direction: pg_sys::ScanDirection::Type, row_count: u64) {
-    let is_whole_statement =
-        QUERY_DEPTH.get() == 0 && row_count == 0 && direction == pg_sys::ScanDirection::ForwardScanDirection;
-    run_statement_step(StatementKind::from_query(query, row_count), || match NEXT_RUN_HOOK.get() {
-        _ if is_whole_statement && speculation::try_run(query) => {}
-        hook => parallel::run_with_position(query, || match hook {
+    run_statement_step(StatementKind::from_query(query, row_count), || {
+        parallel::run_with_position(query, || match NEXT_RUN_HOOK.get() {
             Some(hook) => ffi::call_guarded!(hook(query, direction, row_count)),
             None => pg_sys::standard_ExecutorRun(query, direction, row_count),
-        }),
+        });
     });
 }
 

@@ -143,12 +143,7 @@ unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
             pg_sys::PreventCommandIfReadOnly(c"nextval()".as_ptr());
         }
         forget_cluster_state();
-        crate::speculation::take_sequence_value(oid, || {
-            get_state()
-                .sequence_ranges
-                .take_value(get_sequence_id(sequence.0))
-                .unwrap_or_else(|| refill_range(sequence.0))
-        })
+        get_state().sequence_ranges.take_value(get_sequence_id(sequence.0)).unwrap_or_else(|| refill_range(sequence.0))
     } else {
         crate::speculation::validate();
         call_guarded!(nextval_internal(oid, checks_permissions))
@@ -229,7 +224,6 @@ unsafe extern "C-unwind" fn set_value(call: FunctionCallInfo) -> Datum {
             store::run_separately(|storage| block_on(storage.submit_record(Record::SetSequence { sequence, state })))
                 .lsn;
         get_state().sequence_ranges.discard_range(sequence, lsn);
-        crate::speculation::forget_sequence_values();
         forget_cluster_state();
         peers::broadcast(&PeerRequest::DiscardSequenceRange { sequence, lsn });
     }

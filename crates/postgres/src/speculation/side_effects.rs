@@ -1,8 +1,7 @@
 //! Ends a speculation before a function whose effects a rollback may not undo.
 //!
 //! PostgreSQL announces a function when it prepares an expression that calls it. It does so in every transaction,
-//! unless the executor is reused, which is why only executors with stateless functions are. PL/pgSQL keeps a prepared
-//! expression until the transaction ends, so no later statement of that transaction may speculate.
+//! unless the executor is reused, which is why only executors with stateless functions are.
 
 use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, c_int, c_void};
@@ -30,8 +29,6 @@ enum FunctionClass {
 
 static NEXT_HOOK: BackendLocal<Cell<pg_sys::object_access_hook_type>> = BackendLocal::new(Cell::new(None));
 static CLASSES: BackendLocal<RefCell<Option<HashMap<Oid, FunctionClass>>>> = BackendLocal::new(RefCell::new(None));
-/// The last local transaction in which an unrepeatable function was announced.
-static UNREPEATABLE_TRANSACTION: BackendLocal<Cell<pg_sys::LocalTransactionId>> = BackendLocal::new(Cell::new(0));
 
 pub unsafe fn install_hooks() {
     NEXT_HOOK.set((&raw mut pg_sys::object_access_hook).replace(Some(observe_access)));
@@ -86,20 +83,14 @@ unsafe fn check_function(function_oid: Oid) {
         executor::forbid_reuse();
     }
     if class == FunctionClass::Unrepeatable {
-        UNREPEATABLE_TRANSACTION.set((*pg_sys::MyProc).vxid.lxid);
         super::validate();
     }
-}
-
-/// Returns whether the current transaction may call an unrepeatable function without announcing it again.
-pub unsafe fn has_unrepeatable_function() -> bool {
-    UNREPEATABLE_TRANSACTION.get() == (*pg_sys::MyProc).vxid.lxid
 }
 
 /// Checks the tables that a starting query writes. Their triggers are not announced, and a deferred one would run after
 /// a speculation has committed.
 pub unsafe fn check_result_relations(state: *mut pg_sys::EState) {
-    if !super::IS_RUNNING.get() {
+    if !super::is_speculating() {
         return;
     }
     for target in ffi::iter_pointers::<pg_sys::ResultRelInfo>((*state).es_opened_result_relations) {
