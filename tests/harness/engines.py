@@ -38,13 +38,15 @@ def create_duckdb(thread_count: int = 4) -> duckdb.DuckDBPyConnection:
     return connection
 
 
-def attach_catalog(connection: duckdb.DuckDBPyConnection, uri: str, warehouse: str, token: str) -> None:
+def attach_catalog(
+    connection: duckdb.DuckDBPyConnection, uri: str, warehouse: str, token: str, schema: str = "public"
+) -> None:
     """Attaches the catalog as `waterline`, which pins a log position."""
     connection.execute(
         f"ATTACH {quote_literal(warehouse)} AS waterline "
         f"(TYPE iceberg, ENDPOINT {quote_literal(uri)}, TOKEN {quote_literal(token)})"
     )
-    connection.execute("USE waterline.public")
+    connection.execute(f"USE waterline.{schema}")
 
 
 def connect_flight_sql(

@@ -1,0 +1,113 @@
+"""A cluster that was written in format version 1 opens whole. Stock PostgreSQL runs the same history for comparison."""
+
+import tarfile
+import tempfile
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness import ENGINES, Cluster
+from harness.engines import Row, attach_catalog, create_duckdb, normalize_rows
+from harness.oracle import run_statement
+from harness.stock_postgres import run_stock_postgres
+from upgrade.history import AFTER_PIN, ARCHIVE_PATH, BEFORE_PIN, CLERK_PASSWORD, PIN_NAME, UNFOLDED
+
+ANALYTICS_TABLES = ["scalars", "customers", "orders", "deletions"]
+OTHER_RELATIONS = ["structures", "exceptional", "fees", "events", "events_high", "notes", "revenue", "first_revenue"]
+POSTGRES_QUERIES = [
+    *(f"SELECT * FROM {name}" for name in ANALYTICS_TABLES + OTHER_RELATIONS),
+    "SELECT count(DISTINCT number), sum(order_id) FROM invoices",
+    "SELECT * FROM orders WHERE id IN (1, 2, 3, 4, 5, 100, 4999)",
+    "SELECT * FROM orders WHERE email = 'moved-again@example.com'",
+    "SELECT * FROM orders WHERE upper(status) = 'REFUNDED' AND total > 100",
+    "SELECT * FROM customers WHERE phone = 'phone 7'",
+    "SELECT * FROM fees WHERE amount > 10 ORDER BY amount",
+]
+ANALYTICS_QUERIES = [
+    *(f"SELECT * FROM {name}" for name in ANALYTICS_TABLES),
+    "SELECT id FROM events",
+    "SELECT id, body FROM notes",
+]
+PIN_QUERY = "SELECT * FROM orders"
+NEW_WRITES = [
+    "UPDATE orders SET status = 'refunded', total = total / 2 WHERE id % 50 = {step}",
+    "DELETE FROM orders WHERE id % 50 = 10 + {step}",
+    "UPDATE customers SET email = 'new ' || email WHERE phone = 'phone 2{step}'",
+    "INSERT INTO customers VALUES ('duplicate', 'phone 1{step}')",
+    "INSERT INTO orders VALUES (0, 'no customer')",
+    "INSERT INTO invoices (order_id) VALUES ({step})",
+    "INSERT INTO fees VALUES (10 + {step}, {step}.25, 1, 'n')",
+    "UPDATE events SET id = id + 200 WHERE id = {step}",
+    "UPDATE scalars SET small = {step}; UPDATE structures SET cash = {step}; UPDATE exceptional SET id = id + 1",
+]
+
+
+@pytest.fixture
+def old_cluster() -> Iterator[Cluster]:
+    with tempfile.TemporaryDirectory(prefix="waterline-") as directory:
+        with tarfile.open(ARCHIVE_PATH) as archive:
+            archive.extractall(directory, filter="data")
+        with Cluster.create(Path(directory)) as cluster:
+            yield cluster
+
+
+@pytest.fixture
+def stock() -> Iterator[psycopg.Connection[Row]]:
+    with run_stock_postgres() as url, psycopg.connect(url, autocommit=True) as connection:
+        yield connection
+
+
+def check_all_engines(cluster: Cluster, stock: psycopg.Connection[Row]) -> None:
+    for compute_index in range(2):
+        with cluster.connect_postgres(compute_index) as connection:
+            connection.execute("SET enable_seqscan = off")
+            for sql in POSTGRES_QUERIES:
+                expected = run_statement(stock, sql)
+                assert expected.rows and run_statement(connection, sql) == expected, sql
+        cluster.tier(evict=True)
+    for sql in ANALYTICS_QUERIES:
+        expected_rows = Counter(normalize_rows(stock.execute(sql).fetchall()))
+        for engine in ENGINES:
+            assert Counter(cluster.query(sql, engine)) == expected_rows, (engine, sql)
+    cluster.run_command("verify")
+
+
+def check_pin(cluster: Cluster, expected_rows: list[Row]) -> None:
+    [pin_line] = (line for line in cluster.run_command("pin list").splitlines() if line.startswith(PIN_NAME))
+    for engine in ("postgres", "query-server"):
+        assert sorted(cluster.query(PIN_QUERY, engine, at_lsn=int(pin_line.split()[1]))) == expected_rows, engine
+    token = cluster.get_config()["credentials"]["analytics_token"]
+    with create_duckdb() as connection:
+        attach_catalog(connection, cluster.get_catalog_uri(), "postgres.history", token, f"public_pin_{PIN_NAME}")
+        assert sorted(connection.execute(PIN_QUERY).fetchall()) == expected_rows
+
+
+def test_cluster_of_format_1_opens_whole_and_accepts_writes(old_cluster: Cluster, stock) -> None:
+    for script in BEFORE_PIN:
+        stock.execute(script)
+    pinned_rows = sorted(stock.execute(PIN_QUERY).fetchall())
+    for script in AFTER_PIN + UNFOLDED:
+        stock.execute(script)
+    check_all_engines(old_cluster, stock)
+    check_pin(old_cluster, pinned_rows)
+    assert old_cluster.run_psql("-c", "SELECT max(rate) FROM rates", database="second") == "13.5\n"
+    with old_cluster.connect_postgres(user="clerk", password=CLERK_PASSWORD) as connection:
+        assert run_statement(connection, PIN_QUERY) == run_statement(stock, PIN_QUERY)
+        assert run_statement(connection, "SELECT * FROM customers").sqlstate == "42501"
+
+    with old_cluster.connect_postgres() as connection:
+        for step in range(9):
+            for sql in (template.format(step=step) for template in NEW_WRITES):
+                assert run_statement(connection, sql) == run_statement(stock, sql), sql
+            old_cluster.tier()
+        for sql in ("ALTER TABLE scalars ADD COLUMN added int DEFAULT 7", "CREATE INDEX ON orders (total)"):
+            assert run_statement(connection, sql) == run_statement(stock, sql), sql
+    old_cluster.run_command("tier", "--compact")
+    assert old_cluster.get_metrics("compactor-0")["waterline_compactions_total"] > 0
+    old_cluster.stop()
+    old_cluster.start()
+    check_all_engines(old_cluster, stock)
+    check_pin(old_cluster, pinned_rows)
