@@ -75,7 +75,8 @@ fn measure_reads(name: &str, store: &Store, ids: std::ops::Range<i64>, is_presen
 
 fn measure_locks() {
     let session = SessionId(1);
-    let mut locks = LockTable::new(LockLimits { escalation_row_count: 8192, max_key_hash_count: 0 });
+    let mut locks =
+        LockTable::new(LockLimits { escalation_row_count: 8192, max_key_hash_count: 0, max_row_waiter_count: 1 });
     locks.open_session(session);
     locks.set_epochs(vec![Some(Epoch(1)); SHARD_COUNT]);
     let get_transaction = |index: usize| TransactionId { session, slot: index as u32 % 1000, sequence: index as u64 };

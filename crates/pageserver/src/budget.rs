@@ -1,6 +1,7 @@
 //! Divides a node's memory and disk budgets among the parts of the page server.
 
 use waterline_protocol::NodeConfig;
+use waterline_protocol::config::Settings;
 
 use crate::locks::LockLimits;
 use crate::store::StoreOptions;
@@ -30,7 +31,7 @@ pub struct Budget {
 
 impl Budget {
     /// The shares add up to 15/16 of the divisible memory. The rest is for requests and replies.
-    pub fn for_node(node: &NodeConfig) -> Self {
+    pub fn for_node(node: &NodeConfig, settings: &Settings) -> Self {
         let (memory_bytes, disk_bytes) = (node.memory_budget.as_u64(), node.disk_budget.as_u64());
         let memory_bytes = memory_bytes - FIXED_MEMORY_BYTES.min(memory_bytes / 2);
         let memory_table_bytes = (memory_bytes / 16).min(disk_bytes / 16).min(512 * MIB);
@@ -45,6 +46,7 @@ impl Budget {
             locks: LockLimits {
                 escalation_row_count: 8192,
                 max_key_hash_count: (memory_bytes / 16 / KEY_HASH_BYTES) as usize,
+                max_row_waiter_count: settings.max_row_waiters.get(),
             },
             max_unflushed_bytes: MAX_FROZEN_TABLE_COUNT * memory_table_bytes,
             column_cache_bytes: memory_bytes / 8,

@@ -94,7 +94,7 @@ async fn serve_node(context: NodeContext, request_runtime: &Handle) -> Result<()
         LogClient::new(&context.config, &transport)
     };
     let node = Arc::new(Node {
-        budget: Budget::for_node(&context.node),
+        budget: Budget::for_node(&context.node, &context.config.settings),
         log,
         context,
         transport,
@@ -122,6 +122,16 @@ impl Node {
     pub fn connect_to_peers(&self) -> Vec<Peer<PageRequest>> {
         let peers = self.context.config.iter_nodes(Role::Pageserver).filter(|peer| peer.name != self.context.node.name);
         peers.map(|peer| Peer::new(&self.transport, &peer.address)).collect()
+    }
+
+    /// Returns a layout that includes every change committed before the call.
+    pub async fn fetch_current_layout(&self) -> Result<Layout> {
+        let layout_lsn = self.log.get_read_position().await?.layout_lsn;
+        let layout = self.log.call_leader(&GetLayout).await?;
+        if layout.lsn < layout_lsn {
+            return Err(error!(Unavailable, "a deposed log leader returned layout {}, not {layout_lsn}", layout.lsn));
+        }
+        Ok(layout)
     }
 
     async fn serve_requests(self: Arc<Self>) -> Result<()> {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use waterline_protocol::page::{Contention, LockReply, PageRequest, ReadValidation, ValidateReads};
+use waterline_protocol::page::{Contention, GetWaitEdges, LockReply, PageRequest, ReadValidation, ValidateReads};
 use waterline_protocol::transport::Responder;
 use waterline_types::{Error, Lsn, Result, RowVersion, error};
 
@@ -148,7 +148,15 @@ impl Server {
                 self.background_runtime.spawn(async move { responder.send(server.evict_caches(request.lsn).await) });
             }
             PageRequest::GetBusyTables(_, responder) => responder.send(Ok(self.list_busy_tables())),
-            PageRequest::GetWaitEdges(request, responder) => responder.send(Ok(self.list_wait_edges(request))),
+            PageRequest::GetWaitEdges(GetWaitEdges { session }, responder) => {
+                let server = Arc::clone(self);
+                let list_edges = async move { responder.send(Ok(server.list_wait_edges(Some(session)).await)) };
+                self.background_runtime.spawn(list_edges);
+            }
+            PageRequest::GetWaitGraph(_, responder) => {
+                let server = Arc::clone(self);
+                self.background_runtime.spawn(async move { responder.send(Ok(server.build_wait_graph().await)) });
+            }
             PageRequest::ReportWaits(request, responder) => {
                 responder.send(Ok(self.wait_reports.lock().replace_report(request)));
             }
@@ -264,6 +272,7 @@ pub fn reject_request(request: PageRequest, error: Error) {
         | PageRequest::HandOverRow(_, responder)
         | PageRequest::Evict(_, responder) => responder.send(Err(error)),
         PageRequest::GetWaitEdges(_, responder) | PageRequest::ReportWaits(_, responder) => responder.send(Err(error)),
+        PageRequest::GetWaitGraph(_, responder) => responder.send(Err(error)),
         PageRequest::TraceVersions(_, responder) => responder.send(Err(error)),
         PageRequest::GetBusyTables(_, responder) => responder.send(Err(error)),
     }

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use waterline_protocol::page::{GetWaitEdges, Participant, ReportWaits, WaitEdge};
-use waterline_types::Result;
+use waterline_protocol::page::{GetWaitGraph, ReportWaits, WaitEdge, WaitGraph};
+use waterline_types::{Result, SessionId};
 
-use crate::locks::DeadlockDetector;
+use crate::locks::{DeadlockDetector, EdgeCollector};
 use crate::node::Node;
 use crate::server::Server;
 
@@ -46,32 +46,43 @@ impl WaitReports {
 }
 
 impl Server {
-    pub fn list_wait_edges(self: &Arc<Self>, request: GetWaitEdges) -> Vec<WaitEdge> {
-        let mut edges = self.update_locks(|locks| locks.list_wait_edges());
-        match request.session {
-            Some(session) => {
-                edges.retain(|edge| matches!(edge.waiter, Participant::Transaction(id) if id.session == session))
-            }
-            None => edges.extend(self.wait_reports.lock().list_edges()),
+    /// Holds the lock table for one short step at a time. Runs on the background runtime.
+    pub async fn list_wait_edges(self: &Arc<Self>, session: Option<SessionId>) -> Vec<WaitEdge> {
+        let mut collector = EdgeCollector::new(session);
+        while !self.update_locks(|locks| collector.collect_step(locks)) {
+            tokio::task::yield_now().await;
         }
-        edges
+        collector.into_edges()
+    }
+
+    pub async fn build_wait_graph(self: &Arc<Self>) -> WaitGraph {
+        let epochs = self.update_locks(|locks| locks.list_owned_epochs());
+        let mut edges = self.list_wait_edges(None).await;
+        edges.extend(self.wait_reports.lock().list_edges());
+        WaitGraph { epochs, edges }
     }
 }
 
 pub async fn detect_deadlocks(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
-    let (peers, request) = (node.connect_to_peers(), GetWaitEdges { session: None });
+    let peers = node.connect_to_peers();
     let mut detector = DeadlockDetector::default();
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
-        let mut edges = server.list_wait_edges(request);
-        if !edges.is_empty() {
+        let mut graphs = vec![server.build_wait_graph().await];
+        if !graphs[0].edges.is_empty() {
             // A server that does not answer loses its shards, and its waiters with them.
-            let calls = peers.iter().map(|peer| peer.call_with_timeout(&request, CHECK_INTERVAL));
-            edges.extend(futures::future::join_all(calls).await.into_iter().flatten().flatten());
+            let calls = peers.iter().map(|peer| peer.call_with_timeout(&GetWaitGraph, CHECK_INTERVAL));
+            graphs.extend(futures::future::join_all(calls).await.into_iter().flatten());
         }
-        for victim in detector.find_victims(edges) {
-            server.update_locks(|locks| locks.fail_deadlock_victim(&victim));
-            server.wait_reports.lock().record_victim(victim);
+        detector.add_collection(graphs);
+        // The layout is fetched only if there is a cycle to confirm.
+        if !detector.find_victims(|_, _| true).is_empty()
+            && let Ok(Ok(layout)) = tokio::time::timeout(CHECK_INTERVAL, node.fetch_current_layout()).await
+        {
+            for victim in detector.find_victims(|shard, epoch| layout.shards[shard.to_index()].epoch == epoch) {
+                server.update_locks(|locks| locks.fail_deadlock_victim(&victim));
+                server.wait_reports.lock().record_victim(victim);
+            }
         }
     }
 }

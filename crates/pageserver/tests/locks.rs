@@ -6,10 +6,10 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use waterline_pageserver::locks::{DeadlockDetector, LockLimits, LockTable};
+use waterline_pageserver::locks::{DeadlockDetector, EdgeCollector, HotRow, LockLimits, LockTable};
 use waterline_protocol::page::LockMode::{self, InsertOrDelete, KeyShare, NoKeyUpdate, Probe, Share, Update};
 use waterline_protocol::page::{
-    Contention, HandOverRow, Lock, LockTarget, LockWait, Participant, Release, ValidateReads, WaitEdge,
+    Contention, HandOverRow, Lock, LockTarget, LockWait, Participant, Release, ValidateReads, WaitEdge, WaitGraph,
     get_commit_lock_table,
 };
 use waterline_types::{
@@ -21,6 +21,8 @@ const SESSION: SessionId = SessionId(1);
 const TABLE: TableId = TableId(100);
 const MODES: [LockMode; 4] = [KeyShare, Share, NoKeyUpdate, Update];
 const GRANTED: Option<Outcome> = Some(Ok(()));
+
+const MAX_ROW_WAITER_COUNT: usize = 2000;
 
 type Outcome = Result<(), ErrorKind>;
 
@@ -62,7 +64,11 @@ struct Owner(LockTable<()>);
 
 impl Owner {
     fn with_limits(escalation_row_count: usize, max_key_hash_count: usize) -> Self {
-        let mut table = LockTable::new(LockLimits { escalation_row_count, max_key_hash_count });
+        let mut table = LockTable::new(LockLimits {
+            escalation_row_count,
+            max_key_hash_count,
+            max_row_waiter_count: MAX_ROW_WAITER_COUNT,
+        });
         table.open_session(SESSION);
         table.set_epochs(vec![Some(Epoch(2)); SHARD_COUNT]);
         Self(table)
@@ -85,6 +91,16 @@ impl Owner {
         completions
             .map(|done| (done.request.transaction.slot, done.result.map(drop).map_err(|error| error.kind)))
             .collect()
+    }
+
+    fn list_wait_edges(&self, session: Option<SessionId>) -> Vec<WaitEdge> {
+        let mut collector = EdgeCollector::new(session);
+        while !collector.collect_step(&self.0) {}
+        collector.into_edges()
+    }
+
+    fn build_wait_graph(&self) -> WaitGraph {
+        WaitGraph { epochs: self.0.list_owned_epochs(), edges: self.list_wait_edges(None) }
     }
 
     fn commit_transaction(&mut self, slot: u32) -> Vec<(u32, Outcome)> {
@@ -217,6 +233,57 @@ fn writer_exclusion_lets_current_writers_finish_and_queues_new_ones() {
     assert_eq!(owner.commit_transaction(2), [(3, Ok(()))]);
 }
 
+/// Returns the victims after two identical collections, while every shard has `current_epoch`.
+fn find_victims(graphs: &[WaitGraph], current_epoch: Epoch) -> Vec<WaitEdge> {
+    let mut detector = DeadlockDetector::default();
+    detector.add_collection(graphs.to_vec());
+    assert_eq!(detector.find_victims(|_, _| true), []);
+    detector.add_collection(graphs.to_vec());
+    detector.find_victims(|_, epoch| epoch == current_epoch)
+}
+
+#[test]
+fn edges_of_a_deposed_owner_form_no_deadlock() {
+    let mut deposed_owner = Owner::new();
+    deposed_owner.lock_row(1, 1, 5, Update);
+    deposed_owner.lock_row(2, 1, 5, Update);
+    let mut new_owner = Owner::new();
+    new_owner.0.set_epochs(vec![Some(Epoch(3)); SHARD_COUNT]);
+    new_owner.lock_row(2, 1, 5, Update);
+    new_owner.lock_row(1, 2, 5, Update);
+    let mut graphs = [deposed_owner.build_wait_graph(), new_owner.build_wait_graph()];
+    assert_eq!(find_victims(&graphs, Epoch(3)), []);
+    graphs[0].epochs.clear();
+    assert_ne!(find_victims(&graphs, Epoch(3)), [], "the edges alone form a cycle");
+}
+
+#[test]
+fn wait_for_writers_ends_with_its_epoch() {
+    let mut owner = Owner::new();
+    owner.lock_row(1, 1, 5, Update);
+    assert_eq!(owner.0.poll_writer_exclusion(&build_range_request(2, 0, 10)), Ok(None));
+    assert_eq!(owner.lock_row(3, 1, 6, Update), None);
+    let mut epochs = vec![Some(Epoch(2)); SHARD_COUNT];
+    epochs[ShardId::for_key(&build_key(5)).to_index()] = None;
+    owner.0.set_epochs(epochs);
+    assert_eq!(owner.take_outcomes(), [(3, Ok(()))]);
+    assert_eq!(owner.list_wait_edges(None), []);
+}
+
+#[test]
+fn upgrades_of_a_shared_lock_deadlock_only_with_each_other() {
+    let mut owner = Owner::new();
+    (1..=4).for_each(|slot| assert_eq!(owner.lock_row(slot, 1, 5, Share), GRANTED));
+    owner.lock_row(9, 1, 5, Update);
+    owner.lock_row(2, 2, 5, Update);
+    assert_eq!(find_victims(&[owner.build_wait_graph()], Epoch(2)), []);
+    owner.lock_row(3, 2, 5, Update);
+    owner.lock_row(1, 2, 5, Update);
+    find_victims(&[owner.build_wait_graph()], Epoch(2)).iter().for_each(|victim| owner.0.fail_deadlock_victim(victim));
+    assert_eq!(owner.take_outcomes(), [2, 3].map(|slot| (slot, Err(ErrorKind::Deadlock))));
+    assert_eq!([2, 3, 4].map(|slot| owner.commit_transaction(slot)), [vec![], vec![], vec![(1, Ok(()))]]);
+}
+
 #[test]
 fn deadlock_across_servers_has_one_victim_after_two_collections() {
     let (mut first, mut second) = (Owner::new(), Owner::new());
@@ -225,10 +292,7 @@ fn deadlock_across_servers_has_one_victim_after_two_collections() {
     second.lock_row(1, 2, 6, Update);
     first.lock_row(2, 2, 5, Update);
     first.lock_row(3, 1, 5, Update);
-    let edges = [first.0.list_wait_edges(), second.0.list_wait_edges()].concat();
-    let mut detector = DeadlockDetector::default();
-    assert_eq!(detector.find_victims(edges.clone()), []);
-    for victim in detector.find_victims(edges) {
+    for victim in find_victims(&[first.build_wait_graph(), second.build_wait_graph()], Epoch(2)) {
         first.0.fail_deadlock_victim(&victim);
         second.0.fail_deadlock_victim(&victim);
     }
@@ -239,11 +303,10 @@ fn deadlock_across_servers_has_one_victim_after_two_collections() {
 fn deadlock_through_a_process_fails_a_wait_that_can_fail() {
     let (process, transaction) =
         (Participant::Process { node: 1, pid: 1 }, |slot| Participant::Transaction(get_transaction(slot)));
-    let storage_wait = WaitEdge::between_transactions(get_transaction(1), 1, get_transaction(2));
+    let storage_wait = WaitEdge { waiter: transaction(1), request_number: 1, holder: transaction(2), can_fail: true };
     let link = |waiter, holder| WaitEdge { waiter, request_number: 0, holder, can_fail: false };
-    let edges = [storage_wait, link(transaction(2), process), link(process, transaction(1))];
-    let mut detector = DeadlockDetector::default();
-    assert_eq!([detector.find_victims(edges), detector.find_victims(edges)], [vec![], vec![storage_wait]]);
+    let edges = vec![storage_wait, link(transaction(2), process), link(process, transaction(1))];
+    assert_eq!(find_victims(&[WaitGraph { edges, ..WaitGraph::default() }], Epoch(2)), [storage_wait]);
 }
 
 #[test]
@@ -368,6 +431,72 @@ fn chain_drains_after_a_link_aborts() {
     assert_eq!(owner.request_hot_row(3), Some(None));
 }
 
+/// Returns an owner whose row 5 has `count` foreign-key holders, `chain_length` links, one more holder and `count`
+/// waiters.
+fn build_convoy(chain_length: u32, count: u32) -> Owner {
+    let mut owner = Owner::new();
+    (10_000..10_000 + count).for_each(|slot| assert_eq!(owner.lock_row(slot, 1, 5, KeyShare), GRANTED));
+    for slot in 0..chain_length {
+        assert!(owner.request_hot_row(slot).is_some());
+        owner.hand_over_hot_row(slot, "row");
+    }
+    assert!(owner.request_hot_row(100).is_some());
+    (101..=100 + count).for_each(|slot| assert_eq!(owner.request_hot_row(slot), None));
+    owner
+}
+
+fn measure_work<R>(owner: &mut Owner, operation: impl FnOnce(&mut Owner) -> R) -> u64 {
+    let initial_count = owner.0.get_examined_count();
+    operation(owner);
+    owner.0.get_examined_count() - initial_count
+}
+
+#[test]
+fn work_of_an_operation_does_not_depend_on_the_queue_the_chain_or_the_holders() {
+    let [short, long] = [(2, 20), (50, 1500)].map(|(chain_length, count)| {
+        let owner = &mut build_convoy(chain_length, count);
+        (20_000..20_000 + count).for_each(|slot| _ = owner.lock_row(slot, 1, 6, InsertOrDelete));
+        [
+            measure_work(owner, |owner| assert_eq!(owner.request_hot_row(5000), None)),
+            measure_work(owner, |owner| assert_eq!(owner.lock_row(5001, 1, 5, Update), None)),
+            measure_work(owner, |owner| assert_eq!(owner.lock_row(5002, 1, 5, KeyShare), GRANTED)),
+            measure_work(owner, |owner| assert_eq!(owner.commit_transaction(0), [])),
+            measure_work(owner, |owner| assert_eq!(owner.commit_transaction(10_000), [])),
+            measure_work(owner, |owner| assert_eq!(owner.commit_transaction(20_000), [(20_001, Ok(()))])),
+            measure_work(owner, |owner| assert_eq!(owner.release_requests(100, 1, 1), [(101, Ok(()))])),
+            measure_work(owner, |owner| {
+                let transaction = get_transaction(101);
+                owner.0.hand_over_row(HandOverRow { transaction, table: TABLE, key: build_key(5), row: "row".into() });
+                assert_eq!(owner.take_outcomes().len(), 8);
+            }),
+            measure_work(owner, |owner| owner.0.apply_abort(get_transaction(1))),
+        ]
+    });
+    assert_eq!(short, long);
+    assert!(long.iter().all(|&examined_count| examined_count <= 32), "{long:?}");
+}
+
+#[test]
+fn wait_edges_are_linear_in_number_and_collected_in_bounded_steps() {
+    let owner = &mut build_convoy(50, 500);
+    (1000..2000).for_each(|slot| assert_eq!(owner.lock_row(slot, 1, 5, Update), None));
+    assert_eq!(owner.list_wait_edges(None).len(), (500 + 1) + (1000 + 551));
+    assert_eq!(measure_work(owner, |owner| assert_eq!(owner.list_wait_edges(Some(SessionId(2))), [])), 0);
+    let mut collector = EdgeCollector::new(Some(SESSION));
+    assert!((0..10).all(|_| !collector.collect_step(&owner.0)));
+}
+
+#[test]
+fn request_beyond_the_waiter_limit_is_refused_and_can_be_repeated() {
+    let mut owner = build_convoy(0, MAX_ROW_WAITER_COUNT as u32);
+    let expected_row = HotRow { table: TABLE, key: build_key(5), waiter_count: MAX_ROW_WAITER_COUNT };
+    assert_eq!(owner.0.find_hot_row(), Some(expected_row));
+    assert_eq!(owner.lock_row(1, 1, 5, Update), Some(Err(ErrorKind::Overloaded)));
+    assert_eq!(owner.lock_row(1, 2, 6, Update), GRANTED);
+    owner.commit_transaction(100);
+    assert_eq!(owner.lock_row(1, 3, 5, Update), None);
+}
+
 #[derive(Default)]
 struct Client {
     sequence: u64,
@@ -426,10 +555,16 @@ fn random_histories_keep_mutual_exclusion_and_lose_no_waiter() {
                 client.granted_requests.push(client.pending_request.take().unwrap());
             }
             check_mutual_exclusion(&clients);
-            let edges = owner.0.list_wait_edges();
+            let edges = owner.list_wait_edges(None);
+            let is_blocker = |holder| {
+                matches!(holder, Participant::Transaction(_)) || edges.iter().any(|edge| edge.waiter == holder)
+            };
             for request in clients.iter().filter_map(|client| client.pending_request.as_ref()) {
                 assert!(
-                    edges.iter().any(|edge| edge.waiter == Participant::Transaction(request.transaction)),
+                    edges
+                        .iter()
+                        .any(|edge| edge.waiter == Participant::Transaction(request.transaction)
+                            && is_blocker(edge.holder)),
                     "seed {seed}: nothing blocks {request:?}"
                 );
             }

@@ -16,6 +16,8 @@ pub struct NodeStatus {
     pub is_leader: bool,
     /// What is wrong and what the operator can do about it.
     pub problem: Option<String>,
+    /// What limits the cluster's rate at this node, while something does.
+    pub bottleneck: Option<String>,
     pub disk_used_bytes: u64,
     /// `metadata` only: the watermark that a client gets if it attaches to the catalog now.
     pub served_lsn: Option<Lsn>,

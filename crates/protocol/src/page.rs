@@ -21,6 +21,7 @@ define_service! {
         HandOverRow -> (),
         Evict -> (),
         GetWaitEdges -> Vec<WaitEdge>,
+        GetWaitGraph -> WaitGraph,
         GetBusyTables -> Vec<(TableId, u64)>,
         ReportWaits -> Vec<WaitEdge>,
         TraceVersions -> Lsn,
@@ -86,12 +87,19 @@ pub enum LockMode {
 
 impl LockMode {
     pub fn conflicts_with(self, other: LockMode) -> bool {
-        matches!(
-            (self.min(other), self.max(other)),
-            (_, Self::InsertOrDelete)
-                | (Self::KeyShare | Self::Share | Self::NoKeyUpdate | Self::Update, Self::Update)
-                | (Self::Share | Self::NoKeyUpdate, Self::NoKeyUpdate)
-        )
+        other >= self.get_weakest_conflict()
+    }
+
+    /// Every stronger mode conflicts with `self` too.
+    pub fn get_weakest_conflict(self) -> LockMode {
+        match self {
+            Self::Probe => Self::InsertOrDelete,
+            Self::KeyShare => Self::Update,
+            Self::Share => Self::NoKeyUpdate,
+            Self::NoKeyUpdate => Self::Share,
+            Self::Update => Self::KeyShare,
+            Self::InsertOrDelete => Self::Probe,
+        }
     }
 }
 
@@ -116,8 +124,8 @@ pub enum LockWait {
 
 /// Locks keys, present or absent, and returns their newest committed versions. Locking a held key again is harmless.
 ///
-/// Fails with `Deadlock`, with `LockNotAvailable`, or with `Canceled` if the request was released or its transaction
-/// has ended. Locks that a failed request took stay until they are released.
+/// Fails with `Deadlock`, `LockNotAvailable` or `Overloaded`, or with `Canceled` if the request was released or its
+/// transaction has ended. Locks that a failed request took stay until they are released.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lock {
     pub transaction: TransactionId,
@@ -169,11 +177,17 @@ pub struct HandOverRow {
     pub row: Bytes,
 }
 
+const COMMIT_LOCK_TABLE_FLAG: u32 = 1 << 31;
+
 /// Returns the table under which a SERIALIZABLE transaction locks the keys that it read and wrote in `table`, while it
 /// commits. A writer that has not begun to commit will follow it in the log, so its row locks must not conflict with
 /// those. If a real table has this id, the conflicts that result are harmless.
 pub fn get_commit_lock_table(table: TableId) -> TableId {
-    TableId(!table.0)
+    TableId(!table.0 | COMMIT_LOCK_TABLE_FLAG)
+}
+
+pub fn is_commit_lock_table(table: TableId) -> bool {
+    table.0 & COMMIT_LOCK_TABLE_FLAG != 0
 }
 
 pub const SERIALIZATION_MESSAGE: &str = "could not serialize access due to read/write dependencies among transactions";
@@ -221,11 +235,21 @@ pub struct Evict {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetBusyTables;
 
-/// Returns the server's part of the wait-for graph. Page servers exchange these to detect deadlocks.
+/// Returns the edges that lead from the waiting transactions of one session to the transactions that block them.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetWaitEdges {
-    /// Returns only the waits of this session's transactions.
-    pub session: Option<SessionId>,
+    pub session: SessionId,
+}
+
+/// Returns the server's part of the wait-for graph. Page servers exchange these to detect deadlocks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetWaitGraph;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct WaitGraph {
+    /// The server's shards before it listed the edges. The edges are void once one of these epochs has ended.
+    pub epochs: ShardEpochs,
+    pub edges: Vec<WaitEdge>,
 }
 
 /// Adds the waits inside a compute node to the wait-for graph, for a short time or until the node's next report.
@@ -245,6 +269,12 @@ pub enum Participant {
         node: u32,
         pid: i32,
     },
+    /// Joins the requests that wait for one row in one mode to the transactions that block them.
+    Row {
+        key_hash: u64,
+        mode: LockMode,
+        accepts_hand_over: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -255,11 +285,4 @@ pub struct WaitEdge {
     pub holder: Participant,
     /// Whether the wait can be ended with an error.
     pub can_fail: bool,
-}
-
-impl WaitEdge {
-    pub fn between_transactions(waiter: TransactionId, request_number: u32, holder: TransactionId) -> Self {
-        let (waiter, holder) = (Participant::Transaction(waiter), Participant::Transaction(holder));
-        Self { waiter, request_number, holder, can_fail: true }
-    }
 }

@@ -48,6 +48,8 @@ pub enum ErrorKind {
     Internal,
     /// Another transaction inserts or deletes the key, and the lock request was not to wait for that.
     KeyInTransition,
+    /// A bounded queue is full. The transaction did not commit, and can be run again after a delay.
+    Overloaded,
 }
 
 impl ErrorKind {
@@ -55,7 +57,7 @@ impl ErrorKind {
     pub fn get_sqlstate(self) -> &'static str {
         match self {
             Self::Unavailable | Self::WrongNode | Self::Stale => "58000",
-            Self::SerializationFailure | Self::SessionFenced => "40001",
+            Self::SerializationFailure | Self::SessionFenced | Self::Overloaded => "40001",
             Self::Deadlock => "40P01",
             Self::LockNotAvailable | Self::KeyInTransition => "55P03",
             Self::Canceled => "57014",

@@ -56,7 +56,8 @@ async fn replay_log(host: Host, server: Rc<RefCell<PageServer>>) {
 impl PageServer {
     fn new(host: &Host, control: ControlState, accounts: Accounts) -> Self {
         // Most transactions of three rows escalate, and some then lose their exact key sets.
-        let mut locks = LockTable::new(LockLimits { escalation_row_count: 3, max_key_hash_count: 4 });
+        let mut locks =
+            LockTable::new(LockLimits { escalation_row_count: 3, max_key_hash_count: 4, max_row_waiter_count: 64 });
         control.sessions.keys().for_each(|&session| locks.open_session(session));
         Self { process: host.draw_process_id(), replica: Replica::new(control, accounts), locks }
     }

@@ -30,7 +30,7 @@ impl Client {
     }
 
     pub(crate) async fn list_lock_waits(&self) -> Result<LockWaits> {
-        let edges = self.collect_edges(ShardSet::ALL, GetWaitEdges { session: Some(self.0.session.get_id()) }).await?;
+        let edges = self.collect_edges(ShardSet::ALL, GetWaitEdges { session: self.0.session.get_id() }).await?;
         Ok(LockWaits { edges, transactions: self.0.session.list_transactions() })
     }
 

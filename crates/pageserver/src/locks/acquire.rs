@@ -1,16 +1,11 @@
 //! Granting, queueing and escalating locks.
 
-use waterline_protocol::page::{Contention, Lock, LockMode, LockWait, ShardEpochs};
+use waterline_protocol::page::{Contention, Lock, LockMode, LockWait, ShardEpochs, is_commit_lock_table};
 use waterline_types::{Error, Result, ShardId, ShardSet, TransactionId, error};
 
+use super::holders::{HolderState, Holders};
 use super::range_lock::RangeLock;
-use super::{Completion, Grant, Holder, LockTable, RowLock, Waiter, WaiterId, get_target_lock};
-
-/// What blocks a request.
-pub(super) enum Conflict {
-    Row { key_hash: u64 },
-    Range,
-}
+use super::{Completion, Conflict, Grant, LockTable, RequestId, RowLock, RowQueue, Waiter, get_target_lock};
 
 fn build_transition_error() -> Error {
     error!(KeyInTransition, "another transaction is inserting or deleting the key")
@@ -21,33 +16,29 @@ impl<T> LockTable<T> {
     pub fn acquire_locks(&mut self, mut request: Lock, mut token: T) -> Option<Completion<T>> {
         request.accepts_hand_over &= matches!(&request.targets[..], [target] if target.mode >= LockMode::NoKeyUpdate);
         let shards = request.targets.iter().map(|target| ShardId::for_key(&target.key)).collect::<ShardSet>();
-        let waiter_id = match self.admit_request(request.transaction, request.request_number, &shards) {
-            Ok(waiter_id) => waiter_id,
-            Err(error) => return Some(Completion { token, request, result: Err(error) }),
-        };
-        if let Some(waiter) = waiter_id.and_then(|id| self.waiters.get_mut(&id)) {
+        let id = RequestId { transaction: request.transaction, number: request.request_number };
+        if let Err(error) = self.admit_request(id.transaction, id.number, &shards) {
+            return Some(Completion { token, request, result: Err(error) });
+        }
+        if let Some(waiter) = self.waiters.get_mut(&id) {
             // A retry takes over its first attempt's position in the queue.
             std::mem::swap(&mut waiter.token, &mut token);
             let error = error!(Unavailable, "request {} was sent again", request.request_number);
             return Some(Completion { token, request, result: Err(error) });
         }
-        self.advance_request(Waiter { token, request, target_index: 0, has_waited: false })
+        self.last_arrival_number += 1;
+        let arrival_number = self.last_arrival_number;
+        self.advance_request(Waiter { token, request, target_index: 0, arrival_number, conflict: None })
     }
 
-    /// Checks that a request may take locks. Returns its id if it is already waiting.
-    pub(super) fn admit_request(
-        &mut self,
-        id: TransactionId,
-        number: u32,
-        shards: &ShardSet,
-    ) -> Result<Option<WaiterId>> {
+    /// Checks that a request may take locks.
+    pub(super) fn admit_request(&mut self, id: TransactionId, number: u32, shards: &ShardSet) -> Result<()> {
         shards.iter().try_for_each(|shard| self.get_epoch(shard).map(drop))?;
         let transaction = self.open_transaction(id)?;
         if transaction.released_requests.iter().any(|numbers| numbers.contains(&number)) {
             return Err(error!(Canceled, "request {number} of transaction {id} was released"));
         }
-        let waiter_ids = transaction.waiter_ids.clone();
-        Ok(waiter_ids.into_iter().find(|waiter_id| self.waiters[waiter_id].request.request_number == number))
+        Ok(())
     }
 
     /// Locks the remaining targets of a request that is in no queue, and queues it at the first conflict.
@@ -55,7 +46,7 @@ impl<T> LockTable<T> {
         let id = waiter.request.transaction;
         let mut conflict = None;
         while conflict.is_none() && waiter.target_index < waiter.request.targets.len() {
-            conflict = self.try_lock_row(id, get_target_lock(&waiter.request, waiter.target_index)).err();
+            conflict = self.try_lock_row(id, waiter.get_row()).err();
             waiter.target_index += usize::from(conflict.is_none());
         }
         let result = match conflict {
@@ -67,15 +58,14 @@ impl<T> LockTable<T> {
             Some(_) if waiter.request.wait == LockWait::WhileKeyIsStable && self.is_key_in_transition(&waiter) => {
                 Err(build_transition_error())
             }
+            Some(Conflict::Row { key_hash }) if self.is_queue_full(key_hash) => Err(error!(
+                Overloaded,
+                "{} transactions already wait for one row of table {}, which is settings.max_row_waiters",
+                self.limits.max_row_waiter_count,
+                waiter.request.targets[waiter.target_index].table
+            )),
             Some(conflict) => {
-                self.last_waiter_id.0 += 1;
-                let waiter_id = self.last_waiter_id;
-                match conflict {
-                    Conflict::Row { key_hash } => self.row_queues.entry(key_hash).or_default().push_back(waiter_id),
-                    Conflict::Range => self.range_queue.push(waiter_id),
-                }
-                self.transactions.entry(id).or_default().waiter_ids.push(waiter_id);
-                self.waiters.insert(waiter_id, Waiter { has_waited: true, ..waiter });
+                self.enqueue_waiter(waiter, conflict);
                 return None;
             }
         };
@@ -83,30 +73,51 @@ impl<T> LockTable<T> {
         Some(Completion { token: waiter.token, request: waiter.request, result })
     }
 
-    fn is_key_in_transition(&self, Waiter { request, target_index, .. }: &Waiter<T>) -> bool {
-        let probe =
-            RowLock { mode: LockMode::Probe, accepts_hand_over: false, ..get_target_lock(request, *target_index) };
-        let id = request.transaction;
-        self.iter_row_conflicts(id, &probe).chain(self.iter_range_conflicts(id, &probe)).next().is_some()
+    fn is_queue_full(&self, key_hash: u64) -> bool {
+        self.row_queues.get(&key_hash).map_or(0, RowQueue::get_waiter_count) >= self.limits.max_row_waiter_count
+    }
+
+    fn enqueue_waiter(&mut self, waiter: Waiter<T>, conflict: Conflict) {
+        let id = RequestId { transaction: waiter.request.transaction, number: waiter.request.request_number };
+        match conflict {
+            Conflict::Row { key_hash } => {
+                self.row_queues.entry(key_hash).or_default().insert_waiter(
+                    waiter.get_class(),
+                    waiter.arrival_number,
+                    id,
+                );
+            }
+            Conflict::Range { holder } => {
+                self.range_queues.entry(holder).or_default().insert(waiter.arrival_number, id);
+            }
+        }
+        let previous = self.waiters.insert(id, Box::new(Waiter { conflict: Some(conflict), ..waiter }));
+        assert!(previous.is_none(), "{id:?} is queued twice");
+    }
+
+    fn is_key_in_transition(&self, waiter: &Waiter<T>) -> bool {
+        let probe = RowLock { mode: LockMode::Probe, accepts_hand_over: false, ..waiter.get_row() };
+        let id = waiter.request.transaction;
+        self.has_row_conflict(id, &probe) || self.iter_range_conflicts(id, &probe).next().is_some()
     }
 
     fn fail_waiters_for_stable_key(&mut self, key_hash: u64) {
-        for waiter_id in self.row_queues.get(&key_hash).cloned().unwrap_or_default() {
-            if self.waiters[&waiter_id].request.wait == LockWait::WhileKeyIsStable {
-                self.fail_waiter(waiter_id, build_transition_error());
-            }
-        }
+        let Some(queue) = self.row_queues.get(&key_hash) else { return };
+        let classes = queue.iter_classes().filter(|(class, _)| class.needs_stable_key);
+        let ids: Vec<RequestId> = classes.flat_map(|(_, waiters)| waiters.values().copied()).collect();
+        ids.into_iter().for_each(|id| self.fail_waiter(id, build_transition_error()));
     }
 
-    fn build_grant(&mut self, Waiter { request, has_waited, .. }: &Waiter<T>) -> Result<Grant> {
+    fn build_grant(&mut self, Waiter { request, conflict, .. }: &Waiter<T>) -> Result<Grant> {
+        let has_waited = conflict.is_some();
         let epochs = self.list_epochs(request.targets.iter().map(|target| ShardId::for_key(&target.key)))?;
         if !request.accepts_hand_over {
-            let contention = if *has_waited { Contention::Current } else { Contention::None };
+            let contention = if has_waited { Contention::Current } else { Contention::None };
             return Ok(Grant { epochs, contention, predecessor: None });
         }
         let row = get_target_lock(request, 0);
         let predecessor = self.get_predecessor(request.transaction, &row);
-        let contention = self.recent_conflicts.record_grant(row.key_hash, *has_waited || predecessor.is_some());
+        let contention = self.recent_conflicts.record_grant(row.key_hash, has_waited || predecessor.is_some());
         Ok(Grant { epochs, contention, predecessor })
     }
 
@@ -115,24 +126,30 @@ impl<T> LockTable<T> {
     }
 
     pub(super) fn try_lock_row(&mut self, id: TransactionId, row: RowLock) -> Result<(), Conflict> {
-        let own_holders = self.holders.get(&row.key_hash).into_iter().flatten();
-        let mut own_holders = own_holders.filter(|holder| holder.transaction == id && holder.mode >= row.mode);
-        match own_holders.clone().any(|holder| holder.request_number <= row.request_number) {
-            true => return Ok(()),
+        let has_holders = self.holders.contains_key(&row.key_hash);
+        let get_first_number = || self.iter_own_locks(id, &row).map(|holder| holder.request_number).min();
+        match has_holders.then(get_first_number).flatten() {
+            Some(request_number) if request_number <= row.request_number => return Ok(()),
             // A range lock can cover rows that others held before it, and these stay theirs.
-            false if own_holders.next().is_some() => {}
-            false if self.iter_row_conflicts(id, &row).next().is_some() => {
+            Some(_) => {}
+            None if has_holders && self.has_row_conflict(id, &row) => {
                 return Err(Conflict::Row { key_hash: row.key_hash });
             }
-            false if self.iter_range_conflicts(id, &row).next().is_some() => return Err(Conflict::Range),
-            false if row.mode == LockMode::Probe => return Ok(()),
-            false => {}
+            None => match self.iter_range_conflicts(id, &row).next() {
+                Some(holder) => return Err(Conflict::Range { holder }),
+                None if row.mode == LockMode::Probe => return Ok(()),
+                None => {}
+            },
         }
-        if row.mode == LockMode::InsertOrDelete && !self.row_queues.is_empty() {
+        if row.mode == LockMode::InsertOrDelete {
             self.fail_waiters_for_stable_key(row.key_hash);
         }
-        let holder = Holder { transaction: id, request_number: row.request_number, mode: row.mode };
-        self.holders.entry(row.key_hash).or_default().push(holder);
+        let holder = row.get_holder(id);
+        let holders = self.holders.entry(row.key_hash).and_modify(|holders| holders.insert_holder(holder));
+        holders.or_insert(Holders::One(holder, HolderState::Active));
+        if is_commit_lock_table(row.table) && row.mode.conflicts_with(LockMode::Share) {
+            self.commit_locks.insert((row.table, row.key.clone(), holder));
+        }
         self.transactions.entry(id).or_default().rows.push(row);
         Ok(())
     }
@@ -163,10 +180,8 @@ impl<T> LockTable<T> {
             let largest = self.range_locks.values_mut().flatten().max_by_key(|lock| lock.get_hash_count());
             largest.into_iter().for_each(|lock| lock.key_hashes = None);
         }
-        for row in &rows {
-            self.remove_holder(id, row);
-            // Whichever lock blocks them, these waiters are tried again when the range locks are released.
-            self.range_queue.extend(self.row_queues.get(&row.key_hash).into_iter().flatten());
-        }
+        rows.iter().for_each(|row| self.remove_holder(id, row));
+        // Moves the waiters that only the range locks block now to the queue of those.
+        rows.iter().for_each(|row| self.resume_row_queue(row.key_hash));
     }
 }

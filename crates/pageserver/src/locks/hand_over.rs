@@ -6,18 +6,22 @@
 //! Each such step takes a round trip. So other waiters of the same session join the chain with the one that is granted,
 //! as a *group*, and their client passes the row among them. A link blocks everyone else until it has submitted its row.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use waterline_protocol::page::{Contention, HandOverRow, LockMode};
 use waterline_types::{TableId, TransactionId};
 
-use super::{Completion, LockTable, RowLock, WaiterId, get_target_lock};
+use super::holders::HolderState;
+use super::{Completion, LockTable, RequestId, RowLock, RowQueue, get_target_lock};
 
 /// Bounds the transactions that fail if one link aborts.
 const MAX_CHAIN_LENGTH: usize = 64;
 /// The members of a group overtake other waiters, so this bounds the unfairness.
 const MAX_GROUP_SIZE: usize = 8;
+/// The members of a group are among this many first waiters of their class.
+const GROUP_SEARCH_DEPTH: usize = 256;
 const RECENT_CONFLICT_COUNT: usize = 2048;
 /// A row counts as recently contended for this many grants after a conflict.
 const GRANTS_PER_CONFLICT: u16 = 16;
@@ -61,7 +65,9 @@ pub(super) struct Chain {
     /// Chains are found by key hash, and a collision must not return another key's row.
     table: TableId,
     key: Bytes,
-    links: VecDeque<Predecessor>,
+    /// By link number, which increases along the chain.
+    links: BTreeMap<u64, Predecessor>,
+    link_numbers: HashMap<TransactionId, u64>,
     /// A link has aborted. Each successor would abort in turn, so the chain is left to drain.
     is_broken: bool,
     /// While this is set, links without a row do not block. Only members of their group are tried meanwhile.
@@ -69,12 +75,31 @@ pub(super) struct Chain {
 }
 
 impl Chain {
-    fn find_link(&self, transaction: TransactionId) -> Option<usize> {
-        self.links.iter().position(|link| link.transaction == transaction)
+    fn has_link(&self, transaction: TransactionId) -> bool {
+        self.link_numbers.contains_key(&transaction)
     }
 
-    fn has_room(&self) -> bool {
-        !self.is_broken && self.links.len() < MAX_CHAIN_LENGTH
+    /// Returns false if the chain is broken or full, or already has a link of the transaction.
+    fn append_link(&mut self, link: Predecessor) -> bool {
+        if self.is_broken || self.links.len() >= MAX_CHAIN_LENGTH || self.has_link(link.transaction) {
+            return false;
+        }
+        let link_number = self.links.last_key_value().map_or(0, |(last_number, _)| last_number + 1);
+        self.link_numbers.insert(link.transaction, link_number);
+        self.links.insert(link_number, link);
+        true
+    }
+
+    /// Returns whether `row` has become the row of a link.
+    fn submit_row(&mut self, transaction: TransactionId, row: Bytes) -> bool {
+        match self.link_numbers.get(&transaction).and_then(|link_number| self.links.get_mut(link_number)) {
+            Some(Predecessor { row: Some(_), .. }) => false,
+            Some(link) => {
+                link.row = Some(row);
+                true
+            }
+            None => self.append_link(Predecessor { transaction, row: Some(row) }),
+        }
     }
 
     fn is_for_row(&self, row: &RowLock) -> bool {
@@ -88,22 +113,20 @@ impl<T> LockTable<T> {
         let HandOverRow { transaction, table, key, row } = request;
         let lock = RowLock::new(table, &key, LockMode::NoKeyUpdate, 0);
         // A waiter that needs a committed row would starve behind an endless chain.
-        let first_waiter = self.row_queues.get(&lock.key_hash).and_then(VecDeque::front);
+        let first_waiter = self.row_queues.get(&lock.key_hash).map(RowQueue::get_first_waiter);
         if !self.is_holder(transaction, &lock)
-            || first_waiter.is_some_and(|id| !self.waiters[id].request.accepts_hand_over)
+            || first_waiter.is_some_and(|id| !self.get_waiter(id).request.accepts_hand_over)
         {
             return;
         }
         let chain = self.chains.entry(lock.key_hash);
         let chain = chain.or_insert_with(|| Chain { table, key, ..Chain::default() });
-        match chain.find_link(transaction) {
-            _ if !chain.is_for_row(&lock) => return,
-            Some(index) if chain.links[index].row.is_none() => chain.links[index].row = Some(row),
-            None if chain.has_room() => chain.links.push_back(Predecessor { transaction, row: Some(row) }),
-            _ => return,
+        if !chain.is_for_row(&lock) || !chain.submit_row(transaction, row) {
+            return;
         }
+        self.set_holder_state(transaction, lock.key_hash, HolderState::Submitted);
         let completion_count = self.completions.len();
-        self.resume_row_queue(&lock);
+        self.resume_row_queue(lock.key_hash);
         let is_successor =
             |completion: &&Completion<T>| completion.result.as_ref().is_ok_and(|grant| grant.predecessor.is_some());
         if let Some(Completion { request, .. }) = self.completions[completion_count..].iter().find(is_successor) {
@@ -112,21 +135,18 @@ impl<T> LockTable<T> {
     }
 
     fn is_holder(&self, transaction: TransactionId, lock: &RowLock) -> bool {
-        let mut holders = self.holders.get(&lock.key_hash).into_iter().flatten();
-        holders.any(|holder| holder.transaction == transaction && holder.mode >= lock.mode)
+        self.iter_own_locks(transaction, lock).next().is_some()
+    }
+
+    fn set_holder_state(&mut self, transaction: TransactionId, key_hash: u64, state: HolderState) {
+        if let Some(holders) = self.holders.get_mut(&key_hash) {
+            holders.set_state(transaction, state);
+        }
     }
 
     /// Grants `lock`, which was just handed over to `first`, to the next waiters of the same session.
     fn form_group(&mut self, first: TransactionId, lock: &RowLock) {
-        let get_member = |&waiter_id: &WaiterId| {
-            let request = &self.waiters[&waiter_id].request;
-            let (target, member) = (&request.targets[0], request.transaction);
-            let is_same_lock = (target.table, &target.key[..], target.mode) == (lock.table, &lock.key[..], lock.mode);
-            (member.session == first.session && request.accepts_hand_over && is_same_lock)
-                .then_some((waiter_id, member))
-        };
-        let queue = self.row_queues.get(&lock.key_hash).into_iter().flatten().take(MAX_CHAIN_LENGTH);
-        let members: Vec<_> = queue.filter_map(get_member).take(MAX_GROUP_SIZE - 1).collect();
+        let members = self.list_group_members(first, lock);
         if members.is_empty() || !self.append_member(first, lock) {
             return;
         }
@@ -134,54 +154,79 @@ impl<T> LockTable<T> {
             table.chains.entry(lock.key_hash).and_modify(|chain| chain.is_forming_group = is_forming);
         };
         set_forming(self, true);
-        for (waiter_id, member) in members {
-            self.resume_waiter(waiter_id);
-            if !self.append_member(member, lock) {
+        for member in members {
+            self.resume_waiter(member);
+            if !self.append_member(member.transaction, lock) {
                 break;
             }
         }
         set_forming(self, false);
     }
 
-    /// Returns whether `transaction` has become a link that another may follow. If not, it blocks as any holder does.
-    fn append_member(&mut self, transaction: TransactionId, lock: &RowLock) -> bool {
-        let is_holder = self.is_holder(transaction, lock);
-        let can_append = |chain: &&mut Chain| is_holder && chain.has_room() && chain.find_link(transaction).is_none();
-        let chain = self.chains.get_mut(&lock.key_hash).filter(can_append);
-        chain.map(|chain| chain.links.push_back(Predecessor { transaction, row: None })).is_some()
+    fn list_group_members(&self, first: TransactionId, lock: &RowLock) -> Vec<RequestId> {
+        let is_same_row = |id: RequestId| {
+            let target = &self.get_waiter(id).request.targets[0];
+            target.table == lock.table && target.key[..] == lock.key[..]
+        };
+        let classes = self.row_queues.get(&lock.key_hash).into_iter().flat_map(RowQueue::iter_classes);
+        let classes = classes.filter(|(class, _)| class.accepts_hand_over && class.mode == lock.mode);
+        let candidates = classes.flat_map(|(_, waiters)| waiters.values().copied().take(GROUP_SEARCH_DEPTH));
+        let members = candidates.filter(|&id| id.transaction.session == first.session && is_same_row(id));
+        members.take(MAX_GROUP_SIZE - 1).collect()
     }
 
-    pub(super) fn is_in_chain(&self, transaction: TransactionId) -> bool {
-        self.chains.values().any(|chain| chain.find_link(transaction).is_some())
+    /// Returns whether `transaction` has become a link that another may follow. If not, it blocks as any holder does.
+    fn append_member(&mut self, transaction: TransactionId, lock: &RowLock) -> bool {
+        let link = Predecessor { transaction, row: None };
+        let is_appended = self.is_holder(transaction, lock)
+            && self.chains.get_mut(&lock.key_hash).is_some_and(|chain| chain.append_link(link));
+        if is_appended {
+            self.set_holder_state(transaction, lock.key_hash, HolderState::InGroup);
+        }
+        is_appended
+    }
+
+    pub(super) fn is_in_chain(&self, id: TransactionId) -> bool {
+        let mut rows = self.transactions.get(&id).into_iter().flat_map(|transaction| &transaction.rows);
+        rows.any(|row| self.chains.get(&row.key_hash).is_some_and(|chain| chain.has_link(id)))
     }
 
     /// Applies an abort record.
-    pub fn apply_abort(&mut self, transaction: TransactionId) {
-        self.chains.values_mut().for_each(|chain| chain.is_broken |= chain.find_link(transaction).is_some());
-        self.apply_outcome(transaction);
+    pub fn apply_abort(&mut self, id: TransactionId) {
+        for row in self.transactions.get(&id).into_iter().flat_map(|transaction| &transaction.rows) {
+            if let Some(chain) = self.chains.get_mut(&row.key_hash) {
+                chain.is_broken |= chain.has_link(id);
+            }
+        }
+        self.apply_outcome(id);
     }
 
-    /// Returns whether `holder` has made its lock on `row` available to the requester.
-    pub(super) fn is_handed_over(&self, holder: TransactionId, row: &RowLock) -> bool {
-        let is_available = |chain: &Chain| {
-            let is_ready = |index: usize| chain.is_forming_group || chain.links[index].row.is_some();
-            !chain.is_broken && chain.is_for_row(row) && chain.find_link(holder).is_some_and(is_ready)
-        };
-        row.accepts_hand_over && self.chains.get(&row.key_hash).is_some_and(is_available)
+    /// Returns the states in which a conflicting holder blocks the request for `row`.
+    pub(super) fn get_blocking_states(&self, row: &RowLock) -> &'static [HolderState] {
+        let chain = row.accepts_hand_over.then(|| self.chains.get(&row.key_hash)).flatten();
+        match chain.filter(|chain| !chain.is_broken && chain.is_for_row(row)) {
+            Some(chain) if chain.is_forming_group => &[HolderState::Active],
+            Some(_) => &[HolderState::Active, HolderState::InGroup],
+            None => &[HolderState::Active, HolderState::InGroup, HolderState::Submitted],
+        }
     }
 
     /// Returns the transaction whose row `holder` gets instead of the committed one.
     pub(super) fn get_predecessor(&self, holder: TransactionId, row: &RowLock) -> Option<Predecessor> {
         let chain = self.chains.get(&row.key_hash).filter(|chain| chain.is_for_row(row))?;
-        chain.links.iter().take_while(|link| link.transaction != holder).last().cloned()
+        let link_number = chain.link_numbers.get(&holder).copied().unwrap_or(u64::MAX);
+        chain.links.range(..link_number).next_back().map(|(_, link)| link.clone())
     }
 
     pub(super) fn remove_link(&mut self, transaction: TransactionId, key_hash: u64) {
-        if let Some(chain) = self.chains.get_mut(&key_hash) {
-            chain.links.retain(|link| link.transaction != transaction);
+        if let Some(chain) = self.chains.get_mut(&key_hash)
+            && let Some(link_number) = chain.link_numbers.remove(&transaction)
+        {
+            chain.links.remove(&link_number);
             if chain.links.is_empty() {
                 self.chains.remove(&key_hash);
             }
+            self.set_holder_state(transaction, key_hash, HolderState::Active);
         }
     }
 }

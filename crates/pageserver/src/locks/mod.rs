@@ -5,27 +5,38 @@
 //!
 //! As in PostgreSQL, waiters are granted in arrival order, and a request that conflicts with no holder does not queue.
 //! Rows are identified by a 64-bit hash. A collision makes two rows share one lock, which is safe.
+//!
+//! **Invariant.** A request, a hand-over or a release examines a bounded number of a row's holders and waiters, besides
+//! those whose wait it ends. Releases run during replay, so a cost that grew with a queue would lengthen the queue.
 
 mod acquire;
 mod deadlock;
 mod drain;
 mod hand_over;
+mod holders;
 mod range_lock;
 mod read_ranges;
 mod release;
+mod row_queue;
+mod wait_edges;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use bytes::Bytes;
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use waterline_protocol::page::{Contention, Lock, LockMode, ShardEpochs, WaitEdge};
+use waterline_protocol::page::{Contention, Lock, LockMode, LockWait, ShardEpochs};
 use waterline_types::{Epoch, Result, SHARD_COUNT, SessionId, ShardId, ShardSet, TableId, TransactionId, error};
 
 pub use self::deadlock::DeadlockDetector;
 pub use self::hand_over::Predecessor;
 use self::hand_over::{Chain, RecentConflicts};
+use self::holders::{Holder, Holders};
 use self::range_lock::RangeLock;
+use self::row_queue::{ClassQueue, RowQueue, WaitClass};
+pub use self::wait_edges::EdgeCollector;
 use crate::store::KeyHash;
 
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +45,8 @@ pub struct LockLimits {
     pub escalation_row_count: usize,
     /// The number of key hashes that all range locks may keep to stay exact.
     pub max_key_hash_count: usize,
+    /// A further request that would wait for the row fails with `Overloaded`.
+    pub max_row_waiter_count: usize,
 }
 
 /// The end of a [`Lock`] request. `token` is the value that the caller passed with it.
@@ -52,12 +65,22 @@ pub struct Grant {
     pub predecessor: Option<Predecessor>,
 }
 
+/// The row with the most waiters.
+#[derive(Debug, PartialEq, Eq)]
+pub struct HotRow {
+    pub table: TableId,
+    pub key: Bytes,
+    pub waiter_count: usize,
+}
+
+type RowKey = SmallVec<[u8; 16]>;
+
 /// A lock on one row, held or requested.
 struct RowLock {
     key_hash: u64,
     table: TableId,
     shard: ShardId,
-    key: SmallVec<[u8; 16]>,
+    key: RowKey,
     mode: LockMode,
     request_number: u32,
     accepts_hand_over: bool,
@@ -68,31 +91,60 @@ impl RowLock {
         let (key_hash, shard) = (KeyHash::new(table, key).0, ShardId::for_key(key));
         Self { key_hash, table, shard, key: SmallVec::from_slice(key), mode, request_number, accepts_hand_over: false }
     }
-}
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Holder {
-    transaction: TransactionId,
-    request_number: u32,
-    mode: LockMode,
+    fn get_holder(&self, transaction: TransactionId) -> Holder {
+        Holder { transaction, request_number: self.request_number, mode: self.mode }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct WaiterId(u64);
+struct RequestId {
+    transaction: TransactionId,
+    number: u32,
+}
+
+impl RequestId {
+    fn first_of_session(session: SessionId) -> Self {
+        Self { transaction: TransactionId { session, slot: 0, sequence: 0 }, number: 0 }
+    }
+}
+
+/// What blocks a request, and so the queue that it waits in.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Conflict {
+    Row { key_hash: u64 },
+    Range { holder: TransactionId },
+}
 
 struct Waiter<T> {
     token: T,
     request: Lock,
     /// The targets before this index are held.
     target_index: usize,
-    has_waited: bool,
+    /// Orders the request in every queue that it joins.
+    arrival_number: u64,
+    /// The current or last conflict. `None` if the request has not waited.
+    conflict: Option<Conflict>,
+}
+
+impl<T> Waiter<T> {
+    fn get_row(&self) -> RowLock {
+        get_target_lock(&self.request, self.target_index)
+    }
+
+    fn get_class(&self) -> WaitClass {
+        WaitClass {
+            mode: self.request.targets[self.target_index].mode,
+            accepts_hand_over: self.request.accepts_hand_over,
+            needs_stable_key: self.request.wait == LockWait::WhileKeyIsStable,
+        }
+    }
 }
 
 #[derive(Default)]
 struct Transaction {
     rows: Vec<RowLock>,
     has_range_locks: bool,
-    waiter_ids: SmallVec<[WaiterId; 1]>,
     released_requests: Vec<RangeInclusive<u32>>,
 }
 
@@ -113,19 +165,22 @@ pub struct LockTable<T> {
     closed_shards: ShardSet,
     sessions: HashMap<SessionId, HashMap<u32, Slot>>,
     transactions: HashMap<TransactionId, Transaction>,
-    /// By key hash. A transaction that strengthened its lock is listed once for each mode.
-    holders: HashMap<u64, SmallVec<[Holder; 1]>>,
+    /// By key hash.
+    holders: HashMap<u64, Holders>,
+    /// The write locks in commit lock tables, in key order for the validation of read ranges.
+    commit_locks: BTreeSet<(TableId, RowKey, Holder)>,
     /// By key hash, the holders that have handed the row over.
     chains: HashMap<u64, Chain>,
     recent_conflicts: RecentConflicts,
     range_locks: BTreeMap<TableId, Vec<RangeLock>>,
-    waiters: BTreeMap<WaiterId, Waiter<T>>,
-    last_waiter_id: WaiterId,
+    waiters: BTreeMap<RequestId, Box<Waiter<T>>>,
+    last_arrival_number: u64,
     /// By key hash, the requests that a row lock blocks.
-    row_queues: HashMap<u64, VecDeque<WaiterId>>,
-    /// The requests that a range lock blocks.
-    range_queue: Vec<WaiterId>,
+    row_queues: HashMap<u64, RowQueue>,
+    /// By holder, the requests that its range locks block.
+    range_queues: HashMap<TransactionId, ClassQueue>,
     completions: Vec<Completion<T>>,
+    examined_count: Cell<u64>,
 }
 
 impl<T> LockTable<T> {
@@ -138,14 +193,16 @@ impl<T> LockTable<T> {
             sessions: HashMap::default(),
             transactions: HashMap::default(),
             holders: HashMap::default(),
+            commit_locks: BTreeSet::new(),
             chains: HashMap::default(),
             recent_conflicts: RecentConflicts::new(),
             range_locks: BTreeMap::new(),
             waiters: BTreeMap::new(),
-            last_waiter_id: WaiterId(0),
+            last_arrival_number: 0,
             row_queues: HashMap::default(),
-            range_queue: Vec::new(),
+            range_queues: HashMap::default(),
             completions: Vec::new(),
+            examined_count: Cell::new(0),
         }
     }
 
@@ -166,23 +223,34 @@ impl<T> LockTable<T> {
         self.waiters.len()
     }
 
-    pub fn list_wait_edges(&self) -> Vec<WaitEdge> {
-        let mut edges = Vec::new();
-        for Waiter { request, target_index, .. } in self.waiters.values() {
-            let (waiter, request_number) = (request.transaction, request.request_number);
-            let row = get_target_lock(request, *target_index);
-            let holders = self.iter_row_conflicts(waiter, &row).chain(self.iter_range_conflicts(waiter, &row));
-            edges.extend(holders.map(|holder| WaitEdge::between_transactions(waiter, request_number, holder)));
-        }
-        for lock in self.range_locks.values().flatten() {
-            let (waiter, request_number) = (lock.transaction, *lock.request_numbers.start());
-            edges.extend(
-                lock.awaited_writers
-                    .iter()
-                    .map(|&holder| WaitEdge::between_transactions(waiter, request_number, holder)),
-            );
-        }
-        edges
+    /// Returns the number of times that a holder or a waiter has been examined, as a measure of work.
+    pub fn get_examined_count(&self) -> u64 {
+        self.examined_count.get()
+    }
+
+    pub fn find_hot_row(&self) -> Option<HotRow> {
+        let queue = self.row_queues.values().max_by_key(|queue| queue.get_waiter_count())?;
+        let waiter = self.get_waiter(queue.get_first_waiter());
+        let target = &waiter.request.targets[waiter.target_index];
+        Some(HotRow { table: target.table, key: target.key.clone(), waiter_count: queue.get_waiter_count() })
+    }
+
+    pub fn list_owned_epochs(&self) -> ShardEpochs {
+        ShardId::iter_all().zip(&self.epochs).filter_map(|(shard, &epoch)| Some((shard, epoch?))).collect()
+    }
+
+    fn count_examined_entry(&self) {
+        self.examined_count.set(self.examined_count.get() + 1);
+    }
+
+    fn get_waiter(&self, id: RequestId) -> &Waiter<T> {
+        self.count_examined_entry();
+        &self.waiters[&id]
+    }
+
+    fn iter_waiting_requests(&self, transaction: TransactionId) -> impl Iterator<Item = RequestId> {
+        let ids = self.waiters.range(RequestId { transaction, number: 0 }..).map(|(&id, _)| id);
+        ids.take_while(move |id| id.transaction == transaction)
     }
 
     fn get_epoch(&self, shard: ShardId) -> Result<Epoch> {
@@ -205,12 +273,23 @@ impl<T> LockTable<T> {
         Ok(self.transactions.entry(id).or_default())
     }
 
-    fn iter_row_conflicts(&self, requester: TransactionId, row: &RowLock) -> impl Iterator<Item = TransactionId> {
-        let holders = self.holders.get(&row.key_hash).into_iter().flatten();
-        let conflicts = holders.filter(|holder| holder.mode.conflicts_with(row.mode));
-        conflicts
-            .map(|holder| holder.transaction)
-            .filter(move |&holder| holder != requester && !self.is_handed_over(holder, row))
+    /// Returns the locks of `transaction` that are at least as strong as `row`.
+    fn iter_own_locks(&self, transaction: TransactionId, row: &RowLock) -> impl Iterator<Item = Holder> {
+        let holders = self.holders.get(&row.key_hash).into_iter();
+        let holders = holders.flat_map(move |holders| holders.iter_transaction(transaction));
+        holders.map(|(holder, _)| holder).filter(|holder| holder.mode >= row.mode)
+    }
+
+    /// Returns the holders that block `row` for every transaction but themselves.
+    fn iter_blockers(&self, row: &RowLock) -> impl Iterator<Item = TransactionId> {
+        let blockers = self.holders.get(&row.key_hash).into_iter().flat_map(|holders| {
+            self.get_blocking_states(row).iter().flat_map(|&state| holders.iter_conflicts(state, row.mode))
+        });
+        blockers.inspect(|_| self.count_examined_entry())
+    }
+
+    fn has_row_conflict(&self, requester: TransactionId, row: &RowLock) -> bool {
+        self.iter_blockers(row).any(|holder| holder != requester)
     }
 
     fn iter_range_conflicts(&self, requester: TransactionId, row: &RowLock) -> impl Iterator<Item = TransactionId> {

@@ -1,10 +1,15 @@
 //! Shared locks on key ranges, which exclude writers.
 
 use waterline_protocol::page::{LockMode, SERIALIZATION_MESSAGE, ShardEpochs, ValidateReads, get_commit_lock_table};
-use waterline_types::{KeyRange, Result, TableId, TransactionId, error};
+use waterline_types::{KeyRange, Result, ShardId, TableId, TransactionId, error};
 
+use super::holders::get_min_holder;
 use super::range_lock::RangeLock;
-use super::{LockTable, RowLock};
+use super::{LockTable, RowKey, RowLock};
+
+fn is_exempt(request: &ValidateReads, writer: TransactionId) -> bool {
+    writer == request.transaction || request.exempt_sessions.contains(&writer.session)
+}
 
 impl<T> LockTable<T> {
     /// Locks the ranges of `request`, or fails if another transaction is committing a write in one.
@@ -17,7 +22,7 @@ impl<T> LockTable<T> {
             let is_locked = if is_single_key {
                 let row = RowLock::new(lock_table, &range.start, LockMode::Share, request_number);
                 !shards.contains(row.shard) || self.try_lock_row(id, row).is_ok()
-            } else if self.list_writers(request, lock_table, range).is_empty() {
+            } else if !self.has_committing_writer(request, lock_table, range) {
                 self.insert_read_range(request, lock_table, range, Vec::new());
                 true
             } else {
@@ -40,13 +45,17 @@ impl<T> LockTable<T> {
         self.admit_request(id, request_number, shards)?;
         let mut is_granted = true;
         for (table, range) in &request.ranges {
-            let writers = self.list_writers(request, *table, range);
-            is_granted &= writers.is_empty();
-            let is_same_request = |lock: &&mut RangeLock| {
+            let is_same_request = |lock: &RangeLock| {
                 (lock.transaction, *lock.request_numbers.start(), &lock.range, &lock.shards)
                     == (id, request_number, range, shards)
             };
-            match self.range_locks.get_mut(table).and_then(|locks| locks.iter_mut().find(is_same_request)) {
+            // The range lock admits no new writer, so only the first call examines every transaction.
+            let writers = match self.range_locks.get(table).into_iter().flatten().find(|lock| is_same_request(lock)) {
+                Some(lock) => self.list_writers(lock.awaited_writers.iter(), request, *table, range),
+                None => self.list_writers(self.transactions.keys(), request, *table, range),
+            };
+            is_granted &= writers.is_empty();
+            match self.range_locks.get_mut(table).into_iter().flatten().find(|lock| is_same_request(lock)) {
                 Some(lock) if lock.is_deadlock_victim => {
                     lock.awaited_writers.clear();
                     return Err(error!(
@@ -61,23 +70,45 @@ impl<T> LockTable<T> {
         is_granted.then(|| self.list_epochs(shards.iter())).transpose()
     }
 
-    /// Returns the other transactions that hold write locks in `range`.
-    fn list_writers(&self, request: &ValidateReads, table: TableId, range: &KeyRange) -> Vec<TransactionId> {
+    fn has_committing_writer(&self, request: &ValidateReads, table: TableId, range: &KeyRange) -> bool {
+        let get_bound = |key: &[u8]| (table, RowKey::from_slice(key), get_min_holder(TransactionId::default()));
+        let locks = self.commit_locks.range(get_bound(&range.start)..get_bound(&range.end));
+        let locks = locks.filter(|(_, key, _)| request.shards.contains(ShardId::for_key(key)));
+        let row_writers = locks.map(|(_, _, holder)| holder.transaction);
+        row_writers.chain(self.iter_range_writers(request, table, range)).any(|writer| !is_exempt(request, writer))
+    }
+
+    fn iter_range_writers(
+        &self,
+        request: &ValidateReads,
+        table: TableId,
+        range: &KeyRange,
+    ) -> impl Iterator<Item = TransactionId> {
+        let locks = self.range_locks.get(&table).into_iter().flatten();
+        let locks = locks.filter(|lock| lock.mode.conflicts_with(LockMode::Share));
+        locks.filter(|lock| lock.overlaps_range(range, &request.shards)).map(|lock| lock.transaction)
+    }
+
+    /// Returns the `candidates` that hold write locks in `range` and are not exempt from `request`.
+    fn list_writers<'a>(
+        &self,
+        candidates: impl Iterator<Item = &'a TransactionId>,
+        request: &ValidateReads,
+        table: TableId,
+        range: &KeyRange,
+    ) -> Vec<TransactionId> {
         let is_row_conflict = |row: &RowLock| {
             row.table == table
                 && row.mode.conflicts_with(LockMode::Share)
                 && request.shards.contains(row.shard)
                 && range.contains(&row.key)
         };
-        let is_range_conflict = |lock: &&RangeLock| {
-            lock.mode.conflicts_with(LockMode::Share) && lock.overlaps_range(range, &request.shards)
+        let range_writers: Vec<_> = self.iter_range_writers(request, table, range).collect();
+        let is_writer = |id: &TransactionId| {
+            range_writers.contains(id)
+                || self.transactions.get(id).is_some_and(|transaction| transaction.rows.iter().any(is_row_conflict))
         };
-        let row_writers = self.transactions.iter().filter(|(_, other)| other.rows.iter().any(is_row_conflict));
-        let range_writers = self.range_locks.get(&table).into_iter().flatten().filter(is_range_conflict);
-        let writers = row_writers.map(|(id, _)| *id).chain(range_writers.map(|lock| lock.transaction));
-        writers
-            .filter(|&writer| writer != request.transaction && !request.exempt_sessions.contains(&writer.session))
-            .collect()
+        candidates.copied().filter(|id| !is_exempt(request, *id) && is_writer(id)).collect()
     }
 
     fn insert_read_range(

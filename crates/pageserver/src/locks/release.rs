@@ -1,11 +1,13 @@
 //! Releasing locks and passing them to waiters.
 
+use std::collections::hash_map::Entry;
 use std::ops::RangeInclusive;
 
-use waterline_protocol::page::{LockMode, Participant, Release, WaitEdge};
+use smallvec::SmallVec;
+use waterline_protocol::page::{Participant, Release, WaitEdge, is_commit_lock_table};
 use waterline_types::{Epoch, Error, SessionId, ShardId, TransactionId, error};
 
-use super::{Completion, Holder, LockTable, RowLock, Waiter, WaiterId, get_target_lock};
+use super::{Completion, Conflict, LockTable, RequestId, RowLock, Waiter};
 
 impl<T> LockTable<T> {
     /// Applies a transaction's outcome. Earlier transactions of the slot can no longer commit, so they end too.
@@ -48,22 +50,30 @@ impl<T> LockTable<T> {
             lost_rows.extend(transaction.rows.extract_if(.., |row| is_lost(row.shard)).map(|row| (id, row)));
         }
         lost_rows.iter().for_each(|(id, row)| self.remove_holder(*id, row));
-        for lock in self.range_locks.values_mut().flatten() {
-            lock.shards = lock.shards.iter().filter(|&shard| !is_lost(shard)).collect();
+        let mut range_holders = Vec::new();
+        for lock in self.range_locks.values_mut().flatten().filter(|lock| lock.shards.iter().any(is_lost)) {
+            // A request that still waits is sent again for the remaining shards, so its lock and its edges end.
+            let is_granted = std::mem::take(&mut lock.awaited_writers).is_empty();
+            lock.shards = lock.shards.iter().filter(|&shard| is_granted && !is_lost(shard)).collect();
+            range_holders.push(lock.transaction);
         }
+        range_holders.into_iter().for_each(|holder| self.resume_range_queue(holder));
     }
 
     /// Fails the request of a deadlock's victim, if it waits here.
     pub fn fail_deadlock_victim(&mut self, edge: &WaitEdge) {
-        let (Participant::Transaction(id), Participant::Transaction(holder)) = (edge.waiter, edge.holder) else {
-            return;
-        };
-        let request_number = edge.request_number;
-        let error = error!(Deadlock, "deadlock detected: transaction {id} waits for transaction {holder}");
-        let is_victim =
-            |waiter: &Waiter<T>| waiter.request.transaction == id && waiter.request.request_number == request_number;
-        self.fail_waiters(is_victim, &error);
-        for lock in self.range_locks.values_mut().flatten().filter(|lock| lock.transaction == id) {
+        let Participant::Transaction(transaction) = edge.waiter else { return };
+        let id = RequestId { transaction, number: edge.request_number };
+        if let Some(waiter) = self.waiters.get(&id) {
+            let row = waiter.get_row();
+            let holder = (self.iter_blockers(&row).chain(self.iter_range_conflicts(transaction, &row)))
+                .find(|&holder| holder != transaction);
+            let Some(holder) = holder else { return };
+            let error = error!(Deadlock, "deadlock detected: transaction {transaction} waits for transaction {holder}");
+            self.fail_waiter(id, error);
+        }
+        let Participant::Transaction(holder) = edge.holder else { return };
+        for lock in self.range_locks.values_mut().flatten().filter(|lock| lock.transaction == transaction) {
             lock.is_deadlock_victim |= lock.awaited_writers.contains(&holder);
         }
     }
@@ -88,15 +98,14 @@ impl<T> LockTable<T> {
 
     fn release_requests(&mut self, id: TransactionId, numbers: &RangeInclusive<u32>) {
         let Some(transaction) = self.transactions.get_mut(&id) else { return };
-        let (has_range_locks, waiter_ids) = (transaction.has_range_locks, transaction.waiter_ids.clone());
+        let has_range_locks = transaction.has_range_locks;
         let mut rows = std::mem::take(&mut transaction.rows);
         if *numbers != (0..=u32::MAX) {
             transaction.rows.extend(rows.extract_if(.., |row| !numbers.contains(&row.request_number)));
         }
-        for waiter_id in waiter_ids {
-            if numbers.contains(&self.waiters[&waiter_id].request.request_number) {
-                self.fail_waiter(waiter_id, error!(Canceled, "the lock request of transaction {id} was released"));
-            }
+        let waiter_ids: SmallVec<[_; 1]> = self.iter_waiting_requests(id).collect();
+        for waiter_id in waiter_ids.into_iter().filter(|waiter_id| numbers.contains(&waiter_id.number)) {
+            self.fail_waiter(waiter_id, error!(Canceled, "the lock request of transaction {id} was released"));
         }
         rows.iter().for_each(|row| self.remove_holder(id, row));
         if has_range_locks {
@@ -104,74 +113,88 @@ impl<T> LockTable<T> {
                 locks.retain(|lock| lock.transaction != id || !contains_range(numbers, &lock.request_numbers));
                 !locks.is_empty()
             });
-            std::mem::take(&mut self.range_queue).into_iter().for_each(|waiter_id| self.resume_waiter(waiter_id));
+            self.resume_range_queue(id);
         }
         if !self.row_queues.is_empty() {
-            rows.iter().for_each(|row| self.resume_row_queue(row));
+            rows.iter().for_each(|row| self.resume_row_queue(row.key_hash));
         }
     }
 
     pub(super) fn remove_holder(&mut self, transaction: TransactionId, row: &RowLock) {
+        let holder = row.get_holder(transaction);
+        if let Entry::Occupied(mut holders) = self.holders.entry(row.key_hash)
+            && holders.get_mut().remove_holder(holder)
+        {
+            holders.remove();
+        }
         self.remove_link(transaction, row.key_hash);
-        if let std::collections::hash_map::Entry::Occupied(mut holders) = self.holders.entry(row.key_hash) {
-            let released = Holder { transaction, request_number: row.request_number, mode: row.mode };
-            holders.get_mut().retain(|holder| *holder != released);
-            if holders.get().is_empty() {
-                holders.remove();
-            }
+        if is_commit_lock_table(row.table) {
+            self.commit_locks.remove(&(row.table, row.key.clone(), holder));
         }
     }
 
-    /// Resumes, in arrival order, the waiters that `released` blocked and no holder blocks now.
-    pub(super) fn resume_row_queue(&mut self, released: &RowLock) {
-        let mut index = 0;
-        while let Some(&waiter_id) = self.row_queues.get(&released.key_hash).and_then(|queue| queue.get(index)) {
-            let Waiter { request, target_index, .. } = &self.waiters[&waiter_id];
-            let (id, row) = (request.transaction, get_target_lock(request, *target_index));
-            if self.iter_row_conflicts(id, &row).next().is_some() {
-                index += 1;
-                continue;
-            }
-            // The new holder blocks all that the old one did, so a long queue need not be walked.
-            let blocks_queue = row.mode >= released.mode.max(LockMode::NoKeyUpdate)
-                && self.transactions[&id].waiter_ids.len() == 1
-                && self.iter_range_conflicts(id, &row).next().is_none();
-            self.resume_waiter(waiter_id);
-            if blocks_queue {
-                break;
-            }
+    /// Resumes, in arrival order, the waiters of a row that none of its holders blocks.
+    pub(super) fn resume_row_queue(&mut self, key_hash: u64) {
+        while let Some(id) = self.find_unblocked_waiter(key_hash) {
+            self.resume_waiter(id);
         }
     }
 
-    pub(super) fn resume_waiter(&mut self, waiter_id: WaiterId) {
-        let completion = self.remove_waiter(waiter_id).and_then(|waiter| self.advance_request(waiter));
+    fn find_unblocked_waiter(&self, key_hash: u64) -> Option<RequestId> {
+        let candidates = self.row_queues.get(&key_hash)?.iter_heads().filter_map(|(arrival_number, head)| {
+            let row = self.get_waiter(head).get_row();
+            let Some(blocker) = self.iter_blockers(&row).find(|&holder| holder != head.transaction) else {
+                return Some((arrival_number, head));
+            };
+            // The blocker of the head blocks the whole class, apart from its own requests.
+            self.iter_waiting_requests(blocker).find_map(|id| {
+                let waiter = self.get_waiter(id);
+                let is_unblocked = waiter.conflict == Some(Conflict::Row { key_hash })
+                    && !self.has_row_conflict(blocker, &waiter.get_row());
+                is_unblocked.then_some((waiter.arrival_number, id))
+            })
+        });
+        candidates.min().map(|(_, id)| id)
+    }
+
+    fn resume_range_queue(&mut self, holder: TransactionId) {
+        let queue = self.range_queues.get(&holder).cloned().unwrap_or_default();
+        queue.into_values().for_each(|id| self.resume_waiter(id));
+    }
+
+    pub(super) fn resume_waiter(&mut self, id: RequestId) {
+        let completion = self.remove_waiter(id).and_then(|waiter| self.advance_request(waiter));
         self.completions.extend(completion);
     }
 
     fn fail_waiters(&mut self, predicate: impl Fn(&Waiter<T>) -> bool, error: &Error) {
-        let ids: Vec<WaiterId> =
-            self.waiters.iter().filter(|(_, waiter)| predicate(waiter)).map(|(&id, _)| id).collect();
-        ids.into_iter().for_each(|waiter_id| self.fail_waiter(waiter_id, error.clone()));
+        let ids: Vec<_> = self.waiters.iter().filter(|(_, waiter)| predicate(waiter)).map(|(&id, _)| id).collect();
+        ids.into_iter().for_each(|id| self.fail_waiter(id, error.clone()));
     }
 
-    pub(super) fn fail_waiter(&mut self, waiter_id: WaiterId, error: Error) {
-        if let Some(Waiter { token, request, .. }) = self.remove_waiter(waiter_id) {
+    pub(super) fn fail_waiter(&mut self, id: RequestId, error: Error) {
+        if let Some(Waiter { token, request, .. }) = self.remove_waiter(id) {
             self.completions.push(Completion { token, request, result: Err(error) });
         }
     }
 
-    /// The id may stay in the range queue, where it is skipped.
-    fn remove_waiter(&mut self, waiter_id: WaiterId) -> Option<Waiter<T>> {
-        let waiter = self.waiters.remove(&waiter_id)?;
-        self.transactions.get_mut(&waiter.request.transaction)?.waiter_ids.retain(|other| *other != waiter_id);
-        let key_hash = get_target_lock(&waiter.request, waiter.target_index).key_hash;
-        if let Some(queue) = self.row_queues.get_mut(&key_hash) {
-            // Ids are assigned in arrival order.
-            if let Ok(index) = queue.binary_search(&waiter_id) {
-                queue.remove(index);
+    fn remove_waiter(&mut self, id: RequestId) -> Option<Waiter<T>> {
+        let waiter = *self.waiters.remove(&id)?;
+        self.count_examined_entry();
+        match waiter.conflict.expect("a queued request has a conflict") {
+            Conflict::Row { key_hash } => {
+                let queue = self.row_queues.get_mut(&key_hash).expect("the waiter is in the queue of its row");
+                queue.remove_waiter(waiter.get_class(), waiter.arrival_number);
+                if queue.get_waiter_count() == 0 {
+                    self.row_queues.remove(&key_hash);
+                }
             }
-            if queue.is_empty() {
-                self.row_queues.remove(&key_hash);
+            Conflict::Range { holder } => {
+                let queue = self.range_queues.get_mut(&holder).expect("the waiter is in the queue of the holder");
+                queue.remove(&waiter.arrival_number);
+                if queue.is_empty() {
+                    self.range_queues.remove(&holder);
+                }
             }
         }
         Some(waiter)

@@ -10,9 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use pgrx::{pg_guard, pg_sys};
+use waterline_client::Participant;
 use waterline_client::gateway::block_on;
 use waterline_client::request::LockWaits;
-use waterline_client::{Participant, WaitEdge};
 
 use crate::builtin::replace_function;
 use crate::ddl::{shared, store};
@@ -49,13 +49,15 @@ unsafe fn is_waiting_for_storage(process: *mut pg_sys::PGPROC) -> bool {
     }
 }
 
-/// Returns the waiting and the holding process of each wait in storage.
-fn iter_blocked_pids(waits: &LockWaits) -> impl Iterator<Item = (i32, i32)> {
+/// Returns the processes that block the transactions of `pid` in storage.
+fn list_holder_pids(waits: &LockWaits, pid: i32) -> BTreeSet<i32> {
     let pids: BTreeMap<_, _> =
         waits.transactions.iter().map(|&(id, pid)| (Participant::Transaction(id), pid)).collect();
-    let get_pids =
-        move |edge: &WaitEdge| Some((*pids.get(&edge.waiter)?, pids.get(&edge.holder).copied().unwrap_or(REMOTE_PID)));
-    waits.edges.iter().filter_map(get_pids)
+    let own_edges = waits.edges.iter().filter(|edge| pids.get(&edge.waiter) == Some(&pid));
+    let (rows, mut holders): (BTreeSet<_>, _) =
+        own_edges.map(|edge| edge.holder).partition(|holder| matches!(holder, Participant::Row { .. }));
+    holders.extend(waits.edges.iter().filter(|edge| rows.contains(&edge.waiter)).map(|edge| edge.holder));
+    holders.iter().map(|holder| pids.get(holder).copied().unwrap_or(REMOTE_PID)).collect()
 }
 
 #[pg_guard]
@@ -66,8 +68,6 @@ unsafe extern "C-unwind" fn get_blocking_pids(call: pg_sys::FunctionCallInfo) ->
         return pg_sys::pg_blocking_pids(call);
     }
     let waits = store::run_separately(|storage| block_on(storage.list_lock_waits()));
-    let holders: BTreeSet<_> =
-        iter_blocked_pids(&waits).filter(|&(waiter, _)| waiter == pid).map(|(_, holder)| holder).collect();
-    let mut elements: Vec<_> = holders.into_iter().map(pg_sys::Datum::from).collect();
+    let mut elements: Vec<_> = list_holder_pids(&waits, pid).into_iter().map(pg_sys::Datum::from).collect();
     pg_sys::construct_array_builtin(elements.as_mut_ptr(), elements.len() as i32, pg_sys::INT4OID).into()
 }

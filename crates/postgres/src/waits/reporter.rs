@@ -13,7 +13,7 @@ use waterline_client::{Participant, WaitEdge};
 use waterline_types::Result;
 
 use super::local_waits::{LocalWait, iter_processes, list_local_waits};
-use super::{LOCK_WAIT_EVENT, get_wait_event, is_waiting_for_storage, iter_blocked_pids};
+use super::{LOCK_WAIT_EVENT, get_wait_event, is_waiting_for_storage};
 use crate::ddl::peers::PEER_WAIT_EVENT;
 use crate::ddl::shared::get_state;
 use crate::ddl::store::{Storage, try_run_separately};
@@ -90,7 +90,9 @@ impl Report {
     /// Returns whether the report had edges.
     unsafe fn send(self, storage: &mut Storage) -> Result<bool> {
         let waits = block_on(storage.list_lock_waits())?;
-        let blocked_pids: BTreeSet<_> = iter_blocked_pids(&waits).map(|(waiter, _)| waiter).collect();
+        let blocked_transactions: BTreeSet<_> = waits.edges.iter().map(|edge| edge.waiter).collect();
+        let get_blocked_pid = |&(id, pid)| blocked_transactions.contains(&Participant::Transaction(id)).then_some(pid);
+        let blocked_pids: BTreeSet<_> = waits.transactions.iter().filter_map(get_blocked_pid).collect();
         let storage_wait_event = get_state().storage_wait_event.load(Ordering::Relaxed);
         for process in iter_processes().filter(|&process| blocked_pids.contains(&(*process).pid)) {
             let event = get_wait_event(process);
@@ -98,7 +100,6 @@ impl Report {
         }
         let mut edges: Vec<_> = self.local_waits.iter().map(|&(edge, _)| edge).collect();
         // A process waits for its blocked transaction, and its other transactions wait for the process.
-        let blocked_transactions: BTreeSet<_> = waits.edges.iter().map(|edge| edge.waiter).collect();
         for &(id, pid) in waits.transactions.iter().filter(|(_, pid)| self.waiting_pids.contains(pid)) {
             let (transaction, process) = (Participant::Transaction(id), self.get_participant(pid));
             let (waiter, holder) = if blocked_transactions.contains(&transaction) {

@@ -93,6 +93,8 @@ pub struct Settings {
     pub session_timeout_ms: u64,
     /// How long a client retries an unavailable role before it reports an error.
     pub retry_timeout_ms: u64,
+    /// A further transaction that would wait for the same row fails with SQLSTATE 40001.
+    pub max_row_waiters: std::num::NonZeroUsize,
     /// Tables, as `name` or `schema.name`, that page servers keep wholly local.
     pub resident_tables: Vec<String>,
     /// A busy table with at most this many rows becomes resident without being listed.
@@ -132,6 +134,7 @@ impl Default for Settings {
             page_copy_percent: 5,
             session_timeout_ms: 3000,
             retry_timeout_ms: 30_000,
+            max_row_waiters: std::num::NonZeroUsize::new(4096).expect("the constant is not zero"),
             resident_tables: Vec::new(),
             max_resident_table_rows: 2_000_000,
             page_server_request_threads: None,
