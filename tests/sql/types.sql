@@ -74,3 +74,10 @@ INSERT INTO oddities SELECT 2, duration, ARRAY[timetz '12:00+00' AT TIME ZONE in
 SELECT *, query = 'a & (b & c)' FROM oddities;
 \evict
 UPDATE oddities SET id = id + 10 RETURNING *, query = 'a & (b & c)';
+-- A NaN keeps its sign inside a type that is stored as text.
+CREATE TYPE reading AS (value float8, label text);
+CREATE TABLE signed_nans AS SELECT ARRAY[nan, -nan] AS doubles, ARRAY[-nan::real] AS singles, point(-nan, nan) AS location,
+    (-nan, 'NaN')::reading AS reading FROM (VALUES ('NaN'::float8)) AS source (nan);
+\evict
+SELECT float8send(doubles[1]), float8send(doubles[2]), float4send(singles[1]), point_send(location),
+    float8send((reading).value), signed_nans FROM signed_nans;

@@ -15,6 +15,7 @@ unsafe extern "C" {
 }
 
 unsafe extern "C-unwind" {
+    fn datum_image_eq(left: Datum, right: Datum, is_by_value: bool, length: c_int) -> bool;
     fn datumEstimateSpace(datum: Datum, is_null: bool, is_by_value: bool, length: c_int) -> usize;
     fn datumSerialize(datum: Datum, is_null: bool, is_by_value: bool, length: c_int, output: &mut *mut u8);
     fn datumRestore(input: &mut *const u8, is_null: &mut bool) -> Datum;
@@ -106,33 +107,41 @@ impl TextForm {
         })
     }
 
-    /// Appends the text of `datum` to `row` if that parses to an equal value. Otherwise appends the datum's image as an
-    /// exceptional value.
-    pub unsafe fn encode_verified(self, datum: Datum, row: &mut Vec<u8>) {
+    /// Appends the text of `datum` to `row` if that parses to the same value. Otherwise appends the text and the datum's
+    /// image as an exceptional value. If `is_text_exact`, only a text with a NaN is parsed.
+    pub unsafe fn encode_verified(self, datum: Datum, is_text_exact: bool, row: &mut Vec<u8>) {
         self.with_text(datum, |text| {
+            // Neither the text nor the equality of a float tells the sign and payload of a NaN.
+            let has_nan = text.windows(3).any(|window| window == b"NaN");
+            if is_text_exact && !has_nan {
+                return Value::Bytes(text).encode(row);
+            }
             let flags = pg_sys::TYPECACHE_EQ_OPR_FINFO as c_int;
             let definition = &mut *pg_sys::lookup_type_cache(self.type_oid, flags);
+            let (is_by_value, length) = (definition.typbyval, c_int::from(definition.typlen));
+            let datum = if length == -1 { pg_sys::pg_detoast_datum(datum.cast_mut_ptr()).into() } else { datum };
             let equality = &mut definition.eq_opr_finfo;
             let is_exact = self.try_parse(text).is_some_and(|parsed| {
+                if has_nan {
+                    return call_guarded!(datum_image_eq(datum, parsed, is_by_value, length));
+                }
                 equality.fn_oid == Oid::INVALID
                     || pg_sys::FunctionCall2Coll(equality, pg_sys::DEFAULT_COLLATION_OID, datum, parsed).value() != 0
             });
             if is_exact {
                 return Value::Bytes(text).encode(row);
             }
-            let (is_by_value, length) = (definition.typbyval, c_int::from(definition.typlen));
-            let datum = if length == -1 { pg_sys::pg_detoast_datum(datum.cast_mut_ptr()).into() } else { datum };
             let mut image =
                 vec![IMAGE_MARKER; 1 + call_guarded!(datumEstimateSpace(datum, false, is_by_value, length))];
             call_guarded!(datumSerialize(datum, false, is_by_value, length, &mut image[1..].as_mut_ptr()));
-            Value::Exceptional(&image).encode(row);
+            Value::Exceptional(&[text, &image].concat()).encode(row);
         });
     }
 
-    /// Returns the value that has the text or the image `bytes`, in the current memory context.
+    /// Returns the value of `bytes`, a text and optionally an image, in the current memory context.
     pub unsafe fn parse(self, bytes: &[u8]) -> Datum {
-        if let [IMAGE_MARKER, image @ ..] = bytes {
-            return call_guarded!(datumRestore(&mut image.as_ptr(), &mut false));
+        if let Ok(text) = CStr::from_bytes_until_nul(bytes) {
+            return call_guarded!(datumRestore(&mut bytes[text.count_bytes() + 1..].as_ptr(), &mut false));
         }
         let _settings = CanonicalSettings::install();
         self.try_parse(bytes).unwrap_or_else(|| {
@@ -152,15 +161,20 @@ impl TextForm {
     }
 }
 
-/// Returns whether every value of `type_oid` is known to parse from its text. Many types have values that do not, such
+/// Returns the innermost type of an array, range or domain.
+pub unsafe fn get_innermost_type(type_oid: Oid) -> Oid {
+    let base_type = pg_sys::getBaseType(type_oid);
+    let inner_types = [pg_sys::get_range_subtype(base_type), pg_sys::get_element_type(base_type)];
+    inner_types.into_iter().find(|&inner| inner != Oid::INVALID).map_or(base_type, |inner| get_innermost_type(inner))
+}
+
+/// Returns whether every value of `type_oid` parses from its text, apart from the bits of a NaN. Many do not, such
 /// as a `circle` with a negative radius, or whose text loses something, such as the grouping in a `tsquery`.
 pub unsafe fn is_text_exact(type_oid: Oid) -> bool {
     use pg_sys::*;
-    let base_type = getBaseType(type_oid);
+    let base_type = get_innermost_type(type_oid);
     match get_typtype(base_type) as u8 {
         TYPTYPE_ENUM => true,
-        TYPTYPE_RANGE => is_text_exact(get_range_subtype(base_type)),
-        TYPTYPE_BASE if get_element_type(base_type) != Oid::INVALID => is_text_exact(get_element_type(base_type)),
         _ => [
             BOOLOID,
             BPCHAROID,

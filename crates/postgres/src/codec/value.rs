@@ -6,7 +6,7 @@ use pgrx::pg_sys::{self, Datum, Oid};
 use waterline_types::{ColumnType, Value, error};
 
 use super::numeric::{self, MAX_DECIMAL_BYTES, Numeric};
-use super::text_form::{TextForm, is_text_exact};
+use super::text_form::{TextForm, get_innermost_type, is_text_exact};
 use crate::error::raise_error;
 use crate::ffi::{self, ContextSwitch, VARLENA_HEADER_BYTES};
 
@@ -45,8 +45,10 @@ enum Representation {
     Name,
     Binary,
     TextForm,
-    /// As `TextForm`, but each value is parsed again before it is stored.
-    VerifiedTextForm,
+    /// As `TextForm`, but values are parsed again before they are stored: all, or those with a NaN.
+    VerifiedTextForm {
+        is_text_exact: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,8 +130,11 @@ impl ValueCodec {
             pg_sys::PG_NODE_TREEOID => Representation::Text,
             pg_sys::PG_NDISTINCTOID | pg_sys::PG_DEPENDENCIESOID | pg_sys::PG_MCV_LISTOID => Representation::Binary,
             _ if OID_TYPES.contains(&base_type.to_u32()) => Representation::Oid,
+            _ if [pg_sys::FLOAT4OID, pg_sys::FLOAT8OID].contains(&get_innermost_type(base_type)) => {
+                Representation::VerifiedTextForm { is_text_exact: true }
+            }
             _ if is_text_exact(base_type) => Representation::TextForm,
-            _ => Representation::VerifiedTextForm,
+            _ => Representation::VerifiedTextForm { is_text_exact: false },
         };
         Self { representation, text_form: TextForm::for_type(base_type) }
     }
@@ -151,7 +156,7 @@ impl ValueCodec {
             Representation::Text
             | Representation::Name
             | Representation::TextForm
-            | Representation::VerifiedTextForm => ColumnType::Text,
+            | Representation::VerifiedTextForm { .. } => ColumnType::Text,
             Representation::Binary => ColumnType::Binary,
         }
     }
@@ -183,7 +188,9 @@ impl ValueCodec {
             Representation::Text | Representation::Binary => Some(Value::Bytes(ffi::get_varlena_bytes(datum))),
             Representation::Name => Some(Value::Bytes(CStr::from_ptr(datum.cast_mut_ptr()).to_bytes())),
             Representation::TextForm => return self.text_form.with_text(datum, |text| Value::Bytes(text).encode(row)),
-            Representation::VerifiedTextForm => return self.text_form.encode_verified(datum, row),
+            Representation::VerifiedTextForm { is_text_exact } => {
+                return self.text_form.encode_verified(datum, is_text_exact, row);
+            }
         };
         match value {
             Some(value) => value.encode(row),
@@ -222,7 +229,7 @@ impl ValueCodec {
             (Value::Bytes(bytes), Representation::Name) if bytes.len() < NAME_BYTES => {
                 memory.copy_padded(bytes, NAME_BYTES)
             }
-            (Value::Bytes(text), Representation::TextForm | Representation::VerifiedTextForm)
+            (Value::Bytes(text), Representation::TextForm | Representation::VerifiedTextForm { .. })
             | (Value::Exceptional(text), _) => {
                 let _switch = ContextSwitch::new((memory.get_context)());
                 self.text_form.parse(text)
