@@ -19,6 +19,6 @@ pub use ids::{Epoch, Lsn, NodeName, ProcessId, SequenceId, SessionId, TableId, T
 pub use key::{Direction, KeyBuilder, KeyRange, SortOrder};
 pub use record::{Commit, Intent, Record};
 pub use row::{RowBuilder, RowReader, RowVersion, Value};
-pub use schema::{Column, ColumnType, TableDescriptor};
+pub use schema::{Column, ColumnType, SqlType, TableDescriptor};
 pub use shard::{SHARD_COUNT, ShardId, ShardSet};
 pub use write_batch::{Replaced, Write, WriteBatch, WriteBatchBuilder};

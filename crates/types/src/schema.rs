@@ -37,19 +37,108 @@ pub enum ColumnType {
     Binary,
 }
 
+/// What a column's values mean in PostgreSQL, which the column type alone does not tell: many types are stored as text.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SqlType {
+    /// The OID, modifier and name of the type, or of a domain's base type.
+    pub oid: u32,
+    pub modifier: i32,
+    pub name: String,
+    pub is_enum: bool,
+    /// Whether the column is in a primary key that is not deferrable.
+    pub is_primary_key: bool,
+    /// These three describe the column's collation, or the database's if the type has none.
+    pub has_byte_order: bool,
+    pub has_byte_equality: bool,
+    /// Whether the collation is the built-in `C.UTF-8`.
+    pub has_default_case_rules: bool,
+}
+
+impl SqlType {
+    /// Returns the PostgreSQL type that corresponds to `column_type`, for a table that PostgreSQL did not create.
+    pub fn for_column_type(column_type: ColumnType) -> Self {
+        let (oid, name) = match column_type {
+            ColumnType::Boolean => (16, "boolean"),
+            ColumnType::Int32 => (23, "integer"),
+            ColumnType::Int64 => (20, "bigint"),
+            ColumnType::Float32 => (700, "real"),
+            ColumnType::Float64 => (701, "double precision"),
+            ColumnType::Decimal { .. } => (1700, "numeric"),
+            ColumnType::Date => (1082, "date"),
+            ColumnType::Time => (1083, "time without time zone"),
+            ColumnType::Timestamp => (1114, "timestamp without time zone"),
+            ColumnType::TimestampTz => (1184, "timestamp with time zone"),
+            ColumnType::Uuid => (2950, "uuid"),
+            ColumnType::Text => (25, "text"),
+            ColumnType::Binary => (17, "bytea"),
+        };
+        let modifier = match column_type {
+            ColumnType::Decimal { precision, scale } => (i32::from(precision) << 16 | i32::from(scale)) + 4,
+            _ => -1,
+        };
+        Self {
+            oid,
+            modifier,
+            name: name.to_owned(),
+            is_enum: false,
+            is_primary_key: false,
+            has_byte_order: true,
+            has_byte_equality: true,
+            has_default_case_rules: true,
+        }
+    }
+}
+
 /// A column's position in [`TableDescriptor::columns`] is its stable id. Its type never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredColumn", into = "StoredColumn")]
 pub struct Column {
     pub name: String,
     pub column_type: ColumnType,
     pub is_dropped: bool,
     /// The encoded value of this column in rows written before it was added. Empty means null.
     pub missing_value: Bytes,
+    /// `None` in a descriptor of format version 1. A compute node adds it to the current descriptors when it starts.
+    pub sql_type: Option<SqlType>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredColumn(String, ColumnType, StoredAttributes, Bytes);
+
+/// Stored by variant index: append only. Format version 1 has a `bool` here, which is encoded like the first two.
+#[derive(Serialize, Deserialize)]
+enum StoredAttributes {
+    Live,
+    Dropped,
+    Typed { is_dropped: bool, sql_type: SqlType },
+}
+
+impl From<Column> for StoredColumn {
+    fn from(Column { name, column_type, is_dropped, missing_value, sql_type }: Column) -> Self {
+        let attributes = match sql_type {
+            Some(sql_type) => StoredAttributes::Typed { is_dropped, sql_type },
+            None if is_dropped => StoredAttributes::Dropped,
+            None => StoredAttributes::Live,
+        };
+        Self(name, column_type, attributes, missing_value)
+    }
+}
+
+impl From<StoredColumn> for Column {
+    fn from(StoredColumn(name, column_type, attributes, missing_value): StoredColumn) -> Self {
+        let (is_dropped, sql_type) = match attributes {
+            StoredAttributes::Live => (false, None),
+            StoredAttributes::Dropped => (true, None),
+            StoredAttributes::Typed { is_dropped, sql_type } => (is_dropped, Some(sql_type)),
+        };
+        Self { name, column_type, is_dropped, missing_value, sql_type }
+    }
 }
 
 impl Column {
     pub fn new(name: impl Into<String>, column_type: ColumnType) -> Self {
-        Self { name: name.into(), column_type, is_dropped: false, missing_value: Bytes::new() }
+        let sql_type = Some(SqlType::for_column_type(column_type));
+        Self { name: name.into(), column_type, is_dropped: false, missing_value: Bytes::new(), sql_type }
     }
 
     pub fn decode_missing_value(&self) -> crate::Result<Value<'_>> {
@@ -83,6 +172,23 @@ impl TableDescriptor {
 
     pub fn iter_field_ids(&self) -> impl Iterator<Item = i32> {
         (0..self.columns.len()).map(|position| self.get_field_id(position))
+    }
+
+    pub fn lacks_sql_types(&self) -> bool {
+        self.columns.iter().any(|column| !column.is_dropped && column.sql_type.is_none())
+    }
+
+    /// Returns this descriptor with the SQL types that it lacks and `newer`, a later one of the same table, has.
+    #[must_use]
+    pub fn with_sql_types_of(&self, newer: &Self) -> Self {
+        assert_eq!(self.id, newer.id);
+        let mut table = self.clone();
+        for (column, newer_column) in table.columns.iter_mut().zip(&newer.columns) {
+            if column.sql_type.is_none() {
+                column.sql_type = newer_column.sql_type.clone().map(|known| SqlType { is_primary_key: false, ..known });
+            }
+        }
+        table
     }
 
     /// Keeps the ids that the files of `previous` have, when the table is attached or detached. A new column whose id

@@ -63,6 +63,11 @@ struct Locale {
     provider: u8,
     is_deterministic: bool,
     sorts_as_bytes: bool,
+    has_c_character_classes: bool,
+    is_default: bool,
+    methods: *const std::ffi::c_void,
+    /// Valid only for the built-in provider.
+    builtin_name: *const std::ffi::c_char,
 }
 
 unsafe extern "C-unwind" {
@@ -74,8 +79,13 @@ unsafe fn get_locale<'a>(collation: Oid) -> &'a Locale {
     &*ffi::call_guarded!(pg_newlocale_from_collation(collation))
 }
 
+pub unsafe fn is_builtin_c_utf8(collation: Oid) -> bool {
+    let locale = get_locale(collation);
+    locale.provider == pg_sys::COLLPROVIDER_BUILTIN && std::ffi::CStr::from_ptr(locale.builtin_name) == c"C.UTF-8"
+}
+
 /// Returns whether `collation` sorts as bytes, or `None` if even its equality is not that of bytes.
-unsafe fn get_collation_order(collation: Oid) -> Option<bool> {
+pub unsafe fn get_collation_order(collation: Oid) -> Option<bool> {
     let locale = get_locale(collation);
     locale.is_deterministic.then_some(locale.sorts_as_bytes)
 }

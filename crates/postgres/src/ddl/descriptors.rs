@@ -116,7 +116,10 @@ unsafe fn get_put_change(relation: &OpenRelation) -> Option<CatalogChange> {
         _ => {}
     }
     let has_parent = class.relispartition && class.relkind as u8 != pg_sys::RELKIND_INDEX;
-    let descriptor = describe_relation(relation.0);
+    let mut descriptor = describe_relation(relation.0);
+    if (*relation.0).rd_index.is_null() {
+        super::sql_types::add_sql_types(relation, &mut descriptor);
+    }
     Some(CatalogChange::PutTable(TableDescriptor {
         database: to_string(pg_sys::get_database_name(pg_sys::MyDatabaseId)),
         namespace: to_string(pg_sys::get_namespace_name(class.relnamespace)),

@@ -15,7 +15,7 @@ use waterline_types::{Lsn, Result, error};
 use super::databases::TEMPLATE0_OID;
 use super::shared::{get_state, request_rebuild};
 use super::store::{self, HistoryEntry, try_run_separately};
-use super::{apply, locks, nodes, object_ids, progress};
+use super::{apply, locks, nodes, object_ids, progress, sql_types};
 
 /// The supervisor reads these two files in the data directory.
 const READY_FILE: &str = "waterline.ready";
@@ -27,13 +27,20 @@ const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_APPLY_DELAY: Duration = Duration::from_secs(3);
 const MAX_APPLY_ATTEMPTS: u32 = 10;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum TaskKind {
+    /// Loads all stored rows of the database.
+    Load,
+    ApplyHistory,
+    UpgradeDescriptors,
+}
+
 #[derive(Clone, Copy)]
 #[repr(C)]
 struct Task {
     /// For a load, 0 stands for the shared catalogs.
     database: u32,
-    /// Loads all stored rows of the database, instead of applying history.
-    is_load: bool,
+    kind: TaskKind,
     lsn: Lsn,
     /// The head at `lsn`.
     version: u64,
@@ -148,6 +155,23 @@ impl Launcher {
         nodes::register_node()
     }
 
+    /// No node serves clients before this has succeeded on one, so the head stays at `version` until then.
+    unsafe fn upgrade_descriptors(&mut self, version: u64, lsn: Lsn) {
+        loop {
+            let result = sql_types::list_databases_to_upgrade().and_then(|databases| {
+                let build_task = |&database| Task { database, kind: TaskKind::UpgradeDescriptors, lsn, version };
+                databases.iter().map(build_task).try_for_each(|task| self.run_worker(task))?;
+                Ok(databases.is_empty())
+            });
+            match result {
+                Ok(true) => return,
+                Ok(false) => {}
+                Err(error) => pgrx::log!("cannot upgrade the table descriptors: {error}"),
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
     unsafe fn load_catalog(&mut self) -> Result<()> {
         try_run_separately(|storage| store::create_tables(storage, self.last_builtin_oid))?;
         object_ids::renew_lease()?;
@@ -167,7 +191,7 @@ impl Launcher {
         }
         for database in databases {
             get_state().applied_version.store(0, Ordering::SeqCst);
-            self.run_worker(Task { database, is_load: true, lsn, version: head.version })?;
+            self.run_worker(Task { database, kind: TaskKind::Load, lsn, version: head.version })?;
             if get_state().get_applied_version() != head.version {
                 // A retry at a later position would miss the rows that were deleted in between.
                 request_rebuild(&format!("the catalog of database {database} was not loaded"));
@@ -175,6 +199,7 @@ impl Launcher {
             }
         }
         get_state().advance(head.version, Lsn::ZERO);
+        self.upgrade_descriptors(head.version, lsn);
         get_state().has_catalog.store(true, Ordering::SeqCst);
         Ok(())
     }
@@ -187,7 +212,7 @@ impl Launcher {
                 break;
             };
             if get_state().get_applied_version() < next_version {
-                self.run_worker(Task { database: entry.database, is_load: false, lsn, version })?;
+                self.run_worker(Task { database: entry.database, kind: TaskKind::ApplyHistory, lsn, version })?;
             }
             if get_state().get_applied_version() >= next_version {
                 return Ok(());
@@ -238,7 +263,10 @@ pub unsafe extern "C-unwind" fn waterline_run_catalog_worker(_argument: Datum) {
         let (context, source) = (pg_sys::GucContext::PGC_SUSET, pg_sys::GucSource::PGC_S_OVERRIDE);
         pg_sys::SetConfigOption(name.as_ptr(), c"0".as_ptr(), context, source);
     }
-    if task.is_load {
+    if task.kind == TaskKind::UpgradeDescriptors {
+        return run_in_transaction(|| store::run_separately(|storage| sql_types::upgrade_descriptors(storage)));
+    }
+    if task.kind == TaskKind::Load {
         return run_in_transaction(|| {
             let rows = store::run_separately(|storage| store::scan_database(storage, task.database, task.lsn));
             let changes = rows.into_iter().map(|(_, row)| row.change).collect();

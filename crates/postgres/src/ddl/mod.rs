@@ -35,6 +35,7 @@ mod refusals;
 mod release;
 mod sequence_rewrite;
 pub mod shared;
+mod sql_types;
 mod statements;
 mod statistics;
 pub mod store;

@@ -154,6 +154,14 @@ pub fn lock_head(storage: &mut Storage) -> Result<Option<Head>> {
     row.map(|row| decode_row(&row.row)).transpose()
 }
 
+/// Like [`lock_head`], but returns `None` instead of waiting.
+pub fn try_lock_head(storage: &mut Storage) -> Result<Option<Head>> {
+    match block_on(storage.lock(HISTORY, &get_head_key(), LockMode::Update, WaitPolicy::NoWait, false)) {
+        Err(error) if error.kind == ErrorKind::LockNotAvailable => Ok(None),
+        result => result?.map(|row| decode_row(&row.row)).transpose(),
+    }
+}
+
 pub fn read_entry(storage: &mut Storage, version: u64, lsn: Lsn) -> Result<Option<HistoryEntry>> {
     get_value(storage, HISTORY, &get_entry_key(version), lsn)
 }

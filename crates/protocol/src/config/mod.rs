@@ -80,6 +80,10 @@ pub struct Settings {
     pub fold_interval_ms: u64,
     /// How long a manifest stays readable after it is superseded.
     pub retention_seconds: u64,
+    /// The longest that the current column files keep a deleted row, a replaced version or a dropped column.
+    pub max_purge_delay_seconds: u64,
+    /// A write at or below this LSN is folded even if no column file holds the version that it replaces.
+    pub accept_missing_versions_through_lsn: u64,
     /// How long a position that the catalog has served stays readable.
     pub max_scan_seconds: u64,
     /// The age at which an analytics position is refused.
@@ -128,6 +132,8 @@ impl Default for Settings {
         Self {
             fold_interval_ms: 3000,
             retention_seconds: 2 * 3600,
+            max_purge_delay_seconds: 28 * 24 * 3600,
+            accept_missing_versions_through_lsn: 0,
             max_scan_seconds: 2 * 3600,
             max_staleness_seconds: 60,
             target_file_size: ByteSize::mib(512),
