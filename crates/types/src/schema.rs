@@ -5,6 +5,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Lsn, RowReader, TableId, Value};
 
+/// The system table that records where rows went whose key or partition changed. Only a snapshot below an entry's LSN
+/// needs the entry, so the metadata service removes those at or below the retention floor.
+pub const MOVED_ROWS: TableId = TableId(8);
+
 /// The Iceberg-level type of a column, and the [`Value`] variant that holds it. Any column may also hold `Null` and
 /// `Exceptional`. The stored encoding is the variant index: append only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use waterline_client::gateway::{Connection, block_on};
 use waterline_client::{CommandId, LockMode, RowRef, ScanOptions, Snapshot, Transaction, WaitPolicy};
 use waterline_types::record::CatalogChange;
+use waterline_types::schema::MOVED_ROWS;
 use waterline_types::{
     Column, ColumnType, ErrorKind, KeyBuilder, KeyRange, Lsn, Replaced, Result, RowBuilder, RowReader, SortOrder,
     TableDescriptor, TableId, Value, error,
@@ -30,8 +31,6 @@ pub const HISTORY: TableId = TableId(2);
 pub const NODES: TableId = TableId(3);
 /// Has no rows. Its keys name cluster-wide locks.
 pub const LOCKS: TableId = TableId(4);
-/// Where rows went whose key or partition changed. See `table::moves`.
-pub const MOVED_ROWS: TableId = TableId(8);
 const TABLE_NAMES: [(TableId, &str); 4] =
     [(MOVED_ROWS, "moved_rows"), (CATALOG_ROWS, "catalog_rows"), (HISTORY, "history"), (NODES, "nodes")];
 

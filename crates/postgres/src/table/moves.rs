@@ -13,9 +13,9 @@ use bytes::Bytes;
 use pgrx::pg_sys;
 use waterline_client::gateway::block_on;
 use waterline_client::{CommandId, Origin, Row, Snapshot, TraceVersions};
+use waterline_types::schema::MOVED_ROWS;
 use waterline_types::{KeyBuilder, Lsn, Replaced, RowBuilder, RowReader, SortOrder, TableId, Value};
 
-use crate::ddl::store::MOVED_ROWS;
 use crate::handle::Handle;
 use crate::local::BackendLocal;
 use crate::transaction;
