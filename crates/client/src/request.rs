@@ -57,9 +57,9 @@ pub enum Request {
     LockInSpeculation(Validation, LockRequest),
     /// Validates a speculation together with its insert checks.
     Validate(Validation, LockRequest),
-    /// Takes a shared lock on every key of a table, present or absent.
-    LockTable {
-        table: TableId,
+    /// Takes a shared lock on every key of the tables, present or absent.
+    LockTables {
+        tables: Vec<TableId>,
         request_number: u32,
         /// The names of the clients whose transactions the lock ignores.
         exempt_clients: Vec<String>,
@@ -209,6 +209,7 @@ pub struct CommitRequest {
     pub serializable_reads: Option<ReadSet>,
     pub tables: SmallVec<[TableId; 6]>,
     pub schema_lsn: Lsn,
+    pub catalog_lsn: Option<Lsn>,
     pub writes: WriteBatch,
     /// One for each of `writes` that replaces a row.
     pub changed_columns: SmallVec<[ColumnMask; 4]>,

@@ -230,6 +230,7 @@ pub unsafe fn resolve_for_scan(table: pg_sys::Relation, snapshot: pg_sys::Snapsh
         return Snapshot { lsn, ..resolve(snapshot) };
     }
     let resolved = resolve(snapshot);
+    ddl::check_statement_catalog();
     check_existence(table, resolved.lsn);
     resolved
 }

@@ -71,6 +71,7 @@ impl Session {
     fn begin_use(&mut self) -> Result<()> {
         if !self.is_active {
             self.is_active = true;
+            self.transaction.set_catalog_lsn(ddl::get_transaction_catalog_lsn());
             self.transaction.configure_spilling(SPILL_DIRECTORY.into(), settings::get_transaction_memory_bytes());
         }
         if self.get_savepoint_level() < NESTING_LEVEL.get() {

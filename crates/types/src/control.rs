@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::record::{
     CatalogChange, Lease, LeaseHolder, SequenceDefinition, SequenceRange, SequenceState, SingletonRole, Watermark,
 };
+pub use crate::session::{Session, SlotOutcome};
 use crate::{
     Column, Commit, Epoch, Intent, Lsn, NodeName, ProcessId, Record, Result, SHARD_COUNT, SequenceId, SessionId,
     ShardSet, TableDescriptor, TableId, TransactionId, error,
@@ -75,28 +76,6 @@ pub struct ShardPlacement {
     pub replicas: Vec<NodeName>,
     pub owner: Option<ProcessId>,
     pub epoch: Epoch,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Session {
-    pub client_name: String,
-    /// The last decided transaction of each slot, by slot.
-    outcomes: Vec<Option<SlotOutcome>>,
-}
-
-impl Session {
-    fn get_outcome(&self, slot: u32) -> Option<&SlotOutcome> {
-        self.outcomes.get(slot as usize)?.as_ref()
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SlotOutcome {
-    pub sequence: u64,
-    /// The commit's LSN, or the reason for the abort.
-    pub result: Result<Lsn>,
-    /// Bit `i` is set if the transaction with the sequence `sequence - i` committed.
-    pub commit_bits: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -174,6 +153,15 @@ impl ControlState {
         }
         if let Some(predecessor) = commit.predecessor.filter(|&predecessor| !self.has_committed(predecessor)) {
             return abort(error!(SerializationFailure, "the preceding transaction {predecessor} has not committed"));
+        }
+        let session = &self.sessions[&commit.transaction.session];
+        let catalog_lsn = commit.footprint.as_ref().and_then(|footprint| footprint.catalog_lsn);
+        if catalog_lsn.is_some_and(|lsn| lsn < session.missed_change_lsn) {
+            let Session { client_name, missed_change_lsn, .. } = session;
+            return abort(error!(
+                SerializationFailure,
+                "{client_name} missed a schema change or table lock at LSN {missed_change_lsn} during the transaction"
+            ));
         }
         for table in &commit.tables {
             let is_created =
@@ -269,7 +257,11 @@ impl ControlState {
             }
             Record::Abort { transaction, reason } => self.decide_transaction(*transaction, Err(reason.clone())),
             Record::OpenSession { client_name } => {
-                let session = Session { client_name: client_name.clone(), outcomes: Vec::new() };
+                let session = Session {
+                    client_name: client_name.clone(),
+                    missed_change_lsn: self.schema_lsn,
+                    outcomes: Vec::new(),
+                };
                 self.sessions.insert(SessionId(lsn.0), session);
             }
             Record::FenceSession(session) => {
@@ -330,6 +322,12 @@ impl ControlState {
                 }
                 CatalogChange::SetSequence(sequence, state) => self.set_sequence(*sequence, *state),
                 CatalogChange::Touch => {}
+                CatalogChange::InvalidateCatalogs { exempt_clients } => {
+                    let sessions =
+                        self.sessions.values_mut().filter(|each| !exempt_clients.contains(&each.client_name));
+                    sessions.for_each(|session| session.missed_change_lsn = self.lsn);
+                    continue;
+                }
                 CatalogChange::RequireUnwritten(..) | CatalogChange::RequireSequenceState(..) => continue,
             }
             self.schema_lsn = self.lsn;

@@ -74,6 +74,9 @@ pub struct CachedReads {
 pub struct Footprint {
     /// The commit is rejected if one of these, or the schema, has changed.
     pub cached_reads: Option<CachedReads>,
+    /// The position up to which the client's catalog had every change when the transaction began. The commit is rejected
+    /// if the client has missed a later change or table lock.
+    pub catalog_lsn: Option<Lsn>,
     /// One for each write that replaces a row, in order. A missing one means [`ColumnMask::ALL`].
     pub changed_columns: SmallVec<[ColumnMask; 4]>,
 }

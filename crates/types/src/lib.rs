@@ -8,6 +8,7 @@ pub mod key;
 pub mod record;
 pub mod row;
 pub mod schema;
+mod session;
 pub mod shard;
 pub mod varint;
 pub mod write_batch;

@@ -132,6 +132,11 @@ pub enum CatalogChange {
     RequireUnwritten(TableId, Lsn),
     /// Changes nothing. The commit is rejected unless the sequence has this state.
     RequireSequenceState(SequenceId, SequenceState),
+    /// Rejects the open transactions of every client but these, which hold the commit's locks and have its changes.
+    /// See [`Footprint::catalog_lsn`].
+    InvalidateCatalogs {
+        exempt_clients: Vec<String>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

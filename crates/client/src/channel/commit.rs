@@ -28,6 +28,7 @@ impl Channel {
             serializable_reads,
             tables,
             schema_lsn,
+            catalog_lsn,
             writes,
             changed_columns,
             catalog_changes,
@@ -36,7 +37,7 @@ impl Channel {
         if schema_lsn != Lsn::MAX {
             self.client.0.router.observe_schema_change(schema_lsn);
         }
-        let mut footprint = Footprint { cached_reads: None, changed_columns };
+        let mut footprint = Footprint { cached_reads: None, catalog_lsn, changed_columns };
         if let Some(mut validation) = validation {
             self.take_noted_locks(&mut validation, locks).await?;
             if let Some(renewed) = &self.get_or_begin_transaction().1.renewed_reads {

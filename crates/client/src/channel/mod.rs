@@ -133,8 +133,8 @@ impl Storage for Channel {
             Request::FinishLocks => Box::pin(self.finish_locks()).await,
             Request::LockInSpeculation(validation, locks) => self.lock_in_speculation(validation, locks).await,
             Request::Validate(validation, locks) => Box::pin(self.validate_speculation(validation, locks)).await,
-            Request::LockTable { table, request_number, exempt_clients } => {
-                Box::pin(self.lock_table(table, request_number, exempt_clients)).await
+            Request::LockTables { tables, request_number, exempt_clients } => {
+                Box::pin(self.lock_tables(tables, request_number, exempt_clients)).await
             }
             Request::GetLockProof(shards) => Box::pin(self.get_lock_proof(shards)).await,
             Request::RequireLocks(proof) => {

@@ -54,16 +54,17 @@ impl Channel {
     }
 
     /// Replies with a position that covers every writer that was waited for.
-    pub(super) async fn lock_table(
+    pub(super) async fn lock_tables(
         &mut self,
-        table: TableId,
+        tables: Vec<TableId>,
         request_number: u32,
         exempt_clients: Vec<String>,
     ) -> Result<Reply> {
         let sessions = self.client.fetch_control_state().await?.sessions.into_iter();
         let exempt_sessions: Vec<_> =
             sessions.filter(|(_, session)| exempt_clients.contains(&session.client_name)).map(|(id, _)| id).collect();
-        let reads = ReadSet { request_number, snapshot_lsn: Lsn::MAX, ranges: vec![(table, KeyRange::ALL)] };
+        let ranges = tables.into_iter().map(|table| (table, KeyRange::ALL)).collect();
+        let reads = ReadSet { request_number, snapshot_lsn: Lsn::MAX, ranges };
         self.lock_ranges(&reads, &exempt_sessions).await?;
         self.client.fetch_read_position().await.map(Reply::Position)
     }

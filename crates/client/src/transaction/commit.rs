@@ -16,6 +16,11 @@ const INTENT_BYTES: usize = 1024 * 1024;
 const INITIAL_BATCH_BYTES: usize = 512;
 
 impl<S: Storage> Transaction<S> {
+    /// Makes commits fail if this client misses a catalog change or table lock above `lsn`.
+    pub fn set_catalog_lsn(&mut self, lsn: Lsn) {
+        self.catalog_lsn = Some(lsn);
+    }
+
     /// Commits the writes, which were made under the schema at `schema_lsn`, and returns the commit's LSN. Returns
     /// `None` if there was nothing to log.
     ///
@@ -50,6 +55,7 @@ impl<S: Storage> Transaction<S> {
             serializable_reads: reads.map(|reads| reads.into_read_set(self.request_number)),
             tables,
             schema_lsn,
+            catalog_lsn: self.catalog_lsn,
             writes,
             changed_columns,
             catalog_changes: std::mem::take(&mut self.catalog_changes),

@@ -192,13 +192,13 @@ impl<S: Storage> Transaction<S> {
         Ok(())
     }
 
-    /// Waits for the writers of `table` to end, and blocks later ones until this transaction ends. The transactions
+    /// Waits for the writers of `tables` to end, and blocks later ones until this transaction ends. The transactions
     /// of the clients named in `exempt_clients` are ignored.
-    pub async fn lock_table(&mut self, table: TableId, exempt_clients: Vec<String>) -> Result<()> {
+    pub async fn lock_tables(&mut self, tables: Vec<TableId>, exempt_clients: Vec<String>) -> Result<()> {
         self.validate_speculation().await?;
         self.check_inserts().await?;
         self.request_number += 1;
-        let request = Request::LockTable { table, request_number: self.request_number, exempt_clients };
+        let request = Request::LockTables { tables, request_number: self.request_number, exempt_clients };
         let position = execute!(self.storage, request, Reply::Position(position) => position);
         self.observe_lsn(position.lsn);
         Ok(())

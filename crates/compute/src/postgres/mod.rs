@@ -171,7 +171,8 @@ impl Server<'_> {
             let mut status = context.status.lock();
             status.is_ready = exit_status.is_none() && data_directory.join(READY_FILE).exists();
             // The gateway reports its own problems in the same field.
-            let problem = std::fs::read_to_string(data_directory.join(PROBLEM_FILE)).ok();
+            let problem =
+                std::fs::read_to_string(data_directory.join(PROBLEM_FILE)).ok().filter(|_| exit_status.is_none());
             if status.problem.is_none() || status.problem == last_problem {
                 status.problem.clone_from(&problem);
             }

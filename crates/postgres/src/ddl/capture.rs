@@ -8,7 +8,10 @@ use std::cell::Cell;
 
 use pgrx::pg_sys;
 
-use super::catalog::{Catalog, OpenRelation, get_catalog_oids, iter_page_tuples};
+use super::catalog::{
+    CLASS, CLASS_OID_INDEX, Catalog, OpenRelation, build_oid_key, get_catalog_oids, iter_page_tuples,
+    scan_catalog_with_snapshot,
+};
 use crate::local::BackendLocal;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,6 +83,16 @@ unsafe fn capture_page(catalog_oid: u32, buffer: pg_sys::Buffer, block: u32, row
         };
         rows.push(CapturedRow { tuple: pg_sys::heap_copytuple(&mut tuple), state });
     }
+}
+
+/// Returns the committed `pg_class` row of `relation`, if the current transaction has updated or deleted it.
+pub unsafe fn find_replaced_class_row(relation: pg_sys::Oid) -> Option<pg_sys::HeapTuple> {
+    let classes = OpenRelation::open(CLASS.into(), pg_sys::AccessShareLock);
+    let (keys, snapshot) = (&mut [build_oid_key(1, relation)], &raw mut pg_sys::SnapshotAnyData);
+    scan_catalog_with_snapshot(&classes, CLASS_OID_INDEX.into(), keys, snapshot).into_iter().find(|&tuple| {
+        is_current_transaction(get_deleting_transaction((*tuple).t_data))
+            && !is_current_transaction(pg_sys::HeapTupleHeaderGetXmin((*tuple).t_data))
+    })
 }
 
 unsafe fn is_current_transaction(id: pg_sys::TransactionId) -> bool {

@@ -19,7 +19,7 @@ pub const INHERITS: u32 = 2611;
 pub const NAMESPACE: u32 = 2615;
 pub const SHARED_DEPEND: u32 = 1214;
 pub const STATISTIC: u32 = 2619;
-const CLASS_OID_INDEX: u32 = 2662;
+pub const CLASS_OID_INDEX: u32 = 2662;
 const DEPENDER_INDEX: u32 = 2673;
 const SHARED_DEPENDER_INDEX: u32 = 1232;
 const FIRST_UNPINNED_OID: u32 = 12000;
@@ -107,13 +107,29 @@ pub unsafe fn get_catalog_oids() -> &'static [u32] {
     })
 }
 
+/// Returns the condition that the column with the attribute number `column` equals `oid`.
+pub unsafe fn build_oid_key(column: i16, oid: Oid) -> pg_sys::ScanKeyData {
+    let mut key = pg_sys::ScanKeyData::default();
+    pg_sys::ScanKeyInit(&mut key, column, pg_sys::BTEqualStrategyNumber as u16, pg_sys::F_OIDEQ.into(), oid.into());
+    key
+}
+
 /// Returns copies of the matching tuples. An invalid `index` scans the heap.
 pub unsafe fn scan_catalog(
     relation: &OpenRelation,
     index: Oid,
     keys: &mut [pg_sys::ScanKeyData],
 ) -> Vec<pg_sys::HeapTuple> {
-    let (has_index, snapshot) = (index != Oid::INVALID, &raw mut pg_sys::SnapshotSelfData);
+    scan_catalog_with_snapshot(relation, index, keys, &raw mut pg_sys::SnapshotSelfData)
+}
+
+pub unsafe fn scan_catalog_with_snapshot(
+    relation: &OpenRelation,
+    index: Oid,
+    keys: &mut [pg_sys::ScanKeyData],
+    snapshot: pg_sys::Snapshot,
+) -> Vec<pg_sys::HeapTuple> {
+    let has_index = index != Oid::INVALID;
     let scan = pg_sys::systable_beginscan(relation.0, index, has_index, snapshot, keys.len() as i32, keys.as_mut_ptr());
     let tuples = std::iter::from_fn(|| Some(pg_sys::systable_getnext(scan)).filter(|tuple| !tuple.is_null()));
     let copies = tuples.map(|tuple| pg_sys::heap_copytuple(tuple)).collect();

@@ -2,18 +2,20 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use pgrx::pg_sys::{self, Oid};
+use pgrx::pg_sys::{self, FormData_pg_class, Oid};
 use waterline_client::gateway::block_on;
 use waterline_client::{LockMode, WaitPolicy};
 use waterline_types::record::CatalogChange;
 use waterline_types::{Lsn, TableId};
 
-use super::catalog::{self, get_form, has_new_storage};
+use super::catalog::{self, OpenRelation, get_form, has_new_storage};
 use super::store::{self, CATALOG_ROWS, LOCKS, StoredRow};
-use super::{locks, peers, utility};
+use super::{capture, locks, peers, utility};
 use crate::local::BackendLocal;
-use crate::{settings, transaction};
+use crate::relation::get_storage_id;
+use crate::{settings, snapshot, transaction};
 
 /// The first component of a key in `LOCKS`.
 pub enum LockKind {
@@ -26,7 +28,7 @@ pub enum LockKind {
 static FENCED_TABLES: BackendLocal<RefCell<BTreeSet<TableId>>> = BackendLocal::new(RefCell::new(BTreeSet::new()));
 
 /// Must run when a transaction or subtransaction releases its locks.
-pub fn forget_fences() {
+pub fn clear_fenced_tables() {
     FENCED_TABLES.borrow_mut().clear();
 }
 
@@ -48,36 +50,67 @@ pub unsafe fn lock_relation(oid: Oid, wait_policy: WaitPolicy) {
 /// nodes and returns true; the caller must then read at a new position.
 #[inline]
 pub unsafe fn fence_writers(relation: pg_sys::Relation) -> bool {
-    (utility::is_running_ddl() || utility::is_maintenance()) && fence_relation(relation)
+    (utility::is_running_ddl() || utility::is_maintenance()) && fence_scanned_relation(relation)
 }
 
 #[cold]
-pub unsafe fn fence_relation(relation: pg_sys::Relation) -> bool {
+unsafe fn fence_scanned_relation(relation: pg_sys::Relation) -> bool {
     let is_locked = |mode: u32| pg_sys::CheckRelationLockedByMe(relation, mode as i32, true);
-    let table = TableId((*relation).rd_locator.relNumber.into());
+    let table = get_storage_id(relation);
     if has_new_storage(relation) || !(*relation).rd_index.is_null() {
         return false;
     }
-    if FENCED_TABLES.borrow().contains(&table) {
-        return is_locked(pg_sys::ShareLock);
-    }
     if is_locked(pg_sys::ShareLock) {
-        peers::acquire_locks(&locks::list_cluster_locks());
-        // The lock stops the writers of a node that did not answer or joins later, and the precondition catches those
-        // that take no row lock. The other nodes have no writers left, and may still lock rows.
-        let locking_nodes = peers::list_locking_nodes();
-        transaction::with(|storage| {
-            block_on(storage.lock_table(table, locking_nodes))?;
-            storage.add_catalog_change(CatalogChange::RequireUnwritten(table, storage.get_newest_known_lsn()));
-            Ok(())
-        });
-    } else if utility::is_maintenance() && is_locked(pg_sys::ShareUpdateExclusiveLock) {
-        super::statistics::begin_analysis(relation);
-        return false;
-    } else {
-        return false;
+        if !FENCED_TABLES.borrow().contains(&table) {
+            acquire_cluster_locks();
+        }
+        return true;
     }
-    FENCED_TABLES.borrow_mut().insert(table)
+    if utility::is_maintenance() && is_locked(pg_sys::ShareUpdateExclusiveLock) {
+        super::statistics::begin_analysis(relation);
+    }
+    false
+}
+
+/// Extends the DDL locks that this backend holds to the whole cluster.
+pub unsafe fn acquire_cluster_locks() {
+    acquire_cluster_locks_within(settings::get_lock_timeout());
+}
+
+pub unsafe fn acquire_cluster_locks_within(timeout: Option<Duration>) {
+    let cluster_locks = locks::list_cluster_locks();
+    if peers::acquire_locks_within(&cluster_locks, timeout) {
+        snapshot::discard_position();
+    }
+    let writer_locks = cluster_locks.iter().filter(|lock| lock.excludes_writers());
+    let tables = writer_locks.filter_map(|lock| find_committed_storage(lock.get_relation_oid()?.into()));
+    let new_tables: BTreeSet<_> = tables.filter(|table| !FENCED_TABLES.borrow().contains(table)).collect();
+    if new_tables.is_empty() {
+        return;
+    }
+    // The lock stops the writers of a node that did not answer or joins later, and the precondition catches those that
+    // take no row lock. The other nodes have no writers left, and may still lock rows.
+    let locking_nodes = peers::list_locking_nodes();
+    transaction::with(|storage| {
+        block_on(storage.lock_tables(new_tables.iter().copied().collect(), locking_nodes))?;
+        let lsn = storage.get_newest_known_lsn();
+        new_tables.iter().for_each(|&table| storage.add_catalog_change(CatalogChange::RequireUnwritten(table, lsn)));
+        Ok(())
+    });
+    snapshot::discard_position();
+    FENCED_TABLES.borrow_mut().extend(new_tables);
+}
+
+/// Returns the storage in which other transactions write the table `oid`, even if this one has replaced or dropped it.
+unsafe fn find_committed_storage(oid: Oid) -> Option<TableId> {
+    let get_table_id = |class: &FormData_pg_class| {
+        let is_table = matches!(class.relkind as u8, pg_sys::RELKIND_RELATION | pg_sys::RELKIND_MATVIEW);
+        (is_table && class.relam != pg_sys::HEAP_TABLE_AM_OID).then(|| TableId(class.relfilenode.into()))
+    };
+    match OpenRelation::try_open(oid, pg_sys::NoLock) {
+        Some(relation) if !has_new_storage(relation.0) => get_table_id(relation.get_class()),
+        _ => get_table_id(get_form(capture::find_replaced_class_row(oid)?)),
+    }
 }
 
 /// Returns whether the current storage of `relation` holds its contents as of `lsn`. An index that was built later

@@ -77,8 +77,6 @@ pub unsafe fn wait_for_latch(timeout: Duration) {
 
 struct Launcher {
     last_builtin_oid: u32,
-    /// The schema position up to which sequence resets have been processed.
-    sequences_lsn: Lsn,
     last_membership_check: Instant,
     last_head_read: Instant,
 }
@@ -92,12 +90,8 @@ pub unsafe extern "C-unwind" fn waterline_run_catalog_launcher(_argument: Datum)
     pg_sys::StartTransactionCommand();
     let last_builtin_oid = pg_sys::get_role_oid(super::peers::PEER_ROLE.as_ptr(), false).into();
     pg_sys::AbortCurrentTransaction();
-    let mut launcher = Launcher {
-        last_builtin_oid,
-        sequences_lsn: Lsn::ZERO,
-        last_membership_check: Instant::now(),
-        last_head_read: Instant::now(),
-    };
+    let mut launcher =
+        Launcher { last_builtin_oid, last_membership_check: Instant::now(), last_head_read: Instant::now() };
     let mut last_result = None;
     loop {
         let result = launcher.synchronize();
@@ -126,30 +120,34 @@ impl Launcher {
             self.load_catalog()?;
         }
         let position = try_run_separately(|storage| block_on(storage.fetch_read_position()))?;
+        let has_schema_changed = position.schema_lsn > state.freshness.get_synchronized_lsn();
+        // The change may be this node's removal, and DDL waits only for the leases of registered nodes.
+        let is_check_due = has_schema_changed || self.last_membership_check.elapsed() > MEMBERSHIP_CHECK_INTERVAL;
+        let membership_result = if is_check_due { self.check_membership() } else { Ok(()) };
+        if has_schema_changed {
+            apply_control_state(position.lsn)?;
+        }
         // Entries with only statistics do not show in the schema position.
-        let may_lack_statistics = state.awaited_version.load(Ordering::SeqCst) > state.get_applied_version()
+        let may_lack_statistics = state.awaited_version.load(Ordering::SeqCst) > state.get_visible_version()
             || self.last_head_read.elapsed() > HEAD_POLL_INTERVAL;
-        if may_lack_statistics || position.schema_lsn.0 > state.visible_schema_lsn.load(Ordering::SeqCst) {
+        if has_schema_changed || may_lack_statistics {
             self.last_head_read = Instant::now();
             let version = try_run_separately(|storage| store::read_head(storage, position.lsn))?.version;
-            while state.get_applied_version() < version {
-                self.apply_history(version, position.lsn)?;
+            // Other processes apply entries too, so the applied version is read once for each iteration.
+            while let Some(applied_version) = Some(state.get_applied_version()).filter(|&applied| applied < version) {
+                self.apply_history(applied_version + 1, version, position.lsn)?;
+            }
+            while state.get_visible_version() < version {
+                wait_for_latch(Duration::from_millis(1));
             }
             state.advance(version, position.schema_lsn);
-            state.announce_progress(position.schema_lsn);
+            state.freshness.set_synchronized_lsn(position.schema_lsn);
+            state.mark_visible(version, position.schema_lsn);
         }
-        if position.schema_lsn > self.sequences_lsn && !state.sequence_ranges.is_unused() {
-            let control = try_run_separately(|storage| block_on(storage.fetch_control_state()))?;
-            control.sequence_resets.iter().for_each(|(&id, &lsn)| state.sequence_ranges.discard_range(id, lsn));
-            self.sequences_lsn = control.schema_lsn;
-        }
-        self.check_membership()
+        membership_result
     }
 
     unsafe fn check_membership(&mut self) -> Result<()> {
-        if self.last_membership_check.elapsed() < MEMBERSHIP_CHECK_INTERVAL {
-            return Ok(());
-        }
         self.last_membership_check = Instant::now();
         nodes::terminate_orphaned_sessions()?;
         nodes::register_node()
@@ -204,8 +202,8 @@ impl Launcher {
         Ok(())
     }
 
-    unsafe fn apply_history(&mut self, version: u64, lsn: Lsn) -> Result<()> {
-        let next_version = get_state().get_applied_version() + 1;
+    /// Applies at least the entry `next_version`. `version` is the head at `lsn`.
+    unsafe fn apply_history(&mut self, next_version: u64, version: u64, lsn: Lsn) -> Result<()> {
         for _ in 0..MAX_APPLY_ATTEMPTS {
             // Reading the entry again tells a failure of storage from one of the entry.
             let Some(entry) = try_run_separately(|storage| store::read_entry(storage, next_version, lsn))? else {
@@ -250,6 +248,22 @@ impl Launcher {
         pg_sys::pfree(handle.cast());
         Ok(())
     }
+}
+
+/// Discards the sequence ranges that were reset at or below `lsn`, and records the last change that this node missed.
+unsafe fn apply_control_state(lsn: Lsn) -> Result<()> {
+    let control = try_run_separately(|storage| block_on(storage.fetch_control_state()))?;
+    if control.lsn < lsn {
+        return Err(error!(Unavailable, "the control state at LSN {} is older than the position {lsn}", control.lsn));
+    }
+    let state = get_state();
+    control.sequence_resets.iter().for_each(|(&id, &lsn)| state.sequence_ranges.discard_range(id, lsn));
+    let own_name = nodes::get_own_name();
+    let own_sessions = control.sessions.values().filter(|session| session.client_name == own_name);
+    let missed_lsn = own_sessions.map(|session| session.missed_change_lsn).max();
+    // A later position is that of a table lock, which does not affect reads.
+    state.freshness.record_missed_change(missed_lsn.unwrap_or(Lsn::MAX).min(control.schema_lsn));
+    Ok(())
 }
 
 #[pg_guard]

@@ -70,6 +70,10 @@ impl HeldLock {
         Self { mode, ..self }
     }
 
+    pub fn excludes_writers(&self) -> bool {
+        self.mode >= pg_sys::ShareLock && !self.is_barrier
+    }
+
     pub fn get_relation_oid(&self) -> Option<u32> {
         (u32::from(self.tag_type) == LockTagType::LOCKTAG_RELATION).then_some(self.fields.1)
     }

@@ -8,6 +8,8 @@
 //! - A node applies history entries in order, each under the locks that its transaction held.
 //! - No statement reads at a position whose schema changes the node has not applied (`wait_for_schema`).
 //! - The log rejects a write to a table that changed above the node's `get_schema_lsn`.
+//! - The log rejects every transaction that was open on a node while it missed a change or a table lock (`freshness`).
+//! - A lock that excludes writers is also held in storage, against the nodes that do not hold it (`fence`).
 //!
 //! The local catalog is disposable. After a crash or any doubt, the supervisor rebuilds it from storage.
 
@@ -20,6 +22,7 @@ mod databases;
 mod descriptors;
 mod exported_snapshot;
 mod fence;
+mod freshness;
 mod launcher;
 mod libpq;
 mod local_objects;
@@ -51,6 +54,7 @@ use pgrx::{pg_guard, pg_sys};
 use waterline_types::Lsn;
 
 pub use self::fence::{exists_at, fence_writers, get_wait_policy};
+pub use self::freshness::{check_statement_catalog, get_transaction_catalog_lsn, wait_for_catalog_lease};
 pub use self::launcher::{describe_process, wait_for_latch};
 pub use self::peer_session::serve_peer;
 pub use self::progress::wait_for_schema;
@@ -81,6 +85,7 @@ pub unsafe fn initialize() {
     advisory::install_hooks();
     exported_snapshot::install_hooks();
     launcher::register();
+    freshness::register_process();
     pg_sys::RegisterXactCallback(Some(observe_transaction), null_mut());
     pg_sys::RegisterSubXactCallback(Some(observe_subtransaction), null_mut());
     NEXT_AUTHENTICATION_HOOK = ClientAuthentication_hook;
@@ -120,7 +125,7 @@ unsafe extern "C-unwind" fn observe_transaction(event: pg_sys::XactEvent::Type, 
     peers::end_transaction();
     peer_session::end_transaction();
     locks::end_transaction();
-    fence::forget_fences();
+    fence::clear_fenced_tables();
     sequence_rewrite::forget_copied_sequences();
     local_objects::end_transaction(is_committed);
     databases::end_transaction(is_committed);
@@ -134,7 +139,7 @@ unsafe extern "C-unwind" fn observe_subtransaction(
     _argument: *mut c_void,
 ) {
     if event == pg_sys::SubXactEvent::SUBXACT_EVENT_ABORT_SUB {
-        fence::forget_fences();
+        fence::clear_fenced_tables();
         sequence_rewrite::forget_copied_sequences();
     }
 }
@@ -146,7 +151,8 @@ unsafe extern "C-unwind" fn check_catalog_is_loaded(port: *mut c_void, status: c
     if let Some(next_hook) = NEXT_AUTHENTICATION_HOOK {
         call_guarded!(next_hook(port, status));
     }
-    if shared::get_state().visible_schema_lsn.load(Ordering::SeqCst) == 0 {
+    if shared::get_state().freshness.get_synchronized_lsn() == Lsn::ZERO {
         crate::error::Report::new("57P03", "the compute node is loading its catalog from storage").raise();
     }
+    wait_for_catalog_lease();
 }

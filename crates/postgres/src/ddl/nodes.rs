@@ -8,6 +8,7 @@ use pgrx::pg_sys;
 use serde::{Deserialize, Serialize};
 use waterline_client::gateway::block_on;
 use waterline_client::{LockMode, WaitPolicy};
+use waterline_types::record::CatalogChange;
 use waterline_types::{KeyBuilder, KeyRange, Result, SortOrder};
 
 use super::shared::{get_setting, get_state};
@@ -33,9 +34,13 @@ fn write_node(storage: &mut Storage, name: &str, node: Option<&Node>) -> Result<
     block_on(storage.lock(NODES, &key, LockMode::Update, WaitPolicy::Block, false))?;
     match node {
         Some(node) => store::put_value(storage, NODES, key, node)?,
-        None => store::delete_value(storage, NODES, key)?,
+        None => {
+            // Table locks no longer reach the node. Its next session inherits this change as missed.
+            storage.add_catalog_change(CatalogChange::Touch);
+            store::delete_value(storage, NODES, key)?;
+        }
     }
-    store::commit(storage)
+    store::commit(storage).map(drop)
 }
 
 pub unsafe fn register_node() -> Result<()> {

@@ -1,8 +1,8 @@
 //! Runs the cluster-wide part of DDL: a session on each other node takes the same locks, and applies the history entry
 //! before the client sees the commit.
 //!
-//! No promise depends on this module. A node that does not answer is skipped: the log rejects its writes under the
-//! old schema, and its next read position makes it catch up. With the module, its transactions wait instead of failing.
+//! A node that does not answer is skipped. The commit then makes the log reject that node's open transactions, and the
+//! node catches up by itself (`freshness`).
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -11,13 +11,15 @@ use std::time::{Duration, Instant};
 
 use pgrx::pg_sys;
 use serde::{Deserialize, Serialize};
+use waterline_types::record::CatalogChange;
 use waterline_types::{Lsn, SequenceId};
 
 use super::catalog::to_string;
+use super::freshness::LEASE_DURATION;
 use super::libpq::{Failure, PeerConnection};
 use super::locks::HeldLock;
 use super::nodes::{self, Node};
-use super::store::HistoryEntry;
+use super::store::{self, HistoryEntry};
 use crate::error::{OrRaise, Report};
 use crate::local::BackendLocal;
 use crate::settings;
@@ -82,6 +84,8 @@ struct Peers {
     /// The sessions that have begun a transaction for the current one, or `None` before the first request.
     active: Option<Vec<Peer>>,
     idle: Vec<Peer>,
+    /// The number of other nodes that were registered at the transaction's first request.
+    registered_count: usize,
     /// The locks that some node may hold.
     requested_locks: BTreeSet<HeldLock>,
     /// The locks that all active sessions hold.
@@ -91,6 +95,7 @@ struct Peers {
 static PEERS: BackendLocal<RefCell<Peers>> = BackendLocal::new(RefCell::new(Peers {
     active: None,
     idle: Vec::new(),
+    registered_count: 0,
     requested_locks: BTreeSet::new(),
     granted_locks: BTreeSet::new(),
 }));
@@ -191,15 +196,18 @@ unsafe fn report_skipped(node: &Node, failure: &Failure) {
 
 /// Takes the active sessions out of the backend's state, so that an error closes them.
 unsafe fn take_active_peers() -> Vec<Peer> {
-    if let Some(peers) = PEERS.borrow_mut().active.replace(Vec::new()) {
-        return peers;
+    if let Some(peers) = &mut PEERS.borrow_mut().active {
+        return std::mem::take(peers);
     }
+    let other_nodes = nodes::list_other_nodes().or_raise();
+    PEERS.borrow_mut().active = Some(Vec::new());
     let mut idle_peers = std::mem::take(&mut PEERS.borrow_mut().idle);
+    PEERS.borrow_mut().registered_count = other_nodes.len();
     let begin_on_node = |node: Node| {
         let index = idle_peers.iter().position(|peer| peer.node == node);
         Peer::begin(node, index.map(|index| idle_peers.swap_remove(index).connection))
     };
-    nodes::list_other_nodes().or_raise().into_iter().filter_map(begin_on_node).collect()
+    other_nodes.into_iter().filter_map(begin_on_node).collect()
 }
 
 pub fn is_granted(lock: &HeldLock) -> bool {
@@ -209,6 +217,21 @@ pub fn is_granted(lock: &HeldLock) -> bool {
 /// Returns the names of the nodes that hold the current transaction's locks, this one included.
 pub unsafe fn list_locking_nodes() -> Vec<String> {
     PEERS.borrow().active.iter().flatten().map(|peer| peer.node.name.clone()).chain([nodes::get_own_name()]).collect()
+}
+
+/// Returns whether a node that was registered at the transaction's first request does not hold its locks.
+pub fn has_skipped_node() -> bool {
+    let state = PEERS.borrow();
+    state.active.as_ref().is_some_and(|peers| peers.len() < state.registered_count)
+}
+
+/// Returns the change that fails the open transactions of the nodes that take no part in the current one.
+pub unsafe fn build_invalidation() -> CatalogChange {
+    CatalogChange::InvalidateCatalogs { exempt_clients: list_locking_nodes() }
+}
+
+pub fn holds_writer_lock() -> bool {
+    PEERS.borrow().granted_locks.iter().any(HeldLock::excludes_writers)
 }
 
 /// Makes every reachable node hold `locks` until the transaction ends. Returns whether any of them was new.
@@ -280,13 +303,51 @@ pub unsafe fn broadcast(request: &PeerRequest) {
     }
 }
 
-/// Runs `request` on the active sessions and commits them. Raises no error, as the storage commit is final.
-pub unsafe fn broadcast_after_commit(request: &PeerRequest) {
-    let mut peers = PEERS.borrow_mut().active.take().unwrap_or_default();
+/// Opens the sessions, or drops those that have ended.
+pub unsafe fn refresh_sessions() {
+    broadcast(&PeerRequest::Lock { locks: Vec::new() });
+    pgrx::check_for_interrupts!();
+}
+
+/// Has the active sessions apply a committed change. Raises no error, as the storage commit is final.
+///
+/// If `affects_results` is set, then on return no node starts a statement or commits a transaction without the change.
+pub unsafe fn broadcast_committed_change(request: &PeerRequest, affects_results: bool) {
+    let ends_transaction = matches!(request, PeerRequest::Apply { .. });
+    let mut peers = take_active_peers();
+    let exempt_count = peers.len();
     pg_sys::InterruptHoldoffCount += 1;
-    run_on_all(&mut peers, &format!("{}; COMMIT", build_query(request)));
+    run_on_all(&mut peers, &(build_query(request) + if ends_transaction { "; COMMIT" } else { "" }));
+    let has_lost_peer = peers.len() < exempt_count;
+    PEERS.borrow_mut().active = Some(peers);
+    if affects_results {
+        if has_lost_peer {
+            commit_invalidation();
+        }
+        let current_nodes = list_locking_nodes();
+        if !nodes::list_other_nodes().is_ok_and(|nodes| nodes.iter().all(|node| current_nodes.contains(&node.name))) {
+            std::thread::sleep(LEASE_DURATION);
+        }
+    }
     pg_sys::InterruptHoldoffCount -= 1;
-    PEERS.borrow_mut().idle = peers;
+    if ends_transaction {
+        let mut state = PEERS.borrow_mut();
+        state.idle = state.active.take().unwrap_or_default();
+    }
+}
+
+/// Covers a node that the change's own commit exempted, but that has not confirmed the change.
+unsafe fn commit_invalidation() {
+    let changes = [build_invalidation(), CatalogChange::Touch];
+    let result = store::try_run_separately(|storage| {
+        changes.into_iter().for_each(|change| storage.add_catalog_change(change));
+        store::commit(storage)
+    });
+    if let Err(error) = result {
+        // An ERROR would report a rollback, and success would claim that the change is in force.
+        let message = format!("the change is committed, but may not be in force on every compute node yet: {error}");
+        pgrx::ereport!(FATAL, pgrx::PgSqlErrorCode::ERRCODE_TRANSACTION_RESOLUTION_UNKNOWN, message);
+    }
 }
 
 /// Releases on the other nodes what an aborted subtransaction has released here.

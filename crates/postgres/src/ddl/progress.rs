@@ -35,11 +35,11 @@ pub fn end_transaction(is_committed: bool) {
 }
 
 /// Runs after the commit has sent its cache invalidations.
-pub unsafe fn announce_after_commit() {
+pub unsafe fn mark_visible_after_commit() {
     if !pg_sys::IsTransactionState()
-        && let Some((_, lsn)) = PENDING_ADVANCE.take()
+        && let Some((version, lsn)) = PENDING_ADVANCE.take()
     {
-        get_state().announce_progress(lsn);
+        get_state().mark_visible(version, lsn);
     }
 }
 
@@ -54,8 +54,13 @@ pub unsafe fn wait_for_schema(schema_lsn: Lsn) {
 
 pub unsafe fn wait_for_version(version: u64) {
     get_state().awaited_version.fetch_max(version, Ordering::SeqCst);
-    wait_until(|state| state.get_applied_version() >= version);
+    wait_until(|state| state.get_visible_version() >= version);
     pg_sys::AcceptInvalidationMessages();
+}
+
+pub unsafe fn is_blocking_applier() -> bool {
+    let applier_pid = get_state().applier_pid.load(Ordering::SeqCst);
+    applier_pid != 0 && get_blocking_pids(applier_pid).contains(&{ pg_sys::MyProcPid })
 }
 
 /// Fails with 40001 if a missing change conflicts with the current transaction, which then relied on a stale schema.
@@ -67,8 +72,7 @@ unsafe fn wait_until(is_done: impl Fn(&SharedState) -> bool) {
         if !pg_sys::ConditionVariableTimedSleep(get_progress_variable(), POLL_INTERVAL_MS, pg_sys::PG_WAIT_EXTENSION) {
             continue;
         }
-        let applier_pid = state.applier_pid.load(Ordering::SeqCst);
-        if applier_pid != 0 && get_blocking_pids(applier_pid).contains(&{ pg_sys::MyProcPid }) && !is_done(state) {
+        if is_blocking_applier() && !is_done(state) {
             Report::new("40001", "could not serialize access due to a schema change on another compute node").raise();
         }
         if start_time.elapsed() > CATCH_UP_TIMEOUT {

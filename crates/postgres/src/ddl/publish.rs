@@ -44,6 +44,9 @@ pub unsafe fn prepare_commit() {
         with_temporary_context(|| publish_changes());
         pg_sys::PopActiveSnapshot();
     }
+    if PENDING_VERSION.get().is_none() && peers::holds_writer_lock() {
+        publish_locks();
+    }
     super::advisory::require_held_locks();
 }
 
@@ -54,12 +57,30 @@ pub fn record_commit(lsn: Lsn) {
         let lsn = if has_only_statistics { Lsn::ZERO } else { lsn };
         progress::advance_at_commit(version, lsn);
         // SAFETY: the backend is in its pre-commit callback.
-        unsafe { peers::broadcast_after_commit(&PeerRequest::Apply { version, lsn }) };
+        unsafe { peers::broadcast_committed_change(&PeerRequest::Apply { version, lsn }, !has_only_statistics) };
     }
 }
 
 pub fn end_transaction() {
     PENDING_VERSION.set(None);
+}
+
+/// A writer on a node without the locks waits in storage, but with a snapshot from before the wait, so it must fail.
+#[cold]
+unsafe fn publish_locks() {
+    peers::refresh_sessions();
+    add_catalog_change(peers::build_invalidation());
+    if peers::has_skipped_node() {
+        // The node may have no session now. Its next one inherits this change as missed.
+        add_catalog_change(CatalogChange::Touch);
+    }
+}
+
+fn add_catalog_change(change: CatalogChange) {
+    transaction::with(|storage| {
+        storage.add_catalog_change(change);
+        Ok(())
+    });
 }
 
 #[cold]
@@ -77,11 +98,10 @@ unsafe fn publish_changes() {
     let ddl_locks = locks::list_ddl_locks();
     // A weaker lock that no statement has requested from the other nodes is ANALYZE's, which has a lock in storage. Other
     // nodes apply its rows under a mode that excludes their DDL, but not their ANALYZE, which waits for that lock.
-    let (mut cluster_locks, weak_locks): (Vec<_>, Vec<_>) = locks::list_cluster_locks()
-        .into_iter()
-        .partition(|lock| lock.mode >= pg_sys::ShareLock || peers::is_granted(lock));
+    let (mut cluster_locks, weak_locks): (Vec<_>, Vec<_>) =
+        locks::list_cluster_locks().into_iter().partition(|lock| lock.excludes_writers() || peers::is_granted(lock));
     let invalidated_relations = capture::get_invalidated_relations();
-    let writer_locks = ddl_locks.iter().filter(|lock| lock.mode >= pg_sys::ShareLock);
+    let writer_locks = ddl_locks.iter().filter(|lock| lock.excludes_writers());
     let altered_relations = writer_locks.filter_map(HeldLock::get_relation_oid);
     let altered_relations = altered_relations.filter(|oid| invalidated_relations.binary_search(oid).is_ok()).collect();
     let has_only_statistics =
@@ -123,6 +143,9 @@ unsafe fn publish_changes() {
     peers::broadcast(&PeerRequest::Prepare { version: head.version + 1, entry: is_reversible.then_some(entry) });
     // A cancellation skips the nodes that had not answered, where a transaction may conflict with the entry.
     pgrx::check_for_interrupts!();
+    if !has_only_statistics {
+        add_catalog_change(peers::build_invalidation());
+    }
     PENDING_VERSION.set(Some((head.version + 1, has_only_statistics)));
 }
 

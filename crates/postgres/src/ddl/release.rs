@@ -30,7 +30,7 @@ unsafe extern "C-unwind" fn observe_release(
     }
     match (is_commit, is_top_level) {
         (true, false) => return,
-        (true, true) => progress::announce_after_commit(),
+        (true, true) => progress::mark_visible_after_commit(),
         (false, false) => peers::release_unheld_locks(),
         (false, true) => {}
     }

@@ -7,7 +7,7 @@ use waterline_types::SequenceId;
 use waterline_types::record::{CatalogChange, SequenceState};
 
 use super::catalog::{OpenRelation, has_new_storage};
-use super::{locks, peers};
+use super::fence;
 use crate::local::BackendLocal;
 use crate::{sequence, transaction};
 
@@ -37,7 +37,7 @@ pub unsafe fn prepare_sequence_rewrite(oid: Oid) {
     if pg_sys::get_rel_relkind(oid) as u8 == pg_sys::RELKIND_SEQUENCE {
         let relation = OpenRelation::open(oid, pg_sys::ShareRowExclusiveLock);
         if !has_new_storage(relation.0) {
-            peers::acquire_locks(&locks::list_cluster_locks());
+            fence::acquire_cluster_locks();
             sequence::forget_cluster_state();
             let id = SequenceId(relation.get_class().relfilenode.into());
             COPIED_SEQUENCES.borrow_mut().extend(sequence::refresh_page(relation.0).map(|state| (oid, id, state)));

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, AtomicU32, AtomicU64, 
 use pgrx::{pg_guard, pg_sys};
 use waterline_types::Lsn;
 
+use super::freshness::{Freshness, TransactionStart};
 use super::object_ids::ObjectIdLease;
 use crate::ffi::call_guarded;
 use crate::local::BackendLocal;
@@ -14,10 +15,12 @@ use crate::sequence::RangeCache;
 
 const MAX_PEER_TRANSACTIONS: usize = 256;
 
-/// All zeros is the initial state.
+/// All zeros is the initial state. One `TransactionStart` for each backend follows it.
 pub struct SharedState {
     /// The number of history entries that the local catalog includes.
     pub applied_version: AtomicU64,
+    /// Follows `applied_version` once cache invalidations have been sent.
+    pub visible_version: AtomicU64,
     /// The highest version that a backend has waited for.
     pub awaited_version: AtomicU64,
     /// The local catalog includes every change at or below this position. It advances before the applying
@@ -26,6 +29,7 @@ pub struct SharedState {
     /// Follows `schema_lsn` once cache invalidations have been sent.
     pub visible_schema_lsn: AtomicU64,
     pub has_catalog: AtomicBool,
+    pub freshness: Freshness,
     /// The process that is applying history, or 0.
     pub applier_pid: AtomicI32,
     pub launcher_latch: AtomicPtr<pg_sys::Latch>,
@@ -57,12 +61,16 @@ pub unsafe fn install_hooks() {
     pg_sys::shmem_startup_hook = Some(attach_memory);
 }
 
+unsafe fn get_byte_count() -> usize {
+    size_of::<SharedState>() + pg_sys::MaxBackends as usize * size_of::<TransactionStart>()
+}
+
 #[pg_guard]
 unsafe extern "C-unwind" fn request_memory() {
     if let Some(next_hook) = NEXT_REQUEST_HOOK {
         call_guarded!(next_hook());
     }
-    pg_sys::RequestAddinShmemSpace(size_of::<SharedState>());
+    pg_sys::RequestAddinShmemSpace(get_byte_count());
 }
 
 #[pg_guard]
@@ -72,8 +80,8 @@ unsafe extern "C-unwind" fn attach_memory() {
     }
     let mut is_found = false;
     let name = c"waterline catalog";
-    let state = pg_sys::ShmemInitStruct(name.as_ptr(), size_of::<SharedState>(), &mut is_found).cast::<SharedState>();
-    state.write_bytes(0, 1);
+    let state = pg_sys::ShmemInitStruct(name.as_ptr(), get_byte_count(), &mut is_found).cast::<SharedState>();
+    state.cast::<u8>().write_bytes(0, get_byte_count());
     pg_sys::ConditionVariableInit(&raw mut (*state).progress);
     STATE.set(state);
 }
@@ -82,6 +90,13 @@ unsafe extern "C-unwind" fn attach_memory() {
 pub fn get_state() -> &'static SharedState {
     // SAFETY: the postmaster sets the pointer before it starts any process, and the memory is never unmapped.
     unsafe { &*STATE.get() }
+}
+
+/// Indexed by process number.
+#[inline]
+pub fn get_transaction_starts() -> &'static [TransactionStart] {
+    // SAFETY: as in `get_state`. `MaxBackends` is fixed before the memory is requested.
+    unsafe { std::slice::from_raw_parts(STATE.get().add(1).cast(), pg_sys::MaxBackends as usize) }
 }
 
 pub fn get_progress_variable() -> *mut pg_sys::ConditionVariable {
@@ -100,7 +115,12 @@ impl SharedState {
         self.schema_lsn.fetch_max(lsn.0, Ordering::SeqCst);
     }
 
-    pub unsafe fn announce_progress(&self, lsn: Lsn) {
+    pub fn get_visible_version(&self) -> u64 {
+        self.visible_version.load(Ordering::SeqCst)
+    }
+
+    pub unsafe fn mark_visible(&self, version: u64, lsn: Lsn) {
+        self.visible_version.fetch_max(version, Ordering::SeqCst);
         self.visible_schema_lsn.fetch_max(lsn.0, Ordering::SeqCst);
         pg_sys::ConditionVariableBroadcast(get_progress_variable());
     }

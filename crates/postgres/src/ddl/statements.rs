@@ -12,7 +12,6 @@ use super::sequence_rewrite::{prepare_sequence_rewrite, require_copied_states};
 use super::type_changes::{check_reshaped_relations, force_rewrite, rewrite_renamed_labels};
 use super::{databases, fence, locks, partitions, peers};
 use crate::ffi::{iter_oids, iter_pointers};
-use crate::relation::is_stored;
 
 /// The name that the bootstrap script gives to PostgreSQL's own heap.
 const LOCAL_ACCESS_METHOD: &CStr = c"local_heap";
@@ -81,23 +80,14 @@ pub unsafe fn finish_statement(statement: *mut Node) {
     if (*statement).type_ == NodeTag::T_AlterEnumStmt {
         rewrite_renamed_labels(&*statement.cast());
     }
-    let cluster_locks = locks::list_cluster_locks();
-    let has_new_locks = match (*statement).type_ {
+    match (*statement).type_ {
         NodeTag::T_LockStmt if (*statement.cast::<pg_sys::LockStmt>()).nowait => {
-            peers::acquire_locks_within(&cluster_locks, Some(Duration::ZERO))
+            fence::acquire_cluster_locks_within(Some(Duration::ZERO))
         }
-        _ => peers::acquire_locks(&cluster_locks),
-    };
-    if has_new_locks {
-        crate::snapshot::discard_position();
+        _ => fence::acquire_cluster_locks(),
     }
     check_reshaped_relations();
     match (*statement).type_ {
-        NodeTag::T_LockStmt => {
-            let oids = cluster_locks.iter().filter_map(locks::HeldLock::get_relation_oid);
-            let relations = oids.filter_map(|oid| OpenRelation::try_open(oid.into(), pg_sys::NoLock));
-            relations.filter(|relation| is_stored(relation.0)).for_each(|table| _ = fence::fence_relation(table.0));
-        }
         NodeTag::T_AlterTableStmt => {
             rebuild_promoted_index(&*statement.cast());
             partitions::rewrite_attached_tables(&*statement.cast());
@@ -149,7 +139,7 @@ unsafe fn prepare_alter_table(statement: &pg_sys::AlterTableStmt) {
     if oid == Oid::INVALID {
         return;
     }
-    peers::acquire_locks(&locks::list_cluster_locks());
+    fence::acquire_cluster_locks();
     for command in iter_pointers::<pg_sys::AlterTableCmd>(statement.cmds) {
         match (*command).subtype {
             AlterTableType::AT_AlterColumnType => force_rewrite(oid, &*command),

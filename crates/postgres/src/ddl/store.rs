@@ -193,12 +193,12 @@ pub fn create_tables(storage: &mut Storage, last_builtin_oid: u32) -> Result<()>
         }));
     }
     put_value(storage, HISTORY, get_head_key(), &Head { version: 0, last_builtin_oid })?;
-    commit(storage)
+    commit(storage).map(drop)
 }
 
 /// Commits a transaction that wrote only system tables, whose schemas never change.
-pub fn commit(storage: &mut Storage) -> Result<()> {
-    block_on(storage.commit(Lsn::MAX)).map(drop)
+pub fn commit(storage: &mut Storage) -> Result<Lsn> {
+    Ok(block_on(storage.commit(Lsn::MAX))?.expect("the transaction has writes"))
 }
 
 /// Runs `operation` in a storage transaction of its own, which is rolled back unless it commits.

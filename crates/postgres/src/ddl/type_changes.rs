@@ -41,11 +41,7 @@ unsafe extern "C-unwind" {
 unsafe fn list_dependents(type_oid: Oid) -> Vec<Dependent> {
     let dependencies = OpenRelation::open(catalog::DEPEND.into(), pg_sys::AccessShareLock);
     let columns = [(REFERENCED_CATALOG_COLUMN, pg_sys::TypeRelationId), (REFERENCED_OBJECT_COLUMN, type_oid)];
-    let mut keys = columns.map(|(column, oid)| {
-        let (mut key, strategy) = (pg_sys::ScanKeyData::default(), pg_sys::BTEqualStrategyNumber as u16);
-        pg_sys::ScanKeyInit(&mut key, column, strategy, pg_sys::F_OIDEQ.into(), oid.into());
-        key
-    });
+    let mut keys = columns.map(|(column, oid)| catalog::build_oid_key(column, oid));
     let tuples = scan_catalog(&dependencies, DEPEND_REFERENCE_INDEX.into(), &mut keys);
     tuples.into_iter().map(|tuple| *get_form::<Dependent>(tuple)).collect()
 }
@@ -128,7 +124,7 @@ pub unsafe fn rewrite_renamed_labels(statement: &pg_sys::AlterEnumStmt) {
     }
     let enum_type = pg_sys::typenameTypeId(null_mut(), pg_sys::makeTypeNameFromNameList(statement.typeName));
     pg_sys::LockDatabaseObject(pg_sys::TypeRelationId, enum_type, 0, pg_sys::AccessExclusiveLock as i32);
-    super::peers::acquire_locks(&super::locks::list_cluster_locks());
+    super::fence::acquire_cluster_locks();
     let label = RenamedLabel { enum_type, old_label: statement.oldVal, new_label: statement.newVal };
     with_renamed_label(label, || {
         list_dependent_tables(enum_type).into_iter().for_each(|oid| rewrite_table(oid.into()))

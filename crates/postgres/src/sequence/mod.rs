@@ -15,7 +15,7 @@ use std::ffi::CStr;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, Oid};
 use waterline_client::gateway::block_on;
-use waterline_types::record::{SequenceDefinition, SequenceState};
+use waterline_types::record::{CatalogChange, SequenceDefinition, SequenceState};
 use waterline_types::{ErrorKind, Record, SequenceId};
 
 pub use self::identity::{replace_identity_values, run_copy};
@@ -220,12 +220,15 @@ unsafe extern "C-unwind" fn set_value(call: FunctionCallInfo) -> Datum {
     call_original(if has_flag { pg_sys::F_SETVAL_REGCLASS_INT8_BOOL } else { pg_sys::F_SETVAL_REGCLASS_INT8 }, call);
     if is_shared(relation.0) {
         let sequence = get_sequence_id(relation.0);
-        let lsn =
-            store::run_separately(|storage| block_on(storage.submit_record(Record::SetSequence { sequence, state })))
-                .lsn;
+        peers::refresh_sessions();
+        let lsn = store::run_separately(|storage| {
+            storage.add_catalog_change(CatalogChange::SetSequence(sequence, state));
+            storage.add_catalog_change(peers::build_invalidation());
+            store::commit(storage)
+        });
         get_state().sequence_ranges.discard_range(sequence, lsn);
         forget_cluster_state();
-        peers::broadcast(&PeerRequest::DiscardSequenceRange { sequence, lsn });
+        peers::broadcast_committed_change(&PeerRequest::DiscardSequenceRange { sequence, lsn }, true);
     }
     if state.is_called {
         SESSION_VALUES.borrow_mut().insert((*relation.0).rd_id.into(), state.last_value);

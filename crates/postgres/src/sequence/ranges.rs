@@ -23,8 +23,9 @@ struct Entry {
     remaining_count: u32,
     granted_count: u32,
     granted_at_microseconds: i64,
-    /// The position of the grant, or of the reset that discarded it.
-    lsn: Lsn,
+    grant_lsn: Lsn,
+    /// The last reset of any sequence of the slot.
+    reset_lsn: Lsn,
 }
 
 #[repr(align(64))]
@@ -35,7 +36,6 @@ struct Slot {
 
 /// All zeros is the empty cache.
 pub struct RangeCache {
-    is_used: AtomicBool,
     slots: [Slot; SLOT_COUNT],
 }
 
@@ -53,10 +53,6 @@ impl RangeCache {
 
     fn get_entry(&self, sequence: SequenceId) -> Option<Entry> {
         Some(self.with_slot(sequence, |entry| *entry)).filter(|entry| entry.sequence == sequence)
-    }
-
-    pub fn is_unused(&self) -> bool {
-        !self.is_used.load(Ordering::SeqCst)
     }
 
     #[inline]
@@ -81,7 +77,7 @@ impl RangeCache {
         count.min(max_count).min(MAX_GROWN_COUNT).max(min_count)
     }
 
-    /// Stores the range that the record at `lsn` granted, unless the sequence has been reset since.
+    /// Stores the range that the record at `lsn` granted, unless the sequence may have been reset since.
     pub fn store_range(
         &self,
         sequence: SequenceId,
@@ -90,9 +86,8 @@ impl RangeCache {
         lsn: Lsn,
         now_microseconds: i64,
     ) {
-        self.is_used.store(true, Ordering::SeqCst);
         self.with_slot(sequence, |entry| {
-            if entry.sequence != sequence || entry.lsn < lsn {
+            if entry.reset_lsn < lsn {
                 *entry = Entry {
                     sequence,
                     next_value: range.first,
@@ -100,7 +95,8 @@ impl RangeCache {
                     remaining_count: range.count,
                     granted_count: range.count,
                     granted_at_microseconds: now_microseconds,
-                    lsn,
+                    grant_lsn: lsn,
+                    reset_lsn: entry.reset_lsn,
                 };
             }
         });
@@ -109,8 +105,9 @@ impl RangeCache {
     /// Discards the values that were granted before the reset at `lsn`.
     pub fn discard_range(&self, sequence: SequenceId, lsn: Lsn) {
         self.with_slot(sequence, |entry| {
-            if entry.lsn < lsn && (entry.sequence == sequence || entry.remaining_count == 0) {
-                *entry = Entry { sequence, lsn, ..Entry::default() };
+            entry.reset_lsn = entry.reset_lsn.max(lsn);
+            if entry.sequence == sequence && entry.grant_lsn < lsn {
+                *entry = Entry { reset_lsn: entry.reset_lsn, ..Entry::default() };
             }
         });
     }

@@ -1,0 +1,173 @@
+"""Table locks and schema changes bind a compute node that was paused, restarted or unreachable when they were made."""
+
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+import pytest
+
+from harness import Cluster, wait_until
+from harness.sessions import get_summary, open_sessions
+
+MIGRATED_TABLES = """
+    CREATE DOMAIN quantity AS int;
+    CREATE TABLE orders (id int PRIMARY KEY, amount quantity); INSERT INTO orders VALUES (1, 1);
+    CREATE TABLE copies (id int PRIMARY KEY);
+    CREATE FUNCTION copy_order() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN INSERT INTO copies VALUES (NEW.id); RETURN NULL; END'"""
+BACKFILL = "INSERT INTO copies SELECT id FROM orders"
+
+
+class Migration(NamedTuple):
+    statements: str
+    query: str
+    # The result of `query` if `write` runs after `statements`.
+    expected: str
+    write: str = "INSERT INTO orders VALUES (2, -1)"
+
+
+MIGRATIONS = [
+    Migration(
+        f"CREATE TRIGGER copy AFTER INSERT ON orders FOR EACH ROW EXECUTE FUNCTION copy_order(); {BACKFILL}",
+        "TABLE copies",
+        "1 2",
+    ),
+    Migration("ALTER DOMAIN quantity ADD CHECK (VALUE > 0)", "TABLE orders", "1,1"),
+    Migration(
+        "ALTER TABLE orders ADD state int; UPDATE orders SET state = 1; ALTER TABLE orders ALTER state SET DEFAULT 1",
+        "SELECT state FROM orders",
+        "1 1",
+    ),
+    Migration(f"LOCK TABLE orders; {BACKFILL}; TRUNCATE orders", "SELECT * FROM copies, orders", "1,2,-1"),
+    Migration(
+        """ALTER TABLE orders RENAME TO old_orders; CREATE TABLE orders (LIKE old_orders INCLUDING ALL);
+        INSERT INTO orders TABLE old_orders; DROP TABLE old_orders""",
+        "TABLE orders",
+        "1,1 2,-1",
+    ),
+    Migration("TRUNCATE orders", "TABLE orders", "2,-1"),
+    Migration("DROP TABLE orders; CREATE TABLE orders (id int, amount int)", "TABLE orders", "2,-1"),
+    Migration(
+        "LOCK TABLE orders IN EXCLUSIVE MODE; INSERT INTO orders SELECT 2, max(amount) + 1 FROM orders",
+        "TABLE orders",
+        "1,1 2,2 3,3",
+        "INSERT INTO orders SELECT 3, max(amount) + 1 FROM orders",
+    ),
+]
+
+
+@pytest.mark.parametrize("fault", ["restart", "pause", "late start"])
+@pytest.mark.parametrize("migrations", [MIGRATIONS[:-1], MIGRATIONS[-1:]], ids=["ddl", "lock only"])
+def test_migration_excludes_the_writers_of_a_node_without_its_locks(cluster: Cluster, fault: str, migrations):
+    with open_sessions(cluster, *[0] * len(migrations)) as migrators:
+        for index, session in enumerate(migrators):
+            session.run_checked(f"CREATE SCHEMA case_{index}; SET search_path = case_{index}; {MIGRATED_TABLES}")
+        if fault == "pause":
+            cluster.pause_node("compute-1")
+        elif fault == "late start":
+            cluster.kill_node("compute-1")
+        starts = [
+            session.start(f"BEGIN; {case.statements}") for session, case in zip(migrators, migrations, strict=True)
+        ]
+        assert [start.result().sqlstate for start in starts] == [None] * len(migrations)
+        (cluster.resume_node if fault == "pause" else cluster.restart_node)("compute-1")
+        with open_sessions(cluster, 1) as (writer,):
+            for index, (migrator, case) in enumerate(zip(migrators, migrations, strict=True)):
+                writer.run_checked(f"SET search_path = case_{index}")
+                write = writer.start_blocked(case.write)
+                migrator.run_checked("COMMIT")
+                if get_summary(write) == "40001":
+                    wait_until(lambda case=case: writer.run(case.write) != "40001")
+                assert migrator.run(f"{case.query} ORDER BY 1") == case.expected, case
+
+
+CATALOG_OBJECTS = """
+    CREATE ROLE cashier; CREATE DOMAIN quantity AS int; CREATE TABLE lines (amount quantity);
+    CREATE TABLE prices (price int); CREATE TABLE payouts AS SELECT 1 AS id; GRANT ALL ON payouts TO cashier;
+    CREATE TABLE orders (id bigint GENERATED ALWAYS AS IDENTITY (CACHE 1000));
+    CREATE FUNCTION get_price() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 10; END'"""
+# A change, a statement that depends on it, and that statement's result under the new catalog.
+CATALOG_CHANGES = [
+    ("SELECT setval('orders_id_seq', 1000000)", "INSERT INTO orders DEFAULT VALUES RETURNING id > 1000000", "t"),
+    ("REVOKE INSERT ON payouts FROM cashier", "SET ROLE cashier; INSERT INTO payouts VALUES (2)", "42501"),
+    ("REVOKE SELECT ON payouts FROM cashier", "SET ROLE cashier; TABLE payouts", "42501"),
+    ("ALTER DOMAIN quantity ADD CHECK (VALUE > 0)", "INSERT INTO lines VALUES (-1)", "23514"),
+    (
+        "CREATE OR REPLACE FUNCTION get_price() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 20; END'",
+        "INSERT INTO prices VALUES (get_price()) RETURNING price",
+        "20",
+    ),
+]
+
+
+def test_resumed_node_does_not_act_on_its_old_catalog(cluster: Cluster):
+    cluster.query(CATALOG_OBJECTS)
+    cluster.query("INSERT INTO orders DEFAULT VALUES", compute_index=1)
+    changes, statements, expected_results = zip(*CATALOG_CHANGES, strict=True)
+    with open_sessions(cluster, *[1] * len(changes)) as sessions:
+        for session in sessions:
+            session.run_checked("RESET search_path")
+        cluster.pause_node("compute-1")
+        cluster.query(";".join(changes))
+        requests = [session.start(statement) for session, statement in zip(sessions, statements, strict=True)]
+        cluster.resume_node("compute-1")
+        for request, expected in zip(requests, expected_results, strict=True):
+            assert get_summary(request) in (expected, "40001")
+
+
+def find_pids(cluster: Cluster, condition: str) -> list[int]:
+    return [pid for (pid,) in cluster.query(f"SELECT pid FROM pg_stat_activity WHERE {condition}", compute_index=1)]
+
+
+def test_log_rejects_the_commit_of_a_live_node_that_missed_a_change(cluster: Cluster):
+    """The node keeps its session with the log, and its catalog cannot catch up."""
+    cluster.query(CATALOG_OBJECTS)
+    [launcher_pid] = find_pids(cluster, "backend_type = 'waterline catalog launcher'")
+    with open_sessions(cluster, 0, 1) as (first, second):
+        second.run_checked("SET ROLE cashier")
+        first.run_checked("BEGIN; LOCK TABLE public.lines")
+        [peer_pid] = find_pids(cluster, "usename = 'pg_waterline_peer' AND state = 'idle in transaction'")
+        cluster.query(f"SELECT pg_terminate_backend({peer_pid}, 10000)", compute_index=1)
+        os.kill(launcher_pid, signal.SIGSTOP)
+        try:
+            first.run_checked("REVOKE INSERT ON public.payouts FROM cashier; COMMIT")
+            assert second.run("BEGIN; INSERT INTO public.payouts VALUES (2); COMMIT") == "40001"
+        finally:
+            os.kill(launcher_pid, signal.SIGCONT)
+    assert cluster.query("TABLE payouts") == [(1,)]
+
+
+def test_unrelated_changes_abort_no_transaction(cluster: Cluster):
+    cluster.query("CREATE TABLE orders (id bigserial PRIMARY KEY); CREATE TABLE other (id serial)")
+    changes = [
+        "CREATE OR REPLACE FUNCTION get_one() RETURNS int RETURN 1",
+        "GRANT SELECT ON other TO PUBLIC",
+        "BEGIN; LOCK TABLE other; INSERT INTO other DEFAULT VALUES; COMMIT",
+        "SELECT setval('other_id_seq', 1)",
+        "TRUNCATE other",
+        "ANALYZE orders",
+    ]
+
+    def run_changes() -> None:
+        for index, change in enumerate(changes * 5):
+            cluster.query(change, compute_index=index // len(changes) % 2)
+
+    def insert_orders(index: int) -> int:
+        statement = ["INSERT INTO orders DEFAULT VALUES", "BEGIN; INSERT INTO orders DEFAULT VALUES; COMMIT"][
+            index // 2
+        ]
+        commit_count = 0
+        with cluster.connect_postgres(index % 2) as connection:
+            while not change_run.done():
+                connection.execute(statement)
+                commit_count += 1
+        return commit_count
+
+    with ThreadPoolExecutor() as pool, cluster.connect_postgres(1) as long_writer:
+        long_writer.execute("BEGIN; INSERT INTO orders DEFAULT VALUES")
+        change_run = pool.submit(run_changes)
+        commit_count = sum(pool.map(insert_orders, range(4)))
+        change_run.result()
+        long_writer.execute("COMMIT")
+    assert cluster.query("SELECT count(*) FROM orders") == [(commit_count + 1,)]
