@@ -17,7 +17,6 @@ fn quick_seeds_keep_every_promise() {
         "refused writes",
         "commits after a hand-over",
         "commits after a cached read",
-        "rows passed within a group",
         "changes followed",
         "positions confirmed by a client",
     ] {

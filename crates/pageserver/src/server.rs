@@ -177,12 +177,12 @@ impl Server {
         // Replay and eviction may have advanced between the two loads.
         let applied_lsn = applied_lsn.max(view.get_evicted_lsn());
         if contention == Contention::Current {
-            let source =
-                predecessor.as_ref().map_or("release", |link| if link.row.is_some() { "hand_over" } else { "group" });
+            let source = if predecessor.is_some() { "hand_over" } else { "release" };
             metrics::counter!("waterline_pageserver_contended_grants_total", "source" => source).increment(1);
         }
         if let Some(Predecessor { transaction, row }) = predecessor {
-            let (versions, predecessor) = (vec![row.map(|row| RowVersion { lsn: Lsn::MAX, row })], Some(transaction));
+            let versions = vec![Some(RowVersion { lsn: Lsn::MAX, row })];
+            let predecessor = Some(transaction);
             return responder.send(Ok(LockReply { epochs, applied_lsn, versions, contention, predecessor }));
         }
         let reads = request.targets.iter().map(|target| PointRead {

@@ -7,7 +7,9 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use waterline_pageserver::locks::{DeadlockDetector, EdgeCollector, HotRow, LockLimits, LockTable};
-use waterline_protocol::page::LockMode::{self, InsertOrDelete, KeyShare, NoKeyUpdate, Probe, Share, Update};
+use waterline_protocol::page::LockMode::{
+    self, Increment, InsertOrDelete, KeyShare, NoKeyUpdate, Probe, Share, Update,
+};
 use waterline_protocol::page::{
     Contention, HandOverRow, Lock, LockTarget, LockWait, Participant, Release, ValidateReads, WaitEdge, WaitGraph,
     get_commit_lock_table,
@@ -342,7 +344,7 @@ impl Owner {
         let transaction = get_transaction(slot);
         self.0.hand_over_row(HandOverRow { transaction, table: TABLE, key: build_key(5), row: row.into() });
         let completion = self.0.take_completions().pop()?;
-        Some((completion.request.transaction.slot, completion.result.unwrap().predecessor.unwrap().row.unwrap()))
+        Some((completion.request.transaction.slot, completion.result.unwrap().predecessor.unwrap().row))
     }
 }
 
@@ -361,31 +363,20 @@ fn hand_over_passes_the_last_submitted_row_and_survives_a_rollback() {
 }
 
 #[test]
-fn waiters_of_one_session_are_granted_as_a_group_that_blocks_others_until_all_have_submitted() {
+fn increments_share_a_row_and_do_not_overtake_its_writers() {
     let mut owner = Owner::new();
-    let stranger = TransactionId { session: SessionId(2), ..get_transaction(9) };
-    owner.0.open_session(stranger.session);
-    owner.request_hot_row(1);
-    owner.request_hot_row(2);
-    let request = Lock { transaction: stranger, accepts_hand_over: true, ..build_request(9, 1, [5], NoKeyUpdate) };
-    assert!(owner.0.acquire_locks(request, ()).is_none());
-    owner.request_hot_row(3);
-    owner.request_hot_row(4);
-    owner.0.hand_over_row(HandOverRow {
-        transaction: get_transaction(1),
-        table: TABLE,
-        key: build_key(5),
-        row: "first".into(),
-    });
-    let grants = owner.0.take_completions().into_iter().map(|completion| {
-        let predecessor = completion.result.unwrap().predecessor.unwrap();
-        (completion.request.transaction.slot, predecessor.transaction.slot, predecessor.row)
-    });
-    assert_eq!(grants.collect::<Vec<_>>(), [(2, 1, Some("first".into())), (3, 2, None), (4, 3, None)]);
-    assert_eq!([2, 3, 4].map(|slot| owner.request_hot_row(slot)), [1, 2, 3].map(|slot| Some(Some(slot))), "retries");
-    assert_eq!(owner.hand_over_hot_row(4, "fourth"), None);
-    assert_eq!(owner.hand_over_hot_row(2, "second"), None);
-    assert_eq!(owner.hand_over_hot_row(3, "third"), Some((9, "fourth".into())));
+    assert_eq!([1, 2].map(|slot| owner.lock_row(slot, 1, 5, Increment)), [GRANTED; 2]);
+    assert_eq!(owner.lock_row(3, 1, 5, KeyShare), GRANTED);
+    for (slot, mode) in [(4, Update), (5, Increment), (6, Share), (7, Increment)] {
+        assert_eq!(owner.lock_row(slot, 1, 5, mode), None);
+    }
+    assert_eq!(owner.lock_row(1, 2, 5, Increment), GRANTED);
+    assert_eq!(owner.release_requests(4, 1, 1), [(4, Err(ErrorKind::Canceled)), (5, Ok(()))]);
+    assert_eq!([1, 2, 5].map(|slot| owner.commit_transaction(slot)), [vec![], vec![], vec![(6, Ok(()))]]);
+    assert_eq!(owner.commit_transaction(6), [(7, Ok(()))]);
+    assert_eq!(owner.lock_row(8, 1, 5, Update), None);
+    assert_eq!(owner.lock_row(3, 2, 5, Increment), GRANTED, "the writer waits for this transaction anyway");
+    assert_eq!(owner.lock_row(7, 2, 5, Share), None);
 }
 
 #[test]
@@ -464,11 +455,7 @@ fn work_of_an_operation_does_not_depend_on_the_queue_the_chain_or_the_holders() 
             measure_work(owner, |owner| assert_eq!(owner.commit_transaction(10_000), [])),
             measure_work(owner, |owner| assert_eq!(owner.commit_transaction(20_000), [(20_001, Ok(()))])),
             measure_work(owner, |owner| assert_eq!(owner.release_requests(100, 1, 1), [(101, Ok(()))])),
-            measure_work(owner, |owner| {
-                let transaction = get_transaction(101);
-                owner.0.hand_over_row(HandOverRow { transaction, table: TABLE, key: build_key(5), row: "row".into() });
-                assert_eq!(owner.take_outcomes().len(), 8);
-            }),
+            measure_work(owner, |owner| assert_eq!(owner.hand_over_hot_row(101, "row"), Some((102, "row".into())))),
             measure_work(owner, |owner| owner.0.apply_abort(get_transaction(1))),
         ]
     });
@@ -543,7 +530,12 @@ fn random_histories_keep_mutual_exclusion_and_lose_no_waiter() {
                 _ if client.pending_request.is_none() => {
                     client.request_count += 1;
                     let ids: Vec<i64> = (0..random.random_range(1..4)).map(|_| random.random_range(0..20)).collect();
-                    let request = build_request(0, client.request_count, ids, *MODES.choose(&mut random).unwrap());
+                    let request = build_request(
+                        0,
+                        client.request_count,
+                        ids,
+                        *[KeyShare, Share, Increment, NoKeyUpdate, Update].choose(&mut random).unwrap(),
+                    );
                     let request = client.pending_request.insert(Lock { transaction, ..request });
                     completions.extend(owner.0.acquire_locks(request.clone(), ()));
                 }

@@ -72,13 +72,15 @@ pub struct TraceVersions {
     pub lsn: Lsn,
 }
 
-/// PostgreSQL's four row-lock modes and one at either end, weakest first.
+/// PostgreSQL's four row-lock modes and three more, weakest first. `Share` and `Increment` are not comparable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LockMode {
     /// Only waits until it is certain whether the key exists. It is never held.
     Probe,
     KeyShare,
     Share,
+    /// Held together by transactions that only add to columns of the row, in any order.
+    Increment,
     NoKeyUpdate,
     Update,
     /// As `Update`, by a transaction that changes whether the key exists.
@@ -87,19 +89,17 @@ pub enum LockMode {
 
 impl LockMode {
     pub fn conflicts_with(self, other: LockMode) -> bool {
-        other >= self.get_weakest_conflict()
+        match (self.min(other), self.max(other)) {
+            (Self::Probe, stronger) => stronger == Self::InsertOrDelete,
+            (Self::KeyShare, stronger) => stronger >= Self::Update,
+            (Self::Share, Self::Share) | (Self::Increment, Self::Increment) => false,
+            _ => true,
+        }
     }
 
-    /// Every stronger mode conflicts with `self` too.
-    pub fn get_weakest_conflict(self) -> LockMode {
-        match self {
-            Self::Probe => Self::InsertOrDelete,
-            Self::KeyShare => Self::Update,
-            Self::Share => Self::NoKeyUpdate,
-            Self::NoKeyUpdate => Self::Share,
-            Self::Update => Self::KeyShare,
-            Self::InsertOrDelete => Self::Probe,
-        }
+    /// Returns whether a holder of `self` needs no lock in mode `other`.
+    pub fn implies_mode(self, other: LockMode) -> bool {
+        self >= other && (self, other) != (Self::Increment, Self::Share)
     }
 }
 
@@ -162,9 +162,6 @@ pub struct LockReply {
     pub contention: Contention,
     /// If set, the version is the uncommitted row of this transaction and has the LSN `Lsn::MAX`. Nothing derived from
     /// it may reach a client before a commit that names the predecessor has succeeded.
-    ///
-    /// If the version is `None`, the predecessor is of the same session and has not submitted its commit yet. The client
-    /// takes the row from that commit, or gives up the lock.
     pub predecessor: Option<TransactionId>,
 }
 

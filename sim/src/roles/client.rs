@@ -1,7 +1,7 @@
 //! A client that locks a few accounts, reads them, and rewrites or deletes them, in one record or through intents.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -22,7 +22,6 @@ use crate::model::{TABLE, encode_key, encode_row};
 use crate::world::Host;
 
 const ACCOUNT_COUNT: u64 = 24;
-/// Enough for a group of waiters to have middle members.
 const SLOT_COUNT: u32 = 5;
 const RECENT_CHANGE_COUNT: usize = 64;
 const LOCK_TIMEOUT_MS: u64 = 200;
@@ -32,8 +31,6 @@ struct Client {
     session: Cell<SessionId>,
     /// Every layout seen so far. Requests sometimes go by an old one, as if they had been delayed.
     layouts: RefCell<Vec<Rc<Layout>>>,
-    /// The rows of the commits that were sent, for the next member of a group.
-    submitted_rows: RefCell<BTreeMap<(TransactionId, Bytes), Bytes>>,
 }
 
 /// What a transaction has sent so far.
@@ -60,12 +57,7 @@ pub async fn create_table(host: &Host) {
 pub fn start_client(host: Host) {
     host.clone().spawn_task(async move {
         let session = Cell::new(open_session(&host).await);
-        let client = Rc::new(Client {
-            host: host.clone(),
-            session,
-            layouts: RefCell::new(vec![Rc::default()]),
-            submitted_rows: RefCell::default(),
-        });
+        let client = Rc::new(Client { host: host.clone(), session, layouts: RefCell::new(vec![Rc::default()]) });
         (0..SLOT_COUNT).for_each(|slot| host.spawn_task(client.clone().run_slot(slot)));
         host.spawn_task(follow_changes(host.clone()));
         let reader = host.clone();
@@ -202,22 +194,10 @@ impl Client {
             let owner = self.choose_layout().shards[write.shard.to_index()].owner.clone();
             let Some((owner, row)) = owner.zip(write.row) else { continue };
             let (key, row) = (Bytes::copy_from_slice(write.key), Bytes::copy_from_slice(row));
-            self.submitted_rows.borrow_mut().insert((commit.transaction, key.clone()), row.clone());
             let request = Request::HandOverRow(HandOverRow { transaction: commit.transaction, table: TABLE, key, row });
             let host = self.host.clone();
             self.host.spawn_task(async move { drop(host.call_node(&owner.node, request, LOCK_TIMEOUT_MS).await) });
         }
-    }
-
-    async fn receive_group_row(&self, predecessor: TransactionId, key: &Bytes) -> Result<Bytes> {
-        for _ in 0..LOCK_TIMEOUT_MS {
-            if let Some(row) = self.submitted_rows.borrow_mut().remove(&(predecessor, key.clone())) {
-                self.host.world.model.borrow_mut().count_event("rows passed within a group");
-                return Ok(row);
-            }
-            self.host.sleep_ms(1).await;
-        }
-        Err(error!(SerializationFailure, "{predecessor} did not pass on the row"))
     }
 
     /// One statement: locks `key`, and shows its value to the user.
@@ -240,11 +220,7 @@ impl Client {
             let ignores_predecessor = world.planted_fault == Some(PlantedFault::IgnorePredecessor);
             progress.commit.lock_epochs.push((shard, epoch));
             progress.commit.predecessor = (!ignores_predecessor).then_some(predecessor.transaction);
-            let row = match predecessor.row {
-                Some(row) => row,
-                None => self.receive_group_row(predecessor.transaction, key).await?,
-            };
-            world.model.borrow_mut().handed_rows.insert(progress.commit.transaction, (key.clone(), row));
+            world.model.borrow_mut().handed_rows.insert(progress.commit.transaction, (key.clone(), predecessor.row));
             return Ok(Replaced::Unknown);
         }
         let (epoch, account) = expect_reply!(reply, Reply::Locked(epoch, account) => (epoch, account));

@@ -28,7 +28,14 @@ impl<T> LockTable<T> {
         }
         self.last_arrival_number += 1;
         let arrival_number = self.last_arrival_number;
-        self.advance_request(Waiter { token, request, target_index: 0, arrival_number, conflict: None })
+        self.advance_request(Waiter {
+            token,
+            request,
+            target_index: 0,
+            arrival_number,
+            conflict: None,
+            held_mode: None,
+        })
     }
 
     /// Checks that a request may take locks.
@@ -46,7 +53,7 @@ impl<T> LockTable<T> {
         let id = waiter.request.transaction;
         let mut conflict = None;
         while conflict.is_none() && waiter.target_index < waiter.request.targets.len() {
-            conflict = self.try_lock_row(id, waiter.get_row()).err();
+            conflict = self.try_lock_target(&mut waiter).err();
             waiter.target_index += usize::from(conflict.is_none());
         }
         let result = match conflict {
@@ -71,6 +78,20 @@ impl<T> LockTable<T> {
         };
         self.escalate_rows(id);
         Some(Completion { token: waiter.token, request: waiter.request, result })
+    }
+
+    fn try_lock_target(&mut self, waiter: &mut Waiter<T>) -> Result<(), Conflict> {
+        let id = waiter.request.transaction;
+        let row = waiter.get_row();
+        waiter.held_mode = None;
+        if row.mode == LockMode::Increment {
+            let own_locks = self.holders.get(&row.key_hash).into_iter().flat_map(|all| all.iter_transaction(id));
+            waiter.held_mode = own_locks.map(|(holder, _)| holder.mode).max();
+            if self.iter_prior_waiters(waiter, row.key_hash).next().is_some() {
+                return Err(Conflict::Row { key_hash: row.key_hash });
+            }
+        }
+        self.try_lock_row(id, row)
     }
 
     fn is_queue_full(&self, key_hash: u64) -> bool {
@@ -141,14 +162,14 @@ impl<T> LockTable<T> {
                 None => {}
             },
         }
-        if row.mode == LockMode::InsertOrDelete {
-            self.fail_waiters_for_stable_key(row.key_hash);
-        }
         let holder = row.get_holder(id);
         let holders = self.holders.entry(row.key_hash).and_modify(|holders| holders.insert_holder(holder));
         holders.or_insert(Holders::One(holder, HolderState::Active));
         if is_commit_lock_table(row.table) && row.mode.conflicts_with(LockMode::Share) {
             self.commit_locks.insert((row.table, row.key.clone(), holder));
+        }
+        if row.mode == LockMode::InsertOrDelete {
+            self.fail_waiters_for_stable_key(row.key_hash);
         }
         self.transactions.entry(id).or_default().rows.push(row);
         Ok(())

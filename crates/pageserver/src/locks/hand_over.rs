@@ -2,9 +2,6 @@
 //!
 //! The submitted holders of a row form a chain. They keep their locks, which block every request except one that accepts
 //! a hand-over. That request gets the row of the last link, and the log commits it only after that link's transaction.
-//!
-//! Each such step takes a round trip. So other waiters of the same session join the chain with the one that is granted,
-//! as a *group*, and their client passes the row among them. A link blocks everyone else until it has submitted its row.
 
 use std::collections::BTreeMap;
 
@@ -14,14 +11,10 @@ use waterline_protocol::page::{Contention, HandOverRow, LockMode};
 use waterline_types::{TableId, TransactionId};
 
 use super::holders::HolderState;
-use super::{Completion, LockTable, RequestId, RowLock, RowQueue, get_target_lock};
+use super::{LockTable, RowLock, RowQueue};
 
 /// Bounds the transactions that fail if one link aborts.
 const MAX_CHAIN_LENGTH: usize = 64;
-/// The members of a group overtake other waiters, so this bounds the unfairness.
-const MAX_GROUP_SIZE: usize = 8;
-/// The members of a group are among this many first waiters of their class.
-const GROUP_SEARCH_DEPTH: usize = 256;
 const RECENT_CONFLICT_COUNT: usize = 2048;
 /// A row counts as recently contended for this many grants after a conflict.
 const GRANTS_PER_CONFLICT: u16 = 16;
@@ -56,8 +49,7 @@ impl RecentConflicts {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Predecessor {
     pub transaction: TransactionId,
-    /// `None` for a member of a group that has not submitted its commit yet.
-    pub row: Option<Bytes>,
+    pub row: Bytes,
 }
 
 #[derive(Default)]
@@ -70,8 +62,6 @@ pub(super) struct Chain {
     link_numbers: HashMap<TransactionId, u64>,
     /// A link has aborted. Each successor would abort in turn, so the chain is left to drain.
     is_broken: bool,
-    /// While this is set, links without a row do not block. Only members of their group are tried meanwhile.
-    is_forming_group: bool,
 }
 
 impl Chain {
@@ -88,18 +78,6 @@ impl Chain {
         self.link_numbers.insert(link.transaction, link_number);
         self.links.insert(link_number, link);
         true
-    }
-
-    /// Returns whether `row` has become the row of a link.
-    fn submit_row(&mut self, transaction: TransactionId, row: Bytes) -> bool {
-        match self.link_numbers.get(&transaction).and_then(|link_number| self.links.get_mut(link_number)) {
-            Some(Predecessor { row: Some(_), .. }) => false,
-            Some(link) => {
-                link.row = Some(row);
-                true
-            }
-            None => self.append_link(Predecessor { transaction, row: Some(row) }),
-        }
     }
 
     fn is_for_row(&self, row: &RowLock) -> bool {
@@ -121,16 +99,9 @@ impl<T> LockTable<T> {
         }
         let chain = self.chains.entry(lock.key_hash);
         let chain = chain.or_insert_with(|| Chain { table, key, ..Chain::default() });
-        if !chain.is_for_row(&lock) || !chain.submit_row(transaction, row) {
-            return;
-        }
-        self.set_holder_state(transaction, lock.key_hash, HolderState::Submitted);
-        let completion_count = self.completions.len();
-        self.resume_row_queue(lock.key_hash);
-        let is_successor =
-            |completion: &&Completion<T>| completion.result.as_ref().is_ok_and(|grant| grant.predecessor.is_some());
-        if let Some(Completion { request, .. }) = self.completions[completion_count..].iter().find(is_successor) {
-            self.form_group(request.transaction, &get_target_lock(request, 0));
+        if chain.is_for_row(&lock) && chain.append_link(Predecessor { transaction, row }) {
+            self.set_holder_state(transaction, lock.key_hash, HolderState::Submitted);
+            self.resume_row_queue(lock.key_hash);
         }
     }
 
@@ -142,48 +113,6 @@ impl<T> LockTable<T> {
         if let Some(holders) = self.holders.get_mut(&key_hash) {
             holders.set_state(transaction, state);
         }
-    }
-
-    /// Grants `lock`, which was just handed over to `first`, to the next waiters of the same session.
-    fn form_group(&mut self, first: TransactionId, lock: &RowLock) {
-        let members = self.list_group_members(first, lock);
-        if members.is_empty() || !self.append_member(first, lock) {
-            return;
-        }
-        let set_forming = |table: &mut Self, is_forming| {
-            table.chains.entry(lock.key_hash).and_modify(|chain| chain.is_forming_group = is_forming);
-        };
-        set_forming(self, true);
-        for member in members {
-            self.resume_waiter(member);
-            if !self.append_member(member.transaction, lock) {
-                break;
-            }
-        }
-        set_forming(self, false);
-    }
-
-    fn list_group_members(&self, first: TransactionId, lock: &RowLock) -> Vec<RequestId> {
-        let is_same_row = |id: RequestId| {
-            let target = &self.get_waiter(id).request.targets[0];
-            target.table == lock.table && target.key[..] == lock.key[..]
-        };
-        let classes = self.row_queues.get(&lock.key_hash).into_iter().flat_map(RowQueue::iter_classes);
-        let classes = classes.filter(|(class, _)| class.accepts_hand_over && class.mode == lock.mode);
-        let candidates = classes.flat_map(|(_, waiters)| waiters.values().copied().take(GROUP_SEARCH_DEPTH));
-        let members = candidates.filter(|&id| id.transaction.session == first.session && is_same_row(id));
-        members.take(MAX_GROUP_SIZE - 1).collect()
-    }
-
-    /// Returns whether `transaction` has become a link that another may follow. If not, it blocks as any holder does.
-    fn append_member(&mut self, transaction: TransactionId, lock: &RowLock) -> bool {
-        let link = Predecessor { transaction, row: None };
-        let is_appended = self.is_holder(transaction, lock)
-            && self.chains.get_mut(&lock.key_hash).is_some_and(|chain| chain.append_link(link));
-        if is_appended {
-            self.set_holder_state(transaction, lock.key_hash, HolderState::InGroup);
-        }
-        is_appended
     }
 
     pub(super) fn is_in_chain(&self, id: TransactionId) -> bool {
@@ -205,9 +134,8 @@ impl<T> LockTable<T> {
     pub(super) fn get_blocking_states(&self, row: &RowLock) -> &'static [HolderState] {
         let chain = row.accepts_hand_over.then(|| self.chains.get(&row.key_hash)).flatten();
         match chain.filter(|chain| !chain.is_broken && chain.is_for_row(row)) {
-            Some(chain) if chain.is_forming_group => &[HolderState::Active],
-            Some(_) => &[HolderState::Active, HolderState::InGroup],
-            None => &[HolderState::Active, HolderState::InGroup, HolderState::Submitted],
+            Some(_) => &[HolderState::Active],
+            None => &[HolderState::Active, HolderState::Submitted],
         }
     }
 

@@ -6,6 +6,11 @@ use smallvec::SmallVec;
 use waterline_protocol::page::LockMode;
 use waterline_types::TransactionId;
 
+const HELD_MODES: [LockMode; 6] = {
+    use LockMode::*;
+    [KeyShare, Share, Increment, NoKeyUpdate, Update, InsertOrDelete]
+};
+
 /// A transaction that strengthened its lock is a holder once for each mode.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Holder {
@@ -19,9 +24,7 @@ pub(super) struct Holder {
 pub(super) enum HolderState {
     /// Not a link of the row's chain.
     Active,
-    /// A link that has not submitted its commit.
-    InGroup,
-    /// A link whose new row is known.
+    /// A link, whose new row is known.
     Submitted,
 }
 
@@ -109,11 +112,13 @@ impl Holders {
     /// Returns the holders in `state` that conflict with `mode`.
     pub fn iter_conflicts(&self, state: HolderState, mode: LockMode) -> impl Iterator<Item = TransactionId> {
         let (only, index) = self.split_variants();
-        let start = (state, mode.get_weakest_conflict(), get_min_holder(TransactionId::default()));
-        let entries = index.into_iter().flat_map(move |index| index.by_state_and_mode.range(start..));
-        let entries = only.into_iter().chain(entries.map(|&(state, _, holder)| (holder, state)));
-        entries
-            .take_while(move |(holder, holder_state)| *holder_state == state && holder.mode.conflicts_with(mode))
-            .map(|(holder, _)| holder.transaction)
+        let entries = index.into_iter().flat_map(move |index| {
+            HELD_MODES.into_iter().filter(move |held_mode| held_mode.conflicts_with(mode)).flat_map(move |held_mode| {
+                let entries = index.by_state_and_mode.range((state, held_mode, get_min_holder(Default::default()))..);
+                entries.take_while(move |entry| (entry.0, entry.1) == (state, held_mode)).map(|entry| entry.2)
+            })
+        });
+        let only = only.filter(|&(holder, only_state)| only_state == state && holder.mode.conflicts_with(mode));
+        only.map(|(holder, _)| holder).into_iter().chain(entries).map(|holder| holder.transaction)
     }
 }

@@ -125,6 +125,8 @@ struct Waiter<T> {
     arrival_number: u64,
     /// The current or last conflict. `None` if the request has not waited.
     conflict: Option<Conflict>,
+    /// If the current target is an increment, the strongest mode in which the transaction holds that row.
+    held_mode: Option<LockMode>,
 }
 
 impl<T> Waiter<T> {
@@ -137,6 +139,7 @@ impl<T> Waiter<T> {
             mode: self.request.targets[self.target_index].mode,
             accepts_hand_over: self.request.accepts_hand_over,
             needs_stable_key: self.request.wait == LockWait::WhileKeyIsStable,
+            held_mode: self.held_mode,
         }
     }
 }
@@ -277,7 +280,7 @@ impl<T> LockTable<T> {
     fn iter_own_locks(&self, transaction: TransactionId, row: &RowLock) -> impl Iterator<Item = Holder> {
         let holders = self.holders.get(&row.key_hash).into_iter();
         let holders = holders.flat_map(move |holders| holders.iter_transaction(transaction));
-        holders.map(|(holder, _)| holder).filter(|holder| holder.mode >= row.mode)
+        holders.map(|(holder, _)| holder).filter(|holder| holder.mode.implies_mode(row.mode))
     }
 
     /// Returns the holders that block `row` for every transaction but themselves.
@@ -290,6 +293,12 @@ impl<T> LockTable<T> {
 
     fn has_row_conflict(&self, requester: TransactionId, row: &RowLock) -> bool {
         self.iter_blockers(row).any(|holder| holder != requester)
+    }
+
+    fn iter_prior_waiters(&self, waiter: &Waiter<T>, key_hash: u64) -> impl Iterator<Item = TransactionId> {
+        let queue = self.row_queues.get(&key_hash).into_iter();
+        let prior_waiters = queue.flat_map(|queue| queue.iter_prior_waiters(waiter.get_class(), waiter.arrival_number));
+        prior_waiters.filter(|&other| other != waiter.request.transaction)
     }
 
     fn iter_range_conflicts(&self, requester: TransactionId, row: &RowLock) -> impl Iterator<Item = TransactionId> {

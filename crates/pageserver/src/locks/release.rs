@@ -66,8 +66,9 @@ impl<T> LockTable<T> {
         let id = RequestId { transaction, number: edge.request_number };
         if let Some(waiter) = self.waiters.get(&id) {
             let row = waiter.get_row();
-            let holder = (self.iter_blockers(&row).chain(self.iter_range_conflicts(transaction, &row)))
-                .find(|&holder| holder != transaction);
+            let holders = self.iter_blockers(&row).chain(self.iter_range_conflicts(transaction, &row));
+            let holder =
+                holders.chain(self.iter_prior_waiters(waiter, row.key_hash)).find(|&other| other != transaction);
             let Some(holder) = holder else { return };
             let error = error!(Deadlock, "deadlock detected: transaction {transaction} waits for transaction {holder}");
             self.fail_waiter(id, error);
@@ -141,16 +142,18 @@ impl<T> LockTable<T> {
     }
 
     fn find_unblocked_waiter(&self, key_hash: u64) -> Option<RequestId> {
+        let is_first = |waiter: &Waiter<T>| self.iter_prior_waiters(waiter, key_hash).next().is_none();
         let candidates = self.row_queues.get(&key_hash)?.iter_heads().filter_map(|(arrival_number, head)| {
-            let row = self.get_waiter(head).get_row();
-            let Some(blocker) = self.iter_blockers(&row).find(|&holder| holder != head.transaction) else {
-                return Some((arrival_number, head));
+            let waiter = self.get_waiter(head);
+            let Some(blocker) = self.iter_blockers(&waiter.get_row()).find(|&holder| holder != head.transaction) else {
+                return is_first(waiter).then_some((arrival_number, head));
             };
             // The blocker of the head blocks the whole class, apart from its own requests.
             self.iter_waiting_requests(blocker).find_map(|id| {
                 let waiter = self.get_waiter(id);
                 let is_unblocked = waiter.conflict == Some(Conflict::Row { key_hash })
-                    && !self.has_row_conflict(blocker, &waiter.get_row());
+                    && !self.has_row_conflict(blocker, &waiter.get_row())
+                    && is_first(waiter);
                 is_unblocked.then_some((waiter.arrival_number, id))
             })
         });
@@ -173,8 +176,12 @@ impl<T> LockTable<T> {
     }
 
     pub(super) fn fail_waiter(&mut self, id: RequestId, error: Error) {
-        if let Some(Waiter { token, request, .. }) = self.remove_waiter(id) {
+        if let Some(Waiter { token, request, conflict, .. }) = self.remove_waiter(id) {
             self.completions.push(Completion { token, request, result: Err(error) });
+            // Increments may have queued behind the request.
+            if let Some(Conflict::Row { key_hash }) = conflict {
+                self.resume_row_queue(key_hash);
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use waterline_protocol::page::LockMode;
+use waterline_types::TransactionId;
 
 use super::RequestId;
 
@@ -12,6 +13,7 @@ pub(super) struct WaitClass {
     pub mode: LockMode,
     pub accepts_hand_over: bool,
     pub needs_stable_key: bool,
+    pub held_mode: Option<LockMode>,
 }
 
 /// The waiters of one class, by arrival number.
@@ -45,6 +47,18 @@ impl RowQueue {
     /// Returns the first waiter of each class, with its arrival number.
     pub fn iter_heads(&self) -> impl Iterator<Item = (u64, RequestId)> {
         self.0.values().filter_map(BTreeMap::first_key_value).map(|(&arrival_number, &id)| (arrival_number, id))
+    }
+
+    /// Returns the earlier waiters that a request may not overtake. Only an increment has any: the increments of a hot
+    /// row overlap without a gap, and would starve its other writers. It overtakes the waiters that it already blocks.
+    pub fn iter_prior_waiters(&self, class: WaitClass, arrival_number: u64) -> impl Iterator<Item = TransactionId> {
+        let has_priority = move |mode: LockMode| {
+            class.mode == LockMode::Increment
+                && mode.conflicts_with(class.mode)
+                && !class.held_mode.is_some_and(|held_mode| held_mode.conflicts_with(mode))
+        };
+        let queues = self.iter_classes().filter(move |(other, _)| has_priority(other.mode));
+        queues.filter_map(move |(_, queue)| Some(queue.range(..arrival_number).next()?.1.transaction))
     }
 
     pub fn get_first_waiter(&self) -> RequestId {

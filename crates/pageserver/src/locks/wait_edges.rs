@@ -23,14 +23,14 @@ pub struct EdgeCollector {
     /// The waiters from here on are not collected yet.
     start: Bound<RequestId>,
     rows: BTreeMap<Participant, RowWaits>,
-    range_edges: Vec<WaitEdge>,
+    direct_edges: Vec<WaitEdge>,
 }
 
 impl EdgeCollector {
     /// With a `session`, collects only the waits of its transactions.
     pub fn new(session: Option<SessionId>) -> Self {
         let start = Bound::Included(RequestId::first_of_session(session.unwrap_or_default()));
-        Self { session, start, rows: BTreeMap::new(), range_edges: Vec::new() }
+        Self { session, start, rows: BTreeMap::new(), direct_edges: Vec::new() }
     }
 
     /// Returns whether the collection is complete. The table may change between steps.
@@ -44,8 +44,9 @@ impl EdgeCollector {
                 Participant::Row { key_hash: row.key_hash, mode: row.mode, accepts_hand_over: row.accepts_hand_over };
             let list_holders = || RowWaits { holders: table.iter_blockers(&row).collect(), waiters: Vec::new() };
             self.rows.entry(vertex).or_insert_with(list_holders).waiters.push(id);
-            let range_holders = table.iter_range_conflicts(id.transaction, &row);
-            self.range_edges.extend(range_holders.map(|holder| build_edge(id, Participant::Transaction(holder))));
+            let blockers =
+                table.iter_range_conflicts(id.transaction, &row).chain(table.iter_prior_waiters(waiter, row.key_hash));
+            self.direct_edges.extend(blockers.map(|holder| build_edge(id, Participant::Transaction(holder))));
             self.start = Bound::Excluded(id);
         }
         if waiters.next().is_some() {
@@ -54,13 +55,13 @@ impl EdgeCollector {
         for lock in table.range_locks.values().flatten().filter(|lock| is_selected(lock.transaction)) {
             let id = RequestId { transaction: lock.transaction, number: *lock.request_numbers.start() };
             let writers = lock.awaited_writers.iter().copied().map(Participant::Transaction);
-            self.range_edges.extend(writers.map(|writer| build_edge(id, writer)));
+            self.direct_edges.extend(writers.map(|writer| build_edge(id, writer)));
         }
         true
     }
 
     pub fn into_edges(self) -> Vec<WaitEdge> {
-        let mut edges = self.range_edges;
+        let mut edges = self.direct_edges;
         for (vertex, RowWaits { holders, waiters }) in self.rows {
             let mut holders = BTreeSet::from_iter(holders);
             // A holder that waits to strengthen its lock must not reach itself through the row's vertex. Every waiter
