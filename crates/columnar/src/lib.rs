@@ -19,7 +19,7 @@ pub use file::{
     DataFile, DeleteFile, Extent, FileId, FileInfo, FileKind, FileName, ICEBERG_PREFIX, PositionDelete, RowLocation,
     SYSTEM_TABLES_PREFIX, TABLES_PREFIX, get_table_prefix,
 };
-pub use format::rows_to_arrays::convert_rows;
+pub use format::rows_to_arrays::{Substitute, convert_rows};
 pub use format::schema::{
     DELETE_FILE_PATH_FIELD_ID, DELETE_POSITION_FIELD_ID, Projection, get_arrow_schema, get_arrow_type,
 };

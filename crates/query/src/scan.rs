@@ -127,7 +127,7 @@ async fn fetch_changes(
     let pages = snapshot.client.scan_changes(table.id, KeyRange::ALL, Direction::Forward, base_lsn, snapshot.lsn);
     let mut pages = pages.boxed();
     while let Some(page) = pages.try_next().await? {
-        let batch = convert_rows(table, projection, page.iter().filter_map(|change| change.row))?;
+        let batch = convert_rows(table, projection, page.iter().filter_map(|change| change.row), None)?;
         let key_bytes: usize = page.iter().map(|change| 2 * size_of::<Bytes>() + change.key.len()).sum();
         changes.reservation.try_grow(key_bytes + batch.get_array_memory_size()).map_err(|_| {
             error!(LimitExceeded, "the untiered changes of table {:?} exceed the query memory_budget", table.name)

@@ -13,6 +13,9 @@ use super::schema::{Projection, get_arrow_schema, get_arrow_type};
 
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 
+/// Returns the integer that stands for an exceptional value of a column in its array, given the value's text.
+pub type Substitute = fn(&Column, &[u8]) -> Result<i64>;
+
 /// Builds by physical representation; `finish` applies the logical type.
 enum PhysicalBuilder {
     Boolean(BooleanBuilder),
@@ -71,11 +74,30 @@ impl ColumnBuilder {
         is_appended || value == Value::Null
     }
 
+    /// As `append_value`, but `substitute`, if given, replaces an exceptional value.
+    #[inline]
+    pub fn append_or_substitute(
+        &mut self,
+        value: Value<'_>,
+        column: &Column,
+        substitute: Option<Substitute>,
+    ) -> Result<()> {
+        if let (Value::Exceptional(text), Some(substitute)) = (value, substitute) {
+            let is_appended = self.append_unchecked_integer(substitute(column, text)?.into());
+            assert!(is_appended, "column {:?} does not hold integers", column.name);
+        } else {
+            self.append_value(value);
+        }
+        Ok(())
+    }
+
     #[inline]
     fn append_integer(&mut self, integer: i128) -> bool {
-        if integer < self.min_value || integer > self.max_value {
-            return false;
-        }
+        (self.min_value..=self.max_value).contains(&integer) && self.append_unchecked_integer(integer)
+    }
+
+    #[inline]
+    fn append_unchecked_integer(&mut self, integer: i128) -> bool {
         match &mut self.builder {
             PhysicalBuilder::Boolean(builder) => builder.append_value(integer != 0),
             PhysicalBuilder::Int32(builder) => builder.append_value(integer as i32),
@@ -131,14 +153,18 @@ impl ColumnBuilder {
 }
 
 /// Returns the values of `column` in `row_count` rows that were written before it was added.
-pub(crate) fn build_missing_array(column: &Column, row_count: usize) -> Result<ArrayRef> {
+pub(crate) fn build_missing_array(
+    column: &Column,
+    row_count: usize,
+    substitute: Option<Substitute>,
+) -> Result<ArrayRef> {
     let value = column.decode_missing_value()?;
     if value == Value::Null {
         return Ok(new_null_array(&get_arrow_type(column.column_type), row_count));
     }
     let mut builder = ColumnBuilder::new(column.column_type);
     for _ in 0..row_count {
-        builder.append_value(value);
+        builder.append_or_substitute(value, column, substitute)?;
     }
     builder.finish()
 }
@@ -159,11 +185,12 @@ pub(crate) fn build_batch(schema: SchemaRef, mut arrays: Vec<ArrayRef>, row_coun
 }
 
 /// Converts encoded rows to a batch like those of a scan: short rows take their columns' missing values, and
-/// exceptional values become null.
+/// exceptional values become null unless `substitute` is given.
 pub fn convert_rows<'a>(
     table: &TableDescriptor,
     projection: &Projection,
     rows: impl IntoIterator<Item = &'a [u8]>,
+    substitute: Option<Substitute>,
 ) -> Result<RecordBatch> {
     let columns = projection.select_columns(table)?;
     let mut builders: Vec<_> = columns.iter().map(|(_, column)| ColumnBuilder::new(column.column_type)).collect();
@@ -176,7 +203,8 @@ pub fn convert_rows<'a>(
             values.push(value?);
         }
         for (builder, &(position, column)) in builders.iter_mut().zip(&columns) {
-            builder.append_value(values.get(position).map_or_else(|| column.decode_missing_value(), |&v| Ok(v))?);
+            let value = values.get(position).map_or_else(|| column.decode_missing_value(), |&value| Ok(value))?;
+            builder.append_or_substitute(value, column, substitute)?;
         }
         row_count += 1;
     }

@@ -9,14 +9,14 @@ use arrow::compute::FilterBuilder;
 use arrow::datatypes::{Int64Type, SchemaRef};
 use bytes::Bytes;
 use futures::future::try_join;
-use waterline_types::{Column, Direction, KeyRange, Lsn, Result, error};
+use waterline_types::{Column, Direction, KeyRange, Lsn, Result, RowReader, Value, error};
 
 use super::View;
 use super::decode::ColumnDecoder;
 use super::packed_rows::{PackedRow, PackedRows};
 use super::row_group::{RowGroupReader, count_keys_below};
 use crate::format::arrays_to_rows::{ValueReader, encode_row};
-use crate::format::rows_to_arrays::{build_batch, build_missing_array};
+use crate::format::rows_to_arrays::{ColumnBuilder, Substitute, build_batch, build_missing_array};
 use crate::format::schema::HiddenColumn;
 use crate::{ColumnRange, FileKind, Projection, RowLocation};
 
@@ -47,7 +47,7 @@ pub(super) struct Selection {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Output {
     Rows,
-    Batches,
+    Batches { needs_exceptional_values: bool },
 }
 
 impl Selection {
@@ -62,10 +62,11 @@ impl Selection {
             && self.key_range.contains(&row_group.max_key)
             && self.get_masked_keys(&row_group.min_key, &row_group.max_key).is_empty();
         let needs_rows = output == Output::Rows;
+        let needs_exceptional_values = output != Output::Batches { needs_exceptional_values: false };
         let hidden_columns = [
             (HiddenColumn::Key, needs_rows || !is_whole),
             (HiddenColumn::Lsn, needs_rows || group.file.max_lsn > self.view.get_lsn()),
-            (HiddenColumn::Exceptional, needs_rows && row_group.has_exceptional_values),
+            (HiddenColumn::Exceptional, needs_exceptional_values && row_group.has_exceptional_values),
             (HiddenColumn::EndLsn, group.file.name.kind == FileKind::History),
         ];
         columns.extend(hidden_columns.iter().filter(|entry| entry.1).map(|entry| directory.get_column_index(entry.0)));
@@ -239,19 +240,51 @@ impl Block {
         Ok(PackedRows { file: self.first_location.file, buffer: buffer.into(), rows })
     }
 
+    /// Returns all rows of `column`, or `None` if the file lacks it.
+    fn build_value_array(
+        &self,
+        position: usize,
+        column: &Column,
+        substitute: Option<Substitute>,
+    ) -> Result<Option<ArrayRef>> {
+        let array = self.get_array(position).filter(|_| position < self.value_column_count);
+        let cells = self.get_array(self.value_column_count + HiddenColumn::Exceptional as usize);
+        let Some((array, cells)) = array.zip(cells.filter(|cells| cells.null_count() < cells.len())) else {
+            return Ok(array.cloned());
+        };
+        let values = ValueReader::new(array);
+        let mut builder = ColumnBuilder::new(column.column_type);
+        for (index, cell) in cells.as_binary_view().iter().enumerate() {
+            let cell = cell.filter(|_| self.visible.value(index)).unwrap_or_default();
+            let entries = RowReader::new(cell).collect::<Result<Vec<_>>>()?;
+            let entry = entries.chunks_exact(2).find(|entry| entry[0] == Value::Int(position as i64));
+            builder.append_or_substitute(
+                entry.map_or(values.get_value(index), |entry| entry[1]),
+                column,
+                substitute,
+            )?;
+        }
+        builder.finish().map(Some)
+    }
+
     /// Returns the visible rows of `columns`, which are the scan's projection with their positions.
-    pub fn to_batch(&self, schema: &SchemaRef, columns: &[(usize, Column)]) -> Result<RecordBatch> {
+    pub fn to_batch(
+        &self,
+        schema: &SchemaRef,
+        columns: &[(usize, Column)],
+        substitute: Option<Substitute>,
+    ) -> Result<RecordBatch> {
         let row_count = self.visible.count_set_bits();
         let filter = (row_count < self.visible.len())
             .then(|| FilterBuilder::new(&BooleanArray::new(self.visible.clone(), None)).optimize().build());
         let build_array = |(position, column): &(usize, Column)| match (
-            self.get_array(*position).filter(|_| *position < self.value_column_count),
+            self.build_value_array(*position, column, substitute)?,
             &filter,
         ) {
-            (None, _) => build_missing_array(column, row_count),
-            (Some(array), None) => Ok(array.clone()),
+            (None, _) => build_missing_array(column, row_count, substitute),
+            (Some(array), None) => Ok(array),
             (Some(array), Some(filter)) => {
-                filter.filter(array).map_err(|cause| error!(Internal, "cannot filter deleted rows: {cause}"))
+                filter.filter(&array).map_err(|cause| error!(Internal, "cannot filter deleted rows: {cause}"))
             }
         };
         build_batch(schema.clone(), columns.iter().map(build_array).collect::<Result<_>>()?, row_count)

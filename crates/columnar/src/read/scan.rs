@@ -17,7 +17,7 @@ use waterline_types::{Direction, KeyRange, Result, TableDescriptor, TableId, err
 use super::View;
 use super::block::{Block, Blocks, Output, Selection};
 use super::row_group::RowGroupReader;
-use crate::{ColumnRange, DataFile, Projection, Statistics, get_arrow_schema};
+use crate::{ColumnRange, DataFile, Projection, Statistics, Substitute, get_arrow_schema};
 
 /// The stored bytes that one task fetches, as estimated from the file's size and the projection.
 const MAX_TASK_BYTES: u64 = 8 << 20;
@@ -37,6 +37,8 @@ pub struct ScanOptions {
     pub masked_keys: Arc<[Bytes]>,
     /// The most partitions to split the scan into. Each holds about 8 MiB of pages, besides the reader's prefetch budget.
     pub partition_count: usize,
+    /// Without it, exceptional values are null.
+    pub substitute: Option<Substitute>,
 }
 
 impl Default for ScanOptions {
@@ -47,6 +49,7 @@ impl Default for ScanOptions {
             key_range: KeyRange::ALL,
             masked_keys: Arc::default(),
             partition_count: 1,
+            substitute: None,
         }
     }
 }
@@ -68,12 +71,13 @@ struct Plan {
     /// The segments of a task are fetched together. Task `i` belongs to partition `i % partition_count`.
     tasks: Vec<Vec<Segment>>,
     partition_count: usize,
+    substitute: Option<Substitute>,
 }
 
 impl View {
     /// Plans a scan of the visible rows of `table`, without I/O.
     pub fn plan_scan(&self, table: TableId, options: ScanOptions) -> Scan {
-        let ScanOptions { projection, ranges, key_range, masked_keys, partition_count } = options;
+        let ScanOptions { projection, ranges, key_range, masked_keys, partition_count, substitute } = options;
         assert!(masked_keys.is_sorted(), "masked_keys must ascend");
         let table_files = self.get_table_files(table).into_iter();
         let files: Vec<_> = table_files
@@ -86,7 +90,7 @@ impl View {
         let partition_count = partition_count.min(tasks.len()).max(1);
         let selection =
             Arc::new(Selection { view: self.clone(), projection, key_range, masked_keys, caches_pages: false });
-        Scan(Arc::new(Plan { selection, ranges, tasks, partition_count }))
+        Scan(Arc::new(Plan { selection, ranges, tasks, partition_count, substitute }))
     }
 }
 
@@ -145,7 +149,7 @@ impl Scan {
         self.0.tasks.iter().flatten().map(|segment| segment.positions.end - segment.positions.start).sum()
     }
 
-    /// Returns non-empty batches with the schema [`get_arrow_schema`]. Exceptional values are null.
+    /// Returns non-empty batches with the schema [`get_arrow_schema`].
     pub fn read_batches(&self, partition: usize, table: &TableDescriptor) -> BoxStream<'static, Result<RecordBatch>> {
         let projection = &self.0.selection.projection;
         let columns: Vec<_> = match projection.select_columns(table) {
@@ -153,7 +157,8 @@ impl Scan {
             Err(error) => return stream::iter([Err(error)]).boxed(),
         };
         let schema = get_arrow_schema(table, projection);
-        let batches = self.read_blocks(partition).map(move |block| block?.to_batch(&schema, &columns));
+        let substitute = self.0.substitute;
+        let batches = self.read_blocks(partition).map(move |block| block?.to_batch(&schema, &columns, substitute));
         batches.try_filter(|batch| ready(batch.num_rows() > 0)).boxed()
     }
 
@@ -229,7 +234,8 @@ impl Plan {
                 if rows.is_empty() {
                     return Ok(None);
                 }
-                self.selection.clone().fetch_blocks(group, rows, Output::Batches).await.map(Some)
+                let output = Output::Batches { needs_exceptional_values: self.substitute.is_some() };
+                self.selection.clone().fetch_blocks(group, rows, output).await.map(Some)
             });
         }
         Ok(try_join_all(fetches).await?.into_iter().flatten().collect())

@@ -143,6 +143,7 @@ fn generate_scan_options(random: &mut StdRng, shape: &Shape, expected: &Rows) ->
         _ => Bound::Unbounded,
     };
     ScanOptions {
+        substitute: None,
         projection: Projection::All,
         ranges: vec![ColumnRange { position: 0, lower: generate_bound(), upper: generate_bound() }],
         key_range: generate_range(random, shape),

@@ -101,7 +101,7 @@ async fn extreme_values_survive_folding_and_compaction() {
         let versions = database.get_cold_view().get_rows(TABLE, &keys).await.unwrap();
         assert_eq!(versions.into_iter().map(|version| version.unwrap().row).collect::<Vec<_>>(), rows, "seed {seed}");
 
-        let expected = convert_rows(&database.table, &Projection::All, rows.iter().map(|row| &row[..])).unwrap();
+        let expected = convert_rows(&database.table, &Projection::All, rows.iter().map(|row| &row[..]), None).unwrap();
         assert_eq!(read_batch(&database, ScanOptions::default()).await, expected, "seed {seed}");
         let (field_ids, batch) = read_as_parquet(&database, database.get_data_files()[0].info.name).await;
         assert_eq!(field_ids, (1..=17).chain(1_000_000..1_000_003).collect::<Vec<_>>());
@@ -118,7 +118,7 @@ async fn pruning_keeps_every_row_that_equals_the_bound() {
     for column_type in ALL_TYPES {
         let table = Database::new(&[column_type], options).table;
         let is_valid = |value: &&Value<'_>| {
-            convert_rows(&table, &Projection::All, [&encode_row(&[**value])[..]]).unwrap().column(0).is_valid(0)
+            convert_rows(&table, &Projection::All, [&encode_row(&[**value])[..]], None).unwrap().column(0).is_valid(0)
         };
         let valid_values: Vec<_> = values.iter().filter(is_valid).collect();
         assert!(valid_values.len() >= 2, "{column_type:?}");
@@ -133,7 +133,7 @@ async fn pruning_keeps_every_row_that_equals_the_bound() {
             });
             let ranges = vec![ColumnRange { position: 0, lower: bound.clone(), upper: bound }];
             let found = read_batch(&database, ScanOptions { ranges, ..Default::default() }).await;
-            let expected = convert_rows(&table, &Projection::All, [&row[..]]).unwrap();
+            let expected = convert_rows(&table, &Projection::All, [&row[..]], None).unwrap();
             assert!(
                 (0..found.num_rows()).any(|index| found.slice(index, 1) == expected),
                 "{value:?} as {column_type:?}"
