@@ -358,6 +358,9 @@ def test_read_lsn_reads_history_and_refuses_writes(sessions: Sessions) -> None:
         "SELECT xmin FROM accounts",
         "SELECT * FROM accounts WHERE ctid = '(0,1)'",
         "SELECT * FROM accounts WHERE ctid < '(100,1)'",
+        "DELETE FROM accounts a USING accounts b WHERE a.ctid < b.ctid",
+        "SELECT min(ctid) FROM accounts",
+        "SELECT row_number() OVER (ORDER BY ctid) FROM accounts",
         "SELECT * FROM accounts TABLESAMPLE SYSTEM (10)",
         "CREATE INDEX ON accounts USING hash (name)",
         "ALTER TABLE accounts ADD EXCLUDE USING btree (id WITH =)",
@@ -365,6 +368,25 @@ def test_read_lsn_reads_history_and_refuses_writes(sessions: Sessions) -> None:
 )
 def test_unsupported_sql_is_refused(sessions: Sessions, sql: str) -> None:
     assert sessions[0].run(sql) == "0A000"
+
+
+@pytest.mark.parametrize("join_method", ["hashjoin", "mergejoin", "nestloop"])
+def test_ctid_of_an_earlier_transaction_is_refused(sessions: Sessions, join_method: str) -> None:
+    sessions[0].run_checked("CREATE TEMP TABLE saved AS SELECT ctid AS row_id FROM accounts")
+    for method in "hashjoin", "mergejoin", "nestloop", "tidscan":
+        sessions[0].run_checked(f"SET enable_{method} = {method == join_method}")
+    assert sessions[0].run("DELETE FROM accounts USING saved WHERE accounts.ctid = row_id") == "0A000"
+
+
+def test_expressions_are_not_compiled(sessions: Sessions) -> None:
+    """Compiled code would bypass the wrappers of `nextval` and of the advisory locks."""
+    messages: list[str] = []
+    sessions[0].connection.add_notice_handler(lambda notice: messages.append(str(notice.message_primary)))
+    sessions[0].run_checked("SET jit = on; SET jit_above_cost = 0; SET client_min_messages = debug1")
+    sessions[0].run_checked("SELECT pg_try_advisory_xact_lock(id) FROM accounts")
+    assert not any("JIT provider" in message for message in messages)
+    sessions[0].run_checked("SELECT pg_jit_available()")
+    assert any("JIT provider" in message for message in messages)
 
 
 def test_duplicate_key_report_respects_row_level_security(sessions: Sessions) -> None:

@@ -75,7 +75,7 @@ def test_filtered_scans_match_heap(oracle: Oracle, worker_count: int) -> None:
         "SELECT bound, (SELECT sum(id) FROM events WHERE quantity < bound) FROM generate_series(0, 20, 10) AS bound",
         "SELECT a.quantity, sum(b.amount) FROM events AS a JOIN events AS b ON b.id = a.id + 1 GROUP BY 1",
         "SELECT count(*) FROM (SELECT FROM events WHERE label <> '' LIMIT 100) AS head",
-        "SELECT count(*) FROM events WHERE ctid IN (SELECT min(ctid) FROM events GROUP BY label)",
+        "SELECT count(*) FROM events WHERE ctid IN (SELECT any_value(ctid) FROM events GROUP BY label)",
         "SELECT 1 / (id - 140000) FROM events",
         "BEGIN",
         "DELETE FROM events WHERE quantity >= 990 RETURNING id",

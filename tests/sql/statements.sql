@@ -115,3 +115,18 @@ CREATE VIEW erasable AS SELECT 1 AS id;
 CREATE RULE record_erasure AS ON DELETE TO erasable DO INSTEAD INSERT INTO erasures VALUES (OLD.id);
 DELETE FROM erasable;
 TABLE erasures;
+
+-- The order of ctid values is the order of writing, whatever the keys and the order of reading.
+CREATE TABLE labels (id int PRIMARY KEY, owner int, label text);
+INSERT INTO labels VALUES (9, 1, 'old');
+INSERT INTO labels VALUES (1, 1, 'new');
+CREATE TABLE unkeyed_labels (owner int, label text);
+CREATE INDEX ON unkeyed_labels (label);
+INSERT INTO unkeyed_labels VALUES (1, 'old'), (1, 'new');
+\evict
+DELETE FROM labels a USING labels b WHERE a.owner = b.owner AND a.ctid < b.ctid RETURNING a.label;
+BEGIN;
+SELECT count(ctid) FROM unkeyed_labels WHERE label = 'new';
+SELECT array_agg(label ORDER BY ctid) FROM unkeyed_labels;
+DELETE FROM unkeyed_labels WHERE ctid NOT IN (SELECT max(ctid) FROM unkeyed_labels GROUP BY owner) RETURNING label;
+COMMIT;

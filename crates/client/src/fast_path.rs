@@ -12,7 +12,6 @@ pub(crate) enum FastPath {
     BackgroundLocks,
     CachedReadCommit,
     ColumnScan,
-    GroupHandOver,
     HandOverCommit,
     Intent,
     LockBatch,
@@ -23,12 +22,11 @@ pub(crate) enum FastPath {
 }
 
 /// In the order of the variants.
-const LABELS: [&str; 12] = [
+const LABELS: [&str; 11] = [
     "background_checks",
     "background_locks",
     "cached_read_commit",
     "column_scan",
-    "group_hand_over",
     "hand_over_commit",
     "intent",
     "lock_batch",

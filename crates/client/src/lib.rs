@@ -19,7 +19,9 @@ pub use cluster::{Client, SnapshotGuard};
 pub use request::{Storage, WaitPolicy};
 pub use row_batch::{CommandId, Origin, Row, RowBatch, RowRef};
 pub use row_cache::RowCache;
-pub use transaction::{PrefetchedRange, Savepoint, Scan, ScanOptions, Snapshot, Transaction, Violation};
+pub use transaction::{
+    MAX_PENDING_CHECK_COUNT, PrefetchedRange, Savepoint, Scan, ScanOptions, Snapshot, Transaction, Violation,
+};
 pub use waterline_columnar::{ColumnRange, Scalar};
 pub use waterline_protocol::log::ReadPosition;
 pub use waterline_protocol::page::{LockMode, Participant, SERIALIZATION_MESSAGE, TraceVersions, WaitEdge};

@@ -53,7 +53,7 @@ pub enum Request {
     StartLocks(LockRequest),
     /// Returns the versions of the last attempt's checks and then of its targets, or `AttemptFailed`.
     FinishLocks,
-    /// Locks one row without ending a speculation, together with the noted locks and the insert checks.
+    /// Locks one row without ending a speculation, together with the deferred locks and the insert checks.
     LockInSpeculation(Validation, LockRequest),
     /// Validates a speculation together with its insert checks.
     Validate(Validation, LockRequest),
@@ -97,15 +97,18 @@ pub enum Reply {
     SharedScan(SharedScanId),
     Locked {
         versions: Vec<Option<RowVersion>>,
+        /// Covers the commit of every previous holder of a check's or a target's lock.
+        applied_lsn: Lsn,
+        has_waited: bool,
+    },
+    /// The inserted key at `check_index` of the request's checks exists at `applied_lsn`.
+    Violation {
+        check_index: usize,
         applied_lsn: Lsn,
     },
-    /// The inserted key at this index of the request's checks already exists.
-    Violation(usize),
     AttemptFailed,
-    Validated {
-        lsn: Lsn,
-        applied_lsn: Lsn,
-    },
+    /// A position at which a speculation's reads hold, and which covers the grants of its locks.
+    Validated(Lsn),
     Receipt(Receipt),
     ControlState(Box<ControlState>),
     KeySample(KeySample),
@@ -203,6 +206,8 @@ pub struct LockRequest {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CommitRequest {
+    /// The transaction has no write and no lock, so `validation` is checked without a log record.
+    pub is_read_only: bool,
     /// The remaining insert checks.
     pub locks: LockRequest,
     pub validation: Option<Validation>,
@@ -223,23 +228,28 @@ pub struct ReadSet {
     pub ranges: Vec<(TableId, KeyRange)>,
 }
 
-/// A lock that a speculation has not taken yet, and the version that it must find.
-pub type NotedLock = (LockTarget, Lsn);
+/// A lock that a speculation has not taken yet.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DeferredLock {
+    pub target: LockTarget,
+    /// The version that the speculation used.
+    pub expected_lsn: Lsn,
+}
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Validation {
     pub reads: CachedReads,
-    pub locks: Vec<NotedLock>,
-    pub has_read_after_lock: bool,
+    /// In statement order.
+    pub locks: Vec<DeferredLock>,
 }
 
-/// Executes a request and destructures the expected reply.
-macro_rules! execute {
-    ($storage:expr, $request:expr, $pattern:pat => $value:expr) => {
-        match $storage.execute($request).await? {
+/// Destructures a reply, or returns an error if it has another variant.
+macro_rules! expect_reply {
+    ($reply:expr, $pattern:pat => $value:expr) => {
+        match $reply {
             $pattern => $value,
             reply => return Err(waterline_types::error!(Internal, "unexpected reply {reply:?}")),
         }
     };
 }
-pub(crate) use execute;
+pub(crate) use expect_reply;

@@ -9,7 +9,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use waterline_columnar::manifest::Manifest;
 use waterline_columnar::{FileId, FileInfo, FileReader, Projection, Row, TableFiles, View, convert_store_error};
 use waterline_types::key::skip_components;
-use waterline_types::schema::IndexDescriptor;
+use waterline_types::schema::{IndexDescriptor, REVERSE_ENTRY_PREFIX};
 use waterline_types::{Direction, KeyRange, Result, RowReader, TableDescriptor, TableId, Value, error};
 
 const CACHE_BYTES: u64 = 256 << 20;
@@ -111,8 +111,10 @@ async fn verify_table(view: View, table: Arc<TableDescriptor>) -> Result<KeyDige
             }
             let row_key = table.index.map_or(Some(&row.key[..]), |index| get_indexed_row_key(&row, index));
             let row_key = row_key.ok_or_else(|| error!(Corrupt, "row {position} of {name} is not an index entry"))?;
-            digest.count += 1;
-            digest.hash_sum = digest.hash_sum.wrapping_add(xxhash_rust::xxh3::xxh3_64(row_key));
+            if table.index.is_none() || row.key.first() != Some(&REVERSE_ENTRY_PREFIX) {
+                digest.count += 1;
+                digest.hash_sum = digest.hash_sum.wrapping_add(xxhash_rust::xxh3::xxh3_64(row_key));
+            }
             *live_row_counts.entry(row.location.file).or_default() += 1;
             previous_key = Some(row.key);
         }

@@ -1,7 +1,7 @@
 //! Replaces entries of PostgreSQL's built-in function table, for the behaviour that has no hook.
 //!
-//! This is the only code that writes to memory outside PostgreSQL's extension interfaces. It runs in the postmaster,
-//! so every backend inherits the result, and it refuses to start unless an entry is exactly the expected one.
+//! It runs in the postmaster, so every backend inherits the result, and it refuses to start unless an entry is exactly
+//! the expected one. JIT-compiled code does not call through the table, so the executor hook disables compilation.
 
 use std::ffi::CStr;
 use std::ptr;

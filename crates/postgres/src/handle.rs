@@ -171,6 +171,11 @@ pub fn is_placeholder(identifier: ItemPointerData) -> bool {
     get_position(identifier) < MIN_POSITION
 }
 
+/// Returns whether `identifier` has the form of a handle's, of any transaction. A heap's would be beyond 2 TB.
+pub fn is_handle_identifier(identifier: ItemPointerData) -> bool {
+    !is_placeholder(identifier) && (1..=1 << OFFSET_NUMBER_BITS).contains(&{ identifier.ip_posid })
+}
+
 pub fn create_handle(table: TableId, row: RowRef<'_>) -> ItemPointerData {
     let position = STORE.borrow_mut().append(table, row);
     to_identifier(position.or_raise())

@@ -7,6 +7,7 @@
 
 mod builtin;
 mod codec;
+mod ctid;
 mod ddl;
 mod error;
 mod executor;
@@ -16,6 +17,7 @@ mod handle;
 mod huge_pages;
 mod index;
 mod local;
+mod lock_releases;
 mod parallel;
 mod planner;
 mod relation;
@@ -45,6 +47,8 @@ pub unsafe extern "C-unwind" fn _PG_init() {
     table::initialize_routine();
     table::install_hooks();
     index::install_hooks();
+    ctid::install_hooks();
+    lock_releases::install_hooks();
     relation::install_hooks();
     transaction::install_hooks();
     planner::install_hooks();

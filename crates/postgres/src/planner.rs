@@ -43,15 +43,21 @@ unsafe extern "C-unwind" fn plan_query(
     parameters: pg_sys::ParamListInfo,
 ) -> *mut pg_sys::PlannedStmt {
     let query = sequence::replace_identity_values(query);
+    let has_order_by_tid = crate::ctid::has_order_by_tid(query.cast(), std::ptr::null_mut());
     let statement = match NEXT_PLANNER_HOOK.get() {
         Some(hook) => ffi::call_guarded!(hook(query, text, options, parameters)),
         None => pg_sys::standard_planner(query, text, options, parameters),
     };
-    ffi::iter_pointers((*statement).permInfos).for_each(|permissions| check_system_columns(statement, permissions));
+    ffi::iter_pointers((*statement).permInfos)
+        .for_each(|permissions| check_system_columns(statement, permissions, has_order_by_tid));
     statement
 }
 
-unsafe fn check_system_columns(statement: *mut pg_sys::PlannedStmt, permissions: *mut pg_sys::RTEPermissionInfo) {
+unsafe fn check_system_columns(
+    statement: *mut pg_sys::PlannedStmt,
+    permissions: *mut pg_sys::RTEPermissionInfo,
+    has_order_by_tid: bool,
+) {
     for attribute in ffi::iter_attribute_numbers((*permissions).selectedCols).take_while(|&number| number < 0) {
         let table = relation::open_relation((*permissions).relid);
         if !relation::is_stored(table.as_ptr()) && (*table.rd_rel).relkind as u8 != pg_sys::RELKIND_PARTITIONED_TABLE {
@@ -59,6 +65,9 @@ unsafe fn check_system_columns(statement: *mut pg_sys::PlannedStmt, permissions:
         }
         match attribute {
             pg_sys::SelfItemPointerAttributeNumber => {
+                if has_order_by_tid && pg_sys::RelationGetPrimaryKeyIndex(table.as_ptr(), false) != Oid::INVALID {
+                    crate::ctid::raise_unknown_order();
+                }
                 handle::expose_identifiers();
                 // Each process numbers the rows by itself, so the plan must run without its workers.
                 (*statement).parallelModeNeeded = false;

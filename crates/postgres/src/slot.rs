@@ -32,6 +32,8 @@ pub struct ScanHints {
     /// The lock that the executor is certain to take on the row that a scan for one key finds, if it may read that
     /// row's newest version.
     pub lock_mode: Option<LockMode>,
+    /// That lock does not exclude changes to the needed columns, so the row is read at a snapshot taken after the grant.
+    pub reads_after_lock: bool,
     /// How the executor locks every row that passes the node's filter, if it does.
     pub locking: Option<crate::scan::RowLocking>,
 }

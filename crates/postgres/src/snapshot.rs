@@ -5,7 +5,6 @@
 //! locks makes no request for one. Invariant: a position never moves, and a later snapshot never has an earlier one.
 
 use std::cell::RefCell;
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pgrx::pg_sys;
@@ -17,7 +16,7 @@ use waterline_types::{ColumnMask, Lsn, Result, TableId};
 use crate::error::Report;
 use crate::local::BackendLocal;
 use crate::transaction::StorageTransaction;
-use crate::{ddl, ffi, parallel, settings, speculation, transaction};
+use crate::{ddl, ffi, lock_releases, parallel, settings, speculation, transaction};
 
 const UNNUMBERED: u32 = 0;
 /// Marks `GetLatestSnapshot`'s static, and so its copies until they are numbered.
@@ -25,8 +24,28 @@ const LATEST: u32 = 1;
 const FIRST_NUMBER: u32 = 2;
 
 /// The snapshots of one client message share a read position, since no commit that the client has heard of can be
-/// missing from it. A message that runs longer than this asks again, so that a polling loop sees new commits.
-const POSITION_REUSE_TIME: Duration = Duration::from_millis(50);
+/// missing from it. They ask again after a possible wait for a table lock and, so that a polling loop sees new commits,
+/// after this long.
+const POSITION_REUSE_NS: u64 = 50_000_000;
+
+/// When the log was asked for a position, or a speculation took its first snapshot.
+#[derive(Clone, Copy)]
+struct PositionRequest {
+    /// Identifies the client message. `None` if the gateway asked, for all the messages that it passed on together.
+    message_start: Option<pg_sys::TimestampTz>,
+    time_ns: u64,
+}
+
+impl PositionRequest {
+    unsafe fn new() -> Self {
+        let message_start = Some(pg_sys::GetCurrentStatementStartTimestamp());
+        Self { message_start, time_ns: lock_releases::get_monotonic_ns() }
+    }
+
+    fn is_recent(&self) -> bool {
+        lock_releases::get_monotonic_ns() < self.time_ns + POSITION_REUSE_NS
+    }
+}
 
 struct Positions {
     next_number: u32,
@@ -35,8 +54,7 @@ struct Positions {
     /// The position of a REPEATABLE READ or SERIALIZABLE transaction.
     transaction_lsn: Option<Lsn>,
     leased_history_lsn: Option<Lsn>,
-    /// The start of the client message in which the log was last asked, and when that was.
-    last_request: Option<(pg_sys::TimestampTz, Instant)>,
+    last_request: Option<PositionRequest>,
     is_latest_marked: bool,
 }
 
@@ -53,12 +71,23 @@ pub fn end_transaction() {
     let mut positions = POSITIONS.borrow_mut();
     positions.assigned.clear();
     positions.next_number = FIRST_NUMBER;
-    (positions.transaction_lsn, positions.leased_history_lsn, positions.last_request) = (None, None, None);
+    positions.transaction_lsn = None;
+    positions.leased_history_lsn = None;
+    positions.last_request = None;
 }
 
 /// Makes the next snapshot ask the log for its position, as is needed after waiting for a table or advisory lock.
 pub fn discard_position() {
     POSITIONS.borrow_mut().last_request = None;
+}
+
+/// Uses a position that the gateway requested at the monotonic time `request_time_ns`, after the client's messages had
+/// arrived. `discard_position` or this function must be called before the transaction's next messages.
+#[allow(dead_code)]
+pub unsafe fn accept_message_position(position: ReadPosition, request_time_ns: u64) {
+    transaction::with(|transaction| Ok(transaction.observe_position(position)));
+    ddl::wait_for_schema(position.schema_lsn);
+    POSITIONS.borrow_mut().last_request = Some(PositionRequest { message_start: None, time_ns: request_time_ns });
 }
 
 pub unsafe fn uses_transaction_snapshot() -> bool {
@@ -71,7 +100,7 @@ pub unsafe fn fetch_newest_lsn() -> Lsn {
 }
 
 unsafe fn request_position(fetch: impl FnOnce(&mut StorageTransaction) -> Result<ReadPosition>) -> Lsn {
-    let request = (pg_sys::GetCurrentStatementStartTimestamp(), Instant::now());
+    let request = PositionRequest::new();
     let position = transaction::with(fetch);
     ddl::wait_for_schema(position.schema_lsn);
     POSITIONS.borrow_mut().last_request = Some(request);
@@ -80,14 +109,21 @@ unsafe fn request_position(fetch: impl FnOnce(&mut StorageTransaction) -> Result
 
 #[inline]
 unsafe fn has_recent_position() -> bool {
-    let message_start = pg_sys::GetCurrentStatementStartTimestamp();
+    if speculation::is_reading_cache() {
+        let mut positions = POSITIONS.borrow_mut();
+        return positions.last_request.get_or_insert_with(|| PositionRequest::new()).is_recent();
+    }
     let last_request = POSITIONS.borrow().last_request;
-    last_request.is_some_and(|(start, time)| start == message_start && time.elapsed() < POSITION_REUSE_TIME)
+    last_request.is_some_and(|request| {
+        request.message_start.is_none_or(|start| start == pg_sys::GetCurrentStatementStartTimestamp())
+            && request.time_ns > lock_releases::get_last_release_ns()
+            && request.is_recent()
+    })
 }
 
 /// If resolving `snapshot` would ask the log for a position, does so now, together with the read that will follow.
 #[inline]
-pub unsafe fn announce_read(
+pub unsafe fn prefetch_first_read(
     snapshot: pg_sys::Snapshot,
     columns: ColumnMask,
     get_read: impl FnOnce() -> Option<FirstRead>,
@@ -106,18 +142,20 @@ pub unsafe fn get_current_lsn() -> Lsn {
     if !has_recent_position() {
         fetch_newest_lsn();
     }
-    transaction::with(|transaction| Ok(transaction.get_newest_known_lsn())).max(ddl::get_schema_lsn())
+    transaction::with(|transaction| block_on(transaction.get_next_snapshot_lsn())).max(ddl::get_schema_lsn())
 }
 
 unsafe fn get_transaction_lsn() -> Lsn {
     if let Some(lsn) = POSITIONS.borrow().transaction_lsn {
         return lsn;
     }
+    end_speculation();
     set_transaction_lsn(get_current_lsn())
 }
 
 /// Makes the transaction read at the position of another one's exported snapshot.
 pub unsafe fn import_position(lsn: Lsn) {
+    end_speculation();
     transaction::with(|transaction| block_on(transaction.lease_history(lsn)));
     set_transaction_lsn(lsn);
 }
@@ -133,14 +171,13 @@ unsafe fn set_transaction_lsn(lsn: Lsn) -> Lsn {
 /// Validates the speculation, if any, and moves its snapshots to the validated position.
 fn end_speculation() {
     speculation::validate();
-    let validated_lsn = transaction::with_active(|transaction| transaction.get_validated_lsn()).unwrap_or_default();
+    let validated_lsn = transaction::with_active(|transaction| transaction.take_validated_lsn()).unwrap_or_default();
     POSITIONS.borrow_mut().assigned.iter_mut().for_each(|(_, lsn)| *lsn = validated_lsn.max(*lsn));
 }
 
 fn get_history_lsn() -> Option<Lsn> {
     let lsn = settings::get_read_lsn()?;
     end_speculation();
-    transaction::with_active(|transaction| transaction.forget_validated_lsn());
     if POSITIONS.borrow().leased_history_lsn != Some(lsn) {
         transaction::with(|transaction| block_on(transaction.lease_history(lsn)));
         POSITIONS.borrow_mut().leased_history_lsn = Some(lsn);

@@ -209,6 +209,10 @@ impl TableDescriptor {
     }
 }
 
+/// In an index, a key that starts with this byte is no entry: it maps the row key that follows to the row's entry key.
+/// The byte is below the tag of every key component.
+pub const REVERSE_ENTRY_PREFIX: u8 = 0;
+
 /// What is needed to check an index against its table. An entry refers to a row by the first value of its own row if
 /// that is `Bytes`, and otherwise by what follows the indexed values in its key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

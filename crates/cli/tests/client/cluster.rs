@@ -49,7 +49,12 @@ impl Cluster {
     }
 
     pub async fn connect(&self) -> Client {
-        let config = ClusterConfig::load(&self.directory.path().join("cluster.toml")).unwrap();
+        self.connect_with_delays(0).await
+    }
+
+    pub async fn connect_with_delays(&self, injected_delay_ms: u64) -> Client {
+        let mut config = ClusterConfig::load(&self.directory.path().join("cluster.toml")).unwrap();
+        config.settings.injected_delay_ms = injected_delay_ms;
         Client::connect_with_row_cache(&config, "test", 1 << 24, 1 << 24).await.unwrap()
     }
 }

@@ -37,19 +37,11 @@ async fn run_increments(client: Client, schema_lsn: Lsn, task_index: u64) -> Obs
         // The log aborts a commit with an outdated schema, which by then has handed its row over.
         let is_aborted = (task_index * 7 + attempt).is_multiple_of(40);
         let increment = if is_aborted { ABORTED_INCREMENT } else { 1 };
-        let (value, was_handed_over) = match add_to_counter(&mut transaction, increment).await {
-            // The previous member of a group did not submit within the timeout.
-            Err(error)
-                if error.kind == ErrorKind::SerializationFailure && error.message.contains("did not pass on") =>
-            {
-                transaction.rollback().await.unwrap();
-                continue;
-            }
-            result => result.unwrap(),
-        };
+        let (value, was_handed_over) = add_to_counter(&mut transaction, increment).await.unwrap();
         let result = if was_handed_over && task_index == 0 {
             let read = transaction.get(TABLE, &encode_key(1), Snapshot::at(schema_lsn)).await;
-            Err(read.expect_err("a read must not follow an uncommitted row"))
+            read.expect_err("a read must not follow an uncommitted row");
+            Err(transaction.commit(schema_lsn).await.expect_err("a failed speculation must not commit"))
         } else {
             transaction.commit(if is_aborted { Lsn::ZERO } else { schema_lsn }).await
         };

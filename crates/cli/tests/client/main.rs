@@ -6,3 +6,4 @@ mod history;
 mod intents;
 mod planned_move;
 mod speculation;
+mod wait_visibility;

@@ -63,7 +63,7 @@ async fn only_a_change_of_a_column_that_was_read_fails_the_commit() {
     for target_id in [0, 1] {
         let change_other_column = async {
             commit_row(&other_client, 0, ["first", &format!("before {target_id}")]).await;
-            // Otherwise the lock on row 0 could be noted for the replaced version.
+            // Otherwise the lock on row 0 could be deferred for the replaced version.
             client.fetch_read_position().await.unwrap();
         };
         assert_eq!(copy_value(&client, 0, target_id, change_other_column).await.unwrap(), "first");
@@ -94,9 +94,9 @@ async fn cached_version_replaced_before_the_speculation_is_not_committed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn noted_lock_fails_unless_its_version_is_free_and_current() {
+async fn deferred_lock_fails_unless_its_version_is_free_and_current() {
     let (cluster, client, other_client) = start_cluster().await;
-    let note_lock = async |id| {
+    let defer_lock = async |id| {
         let mut transaction = client.open_transaction();
         let (lsn, _) = transaction.begin_speculation().unwrap();
         transaction.get(TABLE, &encode_key(id), Snapshot::at(lsn)).await.unwrap();
@@ -104,11 +104,11 @@ async fn noted_lock_fails_unless_its_version_is_free_and_current() {
         assert_eq!(transaction.get_request_number(), 0);
         transaction
     };
-    let mut transaction = note_lock(0).await;
+    let mut transaction = defer_lock(0).await;
     commit_row(&other_client, 0, ["first", "second"]).await;
     assert_conflict(transaction.commit(cluster.schema_lsn).await);
 
-    let (mut transaction, mut holder) = (note_lock(1).await, other_client.open_transaction());
+    let (mut transaction, mut holder) = (defer_lock(1).await, other_client.open_transaction());
     put_row(&mut holder, 1, [b"held", b"held"]).await.unwrap();
     assert_conflict(transaction.commit(cluster.schema_lsn).await);
 }

@@ -58,7 +58,7 @@ impl Channel {
         let Ok(Ok(LockReply { epochs, versions, applied_lsn, .. })) = task.await else {
             return Ok(Reply::AttemptFailed);
         };
-        transaction.record_epochs(&epochs).map(|()| Reply::Locked { versions, applied_lsn })
+        transaction.record_epochs(&epochs).map(|()| Reply::Locked { versions, applied_lsn, has_waited: false })
     }
 
     /// A failure is reported by a later intent or by the commit.

@@ -16,13 +16,15 @@ const ROLLBACK_WAIT: Duration = Duration::from_secs(1);
 #[allow(clippy::large_enum_variant)]
 pub(crate) enum Prepared {
     Commit(Commit),
-    Violation(usize),
+    /// The transaction needs no log record.
+    Reply(Reply),
 }
 
 impl Channel {
     /// Takes the remaining locks. This may wait for other transactions, and can be canceled.
     pub(crate) async fn prepare_commit(&mut self, request: CommitRequest) -> Result<Prepared> {
         let CommitRequest {
+            is_read_only,
             locks,
             validation,
             serializable_reads,
@@ -33,23 +35,28 @@ impl Channel {
             changed_columns,
             catalog_changes,
         } = request;
+        if let (true, Some(validation)) = (is_read_only, &validation) {
+            self.client.validate_cached_reads(&validation.reads).await?;
+            self.end_reads();
+            return Ok(Prepared::Reply(Reply::Done));
+        }
         // The insert checks must see the rows that their table was created with. `Lsn::MAX` accepts any schema.
         if schema_lsn != Lsn::MAX {
             self.client.0.router.observe_schema_change(schema_lsn);
         }
         let mut footprint = Footprint { cached_reads: None, catalog_lsn, changed_columns };
         if let Some(mut validation) = validation {
-            self.take_noted_locks(&mut validation, locks).await?;
+            self.take_deferred_locks(&mut validation, locks).await?;
             if let Some(renewed) = &self.get_or_begin_transaction().1.renewed_reads {
                 renewed.renew_reads(&mut validation.reads);
             }
             footprint.cached_reads = Some(validation.reads);
         } else if !locks.checks.is_empty()
-            && let Reply::Violation(index) = self.acquire_locks(locks).await?
+            && let violation @ Reply::Violation { .. } = self.acquire_locks(locks).await?
         {
             // No commit will confirm the epoch of the owner that reported the duplicate.
             self.client.fetch_read_position().await?;
-            return self.check_granted_epochs().map(|()| Prepared::Violation(index));
+            return self.check_granted_epochs().map(|()| Prepared::Reply(violation));
         }
         if let Some(reads) = serializable_reads {
             Box::pin(self.validate_reads(reads)).await?;
@@ -84,7 +91,7 @@ impl Channel {
     pub(crate) async fn submit_commit(&mut self, prepared: Prepared) -> Result<Reply> {
         let commit = match prepared {
             Prepared::Commit(commit) => commit,
-            Prepared::Violation(index) => return Ok(Reply::Violation(index)),
+            Prepared::Reply(reply) => return Ok(reply),
         };
         let (client, transaction) = self.get_or_begin_transaction();
         transaction.is_submitted = true;

@@ -4,10 +4,9 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use waterline_protocol::page::{Lock, LockMode, LockReply, LockTarget, LockWait, Release, ShardEpochs};
+use waterline_protocol::page::{Contention, Lock, LockMode, LockReply, LockTarget, LockWait, Release, ShardEpochs};
 use waterline_types::{ErrorKind, Lsn, Result, ShardId, ShardSet, TableId, TransactionId, error};
 
-use super::hand_over::receive_group_row;
 use super::{Channel, OpenTransaction};
 use crate::cluster::{Router, Target};
 use crate::request::{LockRequest, NUMBERS_PER_LOCK_ATTEMPT, Reply};
@@ -160,7 +159,7 @@ pub(super) fn build_check_target((table, key): (TableId, Bytes)) -> LockTarget {
 
 /// Why the insert checks did not pass at the first attempt.
 enum CheckFailure {
-    Duplicate(usize, ShardEpochs),
+    Duplicate { check_index: usize, reply: Box<LockReply> },
     Contended,
     Error(waterline_types::Error),
 }
@@ -234,7 +233,7 @@ impl Channel {
         let run_checks = async {
             match check_call.lock_targets(&checks, WaitPolicy::NoWait).await {
                 Ok(reply) => match reply.versions.iter().position(Option::is_some) {
-                    Some(index) => Err(CheckFailure::Duplicate(index, reply.epochs)),
+                    Some(check_index) => Err(CheckFailure::Duplicate { check_index, reply: Box::new(reply) }),
                     None => Ok(reply),
                 },
                 Err(error) if error.kind == ErrorKind::LockNotAvailable => Err(CheckFailure::Contended),
@@ -242,10 +241,16 @@ impl Channel {
             }
         };
         let run_targets = async { target_call.lock_targets(&targets, wait_policy).await.map_err(CheckFailure::Error) };
+        let mut applied_lsn = Lsn::ZERO;
         let mut reply = match tokio::try_join!(run_checks, run_targets) {
-            Ok((check_reply, target_reply)) => transaction.record_epochs(&check_reply.epochs).map(|()| target_reply)?,
-            Err(CheckFailure::Duplicate(index, epochs)) => {
-                return transaction.record_epochs(&epochs).map(|()| Reply::Violation(index));
+            Ok((check_reply, target_reply)) => {
+                transaction.record_epochs(&check_reply.epochs)?;
+                applied_lsn = check_reply.applied_lsn;
+                target_reply
+            }
+            Err(CheckFailure::Duplicate { check_index, reply }) => {
+                transaction.record_epochs(&reply.epochs)?;
+                return Ok(Reply::Violation { check_index, applied_lsn: reply.applied_lsn });
             }
             Err(CheckFailure::Error(error)) => return Err(error),
             Err(CheckFailure::Contended) => {
@@ -254,6 +259,7 @@ impl Channel {
                     for (index, check) in checks.iter().enumerate() {
                         let reply = create_call(2, min_lsn).lock_inserted_key(check).await?;
                         transaction.record_epochs(&reply.epochs)?;
+                        applied_lsn = applied_lsn.max(reply.applied_lsn);
                         if reply.versions[0].is_some() {
                             return Ok(Err(index));
                         }
@@ -263,17 +269,18 @@ impl Channel {
                 };
                 match Box::pin(lock_in_order).await? {
                     Ok(reply) => reply,
-                    Err(index) => return Ok(Reply::Violation(index)),
+                    Err(check_index) => return Ok(Reply::Violation { check_index, applied_lsn }),
                 }
             }
         };
         transaction.record_epochs(&reply.epochs)?;
-        receive_group_row(client, &targets, &mut reply).await?;
+        if let (Some(predecessor), [None]) = (reply.predecessor, &reply.versions[..]) {
+            return Err(error!(SerializationFailure, "the preceding transaction {predecessor} handed over no row"));
+        }
         // A row of a table without a key is inserted without a lock, so an owner that lags reports it as absent.
         if requires_row && reply.applied_lsn < known_lsn && reply.versions.iter().any(Option::is_none) {
             target_call.min_lsn = known_lsn;
             reply = Box::pin(target_call.lock_targets(&targets, wait_policy)).await?;
-            Box::pin(receive_group_row(client, &targets, &mut reply)).await?;
             transaction.record_epochs(&reply.epochs)?;
         }
         transaction.record_contention(client, &targets, &reply);
@@ -284,7 +291,8 @@ impl Channel {
             Box::pin(transaction.release_locks(router, Some(number..=number))).await?;
             transaction.unconfirmed_release = Some(number);
         }
-        Ok(Reply::Locked { versions: reply.versions, applied_lsn: reply.applied_lsn })
+        let has_waited = reply.contention == Contention::Current;
+        Ok(Reply::Locked { versions: reply.versions, applied_lsn: applied_lsn.max(reply.applied_lsn), has_waited })
     }
 
     pub(super) async fn release_requests(&mut self, request_numbers: RangeInclusive<u32>) -> Result<Reply> {

@@ -105,7 +105,6 @@ impl Storage for Channel {
         if let Some(path) = FastPath::from_request(&request) {
             path.count_use();
         }
-        self.check_no_predecessor(&request)?;
         match request {
             Request::GetReadPosition => {
                 let position = self.client.fetch_read_position().await?;

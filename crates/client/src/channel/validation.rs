@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use waterline_protocol::page::{LockReply, LockTarget};
 use waterline_types::footprint::CachedReads;
 use waterline_types::key::hash_table_key;
@@ -61,16 +62,17 @@ impl RenewedReads {
 }
 
 impl Channel {
-    /// Requests the noted locks and the insert checks of `request`. The future fails unless they find what they expect.
+    /// Requests the deferred locks and the insert checks of `request`. The future fails unless they find what they expect.
     ///
     /// No lock is waited for: its holder is about to change the row, and parallel waits could deadlock.
-    fn request_noted_locks(
+    fn request_deferred_locks(
         &mut self,
         validation: &mut Validation,
         request: &mut LockRequest,
     ) -> impl Future<Output = Result<LockReply>> + use<> {
         self.client.0.router.observe_schema_change(validation.reads.schema_lsn);
-        let (mut targets, expected_lsns): (Vec<LockTarget>, Vec<Lsn>) = validation.locks.drain(..).unzip();
+        let (mut targets, expected_lsns): (Vec<LockTarget>, Vec<Lsn>) =
+            validation.locks.drain(..).map(|lock| (lock.target, lock.expected_lsn)).unzip();
         targets.extend(request.checks.drain(..).map(build_check_target));
         // The commits of the expected versions have then released their locks.
         let min_lsn = expected_lsns.iter().copied().max().unwrap_or_default();
@@ -104,12 +106,12 @@ impl Channel {
     }
 
     /// The commit that follows confirms the epochs.
-    pub(super) async fn take_noted_locks(
+    pub(super) async fn take_deferred_locks(
         &mut self,
         validation: &mut Validation,
         mut request: LockRequest,
     ) -> Result<()> {
-        let reply = self.request_noted_locks(validation, &mut request).await?;
+        let reply = self.request_deferred_locks(validation, &mut request).await?;
         self.record_grant(&reply)
     }
 
@@ -123,39 +125,42 @@ impl Channel {
         for target in &request.targets {
             client.get_row_cache_writer()?.record_point_read(target.table);
         }
-        let noted_locks = self.request_noted_locks(&mut validation, &mut request);
+        let deferred_locks = self.request_deferred_locks(&mut validation, &mut request);
         let mut valid_lsn = Lsn::ZERO;
-        let (noted_reply, reply) = tokio::select! {
+        // A timeout does not cancel the deferred locks.
+        let target_locks = self.acquire_locks(request).map(|result| match result {
+            Err(error) if error.kind != ErrorKind::LockNotAvailable => Err(error),
+            result => Ok(result),
+        });
+        let (deferred_reply, result) = tokio::select! {
             biased;
-            replies = async { tokio::try_join!(noted_locks, self.acquire_locks(request)) } => replies?,
+            replies = async { tokio::try_join!(deferred_locks, target_locks) } => replies?,
             error = client.detect_outdated_reads(&validation.reads, &mut valid_lsn) => return Err(error),
         };
         if valid_lsn > Lsn::ZERO {
             self.get_or_begin_transaction().1.renewed_reads =
                 Some(Box::new(RenewedReads { reads: validation.reads, valid_lsn }));
         }
-        self.record_grant(&noted_reply).map(|()| reply)
+        self.record_grant(&deferred_reply).and(result)
     }
 
-    /// Returns the read position at which all reads hold, and the lock owners' applied position.
+    /// **Invariant.** The position of the reply covers the commit of each lock's previous holder, so both the validated
+    /// reads and those that follow reflect it.
     pub(super) async fn validate_speculation(
         &mut self,
         mut validation: Validation,
         mut request: LockRequest,
     ) -> Result<Reply> {
         let client = self.client.clone();
-        let noted_locks = self.request_noted_locks(&mut validation, &mut request);
-        let reads = client.validate_cached_reads(&validation.reads);
-        // A read that follows a lock must reflect the commit of the lock's previous holder.
-        let (reply, lsn) = if validation.has_read_after_lock {
-            (noted_locks.await?, reads.await?)
-        } else {
-            tokio::try_join!(noted_locks, reads)?
-        };
+        let deferred_locks = self.request_deferred_locks(&mut validation, &mut request);
+        let (reply, mut lsn) = tokio::try_join!(deferred_locks, client.validate_cached_reads(&validation.reads))?;
+        while lsn < reply.applied_lsn {
+            lsn = client.validate_cached_reads(&validation.reads).await?;
+        }
         self.record_grant(&reply)?;
         self.check_granted_epochs()?;
         self.snapshot_guard.hold(lsn);
-        Ok(Reply::Validated { lsn, applied_lsn: reply.applied_lsn })
+        Ok(Reply::Validated(lsn))
     }
 }
 

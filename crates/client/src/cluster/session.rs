@@ -4,10 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
 use waterline_protocol::LogClient;
 use waterline_protocol::log::{HEARTBEAT_INTERVAL, SessionHeartbeat};
-use waterline_protocol::page::HandOverRow;
 use waterline_types::{ErrorKind, Record, Result, SessionId, TransactionId};
 
 use super::Router;
@@ -31,16 +29,6 @@ struct SlotUser {
     sequence: u64,
     /// The process that runs it.
     pid: i32,
-    /// The row that it was handed, as its submitted commit writes it.
-    submitted_row: Option<HandOverRow>,
-    /// The next member of its group, which waits for that row.
-    successor: Option<oneshot::Sender<HandOverRow>>,
-}
-
-impl SlotPool {
-    fn get_user(&mut self, id: TransactionId) -> Option<&mut SlotUser> {
-        self.users.get_mut(id.slot as usize)?.as_mut().filter(|user| user.sequence == id.sequence)
-    }
 }
 
 /// A slot may start a transaction only when its last one is decided or was never submitted.
@@ -72,8 +60,7 @@ impl Session {
             pool.users.push(None);
             Slot { index: pool.users.len() as u32 - 1, last_sequence: 0 }
         });
-        pool.users[slot.index as usize] =
-            Some(SlotUser { sequence: slot.last_sequence + 1, pid, submitted_row: None, successor: None });
+        pool.users[slot.index as usize] = Some(SlotUser { sequence: slot.last_sequence + 1, pid });
         slot
     }
 
@@ -94,28 +81,7 @@ impl Session {
     pub fn list_transactions(&self) -> Vec<(TransactionId, i32)> {
         let (session, pool) = (self.get_id(), self.slots.lock());
         let users = (0..).zip(&pool.users).filter_map(|(slot, user)| Some((slot, user.as_ref()?)));
-        users.map(|(slot, &SlotUser { sequence, pid, .. })| (TransactionId { session, slot, sequence }, pid)).collect()
-    }
-
-    pub fn publish_submitted_row(&self, row: HandOverRow) {
-        if let Some(user) = self.slots.lock().get_user(row.transaction) {
-            match user.successor.take() {
-                Some(successor) => drop(successor.send(row)),
-                None => user.submitted_row = Some(row),
-            }
-        }
-    }
-
-    /// The receiver fails if `transaction` ends first.
-    pub fn subscribe_to_submitted_row(&self, transaction: TransactionId) -> oneshot::Receiver<HandOverRow> {
-        let (sender, receiver) = oneshot::channel();
-        if let Some(user) = self.slots.lock().get_user(transaction) {
-            match user.submitted_row.take() {
-                Some(row) => drop(sender.send(row)),
-                None => user.successor = Some(sender),
-            }
-        }
-        receiver
+        users.map(|(slot, &SlotUser { sequence, pid })| (TransactionId { session, slot, sequence }, pid)).collect()
     }
 
     pub fn begin_transaction(&self, slot: &mut Slot) -> TransactionId {

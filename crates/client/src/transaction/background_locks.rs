@@ -11,10 +11,13 @@ use waterline_protocol::page::{LockMode, LockTarget};
 use waterline_types::{Lsn, Result, RowVersion, TableId};
 
 use super::Transaction;
+use super::mode::Access;
 use crate::request::{Reply, Request};
 use crate::{Storage, WaitPolicy};
 
 const CHECKS_PER_ATTEMPT: usize = 8 * 1024;
+/// Those of one open attempt, and those for the next.
+pub const MAX_PENDING_CHECK_COUNT: usize = 2 * CHECKS_PER_ATTEMPT;
 
 pub(super) struct StartedAttempt {
     request_numbers: RangeInclusive<u32>,
@@ -99,7 +102,7 @@ impl<S: Storage> Transaction<S> {
     async fn start_attempt(&mut self, targets: Vec<LockTarget>, purpose: Purpose) -> Result<()> {
         let request = self.build_lock_request(targets, WaitPolicy::NoWait);
         let request_numbers = request.request_number..=self.request_number;
-        self.storage.execute(Request::StartLocks(request)).await?;
+        self.execute_request(Access::Pessimistic, |_| Request::StartLocks(request)).await?;
         self.started_attempt = Some(StartedAttempt { request_numbers, purpose });
         Ok(())
     }
@@ -111,7 +114,8 @@ impl<S: Storage> Transaction<S> {
     }
 
     async fn wait_for_attempt(&mut self) -> Result<Option<Vec<Option<RowVersion>>>> {
-        let Reply::Locked { versions, applied_lsn } = self.storage.execute(Request::FinishLocks).await? else {
+        let reply = self.execute_request(Access::Pessimistic, |_| Request::FinishLocks).await?;
+        let Reply::Locked { versions, applied_lsn, .. } = reply else {
             return Ok(None);
         };
         self.observe_lsn(applied_lsn);

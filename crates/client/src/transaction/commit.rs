@@ -6,8 +6,9 @@ use waterline_types::{
     ColumnMask, Direction, KeyRange, Lsn, Replaced, Result, TableId, Write, WriteBatch, WriteBatchBuilder, error,
 };
 
-use super::{Speculation, Transaction};
-use crate::request::{CommitRequest, Reply, Request, execute};
+use super::Transaction;
+use super::mode::{Access, Mode, build_failure_error};
+use crate::request::{CommitRequest, Reply, Request};
 use crate::write_set::WrittenKey;
 use crate::{CommandId, Storage, WaitPolicy};
 
@@ -26,12 +27,57 @@ impl<S: Storage> Transaction<S> {
     ///
     /// After an error the caller must call `rollback`. Every error but `OutcomeUnknown` means that nothing was committed.
     pub async fn commit(&mut self, schema_lsn: Lsn) -> Result<Option<Lsn>> {
-        if !self.has_writes() {
-            self.validate_speculation().await?;
+        let Some(request) = self.build_commit_request(schema_lsn).await? else {
+            return self.rollback().await.map(|()| None);
+        };
+        let lsn = match self.execute_request(Access::Independent, |_| Request::Commit(request)).await? {
+            Reply::Receipt(receipt) => Some(receipt.lsn),
+            Reply::Done => None,
+            Reply::Violation { check_index, applied_lsn } => {
+                return Err(self.report_failed_check(check_index, applied_lsn));
+            }
+            reply => return Err(error!(Internal, "unexpected reply {reply:?}")),
+        };
+        self.observe_lsn(lsn.unwrap_or_default());
+        self.reset_state();
+        Ok(lsn)
+    }
+
+    /// Ends the transaction as `commit` does, but returns its last request, or `None` if it needs none. The caller must
+    /// execute the request on the transaction's [`Channel`](crate::Channel), and give the next transaction another one.
+    /// Only the replies `Receipt` and `Done` mean success.
+    pub async fn take_commit_request(&mut self, schema_lsn: Lsn) -> Result<Option<CommitRequest>> {
+        let request = self.build_commit_request(schema_lsn).await?;
+        match request {
+            Some(_) => self.reset_state(),
+            None => self.rollback().await?,
         }
+        Ok(request)
+    }
+
+    pub fn get_storage_mut(&mut self) -> &mut S {
+        &mut self.storage
+    }
+
+    /// A commit that fails leaves the mode `Failed` unless its error needs no validation.
+    async fn build_commit_request(&mut self, schema_lsn: Lsn) -> Result<Option<CommitRequest>> {
+        let validation = match std::mem::replace(&mut self.mode, Mode::Failed) {
+            Mode::Pessimistic | Mode::Uncached { .. } => {
+                self.mode = Mode::Pessimistic;
+                None
+            }
+            Mode::Cached(validation) => Some(validation),
+            Mode::Dependent { table, validation } => {
+                self.hand_over_backoffs.record_success(table);
+                validation
+            }
+            Mode::Failed => return Err(build_failure_error()),
+        };
         // A transaction that only locked rows commits too: the log confirms that its locks were never lost.
-        if !self.has_writes() && self.request_number == 0 {
-            self.rollback().await?;
+        let is_read_only = !self.has_writes()
+            && self.request_number == 0
+            && validation.as_ref().is_none_or(|validation| validation.locks.is_empty());
+        if is_read_only && validation.is_none() {
             return Ok(None);
         }
         let mut tables: SmallVec<[TableId; 6]> = self.writes.iter_tables().collect();
@@ -49,9 +95,10 @@ impl<S: Storage> Transaction<S> {
         let changed_columns = self.list_changed_columns(&writes);
         let reads = self.serializable_reads.take().filter(|_| self.has_writes());
         self.request_number += 1;
-        let request = CommitRequest {
+        Ok(Some(CommitRequest {
+            is_read_only,
             locks,
-            validation: self.speculation.as_mut().map(Speculation::take_validation).transpose()?,
+            validation,
             serializable_reads: reads.map(|reads| reads.into_read_set(self.request_number)),
             tables,
             schema_lsn,
@@ -59,16 +106,7 @@ impl<S: Storage> Transaction<S> {
             writes,
             changed_columns,
             catalog_changes: std::mem::take(&mut self.catalog_changes),
-        };
-        match self.storage.execute(Request::Commit(request)).await? {
-            Reply::Receipt(receipt) => {
-                self.observe_lsn(receipt.lsn);
-                self.reset_state();
-                Ok(Some(receipt.lsn))
-            }
-            Reply::Violation(check_index) => Err(self.report_failed_check(check_index)),
-            reply => Err(error!(Internal, "unexpected reply {reply:?}")),
-        }
+        }))
     }
 
     /// Discards the writes and releases the locks. The next transaction can start even if this fails.
@@ -79,7 +117,7 @@ impl<S: Storage> Transaction<S> {
             self.storage.end_reads();
             return Ok(());
         }
-        execute!(self.storage, Request::Rollback, Reply::Done => Ok(()))
+        self.execute_request(Access::Independent, |_| Request::Rollback).await.map(drop)
     }
 
     /// Returns the final writes if they fit in the commit record. Otherwise sends them all as intents and returns an
@@ -97,7 +135,7 @@ impl<S: Storage> Transaction<S> {
                 }
                 if builder.get_byte_count() >= INTENT_BYTES {
                     has_intents = true;
-                    execute!(self.storage, Request::WriteIntent(builder.finish()), Reply::Done => ());
+                    self.storage.execute(Request::WriteIntent(builder.finish())).await?;
                     builder = WriteBatchBuilder::with_capacity(INTENT_BYTES + INTENT_BYTES / 8);
                 }
                 if tables.last() != Some(&table) {
@@ -107,7 +145,7 @@ impl<S: Storage> Transaction<S> {
             }
         }
         if has_intents {
-            execute!(self.storage, Request::WriteIntent(builder.finish()), Reply::Done => ());
+            self.execute_request(Access::Independent, |_| Request::WriteIntent(builder.finish())).await?;
         }
         Ok(builder.finish())
     }
@@ -127,12 +165,17 @@ impl<S: Storage> Transaction<S> {
         self.pending_checks.clear();
         self.started_attempt = None;
         self.held_locks.clear();
-        (self.locked_versions, self.offered_range, self.first_reply) = (None, None, None);
+        self.locked_versions = None;
+        self.prefetched_range = None;
+        self.first_reply = None;
         self.new_tables.clear();
         self.catalog_changes.clear();
         self.closed_cursors.clear();
-        (self.speculation, self.min_snapshot_lsn) = (None, Lsn::ZERO);
-        self.hand_over.end_speculation();
-        (self.violation, self.serializable_reads, self.request_number) = (None, None, 0);
+        self.mode = Mode::Pessimistic;
+        self.cache_miss_count = 0;
+        self.min_snapshot_lsn = Lsn::ZERO;
+        self.violation = None;
+        self.serializable_reads = None;
+        self.request_number = 0;
     }
 }

@@ -4,8 +4,9 @@ use waterline_protocol::log::ReadPosition;
 use waterline_types::{ColumnMask, Lsn, Result};
 
 use super::Transaction;
+use super::mode::Access;
 use crate::Storage;
-use crate::request::{FirstRead, Reply, Request, execute};
+use crate::request::{FirstRead, Reply, Request, expect_reply};
 
 /// It answers only the same read at the same position, so a wrong prediction costs only time.
 pub(super) struct FirstReply {
@@ -46,23 +47,18 @@ impl<S: Storage> Transaction<S> {
         if !is_needed {
             return self.fetch_read_position().await;
         }
-        self.validate_speculation().await?;
-        let request = Request::GetPositionAndRead(read.clone());
-        let (position, reply) =
-            execute!(self.storage, request, Reply::PositionAndRead(position, reply) => (position, *reply));
-        self.observe_lsn(position.lsn);
+        self.check_inserts().await?;
+        let reply = self.execute_request(Access::Positioned, |_| Request::GetPositionAndRead(read.clone())).await?;
+        let (position, reply) = expect_reply!(reply, Reply::PositionAndRead(position, reply) => (position, *reply));
         if let Some(FirstReply { reply: Ok(Reply::Rows(unused_batches)), .. }) =
             self.first_reply.replace(FirstReply { read, lsn: position.lsn, reply })
         {
             self.closed_cursors.extend(unused_batches.iter().filter_map(|batch| batch.cursor));
         }
-        Ok(position)
+        Ok(self.observe_position(position))
     }
 
-    pub(super) async fn execute_read(&mut self, request: Request) -> Result<Reply> {
-        match self.first_reply.take_if(|first_reply| first_reply.answers(&request)) {
-            Some(first_reply) => first_reply.reply,
-            None => self.storage.execute(request).await,
-        }
+    pub(super) fn take_first_reply(&mut self, request: &Request) -> Option<Result<Reply>> {
+        self.first_reply.take_if(|first_reply| first_reply.answers(request)).map(|first_reply| first_reply.reply)
     }
 }

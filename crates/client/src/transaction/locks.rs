@@ -1,4 +1,4 @@
-//! Row locks, and inserts whose uniqueness checks travel with the next lock or commit request.
+//! Row locks, and inserts whose uniqueness checks are deferred until the next lock request, snapshot or commit.
 
 use std::ops::RangeInclusive;
 
@@ -7,7 +7,8 @@ use waterline_protocol::page::{LockMode, LockTarget, get_commit_lock_table};
 use waterline_types::{Direction, Error, KeyRange, Lsn, Replaced, Result, RowVersion, TableId, error};
 
 use super::Transaction;
-use crate::request::{LockRequest, NUMBERS_PER_LOCK_REQUEST, Reply, Request, execute};
+use super::mode::{Access, Mode};
+use crate::request::{LockRequest, NUMBERS_PER_LOCK_REQUEST, Reply, Request, expect_reply};
 use crate::{CommandId, Row, Storage, WaitPolicy};
 
 const MAX_TARGETS_PER_REQUEST: usize = 16 * 1024;
@@ -59,7 +60,7 @@ impl<S: Storage> Transaction<S> {
     /// Locks the inserted keys and verifies that they were absent.
     pub async fn check_inserts(&mut self) -> Result<()> {
         if self.has_pending_checks() {
-            self.validate_speculation().await?;
+            self.prepare_access(Access::Positioned).await?;
         }
         if self.has_pending_checks() {
             self.request_locks(Vec::new(), WaitPolicy::Block, false).await?;
@@ -110,7 +111,8 @@ impl<S: Storage> Transaction<S> {
         self.end_attempt().await?;
         let targets = vec![LockTarget { table, key: key.clone(), mode, returns_row: true }];
         let request = LockRequest { requires_absence: true, ..self.build_lock_request(targets, wait_policy) };
-        Ok(self.send_lock_request(Request::Lock(request)).await?.pop().flatten().map(Row::from))
+        let reply = self.execute_request(Access::Pessimistic, |_| Request::Lock(request)).await?;
+        Ok(self.accept_lock_reply(reply, None)?.pop().flatten().map(Row::from))
     }
 
     /// Locks `keys` in no particular order, with at most one request. `requires_row` takes effect only if all the
@@ -145,9 +147,9 @@ impl<S: Storage> Transaction<S> {
             return Ok(rows);
         }
         let speculative_versions = match &targets[..] {
-            [target] if self.speculation.is_some() => {
-                self.lock_speculatively(target, wait_policy, requires_row).await?
-            }
+            // A probe holds nothing, so it must follow the checks as a read does.
+            _ if mode == LockMode::Probe => self.check_inserts().await.map(|()| None)?,
+            [target] => self.lock_speculatively(target, wait_policy, requires_row).await?,
             _ => None,
         };
         let versions = match speculative_versions {
@@ -199,8 +201,8 @@ impl<S: Storage> Transaction<S> {
         self.check_inserts().await?;
         self.request_number += 1;
         let request = Request::LockTables { tables, request_number: self.request_number, exempt_clients };
-        let position = execute!(self.storage, request, Reply::Position(position) => position);
-        self.observe_lsn(position.lsn);
+        let reply = self.execute_request(Access::Pessimistic, |_| request).await?;
+        self.observe_position(expect_reply!(reply, Reply::Position(position) => position));
         Ok(())
     }
 
@@ -209,15 +211,20 @@ impl<S: Storage> Transaction<S> {
         self.request_number
     }
 
+    /// Returns the number of lock requests so far, in all transactions, that waited for another transaction.
+    pub fn get_lock_wait_count(&self) -> u64 {
+        self.lock_wait_count
+    }
+
     /// Releases the locks that the requests with these numbers took. The locked keys must have no writes.
     pub async fn release_locks(&mut self, request_numbers: RangeInclusive<u32>) -> Result<()> {
         if request_numbers.is_empty() {
             return Ok(());
         }
-        self.offered_range = None;
+        self.prefetched_range = None;
         self.locked_versions.take_if(|batch| batch.request_number >= *request_numbers.start());
         self.held_locks.retain(|_, lock| !request_numbers.contains(&lock.request_number));
-        execute!(self.storage, Request::Release(request_numbers), Reply::Done => Ok(()))
+        self.execute_request(Access::Independent, |_| Request::Release(request_numbers)).await.map(drop)
     }
 
     pub(super) fn get_locked_version(&self, table: TableId, key: &Bytes) -> Option<&RowVersion> {
@@ -263,11 +270,13 @@ impl<S: Storage> Transaction<S> {
             requires_absence: false,
             accepts_hand_over: false,
             min_lsn: self.newest_known_lsn,
-            has_read_position: self.min_snapshot_lsn > Lsn::ZERO,
+            has_read_position: matches!(self.mode, Mode::Uncached { has_read_position: true }),
         }
     }
 
-    pub(super) fn report_failed_check(&mut self, check_index: usize) -> Error {
+    /// Later snapshots see the duplicate, which exists at `applied_lsn`.
+    pub(super) fn report_failed_check(&mut self, check_index: usize, applied_lsn: Lsn) -> Error {
+        self.observe_lsn(applied_lsn);
         let (table, key) = self.pending_checks[check_index].clone();
         self.report_violation(Violation { table, key })
     }
@@ -278,11 +287,13 @@ impl<S: Storage> Transaction<S> {
         wait_policy: WaitPolicy,
         requires_row: bool,
     ) -> Result<Vec<Option<RowVersion>>> {
-        self.hand_over.check_no_uncommitted_row()?;
-        self.validate_cached_reads().await?;
         self.end_attempt().await?;
-        let request = self.build_target_request(targets, wait_policy, requires_row);
-        self.send_lock_request(Request::Lock(request)).await
+        let table = targets.first().map(|target| target.table);
+        let build_request = |transaction: &mut Self| {
+            Request::Lock(transaction.build_target_request(targets, wait_policy, requires_row))
+        };
+        let reply = self.execute_request(Access::Positioned, build_request).await?;
+        self.accept_lock_reply(reply, table)
     }
 
     pub(super) fn build_target_request(
@@ -291,21 +302,32 @@ impl<S: Storage> Transaction<S> {
         wait_policy: WaitPolicy,
         requires_row: bool,
     ) -> LockRequest {
-        let accepts_hand_over = matches!(wait_policy, WaitPolicy::Block | WaitPolicy::WhileKeyIsStable(None))
-            && matches!(&targets[..], [target] if self.hand_over.begin_request(target.table));
+        let accepts_hand_over = self.is_speculating()
+            && matches!(wait_policy, WaitPolicy::Block | WaitPolicy::WhileKeyIsStable(None))
+            && matches!(&targets[..], [target] if self.hand_over_backoffs.try_use(target.table));
         LockRequest { requires_row, accepts_hand_over, ..self.build_lock_request(targets, wait_policy) }
     }
 
-    pub(super) async fn send_lock_request(&mut self, request: Request) -> Result<Vec<Option<RowVersion>>> {
-        match self.storage.execute(request).await? {
-            Reply::Locked { versions, applied_lsn } => {
-                self.pending_checks.clear();
-                self.observe_lsn(applied_lsn);
-                self.hand_over.record_grant(&versions);
-                Ok(versions)
-            }
-            Reply::Violation(check_index) => Err(self.report_failed_check(check_index)),
-            reply => Err(error!(Internal, "unexpected reply {reply:?}")),
+    /// `target_table` must be set if the request accepted a hand-over.
+    pub(super) fn accept_lock_reply(
+        &mut self,
+        reply: Reply,
+        target_table: Option<TableId>,
+    ) -> Result<Vec<Option<RowVersion>>> {
+        if let Reply::Violation { check_index, applied_lsn } = reply {
+            return Err(self.report_failed_check(check_index, applied_lsn));
         }
+        let Reply::Locked { versions, applied_lsn, has_waited } = reply else {
+            return Err(error!(Internal, "unexpected reply {reply:?}"));
+        };
+        self.pending_checks.clear();
+        self.observe_lsn(applied_lsn);
+        self.lock_wait_count += u64::from(has_waited);
+        if let [Some(RowVersion { lsn: Lsn::MAX, .. })] = versions[..] {
+            let table = target_table.filter(|_| self.is_speculating()).expect("only a speculation accepts a hand-over");
+            let validation = self.is_reading_cache().then(|| self.take_validation());
+            self.mode = Mode::Dependent { table, validation };
+        }
+        Ok(versions)
     }
 }

@@ -3,11 +3,12 @@
 //! Nothing reaches the log before `commit`. One value runs any number of transactions, one after another.
 
 mod background_locks;
+mod backoff;
 mod commit;
 mod first_read;
-mod hand_over;
 mod lock_queries;
 mod locks;
+mod mode;
 mod prefetch;
 mod read_set;
 mod scan;
@@ -24,14 +25,15 @@ use waterline_types::record::CatalogChange;
 use waterline_types::row::MAX_ROW_BYTES;
 use waterline_types::{ColumnMask, ControlState, KeyRange, Lsn, Record, Replaced, Result, RowVersion, TableId, error};
 
-use self::hand_over::HandOver;
+pub use self::background_locks::MAX_PENDING_CHECK_COUNT;
+use self::backoff::TableBackoffs;
 use self::locks::HeldLock;
 pub use self::locks::Violation;
+use self::mode::{Access, Mode};
 pub use self::prefetch::PrefetchedRange;
 use self::read_set::ReadTracker;
 pub use self::scan::{Scan, ScanOptions};
-use self::speculation::Speculation;
-use crate::request::{CursorId, KeySample, Reply, Request, SharedScanId, execute};
+use crate::request::{CursorId, KeySample, Reply, Request, SharedScanId, expect_reply};
 use crate::write_set::{OwnWrite, WriteSet};
 use crate::{CommandId, Origin, Row, Storage};
 
@@ -73,13 +75,17 @@ pub struct Transaction<S> {
     catalog_changes: Vec<CatalogChange>,
     catalog_lsn: Option<Lsn>,
     serializable_reads: Option<ReadTracker>,
-    offered_range: Option<PrefetchedRange>,
+    prefetched_range: Option<PrefetchedRange>,
     first_reply: Option<first_read::FirstReply>,
     closed_cursors: Vec<CursorId>,
     closed_shared_scans: Vec<SharedScanId>,
     newest_known_lsn: Lsn,
-    speculation: Option<Speculation>,
-    hand_over: HandOver,
+    /// Counts the lock requests that waited for another transaction.
+    lock_wait_count: u64,
+    mode: Mode,
+    cache_miss_count: u32,
+    /// A waiter that declines a hand-over stops the row's whole chain.
+    hand_over_backoffs: TableBackoffs,
     /// The position at which a speculation was validated. Snapshots taken during it read here.
     min_snapshot_lsn: Lsn,
 }
@@ -105,31 +111,52 @@ impl<S: Storage> Transaction<S> {
             catalog_changes: Vec::new(),
             catalog_lsn: None,
             serializable_reads: None,
-            offered_range: None,
+            prefetched_range: None,
             first_reply: None,
             closed_cursors: Vec::new(),
             closed_shared_scans: Vec::new(),
             newest_known_lsn: Lsn::ZERO,
-            speculation: None,
-            hand_over: HandOver::default(),
+            lock_wait_count: 0,
+            mode: Mode::Pessimistic,
+            cache_miss_count: 0,
+            hand_over_backoffs: TableBackoffs::default(),
             min_snapshot_lsn: Lsn::ZERO,
         }
     }
 
     /// Sets where writes beyond `memory_limit_bytes` go. The default is the system's temporary directory and 64 MiB.
     pub fn configure_spilling(&mut self, directory: PathBuf, memory_limit_bytes: usize) {
-        (self.writes.spill_directory, self.writes.memory_limit_bytes) = (directory, memory_limit_bytes);
+        self.writes.spill_directory = directory;
+        self.writes.memory_limit_bytes = memory_limit_bytes;
     }
 
-    /// Returns a position that covers every commit acknowledged before the call.
+    /// Returns a position that covers every commit acknowledged before the call, and those that earlier inserts wait for.
     pub async fn fetch_read_position(&mut self) -> Result<ReadPosition> {
-        self.validate_speculation().await?;
-        let position = execute!(self.storage, Request::GetReadPosition, Reply::Position(position) => position);
-        self.observe_lsn(position.lsn);
-        Ok(position)
+        self.check_inserts().await?;
+        let reply = self.execute_request(Access::Positioned, |_| Request::GetReadPosition).await?;
+        expect_reply!(reply, Reply::Position(position) => Ok(self.observe_position(position)))
     }
 
-    /// Returns the newest position that a reply has shown. It covers every commit whose locks were waited for.
+    /// Records a read position that was requested after the statement began, and returns it.
+    pub fn observe_position(&mut self, position: ReadPosition) -> ReadPosition {
+        self.observe_lsn(position.lsn);
+        if let Mode::Uncached { has_read_position } = &mut self.mode {
+            *has_read_position = true;
+        }
+        position
+    }
+
+    /// Returns a position for a new snapshot without asking the log. It covers every commit that the transaction's
+    /// locks and inserts have waited for or conflicted with.
+    pub async fn get_next_snapshot_lsn(&mut self) -> Result<Lsn> {
+        // Cached reads are validated after the checks.
+        if !self.is_reading_cache() {
+            self.check_inserts().await?;
+        }
+        Ok(self.newest_known_lsn)
+    }
+
+    /// Returns the newest position that a reply has shown.
     pub fn get_newest_known_lsn(&self) -> Lsn {
         self.newest_known_lsn
     }
@@ -141,20 +168,24 @@ impl<S: Storage> Transaction<S> {
     /// Keeps the past position `lsn` readable until the transaction ends. Fails with `SnapshotTooOld` if it is not
     /// retained, and with `InvalidInput` if the log has not reached it.
     pub async fn lease_history(&mut self, lsn: Lsn) -> Result<()> {
-        execute!(self.storage, Request::LeaseHistory(lsn), Reply::Done => Ok(()))
+        self.execute_request(Access::Pessimistic, |_| Request::LeaseHistory(lsn)).await.map(drop)
     }
 
     /// Appends a record that takes effect whether or not the transaction commits, such as a sequence allocation.
     pub async fn submit_record(&mut self, record: Record) -> Result<Receipt> {
-        execute!(self.storage, Request::Submit(Box::new(record)), Reply::Receipt(receipt) => Ok(receipt))
+        let reply = self.execute_request(Access::Independent, |_| Request::Submit(Box::new(record))).await?;
+        expect_reply!(reply, Reply::Receipt(receipt) => Ok(receipt))
     }
 
     pub async fn fetch_control_state(&mut self) -> Result<ControlState> {
-        execute!(self.storage, Request::GetControlState, Reply::ControlState(state) => Ok(*state))
+        let reply = self.execute_request(Access::Independent, |_| Request::GetControlState).await?;
+        expect_reply!(reply, Reply::ControlState(state) => Ok(*state))
     }
 
     pub async fn sample_keys(&mut self, table: TableId, lsn: Lsn, key_count: u32) -> Result<KeySample> {
-        execute!(self.storage, Request::SampleKeys { table, lsn, key_count }, Reply::KeySample(sample) => Ok(sample))
+        let reply =
+            self.execute_request(Access::Pessimistic, |_| Request::SampleKeys { table, lsn, key_count }).await?;
+        expect_reply!(reply, Reply::KeySample(sample) => Ok(sample))
     }
 
     /// Makes the commit fail unless everything read from here on is still as it was at `snapshot_lsn`.
@@ -201,6 +232,7 @@ impl<S: Storage> Transaction<S> {
         columns: ColumnMask,
         snapshot: Snapshot,
     ) -> Result<Vec<Option<Row>>> {
+        self.prepare_point_reads(table, keys).await?;
         let mut rows = vec![None; keys.len()];
         let mut remote_indexes = Vec::new();
         for (index, key) in keys.iter().enumerate() {
@@ -208,7 +240,7 @@ impl<S: Storage> Transaction<S> {
                 rows[index] = write.into_row();
             } else if !self.new_tables.contains(&table) {
                 self.track_read(table, snapshot.lsn, || KeyRange::for_key(key));
-                match self.get_local_version(table, key, columns, snapshot.lsn).await? {
+                match self.get_local_version(table, key, columns, snapshot.lsn) {
                     Some(version) => rows[index] = Some(version.into()),
                     None => remote_indexes.push(index),
                 }
@@ -216,10 +248,7 @@ impl<S: Storage> Transaction<S> {
         }
         if !remote_indexes.is_empty() {
             let keys = remote_indexes.iter().map(|&index| keys[index].clone()).collect();
-            let request = Request::Read { table, keys, lsn: snapshot.lsn.max(self.min_snapshot_lsn) };
-            let Reply::Versions(versions) = self.execute_read(request).await? else {
-                return Err(error!(Internal, "the reply to a read has no versions"));
-            };
+            let versions = self.fetch_versions(table, keys, columns, snapshot.lsn).await?;
             for (index, version) in remote_indexes.into_iter().zip(versions) {
                 rows[index] = version.map(Row::from);
             }
@@ -227,23 +256,20 @@ impl<S: Storage> Transaction<S> {
         Ok(rows)
     }
 
-    /// Returns the committed version of `key` from a held lock, a speculation or the row cache.
-    async fn get_local_version(
+    async fn fetch_versions(
         &mut self,
         table: TableId,
-        key: &Bytes,
+        keys: Vec<Bytes>,
         columns: ColumnMask,
         lsn: Lsn,
-    ) -> Result<Option<RowVersion>> {
-        self.hand_over.check_no_uncommitted_row()?;
-        let max_lsn = if self.speculation.is_some() { Lsn::MAX } else { lsn.max(self.min_snapshot_lsn) };
-        if let Some(version) = self.get_locked_version(table, key).filter(|version| version.lsn <= max_lsn) {
-            return Ok(Some(version.clone()));
+    ) -> Result<Vec<Option<RowVersion>>> {
+        if let Some(versions) = self.fetch_versions_speculatively(table, &keys, columns).await? {
+            return Ok(versions);
         }
-        if self.speculation.is_some() {
-            return self.read_speculatively(table, key, columns).await;
-        }
-        Ok(self.storage.get_row_cache().and_then(|cache| cache.get_version_at(table, key, columns, max_lsn)))
+        let build_request =
+            |transaction: &mut Self| Request::Read { table, keys, lsn: lsn.max(transaction.min_snapshot_lsn) };
+        let reply = self.execute_request(Access::Positioned, build_request).await?;
+        expect_reply!(reply, Reply::Versions(versions) => Ok(versions))
     }
 
     /// Returns the command and the row of the transaction's newest write of `key`. The row of a delete is `None`.
@@ -302,15 +328,11 @@ impl<S: Storage> Transaction<S> {
     pub async fn create_savepoint(&mut self) -> Result<Savepoint> {
         self.validate_speculation().await?;
         self.check_inserts().await?;
-        Ok(self.get_savepoint())
-    }
-
-    fn get_savepoint(&self) -> Savepoint {
-        Savepoint {
+        Ok(Savepoint {
             write_count: self.writes.get_write_count(),
             request_number: self.request_number,
             catalog_change_count: self.catalog_changes.len(),
-        }
+        })
     }
 
     /// Undoes the writes and releases the locks since `savepoint`. An error means only that locks may still be held.
@@ -318,9 +340,10 @@ impl<S: Storage> Transaction<S> {
         self.writes.undo_after(savepoint.write_count);
         self.catalog_changes.truncate(savepoint.catalog_change_count);
         self.pending_checks.clear();
-        (self.started_attempt, self.violation) = (None, None);
-        if let Some(speculation) = &mut self.speculation {
-            speculation.has_failed = true;
+        self.started_attempt = None;
+        self.violation = None;
+        if self.is_speculating() {
+            self.mode = Mode::Failed;
         }
         self.release_locks(savepoint.request_number + 1..=self.request_number).await
     }

@@ -36,21 +36,24 @@ impl<S: Storage> Transaction<S> {
     }
 
     /// Lets the next forward scan of exactly this range use its rows, at any position from the one they were read at.
-    /// The caller must hold locks that keep other transactions from changing the range. `None` withdraws the offer.
-    pub fn offer_prefetched_range(&mut self, range: Option<PrefetchedRange>) {
-        self.offered_range = range;
+    /// The caller must hold locks that keep other transactions from changing the range. `None` clears it.
+    pub fn set_prefetched_range(&mut self, range: Option<PrefetchedRange>) {
+        self.prefetched_range = range;
     }
 
-    pub(super) fn take_offered_rows(
+    pub(super) fn take_prefetched_rows(
         &mut self,
         table: TableId,
         range: &KeyRange,
         lsn: Lsn,
         direction: Direction,
     ) -> Option<RowBatch> {
-        let is_match = |offer: &mut PrefetchedRange| {
-            direction == Direction::Forward && offer.table == table && offer.range == *range && offer.lsn <= lsn
+        let is_match = |prefetched: &mut PrefetchedRange| {
+            direction == Direction::Forward
+                && prefetched.table == table
+                && prefetched.range == *range
+                && prefetched.lsn <= lsn
         };
-        self.offered_range.take_if(is_match).map(|offer| offer.rows)
+        self.prefetched_range.take_if(is_match).map(|prefetched| prefetched.rows)
     }
 }

@@ -3,10 +3,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waterline_types::key::get_successor;
-use waterline_types::{Direction, KeyRange, Lsn, Result, TableId, error};
+use waterline_types::{Direction, KeyRange, Lsn, Result, TableId};
 
+use super::mode::Access;
 use super::{Snapshot, Transaction};
-use crate::request::{CursorId, Reply, Request, ScanBatch, ScanSpec, SharedScanId, execute};
+use crate::request::{CursorId, Reply, Request, ScanBatch, ScanSpec, SharedScanId, expect_reply};
 use crate::row_batch::RowBatchBuilder;
 use crate::write_set::WrittenKey;
 use crate::{ColumnRange, CommandId, Origin, RowBatch, RowRef, Storage};
@@ -57,12 +58,20 @@ impl Scan {
     }
 }
 
+fn store_batches<'a>(reply: Reply, scans: impl Iterator<Item = &'a mut Scan>) -> Result<()> {
+    for (scan, ScanBatch { rows, cursor }) in scans.zip(expect_reply!(reply, Reply::Rows(batches) => batches)) {
+        scan.committed_rows = rows;
+        scan.source = cursor.map_or(Source::Exhausted, Source::Open);
+    }
+    Ok(())
+}
+
 impl<S: Storage> Transaction<S> {
     /// Makes no request until the first `next_batch`.
     pub fn open_scan(&mut self, table: TableId, range: KeyRange, snapshot: Snapshot, options: ScanOptions) -> Scan {
         let direction = options.direction;
-        let offered_rows = self.take_offered_rows(table, &range, snapshot.lsn, direction);
-        let source = if offered_rows.is_some() || range.is_empty() || self.new_tables.contains(&table) {
+        let prefetched_rows = self.take_prefetched_rows(table, &range, snapshot.lsn, direction);
+        let source = if prefetched_rows.is_some() || range.is_empty() || self.new_tables.contains(&table) {
             Source::Exhausted
         } else {
             self.track_read(table, snapshot.lsn, || range.clone());
@@ -74,7 +83,7 @@ impl<S: Storage> Transaction<S> {
             direction,
             command: snapshot.command,
             source,
-            committed_rows: offered_rows.unwrap_or_default(),
+            committed_rows: prefetched_rows.unwrap_or_default(),
         }
     }
 
@@ -88,7 +97,7 @@ impl<S: Storage> Transaction<S> {
     /// Returns the position at which another transaction reads the same rows as this one does at `lsn`, if there is
     /// one and if those reads need no validation.
     pub fn get_shareable_lsn(&self, lsn: Lsn) -> Option<Lsn> {
-        let is_private = self.has_writes() || self.serializable_reads.is_some() || self.speculation.is_some();
+        let is_private = self.has_writes() || self.serializable_reads.is_some() || self.is_speculating();
         (!is_private).then(|| lsn.max(self.min_snapshot_lsn))
     }
 
@@ -96,7 +105,7 @@ impl<S: Storage> Transaction<S> {
     /// until it is closed or this transaction ends.
     pub async fn create_shared_scan(&mut self) -> Result<SharedScanId> {
         let request = Request::CreateSharedScan { closed_ids: std::mem::take(&mut self.closed_shared_scans) };
-        execute!(self.storage, request, Reply::SharedScan(id) => Ok(id))
+        expect_reply!(self.execute_request(Access::Pessimistic, |_| request).await?, Reply::SharedScan(id) => Ok(id))
     }
 
     pub fn close_shared_scan(&mut self, id: SharedScanId) {
@@ -122,31 +131,25 @@ impl<S: Storage> Transaction<S> {
         if !scans.iter().any(Scan::is_unopened) {
             return Ok(());
         }
-        self.validate_speculation().await?;
-        let specs = scans.iter().filter_map(|scan| match &scan.source {
-            Source::Unopened(spec) => Some(ScanSpec { lsn: spec.lsn.max(self.min_snapshot_lsn), ..spec.clone() }),
-            _ => None,
-        });
-        let request =
-            Request::OpenScans { specs: specs.collect(), closed_cursors: std::mem::take(&mut self.closed_cursors) };
-        self.receive_batches(request, scans.iter_mut().filter(|scan| scan.is_unopened())).await
+        let build_request = |transaction: &mut Self| {
+            let min_lsn = transaction.min_snapshot_lsn;
+            let specs = scans.iter().filter_map(|scan| match &scan.source {
+                Source::Unopened(spec) => Some(ScanSpec { lsn: spec.lsn.max(min_lsn), ..spec.clone() }),
+                _ => None,
+            });
+            Request::OpenScans {
+                specs: specs.collect(),
+                closed_cursors: std::mem::take(&mut transaction.closed_cursors),
+            }
+        };
+        let reply = self.execute_request(Access::Pessimistic, build_request).await?;
+        store_batches(reply, scans.iter_mut().filter(|scan| scan.is_unopened()))
     }
 
     async fn fetch_committed_rows(&mut self, scan: &mut Scan) -> Result<()> {
-        match scan.source {
-            Source::Open(cursor) => self.receive_batches(Request::ContinueScan(cursor), std::iter::once(scan)).await,
-            _ => self.start_scans(std::slice::from_mut(scan)).await,
-        }
-    }
-
-    async fn receive_batches(&mut self, request: Request, scans: impl Iterator<Item = &mut Scan>) -> Result<()> {
-        let Reply::Rows(batches) = self.execute_read(request).await? else {
-            return Err(error!(Internal, "the reply to a scan has no rows"));
-        };
-        for (scan, ScanBatch { rows, cursor }) in scans.zip(batches) {
-            (scan.committed_rows, scan.source) = (rows, cursor.map_or(Source::Exhausted, Source::Open));
-        }
-        Ok(())
+        let Source::Open(cursor) = scan.source else { return self.start_scans(std::slice::from_mut(scan)).await };
+        let reply = self.execute_request(Access::Pessimistic, |_| Request::ContinueScan(cursor)).await?;
+        store_batches(reply, std::iter::once(scan))
     }
 
     /// Returns the rows of the leading part of `scan.range` for which both sources are known, and advances past it.

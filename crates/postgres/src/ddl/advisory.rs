@@ -123,6 +123,8 @@ unsafe extern "C-unwind" fn call_function(call: FunctionCallInfo) -> Datum {
     let function_oid = get_builtin_oid((*(*call).flinfo).fn_oid);
     let index = FUNCTIONS.iter().position(|&(oid, _)| oid == function_oid).expect("the function is an advisory one");
     let (original, name) = (ORIGINALS.borrow()[index], FUNCTIONS[index].1.to_string_lossy());
+    // The waits of earlier inserts must precede this lock or its release.
+    transaction::check_inserts();
     let result = call_guarded!(original(call));
     let is_try = name.contains("_try_");
     if name.contains("_unlock") {

@@ -128,8 +128,8 @@ unsafe fn set_lock_hints(root: *mut PlanState) {
     let reads_newest =
         !snapshot::uses_transaction_snapshot() && !(*(*(*node).ss_currentRelation).rd_rel).relispartition;
     // KEY SHARE does not wait for updates of other columns, so the lock owner may not have applied an acknowledged one.
-    let is_grant_current = mode != LockMode::KeyShare || reads_only_key_columns(node);
-    slot.hints.lock_mode = ((*node).ps.qual.is_null() && reads_newest && is_grant_current).then_some(mode);
+    slot.hints.reads_after_lock = mode == LockMode::KeyShare && !reads_only_key_columns(node);
+    slot.hints.lock_mode = ((*node).ps.qual.is_null() && reads_newest).then_some(mode);
     slot.hints.locking = match (*root).type_ {
         NodeTag::T_ModifyTableState => Some(RowLocking::Change(mode)),
         _ => (mode != LockMode::KeyShare).then_some(RowLocking::Select(mode)),

@@ -88,6 +88,7 @@ impl Drop for StatementScope {
 /// Runs a step of a statement, and checks its inserts unless a later check is indistinguishable.
 ///
 /// Inside a function the outer statement checks them, unless an exception handler could catch the error in between.
+/// A speculation leaves them to its validation, which precedes its output.
 unsafe fn run_statement_step(kind: StatementKind, step: impl FnOnce()) {
     let scope = StatementScope::enter(kind);
     let result = catch_unwind(AssertUnwindSafe(step));
@@ -99,7 +100,8 @@ unsafe fn run_statement_step(kind: StatementKind, step: impl FnOnce()) {
         }
         resume_unwind(panic);
     }
-    if transaction::is_in_subtransaction() || QUERY_DEPTH.get() == 0 {
+    let defers_checks = || transaction::with_active(|transaction| transaction.can_defer_checks()) == Some(true);
+    if transaction::is_in_subtransaction() || QUERY_DEPTH.get() == 0 && !defers_checks() {
         transaction::check_inserts();
     }
 }
@@ -114,6 +116,8 @@ fn is_data_error(error: &CaughtError) -> bool {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
+    // Compiled expressions call built-in functions by symbol, which would bypass the wrappers of `builtin`.
+    (*(*query).plannedstmt).jitFlags = 0;
     let is_explain_only = flags as u32 & pg_sys::EXEC_FLAG_EXPLAIN_ONLY != 0;
     let is_cursor = pg_sys::ActivePortal
         .as_ref()
@@ -197,6 +201,7 @@ unsafe extern "C-unwind" fn run_utility(
         ),
     };
     speculation::validate();
+    transaction::check_inserts();
     run_statement_step(StatementKind::Utility, || {
         if !sequence::run_copy(statement, text, environment, completion) {
             ddl::run_utility(statement, is_read_only_tree, context, run_statement);

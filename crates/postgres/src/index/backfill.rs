@@ -80,7 +80,13 @@ impl Backfill {
     unsafe fn commit_entries(&self, storage: &mut Storage, keys: &[Bytes]) -> Result<()> {
         let wait_policy = if keys.len() == 1 { SINGLE_ROW_WAIT } else { WaitPolicy::NoWait };
         let (table_id, index_id) = (relation::get_storage_id(self.table), self.layout.id);
-        let rows = block_on(storage.lock_many(table_id, keys, LockMode::Share, wait_policy, false))?;
+        let mut rows = block_on(storage.lock_many(table_id, keys, LockMode::Share, wait_policy, false))?;
+        if self.layout.has_reverse_entries {
+            // A writer may have indexed a row under another value than this session would compute.
+            for (row, reverse_entry) in rows.iter_mut().zip(self.layout.read_reverse_entries(storage, keys)?) {
+                row.take_if(|_| reverse_entry.is_some());
+            }
+        }
         let (mut entries, mut unique_keys) = (BTreeMap::new(), Vec::new());
         self.visit_rows(keys, &rows, |row_key, values| {
             let key = self.layout.encode_values(values);
@@ -105,6 +111,8 @@ impl Backfill {
             }
         }
         for (entry_key, entry_row) in entries {
+            let row_key = self.layout.get_row_key(&entry_key, &entry_row);
+            self.layout.write_reverse_entry(storage, &row_key, &entry_key, Replaced::Nothing, COMMAND)?;
             storage.write(index_id, entry_key, Replaced::Unknown, Some(entry_row), COMMAND)?;
         }
         block_on(storage.commit(ddl::get_schema_lsn())).map(drop)

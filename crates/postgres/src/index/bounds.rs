@@ -7,6 +7,7 @@ use bytes::Bytes;
 use pgrx::pg_sys::{self, Datum, Oid, Relation, ScanKeyData};
 use smallvec::{SmallVec, smallvec};
 use waterline_types::key::get_prefix_end;
+use waterline_types::schema::REVERSE_ENTRY_PREFIX;
 use waterline_types::{KeyBuilder, KeyRange};
 
 use super::layout::{IndexKind, IndexLayout, KeyColumn};
@@ -219,6 +220,9 @@ pub unsafe fn compute_bounds(index: Relation, layout: &IndexLayout, conditions: 
             });
         let Some((condition, components)) = equality else {
             let mut range = KeyRange::ALL;
+            if layout.has_reverse_entries && attribute_number == 1 {
+                range.start = Bytes::from_static(&[REVERSE_ENTRY_PREFIX + 1]);
+            }
             exact_count +=
                 column_conditions.filter(|condition| translator.narrow_range(condition, column, &mut range)).count();
             let join = |prefix: &KeyBuilder, suffix: &[u8]| Bytes::from([prefix.as_bytes(), suffix].concat());

@@ -4,7 +4,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Relation};
 use waterline_client::gateway::block_on;
 use waterline_client::{CommandId, RowRef, Snapshot};
-use waterline_types::{ErrorKind, TableId};
+use waterline_types::{ErrorKind, Replaced, TableId};
 
 use super::layout::{Evaluator, IndexKind, IndexLayout};
 use super::{violation, write};
@@ -91,6 +91,9 @@ unsafe fn write_entries(table: Relation, index: Relation, layout: &IndexLayout, 
     visit_rows(table, index, (relation::get_storage_id(table), snapshot), columns, |row, values| {
         let key = layout.encode_values(values);
         let entry = layout.build_entry(&key, row.key);
+        transaction::with(|transaction| {
+            layout.write_reverse_entry(transaction, row.key, &entry.key, Replaced::Nothing, command)
+        });
         if layout.kind == IndexKind::Unique && key.is_constrained {
             return insert_distinct(index, values, layout.id, (&entry.key, &entry.row), command);
         }

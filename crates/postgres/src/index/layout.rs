@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use pgrx::pg_sys::{self, Datum, Oid, Relation, TupleTableSlot};
 use smallvec::SmallVec;
-use waterline_types::key::skip_components;
+use waterline_types::key::{skip_components, split_first_component};
 use waterline_types::{KeyBuilder, RowReader, SortOrder, TableId, Value, error};
 
 use crate::codec::KeyCodec;
@@ -46,6 +46,7 @@ pub struct IndexLayout {
     pub are_nulls_distinct: bool,
     /// False while a concurrent build may not have reached every row.
     pub is_complete: bool,
+    pub has_reverse_entries: bool,
     /// The index has expressions or a predicate.
     is_computed: bool,
 }
@@ -121,6 +122,7 @@ impl IndexLayout {
             columns,
             are_nulls_distinct: !definition.indnullsnotdistinct,
             is_complete: definition.indisvalid,
+            has_reverse_entries: super::reverse_entries::needs_reverse_entries(index),
             is_computed: expression_lists.iter().any(|list| !list.is_null()),
         }
     }
@@ -172,6 +174,22 @@ impl IndexLayout {
             entry.key.extend_from_slice(row_key);
         }
         entry
+    }
+
+    /// Is the inverse of `build_entry`.
+    pub fn decode_entry_key(&self, entry_key: &[u8]) -> IndexKey {
+        let mut key = IndexKey { values: KeyBuilder::new(), is_constrained: self.kind != IndexKind::NonUnique };
+        let mut rest = entry_key;
+        for column in &self.columns {
+            let component;
+            (component, rest) = split_first_component(rest).unwrap_or_else(|| {
+                raise_error(error!(Corrupt, "entry {entry_key:?} of index {} is malformed", self.id))
+            });
+            let is_null = component == KeyBuilder::new().push_null(column.order).as_bytes();
+            key.is_constrained &= !(is_null && self.are_nulls_distinct);
+            key.values.push_encoded(component);
+        }
+        key
     }
 
     pub fn get_row_key(&self, entry_key: &Bytes, entry_row: &Bytes) -> Bytes {

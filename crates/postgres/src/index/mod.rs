@@ -10,6 +10,7 @@ mod build;
 mod layout;
 mod point_scan;
 mod projection;
+mod reverse_entries;
 mod scan;
 mod violation;
 mod write;

@@ -98,11 +98,11 @@ unsafe fn store_matching_row(node: &IndexScanState, slot: *mut TupleTableSlot) -
     ffi::count_scan(node.iss_RelationDesc);
     let Some(key) = bounds::encode_point(node.iss_RelationDesc, index, get_conditions(node)) else { return false };
     (*slot).tts_tableOid = (*table).rd_id;
-    if let Some(has_row) = hints.lock_mode.and_then(|mode| scan::lock_row_by_key(layout, &key, mode, snapshot, slot)) {
+    if let Some(has_row) = scan::lock_row_by_key(layout, &key, hints, snapshot, slot) {
         return has_row;
     }
     let (keys, columns) = (std::slice::from_ref(&key), hints.read_columns.unwrap_or(ColumnMask::ALL));
-    snapshot::announce_read(snapshot, columns, || Some(FirstRead::Keys(layout.id, keys.to_vec())));
+    snapshot::prefetch_first_read(snapshot, columns, || Some(FirstRead::Keys(layout.id, keys.to_vec())));
     let snapshot = snapshot::resolve_for_scan(table, snapshot);
     let mut rows =
         transaction::with(|transaction| block_on(transaction.get_columns(layout.id, keys, columns, snapshot)));

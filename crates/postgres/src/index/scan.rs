@@ -141,8 +141,8 @@ impl IndexScan {
             ((*snapshot).xmin, (*snapshot).xmax, (*snapshot).speculativeToken) = (no_transaction, no_transaction, 0);
             self.find_conflict(key).map(|(key, row)| store_locked_row(&self.layout, &key, &row, slot)).is_some()
         } else {
-            let mode = slot::as_row_slot(slot)?.hints.lock_mode.filter(|_| self.index.kind == IndexKind::RowKey)?;
-            lock_row_by_key(&self.layout, &key, mode, snapshot, slot)?
+            let hints = slot::as_row_slot(slot).filter(|_| self.index.kind == IndexKind::RowKey)?.hints;
+            lock_row_by_key(&self.layout, &key, &hints, snapshot, slot)?
         };
         self.is_answered = true;
         Some(has_row)
@@ -156,15 +156,19 @@ impl IndexScan {
 pub(super) unsafe fn lock_row_by_key(
     layout: &TableLayout,
     key: &Bytes,
-    mode: LockMode,
+    hints: &slot::ScanHints,
     snapshot: pg_sys::Snapshot,
     slot: *mut TupleTableSlot,
 ) -> Option<bool> {
+    let mode = hints.lock_mode?;
     // The newest version stands for a snapshot that is taken with the lock, which one in use cannot be.
     if crate::snapshot::has_position(snapshot) || table::has_own_write_since(layout.id, key, (*snapshot).curcid) {
         return None;
     }
     let Some(row) = table::lock_stable_row(layout.id, key, mode)? else { return Some(false) };
+    if hints.reads_after_lock {
+        return None;
+    }
     store_locked_row(layout, key, &row, slot);
     // An exposed identifier names the same version again after a rollback to a savepoint has released the lock.
     if matches!(row.origin, Origin::Committed(_)) && !handle::are_identifiers_exposed() {

@@ -1,13 +1,14 @@
 //! Reports duplicate keys as PostgreSQL's btree does. Storage may find one long after the insert, so the indexed
-//! values are computed again from the buffered row.
+//! values are computed again from the buffered row or, if that could call a user's function, described in advance.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::ffi::{CStr, c_int, c_void};
 
 use bytes::Bytes;
 use pgrx::pg_sys::{self, Oid, Relation};
 use waterline_client::gateway::block_on;
-use waterline_client::{CommandId, Origin, RowRef, Violation};
+use waterline_client::{CommandId, MAX_PENDING_CHECK_COUNT, Origin, RowRef, Violation};
 use waterline_types::{ErrorKind, TableId};
 
 use super::layout::Evaluator;
@@ -24,6 +25,22 @@ unsafe extern "C-unwind" {
 /// The user and security context of the inserts that are not checked yet. A duplicate can be found while another user is
 /// current, as in a foreign key check, but its report may show only the values that the inserting user may see.
 static INSERTING_USER: BackendLocal<Cell<(Oid, c_int)>> = BackendLocal::new(Cell::new((Oid::INVALID, 0)));
+
+/// A key, with the result of `describe_values`.
+type DescribedKey = (Violation, Option<String>);
+
+/// The newest keys of unique indexes with reverse entries.
+static DESCRIPTIONS: BackendLocal<RefCell<VecDeque<DescribedKey>>> = BackendLocal::new(RefCell::new(VecDeque::new()));
+
+/// Must be called just before `key` is inserted.
+pub fn save_description(table: TableId, key: &[u8], description: Option<String>) {
+    let mut descriptions = DESCRIPTIONS.borrow_mut();
+    if transaction::with_active(|transaction| transaction.has_pending_checks()) != Some(true) {
+        descriptions.clear();
+    }
+    descriptions.truncate(MAX_PENDING_CHECK_COUNT);
+    descriptions.push_front((Violation { table, key: Bytes::copy_from_slice(key) }, description));
+}
 
 /// Returns `(columns)=(values)`, or `None` if the user may not see the values.
 pub unsafe fn describe_values(index: Relation, values: Datums) -> Option<String> {
@@ -73,6 +90,10 @@ unsafe fn raise_violation(violation: &Violation, inserted_row: Option<Bytes>) {
         (index, inserted_row.and_then(|entry| get_own_row(layout.id, &index.get_row_key(&violation.key, &entry))))
     };
     let index = relation::open_relation(index_layout.oid);
+    if index_layout.has_reverse_entries {
+        let saved = DESCRIPTIONS.borrow().iter().find(|(saved_key, _)| saved_key == violation).cloned();
+        raise_duplicate(index.as_ptr(), saved.and_then(|(_, description)| description));
+    }
     // The error that follows restores the current user.
     let (user, security_context) = INSERTING_USER.get();
     pg_sys::SetUserIdAndSecContext(user, security_context);

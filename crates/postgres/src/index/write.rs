@@ -45,11 +45,28 @@ pub unsafe fn delete_entries<'a>(
     slot::with_slot(table, |slot| {
         slot::store_row(slot, &layout.codec, row.as_row(), handle::get_placeholder(0));
         for index in indexes {
-            if let Some(key) = index.compute_key(slot) {
+            if let Some(key) = find_old_key(index, slot, &row.key, command) {
                 delete_entry(index, &key, &row.key, command);
             }
         }
     });
+}
+
+/// Returns the key of the entry of the locked row in `slot`, if it has one, and deletes its reverse entry.
+unsafe fn find_old_key(
+    index: &IndexLayout,
+    slot: *mut pg_sys::TupleTableSlot,
+    row_key: &[u8],
+    command: CommandId,
+) -> Option<IndexKey> {
+    if !index.has_reverse_entries {
+        return index.compute_key(slot);
+    }
+    if let Some(entry_key) = index.take_reverse_entry(row_key, command) {
+        return Some(index.decode_entry_key(&entry_key));
+    }
+    // An index from before reverse entries existed has entries without them.
+    index.compute_key(slot).filter(|key| index.has_entry(&index.build_entry(key, row_key).key.to_vec().into(), row_key))
 }
 
 unsafe fn delete_entry(index: &IndexLayout, key: &IndexKey, row_key: &[u8], command: CommandId) {
@@ -133,7 +150,16 @@ pub unsafe extern "C-unwind" fn insert_tuple(
     let Origin::Own(command) = origin else {
         raise_error(error!(Internal, "index {} got an entry for a row that the transaction did not write", index.id))
     };
+    if index.has_reverse_entries {
+        let row_key = handle::get_handle(*identifier).key;
+        transaction::with(|transaction| {
+            index.write_reverse_entry(transaction, &row_key, &entry.key, Replaced::Nothing, command)
+        });
+    }
     if index.kind == IndexKind::Unique && key.is_constrained {
+        if index.has_reverse_entries {
+            violation::save_description(index.id, &entry.key, violation::describe_values(index_relation, values));
+        }
         violation::insert_unique_key(index.id, &entry.key, &entry.row, command);
     } else {
         write_unconstrained_entry(index, &entry, command);

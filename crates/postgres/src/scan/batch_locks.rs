@@ -103,7 +103,7 @@ impl RowLocking {
     /// Returns whether the running statement will ask for the locks of rows that it has not reached yet.
     pub fn can_lock_ahead(self) -> bool {
         matches!(self, Self::Change(_))
-            || executor::get_statement_kind() != StatementKind::PartialQuery && !speculation::is_speculating()
+            || executor::get_statement_kind() != StatementKind::PartialQuery && !speculation::is_reading_cache()
     }
 
     /// Returns false if another transaction holds one of the locks.
@@ -141,6 +141,13 @@ unsafe fn list_entry_keys(table: Relation, index: &IndexLayout, identifiers: &[I
     })
 }
 
+fn prefetch_reverse_entries(layout: &TableLayout, identifiers: &[ItemPointerData]) {
+    for index in layout.secondary_indexes.iter().filter(|index| index.has_reverse_entries) {
+        let row_keys: Vec<_> = identifiers.iter().map(|&identifier| handle::get_handle(identifier).key).collect();
+        transaction::with(|transaction| index.read_reverse_entries(transaction, &row_keys));
+    }
+}
+
 /// Starts to take the locks of `lock_target_rows` in the background, unless the transaction wrote one of the rows.
 pub unsafe fn start_target_locks(table: Relation, identifiers: &[ItemPointerData], mode: LockMode) {
     let layout = relation::get_layout(table);
@@ -158,6 +165,7 @@ pub unsafe fn start_target_locks(table: Relation, identifiers: &[ItemPointerData
     }
     snapshot::check_writable();
     transaction::with(|transaction| block_on(transaction.start_version_locks(keys, lsns, mode)));
+    prefetch_reverse_entries(&layout, identifiers);
 }
 
 /// Locks rows that the statement will update or delete. A deletion also locks its entries in unique indexes.
@@ -176,6 +184,7 @@ unsafe fn lock_target_rows(table: Relation, identifiers: &[ItemPointerData], mod
     if try_lock(lock_versions).is_none() {
         return false;
     }
+    prefetch_reverse_entries(&layout, identifiers);
     // The executor asks for the newest version of a row that has changed, or that this transaction wrote.
     let (mut current_identifiers, mut other_keys) = (Vec::new(), Vec::new());
     transaction::with(|transaction| {

@@ -137,7 +137,7 @@ impl SlotScan {
         let mut reader = RowReader::new(self.layout.id, self.index.clone(), keys, Snapshot::at(Lsn::ZERO), options);
         reader.read_columns = hints.read_columns.unwrap_or(ColumnMask::ALL);
         reader.snapshot = previous_snapshot.unwrap_or_else(|| {
-            snapshot::announce_read(snapshot, reader.get_scanned_columns(), || reader.predict_first_read());
+            snapshot::prefetch_first_read(snapshot, reader.get_scanned_columns(), || reader.predict_first_read());
             snapshot::resolve_for_scan(table, snapshot)
         });
         if let Some(index) = &self.index {
@@ -146,7 +146,7 @@ impl SlotScan {
         // Reads that must be validated are not made on a guess.
         if let Some((probes, index)) = self.probes.filter(|_| !hints.join.is_null() && direction == Direction::Forward)
             && pg_sys::XactIsoLevel != pg_sys::XACT_SERIALIZABLE as i32
-            && !speculation::is_speculating()
+            && !speculation::is_reading_cache()
         {
             (*probes).answer_probe(hints.join, hints.node, &*index, &mut reader);
         }

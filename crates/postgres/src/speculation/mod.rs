@@ -15,6 +15,11 @@ pub fn is_speculating() -> bool {
     transaction::with_active(|transaction| transaction.is_speculating()) == Some(true)
 }
 
+#[inline]
+pub fn is_reading_cache() -> bool {
+    transaction::with_active(|transaction| transaction.is_reading_cache()) == Some(true)
+}
+
 /// Ends the speculation, if any, or raises the error that makes the transaction run again.
 #[inline]
 pub fn validate() {

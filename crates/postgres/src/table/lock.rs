@@ -212,9 +212,13 @@ pub unsafe extern "C-unwind" fn lock_row(
     let lock = |row: &Handle| lock_version(&layout, row, mode, wait_policy == LockWaitPolicy::LockWaitBlock, command);
     let is_locked = LOCKED_BY_SCAN.take() == Some((handle::get_position(*identifier), mode))
         && !has_own_write_since(layout.id, &row.key, 0);
+    let get_wait_count = || transaction::with(|transaction| Ok(transaction.get_lock_wait_count()));
+    let previous_wait_count = get_wait_count();
     let mut outcome = if is_locked { Outcome::Current } else { lock(&row) };
-    // An update that keeps the key columns does not conflict with FOR KEY SHARE, even in REPEATABLE READ.
+    // An update that keeps the key columns does not conflict with FOR KEY SHARE, even in REPEATABLE READ, unless its
+    // transaction had locked the row FOR UPDATE, which this request then waited for.
     if let (Outcome::Updated(newest), LockMode::KeyShare) = (&outcome, mode)
+        && get_wait_count() == previous_wait_count
         && !ChangedColumns::compare(&row.row, &newest.row).contains_any(&layout.key_columns)
     {
         outcome = Outcome::Current;

@@ -138,7 +138,6 @@ impl Executor {
         let (statement, state) = ((*query).plannedstmt, (*query).estate);
         let plan_context = ffi::call_guarded!(GetMemoryChunkContext(statement));
         if CStr::from_ptr((*plan_context).name) != c"CachedPlan"
-            || (*statement).jitFlags != 0
             || !(*statement).subplans.is_null()
             || !(*statement).partPruneInfos.is_null()
         {

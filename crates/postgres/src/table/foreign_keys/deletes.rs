@@ -68,11 +68,11 @@ unsafe extern "C-unwind" fn handle_deleted_row(call: FunctionCallInfo) -> Datum 
     if let Some(batch) = BATCHES.borrow_mut().iter_mut().find(|batch| batch.constraint == constraint) {
         while batch.ranges.pop_front_if(|range| range.0 < position).is_some() {}
         let range = batch.ranges.pop_front_if(|range| range.0 == position).map(|(_, range)| range);
-        transaction::with_active(|transaction| transaction.offer_prefetched_range(range));
+        transaction::with_active(|transaction| transaction.set_prefetched_range(range));
         is_batch_due = position >= batch.last_position;
     }
     let result = ffi::call_guarded!(original(call));
-    transaction::with_active(|transaction| transaction.offer_prefetched_range(None));
+    transaction::with_active(|transaction| transaction.set_prefetched_range(None));
     if is_batch_due && let Some(batch) = read_next_children(trigger, function_oid == pg_sys::F_RI_FKEY_CASCADE_DEL) {
         let mut batches = BATCHES.borrow_mut();
         batches.retain(|other| other.constraint != constraint);

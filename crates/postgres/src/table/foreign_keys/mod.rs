@@ -52,7 +52,7 @@ unsafe fn get_batchable_trigger<'a>(call: pg_sys::FunctionCallInfo) -> Option<&'
     (*call).context.as_ref().filter(|node| node.type_ == pg_sys::NodeTag::T_TriggerData)?;
     let trigger = &*(*call).context.cast::<TriggerData>();
     slot::as_row_slot(trigger.tg_trigslot)?;
-    (!snapshot::uses_transaction_snapshot() && !speculation::is_speculating()).then_some(trigger)
+    (!snapshot::uses_transaction_snapshot() && !speculation::is_reading_cache()).then_some(trigger)
 }
 
 /// Returns the positions of each referring column and of the column that it refers to.

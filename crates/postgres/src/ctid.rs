@@ -1,0 +1,119 @@
+//! Comparisons of `ctid` values in SQL.
+//!
+//! The number in an identifier is the order in which the transaction first read the row, and means nothing in another
+//! transaction. So the built-in functions of type `tid` are wrapped: they order handles as a heap that only grows orders
+//! its rows, by the time of writing, and refuse an identifier whose handle is gone.
+
+use std::cell::RefCell;
+use std::cmp::Ordering;
+use std::ffi::{CStr, c_void};
+
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, Datum, FunctionCallInfo, ItemPointerData, Node, NodeTag};
+use smallvec::SmallVec;
+use waterline_client::Origin;
+use waterline_types::{Lsn, TableId};
+
+use crate::builtin::{BuiltinFunction, replace_function};
+use crate::error::{OrRaise, raise_unsupported};
+use crate::local::BackendLocal;
+use crate::{ffi, handle, table};
+
+/// `TIDEqualOperator`.
+const TID_EQUALITY_OPERATOR: u32 = 387;
+
+macro_rules! list_functions {
+    ($($oid:ident $name:literal),*) => {
+        [$((pg_sys::$oid, $name, call_function::<{ pg_sys::$oid }> as BuiltinFunction)),*]
+    };
+}
+
+const FUNCTIONS: [(u32, &CStr, BuiltinFunction); 10] = list_functions!(
+    F_TIDEQ c"tideq", F_TIDNE c"tidne", F_HASHTID c"hashtid", F_BTTIDCMP c"bttidcmp", F_TIDLT c"tidlt", F_TIDLE c"tidle",
+    F_TIDGT c"tidgt", F_TIDGE c"tidge", F_TIDLARGER c"tidlarger", F_TIDSMALLER c"tidsmaller"
+);
+
+static ORIGINALS: BackendLocal<RefCell<Vec<BuiltinFunction>>> = BackendLocal::new(RefCell::new(Vec::new()));
+
+pub fn install_hooks() {
+    ORIGINALS.replace(FUNCTIONS.map(|(oid, name, wrapper)| replace_function(oid, name, wrapper).or_raise()).into());
+}
+
+/// Sorts by commit, then by command. Within those, only a generated key shows the order of insertion.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct WriteOrder {
+    origin: (Lsn, u32),
+    table: TableId,
+    key: SmallVec<[u8; 24]>,
+}
+
+fn get_write_order(identifier: ItemPointerData) -> WriteOrder {
+    handle::visit_handle(identifier, |table, row| {
+        let origin = match row.origin {
+            Origin::Committed(lsn) => (lsn, 0),
+            Origin::Own(command) => (Lsn::MAX, command.saturating_add(1)),
+        };
+        WriteOrder { origin, table, key: row.key.into() }
+    })
+}
+
+pub fn raise_unknown_order() -> ! {
+    raise_unsupported(
+        "ordering by ctid in a table with a primary key",
+        "The order of rows within one transaction is not stored. Order them by a column.",
+    )
+}
+
+/// Owns nothing that needs dropping, so an error may jump over it.
+unsafe extern "C-unwind" fn call_function<const OID: u32>(call: FunctionCallInfo) -> Datum {
+    evaluate_function(OID, call)
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn evaluate_function(oid: u32, call: FunctionCallInfo) -> Datum {
+    let arguments = (*call).args.as_slice((*call).nargs as usize);
+    let values = [arguments[0].value, arguments[arguments.len() - 1].value];
+    let identifiers = values.map(|value| *value.cast_mut_ptr::<ItemPointerData>());
+    let has_handle = handle::are_identifiers_exposed() && identifiers.into_iter().any(handle::is_handle_identifier);
+    let orders = has_handle.then(|| identifiers.map(get_write_order));
+    let Some([left, right]) = orders.filter(|_| ![pg_sys::F_TIDEQ, pg_sys::F_TIDNE, pg_sys::F_HASHTID].contains(&oid))
+    else {
+        let index = FUNCTIONS.iter().position(|function| function.0 == oid).expect("the function is wrapped");
+        let original = ORIGINALS.borrow()[index];
+        return ffi::call_guarded!(original(call));
+    };
+    let order = left.cmp(&right);
+    let is_decided_by_key = (left.origin, left.table) == (right.origin, right.table) && order != Ordering::Equal;
+    // A sort may serve only to group or join. The planner refuses one whose order is visible.
+    if is_decided_by_key && oid != pg_sys::F_BTTIDCMP && !table::is_generated_key(&left.key) {
+        raise_unknown_order();
+    }
+    match oid {
+        pg_sys::F_TIDLT => order.is_lt().into(),
+        pg_sys::F_TIDLE => order.is_le().into(),
+        pg_sys::F_TIDGT => order.is_gt().into(),
+        pg_sys::F_TIDGE => order.is_ge().into(),
+        pg_sys::F_TIDLARGER => values[usize::from(order.is_lt())],
+        pg_sys::F_TIDSMALLER => values[usize::from(order.is_gt())],
+        _ => (order as i32).into(),
+    }
+}
+
+/// Returns whether a query, window or aggregate in `node` has ORDER BY on a value of type `tid`.
+#[pg_guard]
+pub unsafe extern "C-unwind" fn has_order_by_tid(node: *mut Node, context: *mut c_void) -> bool {
+    let Some(&Node { type_: tag }) = node.as_ref() else { return false };
+    let has_tid = |clauses| {
+        ffi::iter_pointers::<pg_sys::SortGroupClause>(clauses)
+            .any(|clause| (*clause).eqop.to_u32() == TID_EQUALITY_OPERATOR)
+    };
+    if tag != NodeTag::T_Query {
+        return tag == NodeTag::T_Aggref && has_tid((*node.cast::<pg_sys::Aggref>()).aggorder)
+            || pg_sys::expression_tree_walker(node, Some(has_order_by_tid), context);
+    }
+    let query = node.cast::<pg_sys::Query>();
+    has_tid((*query).sortClause)
+        || ffi::iter_pointers::<pg_sys::WindowClause>((*query).windowClause)
+            .any(|window| has_tid((*window).orderClause))
+        || pg_sys::query_tree_walker(query, Some(has_order_by_tid), context, 0)
+}

@@ -1,0 +1,152 @@
+//! Maps a row's key to its entry, in an index whose expressions or predicate may later give another value.
+//!
+//! An update or delete must remove exactly the entry that was written. PostgreSQL does not enforce IMMUTABLE: a function
+//! can depend on a setting or a table, or be replaced. So the key is computed again only if the index uses built-in
+//! operations that are known to be deterministic. Any other index stores a *reverse entry* with each entry.
+
+use std::ffi::{CStr, c_void};
+
+use bytes::Bytes;
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, Node, NodeTag, Oid, Relation};
+use waterline_client::gateway::block_on;
+use waterline_client::{CommandId, Row, Snapshot};
+use waterline_types::schema::REVERSE_ENTRY_PREFIX;
+use waterline_types::{Replaced, Result, RowBuilder, RowReader, Value, error};
+
+use super::layout::IndexLayout;
+use crate::transaction::{self, StorageTransaction};
+
+const DETERMINISTIC_FUNCTIONS: [&CStr; 14] = [
+    c"abs",
+    c"btrim",
+    c"casefold",
+    c"date",
+    c"left",
+    c"length",
+    c"lower",
+    c"md5",
+    c"replace",
+    c"reverse",
+    c"right",
+    c"substr",
+    c"substring",
+    c"upper",
+];
+/// No setting affects the text form of these types.
+const FIXED_FORMAT_TYPES: [Oid; 8] = [
+    pg_sys::BOOLOID,
+    pg_sys::INT2OID,
+    pg_sys::INT4OID,
+    pg_sys::INT8OID,
+    pg_sys::NUMERICOID,
+    pg_sys::TEXTOID,
+    pg_sys::UUIDOID,
+    pg_sys::VARCHAROID,
+];
+
+/// Examines the expressions as stored, before SQL functions are inlined, so the result never changes for an index.
+pub unsafe fn needs_reverse_entries(index: Relation) -> bool {
+    [pg_sys::Anum_pg_index_indexprs, pg_sys::Anum_pg_index_indpred].into_iter().any(|attribute| {
+        let cache = pg_sys::SysCacheIdentifier::INDEXRELID as i32;
+        let mut is_null = false;
+        let text = pg_sys::SysCacheGetAttr(cache, (*index).rd_indextuple, attribute as i16, &mut is_null);
+        !is_null && {
+            let expressions = pg_sys::stringToNode(pg_sys::text_to_cstring(text.cast_mut_ptr()));
+            may_be_nondeterministic(expressions.cast(), std::ptr::null_mut())
+        }
+    })
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn may_be_nondeterministic(node: *mut Node, context: *mut c_void) -> bool {
+    let Some(Node { type_: tag }) = node.as_ref() else { return false };
+    let is_built_in = |function: Oid| function.to_u32() < pg_sys::FirstGenbkiObjectId;
+    let is_deterministic = match tag {
+        NodeTag::T_Var => (*node.cast::<pg_sys::Var>()).varattno > 0,
+        NodeTag::T_OpExpr | NodeTag::T_DistinctExpr | NodeTag::T_NullIfExpr => {
+            is_built_in((*node.cast::<pg_sys::OpExpr>()).opno)
+        }
+        NodeTag::T_ScalarArrayOpExpr => is_built_in((*node.cast::<pg_sys::ScalarArrayOpExpr>()).opno),
+        NodeTag::T_FuncExpr => {
+            let call = &*node.cast::<pg_sys::FuncExpr>();
+            let casts = [pg_sys::CoercionForm::COERCE_EXPLICIT_CAST, pg_sys::CoercionForm::COERCE_IMPLICIT_CAST];
+            is_built_in(call.funcid)
+                && (casts.contains(&call.funcformat)
+                    || DETERMINISTIC_FUNCTIONS.contains(&CStr::from_ptr(pg_sys::get_func_name(call.funcid))))
+        }
+        NodeTag::T_CoerceViaIO => {
+            let cast = &*node.cast::<pg_sys::CoerceViaIO>();
+            [cast.resulttype, pg_sys::exprType(cast.arg.cast())].iter().all(|oid| FIXED_FORMAT_TYPES.contains(oid))
+        }
+        NodeTag::T_List
+        | NodeTag::T_Const
+        | NodeTag::T_RelabelType
+        | NodeTag::T_CollateExpr
+        | NodeTag::T_BoolExpr
+        | NodeTag::T_NullTest
+        | NodeTag::T_BooleanTest
+        | NodeTag::T_CoalesceExpr
+        | NodeTag::T_CaseExpr
+        | NodeTag::T_CaseTestExpr
+        | NodeTag::T_ArrayExpr
+        | NodeTag::T_ArrayCoerceExpr => true,
+        _ => false,
+    };
+    !is_deterministic || pg_sys::expression_tree_walker(node, Some(may_be_nondeterministic), context)
+}
+
+fn build_reverse_key(row_key: &[u8]) -> Bytes {
+    [&[REVERSE_ENTRY_PREFIX], row_key].concat().into()
+}
+
+impl IndexLayout {
+    /// Does nothing if the index has no reverse entries. The lock on the row protects its reverse entry.
+    #[inline]
+    pub fn write_reverse_entry(
+        &self,
+        transaction: &mut StorageTransaction,
+        row_key: &[u8],
+        entry_key: &[u8],
+        replaced: Replaced,
+        command: CommandId,
+    ) -> Result<()> {
+        if !self.has_reverse_entries {
+            return Ok(());
+        }
+        let row = RowBuilder::new().push(Value::Bytes(entry_key)).to_bytes();
+        transaction.write(self.id, build_reverse_key(row_key), replaced, Some(row), command)
+    }
+
+    /// Reads the reverse entries of locked rows with one request, which also puts them in the row cache.
+    pub fn read_reverse_entries(
+        &self,
+        transaction: &mut StorageTransaction,
+        row_keys: &[Bytes],
+    ) -> Result<Vec<Option<Row>>> {
+        let keys: Vec<_> = row_keys.iter().map(|row_key| build_reverse_key(row_key)).collect();
+        block_on(transaction.get_many(self.id, &keys, Snapshot::at(transaction.get_newest_known_lsn())))
+    }
+
+    /// Deletes the reverse entry of a locked row, if it has one, and returns the key of its entry.
+    pub fn take_reverse_entry(&self, row_key: &[u8], command: CommandId) -> Option<Bytes> {
+        let key = build_reverse_key(row_key);
+        transaction::with(|transaction| {
+            let snapshot = Snapshot::at(transaction.get_newest_known_lsn());
+            let Some(reverse_entry) = block_on(transaction.get(self.id, &key, snapshot))? else { return Ok(None) };
+            transaction.update(self.id, &key[..], reverse_entry.origin, None, command)?;
+            match RowReader::new(&reverse_entry.row).next() {
+                Some(Ok(Value::Bytes(entry_key))) => Ok(Some(reverse_entry.row.slice_ref(entry_key))),
+                _ => Err(error!(Corrupt, "reverse entry {key:?} of index {} has no entry key", self.id)),
+            }
+        })
+    }
+
+    /// Returns whether the index has the entry `entry_key` for the locked row `row_key`.
+    pub fn has_entry(&self, entry_key: &Bytes, row_key: &[u8]) -> bool {
+        let entry = transaction::with(|transaction| {
+            block_on(transaction.get(self.id, entry_key, Snapshot::at(transaction.get_newest_known_lsn())))
+        });
+        entry.is_some_and(|entry| self.get_row_key(entry_key, &entry.row) == row_key)
+    }
+}

@@ -1,0 +1,50 @@
+//! Records when a transaction on this node last ended while it may have blocked another on a PostgreSQL lock.
+//!
+//! PostgreSQL has no hook for the wait for a table lock, so the holder signals instead: it stores the time after its
+//! commit is durable and before it releases its locks. A read position that was requested later therefore covers every
+//! holder that the backend has waited for. A holder on another node ends through its peer session.
+
+use std::ffi::c_void;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use pgrx::pg_sys;
+
+static RELEASE_TIME_NS: OnceLock<&AtomicU64> = OnceLock::new();
+
+/// Runs in the postmaster, whose shared mapping every backend inherits.
+pub unsafe fn install_hooks() {
+    let flags = libc::MAP_SHARED | libc::MAP_ANONYMOUS;
+    let address = libc::mmap(std::ptr::null_mut(), size_of::<u64>(), libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0);
+    assert_ne!(address, libc::MAP_FAILED, "cannot map shared memory: {}", std::io::Error::last_os_error());
+    RELEASE_TIME_NS.get_or_init(|| AtomicU64::from_ptr(address.cast()));
+    pg_sys::RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut());
+}
+
+fn get_shared_time() -> &'static AtomicU64 {
+    RELEASE_TIME_NS.get().expect("the postmaster has mapped the release time")
+}
+
+/// Returns `CLOCK_MONOTONIC` in nanoseconds, which all processes of a machine share.
+#[inline]
+pub fn get_monotonic_ns() -> u64 {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is writable.
+    unsafe { libc::clock_gettime(libc::CLOCK_MONOTONIC, &mut time) };
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+
+#[inline]
+pub fn get_last_release_ns() -> u64 {
+    get_shared_time().load(Ordering::SeqCst)
+}
+
+/// A weak table lock enters `myProcLocks` only if a conflicting one is requested, so most transactions have no entry.
+unsafe extern "C-unwind" fn handle_transaction_event(event: pg_sys::XactEvent::Type, _argument: *mut c_void) {
+    let has_locks = |list: &pg_sys::dlist_head| !list.head.next.is_null() && !std::ptr::eq(list.head.next, &list.head);
+    if matches!(event, pg_sys::XactEvent::XACT_EVENT_COMMIT | pg_sys::XactEvent::XACT_EVENT_ABORT)
+        && (*pg_sys::MyProc).myProcLocks.iter().any(has_locks)
+    {
+        get_shared_time().fetch_max(get_monotonic_ns(), Ordering::SeqCst);
+    }
+}

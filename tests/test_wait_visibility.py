@@ -1,0 +1,122 @@
+"""After a transaction has waited for another or conflicted with it, its later snapshots include that commit."""
+
+from collections.abc import Callable, Iterator
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.sessions import Session, get_summary, open_sessions
+
+RACE_COUNT = 60
+REFUND_FUNCTION = """
+    CREATE TABLE payments (id int PRIMARY KEY, amount int);
+    CREATE TABLE payment_locks (id int PRIMARY KEY);
+    CREATE TABLE refunds (id int PRIMARY KEY, payment_id int);
+    CREATE INDEX ON refunds (payment_id);
+    INSERT INTO payments SELECT generate_series(1, 100), 100;
+    CREATE FUNCTION refund_once(refund int, payment int) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+        {};
+        IF EXISTS (SELECT FROM refunds WHERE payment_id = payment) THEN RETURN false; END IF;
+        INSERT INTO refunds VALUES (refund, payment);
+        DELETE FROM payment_locks WHERE id = payment;
+        RETURN true;
+    END $$"""
+MUTEXES = {
+    "row-lock": "PERFORM FROM payments WHERE id = payment FOR UPDATE",
+    "inserted-key": "INSERT INTO payment_locks VALUES (payment)",
+    "inserted-key-after-scan": "PERFORM count(*) FROM payments; INSERT INTO payment_locks VALUES (payment)",
+}
+
+
+@pytest.fixture(scope="module")
+def delayed_cluster(start_shared_cluster: Callable[..., Cluster]) -> Cluster:
+    return start_shared_cluster({"settings.injected_delay_ms": 8}, computes=2)
+
+
+@pytest.fixture
+def sessions(delayed_cluster: Cluster) -> Iterator[list[Session]]:
+    with open_sessions(delayed_cluster, 0, 1, 0) as sessions:
+        for session in sessions:
+            session.run_checked("SET enable_seqscan = off")
+        yield sessions
+
+
+@pytest.mark.parametrize("mutex", MUTEXES)
+def test_payment_is_refunded_once(sessions: list[Session], mutex: str) -> None:
+    holder, waiter, _ = sessions
+    holder.run_checked(REFUND_FUNCTION.format(MUTEXES[mutex]))
+    for key in range(1, RACE_COUNT):
+        waiter.run_checked(f"SELECT * FROM payments WHERE id = {key}")
+        holder.run_checked(f"BEGIN; SELECT refund_once({key}, {key})")
+        second_refund = waiter.start(f"SELECT refund_once({-key}, {key})")
+        holder.run_checked("COMMIT")
+        assert get_summary(second_refund) == "f"
+
+
+def test_parent_is_not_deleted_beside_an_inserted_child(sessions: list[Session]) -> None:
+    inserter, deleter, _ = sessions
+    inserter.run_checked(
+        f"""CREATE TABLE parents (id int PRIMARY KEY);
+            CREATE TABLE children (id int PRIMARY KEY, parent_id int REFERENCES parents);
+            CREATE INDEX ON children (parent_id);
+            INSERT INTO parents SELECT generate_series(1, {RACE_COUNT})"""
+    )
+    for key in range(1, RACE_COUNT):
+        deleter.run_checked(f"SELECT * FROM parents WHERE id = {key}")
+        inserter.run_checked(f"BEGIN; INSERT INTO children VALUES ({key}, {key})")
+        deletion = deleter.start(f"DELETE FROM parents WHERE id = {key}")
+        inserter.run_checked("COMMIT")
+        assert get_summary(deletion) == "23503"
+
+
+def test_exception_handler_sees_the_duplicate(sessions: list[Session]) -> None:
+    sessions[0].run_checked(
+        """CREATE TABLE requests (id int PRIMARY KEY, owner int);
+           CREATE FUNCTION get_or_create(request int, caller int) RETURNS int LANGUAGE plpgsql AS $$
+           BEGIN
+               INSERT INTO requests VALUES (request, caller);
+               RETURN caller;
+           EXCEPTION WHEN unique_violation THEN
+               RETURN (SELECT owner FROM requests WHERE id = request);
+           END $$"""
+    )
+    for key in range(RACE_COUNT):
+        calls = [session.start(f"SELECT get_or_create({key}, {index})") for index, session in enumerate(sessions)]
+        owners = set(map(get_summary, calls))
+        assert owners == {sessions[0].run(f"SELECT owner FROM requests WHERE id = {key}")}
+
+
+@pytest.mark.parametrize("waiter_index", [1, 2], ids=["other-node", "same-node"])
+@pytest.mark.parametrize("statement", ["INSERT INTO entries VALUES (period)", "LOCK entries IN ROW EXCLUSIVE MODE"])
+def test_read_after_a_table_lock_sees_its_holder(sessions: list[Session], waiter_index: int, statement: str) -> None:
+    holder, waiter = sessions[0], sessions[waiter_index]
+    holder.run_checked(
+        f"""CREATE TABLE periods (id int PRIMARY KEY, is_closed bool);
+            CREATE TABLE entries (period int);
+            INSERT INTO periods SELECT generate_series(0, 9), false;
+            CREATE FUNCTION add_entry(period int) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+                PERFORM count(*) FROM periods;
+                {statement};
+                RETURN (SELECT is_closed FROM periods WHERE id = period);
+            END $$"""
+    )
+    for period in range(10):
+        holder.run_checked(f"BEGIN; LOCK entries IN EXCLUSIVE MODE; UPDATE periods SET is_closed = id = {period}")
+        is_closed = waiter.start(f"SELECT add_entry({period})")
+        holder.run_checked("SELECT pg_sleep(0.01); COMMIT")
+        assert get_summary(is_closed) == "t"
+
+
+@pytest.mark.parametrize("condition", ["id = 1", "code = 1"])
+@pytest.mark.parametrize(("level", "expected"), [("READ COMMITTED", "1"), ("REPEATABLE READ", "40001")])
+def test_key_share_follows_an_update_under_for_update(
+    sessions: list[Session], condition: str, level: str, expected: str
+) -> None:
+    holder, waiter, _ = sessions
+    holder.run_checked("CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE, value int)")
+    holder.run_checked("INSERT INTO items VALUES (1, 1, 0)")
+    holder.run_checked("BEGIN; SELECT FROM items WHERE id = 1 FOR UPDATE")
+    waiter.run_checked(f"BEGIN ISOLATION LEVEL {level}")
+    value = waiter.start_blocked(f"SELECT value FROM items WHERE {condition} FOR KEY SHARE")
+    holder.run_checked("UPDATE items SET value = 1 WHERE id = 1; COMMIT")
+    assert get_summary(value) == expected
