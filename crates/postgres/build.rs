@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-const SOURCE_FILE: &str = "src/sequence/copy_state.c";
+const SOURCE_FILES: &[&str] = &["src/sequence/copy_state.c", "src/sessions/port.c"];
 
 fn main() {
     let pg_config = std::env::var("PGRX_PG_CONFIG_PATH").expect("PGRX_PG_CONFIG_PATH is set");
@@ -10,10 +10,10 @@ fn main() {
         Command::new(pg_config).args(["--includedir-server", "--includedir"]).output().expect("pg_config runs");
     let include_directories = String::from_utf8(output.stdout).expect("pg_config prints UTF-8");
     cc::Build::new()
-        .file(SOURCE_FILE)
+        .files(SOURCE_FILES)
         .include("include")
         .includes(include_directories.lines())
         .warnings(false)
-        .compile("copy_state");
-    println!("cargo::rerun-if-changed={SOURCE_FILE}");
+        .compile("accessors");
+    SOURCE_FILES.iter().for_each(|path| println!("cargo::rerun-if-changed={path}"));
 }

@@ -10,6 +10,7 @@ pub mod gateway;
 pub mod request;
 mod row_batch;
 mod row_cache;
+pub mod sessions;
 mod shared_memory;
 mod transaction;
 mod write_set;

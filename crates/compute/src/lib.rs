@@ -1,8 +1,10 @@
 //! The compute node: a supervised stock PostgreSQL with the Waterline extension, and the gateway of its backends.
 
+pub mod frontend;
 mod postgres;
 
 use std::os::unix::net::UnixListener;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -10,6 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use waterline_protocol::NodeContext;
 
+use frontend::Frontend;
 pub use postgres::Installation;
 
 const RESTART_DELAY: Duration = Duration::from_millis(500);
@@ -21,7 +24,8 @@ pub fn run(context: NodeContext) -> anyhow::Result<()> {
     // thread and never from a runtime worker.
     runtime.block_on(async {
         let instance = postgres::Instance::new(&context)?;
-        let mut gateway_failure = start_gateway(&context, instance.bind_gateway_socket()?)?;
+        let frontend = Frontend::start(&context, &instance)?;
+        let mut gateway_failure = start_gateway(&context, frontend.clone(), instance.bind_gateway_socket()?)?;
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         loop {
@@ -30,14 +34,16 @@ pub fn run(context: NodeContext) -> anyhow::Result<()> {
                 exit_status = server.supervise() => tracing::warn!("PostgreSQL exited with {}; rebuilding it", exit_status?),
                 result = &mut gateway_failure => return result?.context("the gateway failed"),
                 _ = terminate.recv() => {
+                    context.status.lock().is_ready = false;
                     tokio::select! {
-                        result = server.drain() => result?,
+                        () = frontend.drain_sessions() => {}
                         _ = interrupt.recv() => {}
                     }
                     return server.stop().await;
                 }
                 _ = interrupt.recv() => return server.stop().await,
             }
+            frontend.disconnect_sessions();
             metrics::counter!("waterline_compute_postgres_restarts_total").increment(1);
             tokio::time::sleep(RESTART_DELAY).await;
         }
@@ -47,11 +53,13 @@ pub fn run(context: NodeContext) -> anyhow::Result<()> {
 /// Returns a channel that receives the gateway's result if it ends.
 fn start_gateway(
     context: &NodeContext,
+    frontend: Arc<Frontend>,
     listener: UnixListener,
 ) -> anyhow::Result<oneshot::Receiver<waterline_types::Result<()>>> {
     let (context, (sender, receiver)) = (context.clone(), oneshot::channel());
+    let on_connect = move |client| frontend.serve_sessions(client, frontend::serve_dedicated_session);
     std::thread::Builder::new()
         .name("gateway".into())
-        .spawn(move || sender.send(waterline_client::gateway::run(&context, listener)))?;
+        .spawn(move || sender.send(waterline_client::gateway::run(&context, listener, on_connect)))?;
     Ok(receiver)
 }

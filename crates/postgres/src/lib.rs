@@ -23,6 +23,7 @@ mod planner;
 mod relation;
 mod scan;
 mod sequence;
+mod sessions;
 mod settings;
 mod slot;
 mod snapshot;
@@ -57,4 +58,5 @@ pub unsafe extern "C-unwind" fn _PG_init() {
     ddl::initialize();
     sequence::initialize();
     waits::initialize();
+    sessions::initialize();
 }

@@ -18,8 +18,13 @@ const CORES_PER_REQUEST_THREAD: usize = 8;
 const CACHE_DIVISOR: u64 = 4;
 const ACCEPT_RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
 
-/// Serves `listener` on its own threads. Returns only if the configuration is invalid.
-pub fn run(context: &NodeContext, listener: std::os::unix::net::UnixListener) -> Result<()> {
+/// Serves `listener` on its own threads, in whose runtime it calls `on_connect`. Returns only
+/// if the configuration is invalid.
+pub fn run(
+    context: &NodeContext,
+    listener: std::os::unix::net::UnixListener,
+    on_connect: impl FnOnce(Client),
+) -> Result<()> {
     let core_count = std::thread::available_parallelism()?.get();
     let thread_count = core_count.div_ceil(CORES_PER_REQUEST_THREAD);
     let runtime = Builder::new_multi_thread()
@@ -32,6 +37,7 @@ pub fn run(context: &NodeContext, listener: std::os::unix::net::UnixListener) ->
     listener.set_nonblocking(true)?;
     runtime.block_on(async {
         let client = connect_client(context).await?;
+        on_connect(client.clone());
         let (listener, dispatcher) = (UnixListener::from_std(listener)?, Arc::new(Dispatcher::new()?));
         let mut dispatch_task = tokio::spawn(dispatcher.clone().dispatch_rings());
         let row_cache_file = &client.0.row_cache.as_ref().expect("the gateway has a row cache").file;

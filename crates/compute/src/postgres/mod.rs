@@ -4,13 +4,14 @@
 //! the extension fills the catalog from storage, so a restart, an old disk and an empty disk are one case.
 
 mod account;
+mod connection_settings;
 mod installation;
 mod private_view;
 mod settings;
 
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixListener;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use tokio::process::{Child, Command};
 use waterline_protocol::NodeContext;
 
 use account::Account;
+use connection_settings::ConnectionSettings;
 pub use installation::Installation;
 use settings::quote_literal;
 
@@ -35,17 +37,15 @@ const PEER_PASSWORD_FILE: &str = "waterline.peer_password";
 /// In the node's directory, which is the parent of PostgreSQL's working directory.
 const GATEWAY_SOCKET_FILE: &str = "gateway.sock";
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// How long clients have to disconnect by themselves after the node has begun to refuse new connections.
-const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long open transactions have to finish after that.
-const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(10);
 const EXTENSION_CONTROL: &str = "default_version = '1'\nschema = pg_catalog\ncomment = 'Waterline storage'\n";
 
 pub struct Instance {
+    pub connection_settings: ConnectionSettings,
     context: NodeContext,
     installation: Installation,
     account: Account,
     data_directory: PathBuf,
+    node_directory: std::fs::File,
 }
 
 pub struct Server<'a> {
@@ -61,13 +61,27 @@ impl Instance {
         let node_directory = node_directory.canonicalize()?;
         let account = Account::select(&node_directory, &installation)?;
         let data_directory = node_directory.join("postgres");
-        Ok(Self { context: context.clone(), installation, account, data_directory })
+        Ok(Self {
+            connection_settings: ConnectionSettings::new(context)?,
+            context: context.clone(),
+            installation,
+            account,
+            data_directory,
+            node_directory: std::fs::File::open(node_directory)?,
+        })
     }
 
     /// A socket's path is limited to 107 bytes, so both sides avoid the full path of the node's directory.
+    fn get_short_path(&self, name: &str) -> PathBuf {
+        format!("/proc/self/fd/{}/{name}", self.node_directory.as_raw_fd()).into()
+    }
+
+    pub fn get_postgres_socket_path(&self) -> PathBuf {
+        self.get_short_path(&format!("postgres/.s.PGSQL.{}", self.connection_settings.port))
+    }
+
     pub fn bind_gateway_socket(&self) -> anyhow::Result<UnixListener> {
-        let directory = std::fs::File::open(&self.context.node.data_directory)?;
-        let path = PathBuf::from(format!("/proc/self/fd/{}/{GATEWAY_SOCKET_FILE}", directory.as_raw_fd()));
+        let path = self.get_short_path(GATEWAY_SOCKET_FILE);
         if path.exists() {
             std::fs::remove_file(&path)?;
         }
@@ -114,15 +128,14 @@ impl Instance {
     }
 
     fn write_configuration(&self) -> anyhow::Result<()> {
-        let settings = settings::render_settings(&self.context, &self.installation)?;
+        let settings = settings::render_settings(&self.context, &self.installation, &self.connection_settings)?;
         self.write_file("postgresql.conf", settings)?;
-        self.write_file("pg_hba.conf", settings::render_authentication_rules(self.context.config.tls.is_some()))?;
+        self.write_file("pg_hba.conf", settings::AUTHENTICATION_RULES)?;
         self.write_file(PEER_PASSWORD_FILE, self.derive_peer_password())?;
         if let Some(tls) = &self.context.config.tls {
-            let read_file = |path: &Path| std::fs::read(path).with_context(|| format!("cannot read {path:?}"));
-            self.write_file(settings::CERTIFICATE_FILE, read_file(&tls.certificate)?)?;
-            self.write_file(settings::PRIVATE_KEY_FILE, read_file(&tls.private_key)?)?;
-            self.write_file(settings::CA_CERTIFICATE_FILE, read_file(&tls.ca_certificate)?)?;
+            let path = &tls.ca_certificate;
+            let certificate = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
+            self.write_file(settings::CA_CERTIFICATE_FILE, certificate)?;
         }
         Ok(())
     }
@@ -181,20 +194,6 @@ impl Server<'_> {
                 return Ok(exit_status?);
             }
         }
-    }
-
-    /// Refuses new connections, and then ends each session between two transactions, so that no commit is interrupted.
-    pub async fn drain(&mut self) -> anyhow::Result<()> {
-        tracing::info!("draining the connections");
-        self.instance.context.status.lock().is_ready = false;
-        self.send_signal(libc::SIGTERM);
-        if tokio::time::timeout(DISCONNECT_TIMEOUT, self.postmaster.wait()).await.is_err() {
-            self.instance.write_file("postgresql.auto.conf", "idle_session_timeout = 1ms\n")?;
-            self.send_signal(libc::SIGHUP);
-            // A session that was idle already has no timer, so it may remain.
-            let _ = tokio::time::timeout(TRANSACTION_TIMEOUT, self.postmaster.wait()).await;
-        }
-        Ok(())
     }
 
     pub async fn stop(mut self) -> anyhow::Result<()> {

@@ -2,20 +2,23 @@
 
 use anyhow::Context;
 use waterline_protocol::NodeContext;
-use waterline_protocol::config::split_address;
 
+use super::connection_settings::{ConnectionSettings, find_setting};
 use super::{GATEWAY_SOCKET_FILE, Installation};
 
-pub const CERTIFICATE_FILE: &str = "server.crt";
-pub const PRIVATE_KEY_FILE: &str = "server.key";
 pub const CA_CERTIFICATE_FILE: &str = "ca.crt";
+/// The extension refuses every process but the gateway, which authenticates the clients.
+pub const AUTHENTICATION_RULES: &str = "local all all trust\n";
+/// The first library loads libpq, which the extension uses to reach other compute nodes.
+const PRELOADED_LIBRARIES: &str = "libpqwalreceiver,libwaterline";
+/// For other compute nodes, for reading the roles, and for backends that are exiting.
+const INTERNAL_BACKEND_COUNT: usize = 50;
 
 const FIXED_SETTINGS: &[(&str, &str)] = &[
-    // The first library loads libpq, which the extension uses to reach other compute nodes.
-    ("shared_preload_libraries", "libpqwalreceiver,libwaterline"),
-    ("unix_socket_directories", ""),
-    ("max_connections", "1000"),
-    // Sessions of other compute nodes use these connections.
+    ("listen_addresses", ""),
+    // The data directory, which is closed to other users.
+    ("unix_socket_directories", "."),
+    ("unix_socket_permissions", "0700"),
     ("superuser_reserved_connections", "20"),
     ("max_worker_processes", "24"),
     ("max_locks_per_transaction", "128"),
@@ -50,14 +53,15 @@ pub fn quote_literal(value: &str) -> String {
     format!("'{}'", value.replace('\\', r"\\").replace('\'', "''").replace('\n', r"\n").replace('\r', r"\r"))
 }
 
-pub fn render_settings(context: &NodeContext, installation: &Installation) -> anyhow::Result<String> {
-    let address = context.node.get_listen_address();
-    let (host, port) = split_address(address).with_context(|| format!("address {address:?} is not host:port"))?;
+pub fn render_settings(
+    context: &NodeContext,
+    installation: &Installation,
+    connections: &ConnectionSettings,
+) -> anyhow::Result<String> {
     let library_directory = installation.extension_library.parent().context("the library has no directory")?;
     let work_memory_kib = (context.node.memory_budget.as_u64() / 1024 / 128).clamp(4 * 1024, 256 * 1024);
-    let mut settings = vec![
-        ("listen_addresses", host.to_owned()),
-        ("port", port.to_string()),
+    let settings = [
+        ("port", connections.port.to_string()),
         ("cluster_name", context.node.name.to_string()),
         ("log_line_prefix", format!("{} %m [%p] ", context.node.name)),
         ("work_mem", format!("{work_memory_kib}kB")),
@@ -65,19 +69,22 @@ pub fn render_settings(context: &NodeContext, installation: &Installation) -> an
         ("waterline.gateway_socket", format!("../{GATEWAY_SOCKET_FILE}")),
         ("waterline.node_address", context.node.address.clone()),
     ];
-    if context.config.tls.is_some() {
-        settings.push(("ssl", "on".to_owned()));
-        settings.push(("ssl_cert_file", CERTIFICATE_FILE.to_owned()));
-        settings.push(("ssl_key_file", PRIVATE_KEY_FILE.to_owned()));
-    }
+    let user_lines = &context.node.postgres_settings;
+    let libraries = match find_setting(user_lines, "shared_preload_libraries") {
+        None | Some("") => PRELOADED_LIBRARIES.to_owned(),
+        Some(user_libraries) => format!("{PRELOADED_LIBRARIES},{user_libraries}"),
+    };
+    let derived_settings = [
+        ("shared_preload_libraries", libraries),
+        ("max_connections", (connections.max_backend_count + INTERNAL_BACKEND_COUNT).to_string()),
+        ("waterline.max_sessions", connections.max_session_count.to_string()),
+        ("waterline.has_tls", if connections.tls.is_some() { "on" } else { "off" }.to_owned()),
+    ];
+    let render_line = |name: &str, value: &str| format!("{name} = {}", quote_literal(value));
     let settings = FIXED_SETTINGS.iter().copied().chain(settings.iter().map(|(name, value)| (*name, value.as_str())));
-    let generated_lines = settings.map(|(name, value)| format!("{name} = {}", quote_literal(value)));
     // The last line that names a parameter takes effect.
-    Ok(generated_lines.chain(context.node.postgres_settings.iter().cloned()).map(|line| line + "\n").collect())
-}
-
-/// Every connection needs a password, and one from another machine needs TLS as well.
-pub fn render_authentication_rules(has_tls: bool) -> String {
-    let remote_rule = if has_tls { "hostssl all all all scram-sha-256\n" } else { "" };
-    format!("host all all 127.0.0.0/8 scram-sha-256\nhost all all ::1/128 scram-sha-256\n{remote_rule}")
+    let lines = (settings.map(|(name, value)| render_line(name, value)))
+        .chain(user_lines.iter().cloned())
+        .chain(derived_settings.iter().map(|(name, value)| render_line(name, value)));
+    Ok(lines.map(|line| line + "\n").collect())
 }

@@ -1,0 +1,140 @@
+//! Connections to the node's PostgreSQL, which accepts them from this process only.
+
+use std::io;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::UnixStream;
+use waterline_client::sessions::{BackendRequest, ClientIdentity, LOGIN_CATALOG_TAG, LoginCatalog, REQUEST_PARAMETER};
+use waterline_types::Lsn;
+
+use super::startup::{CANCEL_REQUEST_CODE, PEER_ROLE, PROTOCOL_3_0};
+use super::wire::{self, ErrorResponse, put_packet, put_string};
+use super::{Frontend, Startup};
+
+const READ_BYTES: usize = 4096;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BackendKey {
+    pub pid: i32,
+    secret: u32,
+}
+
+/// A backend that has sent its first ReadyForQuery.
+pub struct StartedBackend {
+    pub socket: UnixStream,
+    pub key: BackendKey,
+    /// Its ParameterStatus and NoticeResponse messages.
+    pub greeting: Bytes,
+}
+
+impl Frontend {
+    /// Starts a backend for any client with `startup`. The error is an ErrorResponse message.
+    pub async fn start_backend(&self, startup: &Startup) -> Result<StartedBackend, Bytes> {
+        self.start_backend_for(startup, None).await
+    }
+
+    pub(super) async fn start_backend_for(
+        &self,
+        startup: &Startup,
+        client: Option<ClientIdentity>,
+    ) -> Result<StartedBackend, Bytes> {
+        let Startup { role_oid, database_oid, scram_keys, .. } = *startup;
+        let request = BackendRequest::Serve { role_oid, database_oid, scram_keys, client };
+        let names = [(&b"user"[..], &startup.user[..]), (b"database", &startup.database)];
+        let parameters = startup.parameters.iter().map(|(name, value)| (&name[..], &value[..]));
+        let packet = build_startup_packet(&request, names.into_iter().chain(parameters));
+        let mut socket = self.send_packet(&packet).await.map_err(convert_error)?;
+        let mut input = BytesMut::new();
+        let mut greeting = Vec::new();
+        let mut key = BackendKey::default();
+        loop {
+            let message = read_message(&mut socket, &mut input).await?;
+            let mut body = &message[wire::HEADER_BYTES..];
+            match message[0] {
+                b'S' | b'N' => greeting.put(message),
+                b'K' => key = BackendKey { pid: body.get_i32(), secret: body.get_u32() },
+                // Only the error that ends the backend can follow.
+                b'Z' if input.is_empty() => return Ok(StartedBackend { socket, key, greeting: greeting.into() }),
+                _ => {}
+            }
+        }
+    }
+
+    /// Returns once the backend has been sent the signal, or PostgreSQL has exited.
+    pub async fn cancel_statement(&self, key: BackendKey) {
+        let mut packet = Vec::new();
+        put_packet(&mut packet, |packet| {
+            packet.put_u32(CANCEL_REQUEST_CODE);
+            packet.put_i32(key.pid);
+            packet.put_u32(key.secret);
+        });
+        if let Ok(mut socket) = self.send_packet(&packet).await {
+            let _ = socket.read_u8().await;
+        }
+    }
+
+    /// Reads the roles and databases, once the local catalog includes `schema_lsn`.
+    pub(super) async fn read_login_catalog(&self, schema_lsn: Lsn) -> Result<LoginCatalog, Bytes> {
+        let packet =
+            build_startup_packet(&BackendRequest::ReadLoginCatalog { schema_lsn }, [(&b"user"[..], PEER_ROLE)]);
+        let mut socket = self.send_packet(&packet).await.map_err(convert_error)?;
+        let mut input = BytesMut::new();
+        loop {
+            let message = read_message(&mut socket, &mut input).await?;
+            if message[0] == LOGIN_CATALOG_TAG {
+                let catalog = postcard::from_bytes(&message[wire::HEADER_BYTES..]);
+                return catalog.map_err(|cause| convert_error(io::Error::other(cause)));
+            }
+        }
+    }
+
+    async fn send_packet(&self, packet: &[u8]) -> io::Result<UnixStream> {
+        let mut socket = UnixStream::connect(&self.postgres_socket).await?;
+        socket.write_all(packet).await?;
+        Ok(socket)
+    }
+}
+
+fn build_startup_packet<'a>(
+    request: &BackendRequest,
+    parameters: impl IntoIterator<Item = (&'a [u8], &'a [u8])>,
+) -> Vec<u8> {
+    let request = BASE64_STANDARD.encode(postcard::to_stdvec(request).expect("a request is serializable"));
+    let mut packet = Vec::new();
+    put_packet(&mut packet, |packet| {
+        packet.put_u32(PROTOCOL_3_0);
+        put_string(packet, REQUEST_PARAMETER.as_bytes());
+        put_string(packet, request.as_bytes());
+        for (name, value) in parameters {
+            put_string(packet, name);
+            put_string(packet, value);
+        }
+        packet.put_u8(0);
+    });
+    packet
+}
+
+/// Returns the next message with its header. An ErrorResponse is returned as the error.
+async fn read_message(socket: &mut UnixStream, input: &mut BytesMut) -> Result<Bytes, Bytes> {
+    loop {
+        if let Some(message) = wire::parse_message(input, wire::MAX_LARGE_LENGTH)? {
+            let byte_count = message.bytes.len();
+            let message = input.split_to(byte_count).freeze();
+            return if message[0] == b'E' { Err(message) } else { Ok(message) };
+        }
+        input.reserve(READ_BYTES);
+        if socket.read_buf(input).await.map_err(convert_error)? == 0 {
+            return Err(convert_error(io::ErrorKind::UnexpectedEof.into()));
+        }
+    }
+}
+
+fn convert_error(cause: io::Error) -> Bytes {
+    let message = match cause.kind() {
+        io::ErrorKind::NotFound | io::ErrorKind::ConnectionRefused => "the database system is starting up".into(),
+        _ => format!("could not start a backend: {cause}"),
+    };
+    ErrorResponse::fatal("57P03", message).into()
+}

@@ -1,0 +1,225 @@
+//! The node's sessions, and the limits on their number.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use subtle::ConstantTimeEq;
+use tokio::sync::Notify;
+use waterline_client::sessions::{Database, FIRST_SESSION_NUMBER, LoginSettings, Role};
+
+use super::handshake::to_log_text;
+use super::stream::ConnectionInfo;
+use super::wire::ErrorResponse;
+use super::{Session, Signal, Startup};
+
+pub struct Registry {
+    max_session_count: usize,
+    state: Mutex<State>,
+    session_ended: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    is_draining: bool,
+    last_number: i32,
+    sessions: HashMap<i32, Arc<Session>>,
+    /// These three leave out the sessions of other compute nodes.
+    client_count: usize,
+    counts_by_role: HashMap<u32, usize>,
+    counts_by_database: HashMap<u32, usize>,
+}
+
+/// Returns microseconds since the Unix epoch.
+pub fn get_current_time() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
+}
+
+impl Registry {
+    pub(super) fn new(max_session_count: usize) -> Self {
+        // A number that a client noted before a restart is unlikely to name another session after it.
+        let last_number = rand::random_range(FIRST_SESSION_NUMBER..9 * FIRST_SESSION_NUMBER);
+        let state = Mutex::new(State { last_number, ..State::default() });
+        Self { max_session_count, state, session_ended: Notify::new() }
+    }
+
+    pub(super) fn refuse_new_sessions(&self) {
+        self.state.lock().is_draining = true;
+    }
+
+    pub(super) fn check_is_open(&self) -> Result<(), ErrorResponse> {
+        self.state.lock().check_is_open()
+    }
+
+    pub(super) fn register_session(
+        self: &Arc<Self>,
+        startup: Startup,
+        connection: ConnectionInfo,
+        role: &Role,
+        database: &Database,
+        settings: &LoginSettings,
+    ) -> Result<SessionGuard, ErrorResponse> {
+        let mut state = self.state.lock();
+        state.check_is_open()?;
+        if !startup.is_peer() {
+            if let Some(message) = state.find_exceeded_limit(self.max_session_count, role, database, settings) {
+                return Err(ErrorResponse::fatal("53300", message));
+            }
+            state.adjust_counts(&startup, 1);
+        }
+        let session = Arc::new(Session::new(state.allocate_number(), startup, connection, settings));
+        state.sessions.insert(session.number, session.clone());
+        drop(state);
+        if settings.logs_connections {
+            tracing::info!("connection authorized: {}", describe_session(&session));
+        }
+        Ok(SessionGuard { registry: self.clone(), session, logs_disconnection: settings.logs_disconnections })
+    }
+
+    pub fn get_session(&self, number: i32) -> Option<Arc<Session>> {
+        self.state.lock().sessions.get(&number).cloned()
+    }
+
+    pub fn list_sessions(&self) -> Vec<Arc<Session>> {
+        self.state.lock().sessions.values().cloned().collect()
+    }
+
+    pub(super) fn cancel_with_key(&self, number: i32, cancel_key: &[u8]) {
+        if let Some(session) = self
+            .list_sessions()
+            .into_iter()
+            .find(|session| session.backend_pid.load(std::sync::atomic::Ordering::Relaxed) == number)
+            && bool::from(session.cancel_key.ct_eq(cancel_key))
+        {
+            session.send_signal(Signal::Cancel);
+        }
+    }
+
+    pub fn signal_all(&self, signal: Signal) {
+        self.list_sessions().iter().for_each(|session| session.send_signal(signal));
+    }
+
+    /// Returns whether all sessions ended within `timeout`.
+    pub(super) async fn wait_until_empty(&self, timeout: Duration) -> bool {
+        let wait = async {
+            loop {
+                let session_ended = self.session_ended.notified();
+                if self.state.lock().sessions.is_empty() {
+                    return;
+                }
+                session_ended.await;
+            }
+        };
+        tokio::time::timeout(timeout, wait).await.is_ok()
+    }
+}
+
+impl State {
+    fn check_is_open(&self) -> Result<(), ErrorResponse> {
+        if self.is_draining {
+            Err(ErrorResponse::fatal("57P03", "the database system is shutting down"))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn allocate_number(&mut self) -> i32 {
+        loop {
+            self.last_number = self.last_number.checked_add(1).unwrap_or(FIRST_SESSION_NUMBER);
+            if !self.sessions.contains_key(&self.last_number) {
+                return self.last_number;
+            }
+        }
+    }
+
+    /// Returns PostgreSQL's message for the first limit that one more session would exceed.
+    fn find_exceeded_limit(
+        &self,
+        max_session_count: usize,
+        role: &Role,
+        database: &Database,
+        settings: &LoginSettings,
+    ) -> Option<String> {
+        let is_reached = |limit: Option<usize>, count: Option<&usize>| {
+            limit.is_some_and(|limit| count.copied().unwrap_or(0) >= limit)
+        };
+        let free_count = max_session_count - self.client_count;
+        let reserved_count = settings.superuser_reserved_connections + settings.reserved_connections;
+        if free_count == 0 {
+            Some("sorry, too many clients already".into())
+        } else if role.is_superuser {
+            None
+        } else if is_reached(role.connection_limit, self.counts_by_role.get(&role.oid)) {
+            Some(format!("too many connections for role \"{}\"", String::from_utf8_lossy(&role.name)))
+        } else if free_count <= settings.superuser_reserved_connections {
+            Some("remaining connection slots are reserved for roles with the SUPERUSER attribute".into())
+        } else if free_count <= reserved_count && !role.can_use_reserved_connections {
+            let roles = "roles with privileges of the \"pg_use_reserved_connections\" role";
+            Some(format!("remaining connection slots are reserved for {roles}"))
+        } else if is_reached(database.connection_limit, self.counts_by_database.get(&database.oid)) {
+            Some(format!("too many connections for database \"{}\"", String::from_utf8_lossy(&database.name)))
+        } else {
+            None
+        }
+    }
+
+    fn adjust_counts(&mut self, startup: &Startup, change: isize) {
+        self.client_count = self.client_count.strict_add_signed(change);
+        metrics::gauge!("waterline_compute_sessions").set(self.client_count as f64);
+        for (counts, oid) in
+            [(&mut self.counts_by_role, startup.role_oid), (&mut self.counts_by_database, startup.database_oid)]
+        {
+            match counts.get(&oid).unwrap_or(&0).strict_add_signed(change) {
+                0 => counts.remove(&oid),
+                count => counts.insert(oid, count),
+            };
+        }
+    }
+}
+
+/// Keeps a session in the registry.
+pub struct SessionGuard {
+    registry: Arc<Registry>,
+    session: Arc<Session>,
+    logs_disconnection: bool,
+}
+
+impl std::ops::Deref for SessionGuard {
+    type Target = Arc<Session>;
+
+    fn deref(&self) -> &Arc<Session> {
+        &self.session
+    }
+}
+
+impl Drop for SessionGuard {
+    fn drop(&mut self) {
+        let mut state = self.registry.state.lock();
+        state.sessions.remove(&self.number);
+        if !self.startup.is_peer() {
+            state.adjust_counts(&self.startup, -1);
+        }
+        drop(state);
+        self.registry.session_ended.notify_waiters();
+        if self.logs_disconnection {
+            let seconds = (get_current_time() - self.start_time) as f64 / 1e6;
+            tracing::info!("disconnection: session time: {seconds:.3} s {}", describe_session(self));
+        }
+    }
+}
+
+fn describe_session(session: &Session) -> String {
+    let address = SocketAddr::from(session.identity.client_address);
+    format!(
+        "user={} database={} application_name={} host={} port={} ssl={} pid={}",
+        to_log_text(&session.startup.user),
+        to_log_text(&session.startup.database),
+        to_log_text(session.startup.get_parameter("application_name").map_or(&[], |name| name)),
+        address.ip(),
+        address.port(),
+        session.cipher_suite.is_some(),
+        session.number
+    )
+}

@@ -1,0 +1,141 @@
+//! Serves a session with a backend of its own, by copying bytes in both directions.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::{Bytes, BytesMut};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Notify;
+
+use super::wire::{ErrorResponse, HEADER_BYTES, put_message};
+use super::{Frontend, Login, Signal};
+
+const BUFFER_BYTES: usize = 16 * 1024;
+
+pub async fn serve_dedicated_session(frontend: Arc<Frontend>, login: Login) {
+    let Login { mut stream, input, startup, session, .. } = login;
+    let mut backend = match frontend.start_backend_for(&startup, Some(session.identity)).await {
+        Ok(backend) => backend,
+        Err(error) => {
+            drop(session);
+            return stream.close_with(&error).await;
+        }
+    };
+    session.set_backend(Some(backend.key.pid));
+    let mut output = backend.greeting.to_vec();
+    session.put_key_data(&mut output);
+    put_message(&mut output, b'Z', |output| output.push(b'I'));
+    if stream.send_bytes(&output).await.is_err() {
+        return;
+    }
+
+    let relay = Relay { is_idle: AtomicBool::new(true), drain_request: Notify::new() };
+    let (client_reader, client_writer) = tokio::io::split(&mut stream);
+    let (backend_reader, mut backend_writer) = backend.socket.split();
+    // The session lasts until the backend has exited and released its locks.
+    let forward_input = async {
+        let _ = relay.forward_input(client_reader, &mut backend_writer, input).await;
+        let _ = backend_writer.shutdown().await;
+        std::future::pending().await
+    };
+    let handle_signals = async {
+        loop {
+            match session.wait_for_signal().await {
+                Signal::Cancel => frontend.cancel_statement(backend.key).await,
+                Signal::Drain => relay.drain_request.notify_one(),
+                Signal::Terminate | Signal::Disconnect => return,
+            }
+        }
+    };
+    let last_message = tokio::select! {
+        result = relay.forward_output(backend_reader, client_writer) => result.unwrap_or_default(),
+        () = forward_input => Bytes::new(),
+        () = handle_signals => Bytes::new(),
+    };
+    drop(session);
+    stream.close_with(&last_message).await;
+}
+
+struct Relay {
+    /// The last bytes in either direction were a ReadyForQuery outside of a transaction.
+    is_idle: AtomicBool,
+    drain_request: Notify,
+}
+
+impl Relay {
+    async fn forward_input(
+        &self,
+        mut client: impl AsyncRead + Unpin,
+        mut backend: impl AsyncWrite + Unpin,
+        mut buffer: BytesMut,
+    ) -> io::Result<()> {
+        buffer.reserve(BUFFER_BYTES);
+        while !buffer.is_empty() || client.read_buf(&mut buffer).await? > 0 {
+            self.is_idle.store(false, Ordering::Relaxed);
+            backend.write_all(&buffer).await?;
+            buffer.clear();
+        }
+        Ok(())
+    }
+
+    /// Returns the message that ends the session, which is empty if the backend ended it.
+    async fn forward_output(
+        &self,
+        mut backend: impl AsyncRead + Unpin,
+        mut client: impl AsyncWrite + Unpin,
+    ) -> io::Result<Bytes> {
+        let mut buffer = Vec::with_capacity(BUFFER_BYTES);
+        let mut scanner = OutputScanner::default();
+        let mut is_draining = false;
+        while !(is_draining && self.is_idle.load(Ordering::Relaxed)) {
+            buffer.clear();
+            tokio::select! {
+                byte_count = backend.read_buf(&mut buffer) => {
+                    if byte_count? == 0 {
+                        return Ok(Bytes::new());
+                    }
+                    self.is_idle.store(scanner.scan_for_idle_state(&buffer), Ordering::Relaxed);
+                    client.write_all(&buffer).await?;
+                    client.flush().await?;
+                }
+                () = self.drain_request.notified() => is_draining = true,
+            }
+        }
+        Ok(build_drain_error().into())
+    }
+}
+
+/// Returns the error that ends a session after [`Signal::Drain`].
+pub fn build_drain_error() -> ErrorResponse {
+    ErrorResponse::fatal("57P05", "terminating connection due to idle-session timeout")
+        .with_detail("The compute node is shutting down.")
+}
+
+/// Follows the message boundaries in a backend's output, without buffering any body.
+#[derive(Default)]
+struct OutputScanner {
+    header: [u8; HEADER_BYTES],
+    header_byte_count: usize,
+    remaining_body_bytes: usize,
+}
+
+impl OutputScanner {
+    /// Returns whether `chunk` ends with a ReadyForQuery outside of a transaction.
+    fn scan_for_idle_state(&mut self, chunk: &[u8]) -> bool {
+        let mut rest = chunk;
+        loop {
+            let skipped_bytes = self.remaining_body_bytes.min(rest.len());
+            self.remaining_body_bytes -= skipped_bytes;
+            let Some((&byte, after_byte)) = rest[skipped_bytes..].split_first() else { break };
+            rest = after_byte;
+            self.header[self.header_byte_count] = byte;
+            self.header_byte_count = (self.header_byte_count + 1) % HEADER_BYTES;
+            if self.header_byte_count == 0 {
+                let [_, length @ ..] = self.header;
+                self.remaining_body_bytes = (u32::from_be_bytes(length) as usize).saturating_sub(length.len());
+            }
+        }
+        self.header_byte_count == 0 && self.remaining_body_bytes == 0 && self.header[0] == b'Z' && chunk.ends_with(b"I")
+    }
+}

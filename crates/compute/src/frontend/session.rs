@@ -1,0 +1,143 @@
+//! One client's session: its identity, the signals sent to it, and what `pg_stat_activity` shows of it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI32, AtomicU8, Ordering};
+use std::task::{Context, Poll};
+
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use tokio_rustls::rustls::SupportedCipherSuite;
+use waterline_client::sessions::{Activity, ClientIdentity, LoginSettings, SessionState};
+
+use super::Startup;
+use super::registry::get_current_time;
+use super::startup::PROTOCOL_3_2;
+use super::stream::ConnectionInfo;
+use super::wire::{Output, put_message};
+
+/// Pending signals are delivered in this order, each once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Signal {
+    /// PostgreSQL has exited. Close the connection without a message.
+    Disconnect = 1,
+    /// `pg_terminate_backend`.
+    Terminate = 2,
+    /// Cancel the running statement. Has no effect on an idle session.
+    Cancel = 4,
+    /// The node is stopping. End the session once it is between two transactions.
+    Drain = 8,
+}
+
+pub struct Session {
+    /// Stands for the process id wherever a client can see one.
+    pub number: i32,
+    pub identity: ClientIdentity,
+    pub startup: Arc<Startup>,
+    pub(super) start_time: i64,
+    pub(super) cipher_suite: Option<SupportedCipherSuite>,
+    pub(super) cancel_key: Box<[u8]>,
+    /// The process id of the attached backend, or 0.
+    pub(super) backend_pid: AtomicI32,
+    pub(super) activity: Mutex<Activity>,
+    max_query_bytes: usize,
+    pending_signals: AtomicU8,
+    waker: AtomicWaker,
+}
+
+impl Session {
+    pub(super) fn new(number: i32, startup: Startup, connection: ConnectionInfo, settings: &LoginSettings) -> Self {
+        let key_bytes = if connection.protocol_version >= PROTOCOL_3_2 { 32 } else { 4 };
+        let start_time = get_current_time();
+        Self {
+            number,
+            identity: ClientIdentity {
+                session_number: number,
+                client_address: connection.client_address.into(),
+                server_address: connection.server_address.into(),
+            },
+            startup: Arc::new(startup),
+            start_time,
+            cipher_suite: connection.cipher_suite,
+            cancel_key: rand::random::<[u8; 32]>()[..key_bytes].into(),
+            backend_pid: AtomicI32::new(0),
+            activity: Mutex::new(Activity { state_change_time: start_time, ..Activity::default() }),
+            max_query_bytes: settings.max_query_bytes,
+            pending_signals: AtomicU8::new(0),
+            waker: AtomicWaker::new(),
+        }
+    }
+
+    /// Appends the BackendKeyData message.
+    pub fn put_key_data(&self, output: &mut impl Output) {
+        put_message(output, b'K', |output| {
+            output.put_i32(self.backend_pid.load(Ordering::Relaxed));
+            output.put_slice(&self.cancel_key);
+        });
+    }
+
+    pub fn send_signal(&self, signal: Signal) {
+        self.pending_signals.fetch_or(signal as u8, Ordering::AcqRel);
+        self.waker.wake();
+    }
+
+    /// Only the session's own task may take or wait for signals.
+    #[inline]
+    pub fn take_signal(&self) -> Option<Signal> {
+        let pending = self.pending_signals.load(Ordering::Acquire);
+        let signals = [Signal::Disconnect, Signal::Terminate, Signal::Cancel, Signal::Drain];
+        let signal = signals.into_iter().find(|&signal| pending & signal as u8 != 0)?;
+        self.pending_signals.fetch_and(!(signal as u8), Ordering::AcqRel);
+        Some(signal)
+    }
+
+    #[inline]
+    pub fn poll_signal(&self, context: &mut Context<'_>) -> Poll<Signal> {
+        self.waker.register(context.waker());
+        self.take_signal().map_or(Poll::Pending, Poll::Ready)
+    }
+
+    /// Cancel safe.
+    pub fn wait_for_signal(&self) -> impl Future<Output = Signal> {
+        std::future::poll_fn(|context| self.poll_signal(context))
+    }
+
+    /// Marks the session as active. Without `query`, the previous text stays.
+    pub fn begin_statement(&self, query: Option<&[u8]>) {
+        let time = get_current_time();
+        let mut activity = self.activity.lock();
+        activity.state = SessionState::Active;
+        activity.state_change_time = time;
+        activity.query_start_time = Some(time);
+        activity.transaction_start_time.get_or_insert(time);
+        if let Some(query) = query {
+            activity.query.clear();
+            activity.query.extend_from_slice(&query[..query.len().min(self.max_query_bytes)]);
+        }
+    }
+
+    /// `transaction_status` is the body of the ReadyForQuery message that the client gets.
+    pub fn end_statement(&self, transaction_status: u8) {
+        let time = get_current_time();
+        let mut activity = self.activity.lock();
+        activity.state_change_time = time;
+        activity.state = match transaction_status {
+            b'T' => SessionState::IdleInTransaction,
+            b'E' => SessionState::IdleInFailedTransaction,
+            _ => {
+                activity.transaction_start_time = None;
+                SessionState::Idle
+            }
+        };
+    }
+
+    #[inline]
+    pub fn set_backend(&self, pid: Option<i32>) {
+        self.backend_pid.store(pid.unwrap_or(0), Ordering::Release);
+    }
+
+    /// `name` is the value of a ParameterStatus message, from which PostgreSQL has removed unprintable bytes.
+    pub fn set_application_name(&self, name: &[u8]) {
+        name.clone_into(&mut self.activity.lock().application_name);
+    }
+}

@@ -1,0 +1,87 @@
+//! Accepts connections from the gateway, which has authenticated the client, and from no other process.
+
+use std::cell::Cell;
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use pgrx::{pg_guard, pg_sys};
+use waterline_client::sessions::{BackendRequest, REQUEST_PARAMETER};
+
+use super::login_catalog;
+use crate::error::Report;
+use crate::ffi::call_guarded;
+use crate::local::BackendLocal;
+
+type AuthenticationHook = Option<unsafe extern "C-unwind" fn(*mut c_void, c_int)>;
+
+unsafe extern "C" {
+    static mut ClientAuthentication_hook: AuthenticationHook;
+    fn waterline_get_client_socket() -> c_int;
+    fn waterline_take_first_option(name: *const c_char) -> *const c_char;
+    fn waterline_record_authentication(client_key: *const u8, server_key: *const u8);
+}
+
+static mut NEXT_AUTHENTICATION_HOOK: AuthenticationHook = None;
+/// The postmaster's parent. The postmaster exits with it, so the id is not reused.
+static GATEWAY_PID: BackendLocal<Cell<libc::pid_t>> = BackendLocal::new(Cell::new(0));
+/// The role and the database of the authenticated client, until the backend's first transaction has compared them.
+static EXPECTED_OIDS: BackendLocal<Cell<Option<(u32, u32)>>> = BackendLocal::new(Cell::new(None));
+
+pub unsafe fn install_hooks() {
+    GATEWAY_PID.set(libc::getppid());
+    NEXT_AUTHENTICATION_HOOK = ClientAuthentication_hook;
+    ClientAuthentication_hook = Some(accept_connection);
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn accept_connection(port: *mut c_void, status: c_int) {
+    // File permissions do not keep out a backend that connects through dblink.
+    let Some(request) = (get_peer_pid() == Some(GATEWAY_PID.get())).then(|| take_request()).flatten() else {
+        Report::new("28000", "this socket accepts connections from the compute node's gateway only")
+            .with_hint("Connect to the node's TCP address.")
+            .raise();
+    };
+    if let Some(next_hook) = NEXT_AUTHENTICATION_HOOK {
+        call_guarded!(next_hook(port, status));
+    }
+    match request {
+        BackendRequest::ReadLoginCatalog { schema_lsn } => {
+            login_catalog::send_catalog(schema_lsn);
+            pg_sys::proc_exit(0);
+        }
+        BackendRequest::Serve { role_oid, database_oid, scram_keys, client } => {
+            // Only the connection limits of roles and databases read this flag, and they count sessions.
+            (*pg_sys::MyProc).isRegularBackend = client.is_some();
+            waterline_record_authentication(scram_keys.client_key.as_ptr(), scram_keys.server_key.as_ptr());
+            EXPECTED_OIDS.set(Some((role_oid, database_oid)));
+            pg_sys::RegisterXactCallback(Some(check_oids), std::ptr::null_mut());
+        }
+    }
+}
+
+unsafe fn get_peer_pid() -> Option<libc::pid_t> {
+    let mut credentials = libc::ucred { pid: 0, uid: 0, gid: 0 };
+    let mut length = size_of::<libc::ucred>() as libc::socklen_t;
+    let socket = waterline_get_client_socket();
+    let status =
+        libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERCRED, (&raw mut credentials).cast(), &mut length);
+    (status == 0).then_some(credentials.pid)
+}
+
+unsafe fn take_request() -> Option<BackendRequest> {
+    let name = CString::new(REQUEST_PARAMETER).ok()?;
+    let value = waterline_take_first_option(name.as_ptr()).as_ref()?;
+    postcard::from_bytes(&BASE64_STANDARD.decode(CStr::from_ptr(value).to_bytes()).ok()?).ok()
+}
+
+/// PostgreSQL looks up the names in the startup packet, which may have passed to other objects since the login.
+#[pg_guard]
+unsafe extern "C-unwind" fn check_oids(event: pg_sys::XactEvent::Type, argument: *mut c_void) {
+    if event != pg_sys::XactEvent::XACT_EVENT_PRE_COMMIT {
+        return;
+    }
+    pg_sys::UnregisterXactCallback(Some(check_oids), argument);
+    if EXPECTED_OIDS.take() != Some((pg_sys::GetAuthenticatedUserId().into(), pg_sys::MyDatabaseId.into())) {
+        Report::new("28000", "the session's role or database was dropped or renamed").raise();
+    }
+}
