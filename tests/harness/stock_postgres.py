@@ -26,13 +26,14 @@ def get_command_prefix(directory: str) -> list[str]:
 
 
 @contextmanager
-def run_stock_postgres() -> Iterator[str]:
-    """Yields the server's URL. Its locale and time zone are those of a compute node."""
+def run_stock_postgres(*settings: str) -> Iterator[str]:
+    """Yields the server's URL. Its locale and time zone are those of a compute node. `settings` are NAME=VALUE."""
     with tempfile.TemporaryDirectory(prefix="stock-") as directory:
         prefix = get_command_prefix(directory)
         run_process(*prefix, POSTGRES_BIN_DIRECTORY / "initdb", *INITDB_OPTIONS, directory)
         control = [*prefix, POSTGRES_BIN_DIRECTORY / "pg_ctl", "-D", directory, "-l", f"{directory}/log"]
-        run_process(*control, "-o", f"-h '' -k {directory} -p 5432 -F -c timezone=UTC -c jit=off", "start")
+        options = " ".join(f"-c {setting}" for setting in ("timezone=UTC", "jit=off", *settings))
+        run_process(*control, "-o", f"-h '' -k {directory} -p 5432 -F {options}", "start")
         try:
             yield f"postgresql://postgres@/postgres?host={directory}&port=5432"
         finally:

@@ -1,0 +1,1 @@
+"""Generates concurrent programs, runs them, and searches stock PostgreSQL for a schedule with the same replies."""

@@ -1,0 +1,121 @@
+"""Runs random concurrent programs on a cluster, and checks that stock PostgreSQL could have given the same replies."""
+
+import argparse
+import itertools
+import multiprocessing
+import random
+import shutil
+import sys
+import tempfile
+import time
+from collections import Counter, deque
+from collections.abc import Iterator
+from concurrent.futures import Future, ProcessPoolExecutor
+from contextlib import contextmanager
+from dataclasses import replace
+from pathlib import Path
+
+from harness import Cluster
+from harness.command import run_main
+from harness.stock_postgres import run_stock_postgres
+from programs import runner
+from programs.runner import Results, Round
+from programs.targets import CLUSTER_OPTIONS, NODE_COUNT, ClusterTarget, Target
+
+SEEDS_PER_CLUSTER = 25
+INJECTED_DELAYS_MS = (5, 0, 20)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        "cargo xtask program-test", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("--seed", type=int, default=random.randrange(10**9), help="of the first round")
+    parser.add_argument("--duration", type=float, default=60, help="seconds after which no round starts")
+    parser.add_argument("--repeat", metavar="SEED-LANE-PROGRAM", help="run only the program of this report")
+    parser.add_argument("--stock", action="store_true", help="test stock PostgreSQL instead, and so the checker")
+    parser.add_argument("--no-delays", action="store_true", help="do not set settings.injected_delay_ms")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="as in `waterline local start`")
+    parser.add_argument("--checkers", type=int, default=2, help="processes that search for schedules")
+    parser.add_argument("--output", type=Path, help="directory for reports and logs, by default a temporary one")
+    return parser.parse_args()
+
+
+@contextmanager
+def start_target(arguments: argparse.Namespace, seed: int) -> Iterator[Target]:
+    if arguments.stock:
+        with run_stock_postgres("max_connections=300") as url:
+            yield Target([url] * NODE_COUNT)
+        return
+    delay_ms = INJECTED_DELAYS_MS[seed // SEEDS_PER_CLUSTER % len(INJECTED_DELAYS_MS)]
+    delays = [f"settings.injected_delay_ms={delay_ms}", f"settings.injected_delay_seed={seed}"]
+    settings = ([] if arguments.no_delays else delays) + arguments.set
+    with tempfile.TemporaryDirectory(prefix="waterline-programs-") as directory:
+        try:
+            with Cluster.create(Path(directory), settings, **CLUSTER_OPTIONS) as cluster:
+                yield ClusterTarget(cluster)
+        finally:
+            shutil.copytree(Path(directory) / "logs", arguments.output / f"logs-{seed}", dirs_exist_ok=True)
+
+
+def plan_repetition(name: str, fast_path_settings: list[str]) -> Round:
+    seed, lane_index, program_index = map(int, name.split("-"))
+    plan = runner.plan_round(seed, fast_path_settings)
+    lane = plan.lanes[lane_index]
+    programs = [lane.programs[program_index]] * len(lane.programs)
+    return replace(plan, lanes=[replace(lane, programs=programs, histories=[]) for _ in plan.lanes])
+
+
+def record_rounds(arguments: argparse.Namespace) -> Iterator[Round]:
+    deadline = time.monotonic() + arguments.duration
+    first_seed = int(arguments.repeat.split("-")[0]) if arguments.repeat else arguments.seed
+    while True:
+        with start_target(arguments, first_seed) as target:
+            for seed in itertools.count(first_seed):
+                if arguments.repeat:
+                    plan = plan_repetition(arguments.repeat, target.fast_path_settings)
+                else:
+                    plan = runner.plan_round(seed, target.fast_path_settings)
+                runner.record_round(target, plan)
+                yield plan
+                if time.monotonic() > deadline:
+                    return
+                if (seed + 1) % SEEDS_PER_CLUSTER == 0 or any(lane.failure for lane in plan.lanes):
+                    break
+        first_seed = seed + 1
+
+
+def check_rounds(arguments: argparse.Namespace) -> Iterator[tuple[int, list[Results]]]:
+    """Checks each round while the next ones run."""
+    pending: deque[tuple[int, list[Future[Results]]]] = deque()
+    context = multiprocessing.get_context("spawn")
+    with runner.run_reference_server() as url, ProcessPoolExecutor(arguments.checkers, context) as pool:
+        for plan in record_rounds(arguments):
+            pending.append((plan.seed, [pool.submit(runner.check_lane, url, lane, plan.fault) for lane in plan.lanes]))
+            while pending and (len(pending) > 8 or all(future.done() for future in pending[0][1])):
+                seed, futures = pending.popleft()
+                yield seed, [future.result() for future in futures]
+        for seed, futures in pending:
+            yield seed, [future.result() for future in futures]
+
+
+def run_program_test() -> None:
+    arguments = parse_arguments()
+    arguments.output = arguments.output or Path(tempfile.mkdtemp(prefix="waterline-reports-"))
+    arguments.output.mkdir(parents=True, exist_ok=True)
+    print(f"Reports and logs go to {arguments.output}", flush=True)
+    start_time = time.monotonic()
+    counts: Counter[str] = Counter()
+    for seed, lane_results in check_rounds(arguments):
+        for results in lane_results:
+            counts += results.counts
+            for name, report in results.reports.items():
+                (arguments.output / f"{name}.txt").write_text(report + "\n")
+                print(f"{name}: {report.splitlines()[-1][:300]}")
+        summary = ", ".join(f"{counts[name]} {name}" for name in ("valid", "invalid", "undecided", "failed"))
+        print(f"Seed {seed}, {time.monotonic() - start_time:.0f} s: {summary}", flush=True)
+    print(f"Histories by outcome, and errors by SQLSTATE: {dict(counts.most_common())}")
+    sys.exit(counts["invalid"] + counts["failed"] > 0)
+
+
+run_main(run_program_test)

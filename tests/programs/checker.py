@@ -1,0 +1,122 @@
+"""Searches for a schedule under which stock PostgreSQL gives every reply of a history.
+
+The search follows the order of the replies until the first difference, and backtracks by running the program again. It
+tries each transition of each state once, and first those whose result it cannot predict from an earlier execution.
+"""
+
+import time
+from collections import Counter
+from dataclasses import dataclass
+from enum import Enum, auto
+
+from programs.execution import Execution, Transition
+from programs.model import History, Program
+from programs.replay import Replay
+
+# By `is_exhaustive`.
+TIMEOUTS_SECONDS = {False: 2, True: 30}
+# The order of a heap scan varies, so a schedule does not always lead to the same state.
+MAX_DIVERGENCE_COUNT = 3
+
+
+class Outcome(Enum):
+    VALID = auto()
+    INVALID = auto()
+    # The search reached its timeout, or could not restore a state.
+    UNDECIDED = auto()
+
+
+@dataclass
+class Node:
+    # The transitions that lead to this state, each with the state after it.
+    path: list[tuple[Transition, int]]
+    # The untried transitions, each with its `Execution.get_context`.
+    contexts: dict[Transition, int]
+    divergence_count: int = 0
+
+
+class Search:
+    def __init__(self, execution: Execution) -> None:
+        self.execution = execution
+        self.nodes: dict[int, Node] = {}
+        self.attempt_counts: Counter[int] = Counter()
+        self.failed_contexts: set[int] = set()
+        # The connection whose transition last disagreed with the history.
+        self.failed_index = 0
+
+    def find_schedule(self, timeout_seconds: float) -> Outcome:
+        deadline = time.monotonic() + timeout_seconds
+        self.execution.restart_program()
+        if self.extend_path([], None):
+            return Outcome.VALID
+        while time.monotonic() < deadline:
+            candidates = [(node, transition) for node in self.nodes.values() for transition in node.contexts]
+            if not candidates:
+                has_diverged = any(node.divergence_count > MAX_DIVERGENCE_COUNT for node in self.nodes.values())
+                return Outcome.UNDECIDED if has_diverged else Outcome.INVALID
+            node, transition = min(candidates, key=lambda candidate: self.rank_candidate(*candidate))
+            if self.restore_state(node) and self.extend_path(node.path, transition):
+                return Outcome.VALID
+        return Outcome.UNDECIDED
+
+    def rank_candidate(self, node: Node, transition: Transition) -> tuple[int, ...]:
+        context = node.contexts[transition]
+        is_other_connection = transition[0] != self.failed_index
+        return context in self.failed_contexts, self.attempt_counts[context], is_other_connection, -len(node.path)
+
+    def restore_state(self, node: Node) -> bool:
+        execution = self.execution
+        execution.restart_program()
+        if all(
+            execution.apply_transition(transition) and execution.get_state() == state for transition, state in node.path
+        ):
+            return True
+        node.divergence_count += 1
+        if node.divergence_count > MAX_DIVERGENCE_COUNT:
+            node.contexts.clear()
+        return False
+
+    def choose_transition(self, node: Node) -> Transition:
+        last_index = node.path[-1][0][0] if node.path else 0
+        is_inside_statement = self.execution.is_inside_statement(last_index)
+
+        def rank_transition(transition: Transition) -> tuple[bool, bool]:
+            is_preemption = is_inside_statement and transition[0] != last_index
+            return node.contexts[transition] in self.failed_contexts, is_preemption
+
+        return min(node.contexts, key=rank_transition)
+
+    def extend_path(self, path: list[tuple[Transition, int]], transition: Transition | None) -> bool:
+        """Follows untried transitions, starting with `transition`, and returns whether all requests have completed."""
+        execution = self.execution
+        while any(execution.queues):
+            state = execution.get_state()
+            if state not in self.nodes:
+                contexts = {item: execution.get_context(item) for item in execution.list_transitions()}
+                self.nodes[state] = Node(path, contexts)
+                if not contexts:
+                    execution.record_mismatch(min(execution.active_indexes), "waits for a lock")
+            node = self.nodes[state]
+            if not node.contexts:
+                return False
+            transition = transition or self.choose_transition(node)
+            context = node.contexts.pop(transition)
+            self.attempt_counts[context] += 1
+            if not execution.apply_transition(transition):
+                self.failed_contexts.add(context)
+                self.failed_index = transition[0]
+                return False
+            self.failed_contexts.discard(context)
+            path = [*path, (transition, execution.get_state())]
+            transition = None
+        return True
+
+
+def check_history(replay: Replay, schema_sql: str, program: Program, history: History) -> tuple[Outcome, str]:
+    """Returns the outcome, and the mismatch of the schedule that came closest."""
+    for is_exhaustive, timeout_seconds in TIMEOUTS_SECONDS.items():
+        execution = Execution(replay, schema_sql, program, history, is_exhaustive)
+        outcome = Search(execution).find_schedule(timeout_seconds)
+        if outcome == Outcome.VALID:
+            break
+    return outcome, execution.closest_mismatch[1]

@@ -1,0 +1,198 @@
+"""The transitions by which a replay on stock PostgreSQL can follow a history.
+
+They respect real time: a request starts after every request whose reply arrived before it was sent. `Action` lists the
+documented differences from PostgreSQL.
+"""
+
+import re
+from dataclasses import replace
+from enum import Enum, auto
+
+from programs.model import History, Operation, Program, Request, Statement
+from programs.replay import Flag, Replay, Status
+
+TRACE = re.compile(r"(#\d+:)[^~]*")
+ROLLBACK_ERROR = re.compile(r"(E ?)(40001|40P01)")
+FAILING_STATEMENT = Statement("DO $$ BEGIN RAISE serialization_failure; END $$", allows_breakpoint=False)
+
+
+class Action(Enum):
+    # Starts the next request, or resumes the current one.
+    RUN = auto()
+    # Raises 40001 in a request whose client got 40P01 or a permitted 40001.
+    FAIL = auto()
+    # An INSERT finds its duplicate without waiting for a transaction that updates that row's other columns.
+    REPORT_DUPLICATE = auto()
+    # Rolls back a transaction that a node fault ended, and skips its remaining requests.
+    ABORT = auto()
+
+
+# The index of a connection, and what it does next.
+Transition = tuple[int, Action]
+
+
+def drop_unconfirmed_output(reply: list[str]) -> list[str]:
+    """Drops the rows and notices of an incomplete last statement, which can precede a deferred check for duplicates."""
+    start_index = max((index for index, message in enumerate(reply) if message[0] in "Cs"), default=-1)
+    return [message for index, message in enumerate(reply) if index < start_index or message[0] not in "DNT"]
+
+
+class ExpectedReply:
+    def __init__(self, operation: Operation, allows_serialization_failure: bool) -> None:
+        self.operation = operation
+        self.messages = [ROLLBACK_ERROR.sub(r"\g<1>40001", message) for message in operation.reply or []]
+        if "E 23505" in self.messages:
+            self.messages = drop_unconfirmed_output(self.messages)
+        codes = {match[2] for message in operation.reply or [] for match in ROLLBACK_ERROR.finditer(message)}
+        self.allows_failure = "40P01" in codes or (bool(codes) and allows_serialization_failure)
+        matches = [match for message in self.messages if (match := TRACE.search(message))]
+        self.traces = {match[1]: match[0] for match in sorted(matches, key=lambda match: len(match[0]))}
+
+    def matches_trace(self, trace: str) -> bool:
+        expected = self.traces.get(trace[: trace.find(":") + 1], "")
+        return expected.startswith(trace) or trace.startswith(expected)
+
+    def matches_reply(self, reply: list[str], is_complete: bool) -> bool:
+        if self.operation.reply is None:
+            return True
+        if "E 23505" in self.messages:
+            reply = drop_unconfirmed_output(reply)
+        if self.allows_failure and self.messages[-2] == "E 40001":
+            # The injected error need not be at the same message as the real one.
+            if is_complete and reply[-2:] != self.messages[-2:]:
+                return False
+            pairs = zip(reply[:-2] if is_complete else reply, self.messages[:-2], strict=False)
+            return all(actual == expected for actual, expected in pairs)
+        if not is_complete and reply and reply[-1][0] == "C" and self.messages[-2][0] == "E":
+            # An error at an implicit commit can still replace this CommandComplete.
+            reply = reply[:-1]
+        return reply == (self.messages if is_complete else self.messages[: len(reply)])
+
+    def create_failing_request(self) -> Request:
+        """Returns the request with an error instead of its first statement that did not complete."""
+        request = self.operation.request
+        completed_count = sum(message[0] in "Cs" for message in self.messages)
+        rollback = (Statement("ROLLBACK", allows_breakpoint=False),)
+        is_commit = [statement.sql for statement in request.statements[completed_count:]] == ["COMMIT"]
+        statements = (*request.statements[:completed_count], *(rollback if is_commit else ()), FAILING_STATEMENT)
+        return replace(request, statements=statements)
+
+
+def list_expected_replies(operations: list[Operation], history: History) -> list[ExpectedReply]:
+    replies = []
+    is_repeatable_read = False
+    for operation in operations:
+        is_repeatable_read |= any("REPEATABLE READ" in statement.sql for statement in operation.request.statements)
+        replies.append(ExpectedReply(operation, is_repeatable_read or history.allows_serialization_failure))
+        is_repeatable_read &= "Z I" not in (operation.reply or [])
+    return replies
+
+
+class Execution:
+    """A replay that is compared with the history after each transition."""
+
+    def __init__(
+        self, replay: Replay, schema_sql: str, program: Program, history: History, is_exhaustive: bool
+    ) -> None:
+        """Unless `is_exhaustive`, statements are atomic, which suffices for most histories and has far fewer states."""
+        self.replay = replay
+        self.schema_sql = schema_sql
+        self.program = program
+        self.history = history
+        self.is_exhaustive = is_exhaustive
+        self.expected = [list_expected_replies(connection.operations, history) for connection in history.connections]
+        # For each connection, the requests that have not completed.
+        self.queues: list[list[ExpectedReply]] = []
+        self.active_indexes: set[int] = set()
+        # The mismatch that left the fewest requests, and their count.
+        self.closest_mismatch = (sum(map(len, self.expected)) + 1, "")
+
+    def restart_program(self) -> None:
+        sessions = [connection.session for connection in self.history.connections]
+        self.replay.restart_program(self.schema_sql, self.program, sessions, self.is_exhaustive)
+        self.queues = [list(replies) for replies in self.expected]
+        self.active_indexes = set()
+
+    def get_state(self) -> int:
+        backends = ((backend.status, backend.digest, backend.statement_snapshot) for backend in self.replay.backends)
+        return hash((*backends, *map(len, self.queues)))
+
+    def get_context(self, transition: Transition) -> int:
+        """Hashes what determines the result of `transition`, apart from the locks of other backends."""
+        backend = self.replay.backends[transition[0]]
+        return hash((transition, backend.digest, backend.statement_snapshot, self.replay.get_commit_counts()))
+
+    def is_inside_statement(self, index: int) -> bool:
+        backend = self.replay.backends[index]
+        return backend.status == Status.AT_BREAKPOINT and backend.breakpoint_kind != "request"
+
+    def count_aborted_requests(self, index: int) -> int:
+        """Returns how many requests remain of a transaction that a node fault may have ended, or else 0."""
+        is_in_block = self.replay.backends[index].connection.transaction_status != "I"
+        for count, expected in enumerate(self.queues[index], 1):
+            if expected.operation.reply is None:
+                return len(self.queues[index]) if is_in_block or count == 1 else 0
+            if "Z I" in expected.messages:
+                is_aborted = self.history.allows_lock_loss and is_in_block and "C COMMIT" not in expected.messages
+                return count if is_aborted else 0
+        return 0
+
+    def list_transitions(self) -> list[Transition]:
+        """Returns the possible transitions, with those of the earliest reply first."""
+        end_times = sorted((queue[0].operation.end_time, index) for index, queue in enumerate(self.queues) if queue)
+        transitions = []
+        for _, index in end_times:
+            backend = self.replay.backends[index]
+            expected = self.queues[index][0]
+            if backend.status == Status.RUNNING or expected.operation.start_time > end_times[0][0]:
+                continue
+            if expected.operation.reply is not None or expected.operation.request.statements:
+                transitions.append((index, Action.RUN))
+            if expected.allows_failure:
+                transitions.append((index, Action.FAIL))
+            is_at_insert = backend.status == Status.AT_BREAKPOINT and backend.breakpoint_kind == "insert"
+            has_other_writer = any(other.has_written for other in self.replay.backends if other is not backend)
+            if is_at_insert and has_other_writer and self.replay.has_duplicate(backend):
+                transitions.append((index, Action.REPORT_DUPLICATE))
+        return transitions + [(index, Action.ABORT) for _, index in end_times if self.count_aborted_requests(index)]
+
+    def apply_transition(self, transition: Transition) -> bool:
+        """Returns whether the replay still agrees with the history."""
+        index, action = transition
+        backend = self.replay.backends[index]
+        expected = self.queues[index][0]
+        if action == Action.ABORT:
+            del self.queues[index][: self.count_aborted_requests(index)]
+            self.active_indexes.discard(index)
+            self.replay.abort_backends([backend])
+            self.replay.wait_for_backends()
+        elif backend.status == Status.IDLE:
+            self.active_indexes.add(index)
+            request = expected.create_failing_request() if action == Action.FAIL else expected.operation.request
+            self.replay.start_request(backend, request)
+        else:
+            flags = {Action.FAIL: Flag.RAISE_SERIALIZATION_FAILURE, Action.REPORT_DUPLICATE: Flag.REPORT_DUPLICATE}
+            self.replay.resume_backend(backend, flags.get(action))
+        return all(self.check_backend(index) for index in sorted(self.active_indexes))
+
+    def check_backend(self, index: int) -> bool:
+        backend = self.replay.backends[index]
+        expected = self.queues[index][0]
+        is_at_statement = backend.status == Status.AT_BREAKPOINT and backend.breakpoint_kind == "statement"
+        if is_at_statement and not expected.matches_trace(backend.breakpoint_detail):
+            return self.record_mismatch(index, f"has the trace {backend.breakpoint_detail}")
+        if not expected.matches_reply(backend.reply, backend.status == Status.IDLE):
+            return self.record_mismatch(index, f"replies {backend.reply[:40]}")
+        if backend.status == Status.IDLE:
+            self.active_indexes.remove(index)
+            del self.queues[index][0]
+        # A lock wait is nearly equivalent to a wait at the previous breakpoint. Two waiters would race when they wake.
+        waiter_count = sum(other.status == Status.RUNNING for other in self.replay.backends)
+        return waiter_count <= int(self.is_exhaustive)
+
+    def record_mismatch(self, index: int, description: str) -> bool:
+        request_index = len(self.expected[index]) - len(self.queues[index])
+        remaining_count = sum(map(len, self.queues))
+        if remaining_count < self.closest_mismatch[0]:
+            self.closest_mismatch = (remaining_count, f"in request {index}.{request_index}, PostgreSQL {description}")
+        return False

@@ -1,0 +1,214 @@
+"""The grammar of sessions and of their interleaving."""
+
+import itertools
+from collections.abc import Iterator
+from dataclasses import replace
+
+from programs.model import Barrier, Program, Request, Session, Statement, Step
+from programs.routines import RoutineGrammar
+from programs.schema import ROLE, generate_ddl, generate_initial_rows
+from programs.statements import Chooser, StatementGrammar
+
+COMMANDS_WITHOUT_SNAPSHOT = ("LOCK", "RELEASE", "RESET", "ROLLBACK", "SAVEPOINT", "SET", "SHOW")
+STEP_TIMEOUTS_SECONDS = (0, 0, 0.001, 0.004, 0.01, 0.02, 0.04)
+
+
+def create_command(sql: str) -> Statement:
+    return Statement(sql, allows_breakpoint=False)
+
+
+def mark_transaction_snapshot(body: list[Statement]) -> list[Statement]:
+    """Marks the statement that takes the snapshot. A breakpoint before it would take the snapshot instead."""
+    result = list(body)
+    for index, statement in enumerate(body):
+        if not statement.sql.startswith(COMMANDS_WITHOUT_SNAPSHOT):
+            result[index] = replace(statement, is_time_dependent=True)
+            break
+        result[index] = replace(statement, allows_breakpoint=False)
+    return result
+
+
+class ProgramGrammar:
+    def __init__(self, chooser: Chooser, name_prefix: str) -> None:
+        self.chooser = chooser
+        self.statements = StatementGrammar(chooser)
+        self.routines = RoutineGrammar(self.statements, name_prefix)
+        self.labels = (f"#{number}:" for number in itertools.count())
+        self.setup: list[Request] = []
+        self.protocol_statement_names: list[str] = []
+
+    def add_definitions(self) -> None:
+        for name in ("first", "second"):
+            if self.chooser.choose_flag("PREPARE", 0.2, 0.8):
+                sql = f"PREPARE {name}_prepared (int) AS {self.statements.generate_query().format_with_result()}"
+                self.setup.append(Request((Statement(sql),)))
+                self.routines.prepared_names.append(f"{name}_prepared")
+            if self.chooser.choose_flag("named statement", 0.25, 0.8):
+                statement = Statement(self.statements.generate_query().format_with_result(), statement_name=name)
+                self.setup.append(Request((statement,), is_extended=True, is_parse_only=True))
+                self.protocol_statement_names.append(name)
+        for _ in range(self.chooser.choice((1, 1, 2, 3))):
+            self.routines.add_routine()
+
+    def generate_call(self) -> Statement:
+        sql = self.chooser.choice(self.routines.routines).call.format(label=next(self.labels))
+        return Statement(sql, self.statements.choose_key(), allows_breakpoint=not sql.startswith("CALL"))
+
+    def generate_state_statement(self) -> Statement:
+        value = self.chooser.randrange(1, 13)
+        groups = (
+            (f"SET timezone = 'Etc/GMT+{value}'", "RESET timezone", "SHOW timezone"),
+            (f"SET program.value = {value}", "RESET ALL", "SELECT nullif(current_setting('program.value', true), '')"),
+            (f"SET ROLE {ROLE}", "RESET ROLE", "SELECT current_user"),
+            (f"PREPARE constant AS SELECT {value}", "EXECUTE constant", "EXECUTE constant", "DEALLOCATE constant"),
+            (
+                f"CREATE TEMPORARY TABLE scratch AS SELECT {value} AS value",
+                f"UPDATE scratch SET value = value + {value} RETURNING value",
+                "DISCARD TEMP",
+            ),
+        )
+        return Statement(self.chooser.choice(self.chooser.choose_option("state statement", groups)))
+
+    def generate_statement(self, is_in_block: bool) -> Statement:
+        chooser = self.chooser
+        key = self.statements.choose_key()
+        if chooser.choose_flag("session state", 0.2, 0.3):
+            return self.generate_state_statement()
+        if self.protocol_statement_names and chooser.random() < 0.4:
+            return Statement("", key, chooser.choice(self.protocol_statement_names))
+        if self.routines.prepared_names and chooser.random() < 0.2:
+            return Statement(f"EXECUTE {chooser.choice(self.routines.prepared_names)}({key})")
+        if chooser.choose_flag("DO", 0.2, 0.4):
+            return create_command(self.routines.generate_do_block(next(self.labels), allows_commit=not is_in_block))
+        if chooser.choose_flag("call", 0.8, 0.8):
+            return self.generate_call()
+        query = self.statements.generate_query()
+        return Statement(query.format_with_result() if chooser.choose_flag("RETURNING", 0.6) else query.sql, key)
+
+    def generate_cursor(self) -> list[Statement]:
+        """Returns a statement that opens a cursor or a portal, and two that fetch from it."""
+        is_locking = self.chooser.choose_flag("row lock", 0.5, 0.3)
+        query = self.statements.generate_row_lock() if is_locking else self.statements.generate_range_read()
+        opening = Statement(query.sql, self.statements.choose_key(), is_time_dependent=True)
+        if self.chooser.random() < 0.5:
+            fetches = [Statement("", portal_name="portal", row_limit=row_limit) for row_limit in (1, 0)]
+            return [replace(opening, portal_name="portal", row_limit=1), *fetches]
+        declaration = replace(opening, sql=f"DECLARE results CURSOR FOR {query.sql}")
+        return [declaration, Statement("FETCH 1 FROM results"), Statement("FETCH ALL FROM results")]
+
+    def insert_in_order(self, statements: list[Statement], additions: list[Statement]) -> None:
+        indexes = sorted(self.chooser.randint(0, len(statements)) for _ in additions)
+        for offset, (index, statement) in enumerate(zip(indexes, additions, strict=True)):
+            statements.insert(index + offset, statement)
+
+    def generate_transaction_block(self, has_ddl: bool) -> list[Statement]:
+        chooser = self.chooser
+        body = [self.generate_statement(is_in_block=True) for _ in range(chooser.randint(1, 3) - has_ddl)]
+        if has_ddl:
+            self.insert_in_order(
+                body, [Statement(sql, is_time_dependent=True) for sql in generate_ddl(self.statements)]
+            )
+        if chooser.choose_flag("table lock", 0.2, 0.7):
+            body.insert(chooser.choice((0, 0, len(body))), Statement(self.statements.generate_table_lock()))
+        if chooser.choose_flag("cursor", 0.15):
+            self.insert_in_order(body, self.generate_cursor())
+        if chooser.choose_flag("savepoint", 0.2):
+            ending = chooser.choice(("ROLLBACK TO first", "ROLLBACK TO first", "RELEASE first"))
+            self.insert_in_order(body, [Statement("SAVEPOINT first"), Statement(ending)])
+        beginning = "BEGIN READ ONLY" if chooser.choose_flag("read only", 0.05) else "BEGIN"
+        if not has_ddl and chooser.choose_flag("repeatable read", 0.2):
+            beginning += " ISOLATION LEVEL REPEATABLE READ"
+            body = mark_transaction_snapshot(body)
+        ending = "ROLLBACK" if chooser.choose_flag("rollback", 0.3, 0.4) else "COMMIT"
+        return [create_command(beginning), *body, create_command(ending)]
+
+    def generate_transaction(self, has_ddl: bool) -> list[Request]:
+        chooser = self.chooser
+        if has_ddl or chooser.choose_flag("transaction block", 1):
+            statements = self.generate_transaction_block(has_ddl)
+        else:
+            statement_count = chooser.randint(2, 3) if chooser.choose_flag("batch", 0.3) else 1
+            statements = [self.generate_statement(is_in_block=False) for _ in range(statement_count)]
+        batches: list[list[Statement]] = []
+        for statement in statements:
+            # An error skips the rest of its request, which must not leave a transaction open.
+            is_ending = statement.sql in ("COMMIT", "ROLLBACK")
+            if batches and chooser.choose_flag("batch", 0.3, 0.7):
+                batches[-1].append(statement)
+                batches += [[create_command("ROLLBACK")]] if is_ending else []
+            else:
+                batches.append([statement])
+        return [self.create_request(batch) for batch in batches]
+
+    def create_request(self, statements: list[Statement]) -> Request:
+        is_extended = any(statement.statement_name or statement.portal_name for statement in statements)
+        return Request(tuple(statements), is_extended or self.chooser.choose_flag("extended protocol", 0.6, 0.8))
+
+    def generate_steps(self, session_index: int, transaction_count: int, has_ddl: bool) -> list[Step]:
+        chooser = self.chooser
+        requests = [request for _ in range(transaction_count) for request in self.generate_transaction(has_ddl)]
+        if chooser.choose_flag("session lock", 0.07, 0.8):
+            lock = Statement(
+                self.statements.generate_advisory_call("pg_advisory_lock").sql, self.statements.choose_key()
+            )
+            unlock = Statement("SELECT pg_advisory_unlock_all()")
+            requests = [self.create_request([lock]), *requests, self.create_request([unlock])]
+        steps: list[Step] = []
+        for request in requests:
+            if steps and chooser.choose_flag("pipeline", 0.2):
+                steps[-1] = replace(steps[-1], requests=(*steps[-1].requests, request))
+            else:
+                steps.append(Step(session_index, (request,), chooser.choose_option("timeout", STEP_TIMEOUTS_SECONDS)))
+        return steps
+
+    def generate_session(self, node_count: int, is_owner: bool) -> Session:
+        setup = list(self.setup)
+        if not is_owner and self.chooser.choose_flag("role", 0.3):
+            setup.append(Request((Statement(f"SET ROLE {ROLE}"),)))
+        is_on_first_node = self.chooser.choose_flag("one node", 0.25, 1)
+        node_index = 0 if is_on_first_node else self.chooser.randrange(node_count)
+        return Session(node_index, tuple(setup), warms_cache=self.chooser.random() < 0.7)
+
+
+def interleave_steps(chooser: Chooser, queues: list[list[Step]]) -> Iterator[Step]:
+    # A low weight keeps transactions open until the other sessions have met their locks.
+    commit_weight = chooser.choice((1, 0.02))
+    while queues := [queue for queue in queues if queue]:
+        are_commits = (queue[0].requests[-1].statements[-1].sql == "COMMIT" for queue in queues)
+        weights = [
+            commit_weight if is_commit else len(queue) for queue, is_commit in zip(queues, are_commits, strict=True)
+        ]
+        yield chooser.choices(queues, weights)[0].pop(0)
+
+
+def generate_program(seed: str, name_prefix: str, node_count: int, has_ddl: bool, has_fault: bool) -> Program:
+    """Only session 0 runs DDL, because PostgreSQL fails concurrent changes of one catalog row with XX000."""
+    chooser = Chooser(seed)
+    if has_fault:
+        # The checker skips the rest of a transaction that lost its locks, so a rollback must undo all its effects.
+        chooser.disable_flags("session state", "session lock")
+    grammar = ProgramGrammar(chooser, name_prefix)
+    grammar.add_definitions()
+    session_count = chooser.choice((2, 2, 3, 3, 4))
+    sessions = tuple(grammar.generate_session(node_count, index == 0) for index in range(session_count))
+    max_transaction_count = 6 // session_count
+    if chooser.random() < 0.2:
+        # Many short transactions make a row hot.
+        chooser.disable_flags("transaction block", "batch")
+        max_transaction_count = 3
+    queues = [
+        grammar.generate_steps(index, chooser.randint(1, max_transaction_count), has_ddl and index == 0)
+        for index in range(session_count)
+    ]
+    # DDL and a restarted node take longer to reply.
+    timeout_factor = chooser.choice((1, 20, 20)) if has_ddl or has_fault else 1
+    steps: list[Step | Barrier] = [
+        replace(step, timeout_seconds=step.timeout_seconds * timeout_factor)
+        for step in interleave_steps(chooser, queues)
+    ]
+    if has_fault:
+        start_index = chooser.randrange(len(steps))
+        steps.insert(min(start_index + chooser.choice((0, 0, 1, 2, 5)), len(steps) - 1), Barrier.END_FAULT)
+        steps.insert(start_index, Barrier.START_FAULT)
+    routines = tuple(routine.definition for routine in grammar.routines.routines)
+    return Program(routines, generate_initial_rows(chooser), sessions, tuple(steps), has_ddl)
