@@ -11,6 +11,7 @@ import psycopg
 import pytest
 
 from harness import Cluster, wait_until
+from harness.sessions import get_process_id
 
 
 def get_postmaster_pid(cluster: Cluster) -> int:
@@ -32,7 +33,7 @@ def test_postgres_is_rebuilt_after_a_crash_and_dies_with_its_node(start_cluster)
         cluster.connect_postgres(password="incorrect")
     crashed_pid = get_postmaster_pid(cluster)
     with cluster.connect_postgres() as connection:
-        os.kill(connection.info.backend_pid, signal.SIGKILL)
+        os.kill(get_process_id(connection), signal.SIGKILL)
         wait_until(lambda: not is_running(crashed_pid), "PostgreSQL to stop")
     assert wait_until(lambda: cluster.query("TABLE survivor"), ignored_errors=(psycopg.OperationalError,)) == [(1,)]
     postmaster_pid = get_postmaster_pid(cluster)
@@ -76,7 +77,7 @@ def test_immediate_shutdown_reports_no_error_for_a_commit_in_progress(start_clus
         for _ in range(20):
             connection.execute(update)
         connection.execute("SET log_statement = 'all'")
-        backend = psutil.Process(connection.info.backend_pid)
+        backend = psutil.Process(get_process_id(connection))
         cluster.pause_node(*cluster.get_node_names("log"))
         result = executor.submit(connection.execute, update)
         wait_until(lambda: update in cluster.read_log("compute-0"), "the statement to start")

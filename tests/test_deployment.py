@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import ssl
 import subprocess
 import sys
 import threading
@@ -14,7 +15,7 @@ import psutil
 import psycopg
 import pytest
 
-from harness import REPOSITORY_DIRECTORY, Cluster, CommandError, reserve_ports, wait_until, workload
+from harness import REPOSITORY_DIRECTORY, Cluster, CommandError, reserve_ports, wait_until, wire, workload
 from harness.cluster import run_process
 from harness.paths import WATERLINE_BINARY
 from harness.workload import LoadOptions, PgbenchRun
@@ -220,3 +221,42 @@ def test_new_certificate_keeps_the_authority(tmp_path):
     assert changed_names == {"node.pem", "node.key"}
     with pytest.raises(CommandError, match="exists; a new one would have other credentials"):
         create_config(path, *options)
+
+
+def test_postgres_listener_negotiates_tls_and_binds_the_channel(deployment):
+    cluster, _ = deployment
+    for version in ("TLSv1.2", "TLSv1.3"):
+        for negotiation in ("postgres", "direct"):
+            options = {"ssl_max_protocol_version": version, "sslnegotiation": negotiation, "channel_binding": "require"}
+            with cluster.connect_postgres(**options) as connection:
+                sql = "SELECT version, current_setting('ssl') FROM pg_stat_ssl WHERE pid = pg_backend_pid()"
+                assert connection.execute(sql).fetchall() == [(version, "on")]
+                text = "x" * 20_000_000
+                assert connection.execute("SELECT %s::text", [text]).fetchall() == [(text,)]
+
+    def connect_with_tls(request):
+        client = wire.WireClient(cluster.get_postgres_url())
+        client.socket.sendall(request)
+        assert not request or client.read_bytes(1) == b"S"
+        context = ssl.create_default_context(cafile=cluster.get_ca_path())
+        client.socket = context.wrap_socket(client.socket, server_hostname=HOSTS[0])
+        return client
+
+    def get_error_message(messages):
+        return wire.parse_error(messages[-1][1])["M"]
+
+    with connect_with_tls(wire.SSL_REQUEST + wire.build_startup(user="postgres")) as client:
+        assert get_error_message(client.read_until()) == "received unencrypted data after SSL request"
+    with connect_with_tls(b"") as client_without_alpn:
+        assert client_without_alpn.read_until() == []
+    with connect_with_tls(wire.SSL_REQUEST) as client:
+        client.send_startup()
+        reply = client.exchange_messages(wire.build_sasl_start(b"y,,n=,r=nonce"))
+        assert get_error_message(reply) == "SCRAM channel binding negotiation error"
+    with connect_with_tls(wire.SSL_REQUEST) as client:
+        client.send_startup()
+        header = b"p=tls-server-end-point,,"
+        server_first = client.fetch_server_first(wire.build_sasl_start(header + b"n=,r=nonce", b"SCRAM-SHA-256-PLUS"))
+        client_final = wire.build_client_final(client.parameters["password"], server_first, header + bytes(32))
+        reply = client.exchange_messages(wire.build_message(b"p", client_final))
+        assert get_error_message(reply) == "SCRAM channel binding check failed"

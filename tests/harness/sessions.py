@@ -69,6 +69,12 @@ def open_sessions(cluster: Cluster, *compute_indexes: int) -> Iterator[list[Sess
         yield [Session(stack, cluster, compute_index, schema) for compute_index in compute_indexes]
 
 
+def get_process_id(connection: psycopg.Connection[Row]) -> int:
+    """Returns the id of the process that runs this query, whereas `pg_backend_pid` returns the session's number."""
+    [(status,)] = connection.execute("SELECT pg_read_file('/proc/self/stat')").fetchall()
+    return int(status.split()[0])
+
+
 def count_idle_executors(connection: psycopg.Connection[Row]) -> int:
     [(count,)] = connection.execute(
         """SELECT count(*) FROM pg_backend_memory_contexts AS child, pg_backend_memory_contexts AS parent

@@ -12,6 +12,8 @@ use waterline_types::Lsn;
 pub const REQUEST_PARAMETER: &str = "waterline.request";
 /// The type of the protocol message that holds a [`LoginCatalog`].
 pub const LOGIN_CATALOG_TAG: u8 = b'w';
+/// In the node's directory, which is the parent of PostgreSQL's working directory.
+pub const SOCKET_FILE: &str = "sessions.sock";
 /// Above Linux's `PID_MAX_LIMIT`, so that a session number is never a process id.
 pub const FIRST_SESSION_NUMBER: i32 = 10_000_000;
 
@@ -131,4 +133,34 @@ pub struct Activity {
     /// In the client's encoding, and possibly cut within a character.
     pub query: Vec<u8>,
     pub application_name: Vec<u8>,
+}
+
+/// A backend sends one request on each connection to [`SOCKET_FILE`]. The reply is a `Vec<SessionInfo>` of the sessions
+/// that the request selects. Both are in postcard, and end with the stream.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum SessionRequest {
+    ListAll,
+    ListInDatabase(u32),
+    Get(i32),
+    Cancel(i32),
+    Terminate(i32),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SessionInfo {
+    pub identity: ClientIdentity,
+    pub role_oid: u32,
+    pub database_oid: u32,
+    pub start_time: i64,
+    pub tls: Option<TlsInfo>,
+    /// The process id of the attached backend, or 0.
+    pub backend_pid: i32,
+    pub activity: Activity,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TlsInfo {
+    pub version: String,
+    pub cipher: String,
+    pub key_bits: i32,
 }

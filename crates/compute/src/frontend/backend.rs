@@ -4,6 +4,7 @@ use std::io;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use waterline_client::sessions::{BackendRequest, ClientIdentity, LOGIN_CATALOG_TAG, LoginCatalog, REQUEST_PARAMETER};
@@ -19,6 +20,12 @@ const READ_BYTES: usize = 4096;
 pub struct BackendKey {
     pub pid: i32,
     secret: u32,
+}
+
+impl BackendKey {
+    pub(super) fn is_running(self) -> bool {
+        Pid::from_raw(self.pid).is_some_and(|pid| test_kill_process(pid).is_ok())
+    }
 }
 
 /// A backend that has sent its first ReadyForQuery.
@@ -72,6 +79,14 @@ impl Frontend {
         });
         if let Ok(mut socket) = self.send_packet(&packet).await {
             let _ = socket.read_u8().await;
+        }
+    }
+
+    /// Makes the backend send a FATAL error and exit. Its socket must be open, so that `key` names no other process.
+    pub fn terminate_backend(&self, key: BackendKey) {
+        if let Some(pid) = Pid::from_raw(key.pid) {
+            // This fails only if the backend has exited.
+            let _ = kill_process(pid, Signal::TERM);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Takes a new connection through encryption and authentication.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -145,6 +145,19 @@ async fn read_packet(stream: &mut ClientStream) -> io::Result<Packet> {
     Ok((packet.get_u32(), packet.freeze()))
 }
 
+/// A connection from another machine needs TLS. Drivers recognize PostgreSQL's message, and retry with TLS.
+pub fn check_unencrypted_connection(client_ip: IpAddr, packet: &StartupPacket) -> Result<(), ErrorResponse> {
+    if client_ip.is_loopback() {
+        return Ok(());
+    }
+    let message = format!(
+        "no pg_hba.conf entry for host \"{client_ip}\", user \"{}\", database \"{}\", no encryption",
+        String::from_utf8_lossy(&packet.user),
+        String::from_utf8_lossy(&packet.database)
+    );
+    Err(ErrorResponse::fatal("28000", message))
+}
+
 struct Handshake<'a> {
     frontend: &'a Frontend,
     stream: ClientStream,
@@ -168,7 +181,9 @@ impl Handshake<'_> {
         let packet = StartupPacket::parse(code, &body)?;
         self.negotiate_protocol_version(&packet);
         self.frontend.sessions.check_is_open()?;
-        self.check_encryption(&packet)?;
+        if let ClientStream::Tcp(_) = self.stream {
+            check_unencrypted_connection(self.client_address.ip(), &packet)?;
+        }
         let catalog = self.frontend.fetch_login_catalog(packet.user == PEER_ROLE).await.map_err(Failure::Refused)?;
         let (role, scram_keys) = self.authenticate_role(&packet.user, &catalog).await?;
         self.put_authentication(AUTHENTICATION_OK, &[]);
@@ -204,20 +219,6 @@ impl Handshake<'_> {
                 packet.protocol_options.iter().for_each(|name| put_string(output, name));
             });
         }
-    }
-
-    /// A connection from another machine needs TLS. Drivers recognize PostgreSQL's message, and retry with TLS.
-    fn check_encryption(&self, packet: &StartupPacket) -> Result<(), ErrorResponse> {
-        if matches!(self.stream, ClientStream::Tls(_)) || self.client_address.ip().is_loopback() {
-            return Ok(());
-        }
-        let message = format!(
-            "no pg_hba.conf entry for host \"{}\", user \"{}\", database \"{}\", no encryption",
-            self.client_address.ip(),
-            String::from_utf8_lossy(&packet.user),
-            String::from_utf8_lossy(&packet.database)
-        );
-        Err(ErrorResponse::fatal("28000", message))
     }
 
     /// A client cannot tell a wrong password from a missing role, or from a missing or expired password.

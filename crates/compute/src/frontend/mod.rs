@@ -6,12 +6,15 @@ mod backend;
 mod catalog;
 mod handshake;
 mod listener;
+mod monitor;
 mod registry;
 mod relay;
 mod scram;
 mod session;
 mod startup;
 mod stream;
+#[cfg(test)]
+mod tests;
 mod tls;
 pub mod wire;
 
@@ -24,6 +27,7 @@ use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::Semaphore;
 use waterline_client::Client;
+use waterline_client::sessions::SOCKET_FILE;
 use waterline_protocol::NodeContext;
 use waterline_types::Lsn;
 
@@ -102,6 +106,9 @@ impl Frontend {
         for listener in listener::bind_listeners(context.node.get_listen_address())? {
             runtime.spawn(listener::accept_connections(frontend.clone(), listener));
         }
+        let monitor_listener = instance.bind_socket(SOCKET_FILE)?;
+        monitor_listener.set_nonblocking(true)?;
+        runtime.spawn(monitor::accept_requests(frontend.sessions.clone(), monitor_listener.try_into()?));
         Ok(frontend)
     }
 

@@ -87,10 +87,7 @@ impl Registry {
     }
 
     pub(super) fn cancel_with_key(&self, number: i32, cancel_key: &[u8]) {
-        if let Some(session) = self
-            .list_sessions()
-            .into_iter()
-            .find(|session| session.backend_pid.load(std::sync::atomic::Ordering::Relaxed) == number)
+        if let Some(session) = self.get_session(number)
             && bool::from(session.cancel_key.ct_eq(cancel_key))
         {
             session.send_signal(Signal::Cancel);

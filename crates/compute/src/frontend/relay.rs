@@ -8,6 +8,7 @@ use bytes::{Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
+use super::stream::CLOSE_TIMEOUT;
 use super::wire::{ErrorResponse, HEADER_BYTES, put_message};
 use super::{Frontend, Login, Signal};
 
@@ -44,9 +45,16 @@ pub async fn serve_dedicated_session(frontend: Arc<Frontend>, login: Login) {
             match session.wait_for_signal().await {
                 Signal::Cancel => frontend.cancel_statement(backend.key).await,
                 Signal::Drain => relay.drain_request.notify_one(),
-                Signal::Terminate | Signal::Disconnect => return,
+                Signal::Terminate => break,
+                Signal::Disconnect => return,
             }
         }
+        frontend.terminate_backend(backend.key);
+        // The backend's last output ends the session sooner, unless the client does not read it.
+        while backend.key.is_running() {
+            tokio::time::sleep(CLOSE_TIMEOUT).await;
+        }
+        tokio::time::sleep(CLOSE_TIMEOUT).await;
     };
     let last_message = tokio::select! {
         result = relay.forward_output(backend_reader, client_writer) => result.unwrap_or_default(),
@@ -114,7 +122,7 @@ pub fn build_drain_error() -> ErrorResponse {
 
 /// Follows the message boundaries in a backend's output, without buffering any body.
 #[derive(Default)]
-struct OutputScanner {
+pub(super) struct OutputScanner {
     header: [u8; HEADER_BYTES],
     header_byte_count: usize,
     remaining_body_bytes: usize,
@@ -122,7 +130,7 @@ struct OutputScanner {
 
 impl OutputScanner {
     /// Returns whether `chunk` ends with a ReadyForQuery outside of a transaction.
-    fn scan_for_idle_state(&mut self, chunk: &[u8]) -> bool {
+    pub fn scan_for_idle_state(&mut self, chunk: &[u8]) -> bool {
         let mut rest = chunk;
         loop {
             let skipped_bytes = self.remaining_body_bytes.min(rest.len());

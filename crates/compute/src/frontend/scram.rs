@@ -211,8 +211,61 @@ fn decode_key(text: &[u8]) -> Option<Key> {
     BASE64_STANDARD.decode(text).ok()?.try_into().ok()
 }
 
-pub(super) fn compute_hmac(key: &[u8], parts: &[&[u8]]) -> Key {
+fn compute_hmac(key: &[u8], parts: &[&[u8]]) -> Key {
     let mut hmac = Hmac::<Sha256>::new_from_slice(key).expect("HMAC takes a key of any length");
     parts.iter().for_each(|part| hmac.update(part));
     hmac.finalize().into_bytes().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::sample::{Index, select};
+
+    use super::*;
+
+    const CLIENT_KEY: Key = [1; 32];
+    const HEADER: &[u8] = b"p=tls-server-end-point,,";
+    const CLIENT_FIRST_BARE: &[u8] = b"n=,r=nonce";
+    const CERTIFICATE_HASH: &[u8] = &[2; 32];
+
+    /// Returns whether the login succeeds if `edit_message` changes the client's messages 0 and 1 in transit.
+    fn run_exchange(mut edit_message: impl FnMut(usize, Vec<u8>) -> Vec<u8>) -> bool {
+        let stored_key = Sha256::digest(CLIENT_KEY).into();
+        let verifier = Verifier { stored_key, ..Verifier::create_mock(b"", b"", 1) };
+        let client_first = edit_message(0, [HEADER, CLIENT_FIRST_BARE].concat());
+        let Ok(exchange) = Exchange::begin(verifier, Some(CERTIFICATE_HASH), BINDING_MECHANISM, &client_first) else {
+            return false;
+        };
+        let without_proof =
+            format!("c={},r={}", BASE64_STANDARD.encode([HEADER, CERTIFICATE_HASH].concat()), exchange.nonce);
+        let transcript = [CLIENT_FIRST_BARE, exchange.server_first.as_bytes(), without_proof.as_bytes()].join(&b',');
+        let proof = BASE64_STANDARD.encode(compute_hmac(&stored_key, &[&transcript]).map(|byte| byte ^ CLIENT_KEY[0]));
+        matches!(exchange.finish(&edit_message(1, format!("{without_proof},p={proof}").into())), Ok(Some(_)))
+    }
+
+    proptest! {
+        #![proptest_config(super::super::tests::get_config())]
+
+        #[test]
+        fn only_an_unchanged_exchange_succeeds(
+            edited_index in 0..2_usize,
+            offset in any::<Index>(),
+            removed_count in prop_oneof![0..3_usize, Just(1000)],
+            inserted_bytes in proptest::collection::vec(prop_oneof![select(&b",=pr\0"[..]), any::<u8>()], 0..4),
+        ) {
+            let mut is_unchanged = true;
+            let is_accepted = run_exchange(|index, original| {
+                let mut message = original.clone();
+                if index == edited_index {
+                    let start = offset.index(message.len() + 1);
+                    message.splice(start..message.len().min(start + removed_count), inserted_bytes.clone());
+                    // PostgreSQL also ignores a comma after the proof.
+                    is_unchanged = message == original || (index == 1 && message.strip_suffix(b",") == Some(&original));
+                }
+                message
+            });
+            prop_assert_eq!(is_accepted, is_unchanged);
+        }
+    }
 }

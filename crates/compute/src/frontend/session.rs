@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio_rustls::rustls::SupportedCipherSuite;
-use waterline_client::sessions::{Activity, ClientIdentity, LoginSettings, SessionState};
+use waterline_client::sessions::{Activity, ClientIdentity, LoginSettings, SessionInfo, SessionState, TlsInfo};
 
 use super::Startup;
 use super::registry::get_current_time;
@@ -38,8 +38,8 @@ pub struct Session {
     pub(super) cipher_suite: Option<SupportedCipherSuite>,
     pub(super) cancel_key: Box<[u8]>,
     /// The process id of the attached backend, or 0.
-    pub(super) backend_pid: AtomicI32,
-    pub(super) activity: Mutex<Activity>,
+    backend_pid: AtomicI32,
+    activity: Mutex<Activity>,
     max_query_bytes: usize,
     pending_signals: AtomicU8,
     waker: AtomicWaker,
@@ -71,9 +71,26 @@ impl Session {
     /// Appends the BackendKeyData message.
     pub fn put_key_data(&self, output: &mut impl Output) {
         put_message(output, b'K', |output| {
-            output.put_i32(self.backend_pid.load(Ordering::Relaxed));
+            output.put_i32(self.number);
             output.put_slice(&self.cancel_key);
         });
+    }
+
+    pub(super) fn collect_info(&self) -> SessionInfo {
+        let tls = self.cipher_suite.map(|suite| {
+            let cipher = suite.suite().as_str().unwrap_or_default().replace("TLS13_", "TLS_");
+            let version = if suite.tls13().is_some() { "TLSv1.3" } else { "TLSv1.2" };
+            TlsInfo { version: version.into(), key_bits: if cipher.contains("AES_128") { 128 } else { 256 }, cipher }
+        });
+        SessionInfo {
+            identity: self.identity,
+            role_oid: self.startup.role_oid,
+            database_oid: self.startup.database_oid,
+            start_time: self.start_time,
+            tls,
+            backend_pid: self.backend_pid.load(Ordering::Acquire),
+            activity: self.activity.lock().clone(),
+        }
     }
 
     pub fn send_signal(&self, signal: Signal) {

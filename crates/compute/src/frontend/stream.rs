@@ -16,7 +16,7 @@ use tokio_rustls::server::TlsStream;
 use waterline_client::sessions::LoginSettings;
 
 /// How long a client has to accept the last message of its connection.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// TLS buffers what the socket does not accept at once, so a write must be followed by a flush.
 pub enum ClientStream {

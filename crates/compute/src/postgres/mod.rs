@@ -81,11 +81,16 @@ impl Instance {
     }
 
     pub fn bind_gateway_socket(&self) -> anyhow::Result<UnixListener> {
-        let path = self.get_short_path(GATEWAY_SOCKET_FILE);
+        self.bind_socket(GATEWAY_SOCKET_FILE)
+    }
+
+    /// Binds a socket in the node's directory, to which only PostgreSQL's account can connect.
+    pub fn bind_socket(&self, name: &str) -> anyhow::Result<UnixListener> {
+        let path = self.get_short_path(name);
         if path.exists() {
             std::fs::remove_file(&path)?;
         }
-        let listener = UnixListener::bind(&path).context("cannot bind the gateway's socket")?;
+        let listener = UnixListener::bind(&path).with_context(|| format!("cannot bind the socket {name}"))?;
         self.account.take_ownership(&path)?;
         Ok(listener)
     }

@@ -2,7 +2,6 @@
 
 use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, CString};
-use std::time::{Duration, Instant};
 
 use pgrx::pg_sys::{self, FormData_pg_class, FormData_pg_database, Oid};
 use waterline_client::gateway::block_on;
@@ -15,12 +14,11 @@ use super::catalog::{self, Catalog, RowChange, get_form, to_string};
 use super::descriptors::{get_drop_change, has_storage_id};
 use super::shared::request_rebuild;
 use super::store::{self, CATALOG_ROWS, StoredRow};
-use crate::error::{Report, raise_unsupported};
+use crate::error::raise_unsupported;
 use crate::local::BackendLocal;
-use crate::transaction;
+use crate::{sessions, transaction};
 
 const BOOTSTRAP_SUPERUSER: u32 = 10;
-const SESSION_EXIT_TIMEOUT: Duration = Duration::from_secs(4);
 pub const TEMPLATE0_OID: u32 = 4;
 
 /// The template of the database that the current transaction creates.
@@ -39,19 +37,6 @@ pub fn record_drop() {
 pub unsafe fn end_transaction(is_committed: bool) {
     if HAS_DROPPED_DATABASE.replace(false) && !is_committed {
         request_rebuild("DROP DATABASE failed after it removed local files");
-    }
-}
-
-/// Fails if the database still has sessions after a grace period, in which idle sessions of other nodes end.
-pub unsafe fn check_is_unused(database: Oid) {
-    let deadline = Instant::now() + SESSION_EXIT_TIMEOUT;
-    while pg_sys::CountDBConnections(database) > 0 {
-        if Instant::now() > deadline {
-            let name = to_string(pg_sys::get_database_name(database));
-            Report::new("55006", format!("database \"{name}\" is being accessed by other users")).raise();
-        }
-        pgrx::check_for_interrupts!();
-        std::thread::sleep(SESSION_EXIT_TIMEOUT / 100);
     }
 }
 
@@ -148,6 +133,7 @@ pub unsafe fn apply_change(change: &RowChange, template_name: Option<&str>) {
                 pg_sys::CatalogTupleUpdate(catalog.relation.0, &raw mut (*old_tuple).t_self, old_tuple);
                 pg_sys::CommandCounterIncrement();
             }
+            sessions::databases::prepare_drop(true);
             pg_sys::dropdb(database.datname.data.as_ptr(), true, true);
             record_drop();
         }
@@ -173,5 +159,8 @@ unsafe fn create_database(oid: u32, template_name: Option<&str>) {
         statement.options =
             pg_sys::lappend(statement.options, pg_sys::makeDefElem(name.as_ptr().cast_mut(), value, -1).cast());
     }
+    let template_oid = pg_sys::get_database_oid(template, false);
+    pg_sys::LockSharedObject(pg_sys::DatabaseRelationId, template_oid, 0, pg_sys::ShareLock as pg_sys::LOCKMODE);
+    sessions::databases::terminate_idle_backends(template_oid);
     pg_sys::createdb(pg_sys::make_parsestate(std::ptr::null_mut()), &statement);
 }

@@ -7,10 +7,11 @@ use pgrx::pg_sys::{self, Datum};
 use super::locks::APPLY_LOCK;
 use super::peers::PeerRequest;
 use super::shared::get_state;
-use super::{apply, databases, nodes, progress};
+use super::{apply, nodes, progress};
 use crate::error::OrRaise;
 use crate::ffi::get_varlena_bytes;
 use crate::local::BackendLocal;
+use crate::sessions::databases;
 
 /// Whether the current transaction serves another node.
 static IS_SERVING: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
@@ -41,7 +42,7 @@ pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
         }
         PeerRequest::Apply { version, lsn } if IS_ENTRY_WRITTEN.get() => progress::advance_at_commit(version, lsn),
         PeerRequest::Apply { version, lsn } => _ = apply::apply_entry(version, lsn, true),
-        PeerRequest::CheckDatabaseIsUnused { database } => databases::check_is_unused(database.into()),
+        PeerRequest::CheckDatabaseIsUnused { database } => databases::check_is_unused(database.into(), "database"),
         PeerRequest::DiscardSequenceRange { sequence, lsn } => get_state().sequence_ranges.discard_range(sequence, lsn),
     }
     Datum::null()

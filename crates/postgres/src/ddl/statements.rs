@@ -12,6 +12,7 @@ use super::sequence_rewrite::{prepare_sequence_rewrite, require_copied_states};
 use super::type_changes::{check_reshaped_relations, force_rewrite, rewrite_renamed_labels};
 use super::{databases, fence, locks, partitions, peers};
 use crate::ffi::{iter_oids, iter_pointers};
+use crate::sessions;
 
 /// The name that the bootstrap script gives to PostgreSQL's own heap.
 const LOCAL_ACCESS_METHOD: &CStr = c"local_heap";
@@ -51,24 +52,29 @@ pub unsafe fn prepare_statement(statement: *mut Node) {
         }
         NodeTag::T_DropdbStmt => {
             let drop = &*statement.cast::<pg_sys::DropdbStmt>();
-            if find_option(drop.options, c"force").is_none() {
+            let is_forced = find_option(drop.options, c"force").is_some();
+            sessions::databases::prepare_drop(is_forced);
+            if !is_forced {
                 check_database_is_unused(drop.dbname);
             }
         }
         NodeTag::T_RenameStmt => {
             let rename = &*statement.cast::<pg_sys::RenameStmt>();
             match rename.renameType {
-                pg_sys::ObjectType::OBJECT_DATABASE => check_database_is_unused(rename.subname),
+                pg_sys::ObjectType::OBJECT_DATABASE => {
+                    check_database_is_unused(rename.subname);
+                    sessions::databases::prepare_rename(rename.subname, rename.newname);
+                }
                 _ if !rename.relation.is_null() => queue_for_relation(rename.relation, fence::get_wait_policy()),
                 _ => {}
             }
         }
         NodeTag::T_CreatedbStmt => {
-            let template = find_option((*statement.cast::<pg_sys::CreatedbStmt>()).options, c"template");
-            let template = template.filter(|&option| !(*option).arg.is_null());
-            databases::record_template(
-                template.map_or("template1".into(), |option| to_string(pg_sys::defGetString(option))),
-            );
+            let create = &*statement.cast::<pg_sys::CreatedbStmt>();
+            let template = find_option(create.options, c"template").filter(|&option| !(*option).arg.is_null());
+            let template_name = template.map_or(c"template1".as_ptr(), |option| pg_sys::defGetString(option));
+            databases::record_template(to_string(template_name));
+            sessions::databases::prepare_copy(template_name, create.dbname);
         }
         _ => {}
     }

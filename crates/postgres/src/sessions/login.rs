@@ -51,7 +51,9 @@ unsafe extern "C-unwind" fn accept_connection(port: *mut c_void, status: c_int) 
         }
         BackendRequest::Serve { role_oid, database_oid, scram_keys, client } => {
             // Only the connection limits of roles and databases read this flag, and they count sessions.
-            (*pg_sys::MyProc).isRegularBackend = client.is_some();
+            (*pg_sys::MyProc).isRegularBackend = false;
+            super::set_client(client);
+            super::client::register_backend();
             waterline_record_authentication(scram_keys.client_key.as_ptr(), scram_keys.server_key.as_ptr());
             EXPECTED_OIDS.set(Some((role_oid, database_oid)));
             pg_sys::RegisterXactCallback(Some(check_oids), std::ptr::null_mut());

@@ -1,11 +1,22 @@
 //! Clients connect to the gateway, not to PostgreSQL. This module makes PostgreSQL describe those clients' sessions.
 
+mod activity;
+mod client;
+pub mod databases;
+mod gateway;
 mod login;
 mod login_catalog;
+mod pids;
+mod server_log;
+mod signals;
 
 use std::ffi::{CStr, c_char};
 
 use pgrx::{pg_guard, pg_sys};
+
+pub use self::client::set_client;
+use crate::builtin::{BuiltinFunction, replace_function};
+use crate::error::OrRaise;
 
 unsafe extern "C" {
     fn waterline_set_show_hook(name: *const c_char, hook: pg_sys::GucShowHook);
@@ -19,7 +30,21 @@ pub unsafe fn initialize() {
     waterline_set_show_hook(c"max_connections".as_ptr(), Some(show_max_connections));
     define_hidden_setting(c"waterline.has_tls", &raw mut HAS_TLS);
     waterline_set_show_hook(c"ssl".as_ptr(), Some(show_ssl));
+    activity::install_hooks();
+    client::install_hooks();
+    databases::install_hooks();
     login::install_hooks();
+    pids::install_hooks();
+    server_log::install_hooks();
+    signals::install_hooks();
+}
+
+fn replace_functions(replacements: &[(&CStr, BuiltinFunction)]) {
+    for &(name, replacement) in replacements {
+        // SAFETY: the function only searches a static table for `name`.
+        let oid = unsafe { pg_sys::fmgr_internal_function(name.as_ptr()) };
+        replace_function(oid.into(), name, replacement).or_raise();
+    }
 }
 
 unsafe fn define_hidden_setting(name: &'static CStr, variable: *mut *mut c_char) {

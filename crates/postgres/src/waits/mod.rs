@@ -9,16 +9,14 @@ mod reporter;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use pgrx::{pg_guard, pg_sys};
+use pgrx::pg_sys;
 use waterline_client::Participant;
 use waterline_client::gateway::block_on;
 use waterline_client::request::LockWaits;
+use waterline_client::sessions::FIRST_SESSION_NUMBER;
 
-use crate::builtin::replace_function;
 use crate::ddl::{shared, store};
-use crate::error::OrRaise;
 
-const BLOCKING_PIDS_OID: u32 = 2561;
 /// What PostgreSQL shows for a wait on a row.
 const LOCK_WAIT_EVENT: u32 = pg_sys::PG_WAIT_LOCK | pg_sys::LockTagType::LOCKTAG_TRANSACTION;
 /// Stands for a holder on another node, as it does for a prepared transaction in PostgreSQL.
@@ -26,7 +24,6 @@ const REMOTE_PID: i32 = 0;
 
 pub unsafe fn initialize() {
     if pg_sys::IsPostmasterEnvironment {
-        replace_function(BLOCKING_PIDS_OID, c"pg_blocking_pids", get_blocking_pids).or_raise();
         reporter::register();
     }
 }
@@ -60,14 +57,12 @@ fn list_holder_pids(waits: &LockWaits, pid: i32) -> BTreeSet<i32> {
     holders.iter().map(|holder| pids.get(holder).copied().unwrap_or(REMOTE_PID)).collect()
 }
 
-#[pg_guard]
-unsafe extern "C-unwind" fn get_blocking_pids(call: pg_sys::FunctionCallInfo) -> pg_sys::Datum {
-    let pid = (*call).args.as_slice(1)[0].value.value() as i32;
+/// Returns the processes that block `pid`. A transaction that has left its backend has its session's number instead.
+pub unsafe fn list_blocking_pids(pid: i32) -> Vec<i32> {
     let process = pg_sys::BackendPidGetProc(pid);
-    if process.is_null() || !is_waiting_for_storage(process) {
-        return pg_sys::pg_blocking_pids(call);
+    if pid < FIRST_SESSION_NUMBER && (process.is_null() || !is_waiting_for_storage(process)) {
+        return crate::ddl::locks::get_blocking_pids(pid);
     }
     let waits = store::run_separately(|storage| block_on(storage.list_lock_waits()));
-    let mut elements: Vec<_> = list_holder_pids(&waits, pid).into_iter().map(pg_sys::Datum::from).collect();
-    pg_sys::construct_array_builtin(elements.as_mut_ptr(), elements.len() as i32, pg_sys::INT4OID).into()
+    Vec::from_iter(list_holder_pids(&waits, pid))
 }
