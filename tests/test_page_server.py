@@ -105,7 +105,7 @@ def test_page_server_without_a_usable_disk_serves_from_memory(start_replica_pair
     cluster = start_replica_pair(FAST_FOLDS | {"pageserver.memory_budget": "128MiB"})
     create_items(cluster)
     layer_directory = cluster.directory / "pageserver-0/layers"
-    layer_directory.rmdir()
+    layer_directory.rename(layer_directory.with_suffix(".removed"))
     cluster.pause_node("transcoder-0")
     with pytest.raises(psycopg.errors.DiskFull, match="pageserver-0"):
         for start in range(0, 60_000, 100):

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use rand::Rng;
 use waterline_pageserver::locks::{LockLimits, LockTable};
-use waterline_pageserver::store::{DiskAccess, KeyRead, Lookup, ScanBounds, Store, StoreOptions};
+use waterline_pageserver::store::{DiskAccess, HistoryLimit, KeyRead, Lookup, ScanBounds, Store, StoreOptions};
 use waterline_protocol::page::{Lock, LockMode, LockTarget, LockWait};
 use waterline_types::{
     Direction, Epoch, KeyBuilder, KeyRange, Lsn, Replaced, RowBuilder, SHARD_COUNT, SessionId, ShardSet, SortOrder,
@@ -106,7 +106,8 @@ fn main() -> Result<()> {
     let directory = tempfile::tempdir_in(arguments.next().context("usage: roofline DIRECTORY [ORDER_COUNT]")?)?;
     let order_count: i64 = arguments.next().map_or(Ok(2_000_000), |count| count.parse())?;
     let row_count = order_count as usize * ROWS_PER_ORDER;
-    let store = Store::create(StoreOptions {
+    let (store, _) = Store::open(StoreOptions {
+        eviction_bytes: u64::MAX,
         directory: directory.path().to_owned(),
         disk_budget_bytes: 64 * 1024 * MIB,
         memory_table_bytes: 128 * MIB,
@@ -147,7 +148,7 @@ fn main() -> Result<()> {
     let scan = || store.get_view().scan_versions(&bounds, |_| Ok(ControlFlow::Continue(())));
     ensure!(measure("scan of interleaved layers, per row", order_count as usize, scan)?.is_continue());
     measure("merging, per stored row", row_count, || -> Result<()> {
-        while store.merge_layers()? {}
+        while store.merge_layers(&HistoryLimit::default())? {}
         Ok(())
     })?;
     measure_locks();

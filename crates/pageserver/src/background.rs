@@ -1,31 +1,41 @@
-//! The tasks that run beside replay: flushing, merging, eviction, manifest loading and deadlock detection.
+//! The tasks that run beside replay: flushing, merging, eviction, checkpoints, manifest loading and deadlock detection.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::sleep;
-use waterline_types::{Lsn, Result};
+use waterline_types::{ControlState, Lsn, Result};
 
 use crate::node::Node;
-use crate::resident;
+use crate::resident::{ResidentLoader, load_resident_tables};
 use crate::server::Server;
-use crate::store::StoreUsage;
+use crate::store::{HistoryLimit, StoreUsage};
 use crate::waits::detect_deadlocks;
+use crate::warm_up::warm_up_shards;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const FAILURE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// Bounds the log that a restart replays, and the cached rows that it loses.
+const MAX_MEMORY_TABLE_AGE: Duration = Duration::from_secs(10);
+/// A snapshot has a lease long before it is this old, or half the retention period if that is less.
+const MAX_UNLEASED_SNAPSHOT_AGE: Duration = Duration::from_secs(60);
+/// Bounds the time for which deleted data stays in the layer files.
+const PURGE_INTERVAL: Duration = Duration::from_secs(12 * 3600);
 
 pub fn spawn_tasks(tasks: &mut JoinSet<Result<()>>, node: &Arc<Node>, server: &Arc<Server>) {
     tasks.spawn(flush_memory_tables(Arc::clone(node), Arc::clone(server)));
     tasks.spawn(prefault_memory_tables(Arc::clone(server)));
     tasks.spawn(evict_layers(Arc::clone(server)));
-    tasks.spawn(merge_layers(Arc::clone(server)));
+    tasks.spawn(merge_layers(Arc::clone(node), Arc::clone(server)));
+    tasks.spawn(save_checkpoints(Arc::clone(server)));
     tasks.spawn(follow_manifests(Arc::clone(node), Arc::clone(server)));
     tasks.spawn(prefetch_key_filters(Arc::clone(server)));
     tasks.spawn(detect_deadlocks(Arc::clone(node), Arc::clone(server)));
-    tasks.spawn(resident::load_resident_tables(Arc::clone(node), Arc::clone(server)));
+    let loader = Arc::new(ResidentLoader::default());
+    tasks.spawn(load_resident_tables(Arc::clone(node), Arc::clone(server), Arc::clone(&loader)));
+    tasks.spawn(warm_up_shards(Arc::clone(node), Arc::clone(server), loader));
     let server = Arc::clone(server);
     tasks.spawn(async move {
         loop {
@@ -39,12 +49,18 @@ pub fn spawn_tasks(tasks: &mut JoinSet<Result<()>>, node: &Arc<Node>, server: &A
 /// dropped as the watermark passes them.
 async fn flush_memory_tables(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
     let store = &server.store;
+    let mut flush_time = Instant::now();
     loop {
+        if !store.needs_flush() && flush_time.elapsed() >= MAX_MEMORY_TABLE_AGE {
+            store.freeze_memory_table();
+            flush_time = Instant::now();
+        }
         if !store.needs_flush() {
             node.problems.lock().flush = None;
             sleep(POLL_INTERVAL).await;
             continue;
         }
+        flush_time = Instant::now();
         let result = block_in_place(|| store.flush_memory_table());
         let problem = result.as_ref().err().map(|error| format!("cannot flush row pages: {error}"));
         let was_failing = std::mem::replace(&mut node.problems.lock().flush, problem).is_some();
@@ -57,8 +73,26 @@ async fn flush_memory_tables(node: Arc<Node>, server: Arc<Server>) -> Result<()>
             {
                 sleep(POLL_INTERVAL).await;
             }
+            // The next attempt would otherwise fail too, and evict another layer.
+            block_in_place(|| release_unused_files(&server));
         }
     }
+}
+
+async fn save_checkpoints(server: Arc<Server>) -> Result<()> {
+    loop {
+        block_in_place(|| release_unused_files(&server));
+        sleep(5 * POLL_INTERVAL).await;
+    }
+}
+
+/// A file is deleted only when the stored checkpoint no longer names it.
+fn release_unused_files(server: &Server) {
+    if let Err(error) = server.save_checkpoint() {
+        // The next flush reports the same fault in the node's status.
+        tracing::debug!(%error, "cannot save the checkpoint");
+    }
+    server.store.delete_unused_files();
 }
 
 async fn prefault_memory_tables(server: Arc<Server>) -> Result<()> {
@@ -77,9 +111,26 @@ async fn evict_layers(server: Arc<Server>) -> Result<()> {
     }
 }
 
-async fn merge_layers(server: Arc<Server>) -> Result<()> {
+/// A watermark becomes the history limit once every snapshot below it would have a lease, and none has.
+async fn merge_layers(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
+    let retention = Duration::from_secs(node.context.config.settings.retention_seconds);
+    let delay = MAX_UNLEASED_SNAPSHOT_AGE.min(retention / 2);
+    let get_control = || -> Arc<ControlState> { Arc::clone(&server.cold.get_newest_view().get_manifest().control) };
+    let mut limit = HistoryLimit::default();
+    let mut candidate = get_control();
+    let mut candidate_time = Instant::now();
     loop {
-        match block_in_place(|| server.store.merge_layers()) {
+        let max_lsn = server.oldest_snapshot_lsn.lock().unwrap_or(Lsn::MAX).min(server.get_applied_lsn());
+        if candidate_time.elapsed() >= delay && candidate.lsn <= max_lsn {
+            limit = HistoryLimit { lsn: candidate.lsn, tables: candidate.tables.keys().copied().collect() };
+            candidate = get_control();
+            candidate_time = Instant::now();
+        }
+        let rewrite_layers = || -> Result<bool> {
+            Ok(server.store.merge_layers(&limit)?
+                || server.store.purge_layer(&limit, SystemTime::now() - PURGE_INTERVAL)?)
+        };
+        match block_in_place(rewrite_layers) {
             Ok(true) => continue,
             Ok(false) => {}
             Err(error) => tracing::warn!(%error, "cannot merge layers"),
@@ -127,8 +178,11 @@ pub fn record_gauges(server: &Arc<Server>, usage: &StoreUsage) {
         ("waterline_pageserver_disk_bytes", usage.disk_bytes),
         ("waterline_pageserver_untiered_bytes", usage.untiered_bytes),
         ("waterline_pageserver_resident_bytes", usage.resident_bytes),
+        ("waterline_pageserver_resident_tables", usage.resident_table_count as u64),
         ("waterline_pageserver_index_bytes", usage.index_bytes),
         ("waterline_pageserver_unflushed_bytes", usage.unflushed_bytes),
+        ("waterline_pageserver_memory_table_bytes", usage.active_bytes),
+        ("waterline_pageserver_page_cache_bytes", usage.page_cache_bytes),
         ("waterline_pageserver_layers", usage.layer_count as u64),
         ("waterline_pageserver_row_locks", row_lock_count as u64),
         ("waterline_pageserver_lock_waiters", waiter_count as u64),

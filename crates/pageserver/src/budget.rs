@@ -1,7 +1,6 @@
 //! Divides a node's memory and disk budgets among the parts of the page server.
 
-use waterline_protocol::NodeConfig;
-use waterline_protocol::config::Settings;
+use waterline_protocol::{ClusterConfig, NodeConfig, Role};
 
 use crate::locks::LockLimits;
 use crate::store::StoreOptions;
@@ -16,6 +15,8 @@ const KEY_HASH_BYTES: u64 = 20;
 /// A cold read of a row holds a page of each column until the last one arrives.
 const COLD_READ_BYTES: u64 = MIB / 2;
 const MIN_COLD_READ_COUNT: u64 = 32;
+/// The shares of the disk budget at which eviction starts. The rest is for merges and for versions above the watermark.
+const EVICTION_SHARES: std::ops::Range<f64> = 0.64..0.70;
 
 #[derive(Clone, Debug)]
 pub struct Budget {
@@ -31,7 +32,7 @@ pub struct Budget {
 
 impl Budget {
     /// The shares add up to 15/16 of the divisible memory. The rest is for requests and replies.
-    pub fn for_node(node: &NodeConfig, settings: &Settings) -> Self {
+    pub fn for_node(config: &ClusterConfig, node: &NodeConfig) -> Self {
         let (memory_bytes, disk_bytes) = (node.memory_budget.as_u64(), node.disk_budget.as_u64());
         let memory_bytes = memory_bytes - FIXED_MEMORY_BYTES.min(memory_bytes / 2);
         let memory_table_bytes = (memory_bytes / 16).min(disk_bytes / 16).min(512 * MIB);
@@ -39,6 +40,7 @@ impl Budget {
             store: StoreOptions {
                 directory: node.data_directory.join("layers"),
                 disk_budget_bytes: disk_bytes,
+                eviction_bytes: (disk_bytes as f64 * get_eviction_share(config, node)) as u64,
                 memory_table_bytes,
                 page_cache_bytes: memory_bytes / 4,
                 index_budget_bytes: memory_bytes / 8,
@@ -46,7 +48,7 @@ impl Budget {
             locks: LockLimits {
                 escalation_row_count: 8192,
                 max_key_hash_count: (memory_bytes / 16 / KEY_HASH_BYTES) as usize,
-                max_row_waiter_count: settings.max_row_waiters.get(),
+                max_row_waiter_count: config.settings.max_row_waiters.get(),
             },
             max_unflushed_bytes: MAX_FROZEN_TABLE_COUNT * memory_table_bytes,
             column_cache_bytes: memory_bytes / 8,
@@ -54,4 +56,12 @@ impl Budget {
             resident_bytes: disk_bytes / 4,
         }
     }
+}
+
+/// Replicas fill their disks at the same rate. Different thresholds, spread over the size of a layer, keep them from
+/// evicting the same rows at the same time.
+fn get_eviction_share(config: &ClusterConfig, node: &NodeConfig) -> f64 {
+    let server_count = config.iter_nodes(Role::Pageserver).count().max(1);
+    let server_index = config.iter_nodes(Role::Pageserver).position(|server| server.name == node.name).unwrap_or(0);
+    EVICTION_SHARES.end - (EVICTION_SHARES.end - EVICTION_SHARES.start) * server_index as f64 / server_count as f64
 }

@@ -6,11 +6,14 @@ mod cold;
 pub mod locks;
 mod node;
 mod reads;
+mod recovery;
 mod replay;
+mod replica_copy;
 mod resident;
 mod server;
 pub mod store;
 mod usage;
 mod waits;
+mod warm_up;
 
 pub use node::run;

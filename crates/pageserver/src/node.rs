@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
 use waterline_columnar::{ColumnStore, open_object_store};
-use waterline_protocol::log::{FeedFilter, GetLayout, HEARTBEAT_INTERVAL, NodeHeartbeat, ReadPosition};
+use waterline_protocol::log::{FeedFilter, GetLayout, GetLogStatus, HEARTBEAT_INTERVAL, NodeHeartbeat, ReadPosition};
 use waterline_protocol::page::PageRequest;
 use waterline_protocol::priority::raise_thread_priority;
 use waterline_protocol::transport::{Listener, Peer, Transport};
@@ -70,13 +70,15 @@ pub struct Problems {
     pub startup: Option<String>,
     pub flush: Option<String>,
     pub manifest: Option<String>,
+    /// It does not stop progress, so the log is not told of it.
+    pub residency: Option<String>,
 }
 
 pub struct Node {
     pub context: NodeContext,
     pub budget: Budget,
     transport: Transport,
-    log: Arc<LogClient>,
+    pub log: Arc<LogClient>,
     server: OnceLock<Arc<Server>>,
     /// The leader's position at the last heartbeat. It brings the watermark even while replay is paused.
     pub log_position: watch::Sender<ReadPosition>,
@@ -94,7 +96,7 @@ async fn serve_node(context: NodeContext, request_runtime: &Handle) -> Result<()
         LogClient::new(&context.config, &transport)
     };
     let node = Arc::new(Node {
-        budget: Budget::for_node(&context.node, &context.config.settings),
+        budget: Budget::for_node(&context.config, &context.node),
         log,
         context,
         transport,
@@ -145,10 +147,11 @@ impl Node {
     }
 
     async fn start_server(&self) -> Result<(Arc<Server>, Replayer)> {
-        let store = Store::create(self.budget.store.clone())?;
+        let (store, saved_store) = Store::open(self.budget.store.clone())?;
         let object_store = open_object_store(&self.context.config.object_store)?;
         let column_store = ColumnStore::new(object_store, self.budget.column_cache_bytes);
         let layout = self.wait_for_shards().await;
+        let timeline = self.fetch_timeline().await;
         let manifest = loop {
             match column_store.refresh().await {
                 Ok(manifest) => break manifest,
@@ -160,10 +163,24 @@ impl Node {
         tracing::info!(watermark = %manifest.watermark, "starting from manifest {}", manifest.number);
         let cold = ColdReader::new(column_store, self.budget.max_cold_read_count).await?;
         let locks = LockTable::new(self.budget.locks);
-        let server = Arc::new(Server::new(store, cold, locks, manifest.watermark));
+        let server = Arc::new(Server::new(store, cold, locks, manifest.watermark, timeline));
+        *server.saved_store.lock() = saved_store.map(Arc::new);
         let control = waterline_types::ControlState::clone(&manifest.control);
         let replayer = Replayer::new(Arc::clone(&server), self.context.process.clone(), control, &layout);
         Ok((Arc::clone(self.server.get_or_init(|| server)), replayer))
+    }
+
+    /// Follows a call that the leader has answered, so the status is the leader's.
+    async fn fetch_timeline(&self) -> u64 {
+        loop {
+            if self.log.get_read_position().await.is_ok()
+                && let Ok(status) = self.log.call_leader(&GetLogStatus).await
+                && status.leader.is_some()
+            {
+                return status.get_timeline();
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
     }
 
     /// Returns a layout that places a shard on this node. Until then the node is a standby.
@@ -229,6 +246,7 @@ impl Node {
     fn build_heartbeat(&self) -> NodeHeartbeat {
         let problems = self.problems.lock();
         let problem = [&problems.startup, &problems.flush, &problems.manifest].into_iter().flatten().next().cloned();
+        self.context.status.lock().problem = problem.clone().or_else(|| problems.residency.clone());
         let is_flush_failing = problems.flush.is_some();
         drop(problems);
         let mut heartbeat = NodeHeartbeat {
@@ -238,9 +256,8 @@ impl Node {
             ready_shards: ShardSet::EMPTY,
             untiered_bytes: 0,
             disk_budget_bytes: self.budget.store.disk_budget_bytes,
-            problem: problem.clone(),
+            problem,
         };
-        self.context.status.lock().problem = problem;
         let Some(server) = self.server.get() else { return heartbeat };
         let usage = server.store.get_usage(server.get_evictable_lsn());
         heartbeat.applied_lsn = server.get_applied_lsn();

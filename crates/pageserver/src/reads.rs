@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use waterline_protocol::change_batch::{Change, ChangeBatchBuilder};
 use waterline_protocol::page::{Changes, GetChanges, SERIALIZATION_MESSAGE, TraceVersions, ValidateReads};
 use waterline_protocol::transport::Responder;
@@ -12,13 +13,34 @@ use waterline_types::{Direction, Error, ErrorKind, Lsn, Result, RowVersion, Tabl
 
 use crate::cold::ColdRead;
 use crate::server::Server;
-use crate::store::{DiskAccess, KeyRead, Lookup, ScanBounds, View};
+use crate::store::{DiskAccess, Entry, KeyRead, Lookup, RowCacheWriter, ScanBounds, View};
 
 /// A reply to `GetChanges` ends with the row that reaches this size.
 const MAX_CHANGES_BYTES: usize = 4 * 1024 * 1024;
 /// A larger request is executed on another thread, so that it does not delay its connection's other requests.
 const MAX_INLINE_KEY_COUNT: usize = 256;
 const MAX_INLINE_CHANGE_COUNT: u32 = 1024;
+/// The limit on requests that wait for the local disk, and separately on those that wait for the column files.
+const MAX_PENDING_READ_COUNT: usize = 32 * 1024;
+
+static SCAN_COUNTER: LazyLock<metrics::Counter> =
+    LazyLock::new(|| metrics::counter!("waterline_pageserver_scans_total"));
+
+pub struct ReadLimit(Arc<Semaphore>);
+
+impl Default for ReadLimit {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(MAX_PENDING_READ_COUNT)))
+    }
+}
+
+impl ReadLimit {
+    fn acquire_permit(&self, source: &str) -> Result<OwnedSemaphorePermit> {
+        let permit = Arc::clone(&self.0).try_acquire_owned();
+        permit
+            .map_err(|_| error!(Overloaded, "{MAX_PENDING_READ_COUNT} reads on a page server are waiting for {source}"))
+    }
+}
 
 #[derive(Clone, Copy)]
 pub struct PointRead<'a> {
@@ -44,15 +66,33 @@ impl Server {
         if reads.len() <= MAX_INLINE_KEY_COUNT {
             match self.read_layers(&view, reads.clone(), lsn, DiskAccess::NonBlocking) {
                 Err(error) if error.kind == ErrorKind::Unavailable => {}
-                result => return self.finish_reads(view, result, reply),
+                result => return self.finish_reads(view.get_row_cache_writer(), result, reply),
             }
         }
         let reads: Vec<_> = reads.map(|read| (read.table, read.key.clone(), read.returns_row)).collect();
         let server = Arc::clone(self);
-        tokio::task::spawn_blocking(move || {
+        let cache_writer = view.get_row_cache_writer();
+        let read_layers = move |server: &Self| {
             let reads = reads.iter().map(|&(table, ref key, returns_row)| PointRead { table, key, returns_row });
-            let result = server.read_layers(&view, reads, lsn, DiskAccess::Blocking);
-            server.finish_reads(view, result, reply);
+            server.read_layers(&view, reads, lsn, DiskAccess::Blocking)
+        };
+        self.spawn_disk_read(read_layers, move |result| server.finish_reads(cache_writer, result, reply));
+    }
+
+    /// Runs `read` on a thread that may block, and passes its result to `reply`.
+    pub fn spawn_disk_read<T>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&Self) -> Result<T> + Send + 'static,
+        reply: impl FnOnce(Result<T>) + Send + 'static,
+    ) {
+        let permit = match self.disk_read_limit.acquire_permit("its disk") {
+            Ok(permit) => permit,
+            Err(error) => return reply(Err(error)),
+        };
+        let server = Arc::clone(self);
+        tokio::task::spawn_blocking(move || {
+            reply(read(&server));
+            drop(permit);
         });
     }
 
@@ -85,7 +125,7 @@ impl Server {
 
     fn finish_reads(
         self: &Arc<Self>,
-        view: Arc<View>,
+        cache_writer: RowCacheWriter,
         layer_result: Result<(Versions, Vec<PendingRead>)>,
         reply: impl FnOnce(Result<Versions>) + Send + 'static,
     ) {
@@ -93,77 +133,98 @@ impl Server {
             Err(error) => reply(Err(convert_layer_error(error))),
             Ok((versions, pending_reads)) if pending_reads.is_empty() => reply(Ok(versions)),
             Ok((versions, pending_reads)) => {
+                let permit = match self.cold_read_limit.acquire_permit("the object store") {
+                    Ok(permit) => permit,
+                    Err(error) => return reply(Err(error)),
+                };
                 let server = Arc::clone(self);
-                self.background_runtime
-                    .spawn(async move { reply(server.complete_cold_reads(&view, pending_reads, versions).await) });
+                self.background_runtime.spawn(async move {
+                    reply(server.complete_cold_reads(&cache_writer, pending_reads, versions).await);
+                    drop(permit);
+                });
             }
         }
     }
 
     async fn complete_cold_reads(
         &self,
-        view: &View,
+        cache_writer: &RowCacheWriter,
         reads: Vec<PendingRead>,
         mut versions: Versions,
     ) -> Result<Versions> {
         let results = futures::future::try_join_all(reads.iter().map(|(read, _)| self.cold.read_rows(read))).await?;
         for ((read, targets), rows) in reads.into_iter().zip(results) {
-            self.usage.record_cold_rows(read.table, rows.iter().flatten().count());
+            self.usage.record_cold_reads(read.table, rows.iter().flatten().count());
             for ((key, (index, is_newest)), version) in read.keys.iter().zip(targets).zip(rows) {
                 // An existence check is followed by a write or an error, so its result is not worth caching.
                 if is_newest && read.returns_rows {
-                    view.cache_row(read.table, key, version.as_ref());
+                    cache_writer.cache_row(read.table, key, read.horizon, version.as_ref());
                 }
                 versions[index] = version;
             }
         }
         Ok(versions)
     }
-}
 
-/// A short scan, such as one of the lines of an order, costs less than a change of thread. One of all shards above a
-/// base position is not short, because it may skip any number of older versions.
-pub fn send_changes(view: Arc<View>, request: GetChanges, responder: Responder<Changes>) {
-    let is_bounded = request.base_lsn.is_none() || request.range.get_single_shard().is_some();
-    if request.max_count <= MAX_INLINE_CHANGE_COUNT && is_bounded {
-        match get_changes(&view, &request, DiskAccess::NonBlocking) {
-            Err(error) if error.kind == ErrorKind::Unavailable => {}
-            result => return responder.send(result),
+    /// A short scan, such as one of the lines of an order, costs less than a change of thread. One of all shards above
+    /// a base position is not short, because it may skip any number of older versions.
+    pub fn send_changes(self: &Arc<Self>, request: GetChanges, responder: Responder<Changes>) {
+        SCAN_COUNTER.increment(1);
+        let view = self.store.get_view();
+        let is_bounded = request.base_lsn.is_none() || request.range.get_single_shard().is_some();
+        if request.max_count <= MAX_INLINE_CHANGE_COUNT && is_bounded {
+            match self.get_changes(&view, &request, DiskAccess::NonBlocking) {
+                Err(error) if error.kind == ErrorKind::Unavailable => {}
+                result => return responder.send(result),
+            }
         }
+        let scan = move |server: &Self| server.get_changes(&view, &request, DiskAccess::Blocking);
+        self.spawn_disk_read(scan, |result| responder.send(result));
     }
-    tokio::task::spawn_blocking(move || responder.send(get_changes(&view, &request, DiskAccess::Blocking)));
-}
 
-fn get_changes(view: &View, request: &GetChanges, disk_access: DiskAccess) -> Result<Changes> {
-    let GetChanges { table, shards, lsn, direction, .. } = *request;
-    let horizon = view.get_horizon(&shards)?;
-    let base_lsn = request.base_lsn.unwrap_or(horizon);
-    if base_lsn.min(lsn) < horizon {
-        return Err(error!(BelowHorizon, "LSN {} is below the eviction horizon {horizon}", base_lsn.min(lsn)));
-    }
-    if request.range.is_empty() {
-        return Ok(Changes { base_lsn, is_complete: true, ..Changes::default() });
-    }
-    let bounds = ScanBounds {
-        table,
-        range: request.range.clone(),
-        direction,
-        shards,
-        base_lsn,
-        lsn,
-        retained_lsn: lsn,
-        disk_access,
-    };
-    let (mut changes, mut change_count) = (ChangeBatchBuilder::default(), 0);
-    let flow = view.scan_versions(&bounds, |entry| {
-        if change_count >= request.max_count.max(1) || changes.get_byte_count() >= MAX_CHANGES_BYTES {
-            return Ok(ControlFlow::Break(()));
+    fn get_changes(&self, view: &View, request: &GetChanges, disk_access: DiskAccess) -> Result<Changes> {
+        let GetChanges { table, shards, lsn, tiered_lsn, direction, .. } = *request;
+        let horizon = view.get_horizon(&shards)?;
+        view.check_readable(lsn, horizon)?;
+        let is_resident = tiered_lsn.is_some() && view.get_resident_lsn(table, &shards).is_some_and(|min| min <= lsn);
+        let base_lsn = request.base_lsn.unwrap_or(if is_resident { Lsn::ZERO } else { horizon });
+        if request.range.is_empty() {
+            return Ok(Changes { base_lsn, is_complete: true, ..Changes::default() });
         }
-        change_count += 1;
-        changes.push(Change { key: entry.key, lsn: entry.lsn, row: entry.row });
-        Ok(ControlFlow::Continue(()))
-    });
-    Ok(Changes { base_lsn, is_complete: flow.map_err(convert_layer_error)?.is_continue(), changes: changes.finish() })
+        let range = request.range.clone();
+        let bounds = ScanBounds { table, range, direction, shards, base_lsn, lsn, retained_lsn: lsn, disk_access };
+        let mut changes = ChangeBatchBuilder::default();
+        let mut change_count = 0;
+        let mut has_deletions = false;
+        let mut push_change = |Entry { key, lsn, row }: Entry<'_>| {
+            if change_count >= request.max_count.max(1) || changes.get_byte_count() >= MAX_CHANGES_BYTES {
+                return ControlFlow::Break(());
+            }
+            change_count += 1;
+            has_deletions |= row.is_none();
+            changes.push(Change { key, lsn, row });
+            ControlFlow::Continue(())
+        };
+        let (is_complete, lacks_deletions) = match tiered_lsn {
+            Some(tiered_lsn) => {
+                let result = view.scan_rows(&bounds, tiered_lsn, push_change).map_err(convert_layer_error)?;
+                if result.examined_deletion_count > 0 {
+                    metrics::counter!("waterline_pageserver_scanned_deletions_total")
+                        .increment(result.examined_deletion_count);
+                }
+                (result.is_complete, base_lsn == Lsn::ZERO && result.max_omitted_lsn > tiered_lsn)
+            }
+            None => {
+                let flow = view.scan_versions(&bounds, |entry| Ok(push_change(entry))).map_err(convert_layer_error)?;
+                (flow.is_continue(), false)
+            }
+        };
+        let is_cold = || has_deletions || self.cold.has_rows_in_range(table, &request.range, base_lsn);
+        if request.base_lsn.is_none() && base_lsn > Lsn::ZERO && is_cold() {
+            self.usage.record_cold_reads(table, 1);
+        }
+        Ok(Changes { base_lsn, changes: changes.finish(), is_complete, lacks_deletions })
+    }
 }
 
 /// Stops at the first version that is not in memory.

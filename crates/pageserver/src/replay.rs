@@ -10,13 +10,13 @@ use std::time::Duration;
 use tokio::task::block_in_place;
 use waterline_protocol::log::{ReadPosition, RecordBatch};
 use waterline_types::control::Layout;
-use waterline_types::record::CatalogChange;
+use waterline_types::record::{CatalogChange, LeaseHolder};
 use waterline_types::{
     Commit, ControlState, Intent, Lsn, ProcessId, Record, ShardId, ShardSet, TransactionId, WriteBatch, error,
 };
 
 use crate::server::{Locks, Server};
-use crate::store::{Entry, LayerWriter};
+use crate::store::{LayerWriter, ReplayPosition};
 
 /// Rows are published in steps of about this size, which bounds how long replay blocks reads.
 const STEP_BYTES: usize = 16 * 1024;
@@ -57,6 +57,8 @@ impl Replayer {
     pub fn new(server: Arc<Server>, process: ProcessId, control: ControlState, layout: &Layout) -> Self {
         let layout = if layout.lsn > control.layout.lsn { layout } else { &control.layout };
         let shards = get_assigned_shards(layout, &process);
+        server.store.set_replay_position(ReplayPosition { lsn: control.lsn, restart_lsn: control.get_restart_lsn() });
+        server.store.freeze_memory_table();
         server.store.serve_shards(&shards, control.lsn);
         server.update_locks(|locks| control.sessions.keys().for_each(|&session| locks.open_session(session)));
         let replayer = Self {
@@ -70,6 +72,7 @@ impl Replayer {
             joining_shards: BTreeMap::new(),
             intents: BTreeMap::new(),
         };
+        replayer.publish_oldest_snapshot();
         replayer.update_ownership();
         replayer
     }
@@ -103,6 +106,9 @@ impl Replayer {
         if self.server.get_applied_lsn() < batch.through_lsn {
             self.server.publish_applied_lsn(batch.through_lsn, |_| {});
         }
+        let lsn = batch.through_lsn.max(self.control.lsn);
+        let restart_lsn = if self.control.open_intents.is_empty() { lsn } else { self.control.get_restart_lsn() };
+        self.server.store.set_replay_position(ReplayPosition { lsn, restart_lsn });
         if self.replayed_shards != self.fetched_shards {
             self.start_new_shards(batch.through_lsn);
         }
@@ -141,7 +147,13 @@ impl Replayer {
             Record::AssignShards(_) if *lsn > self.initial_layout_lsn => self.update_assigned_shards(),
             _ => {}
         }
+        self.publish_oldest_snapshot();
         1
+    }
+
+    fn publish_oldest_snapshot(&self) {
+        let leases = self.control.leases.iter().filter(|(holder, _)| matches!(holder, LeaseHolder::Session(_)));
+        *self.server.oldest_snapshot_lsn.lock() = leases.map(|(_, lease)| lease.lsn).min();
     }
 
     fn apply_catalog_changes(&self, commit: &Commit) {
@@ -158,11 +170,7 @@ impl Replayer {
             shards: self.fetched_shards,
         });
         let Ok(writer) = &mut pending.writer else { return };
-        let mut writes = intent.writes.iter().filter(|write| pending.shards.contains(write.shard));
-        let result = writes.try_for_each(|write| {
-            writer.push_entry(write.table, Entry { key: write.key, lsn: Lsn::ZERO, row: write.row })
-        });
-        if let Err(error) = result {
+        if let Err(error) = writer.push_intent(&intent.writes, &pending.shards) {
             pending.writer = Err(error);
         }
     }
@@ -200,13 +208,16 @@ impl Replayer {
 
     /// Starts to replay the fetched shards of which no undecided intent was missed.
     fn start_new_shards(&mut self, lsn: Lsn) {
-        for shard in self.fetched_shards.iter() {
-            if !self.replayed_shards.contains(shard)
-                && self.intents.values().all(|pending| pending.shards.contains(shard))
-            {
-                self.replayed_shards.insert(shard);
-                self.joining_shards.insert(shard, lsn.max(self.control.lsn));
-            }
+        let mut shards = self.fetched_shards.subtract(&self.replayed_shards);
+        shards = self.intents.values().fold(shards, |shards, pending| shards.intersect(&pending.shards));
+        if shards.is_empty() {
+            return;
+        }
+        // Evicting an existing layer then leaves the horizon of these shards alone.
+        self.server.store.remove_shards(&shards);
+        for shard in shards.iter() {
+            self.replayed_shards.insert(shard);
+            self.joining_shards.insert(shard, lsn.max(self.control.lsn));
         }
     }
 

@@ -1,17 +1,17 @@
-//! Keeps declared tables, and small busy ones, wholly on the page server, so that no read of them is cold.
-//!
-//! A shard is reported as ready only after the tables that are busy on the other page servers have been loaded for it.
+//! Keeps declared tables, and busy ones, wholly on the page server, so that no read of them is cold.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::TryStreamExt;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
 use tokio::task::block_in_place;
 use waterline_columnar::Projection;
-use waterline_protocol::page::{GetBusyTables, PageRequest};
-use waterline_protocol::transport::Peer;
-use waterline_types::{Direction, KeyRange, Lsn, Result, ShardId, ShardSet, TableDescriptor, TableId};
+use waterline_types::{
+    ControlState, Direction, KeyRange, Lsn, Result, SHARD_COUNT, ShardId, ShardSet, TableDescriptor, TableId,
+};
 
 use crate::node::Node;
 use crate::server::Server;
@@ -19,38 +19,66 @@ use crate::store::Entry;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const FAILURE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-const PEER_TIMEOUT: Duration = Duration::from_millis(300);
-/// After this long a shard is ready even if it is not warm: cold reads are better than none.
-const WARM_UP_TIMEOUT: Duration = Duration::from_secs(60);
+/// A table that did not fit may have shrunk after this long.
+const SIZE_RETRY_INTERVAL: Duration = Duration::from_secs(3600);
 /// A table is busy if its recent reads reach this count, and one for each `ROWS_PER_READ` rows.
 const MIN_READ_COUNT: u64 = 32;
 const ROWS_PER_READ: u64 = 2000;
-/// The assumed size of row pages relative to column files.
+/// The assumed size of row pages relative to column files, for a table that is not declared.
 const ROW_PAGE_EXPANSION: u64 = 4;
 
-pub async fn load_resident_tables(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
-    let peers = node.connect_to_peers();
-    let mut declared_tables = (0, Vec::new());
+/// The recent reads of each table.
+type ReadCounts = Vec<(TableId, u64)>;
+
+struct LoadRequest {
+    shards: ShardSet,
+    read_counts: ReadCounts,
+    /// Dropped when the load has ended.
+    _completion: oneshot::Sender<()>,
+}
+
+#[derive(Default)]
+pub struct ResidentLoader {
+    requests: Mutex<Vec<LoadRequest>>,
+}
+
+impl ResidentLoader {
+    /// Makes the copies cover `shards`, whose layers have been recovered. The result resolves once the declared tables
+    /// and those that are busy by `read_counts` are loaded, or the attempt has failed.
+    pub fn request_load(&self, shards: ShardSet, read_counts: ReadCounts) -> oneshot::Receiver<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.requests.lock().push(LoadRequest { shards, read_counts, _completion: sender });
+        receiver
+    }
+}
+
+pub async fn load_resident_tables(node: Arc<Node>, server: Arc<Server>, loader: Arc<ResidentLoader>) -> Result<()> {
+    let mut residency = Residency {
+        node: Arc::clone(&node),
+        server: Arc::clone(&server),
+        declared_tables: BTreeMap::new(),
+        min_shard_bytes: BTreeMap::new(),
+    };
+    let mut manifest_number = 0;
+    let mut shards = ShardSet::EMPTY;
     loop {
         let manifest = Arc::clone(server.cold.get_newest_view().get_manifest());
-        if declared_tables.0 != manifest.number {
-            let tables = manifest.control.tables.values().filter(|table| is_declared(&node, table));
-            declared_tables = (manifest.number, tables.map(|table| table.id).collect());
+        if std::mem::replace(&mut manifest_number, manifest.number) != manifest.number {
+            let tables = manifest.control.tables.values().filter(|table| is_declared(&node, &manifest.control, table));
+            residency.declared_tables = tables.map(|table| (table.id, get_qualified_name(table))).collect();
         }
-        let shards = server.store.get_view().get_served_shards();
-        let is_warm = shards.is_subset(&node.warm_shards.lock());
-        let usage = server.usage.get_recent_usage().into_iter();
-        let mut read_counts: Vec<_> = usage.map(|(table, usage)| (table, usage.cold_row_count)).collect();
-        if !is_warm {
-            read_counts.extend(server.list_busy_tables());
-            read_counts.extend(fetch_busy_tables(&peers).await);
-        }
-        let busy_tables = read_counts.into_iter().filter(|&(table, count)| is_busy(&node, &server, table, count));
-        let tables: BTreeSet<TableId> = busy_tables.map(|(table, _)| table).collect();
-        let load = load_tables(&node, &server, declared_tables.1.iter().copied().chain(tables), shards);
-        let result = if is_warm { Ok(load.await) } else { tokio::time::timeout(WARM_UP_TIMEOUT, load).await };
-        *node.warm_shards.lock() = shards;
-        if let Ok(Err(error)) = result {
+        drop(manifest);
+        let requests = std::mem::take(&mut *loader.requests.lock());
+        shards = requests.last().map_or(shards, |request| request.shards);
+        shards = shards.intersect(&server.store.get_view().get_served_shards());
+        let cold_counts =
+            server.usage.get_recent_usage().into_iter().map(|(table, usage)| (table, usage.cold_read_count));
+        let read_counts = cold_counts.chain(requests.iter().flat_map(|request| request.read_counts.clone()));
+        let busy_tables = read_counts.filter(|&(table, count)| residency.is_busy(table, count));
+        let busy_tables = busy_tables.map(|(table, _)| table).collect();
+        let result = residency.load_tables(busy_tables, shards).await;
+        drop(requests);
+        if let Err(error) = result {
             tracing::warn!(%error, "cannot load a resident table");
             tokio::time::sleep(FAILURE_RETRY_INTERVAL).await;
         }
@@ -60,57 +88,121 @@ pub async fn load_resident_tables(node: Arc<Node>, server: Arc<Server>) -> Resul
 
 impl Server {
     /// Returns the tables in use, each with its recent reads. A resident table is always busy.
-    pub fn list_busy_tables(&self) -> Vec<(TableId, u64)> {
+    pub fn list_busy_tables(&self) -> ReadCounts {
         let usage = self.usage.get_recent_usage().into_iter().map(|(table, usage)| (table, usage.read_count));
-        usage.chain(self.store.get_view().list_resident_tables().into_iter().map(|table| (table, u64::MAX))).collect()
+        usage.chain(self.store.get_view().list_resident_tables().into_keys().map(|table| (table, u64::MAX))).collect()
     }
 }
 
-async fn fetch_busy_tables(peers: &[Peer<PageRequest>]) -> Vec<(TableId, u64)> {
-    let calls = peers.iter().map(|peer| peer.call_with_timeout(&GetBusyTables, PEER_TIMEOUT));
-    futures::future::join_all(calls).await.into_iter().flatten().flatten().collect()
+fn get_qualified_name(table: &TableDescriptor) -> String {
+    format!("{}.{}", table.namespace, table.name)
 }
 
-fn is_declared(node: &Node, table: &TableDescriptor) -> bool {
+/// A table's declaration covers its indexes and partitions.
+fn is_declared(node: &Node, control: &ControlState, table: &TableDescriptor) -> bool {
+    let owner = table.index.map(|index| index.table).or(table.parent).and_then(|id| control.tables.get(&id));
     let mut names = node.context.config.settings.resident_tables.iter();
-    names.any(|name| *name == table.name || *name == format!("{}.{}", table.namespace, table.name))
+    names.any(|name| *name == table.name || *name == get_qualified_name(table))
+        || owner.is_some_and(|owner| is_declared(node, control, owner))
 }
 
-fn is_busy(node: &Node, server: &Server, table: TableId, read_count: u64) -> bool {
-    server.cold.get_newest_view().get_table_files(table).is_some_and(|files| {
-        let row_count = files.get_live_row_count();
-        read_count >= MIN_READ_COUNT.max(row_count / ROWS_PER_READ)
-            && row_count <= node.context.config.settings.max_resident_table_rows
-            // The scan that loads the table may hold all its overlapping files at once.
-            && files.get_data_bytes() <= node.budget.column_cache_bytes
-    })
+struct Residency {
+    node: Arc<Node>,
+    server: Arc<Server>,
+    /// With their qualified names.
+    declared_tables: BTreeMap<TableId, String>,
+    /// For each table whose load ran out of space, the bytes for each shard that it needed, and when.
+    min_shard_bytes: BTreeMap<TableId, (u64, Instant)>,
 }
 
-/// Skips the tables that are already local or do not fit the budget.
-async fn load_tables(
-    node: &Node,
-    server: &Server,
-    tables: impl Iterator<Item = TableId>,
-    shards: ShardSet,
-) -> Result<()> {
-    for table in tables {
-        let view = server.store.get_view();
-        if view.get_horizon(&shards)? == Lsn::ZERO || view.get_resident_lsn(table, &shards).is_some() {
-            continue;
+impl Residency {
+    fn is_busy(&self, table: TableId, read_count: u64) -> bool {
+        let files = self.server.cold.get_newest_view();
+        let row_count = files.get_table_files(table).map_or(0, |files| files.get_live_row_count());
+        files.get_manifest().control.tables.contains_key(&table)
+            && read_count >= MIN_READ_COUNT.max(row_count / ROWS_PER_READ)
+            && row_count.max(1) <= self.node.context.config.settings.max_resident_table_rows
+    }
+
+    /// Reports the declared tables that do not fit in the node's status.
+    async fn load_tables(&mut self, busy_tables: BTreeSet<TableId>, shards: ShardSet) -> Result<()> {
+        self.min_shard_bytes.retain(|_, (_, time)| time.elapsed() < SIZE_RETRY_INTERVAL);
+        self.enforce_budget();
+        let mut oversized_names = Vec::new();
+        for (table, name) in self.declared_tables.clone() {
+            if !self.make_table_local(table, shards).await? {
+                oversized_names.push(name);
+            }
         }
-        drop(view);
-        let lsn = server.get_evictable_lsn();
-        let files = server.cold.column_store.view_at(lsn).await?;
-        let expected_bytes =
-            files.get_table_files(table).map_or(0, |files| ROW_PAGE_EXPANSION * files.get_data_bytes());
-        if server.store.get_usage(lsn).resident_bytes + expected_bytes <= node.budget.resident_bytes {
-            load_table(server, &files, table, shards).await?;
+        let describe_fault = || {
+            format!(
+                "resident_tables: {} cannot be kept resident in {} bytes, a quarter of disk_budget",
+                oversized_names.join(", "),
+                self.node.budget.resident_bytes
+            )
+        };
+        self.node.problems.lock().residency = (!oversized_names.is_empty()).then(describe_fault);
+        for table in busy_tables {
+            self.make_table_local(table, shards).await?;
+        }
+        Ok(())
+    }
+
+    /// Copies grow with their tables. Those that are not declared are dropped first, the largest before the others.
+    fn enforce_budget(&mut self) {
+        let view = self.server.store.get_view();
+        let mut tables: Vec<_> = view.list_resident_tables().into_iter().collect();
+        tables.sort_by_key(|(table, byte_count)| (!self.declared_tables.contains_key(table), *byte_count));
+        let shard_count = view.get_served_shards().len().max(1) as u64;
+        let mut free_bytes = self.node.budget.resident_bytes;
+        for (table, byte_count) in tables {
+            if byte_count <= free_bytes {
+                free_bytes -= byte_count;
+            } else {
+                self.min_shard_bytes.insert(table, (byte_count.div_ceil(shard_count), Instant::now()));
+                self.server.store.remove_resident_table(table);
+            }
         }
     }
-    Ok(())
+
+    /// Returns false if the table does not fit the budget. A declared table may use the space of the others.
+    async fn make_table_local(&mut self, table: TableId, shards: ShardSet) -> Result<bool> {
+        let view = self.server.store.get_view();
+        if view.get_horizon(&shards)? == Lsn::ZERO || view.get_resident_lsn(table, &shards).is_some() {
+            return Ok(true);
+        }
+        let is_declared = self.declared_tables.contains_key(&table);
+        let mut other_tables = view.list_resident_tables();
+        drop(view);
+        other_tables.retain(|other, _| *other != table && (!is_declared || self.declared_tables.contains_key(other)));
+        let max_bytes = self.node.budget.resident_bytes.saturating_sub(other_tables.values().sum());
+        let files = self.server.cold.column_store.view_at(self.server.get_evictable_lsn()).await?;
+        let data_bytes = files.get_table_files(table).map_or(0, |files| files.get_data_bytes());
+        let shard_count = shards.len() as u64;
+        // A declared table is refused only after its size has been measured.
+        let estimated_bytes =
+            if is_declared { 0 } else { ROW_PAGE_EXPANSION * data_bytes * shard_count / SHARD_COUNT as u64 };
+        if estimated_bytes.max(self.min_shard_bytes.get(&table).map_or(0, |(bytes, _)| bytes * shard_count)) > max_bytes
+        {
+            return Ok(false);
+        }
+        let has_fit = load_table(&self.server, &files, table, shards, max_bytes).await?;
+        if !has_fit {
+            self.min_shard_bytes.insert(table, (max_bytes / shard_count + 1, Instant::now()));
+        }
+        self.enforce_budget();
+        Ok(has_fit)
+    }
 }
 
-async fn load_table(server: &Server, files: &waterline_columnar::View, table: TableId, shards: ShardSet) -> Result<()> {
+/// Returns false if the copy would exceed `max_bytes`.
+async fn load_table(
+    server: &Server,
+    files: &waterline_columnar::View,
+    table: TableId,
+    shards: ShardSet,
+    max_bytes: u64,
+) -> Result<bool> {
     let start = Instant::now();
     let mut batches = files.scan_rows(table, KeyRange::ALL, Direction::Forward, Projection::All);
     let mut writer = server.store.create_layer_writer()?;
@@ -121,9 +213,12 @@ async fn load_table(server: &Server, files: &waterline_columnar::View, table: Ta
                 writer.push_entry(table, Entry { key: &row.key, lsn: row.lsn, row: Some(&row.row) })
             })
         })?;
+        if writer.get_byte_count() > max_bytes {
+            return Ok(false);
+        }
     }
-    if server.store.add_resident_table(table, writer, files.get_lsn(), shards)? {
+    if block_in_place(|| server.store.add_resident_table(table, writer, files.get_lsn(), shards))? {
         tracing::info!(%table, lsn = %files.get_lsn(), elapsed = ?start.elapsed(), "loaded a resident table");
     }
-    Ok(())
+    Ok(true)
 }

@@ -12,8 +12,8 @@ use waterline_types::{Error, Lsn, Result, RowVersion, error};
 
 use crate::cold::ColdReader;
 use crate::locks::{Completion, Grant, LockTable, Predecessor};
-use crate::reads::{PointRead, check_ranges_unchanged, send_changes, trace_versions};
-use crate::store::Store;
+use crate::reads::{PointRead, ReadLimit, check_ranges_unchanged, trace_versions};
+use crate::store::{SavedStore, Store};
 use crate::usage::UsageTracker;
 use crate::waits::WaitReports;
 
@@ -32,7 +32,15 @@ struct DeferredRequest {
 
 pub struct Server {
     pub store: Store,
+    /// The layers of the previous process, until they are recovered or discarded.
+    pub saved_store: Mutex<Option<Arc<SavedStore>>>,
+    /// The log's timeline before the first record was replayed.
+    pub timeline: u64,
+    /// The lowest position that a session has leased.
+    pub oldest_snapshot_lsn: Mutex<Option<Lsn>>,
     pub cold: ColdReader,
+    pub disk_read_limit: ReadLimit,
+    pub cold_read_limit: ReadLimit,
     pub usage: UsageTracker,
     pub background_runtime: Handle,
     pub wait_reports: Mutex<WaitReports>,
@@ -46,10 +54,15 @@ pub struct Server {
 
 impl Server {
     /// Must be called on the background runtime.
-    pub fn new(store: Store, cold: ColdReader, locks: Locks, applied_lsn: Lsn) -> Self {
+    pub fn new(store: Store, cold: ColdReader, locks: Locks, applied_lsn: Lsn, timeline: u64) -> Self {
         Self {
             store,
+            saved_store: Mutex::default(),
+            timeline,
+            oldest_snapshot_lsn: Mutex::default(),
             cold,
+            disk_read_limit: ReadLimit::default(),
+            cold_read_limit: ReadLimit::default(),
             background_runtime: Handle::current(),
             usage: UsageTracker::new(),
             wait_reports: Mutex::default(),
@@ -125,7 +138,11 @@ impl Server {
                 let reads = read.keys.iter().map(|key| PointRead { table: read.table, key, returns_row: true });
                 self.read_rows(self.store.get_view(), reads, read.lsn, |versions| responder.send(versions));
             }
-            PageRequest::GetChanges(request, responder) => send_changes(self.store.get_view(), request, responder),
+            PageRequest::GetChanges(request, responder) => self.send_changes(request, responder),
+            PageRequest::GetLayerSummary(request, responder) => responder.send(self.summarize_layers(&request)),
+            PageRequest::CopyVersions(request, responder) => {
+                self.spawn_disk_read(move |server| server.export_versions(&request), |page| responder.send(page));
+            }
             PageRequest::Lock(request, responder) => {
                 if let Some(completion) = self.update_locks(|locks| locks.acquire_locks(request, responder)) {
                     self.complete_lock(completion);
@@ -206,7 +223,7 @@ impl Server {
         let view = self.store.get_view();
         tokio::task::spawn_blocking(move || {
             responder.send(epochs.and_then(|epochs| {
-                let is_below_horizon = request.snapshot_lsn < view.get_horizon(&request.shards)?;
+                let is_below_horizon = request.snapshot_lsn < view.get_min_base_lsn(&request.shards)?;
                 if !is_below_horizon {
                     check_ranges_unchanged(&view, &request)?;
                 }
@@ -252,6 +269,8 @@ fn get_required_lsn(request: &PageRequest) -> Lsn {
         PageRequest::Read(read, _) => read.lsn,
         PageRequest::GetChanges(request, _) => request.lsn,
         PageRequest::TraceVersions(request, _) => request.lsn,
+        PageRequest::GetLayerSummary(request, _) => request.lsn,
+        PageRequest::CopyVersions(request, _) => request.min_applied_lsn,
         PageRequest::Lock(request, _) => request.min_lsn.max(Lsn(request.transaction.session.0)),
         PageRequest::ValidateReads(request, _) if request.snapshot_lsn == Lsn::MAX => {
             Lsn(request.transaction.session.0)
@@ -274,6 +293,8 @@ pub fn reject_request(request: PageRequest, error: Error) {
         PageRequest::GetWaitEdges(_, responder) | PageRequest::ReportWaits(_, responder) => responder.send(Err(error)),
         PageRequest::GetWaitGraph(_, responder) => responder.send(Err(error)),
         PageRequest::TraceVersions(_, responder) => responder.send(Err(error)),
+        PageRequest::GetLayerSummary(_, responder) => responder.send(Err(error)),
+        PageRequest::CopyVersions(_, responder) => responder.send(Err(error)),
         PageRequest::GetBusyTables(_, responder) => responder.send(Err(error)),
     }
 }

@@ -15,8 +15,8 @@ const COUNT_INTERVAL: Duration = Duration::from_secs(10);
 pub struct TableUsage {
     /// An estimate of the point reads.
     pub read_count: u64,
-    /// The rows that were found in the column files.
-    pub cold_row_count: u64,
+    /// The rows that were found in the column files, and the scans that a resident copy would have made cheaper.
+    pub cold_read_count: u64,
 }
 
 struct Intervals {
@@ -39,8 +39,8 @@ impl UsageTracker {
         }
     }
 
-    pub fn record_cold_rows(&self, table: TableId, row_count: usize) {
-        self.0.lock().current.entry(table).or_default().cold_row_count += row_count as u64;
+    pub fn record_cold_reads(&self, table: TableId, read_count: usize) {
+        self.0.lock().current.entry(table).or_default().cold_read_count += read_count as u64;
     }
 
     /// Must be called at least once in each interval.
@@ -53,7 +53,7 @@ impl UsageTracker {
         for (&table, usage) in &intervals.current {
             let total = tables.entry(table).or_default();
             total.read_count += usage.read_count;
-            total.cold_row_count += usage.cold_row_count;
+            total.cold_read_count += usage.cold_read_count;
         }
         tables
     }

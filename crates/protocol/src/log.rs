@@ -218,6 +218,16 @@ pub struct LogStatus {
     pub truncated_lsn: Lsn,
 }
 
+/// [`AcceptDataLossRisk`] advances the term to a multiple of this, above any that a lost leader can have used.
+pub const OVERRIDE_TERM_STEP: u64 = 1 << 20;
+
+impl LogStatus {
+    /// Returns a number that changes with every [`AcceptDataLossRisk`], after which LSNs may be assigned again.
+    pub fn get_timeline(&self) -> u64 {
+        self.term / OVERRIDE_TERM_STEP
+    }
+}
+
 /// Prepares a node for a restart: moves the leadership, lock ownership or active role that its current process has
 /// to another node. Fails with `Unavailable` until that is done, so a retrying call returns on completion.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,8 @@
 //! Requests that page servers serve. A request for a shard that the server does not hold, or for locks that it does
 //! not own, fails with `WrongNode`. A request at a position that is not applied yet waits for it.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -25,6 +27,8 @@ define_service! {
         GetBusyTables -> Vec<(TableId, u64)>,
         ReportWaits -> Vec<WaitEdge>,
         TraceVersions -> Lsn,
+        GetLayerSummary -> LayerSummary,
+        CopyVersions -> VersionPage,
     }
 }
 
@@ -47,9 +51,12 @@ pub struct GetChanges {
     pub table: TableId,
     pub range: KeyRange,
     pub shards: ShardSet,
-    /// `None` means the server's eviction horizon.
+    /// `None` means the server's eviction horizon, or 0 if `tiered_lsn` is set and the table is resident.
     pub base_lsn: Option<Lsn>,
     pub lsn: Lsn,
+    /// Set by a caller that needs deletions only to mask column files, which it reads at this position or above. The
+    /// reply then has no deletion at or below it, and none at all if its base is 0.
+    pub tiered_lsn: Option<Lsn>,
     pub direction: Direction,
     pub max_count: u32,
 }
@@ -60,6 +67,68 @@ pub struct Changes {
     pub changes: ChangeBatch,
     /// If false, `changes` is not empty and the range continues after its last key.
     pub is_complete: bool,
+    /// The base is 0 and deletions above `tiered_lsn` may be missing, so the changes cannot mask column files.
+    pub lacks_deletions: bool,
+}
+
+/// Asks a replica what it can supply of `shards` at or below `lsn`, which it applies first.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetLayerSummary {
+    /// See [`crate::log::LogStatus::get_timeline`]. The request fails unless the replica started on the same one.
+    pub timeline: u64,
+    pub shards: ShardSet,
+    pub lsn: Lsn,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LayerSummary {
+    /// The requested shards that the replica serves with a horizon at or below the requested LSN.
+    pub shards: ShardSet,
+    /// The highest horizon among them.
+    pub horizon: Lsn,
+    /// The LSN above which the replica has every deletion. It is at least `horizon`.
+    pub min_base_lsn: Lsn,
+    pub tables: BTreeSet<TableId>,
+    /// The highest LSN of each layer.
+    pub max_lsns: Vec<Lsn>,
+}
+
+/// Returns the next page of a table's versions, in ascending key order and, within a key, descending LSN order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyVersions {
+    pub timeline: u64,
+    pub table: TableId,
+    pub shards: ShardSet,
+    /// Selects every version in (`base_lsn`, `lsn`]. `None` selects the newest version of each key whose newest version
+    /// is at or below `lsn`, as far as the replica has cached them.
+    pub base_lsn: Option<Lsn>,
+    pub lsn: Lsn,
+    pub min_applied_lsn: Lsn,
+    /// The key and LSN of the previous page's last version.
+    pub after: Option<(Bytes, Lsn)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VersionPage {
+    pub versions: ChangeBatch,
+    pub is_complete: bool,
+    pub limits: VersionLimits,
+}
+
+/// Which versions above its horizon a page server has discarded.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct VersionLimits {
+    /// Versions that were replaced at or below this LSN may be missing.
+    pub history_lsn: Lsn,
+    /// Deletions at or below this LSN may be missing, together with all earlier versions of their keys.
+    pub purged_lsn: Lsn,
+}
+
+impl VersionLimits {
+    #[must_use]
+    pub fn combine_with(self, other: Self) -> Self {
+        Self { history_lsn: self.history_lsn.max(other.history_lsn), purged_lsn: self.purged_lsn.max(other.purged_lsn) }
+    }
 }
 
 /// Follows the versions of a key back from the one committed at `lsn`, toward `base_lsn`. Returns a version's LSN since

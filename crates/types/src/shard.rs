@@ -65,6 +65,16 @@ impl ShardSet {
         self.0.iter().zip(other.0).all(|(own_word, other_word)| own_word & !other_word == 0)
     }
 
+    #[must_use]
+    pub fn intersect(&self, other: &ShardSet) -> ShardSet {
+        Self(std::array::from_fn(|index| self.0[index] & other.0[index]))
+    }
+
+    #[must_use]
+    pub fn subtract(&self, other: &ShardSet) -> ShardSet {
+        Self(std::array::from_fn(|index| self.0[index] & !other.0[index]))
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = ShardId> + use<> {
         let mut remaining = *self;
         std::iter::from_fn(move || {

@@ -2,7 +2,8 @@
 //!
 //! They are the rows of the column files committed at or below a base position B, masked by the page servers' changes
 //! in (B, L]. Any B from the eviction horizon to the watermark is correct. The horizon avoids object storage while a
-//! range is hot; the watermark spares the page servers a large scan.
+//! range is hot; the watermark spares the page servers a large scan. For a resident table B is 0, and the page
+//! servers return every row.
 
 use std::cmp::Ordering;
 
@@ -66,6 +67,7 @@ impl RangeScan {
                 base_lsn = Some(view.get_lsn());
             }
         }
+        let tiered_lsn = Some(store.get_watermark().min(lsn));
         Ok(Self {
             client,
             cold_options: OrderedScanOptions {
@@ -77,7 +79,7 @@ impl RangeScan {
                 ranges: column_ranges,
                 is_long: reads_ahead,
             },
-            request: GetChanges { table, range, shards, base_lsn, lsn, direction, max_count: 0 },
+            request: GetChanges { table, range, shards, base_lsn, lsn, tiered_lsn, direction, max_count: 0 },
             changes: ChangeBatch::default(),
             has_more_changes: true,
             cold_source: ColdSource::Unopened,
@@ -160,7 +162,8 @@ impl RangeScan {
 
     /// Reads the next page of changes. Every key before the page has been consumed from both sources.
     async fn fetch_changes(&mut self) -> Result<()> {
-        self.request.max_count = self.batch_rows.min(MAX_CHANGES_PER_REQUEST);
+        // Pages grow even if they hold only deletions, which add no row to a batch.
+        self.request.max_count = self.batch_rows.max(4 * self.request.max_count).min(MAX_CHANGES_PER_REQUEST);
         let remaining_range = self.request.range.clone();
         loop {
             if self.request.base_lsn == Some(self.request.lsn) {

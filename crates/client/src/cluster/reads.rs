@@ -66,6 +66,7 @@ impl Client {
             shards,
             base_lsn: Some(base_lsn),
             lsn,
+            tiered_lsn: None,
             direction,
             max_count: MAX_CHANGES_PER_REQUEST,
         };
@@ -83,19 +84,28 @@ impl Client {
     /// Without a base position each server uses its own horizon. The highest is a valid base for the whole page: a
     /// change below it is still its key's newest version.
     pub(super) async fn read_changes(&self, request: &mut GetChanges) -> Result<Changes> {
-        let mut replies = SmallVec::<[Changes; 1]>::new();
+        let mut replies = self.fetch_changes(request).await?;
+        let base_lsn = replies.iter().map(|reply| reply.base_lsn).max().unwrap_or_default();
+        if base_lsn > Lsn::ZERO && replies.iter().any(|reply| reply.lacks_deletions) {
+            replies = self.fetch_changes(&GetChanges { base_lsn: Some(base_lsn), ..request.clone() }).await?;
+        }
+        let page = merge_changes(replies, base_lsn, request.direction);
+        request.base_lsn = Some(page.base_lsn);
+        if let Some(last_change) = page.changes.get_last() {
+            request.range.advance_past(last_change.key, request.direction);
+        }
+        Ok(page)
+    }
+
+    async fn fetch_changes(&self, request: &GetChanges) -> Result<SmallVec<[Changes; 1]>> {
+        let mut replies = SmallVec::new();
         let build_request = |group: &ShardSet| GetChanges { shards: *group, ..request.clone() };
         let accept_reply = |_: &ShardSet, reply| {
             replies.push(reply);
             Ok(())
         };
         self.0.router.call_shards(request.shards, Target::AnyReplica, build_request, accept_reply).await?;
-        let page = merge_changes(replies, request.direction);
-        request.base_lsn = Some(page.base_lsn);
-        if let Some(last_change) = page.changes.get_last() {
-            request.range.advance_past(last_change.key, request.direction);
-        }
-        Ok(page)
+        Ok(replies)
     }
 }
 
@@ -104,16 +114,16 @@ pub(super) fn get_range_shards(range: &KeyRange) -> ShardSet {
 }
 
 /// Merges the replies of disjoint shards, up to the first key after which one of them continues.
-fn merge_changes(mut replies: SmallVec<[Changes; 1]>, direction: Direction) -> Changes {
+fn merge_changes(mut replies: SmallVec<[Changes; 1]>, base_lsn: Lsn, direction: Direction) -> Changes {
     if replies.len() == 1 {
         return replies.remove(0);
     }
-    let base_lsn = replies.iter().map(|reply| reply.base_lsn).max().unwrap_or_default();
+    let lacks_deletions = replies.iter().any(|reply| reply.lacks_deletions);
     let last_changes = replies.iter().filter(|reply| !reply.is_complete).filter_map(|reply| reply.changes.get_last());
     let bound = last_changes.map(|change| change.key).min_by(|left, right| direction.compare_keys(left, right));
     let is_before = |left: &Change<'_>, right: &Change<'_>| direction.compare_keys(left.key, right.key).is_lt();
     let changes = itertools::kmerge_by(replies.iter().map(|reply| reply.changes.iter()), is_before)
         .take_while(|change| bound.is_none_or(|bound| direction.compare_keys(change.key, bound).is_le()))
         .collect();
-    Changes { base_lsn, changes, is_complete: bound.is_none() }
+    Changes { base_lsn, changes, is_complete: bound.is_none(), lacks_deletions }
 }

@@ -6,6 +6,7 @@
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 use rand::Rng;
+use waterline_protocol::log::OVERRIDE_TERM_STEP;
 use waterline_types::{NodeName, Result, error};
 
 use super::{Consensus, ELECTION_TICKS, Envelope, PeerMessage};
@@ -13,9 +14,6 @@ use crate::entry::Incarnation;
 
 /// The timeout while no leader is believed to be alive. A pre-vote disturbs nothing, so it can be short.
 const LEADERLESS_TICKS: std::ops::Range<usize> = 1..7;
-
-/// An override moves to the next multiple of this term, above any term that an unreachable node has used.
-const OVERRIDE_TERM_STEP: u64 = 1 << 20;
 
 /// The votes granted in one campaign.
 #[derive(Debug, Default)]

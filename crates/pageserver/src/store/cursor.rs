@@ -26,6 +26,22 @@ pub struct ScanBounds {
     pub disk_access: DiskAccess,
 }
 
+impl ScanBounds {
+    /// Returns the bounds of a blocking forward scan of all keys, with a base of 0.
+    pub fn for_table(table: TableId, shards: ShardSet, lsn: Lsn, retained_lsn: Lsn) -> Self {
+        Self {
+            table,
+            range: KeyRange::ALL,
+            direction: Direction::Forward,
+            shards,
+            base_lsn: Lsn::ZERO,
+            lsn,
+            retained_lsn,
+            disk_access: DiskAccess::Blocking,
+        }
+    }
+}
+
 /// A position in one layer. It is always on a selected version.
 pub struct Cursor {
     pages: PageIterator,

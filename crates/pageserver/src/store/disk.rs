@@ -1,19 +1,20 @@
 //! The directory of layer files, its disk budget and the page cache.
 //!
-//! Layer files are derived from the log, so they are never synced and do not outlive the process.
+//! Layer files are derived from the log, so they are never synced.
 
 use std::fs::{self, File};
 use std::io::IoSliceMut;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use rustix::io::{Errno, ReadWriteFlags, preadv2};
+use parking_lot::Mutex;
+use rustix::io::{ReadWriteFlags, preadv2};
 use waterline_types::{Error, ErrorKind, Result, error};
 
 use super::StoreOptions;
-use super::layer_index::IndexBlock;
+use super::layer_index::{Extent, IndexBlock};
 use super::page::Page;
 
 /// The uncompressed size at which a page is closed.
@@ -24,6 +25,8 @@ const MEMORY_INDEX_PERCENT: u64 = 80;
 const LARGE_LAYER_INDEX_PERCENT: u64 = 60;
 /// A layer is large once its blocks in memory take this share of the index budget.
 const LARGE_LAYER_PERCENT: u64 = 3;
+/// Decoding a larger page, which has a wide row, would delay the other requests of the thread.
+const MAX_NON_BLOCKING_READ_BYTES: usize = 256 * 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskAccess {
@@ -61,17 +64,19 @@ pub struct Disk {
     /// The index blocks in memory, including those of files that are being written.
     block_memory_bytes: AtomicU64,
     next_file_id: AtomicU64,
+    /// The path and size of each dropped file. Any reader may drop one, and deleting a large file blocks for seconds.
+    unused_files: Mutex<Vec<(PathBuf, u64)>>,
     pub page_cache: quick_cache::sync::Cache<EntryId, CacheEntry, EntryWeighter>,
 }
 
 impl Disk {
-    /// Creates the directory. The files of an earlier process are deleted, so a stale disk equals an empty one.
-    pub fn create(options: &StoreOptions) -> Result<Arc<Self>> {
+    /// Creates the directory if it does not exist.
+    pub fn open(options: &StoreOptions) -> Result<Arc<Self>> {
         let StoreOptions { ref directory, disk_budget_bytes, page_cache_bytes, index_budget_bytes, .. } = *options;
-        if directory.exists() {
-            fs::remove_dir_all(directory).map_err(|error| describe_io_error(error, "delete", directory))?;
-        }
         fs::create_dir_all(directory).map_err(|error| describe_io_error(error, "create", directory))?;
+        let parse_id = |path: PathBuf| path.file_stem()?.to_str()?.parse::<u32>().ok();
+        let next_file_id =
+            list_files(directory)?.into_iter().filter_map(parse_id).max().map_or(0, |id| u64::from(id) + 1);
         let page_count = page_cache_bytes as usize / PAGE_BYTES;
         Ok(Arc::new(Self {
             directory: directory.to_owned(),
@@ -79,7 +84,8 @@ impl Disk {
             used_bytes: AtomicU64::new(0),
             index_budget_bytes,
             block_memory_bytes: AtomicU64::new(0),
-            next_file_id: AtomicU64::new(0),
+            next_file_id: AtomicU64::new(next_file_id),
+            unused_files: Mutex::default(),
             page_cache: quick_cache::sync::Cache::with_weighter(page_count, page_cache_bytes, EntryWeighter),
         }))
     }
@@ -88,15 +94,53 @@ impl Disk {
         self.used_bytes.load(Ordering::Relaxed)
     }
 
+    pub fn has_index_memory(&self) -> bool {
+        self.block_memory_bytes.load(Ordering::Relaxed) < self.index_budget_bytes * MEMORY_INDEX_PERCENT / 100
+    }
+
+    fn get_file_path(&self, id: u64) -> PathBuf {
+        self.directory.join(format!("{id:012}.layer"))
+    }
+
     pub fn create_file(self: &Arc<Self>) -> Result<LayerFile> {
         let id = self.next_file_id.fetch_add(1, Ordering::Relaxed);
-        let path = self.directory.join(format!("{id:012}.layer"));
+        let path = self.get_file_path(id);
         let file = File::create_new(&path).map_err(|error| describe_io_error(error, "create", &path))?;
-        Ok(LayerFile { disk: Arc::clone(self), id, path, file, byte_count: 0, block_memory_bytes: 0 })
+        Ok(LayerFile::new(self, id, file, 0))
+    }
+
+    pub fn open_file(self: &Arc<Self>, id: u64) -> Result<LayerFile> {
+        let path = self.get_file_path(id);
+        let opened = File::open(&path).and_then(|file| Ok((file.metadata()?.len(), file)));
+        let (byte_count, file) = opened.map_err(|error| describe_io_error(error, "open", &path))?;
+        self.used_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        Ok(LayerFile::new(self, id, file, byte_count))
+    }
+
+    pub fn delete_unused_files(&self) {
+        let unused_files = std::mem::take(&mut *self.unused_files.lock());
+        for (path, byte_count) in unused_files {
+            if let Err(error) = fs::remove_file(&path) {
+                tracing::warn!(path = %path.display(), %error, "cannot delete a layer file");
+            }
+            self.used_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+        }
+    }
+
+    /// Deletes every file in the directory that is not one of `used_paths`.
+    pub fn delete_other_files(&self, used_paths: &[PathBuf]) -> Result<()> {
+        self.delete_unused_files();
+        let mut paths = list_files(&self.directory)?.into_iter().filter(|path| !used_paths.contains(path));
+        paths.try_for_each(|path| fs::remove_file(&path).map_err(|error| describe_io_error(error, "delete", &path)))
     }
 }
 
-/// An append-only file. Dropping it deletes it and returns its bytes to the budget.
+fn list_files(directory: &Path) -> Result<Vec<PathBuf>> {
+    let paths = fs::read_dir(directory).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    paths.map_err(|error| describe_io_error(error, "list", directory))
+}
+
+/// An append-only file. Dropping it leaves it to [`Disk::delete_unused_files`].
 pub struct LayerFile {
     pub disk: Arc<Disk>,
     pub id: u64,
@@ -104,10 +148,25 @@ pub struct LayerFile {
     file: File,
     pub byte_count: u64,
     block_memory_bytes: u64,
+    /// The stored checkpoint names the file, so it outlives the store.
+    pub is_in_checkpoint: AtomicBool,
 }
 
 impl LayerFile {
-    /// Returns whether the index budget has room for another block of this file in memory.
+    fn new(disk: &Arc<Disk>, id: u64, file: File, byte_count: u64) -> Self {
+        let path = disk.get_file_path(id);
+        Self {
+            disk: Arc::clone(disk),
+            id,
+            path,
+            file,
+            byte_count,
+            block_memory_bytes: 0,
+            is_in_checkpoint: false.into(),
+        }
+    }
+
+    /// Returns whether the index budget has space for another block of this file in memory.
     pub fn can_keep_block_in_memory(&self) -> bool {
         let get_share = |percent| self.disk.index_budget_bytes * percent / 100;
         let is_large = self.block_memory_bytes > get_share(LARGE_LAYER_PERCENT);
@@ -133,32 +192,40 @@ impl LayerFile {
         self.file.write_all_at(bytes, offset).map_err(|error| describe_io_error(error, "write", &self.path))
     }
 
+    pub fn read_extent(&self, Extent { offset, length, checksum }: Extent, access: DiskAccess) -> Result<Vec<u8>> {
+        let stored = self.read_bytes(offset, length as usize, access)?;
+        if crc32c::crc32c(&stored) != checksum {
+            return Err(error!(Corrupt, "checksum mismatch at offset {offset} of {}", self.path.display()));
+        }
+        Ok(stored)
+    }
+
     pub fn read_bytes(&self, offset: u64, length: usize, access: DiskAccess) -> Result<Vec<u8>> {
         let mut bytes = vec![0; length];
-        if access == DiskAccess::NonBlocking {
-            match preadv2(&self.file, &mut [IoSliceMut::new(&mut bytes)], offset, ReadWriteFlags::NOWAIT) {
-                Ok(read_length) if read_length == length => return Ok(bytes),
-                Ok(_) | Err(Errno::AGAIN) => return Err(Error::new(ErrorKind::Unavailable, "the read would block")),
-                // The file system does not support the flag, or the read fails again below.
-                Err(_) => {}
-            }
+        if access == DiskAccess::Blocking {
+            self.file
+                .read_exact_at(&mut bytes, offset)
+                .map_err(|error| describe_io_error(error, "read", &self.path))?;
+        } else if length > MAX_NON_BLOCKING_READ_BYTES
+            || preadv2(&self.file, &mut [IoSliceMut::new(&mut bytes)], offset, ReadWriteFlags::NOWAIT) != Ok(length)
+        {
+            // A real error occurs again in the blocking read that follows.
+            return Err(Error::new(ErrorKind::Unavailable, "the read would block"));
         }
-        self.file.read_exact_at(&mut bytes, offset).map_err(|error| describe_io_error(error, "read", &self.path))?;
         Ok(bytes)
     }
 }
 
 impl Drop for LayerFile {
     fn drop(&mut self) {
-        if let Err(error) = fs::remove_file(&self.path) {
-            tracing::warn!(path = %self.path.display(), %error, "cannot delete a layer file");
+        if !*self.is_in_checkpoint.get_mut() {
+            self.disk.unused_files.lock().push((std::mem::take(&mut self.path), self.byte_count));
         }
-        self.disk.used_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
         self.disk.block_memory_bytes.fetch_sub(self.block_memory_bytes, Ordering::Relaxed);
     }
 }
 
-fn describe_io_error(error: std::io::Error, operation: &str, path: &Path) -> Error {
+pub fn describe_io_error(error: std::io::Error, operation: &str, path: &Path) -> Error {
     let Error { kind, message } = error.into();
     Error::new(kind, format!("cannot {operation} {}: {message}", path.display()))
 }

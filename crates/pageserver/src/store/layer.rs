@@ -5,34 +5,75 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::SystemTime;
 
+use serde::{Deserialize, Serialize};
 use waterline_types::{ErrorKind, Lsn, Result, TableId, error};
 
 use super::cursor::{PageIterator, ScanBounds};
-use super::disk::{CacheEntry, DiskAccess, LayerFile};
+use super::disk::{CacheEntry, Disk, DiskAccess, LayerFile};
 use super::filter::KeyHash;
-use super::layer_index::{BlockLocation, Extent, IndexBlock, PageHandle, TableIndex};
+use super::layer_index::{BlockHandle, Extent, IndexBlock, PageHandle, TableIndex};
 use super::page::Page;
 use super::{KeyRead, Probe, Version};
 
-pub struct Layer {
-    pub file: LayerFile,
-    pub tables: BTreeMap<TableId, TableIndex>,
+/// The magic number and the format version.
+pub const FILE_HEADER: &[u8] = b"WLLAYER\x02";
+
+/// What a checkpoint records of a layer file.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct LayerDescriptor {
+    pub file_id: u64,
+    /// The top level of each table's index.
+    pub footer: Extent,
     pub max_lsn: Lsn,
     /// See [`Page::decode`].
     pub lsn_offset: Lsn,
+    /// When its oldest contents were written or last purged.
+    pub purge_time: SystemTime,
+}
+
+pub struct Layer {
+    pub file: LayerFile,
+    pub descriptor: LayerDescriptor,
+    pub tables: BTreeMap<TableId, TableIndex>,
     pub memory_bytes: usize,
     /// Set by the first failed read. The layer is then evicted as soon as the column files cover it.
     pub is_damaged: AtomicBool,
 }
 
 impl Layer {
-    pub fn probe_key(&self, read: &KeyRead<'_>, hash: KeyHash) -> Result<Probe> {
+    pub fn new(file: LayerFile, descriptor: LayerDescriptor, tables: BTreeMap<TableId, TableIndex>) -> Self {
+        let memory_bytes = tables.values().map(TableIndex::get_memory_bytes).sum();
+        Self { file, descriptor, tables, memory_bytes, is_damaged: false.into() }
+    }
+
+    /// Opens the file of an earlier process. Its pages are verified as they are read.
+    pub fn open(disk: &Arc<Disk>, descriptor: LayerDescriptor) -> Result<Self> {
+        let mut file = disk.open_file(descriptor.file_id)?;
+        if file.read_bytes(0, FILE_HEADER.len(), DiskAccess::Blocking)? != FILE_HEADER {
+            return Err(error!(Corrupt, "{} is not a layer file of format version 2", file.path.display()));
+        }
+        let mut tables: BTreeMap<TableId, TableIndex> =
+            postcard::from_bytes(&file.read_extent(descriptor.footer, DiskAccess::Blocking)?)?;
+        for handle in tables.values_mut().flat_map(TableIndex::iter_handles_mut) {
+            if handle.is_large && disk.has_index_memory() {
+                let stored = file.read_extent(handle.extent, DiskAccess::Blocking)?;
+                let block = IndexBlock::decode(&stored, descriptor.lsn_offset)?;
+                file.reserve_block_memory(&block);
+                handle.block = Some(Arc::new(block));
+            }
+        }
+        Ok(Self::new(file, descriptor, tables))
+    }
+
+    /// Ignores the versions above `max_lsn`.
+    pub fn probe_key(&self, read: &KeyRead<'_>, hash: KeyHash, max_lsn: Lsn) -> Result<Probe> {
         let KeyRead { table, key, lsn, .. } = *read;
         let Some(index) = self.tables.get(&table).filter(|index| key >= &index.min_key[..]) else {
             return Ok(Probe::default());
         };
-        Ok(match self.find_version(index, read, hash, Lsn::MAX)? {
+        Ok(match self.find_version(index, read, hash, max_lsn)? {
             Some(newest) if newest.lsn > lsn => {
                 Probe { version: self.find_version(index, read, hash, lsn)?, has_newer_version: true }
             }
@@ -43,8 +84,8 @@ impl Layer {
     #[inline]
     fn find_version(&self, index: &TableIndex, read: &KeyRead<'_>, hash: KeyHash, lsn: Lsn) -> Result<Option<Version>> {
         let key = read.key;
-        let Some(location) = index.blocks.find_target(key, lsn) else { return Ok(None) };
-        let block = self.get_block(location, true, read.disk_access)?;
+        let Some(block_handle) = index.blocks.find_target(key, lsn) else { return Ok(None) };
+        let block = self.get_block(block_handle, true, read.disk_access)?;
         if !block.filter.may_contain(hash) {
             return Ok(None);
         }
@@ -66,16 +107,16 @@ impl Layer {
     #[inline]
     fn get_block<'a>(
         &self,
-        location: &'a BlockLocation,
+        handle: &'a BlockHandle,
         should_cache: bool,
         access: DiskAccess,
     ) -> Result<Cow<'a, Arc<IndexBlock>>> {
-        let extent = match location {
-            BlockLocation::Memory(block) => return Ok(Cow::Borrowed(block)),
-            BlockLocation::File(extent) => *extent,
-        };
-        let decode = |stored: &[u8]| Ok(CacheEntry::Block(Arc::new(IndexBlock::decode(stored, self.lsn_offset)?)));
-        match self.load_entry(extent, should_cache, access, decode)? {
+        if let Some(block) = &handle.block {
+            return Ok(Cow::Borrowed(block));
+        }
+        let decode =
+            |stored: &[u8]| Ok(CacheEntry::Block(Arc::new(IndexBlock::decode(stored, self.descriptor.lsn_offset)?)));
+        match self.load_entry(handle.extent, should_cache, access, decode)? {
             CacheEntry::Block(block) => Ok(Cow::Owned(block)),
             CacheEntry::Page(_) => unreachable!("the offset of a block names a block"),
         }
@@ -87,7 +128,7 @@ impl Layer {
                 let (path, offset) = (self.file.path.display(), handle.extent.offset);
                 error!(Corrupt, "cannot decompress the page at offset {offset} of {path}: {error}")
             })?;
-            Ok(CacheEntry::Page(Arc::new(Page::decode(bytes.into(), self.lsn_offset)?)))
+            Ok(CacheEntry::Page(Arc::new(Page::decode(bytes.into(), self.descriptor.lsn_offset)?)))
         };
         match self.load_entry(handle.extent, should_cache, access, decode)? {
             CacheEntry::Page(page) => Ok(page),
@@ -106,7 +147,7 @@ impl Layer {
         if should_cache && let Some(entry) = cache.get(&id) {
             return Ok(entry);
         }
-        let entry = self.read_extent(extent, access).and_then(|stored| decode(&stored)).inspect_err(|error| {
+        let entry = self.file.read_extent(extent, access).and_then(|stored| decode(&stored)).inspect_err(|error| {
             if error.kind != ErrorKind::Unavailable && !self.is_damaged.swap(true, Ordering::Relaxed) {
                 tracing::error!(%error, "a layer is damaged and will be evicted");
                 metrics::counter!("waterline_pageserver_damaged_layers_total").increment(1);
@@ -116,14 +157,6 @@ impl Layer {
             cache.insert(id, entry.clone());
         }
         Ok(entry)
-    }
-
-    fn read_extent(&self, Extent { offset, length, checksum }: Extent, access: DiskAccess) -> Result<Vec<u8>> {
-        let stored = self.file.read_bytes(offset, length as usize, access)?;
-        if crc32c::crc32c(&stored) != checksum {
-            return Err(error!(Corrupt, "checksum mismatch at offset {offset} of {}", self.file.path.display()));
-        }
-        Ok(stored)
     }
 }
 
@@ -147,8 +180,8 @@ impl PageScan {
                 return layer.get_page(handle, std::mem::take(&mut self.should_cache), bounds.disk_access).map(Some);
             }
             let blocks = &layer.tables[&bounds.table].blocks;
-            let Some(location) = blocks.take_next_target(&mut self.block_indexes, bounds) else { return Ok(None) };
-            let block = layer.get_block(location, self.should_cache, bounds.disk_access)?.into_owned();
+            let Some(handle) = blocks.take_next_target(&mut self.block_indexes, bounds) else { return Ok(None) };
+            let block = layer.get_block(handle, self.should_cache, bounds.disk_access)?.into_owned();
             let page_indexes = block.pages.find_runs(bounds);
             self.open_block = Some((block, page_indexes));
         }

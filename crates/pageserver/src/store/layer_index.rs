@@ -1,7 +1,7 @@
 //! The index of one table in a layer. Its top level selects a block, and a block has a filter and selects a page.
 //!
-//! Blocks stay in memory while the index budget lasts. The others are stored in the layer file and read through the
-//! page cache, so the disk budget, not memory, limits the rows that a server holds.
+//! Every block is stored in the layer file, and also stays in memory while the index budget lasts. The others are read
+//! through the page cache, so the disk budget, not memory, limits the rows that a server holds.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -174,35 +174,43 @@ impl IndexBlock {
     }
 }
 
-#[derive(Debug)]
-pub enum BlockLocation {
-    Memory(Arc<IndexBlock>),
-    File(Extent),
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BlockHandle {
+    pub extent: Extent,
+    /// The block was sized to stay in memory.
+    pub is_large: bool,
+    #[serde(skip)]
+    pub block: Option<Arc<IndexBlock>>,
 }
 
 /// It has at least one block.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct TableIndex {
     pub min_key: Vec<u8>,
-    pub blocks: SortedRuns<BlockLocation>,
+    pub blocks: SortedRuns<BlockHandle>,
 }
 
 impl TableIndex {
+    /// Returns the least and the greatest key.
+    pub fn get_key_bounds(&self) -> [&[u8]; 2] {
+        [&self.min_key, self.blocks.get_last_entry(self.blocks.runs.last().expect("a table has a block")).key]
+    }
+
+    pub fn iter_handles_mut(&mut self) -> impl Iterator<Item = &mut BlockHandle> {
+        self.blocks.runs.iter_mut().map(|run| &mut run.target)
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
-        let get_block_bytes = |run: &Run<BlockLocation>| match &run.target {
-            BlockLocation::Memory(block) => block.get_memory_bytes(),
-            BlockLocation::File(_) => 0,
-        };
+        let get_block_bytes =
+            |run: &Run<BlockHandle>| run.target.block.as_deref().map_or(0, IndexBlock::get_memory_bytes);
         size_of::<Self>() + self.blocks.get_memory_bytes() + self.blocks.runs.iter().map(get_block_bytes).sum::<usize>()
     }
 
     /// Adds `offset` to the LSNs in memory. Those in the file get it from [`IndexBlock::decode`].
     pub fn add_lsn_offset(&mut self, offset: Lsn) {
         self.blocks.add_lsn_offset(offset);
-        for run in &mut self.blocks.runs {
-            if let BlockLocation::Memory(block) = &mut run.target {
-                Arc::get_mut(block).expect("the layer has no reader yet").pages.add_lsn_offset(offset);
-            }
+        for block in self.iter_handles_mut().filter_map(|handle| handle.block.as_mut()) {
+            Arc::get_mut(block).expect("the layer has no reader yet").pages.add_lsn_offset(offset);
         }
     }
 }

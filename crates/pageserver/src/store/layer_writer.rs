@@ -2,17 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::SystemTime;
 
-use waterline_types::{Lsn, Result, TableId, error};
+use waterline_types::{Lsn, Result, ShardSet, TableId, WriteBatch, error};
 
 use super::disk::{Disk, LayerFile, PAGE_BYTES};
 use super::filter::{Filter, KeyHash};
-use super::layer::Layer;
-use super::layer_index::{BlockLocation, Extent, IndexBlock, LsnBounds, PageHandle, SortedRuns, TableIndex};
+use super::layer::{FILE_HEADER, Layer, LayerDescriptor};
+use super::layer_index::{BlockHandle, Extent, IndexBlock, LsnBounds, PageHandle, SortedRuns, TableIndex};
 use super::page::Entry;
 
-/// The magic number and the format version.
-const FILE_HEADER: &[u8] = b"WLLAYER\x01";
 /// The pages and keys at which a block in memory ends. Few large blocks make the search for a filter short.
 const MEMORY_BLOCK_LIMITS: (usize, usize) = (1024, 128 * 1024);
 /// The same for a block in the file, which is then about as large as a page.
@@ -83,16 +82,31 @@ impl LayerWriter {
         Ok(())
     }
 
+    /// Adds the writes in `shards` of an intent record, with LSN 0.
+    pub fn push_intent(&mut self, writes: &WriteBatch, shards: &ShardSet) -> Result<()> {
+        let mut writes = writes.iter().filter(|write| shards.contains(write.shard));
+        writes.try_for_each(|write| {
+            self.push_entry(write.table, Entry { key: write.key, lsn: Lsn::ZERO, row: write.row })
+        })
+    }
+
+    pub fn get_byte_count(&self) -> u64 {
+        self.file.byte_count + self.write_buffer.len() as u64
+    }
+
     /// Completes the layer, adding `lsn_offset` to the LSN of every entry.
     pub fn finish_layer(mut self, lsn_offset: Lsn) -> Result<Layer> {
         self.finish_table()?;
-        self.file.append_bytes(&self.write_buffer)?;
         self.tables.values_mut().for_each(|index| index.add_lsn_offset(lsn_offset));
+        let footer_start = self.write_buffer.len();
+        self.write_buffer.append(&mut postcard::to_stdvec(&self.tables)?);
+        let footer = self.finish_extent(footer_start)?;
+        self.file.append_bytes(&self.write_buffer)?;
         let max_lsn = self.tables.values().map(|index| index.blocks.get_lsn_bounds().max).max().unwrap_or_default();
         metrics::counter!("waterline_pageserver_layer_written_bytes_total").increment(self.file.byte_count);
-        let memory_bytes = self.tables.values().map(TableIndex::get_memory_bytes).sum();
-        let Self { file, tables, .. } = self;
-        Ok(Layer { file, tables, max_lsn, lsn_offset, memory_bytes, is_damaged: false.into() })
+        let descriptor =
+            LayerDescriptor { file_id: self.file.id, footer, max_lsn, lsn_offset, purge_time: SystemTime::now() };
+        Ok(Layer::new(self.file, descriptor, self.tables))
     }
 
     fn finish_page(&mut self) -> Result<()> {
@@ -126,15 +140,15 @@ impl LayerWriter {
         let block = IndexBlock { pages: self.pages.take_runs(), filter: Filter::build(&self.key_hashes) };
         self.key_hashes.clear();
         let lsns = block.pages.get_lsn_bounds();
-        let location = if self.is_block_in_memory {
+        let start = self.write_buffer.len();
+        block.encode(&mut self.write_buffer)?;
+        let mut handle =
+            BlockHandle { extent: self.finish_extent(start)?, is_large: self.is_block_in_memory, block: None };
+        if self.is_block_in_memory {
             self.file.reserve_block_memory(&block);
-            BlockLocation::Memory(Arc::new(block))
-        } else {
-            let start = self.write_buffer.len();
-            block.encode(&mut self.write_buffer)?;
-            BlockLocation::File(self.finish_extent(start)?)
-        };
-        self.index.blocks.push_run(&self.last_key, lsns, location);
+            handle.block = Some(Arc::new(block));
+        }
+        self.index.blocks.push_run(&self.last_key, lsns, handle);
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use super::filter::KeyHash;
 use super::key_index::KeyIndex;
 use super::memory_scan::OrderedIndex;
 use super::page::Entry;
-use super::{KeyRead, Probe, Version};
+use super::{KeyRead, Probe, ReplayPosition, Version};
 
 /// No version, or no row.
 const NONE: u32 = u32::MAX;
@@ -135,13 +135,15 @@ pub struct MemoryTable {
     /// An index is locked before `contents`.
     pub ordered_indexes: Mutex<BTreeMap<TableId, Arc<RwLock<OrderedIndex>>>>,
     capacity_bytes: usize,
+    /// Every commit through this position is in an older layer.
+    pub start_position: ReplayPosition,
 }
 
 impl MemoryTable {
     /// Reserving the arena keeps its reallocation out of replay.
-    pub fn with_capacity(byte_count: usize) -> Self {
-        let contents = Contents { arena: Arena(Vec::with_capacity(byte_count)), ..Contents::default() };
-        Self { contents: RwLock::new(contents), ordered_indexes: Mutex::default(), capacity_bytes: byte_count }
+    pub fn new(capacity_bytes: usize, start_position: ReplayPosition) -> Self {
+        let contents = Contents { arena: Arena(Vec::with_capacity(capacity_bytes)), ..Contents::default() };
+        Self { contents: RwLock::new(contents), ordered_indexes: Mutex::default(), capacity_bytes, start_position }
     }
 
     /// Faults in the next part of the arena on the calling thread. On a virtual machine the first write to a huge page
@@ -161,6 +163,17 @@ impl MemoryTable {
 
     pub fn is_full(&self, contents: &Contents) -> bool {
         contents.get_memory_bytes() >= self.capacity_bytes
+    }
+
+    /// `entry` was its key's newest version at a time when this table was active. Any later version is in this table,
+    /// or the table has been frozen; in both cases nothing is cached.
+    pub fn cache_version(&self, table: TableId, entry: Entry<'_>) {
+        let mut contents = self.contents.write();
+        let has_capacity = !contents.is_frozen && !self.is_full(&contents);
+        let hash = KeyHash::new(table, entry.key);
+        if has_capacity && contents.find_key(table, entry.key, hash).is_none() {
+            contents.insert_versions(&[(table, hash, entry)]);
+        }
     }
 
     #[inline]

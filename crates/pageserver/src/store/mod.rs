@@ -3,44 +3,61 @@
 //! **Invariant.** If a version of a key is visible in a layer, every later version of that key is visible in the same
 //! layer or a newer one. Replay appends in log order, only a key's newest version is ever cached, and eviction removes
 //! the oldest layer. So the first version at or below L that a read finds is correct even below the horizon, and
-//! evicting a version never uncovers an older one.
+//! evicting a version never uncovers an older one. Merges and purges drop only versions that were replaced at or below
+//! the view's `history_lsn`, below which nothing is read.
 
+mod backfill;
+mod checkpoint;
 mod cursor;
+mod deleted_ranges;
 mod disk;
+mod eviction;
 mod filter;
 mod key_index;
 mod layer;
 mod layer_index;
+mod layer_map;
 mod layer_writer;
 mod maintenance;
 mod memory_scan;
 mod memory_table;
 mod page;
+mod row_scan;
+mod stacked_layer;
 mod view;
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::RwLock;
-use waterline_types::{Lsn, Result, SHARD_COUNT, ShardSet, TableId, WriteBatch};
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+use waterline_types::{Lsn, Result, ShardSet, TableId, WriteBatch};
 
+pub use self::backfill::CopiedVersions;
+use self::checkpoint::CheckpointState;
+pub use self::checkpoint::{Lineage, SavedStore};
 pub use self::cursor::ScanBounds;
 use self::disk::Disk;
 pub use self::disk::DiskAccess;
+pub use self::eviction::StoreUsage;
 pub use self::filter::KeyHash;
+use self::layer_map::LayerMap;
 pub use self::layer_writer::LayerWriter;
-pub use self::maintenance::StoreUsage;
+pub use self::maintenance::HistoryLimit;
 use self::memory_table::MemoryTable;
 pub use self::page::Entry;
-pub use self::view::{Lookup, View};
-use self::view::{ResidentTable, Source, StackedLayer};
+pub use self::row_scan::RowScanResult;
+use self::stacked_layer::{Source, StackedLayer};
+use self::view::ResidentTable;
+pub use self::view::{Lookup, RowCacheWriter, View};
 
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
     pub directory: PathBuf,
     pub disk_budget_bytes: u64,
+    /// The size of the linked layer files above which the oldest is evicted.
+    pub eviction_bytes: u64,
     /// The size at which the memory table is frozen and flushed.
     pub memory_table_bytes: u64,
     pub page_cache_bytes: u64,
@@ -54,6 +71,14 @@ pub struct KeyRead<'a> {
     pub key: &'a [u8],
     pub lsn: Lsn,
     pub disk_access: DiskAccess,
+}
+
+/// A position through which the log was applied.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplayPosition {
+    pub lsn: Lsn,
+    /// At most `lsn`, and below the intents of every transaction that is undecided at `lsn`.
+    pub restart_lsn: Lsn,
 }
 
 /// A version of a key. `row` is `None` for a deletion.
@@ -73,20 +98,20 @@ pub struct Store {
     options: StoreOptions,
     disk: Arc<Disk>,
     view: RwLock<Arc<View>>,
+    replay_position: Mutex<ReplayPosition>,
+    checkpoint: Mutex<CheckpointState>,
 }
 
 impl Store {
-    /// Creates an empty store that serves no shard.
-    pub fn create(options: StoreOptions) -> Result<Self> {
-        let disk = Disk::create(&options)?;
-        let view = View {
-            active: Arc::new(MemoryTable::with_capacity(options.memory_table_bytes as usize)),
-            layers: Vec::new(),
-            resident_tables: BTreeMap::new(),
-            horizons: vec![Lsn::MAX; SHARD_COUNT],
-            evicted_lsn: Lsn::ZERO,
-        };
-        Ok(Self { options, disk, view: RwLock::new(Arc::new(view)) })
+    fn new(options: StoreOptions, disk: Arc<Disk>) -> Self {
+        let active = MemoryTable::new(options.memory_table_bytes as usize, ReplayPosition::default());
+        let view = RwLock::new(Arc::new(View::new(active)));
+        Self { options, disk, view, replay_position: Mutex::default(), checkpoint: Mutex::default() }
+    }
+
+    /// Records that every commit through `position` has been applied.
+    pub fn set_replay_position(&self, position: ReplayPosition) {
+        *self.replay_position.lock() = position;
     }
 
     pub fn get_view(&self) -> Arc<View> {
@@ -108,6 +133,7 @@ impl Store {
         contents.insert_versions(&versions);
         let is_full = view.active.is_full(&contents);
         drop(contents);
+        view.deleted_ranges.record_writes(versions.iter().map(|(table, _, entry)| (*table, entry.key)));
         drop(view);
         if is_full {
             self.freeze_memory_table();
@@ -134,22 +160,24 @@ impl Store {
     /// Links the intents of a transaction, which were written with LSN 0, at the LSN of its commit.
     /// Only the versions in `shards` become visible.
     pub fn commit_intents(&self, writer: LayerWriter, commit_lsn: Lsn, shards: ShardSet) -> Result<()> {
-        let layer = StackedLayer { shards, ..StackedLayer::new(Source::File(writer.finish_layer(commit_lsn)?.into())) };
+        let layer = StackedLayer::from_file(writer.finish_layer(commit_lsn)?, shards);
         self.update_view(|view| {
             self.freeze_active(view);
+            layer.list_tables().into_iter().for_each(|table| view.deleted_ranges.clear_table(table));
             view.layers.insert(0, layer);
         });
         Ok(())
     }
 
-    /// Links every row of `table` in `shards` at `lsn`, unless one of the shards has a horizon above `lsn`.
+    /// Links every row of `table` in `shards` at `lsn`, unless changes above `lsn` were evicted or purged.
     /// The store must have applied `lsn`. Returns whether the table is now resident.
     pub fn add_resident_table(&self, table: TableId, writer: LayerWriter, lsn: Lsn, shards: ShardSet) -> Result<bool> {
-        let layer = StackedLayer { shards, ..StackedLayer::new(Source::File(writer.finish_layer(Lsn::ZERO)?.into())) };
+        let layer = StackedLayer::from_file(writer.finish_layer(Lsn::ZERO)?, shards);
         Ok(self.update_view(|view| {
-            let is_usable = view.get_horizon(&shards).is_ok_and(|horizon| horizon <= lsn);
+            let is_usable = view.get_min_base_lsn(&shards).is_ok_and(|base_lsn| base_lsn <= lsn);
             if is_usable {
                 view.resident_tables.insert(table, ResidentTable { layer, lsn });
+                view.deleted_ranges.clear_table(table);
             }
             is_usable
         }))
@@ -162,7 +190,9 @@ impl Store {
     /// Starts to serve `shards`, of which the store has every version above `start_lsn` that it has not evicted.
     /// The column files must cover `start_lsn`.
     pub fn serve_shards(&self, shards: &ShardSet, start_lsn: Lsn) {
-        self.update_view(|view| shards.iter().for_each(|shard| view.set_horizon(shard, start_lsn)));
+        self.update_view(|view| {
+            shards.iter().for_each(|shard| view.horizons[shard.to_index()] = start_lsn.max(view.evicted_lsn));
+        });
     }
 
     /// Stops serving `shards` and hides their versions, which would be stale if a shard returned.
@@ -172,7 +202,7 @@ impl Store {
             for shard in shards.iter() {
                 view.horizons[shard.to_index()] = Lsn::MAX;
                 let resident_layers = view.resident_tables.values_mut().map(|table| &mut table.layer);
-                view.layers.iter_mut().chain(resident_layers).for_each(|layer| layer.shards.remove(shard));
+                view.layers.iter_mut().chain(resident_layers).for_each(|layer| layer.visibility.shards.remove(shard));
             }
         });
     }
@@ -181,8 +211,10 @@ impl Store {
         let mut current = self.view.write();
         let mut view = View::clone(&current);
         let result = update(&mut view);
+        view.layer_map = Arc::new(LayerMap::build(&view.layers));
+        self.mark_aging_layers(&mut view);
         let previous = std::mem::replace(&mut *current, Arc::new(view));
-        // Dropping a view can delete files and unmap memory, which must not block readers.
+        // Dropping a view can unmap memory, which must not block readers.
         drop(current);
         drop(previous);
         result
@@ -193,10 +225,10 @@ impl Store {
         contents.is_frozen = true;
         let key_count = contents.get_key_count();
         drop(contents);
-        let successor = MemoryTable::with_capacity(self.options.memory_table_bytes as usize);
+        let successor = MemoryTable::new(self.options.memory_table_bytes as usize, *self.replay_position.lock());
         let frozen = std::mem::replace(&mut view.active, Arc::new(successor));
         if key_count > 0 {
-            view.layers.insert(0, StackedLayer::new(Source::Memory(frozen)));
+            view.layers.insert(0, StackedLayer::new(Source::Memory(frozen), ShardSet::ALL));
         }
     }
 }

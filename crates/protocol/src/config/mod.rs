@@ -142,7 +142,7 @@ impl Default for Settings {
             retry_timeout_ms: 30_000,
             max_row_waiters: std::num::NonZeroUsize::new(4096).expect("the constant is not zero"),
             resident_tables: Vec::new(),
-            max_resident_table_rows: 2_000_000,
+            max_resident_table_rows: 10_000_000_000,
             page_server_request_threads: None,
             log_threads: None,
             request_batching: RequestBatching::Remote,

@@ -1,0 +1,156 @@
+//! The use of the budgets, and the eviction of layers that keeps them.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use waterline_types::{Lsn, Result, ShardSet, TableId};
+
+use super::stacked_layer::StackedLayer;
+use super::view::{ResidentTable, View};
+use super::{ScanBounds, Store};
+
+/// Layers beyond this share of the disk budget are aging.
+const AGING_PERCENT: u64 = 45;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StoreUsage {
+    /// All layer files, including those that are being written and those that only a reader still uses.
+    pub disk_bytes: u64,
+    /// The layer files of the current view.
+    pub linked_bytes: u64,
+    pub index_bytes: u64,
+    pub active_bytes: u64,
+    pub page_cache_bytes: u64,
+    /// The memory of the frozen memory tables.
+    pub unflushed_bytes: u64,
+    /// The disk bytes of the layers that reach above the watermark.
+    pub untiered_bytes: u64,
+    pub layer_count: usize,
+    pub resident_bytes: u64,
+    pub resident_table_count: usize,
+    pub evicted_lsn: Lsn,
+}
+
+impl Store {
+    pub fn get_usage(&self, watermark: Lsn) -> StoreUsage {
+        let view = self.get_view();
+        let mut usage = StoreUsage {
+            disk_bytes: self.disk.get_used_bytes(),
+            linked_bytes: view.iter_all_layers().map(StackedLayer::get_disk_bytes).sum(),
+            page_cache_bytes: self.disk.page_cache.weight(),
+            active_bytes: view.active.contents.read().get_memory_bytes() as u64,
+            resident_table_count: view.resident_tables.len(),
+            layer_count: view.layers.len(),
+            evicted_lsn: view.evicted_lsn,
+            ..StoreUsage::default()
+        };
+        for layer in &view.layers {
+            let bytes = if layer.get_file().is_some() { &mut usage.index_bytes } else { &mut usage.unflushed_bytes };
+            *bytes += layer.get_memory_bytes();
+            usage.untiered_bytes += if layer.get_max_lsn() > watermark { layer.get_disk_bytes() } else { 0 };
+        }
+        for table in view.resident_tables.values() {
+            usage.index_bytes += table.layer.get_memory_bytes();
+            usage.resident_bytes += table.layer.get_disk_bytes();
+        }
+        usage
+    }
+
+    pub(super) fn mark_aging_layers(&self, view: &mut View) {
+        let mut disk_bytes = view.resident_tables.values().map(|table| table.layer.get_disk_bytes()).sum::<u64>();
+        for layer in view.layers.iter_mut().filter(|layer| layer.get_file().is_some()) {
+            layer.is_aging = disk_bytes > self.disk.budget_bytes / 100 * AGING_PERCENT;
+            disk_bytes += layer.get_disk_bytes();
+        }
+    }
+
+    /// Returns whether the linked layers exceed a budget or one is damaged. Files that are no longer linked do not
+    /// count, since evicting more layers would not free them sooner.
+    pub fn needs_eviction(&self) -> bool {
+        let usage = self.get_usage(Lsn::MAX);
+        usage.linked_bytes > self.options.eviction_bytes
+            || usage.index_bytes > self.options.index_budget_bytes
+            || self.get_view().iter_all_layers().any(StackedLayer::is_damaged)
+    }
+
+    /// Evicts a damaged resident table, or else the oldest layer if it is entirely at or below `watermark`, which the
+    /// store must have applied. Returns whether it evicted anything.
+    pub fn evict_oldest_layer(&self, watermark: Lsn) -> bool {
+        let view = self.get_view();
+        if let Some((&table, _)) = view.resident_tables.iter().find(|(_, table)| table.layer.is_damaged()) {
+            self.remove_resident_table(table);
+            return true;
+        }
+        let Some(oldest) = view.layers.last().filter(|layer| layer.get_max_lsn() <= watermark) else { return false };
+        let horizon = oldest.get_max_lsn();
+        self.refresh_resident_tables(&view, horizon, watermark);
+        self.update_view(|view| {
+            if view.layers.pop_if(|layer| layer.is_identical(oldest)).is_some() {
+                view.raise_horizons(&oldest.visibility.shards, horizon);
+                metrics::counter!("waterline_pageserver_evicted_layers_total").increment(1);
+                metrics::counter!("waterline_pageserver_evicted_bytes_total").increment(oldest.get_disk_bytes());
+            }
+        });
+        self.sweep_page_cache();
+        true
+    }
+
+    /// Moves the resident tables that are below `min_lsn` up to `lsn`, so that they no longer need the layers below.
+    pub(super) fn refresh_resident_tables(&self, view: &View, min_lsn: Lsn, lsn: Lsn) {
+        for (&table, resident) in view.resident_tables.iter().filter(|(_, table)| table.lsn < min_lsn) {
+            // A concurrent merge may have discarded the versions at `lsn`.
+            let lsn = lsn.max(view.history_lsn);
+            match self.copy_resident_table(view, table, lsn) {
+                Ok(layer) => self.update_view(|view| {
+                    let current = view.resident_tables.get_mut(&table);
+                    if let Some(current) = current.filter(|current| current.layer.is_identical(&resident.layer))
+                        && current.lsn < lsn
+                    {
+                        *current = ResidentTable { layer, lsn };
+                    }
+                }),
+                Err(error) => tracing::warn!(%table, %error, "cannot refresh a resident table, so it is evicted"),
+            }
+        }
+    }
+
+    fn copy_resident_table(&self, view: &View, table: TableId, lsn: Lsn) -> Result<StackedLayer> {
+        let resident = &view.resident_tables[&table];
+        let bounds = ScanBounds::for_table(table, resident.layer.visibility.shards, lsn, lsn);
+        let changes = ScanBounds { base_lsn: resident.lsn, ..bounds.clone() };
+        if view.scan_stack(&changes, false, |_| Ok(ControlFlow::Break(())))?.is_continue() {
+            return Ok(resident.layer.clone());
+        }
+        let mut writer = self.create_layer_writer()?;
+        let _ = view.scan_stack(&bounds, true, |entry| {
+            entry.row.map_or(Ok(()), |_| writer.push_entry(table, entry)).map(ControlFlow::Continue)
+        })?;
+        Ok(StackedLayer::from_file(writer.finish_layer(Lsn::ZERO)?, bounds.shards))
+    }
+
+    /// Drops every version at or below `lsn`, and every cached row and page. The column files must cover `lsn`.
+    pub fn evict_through(&self, lsn: Lsn) {
+        self.update_view(|view| {
+            self.freeze_active(view);
+            let lsn = lsn.max(view.evicted_lsn);
+            view.layers.retain(|layer| layer.get_max_lsn() > lsn);
+            view.layers.iter_mut().for_each(|layer| layer.visibility.evicted_lsn = lsn);
+            view.resident_tables.clear();
+            view.raise_horizons(&ShardSet::ALL, lsn);
+        });
+        self.disk.page_cache.clear();
+    }
+
+    /// Evicts the pages of the layers that were merged or evicted, which would displace those of live layers.
+    pub(super) fn sweep_page_cache(&self) {
+        let view = self.get_view();
+        let files = view.iter_all_layers().filter_map(StackedLayer::get_file);
+        let live_ids: BTreeSet<u64> = files.map(|layer| layer.file.id).collect();
+        self.disk.page_cache.retain(|(file_id, _), _| live_ids.contains(file_id));
+    }
+
+    /// Deletes the files that no view, writer or checkpoint uses.
+    pub fn delete_unused_files(&self) {
+        self.disk.delete_unused_files();
+    }
+}
