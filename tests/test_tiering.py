@@ -333,11 +333,17 @@ def sample_memory(cluster: Cluster, node: dict[str, Any]) -> dict[str, float]:
     if node["role"] in ("transcoder", "compactor", "pageserver"):
         sizes["cache MiB"] = int(metrics.get("waterline_column_cache_bytes", 0)) >> 20
         sizes["cache entries"] = metrics.get("waterline_column_cache_entries", 0)
+    if node["role"] == "pageserver":
+        for name in ("memory_table", "page_cache", "index", "disk", "resident"):
+            sizes[f"{name}_bytes MiB"] = round(metrics[f"waterline_pageserver_{name}_bytes"] / 2**20, 1)
+        sizes["threads"] = psutil.Process(node["pid"]).num_threads()
+        sizes["layers"] = metrics["waterline_pageserver_layers"]
+        sizes["evictions"] = metrics.get("waterline_pageserver_evicted_layers_total", 0)
     return sizes
 
 
-def sample_look_up_cost(cluster: Cluster, order_count: int) -> dict[str, float]:
-    """Reads random orders just after every cache is emptied, so each file's index and filter is fetched again."""
+def sample_look_up_cost(cluster: Cluster, order_count: int, should_evict: bool) -> dict[str, float]:
+    """Reads random orders, just after every cached row and page is dropped if `should_evict` is set."""
 
     def sum_metric(name: str) -> float:
         return sum(cluster.get_metrics(node_name).get(name, 0) for node_name in cluster.get_node_names("pageserver"))
@@ -345,7 +351,7 @@ def sample_look_up_cost(cluster: Cluster, order_count: int) -> dict[str, float]:
     names = "waterline_column_get_seconds_count", "waterline_pageserver_cold_keys_total"
     latencies = []
     with cluster.connect_postgres() as connection:
-        cluster.tier(evict=True)
+        cluster.tier(evict=should_evict)
         old_counts = [sum_metric(name) for name in names]
         for order_id in random.sample(range(1, order_count + 1), 20):
             start_time = time.monotonic()
@@ -358,18 +364,24 @@ def sample_look_up_cost(cluster: Cluster, order_count: int) -> dict[str, float]:
     }
 
 
-def test_counts_level_off_under_steady_load(start_cluster, is_full_size):
-    """Folds are 15 times as frequent as by default, so 8 minutes make as many as two hours."""
+@pytest.mark.parametrize("eviction", ["by_command", "by_budget"])
+def test_counts_level_off_under_steady_load(start_cluster, is_full_size, eviction):
+    """Folds are 15 times as frequent as by default, so 8 minutes make as many as two hours.
+
+    Either each sample evicts everything, or the page servers' disks are so small that they evict layer after layer.
+    """
     duration_seconds = int(os.environ.get("WATERLINE_SOAK_SECONDS", 7200 if is_full_size else 80))
     order_count, retention_seconds = (500_000, 60) if is_full_size else (100_000, 8)
     retention = {f"settings.{name}_seconds": retention_seconds for name in ("retention", "max_scan")}
     budgets = {f"{role}.memory_budget": "512MiB" for role in ("transcoder", "pageserver")}
+    if eviction == "by_budget":
+        budgets["pageserver.disk_budget"] = "64MiB" if is_full_size else "16MiB"
     cluster = start_cluster({"settings.fold_interval_ms": 200, **retention, **budgets})
     load_history(cluster, order_count)
     samples = []
     with PgbenchRun.start(cluster, LoadOptions(order_count, duration_seconds, mix="returns", rate=300)) as run:
         while run.is_running():
-            samples.append(sample_sizes(cluster) | sample_look_up_cost(cluster, order_count))
+            samples.append(sample_sizes(cluster) | sample_look_up_cost(cluster, order_count, eviction == "by_command"))
             print(time.strftime("%T"), json.dumps(samples[-1]), flush=True)
             time.sleep(duration_seconds / 100)
         run.wait_for_transactions()
@@ -377,6 +389,10 @@ def test_counts_level_off_under_steady_load(start_cluster, is_full_size):
     medians = {name: [statistics.median(sample[name] for sample in part) for part in quarters] for name in samples[0]}
     print(f"{cluster.get_metrics('transcoder-0')['waterline_fold_seconds_count']:.0f} folds; medians by quarter:")
     print(*(f"{name}: {values}" for name, values in medians.items()), sep="\n")
+    if eviction == "by_budget":
+        counts = {name: samples[-1][name] - samples[0][name] for name in samples[0] if name.endswith("evictions")}
+        print(f"evictions under load: {counts}")
+        assert min(counts.values()) >= (50 if duration_seconds >= MIN_STEADY_MEMORY_SECONDS else 1)
 
     def find_growth(suffixes: tuple[str, ...], factor: float, slack: int) -> dict[str, list[float]]:
         selected = ((name, values) for name, values in medians.items() if name.endswith(suffixes))

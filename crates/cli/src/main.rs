@@ -1,5 +1,6 @@
 //! The `waterline` command: runs nodes, manages a local cluster, and inspects any cluster.
 
+mod allocator;
 mod config_file;
 mod connect;
 mod deploy;
@@ -22,9 +23,6 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A storage layer under PostgreSQL that keeps one copy of the data for transactions and analytics.
 #[derive(Parser)]

@@ -26,9 +26,12 @@ pub(super) fn configure_allocation(node: &NodeConfig) {
         );
         tracing::warn!(%error, "cannot set {PURGE_DELAY_VARIABLE}; the node may exceed its memory budget");
     }
-    if budget_bytes < MIN_HUGE_PAGE_BUDGET_BYTES
-        && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
-    {
+    if budget_bytes >= MIN_HUGE_PAGE_BUDGET_BYTES {
+        return;
+    }
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::warn!(%error, "cannot disable transparent huge pages; the node may exceed its memory budget");
+    } else if std::env::var_os(PURGE_DELAY_VARIABLE).is_some_and(|delay| delay == "0") {
+        crate::allocator::isolate_large_blocks();
     }
 }
