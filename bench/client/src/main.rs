@@ -51,6 +51,9 @@ struct Options {
     warmup_seconds: u64,
     #[arg(long, default_value_t = rand::random::<u32>().into())]
     seed: u64,
+    /// Updates counters under exclusive locks.
+    #[arg(long)]
+    no_increments: bool,
 }
 
 #[derive(Default)]
@@ -123,7 +126,7 @@ async fn run_thread(options: &Options, thread_index: u64, start: Instant) -> any
     let tables = Tables::find_in(&client.fetch_control_state().await?)?;
     let mut tasks = JoinSet::new();
     for index in 0..options.concurrency {
-        let system = OrderSystem::new(client.open_transaction(), tables);
+        let system = OrderSystem::new(client.open_transaction(), tables, !options.no_increments);
         let seed = options.seed << 32 | (thread_index * options.concurrency + index);
         tasks.spawn(run_client(
             SimulatedClient::new(system, options.mix, options.orders, seed),

@@ -1,10 +1,11 @@
 //! The transactions of `workload/functions.sql` on the tables of `workload/schema.sql`. Amounts are in cents.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use smallvec::SmallVec;
 use waterline_client::{Channel, LockMode, Origin, Row, Snapshot, Transaction, WaitPolicy};
+use waterline_types::increment::ColumnChange;
 use waterline_types::record::SequenceDefinition;
 use waterline_types::{
     ColumnMask, ControlState, KeyBuilder, Lsn, Record, Replaced, Result, RowBuilder, RowReader, SequenceId, SortOrder,
@@ -18,6 +19,7 @@ const ID_SEQUENCE: SequenceId = SequenceId(63);
 const ID_DEFINITION: SequenceDefinition =
     SequenceDefinition { start: 1 << 39, increment: 1, min_value: 1, max_value: i64::MAX, is_cyclic: false };
 const IDS_PER_ALLOCATION: u32 = 1000;
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 mod customers {
     pub const ORDER_COUNT: usize = 1;
@@ -119,11 +121,12 @@ pub struct OrderSystem {
     pub transaction: Transaction<Channel>,
     tables: Tables,
     free_ids: std::ops::Range<i64>,
+    uses_increments: bool,
 }
 
 impl OrderSystem {
-    pub fn new(transaction: Transaction<Channel>, tables: Tables) -> Self {
-        Self { transaction, tables, free_ids: 0..0 }
+    pub fn new(transaction: Transaction<Channel>, tables: Tables, uses_increments: bool) -> Self {
+        Self { transaction, tables, free_ids: 0..0, uses_increments }
     }
 
     async fn allocate_id(&mut self) -> Result<i64> {
@@ -143,6 +146,34 @@ impl OrderSystem {
         let row =
             self.transaction.lock(table, &encode_key(&[id]), LockMode::NoKeyUpdate, WaitPolicy::Block, true).await?;
         row.ok_or_else(|| error!(InvalidInput, "table {table} has no row {id}"))
+    }
+
+    /// Adds each delta to its column, which must not become negative.
+    async fn add_to_columns(&mut self, table: TableId, id: i64, deltas: &[(usize, i64)]) -> Result<()> {
+        let key = encode_key(&[id]);
+        let add_deltas = |row: &Row| {
+            let mut values = decode_row(row)?;
+            deltas.iter().try_for_each(|&(column, delta)| add_int(&mut values, column, delta))?;
+            Result::Ok(encode_row(&values))
+        };
+        if self.uses_increments
+            && let Some(row) = self.transaction.read_for_increment(table, &key, ColumnMask::for_columns([]))?
+        {
+            let describe_change =
+                |&(column, delta)| (column as u16, ColumnChange::Add { delta, min: 0, max: i64::MAX });
+            let changes = deltas.iter().map(describe_change).collect();
+            if self.transaction.try_increment(
+                (table, &key, row.origin),
+                &add_deltas(&row)?,
+                changes,
+                LOCK_TIMEOUT,
+                0,
+            )? {
+                return Ok(());
+            }
+        }
+        let row = self.lock_row(table, id).await?;
+        self.transaction.update(table, key, row.origin, Some(add_deltas(&row)?), 0)
     }
 
     /// A waiter that needs a committed row stalls a hot row's chain, so a second attempt accepts a hand-over too.
@@ -192,11 +223,13 @@ impl OrderSystem {
         let subtotal = self.insert_lines(order_id, cart).await?;
         let (tax, now) = (compute_percentage(subtotal, 8), get_current_time());
 
-        if !cart.is_flash_sale {
-            self.allow_hand_over().await?;
-        }
-        let customer_row = self.lock_row(tables.customers, cart.customer_id).await?;
-        let mut customer = decode_row(&customer_row)?;
+        let columns = ColumnMask::for_columns([customers::CURRENCY, customers::REGION, customers::ADDRESS]);
+        let snapshot = Snapshot::at(self.transaction.get_newest_known_lsn());
+        let keys = [encode_key(&[cart.customer_id])];
+        let customer_row = self.transaction.get_columns(tables.customers, &keys, columns, snapshot).await?.remove(0);
+        let customer_row =
+            customer_row.ok_or_else(|| error!(InvalidInput, "customer {} does not exist", cart.customer_id))?;
+        let customer = decode_row(&customer_row)?;
         let payment_reference = format!("pay_{:x}", cart.seed);
         let mut order = Values::from_slice(&[Value::Int(order_id), Value::Int(cart.customer_id), now, now]);
         order.extend([Value::Int(cart.line_count), Value::Bytes(b"placed")]);
@@ -206,15 +239,15 @@ impl OrderSystem {
         self.insert_row(tables.orders, &[order_id], &order).await?;
         let index_key = encode_key(&[cart.customer_id, order_id]);
         self.transaction.write(tables.orders_by_customer, index_key, Replaced::Nothing, Some(Bytes::new()), 0)?;
-        add_int(&mut customer, customers::ORDER_COUNT, 1)?;
-        add_int(&mut customer, customers::LIFETIME_SPENT, subtotal + tax)?;
-        self.update_row(tables.customers, cart.customer_id, customer_row.origin, &customer)?;
+        if !cart.is_flash_sale {
+            self.allow_hand_over().await?;
+        }
+        let deltas = [(customers::ORDER_COUNT, 1), (customers::LIFETIME_SPENT, subtotal + tax)];
+        self.add_to_columns(tables.customers, cart.customer_id, &deltas).await?;
         if cart.is_flash_sale {
             self.allow_hand_over().await?;
-            let product_row = self.lock_row(tables.products, cart.first_product_id).await?;
-            let mut product = decode_row(&product_row)?;
-            add_int(&mut product, products::STOCK, -(1 + (cart.seed >> 8) % 3))?;
-            self.update_row(tables.products, cart.first_product_id, product_row.origin, &product)?;
+            let deltas = [(products::STOCK, -(1 + (cart.seed >> 8) % 3))];
+            self.add_to_columns(tables.products, cart.first_product_id, &deltas).await?;
         }
         self.commit().await.map(|()| order_id)
     }
@@ -244,10 +277,7 @@ impl OrderSystem {
         let refund = [Value::Int(refund_id), Value::Int(order_id), now, Value::Int(reason_code), Value::Int(amount)];
         self.insert_row(tables.refunds, &[refund_id], &refund).await?;
         let customer_id = get_int(&order, orders::CUSTOMER_ID)?;
-        let customer_row = self.lock_row(tables.customers, customer_id).await?;
-        let mut customer = decode_row(&customer_row)?;
-        add_int(&mut customer, customers::LIFETIME_REFUNDED, amount)?;
-        self.update_row(tables.customers, customer_id, customer_row.origin, &customer)?;
+        self.add_to_columns(tables.customers, customer_id, &[(customers::LIFETIME_REFUNDED, amount)]).await?;
         self.commit().await
     }
 }

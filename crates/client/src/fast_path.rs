@@ -13,6 +13,7 @@ pub(crate) enum FastPath {
     CachedReadCommit,
     ColumnScan,
     HandOverCommit,
+    IncrementCommit,
     Intent,
     LockBatch,
     ParallelScan,
@@ -22,12 +23,13 @@ pub(crate) enum FastPath {
 }
 
 /// In the order of the variants.
-const LABELS: [&str; 11] = [
+const LABELS: [&str; 12] = [
     "background_checks",
     "background_locks",
     "cached_read_commit",
     "column_scan",
     "hand_over_commit",
+    "increment_commit",
     "intent",
     "lock_batch",
     "parallel_scan",

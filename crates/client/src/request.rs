@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use waterline_protocol::log::{ReadPosition, Receipt};
 use waterline_protocol::page::{LockTarget, ReportWaits, ShardEpochs, TraceVersions, WaitEdge};
 use waterline_types::footprint::CachedReads;
+use waterline_types::increment::ColumnChanges;
 use waterline_types::record::CatalogChange;
 use waterline_types::{
     ColumnMask, ControlState, KeyRange, Lsn, Record, Result, RowVersion, SessionId, ShardSet, TableId, TransactionId,
@@ -236,11 +237,23 @@ pub struct DeferredLock {
     pub expected_lsn: Lsn,
 }
 
+/// A write that was computed from the version at `base_lsn`, and applies to any other.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeferredIncrement {
+    pub table: TableId,
+    pub key: Bytes,
+    pub base_lsn: Lsn,
+    pub changes: ColumnChanges,
+    pub lock_timeout: Duration,
+}
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Validation {
     pub reads: CachedReads,
     /// In statement order.
     pub locks: Vec<DeferredLock>,
+    /// Each has a lock among `locks`, or has had one in an earlier request.
+    pub increments: Vec<DeferredIncrement>,
 }
 
 /// Destructures a reply, or returns an error if it has another variant.

@@ -14,6 +14,7 @@ static GATEWAY_SOCKET: GucSetting<Option<CString>> = GucSetting::<Option<CString
 static TRANSACTION_MEMORY_KIB: GucSetting<i32> = GucSetting::<i32>::new(64 * 1024);
 static ANALYZE_ROW_LIMIT: GucSetting<i32> = GucSetting::<i32>::new(1_000_000);
 static IS_SPECULATION_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
+static ARE_INCREMENTS_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static IS_EXECUTOR_REUSE_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static READ_LSN_TEXT: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(Some(c""));
 static READ_LSN: BackendLocal<Cell<Option<Lsn>>> = BackendLocal::new(Cell::new(None));
@@ -52,6 +53,14 @@ pub unsafe fn define_settings() {
         c"Runs a statement that is a whole transaction on cached rows, and validates them at its commit.",
         c"A statement whose rows have changed runs again with locks.",
         &IS_SPECULATION_ENABLED,
+        GucContext::Userset,
+        GucFlags::default(),
+    );
+    GucRegistry::define_bool_guc(
+        c"waterline.enable_increments",
+        c"Lets speculative transactions add to a column of the same row without waiting for each other.",
+        c"The log leader applies each addition to the newest version of the row.",
+        &ARE_INCREMENTS_ENABLED,
         GucContext::Userset,
         GucFlags::default(),
     );
@@ -108,6 +117,10 @@ unsafe extern "C-unwind" fn assign_read_lsn(text: *const c_char, _extra: *mut c_
 
 pub fn get_read_lsn() -> Option<Lsn> {
     READ_LSN.get()
+}
+
+pub fn are_increments_enabled() -> bool {
+    ARE_INCREMENTS_ENABLED.get()
 }
 
 pub fn is_executor_reuse_enabled() -> bool {

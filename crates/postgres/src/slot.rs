@@ -34,6 +34,8 @@ pub struct ScanHints {
     pub lock_mode: Option<LockMode>,
     /// That lock does not exclude changes to the needed columns, so the row is read at a snapshot taken after the grant.
     pub reads_after_lock: bool,
+    /// The UPDATE that the scan is the input of, if it may run as an increment, or null.
+    pub update: *mut crate::table::KeyedUpdate,
     /// How the executor locks every row that passes the node's filter, if it does.
     pub locking: Option<crate::scan::RowLocking>,
 }

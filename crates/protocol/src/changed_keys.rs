@@ -13,6 +13,8 @@ use waterline_types::{ColumnMask, Commit, Lsn, Replaced, TableId, varint};
 const CHAIN_COUNT: usize = 1 << 14;
 /// Bounds a look-up of a hot key from an old position.
 const MAX_VISITED_ITEMS: usize = 4096;
+/// An entry that is further back is unlikely to be in the core's cache.
+const MAX_SKIP_DISTANCE: u32 = 1024;
 /// Tables whose ids are equal modulo this number form a group.
 const TABLE_GROUP_COUNT: usize = u64::BITS as usize;
 
@@ -132,7 +134,14 @@ impl RecentChanges {
         } else {
             let chain_index = self.get_chain_index(value);
             let (previous_number, _) = std::mem::replace(&mut self.chain_heads[chain_index], (self.last_number, lsn));
-            u32::try_from(self.last_number - previous_number).unwrap_or(0)
+            let distance = u32::try_from(self.last_number - previous_number).unwrap_or(0);
+            // Skipping an equal change keeps the chain of a hot key short.
+            let previous = (1..MAX_SKIP_DISTANCE).contains(&distance).then(|| self.get_entry(u64::from(distance) - 1));
+            match previous.flatten().filter(|previous| (previous.value, previous.columns) == (value, columns)) {
+                Some(Entry { chain_distance: 0, .. }) => 0,
+                Some(previous) => distance.checked_add(previous.chain_distance).unwrap_or(0),
+                None => distance,
+            }
         };
         self.entries.push_back(Entry { lsn, value, columns, chain_distance });
     }
@@ -151,23 +160,36 @@ impl RecentChanges {
         if after < self.base_lsn || self.table_lsns.get(&table).is_some_and(|&lsn| lsn > after) {
             return ColumnMask::ALL;
         }
+        let mut chain = self.iter_chain(key_hash, after);
+        let mut changed_columns = ColumnMask::EMPTY;
+        for entry in chain.by_ref().take(MAX_VISITED_ITEMS).filter(|entry| entry.value == key_hash) {
+            changed_columns |= entry.columns;
+        }
+        if chain.next().is_some() { ColumnMask::ALL } else { changed_columns }
+    }
+
+    /// Returns the LSN of the newest [`ChangedItem::Key`] with `key_hash` above `after`, or `after` if there is none, or
+    /// `None` if that is no longer known.
+    pub fn find_last_change(&self, key_hash: u32, after: Lsn) -> Option<Lsn> {
+        let entry = self.iter_chain(key_hash, after).find(|entry| entry.value == key_hash);
+        entry.map(|entry| entry.lsn).or((after >= self.base_lsn).then_some(after))
+    }
+
+    /// `age` is 0 for the newest entry.
+    fn get_entry(&self, age: u64) -> Option<&Entry> {
+        self.entries.len().checked_sub(age as usize + 1).map(|index| &self.entries[index])
+    }
+
+    /// Iterates over the entries above `after` in the chain of `key_hash`, newest first.
+    fn iter_chain(&self, key_hash: u32, after: Lsn) -> impl Iterator<Item = &Entry> {
         let (head_number, head_lsn) = self.chain_heads[self.get_chain_index(key_hash)];
-        if head_lsn <= after {
-            return ColumnMask::EMPTY;
-        }
-        let (mut changed_columns, mut age) = (ColumnMask::EMPTY, self.last_number - head_number);
-        for _ in 0..MAX_VISITED_ITEMS {
-            let entry = self.entries.len().checked_sub(age as usize + 1).map(|index| &self.entries[index]);
-            let Some(entry) = entry.filter(|entry| entry.lsn > after) else { return changed_columns };
-            if entry.value == key_hash {
-                changed_columns |= entry.columns;
-            }
-            if entry.chain_distance == 0 {
-                return changed_columns;
-            }
-            age += u64::from(entry.chain_distance);
-        }
-        ColumnMask::ALL
+        let mut next_age = (head_lsn > after).then(|| self.last_number - head_number);
+        std::iter::from_fn(move || {
+            let age = next_age.take()?;
+            let entry = self.get_entry(age).filter(|entry| entry.lsn > after)?;
+            next_age = (entry.chain_distance > 0).then(|| age + u64::from(entry.chain_distance));
+            Some(entry)
+        })
     }
 
     pub fn is_unchanged(&self, read: &CachedRead) -> bool {

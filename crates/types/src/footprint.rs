@@ -5,6 +5,7 @@ use std::ops::BitOrAssign;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::increment::Increment;
 use crate::{Lsn, RowReader, TableId};
 
 /// The parts of a row that a read depends on, or that a write changed. High column positions share one bit.
@@ -26,6 +27,11 @@ impl ColumnMask {
     /// A read of the row's existence and of the values at `positions`.
     pub fn for_columns(positions: impl IntoIterator<Item = usize>) -> Self {
         Self(positions.into_iter().fold(Self::EXISTENCE_BIT, |bits, position| bits | Self::get_column_bit(position)))
+    }
+
+    /// An update of the values at `positions`.
+    pub fn for_updated_columns(positions: impl IntoIterator<Item = usize>) -> Self {
+        Self(Self::for_columns(positions).0 ^ Self::EXISTENCE_BIT | Self::VERSION_BIT)
     }
 
     /// An update from `old_row` to `new_row`.
@@ -79,6 +85,7 @@ pub struct Footprint {
     pub catalog_lsn: Option<Lsn>,
     /// One for each write that replaces a row, in order. A missing one means [`ColumnMask::ALL`].
     pub changed_columns: SmallVec<[ColumnMask; 4]>,
+    pub increments: SmallVec<[Increment; 1]>,
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@ pub mod control;
 pub mod error;
 pub mod footprint;
 pub mod ids;
+pub mod increment;
 pub mod key;
 pub mod record;
 pub mod row;

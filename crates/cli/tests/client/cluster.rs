@@ -12,6 +12,8 @@ use waterline_types::{
 };
 
 pub const TABLE: TableId = TableId(1_000_000);
+/// Has one integer column.
+pub const COUNTERS: TableId = TableId(1_000_001);
 const PORTS_PER_CLUSTER: u16 = 100;
 
 pub struct Cluster {
@@ -36,6 +38,12 @@ impl Cluster {
             namespace: "public".into(),
             name: "items".into(),
             columns: ["value", "other_value"].map(|name| Column::new(name, ColumnType::Binary)).into(),
+            ..TableDescriptor::default()
+        }));
+        transaction.add_catalog_change(CatalogChange::PutTable(TableDescriptor {
+            id: COUNTERS,
+            columns: vec![Column::new("value", ColumnType::Int64)],
+            is_hidden: true,
             ..TableDescriptor::default()
         }));
         cluster.schema_lsn = transaction.commit(Lsn::ZERO).await.unwrap().unwrap();

@@ -3,6 +3,7 @@
 mod cluster;
 mod hand_over;
 mod history;
+mod increments;
 mod intents;
 mod planned_move;
 mod speculation;

@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 use std::task::Poll;
 
 use tokio_util::task::AbortOnDropHandle;
-use waterline_protocol::page::LockReply;
 use waterline_types::{Intent, Record, Result, WriteBatch, error};
 
 use super::Channel;
-use super::locks::build_check_target;
+use super::locks::{Grant, LockCall, build_check_target};
+use crate::WaitPolicy;
 use crate::request::{LockRequest, Reply};
 
 /// Enough to overlap building an intent with the network and with the log's disks.
@@ -18,7 +18,7 @@ type Task<T> = AbortOnDropHandle<Result<T>>;
 
 #[derive(Default)]
 pub(super) struct BackgroundRequests {
-    locks: Option<Task<LockReply>>,
+    locks: Option<Task<Grant>>,
     /// Oldest first.
     intents: VecDeque<Task<()>>,
 }
@@ -41,13 +41,15 @@ impl Channel {
         LockRequest { request_number, checks, targets, min_lsn, .. }: LockRequest,
     ) -> Reply {
         let (client, transaction) = self.get_or_begin_transaction();
-        let targets = checks.into_iter().map(build_check_target).chain(targets).collect();
-        let attempt = transaction.create_lock_attempt(client.clone(), request_number, targets, min_lsn);
+        let targets: Vec<_> = checks.into_iter().map(build_check_target).chain(targets).collect();
+        let id = transaction.create_lock_call(client, request_number, &targets).transaction;
         let task_client = client.clone();
         transaction.background.locks = Some(AbortOnDropHandle::new(client.0.runtime.spawn(async move {
             // The position shows which owners are deposed, and the schema that the others must have applied.
             task_client.fetch_read_position().await?;
-            attempt.await.1
+            let call =
+                LockCall { client: &task_client, transaction: id, request_number, min_lsn, accepts_hand_over: false };
+            call.lock_targets(&targets, WaitPolicy::NoWait).await
         })));
         Reply::Done
     }
@@ -55,7 +57,7 @@ impl Channel {
     pub(super) async fn finish_locks(&mut self) -> Result<Reply> {
         let (_, transaction) = self.get_or_begin_transaction();
         let Some(task) = transaction.background.locks.take() else { return Ok(Reply::AttemptFailed) };
-        let Ok(Ok(LockReply { epochs, versions, applied_lsn, .. })) = task.await else {
+        let Ok(Ok(Grant { epochs, versions, applied_lsn, .. })) = task.await else {
             return Ok(Reply::AttemptFailed);
         };
         transaction.record_epochs(&epochs).map(|()| Reply::Locked { versions, applied_lsn, has_waited: false })

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use tokio::task::JoinHandle;
 use waterline_types::{Commit, ErrorKind, Footprint, Lsn, Record, Result, error};
 
+use super::deferred_locks::DeferredTargets;
 use super::{Channel, OpenTransaction};
 use crate::fast_path::FastPath;
 use crate::request::{CommitRequest, Reply};
@@ -25,13 +27,13 @@ impl Channel {
     pub(crate) async fn prepare_commit(&mut self, request: CommitRequest) -> Result<Prepared> {
         let CommitRequest {
             is_read_only,
-            locks,
+            mut locks,
             validation,
             serializable_reads,
             tables,
             schema_lsn,
             catalog_lsn,
-            writes,
+            mut writes,
             changed_columns,
             catalog_changes,
         } = request;
@@ -44,10 +46,16 @@ impl Channel {
         if schema_lsn != Lsn::MAX {
             self.client.0.router.observe_schema_change(schema_lsn);
         }
-        let mut footprint = Footprint { cached_reads: None, catalog_lsn, changed_columns };
+        let mut footprint = Footprint { catalog_lsn, changed_columns, ..Footprint::default() };
         if let Some(mut validation) = validation {
-            self.take_deferred_locks(&mut validation, locks).await?;
-            if let Some(renewed) = &self.get_or_begin_transaction().1.renewed_reads {
+            self.client.0.router.observe_schema_change(validation.reads.schema_lsn);
+            let deferred = DeferredTargets::take_from(&mut validation, &mut locks);
+            self.take_deferred_locks(deferred, &validation.increments, locks.request_number).await?;
+            let (client, transaction) = self.get_or_begin_transaction();
+            for increment in validation.increments {
+                footprint.increments.push(transaction.rebase_increment(client, increment, &mut writes)?);
+            }
+            if let Some(renewed) = &transaction.renewed_reads {
                 renewed.renew_reads(&mut validation.reads);
             }
             footprint.cached_reads = Some(validation.reads);
@@ -102,6 +110,11 @@ impl Channel {
         if commit.footprint.iter().flat_map(|footprint| &footprint.cached_reads).any(|reads| !reads.rows.is_empty()) {
             FastPath::CachedReadCommit.count_use();
         }
+        let increments = commit.footprint.iter().flat_map(|footprint| &footprint.increments);
+        let increment_indexes: SmallVec<[u32; 4]> = increments.map(|increment| increment.write_index).collect();
+        if !increment_indexes.is_empty() {
+            FastPath::IncrementCommit.count_use();
+        }
         let writes = commit.writes.clone();
         let cached_reads = commit.footprint.as_ref().and_then(|footprint| footprint.cached_reads.clone());
         let hand_over = async { transaction.hand_over_rows(client, &writes) };
@@ -131,7 +144,9 @@ impl Channel {
             _ => cause,
         })?;
         if let Some(cache) = &client.0.row_cache {
-            cache.insert_writes(&writes, receipt.lsn);
+            // The log leader may have changed the row of an increment.
+            let exact_writes = (0..).zip(writes.iter()).filter(|(index, _)| !increment_indexes.contains(index));
+            cache.insert_writes(exact_writes.map(|(_, write)| write), receipt.lsn);
         }
         if changes_schema {
             client.0.router.observe_schema_change(receipt.lsn);

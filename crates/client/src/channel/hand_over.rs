@@ -1,12 +1,13 @@
 //! Passes contended rows to their next waiters when a commit is submitted.
 
 use bytes::Bytes;
-use waterline_protocol::page::{Contention, HandOverRow, LockReply, LockTarget};
+use waterline_protocol::page::{Contention, HandOverRow, LockTarget};
 use waterline_protocol::transport::Urgency;
 use waterline_types::key::hash_table_key;
 use waterline_types::{TableId, WriteBatch};
 
 use super::OpenTransaction;
+use super::locks::Grant;
 use crate::Client;
 use crate::row_cache::Conflict;
 
@@ -16,7 +17,7 @@ const MAX_CONTENDED_KEY_COUNT: usize = 8;
 pub(super) type ContendedKeys = Vec<(TableId, Bytes, Urgency)>;
 
 impl OpenTransaction {
-    pub(super) fn record_contention(&mut self, client: &Client, targets: &[LockTarget], reply: &LockReply) {
+    pub(super) fn record_contention(&mut self, client: &Client, targets: &[LockTarget], reply: &Grant) {
         self.predecessor = self.predecessor.or(reply.predecessor);
         let [target] = targets else { return };
         let urgency = match reply.contention {

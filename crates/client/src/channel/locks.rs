@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use waterline_protocol::page::{Contention, Lock, LockMode, LockReply, LockTarget, LockWait, Release, ShardEpochs};
-use waterline_types::{ErrorKind, Lsn, Result, ShardId, ShardSet, TableId, TransactionId, error};
+use waterline_types::{ErrorKind, Lsn, Result, RowVersion, ShardId, ShardSet, TableId, TransactionId, error};
 
 use super::{Channel, OpenTransaction};
 use crate::cluster::{Router, Target};
@@ -13,12 +13,24 @@ use crate::request::{LockRequest, NUMBERS_PER_LOCK_ATTEMPT, Reply};
 use crate::{Client, WaitPolicy};
 
 /// One numbered request, which may span several owners.
-struct LockCall<'a> {
-    router: &'a Router,
-    transaction: TransactionId,
-    request_number: u32,
-    min_lsn: Lsn,
-    accepts_hand_over: bool,
+#[derive(Clone, Copy)]
+pub(super) struct LockCall<'a> {
+    pub client: &'a Client,
+    pub transaction: TransactionId,
+    pub request_number: u32,
+    pub min_lsn: Lsn,
+    pub accepts_hand_over: bool,
+}
+
+/// The merged [`LockReply`] of all owners.
+#[derive(Default)]
+pub(super) struct Grant {
+    pub epochs: ShardEpochs,
+    pub min_applied_lsn: Lsn,
+    pub applied_lsn: Lsn,
+    pub versions: Vec<Option<RowVersion>>,
+    pub contention: Contention,
+    pub predecessor: Option<TransactionId>,
 }
 
 /// Rejects a grant by an owner that the routes show to be deposed.
@@ -30,8 +42,9 @@ pub(super) fn check_epochs(router: &Router, epochs: &ShardEpochs) -> Result<()> 
 }
 
 impl LockCall<'_> {
-    async fn lock_targets(&self, targets: &[LockTarget], wait_policy: WaitPolicy) -> Result<LockReply> {
-        let mut merged = LockReply { versions: vec![None; targets.len()], ..LockReply::default() };
+    pub async fn lock_targets(&self, targets: &[LockTarget], wait_policy: WaitPolicy) -> Result<Grant> {
+        let router = &*self.client.0.router;
+        let mut merged = Grant { versions: vec![None; targets.len()], min_applied_lsn: Lsn::MAX, ..Grant::default() };
         if targets.is_empty() {
             return Ok(merged);
         }
@@ -50,19 +63,19 @@ impl LockCall<'_> {
                 WaitPolicy::NoWait => LockWait::Never,
             },
             accepts_hand_over: self.accepts_hand_over && targets.len() == 1,
-            min_lsn: self.min_lsn.max(self.router.get_schema_lsn()),
+            min_lsn: self.min_lsn.max(router.get_schema_lsn()),
         };
         let accept_reply = |group: &ShardSet, reply: LockReply| {
-            check_epochs(self.router, &reply.epochs)?;
+            check_epochs(router, &reply.epochs)?;
             merged.epochs.extend(reply.epochs);
             merged.contention = merged.contention.max(reply.contention);
             merged.predecessor = reply.predecessor;
+            merged.min_applied_lsn = merged.min_applied_lsn.min(reply.applied_lsn);
             merged.applied_lsn = merged.applied_lsn.max(reply.applied_lsn);
             select_indexes(*group).zip(reply.versions).for_each(|(index, version)| merged.versions[index] = version);
             Ok(())
         };
-        let call =
-            self.router.call_shards(shards.iter().copied().collect(), Target::LockOwner, build_request, accept_reply);
+        let call = router.call_shards(shards.iter().copied().collect(), Target::LockOwner, build_request, accept_reply);
         match wait_policy {
             WaitPolicy::Timeout(timeout) | WaitPolicy::WhileKeyIsStable(Some(timeout)) => {
                 tokio::time::timeout(timeout, call)
@@ -75,7 +88,7 @@ impl LockCall<'_> {
     }
 
     /// Reports a duplicate without waiting for the transactions that have only locked or updated it.
-    async fn lock_inserted_key(&self, check: &LockTarget) -> Result<LockReply> {
+    async fn lock_inserted_key(&self, check: &LockTarget) -> Result<Grant> {
         let probe = LockTarget { mode: LockMode::Probe, ..check.clone() };
         match self.lock_targets(&[probe], WaitPolicy::Block).await? {
             reply if reply.versions[0].is_some() => Ok(reply),
@@ -112,22 +125,14 @@ impl OpenTransaction {
         }
     }
 
-    /// Returns an attempt to lock `targets` without waiting. It yields them again, with the reply.
-    pub(super) fn create_lock_attempt(
+    pub(super) fn create_lock_call<'a>(
         &mut self,
-        client: Client,
+        client: &'a Client,
         request_number: u32,
-        targets: Vec<LockTarget>,
-        min_lsn: Lsn,
-    ) -> impl Future<Output = (Vec<LockTarget>, Result<LockReply>)> + use<> {
-        self.record_request(request_number, iter_shards(&targets));
-        let transaction = self.id;
-        async move {
-            let call =
-                LockCall { router: &client.0.router, transaction, request_number, min_lsn, accepts_hand_over: false };
-            let result = call.lock_targets(&targets, WaitPolicy::NoWait).await;
-            (targets, result)
-        }
+        targets: &[LockTarget],
+    ) -> LockCall<'a> {
+        self.record_request(request_number, iter_shards(targets));
+        LockCall { client, transaction: self.id, request_number, min_lsn: Lsn::ZERO, accepts_hand_over: false }
     }
 
     pub(super) fn record_epochs(&mut self, epochs: &ShardEpochs) -> Result<()> {
@@ -159,7 +164,7 @@ pub(super) fn build_check_target((table, key): (TableId, Bytes)) -> LockTarget {
 
 /// Why the insert checks did not pass at the first attempt.
 enum CheckFailure {
-    Duplicate { check_index: usize, reply: Box<LockReply> },
+    Duplicate { check_index: usize, reply: Box<Grant> },
     Contended,
     Error(waterline_types::Error),
 }
@@ -219,7 +224,7 @@ impl Channel {
         transaction.record_request(request_number + 1, iter_shards(&targets));
         let (router, id) = (&*client.0.router, transaction.id);
         let create_call = |offset, min_lsn| LockCall {
-            router,
+            client,
             transaction: id,
             request_number: request_number + offset,
             min_lsn,

@@ -3,6 +3,7 @@
 mod background;
 mod commit;
 mod cursors;
+mod deferred_locks;
 mod first_read;
 mod hand_over;
 mod lock_proof;
@@ -56,6 +57,7 @@ struct OpenTransaction {
     /// The log may have a record of the transaction, so only the log can end it.
     is_submitted: bool,
     contended_keys: hand_over::ContendedKeys,
+    increment_bases: SmallVec<[deferred_locks::IncrementBase; 1]>,
     renewed_reads: Option<Box<validation::RenewedReads>>,
     /// The transaction whose uncommitted row this one was handed.
     predecessor: Option<TransactionId>,
@@ -91,6 +93,7 @@ impl Channel {
                 background: Default::default(),
                 is_submitted: false,
                 contended_keys: Vec::new(),
+                increment_bases: SmallVec::new(),
                 renewed_reads: None,
                 predecessor: None,
             }

@@ -3,16 +3,14 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use waterline_protocol::page::{LockReply, LockTarget};
 use waterline_types::footprint::CachedReads;
-use waterline_types::key::hash_table_key;
 use waterline_types::{Error, ErrorKind, Lsn, Result, error};
 
 use super::Channel;
-use super::locks::build_check_target;
+use super::deferred_locks::DeferredTargets;
 use crate::Client;
-use crate::request::{LockRequest, Reply, Validation};
-use crate::row_cache::{Conflict, RowCacheWriter};
+use crate::request::{LockRequest, NUMBERS_PER_LOCK_ATTEMPT, Reply, Validation};
+use crate::row_cache::RowCacheWriter;
 
 /// An outdated read can lead to a lock that the transaction does not need, so a longer wait is validated.
 const UNVALIDATED_WAIT: Duration = Duration::from_millis(100);
@@ -62,59 +60,6 @@ impl RenewedReads {
 }
 
 impl Channel {
-    /// Requests the deferred locks and the insert checks of `request`. The future fails unless they find what they expect.
-    ///
-    /// No lock is waited for: its holder is about to change the row, and parallel waits could deadlock.
-    fn request_deferred_locks(
-        &mut self,
-        validation: &mut Validation,
-        request: &mut LockRequest,
-    ) -> impl Future<Output = Result<LockReply>> + use<> {
-        self.client.0.router.observe_schema_change(validation.reads.schema_lsn);
-        let (mut targets, expected_lsns): (Vec<LockTarget>, Vec<Lsn>) =
-            validation.locks.drain(..).map(|lock| (lock.target, lock.expected_lsn)).unzip();
-        targets.extend(request.checks.drain(..).map(build_check_target));
-        // The commits of the expected versions have then released their locks.
-        let min_lsn = expected_lsns.iter().copied().max().unwrap_or_default();
-        let attempt = (!targets.is_empty()).then(|| {
-            let (client, transaction) = self.get_or_begin_transaction();
-            (client.clone(), transaction.create_lock_attempt(client.clone(), request.request_number, targets, min_lsn))
-        });
-        async move {
-            let Some((client, attempt)) = attempt else { return Ok(LockReply::default()) };
-            let (targets, result) = attempt.await;
-            let has_expected_versions = |reply: &LockReply| {
-                let expected = expected_lsns.iter().copied().map(Some).chain(std::iter::repeat(None));
-                reply.versions.iter().zip(expected).all(|(version, lsn)| version.as_ref().map(|found| found.lsn) == lsn)
-            };
-            match result {
-                Ok(reply) if has_expected_versions(&reply) => Ok(reply),
-                Err(error) if error.kind != ErrorKind::LockNotAvailable => Err(error),
-                _ => {
-                    let cache = client.get_row_cache_writer()?;
-                    for target in &targets[..expected_lsns.len()] {
-                        cache.record_conflict(hash_table_key(target.table, &target.key), Conflict::Lock);
-                    }
-                    Err(error!(SerializationFailure, "a row changed or was locked during speculation"))
-                }
-            }
-        }
-    }
-
-    fn record_grant(&mut self, reply: &LockReply) -> Result<()> {
-        self.open_transaction.as_mut().map_or(Ok(()), |transaction| transaction.record_epochs(&reply.epochs))
-    }
-
-    /// The commit that follows confirms the epochs.
-    pub(super) async fn take_deferred_locks(
-        &mut self,
-        validation: &mut Validation,
-        mut request: LockRequest,
-    ) -> Result<()> {
-        let reply = self.request_deferred_locks(validation, &mut request).await?;
-        self.record_grant(&reply)
-    }
-
     /// Waits for the targets of `request` while the transaction goes on speculating, so the epochs need no confirmation.
     pub(super) async fn lock_in_speculation(
         &mut self,
@@ -125,7 +70,17 @@ impl Channel {
         for target in &request.targets {
             client.get_row_cache_writer()?.record_point_read(target.table);
         }
-        let deferred_locks = self.request_deferred_locks(&mut validation, &mut request);
+        client.0.router.observe_schema_change(validation.reads.schema_lsn);
+        let mut deferred = DeferredTargets::take_from(&mut validation, &mut request);
+        if deferred.has_increments() {
+            // These may wait, and must not do so while the later target is locked.
+            let deferred = std::mem::take(&mut deferred);
+            Box::pin(self.take_deferred_locks(deferred, &validation.increments, request.request_number)).await?;
+            request.request_number += NUMBERS_PER_LOCK_ATTEMPT;
+        }
+        let call =
+            self.get_or_begin_transaction().1.create_lock_call(&client, request.request_number, &deferred.targets);
+        let deferred_locks = async { deferred.check_grant(&client, deferred.try_lock_targets(call).await?) };
         let mut valid_lsn = Lsn::ZERO;
         // A timeout does not cancel the deferred locks.
         let target_locks = self.acquire_locks(request).map(|result| match result {
@@ -141,7 +96,7 @@ impl Channel {
             self.get_or_begin_transaction().1.renewed_reads =
                 Some(Box::new(RenewedReads { reads: validation.reads, valid_lsn }));
         }
-        self.record_grant(&deferred_reply).and(result)
+        self.get_or_begin_transaction().1.record_epochs(&deferred_reply.epochs).and(result)
     }
 
     /// **Invariant.** The position of the reply covers the commit of each lock's previous holder, so both the validated
@@ -152,12 +107,13 @@ impl Channel {
         mut request: LockRequest,
     ) -> Result<Reply> {
         let client = self.client.clone();
-        let deferred_locks = self.request_deferred_locks(&mut validation, &mut request);
-        let (reply, mut lsn) = tokio::try_join!(deferred_locks, client.validate_cached_reads(&validation.reads))?;
-        while lsn < reply.applied_lsn {
+        client.0.router.observe_schema_change(validation.reads.schema_lsn);
+        let deferred = DeferredTargets::take_from(&mut validation, &mut request);
+        let deferred_locks = self.take_deferred_locks(deferred, &[], request.request_number);
+        let (applied_lsn, mut lsn) = tokio::try_join!(deferred_locks, client.validate_cached_reads(&validation.reads))?;
+        while lsn < applied_lsn {
             lsn = client.validate_cached_reads(&validation.reads).await?;
         }
-        self.record_grant(&reply)?;
         self.check_granted_epochs()?;
         self.snapshot_guard.hold(lsn);
         Ok(Reply::Validated(lsn))

@@ -12,6 +12,7 @@ mod writer;
 use std::fs::File;
 use std::sync::atomic::{AtomicU64, Ordering, fence};
 
+use waterline_protocol::page::LockMode;
 use waterline_types::key::hash_table_key;
 use waterline_types::{ColumnMask, Lsn, Result, RowVersion, TableId};
 
@@ -27,7 +28,7 @@ const TABLE_FLOORS_INDEX: usize = 16;
 const TABLE_FLOOR_COUNT: usize = 1024;
 /// Per hash of a key and kind of conflict: the position of the last one.
 const CONFLICTS_INDEX: usize = TABLE_FLOORS_INDEX + TABLE_FLOOR_COUNT;
-const CONFLICT_COUNT: usize = 32 * 1024;
+const CONFLICT_COUNT: usize = 64 * 1024;
 const HEADER_WORDS: usize = CONFLICTS_INDEX + CONFLICT_COUNT;
 
 /// A bucket is one cache line of slots.
@@ -56,6 +57,14 @@ pub(crate) enum Conflict {
     Read,
     /// Another transaction held the lock, or had replaced the version to be locked.
     Lock,
+    /// Another transaction held a lock that excludes even `KeyShare`.
+    KeyShare,
+}
+
+impl Conflict {
+    pub fn for_lock(mode: LockMode) -> Self {
+        if mode == LockMode::KeyShare { Self::KeyShare } else { Self::Lock }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -114,7 +123,7 @@ impl RowCache {
     }
 
     fn get_conflict(&self, hash: u32, conflict: Conflict) -> &AtomicU64 {
-        &self.get_words()[CONFLICTS_INDEX + (2 * hash as usize + conflict as usize) % CONFLICT_COUNT]
+        &self.get_words()[CONFLICTS_INDEX + (4 * hash as usize + conflict as usize) % CONFLICT_COUNT]
     }
 
     /// Returns the position through which changes have been applied.
@@ -162,6 +171,12 @@ impl RowCache {
         let is_valid =
             self.is_intact(offset) && header.read_lsn.0 >= self.get_table_floor(table).load(Ordering::Relaxed);
         is_valid.then(|| (RowVersion { lsn: header.version_lsn, row: row.into() }, position.max(header.read_lsn)))
+    }
+
+    /// Returns whether the entry for `key` has the version `lsn`, and no later change is known.
+    pub(crate) fn is_newest_version(&self, table: TableId, key: &[u8], lsn: Lsn) -> bool {
+        self.find_entry(table, key, hash_table_key(table, key))
+            .is_some_and(|(_, header, _)| header.version_lsn == lsn && header.changed_columns == ColumnMask::EMPTY)
     }
 
     /// Returns whether `key` has recently had such a conflict.

@@ -10,7 +10,7 @@ use waterline_protocol::changed_keys::{ChangedItem, RecentChanges};
 use waterline_protocol::log::ReadPosition;
 use waterline_types::footprint::CachedRead;
 use waterline_types::key::hash_table_key;
-use waterline_types::{ColumnMask, Lsn, Result, TableId, WriteBatch};
+use waterline_types::{ColumnMask, Lsn, Result, TableId, Write};
 
 use super::{
     BUCKET_WORDS, CHANGED_COLUMNS_OFFSET, Conflict, ENTRY_HEADER_WORDS, EntryHeader, HEAD_INDEX, HEADER_WORDS,
@@ -71,9 +71,9 @@ impl RowCacheWriter {
     }
 
     /// Caches the rows of a commit, in the tables that have had point reads.
-    pub fn insert_writes(&self, writes: &WriteBatch, commit_lsn: Lsn) {
+    pub fn insert_writes<'a>(&self, writes: impl Iterator<Item = Write<'a>>, commit_lsn: Lsn) {
         let state = self.state.lock();
-        for write in writes.iter().filter(|write| state.read_tables[write.table.0 as usize % TABLE_FLOOR_COUNT]) {
+        for write in writes.filter(|write| state.read_tables[write.table.0 as usize % TABLE_FLOOR_COUNT]) {
             if let Some(row) = write.row {
                 self.insert_entry(&state, write.table, write.key, commit_lsn, row, commit_lsn);
             }

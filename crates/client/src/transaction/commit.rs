@@ -8,7 +8,7 @@ use waterline_types::{
 
 use super::Transaction;
 use super::mode::{Access, Mode, build_failure_error};
-use crate::request::{CommitRequest, Reply, Request};
+use crate::request::{CommitRequest, Reply, Request, Validation};
 use crate::write_set::WrittenKey;
 use crate::{CommandId, Storage, WaitPolicy};
 
@@ -61,6 +61,7 @@ impl<S: Storage> Transaction<S> {
 
     /// A commit that fails leaves the mode `Failed` unless its error needs no validation.
     async fn build_commit_request(&mut self, schema_lsn: Lsn) -> Result<Option<CommitRequest>> {
+        self.convert_increments_of_large_commit();
         let validation = match std::mem::replace(&mut self.mode, Mode::Failed) {
             Mode::Pessimistic | Mode::Uncached { .. } => {
                 self.mode = Mode::Pessimistic;
@@ -73,6 +74,9 @@ impl<S: Storage> Transaction<S> {
             }
             Mode::Failed => return Err(build_failure_error()),
         };
+        for increment in validation.iter().flat_map(|validation| &validation.increments) {
+            self.increment_backoffs.record_success(increment.table);
+        }
         // A transaction that only locked rows commits too: the log confirms that its locks were never lost.
         let is_read_only = !self.has_writes()
             && self.request_number == 0
@@ -92,7 +96,7 @@ impl<S: Storage> Transaction<S> {
         self.end_attempt().await?;
         let locks = self.build_lock_request(Vec::new(), WaitPolicy::Block);
         let writes = self.stream_intents(&mut tables).await?;
-        let changed_columns = self.list_changed_columns(&writes);
+        let changed_columns = self.list_changed_columns(&writes, validation.as_ref());
         let reads = self.serializable_reads.take().filter(|_| self.has_writes());
         self.request_number += 1;
         Ok(Some(CommitRequest {
@@ -151,8 +155,12 @@ impl<S: Storage> Transaction<S> {
     }
 
     /// Compares each replacing write with the version that its lock returned.
-    fn list_changed_columns(&self, writes: &WriteBatch) -> SmallVec<[ColumnMask; 4]> {
+    fn list_changed_columns(&self, writes: &WriteBatch, validation: Option<&Validation>) -> SmallVec<[ColumnMask; 4]> {
         let compare_rows = |write: Write<'_>| {
+            let mut increments = validation.iter().flat_map(|validation| &validation.increments);
+            if let Some(increment) = increments.find(|each| each.table == write.table && each.key == write.key) {
+                return Some(ColumnMask::for_updated_columns(increment.changes.iter().map(|change| change.0.into())));
+            }
             let old_version = self.get_locked_version(write.table, &writes.as_bytes().slice_ref(write.key))?;
             Some(ColumnMask::for_update(&old_version.row, write.row?))
         };
@@ -173,6 +181,7 @@ impl<S: Storage> Transaction<S> {
         self.closed_cursors.clear();
         self.mode = Mode::Pessimistic;
         self.cache_miss_count = 0;
+        self.version_read = None;
         self.min_snapshot_lsn = Lsn::ZERO;
         self.violation = None;
         self.serializable_reads = None;

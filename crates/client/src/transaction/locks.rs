@@ -128,6 +128,7 @@ impl<S: Storage> Transaction<S> {
         let mut rows = vec![None; keys.len()];
         let (mut targets, mut row_indexes) = (Vec::new(), Vec::new());
         for (index, key) in keys.iter().enumerate() {
+            self.convert_increment(table, key);
             let own_write = self.writes.get(table, key, CommandId::MAX)?;
             let held_lock = self.get_held_lock(table, key, mode);
             // An insert holds the strongest lock, and any other write at least `NoKeyUpdate`.

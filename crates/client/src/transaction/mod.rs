@@ -6,6 +6,7 @@ mod background_locks;
 mod backoff;
 mod commit;
 mod first_read;
+mod increments;
 mod lock_queries;
 mod locks;
 mod mode;
@@ -86,6 +87,8 @@ pub struct Transaction<S> {
     cache_miss_count: u32,
     /// A waiter that declines a hand-over stops the row's whole chain.
     hand_over_backoffs: TableBackoffs,
+    increment_backoffs: TableBackoffs,
+    version_read: Option<increments::VersionRead>,
     /// The position at which a speculation was validated. Snapshots taken during it read here.
     min_snapshot_lsn: Lsn,
 }
@@ -120,6 +123,8 @@ impl<S: Storage> Transaction<S> {
             mode: Mode::Pessimistic,
             cache_miss_count: 0,
             hand_over_backoffs: TableBackoffs::default(),
+            increment_backoffs: TableBackoffs::default(),
+            version_read: None,
             min_snapshot_lsn: Lsn::ZERO,
         }
     }
@@ -237,6 +242,7 @@ impl<S: Storage> Transaction<S> {
         let mut remote_indexes = Vec::new();
         for (index, key) in keys.iter().enumerate() {
             if let Some(write) = self.writes.get(table, key, snapshot.command)? {
+                self.convert_increment(table, key);
                 rows[index] = write.into_row();
             } else if !self.new_tables.contains(&table) {
                 self.track_read(table, snapshot.lsn, || KeyRange::for_key(key));
@@ -274,7 +280,13 @@ impl<S: Storage> Transaction<S> {
 
     /// Returns the command and the row of the transaction's newest write of `key`. The row of a delete is `None`.
     pub fn get_own_write(&mut self, table: TableId, key: &[u8]) -> Result<Option<(CommandId, Option<Bytes>)>> {
+        self.convert_increment(table, key);
         Ok(self.writes.get(table, key, CommandId::MAX)?.map(|write| (write.command, write.row)))
+    }
+
+    /// Returns whether the transaction has written `key` in `command` or later.
+    pub fn has_own_write_since(&mut self, table: TableId, key: &[u8], command: CommandId) -> Result<bool> {
+        Ok(self.writes.get(table, key, CommandId::MAX)?.is_some_and(|write| write.command >= command))
     }
 
     /// Returns whether the transaction's newest write of `key` directly replaces the version from `origin`.

@@ -59,7 +59,7 @@ impl<S: Storage> Transaction<S> {
         }
         self.observe_lsn(lsn);
         let reads = CachedReads { schema_lsn, ..CachedReads::default() };
-        self.mode = Mode::Cached(Validation { reads, locks: Vec::new() });
+        self.mode = Mode::Cached(Validation { reads, ..Validation::default() });
         Some((self.newest_known_lsn, schema_lsn))
     }
 
@@ -146,6 +146,7 @@ impl<S: Storage> Transaction<S> {
     }
 
     async fn validate_cached_reads(&mut self, next_mode: Mode) -> Result<()> {
+        self.convert_increments(|_| true);
         let validation = self.take_validation();
         let locks = self.build_lock_request(Vec::new(), WaitPolicy::NoWait);
         if validation.locks.is_empty() && locks.checks.is_empty() {

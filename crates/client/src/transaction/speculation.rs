@@ -22,7 +22,7 @@ const MAX_SPECULATIVE_ROWS: usize = 256;
 const MAX_CACHE_MISS_COUNT: u32 = 8;
 
 impl Validation {
-    fn add_read(&mut self, table: TableId, key: &[u8], columns: ColumnMask, valid_lsn: Lsn) {
+    pub(super) fn add_read(&mut self, table: TableId, key: &[u8], columns: ColumnMask, valid_lsn: Lsn) {
         let key_hash = hash_table_key(table, key);
         match self.reads.rows.iter_mut().find(|read| (read.table, read.key_hash) == (table, key_hash)) {
             Some(read) => {
@@ -35,7 +35,7 @@ impl Validation {
 }
 
 impl<S: Storage> Transaction<S> {
-    fn exceeds_speculation_limits(&self, validation: &Validation, key_count: usize) -> bool {
+    pub(super) fn exceeds_speculation_limits(&self, validation: &Validation, key_count: usize) -> bool {
         validation.reads.rows.len() + validation.locks.len() + key_count > MAX_SPECULATIVE_ROWS
             || self.cache_miss_count >= MAX_CACHE_MISS_COUNT
     }
@@ -126,7 +126,7 @@ impl<S: Storage> Transaction<S> {
             return Ok(None);
         };
         let version = read_version.or_else(|| Some(cache.get_newest_version(table, key, ColumnMask::ALL)?.0));
-        if let Some(version) = version.filter(|_| !cache.is_contended(table, key, Conflict::Lock)) {
+        if let Some(version) = version.filter(|_| !cache.is_contended(table, key, Conflict::for_lock(mode))) {
             let target = LockTarget { returns_row: false, ..target.clone() };
             validation.locks.push(DeferredLock { target, expected_lsn: version.lsn });
             return Ok(Some(vec![Some(version)]));
@@ -146,6 +146,7 @@ impl<S: Storage> Transaction<S> {
         let build_request = |transaction: &mut Self| {
             let validation = transaction.take_validation();
             remaining.reads = validation.reads.clone();
+            remaining.increments = validation.increments.clone();
             Request::LockInSpeculation(validation, request)
         };
         let result = self.execute_request(Access::Speculative, build_request).await;

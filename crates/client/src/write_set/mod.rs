@@ -105,6 +105,10 @@ impl WriteSet {
         self.write_count
     }
 
+    pub fn exceeds_byte_count(&self, byte_count: usize) -> bool {
+        self.arena.len() > byte_count || self.spilled_write_count > 0
+    }
+
     /// Returns the index of `table` or, as the error, the index at which to insert it.
     #[inline]
     fn find_table(&self, table: TableId) -> Result<usize, usize> {

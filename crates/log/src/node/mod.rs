@@ -7,6 +7,7 @@ mod administration;
 mod admission;
 mod budget;
 mod dependents;
+mod increments;
 mod read_index;
 mod retention;
 mod sequencer;

@@ -14,6 +14,7 @@ use waterline_types::control::Verdict;
 use waterline_types::{Commit, ControlState, Error, Record, Result, error};
 
 use super::admission::{Admission, Decision, get_metered_bytes};
+use super::increments::RecentIncrements;
 use crate::consensus::{Consensus, TICK_MS};
 
 /// Records that arrive while this many entries are uncommitted wait and share the next one.
@@ -60,6 +61,7 @@ pub(super) struct Sequencer<S> {
     pub admission: Admission,
     /// Also includes uncommitted records.
     pub changes: RecentChanges,
+    increments: RecentIncrements,
     encoder: BatchEncoder,
     open_batch: Batch<S>,
     /// With their payloads, once those are compressed.
@@ -80,6 +82,7 @@ impl<S> Sequencer<S> {
             changes: RecentChanges::new(state.lsn, MAX_RECENT_CHANGES),
             state,
             admission: Admission::default(),
+            increments: RecentIncrements::default(),
             open_batch: Batch::with_capacity(0),
             sealed_batches: VecDeque::new(),
             last_batch_number: 0,
@@ -179,6 +182,9 @@ impl<S> Sequencer<S> {
     pub fn append(&mut self, mut record: Record) -> Result<Receipt> {
         let lsn = self.state.lsn.next();
         if let Record::Commit(commit) = &mut record {
+            if let Err(reason) = self.increments.rebase_commit(commit, lsn, &self.changes) {
+                return self.append(Record::Abort { transaction: commit.transaction, reason });
+            }
             let footprint = commit.footprint.take();
             self.changes.push_commit(
                 lsn,

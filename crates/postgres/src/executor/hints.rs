@@ -130,6 +130,9 @@ unsafe fn set_lock_hints(root: *mut PlanState) {
     // KEY SHARE does not wait for updates of other columns, so the lock owner may not have applied an acknowledged one.
     slot.hints.reads_after_lock = mode == LockMode::KeyShare && !reads_only_key_columns(node);
     slot.hints.lock_mode = ((*node).ps.qual.is_null() && reads_newest).then_some(mode);
+    if reads_newest && mode == LockMode::NoKeyUpdate && (*root).type_ == NodeTag::T_ModifyTableState {
+        slot.hints.update = crate::table::KeyedUpdate::create(root.cast());
+    }
     slot.hints.locking = match (*root).type_ {
         NodeTag::T_ModifyTableState => Some(RowLocking::Change(mode)),
         _ => (mode != LockMode::KeyShare).then_some(RowLocking::Select(mode)),

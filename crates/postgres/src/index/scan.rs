@@ -11,12 +11,14 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, IndexScanDesc, Relation, ScanDirection, TupleTableSlot};
 use waterline_client::{LockMode, Origin, Row, RowRef};
 
+use waterline_types::ColumnMask;
+
 use super::bounds;
 use super::layout::{IndexKind, IndexLayout};
 use crate::executor::{self, StatementKind};
 use crate::relation::{self, TableLayout};
 use crate::scan::{Probes, SlotScan, StateBox};
-use crate::{ffi, handle, slot, table};
+use crate::{ffi, handle, slot, table, transaction};
 
 /// The table's side of an index scan.
 #[repr(C)]
@@ -160,12 +162,27 @@ pub(super) unsafe fn lock_row_by_key(
     snapshot: pg_sys::Snapshot,
     slot: *mut TupleTableSlot,
 ) -> Option<bool> {
+    let store_row = |row: &Row| {
+        store_locked_row(layout, key, row, slot);
+        (*slot).tts_tid
+    };
+    if hints.update.as_mut().is_some_and(|update| update.read_row(layout.id, key, store_row)) {
+        return Some(true);
+    }
     let mode = hints.lock_mode?;
     // The newest version stands for a snapshot that is taken with the lock, which one in use cannot be.
     if crate::snapshot::has_position(snapshot) || table::has_own_write_since(layout.id, key, (*snapshot).curcid) {
         return None;
     }
-    let Some(row) = table::lock_stable_row(layout.id, key, mode)? else { return Some(false) };
+    let try_lock_existing_key = || {
+        let columns = ColumnMask::for_columns(layout.key_columns.iter().copied());
+        transaction::with(|transaction| transaction.try_lock_existing_key(layout.id, key, columns))
+    };
+    let row = match (mode == LockMode::KeyShare && !hints.reads_after_lock).then(try_lock_existing_key).flatten() {
+        None => table::lock_stable_row(layout.id, key, mode)?,
+        row => row,
+    };
+    let Some(row) = row else { return Some(false) };
     if hints.reads_after_lock {
         return None;
     }

@@ -32,8 +32,7 @@ pub fn was_locked_explicitly(identifier: ItemPointerData) -> bool {
 }
 
 pub fn has_own_write_since(table: TableId, key: &[u8], command: CommandId) -> bool {
-    let own_write = transaction::with(|transaction| transaction.get_own_write(table, key));
-    own_write.is_some_and(|(write_command, _)| write_command >= command)
+    transaction::with(|transaction| transaction.has_own_write_since(table, key, command))
 }
 
 /// Runs a lock request. Returns `None` if `policy` does not let it wait for the transaction that it conflicts with.
@@ -211,7 +210,10 @@ pub unsafe extern "C-unwind" fn lock_row(
     let mut row = handle::get_handle(*identifier);
     let lock = |row: &Handle| lock_version(&layout, row, mode, wait_policy == LockWaitPolicy::LockWaitBlock, command);
     let is_locked = LOCKED_BY_SCAN.take() == Some((handle::get_position(*identifier), mode))
-        && !has_own_write_since(layout.id, &row.key, 0);
+        && transaction::with(|transaction| {
+            Ok(!transaction.has_own_write_since(layout.id, &row.key, 0)?
+                || mode == LockMode::KeyShare && transaction.has_increment(layout.id, &row.key))
+        });
     let get_wait_count = || transaction::with(|transaction| Ok(transaction.get_lock_wait_count()));
     let previous_wait_count = get_wait_count();
     let mut outcome = if is_locked { Outcome::Current } else { lock(&row) };

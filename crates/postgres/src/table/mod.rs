@@ -3,6 +3,8 @@
 mod analyze;
 mod fetch;
 mod foreign_keys;
+mod increment_plan;
+mod increments;
 mod lock;
 mod modify;
 mod moves;
@@ -16,6 +18,7 @@ use std::mem::MaybeUninit;
 use pgrx::pg_sys::{self, TableAmRoutine};
 
 pub use self::foreign_keys::install_hooks;
+pub use self::increments::KeyedUpdate;
 pub use self::lock::{has_own_write_since, lock_if_absent, lock_key, lock_stable_row, remember_lock};
 pub use self::row_id::is_generated_key;
 pub use self::scan::get_slot_scan;

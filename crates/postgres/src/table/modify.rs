@@ -15,7 +15,7 @@ use waterline_types::{KeyBuilder, Replaced, RowReader};
 
 use super::lock::{self, Outcome};
 use super::moves::{self, Destination};
-use super::{fetch, is_new_storage, row_id};
+use super::{fetch, increments, is_new_storage, row_id};
 use crate::ffi::{self, Datums};
 use crate::handle::{self, Handle};
 use crate::index::{self, IndexLayout};
@@ -247,6 +247,12 @@ pub unsafe extern "C-unwind" fn update_row(
     let is_key_update = changes.contains_any(&layout.key_columns);
     *lock_mode = if is_key_update { LockTupleMode::LockTupleExclusive } else { LockTupleMode::LockTupleNoKeyExclusive };
     *index_updates = TU_UpdateIndexes::TU_None;
+    let changes_index = new_key.is_some() || layout.secondary_indexes.iter().any(|index| changes.affects_index(index));
+    if !changes_index && !is_key_update && increments::try_increment(old_identifier, &old, &row, command) {
+        identify_written_row(table, &layout, RowRef { key: &old.key, origin: Origin::Own(command), row: &row }, slot);
+        pg_sys::pgstat_count_heap_update(table, true, false);
+        return TM_Result::TM_Ok;
+    }
     let mode = if new_key.is_some() { LockMode::InsertOrDelete } else { lock::convert_mode(*lock_mode) };
     let outcome = lock_for_write(&layout, &old, mode, command, crosscheck);
     if !matches!(outcome, Outcome::Current) {

@@ -1,0 +1,77 @@
+//! Runs `UPDATE ... SET n = n + expression` on one primary key as an increment, in a speculation.
+//!
+//! The executor runs unchanged on a cached version whose counters may be outdated. That is equivalent to running on the
+//! newest version if each counter is used only in its own addition and in comparisons with a bound, and the sum stays
+//! within those bounds. Any other column that the statement uses is an ordinary validated read.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pgrx::pg_sys::{self, ItemPointerData, ModifyTableState};
+use waterline_client::{CommandId, Row};
+use waterline_types::TableId;
+
+use super::increment_plan::IncrementPlan;
+use crate::handle::{self, Handle};
+use crate::local::BackendLocal;
+use crate::{ffi, settings, speculation, transaction};
+
+/// PostgreSQL's timeouts do not cover the wait of a commit, so it takes at most this share of them.
+const TIMEOUT_DIVISOR: u32 = 10;
+const MAX_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// An UPDATE whose input is one index scan. It lives in the query's memory.
+pub struct KeyedUpdate {
+    node: *mut ModifyTableState,
+    /// `None` until a speculation first runs the statement.
+    plan: Option<Option<IncrementPlan>>,
+}
+
+/// The handle position of the last row that was read for an increment, and the statement that read it.
+static LAST_READ: BackendLocal<Cell<Option<(u64, *mut KeyedUpdate)>>> = BackendLocal::new(Cell::new(None));
+
+impl KeyedUpdate {
+    pub unsafe fn create(node: *mut ModifyTableState) -> *mut Self {
+        let update = pg_sys::MemoryContextAlloc((*(*node).ps.state).es_query_cxt, size_of::<Self>()).cast::<Self>();
+        update.write(Self { node, plan: None });
+        update
+    }
+
+    /// Returns whether it has passed a version of `key` to `store_row`, which returns the row's identifier.
+    #[inline]
+    pub unsafe fn read_row(
+        &mut self,
+        table: TableId,
+        key: &Bytes,
+        store_row: impl FnOnce(&Row) -> ItemPointerData,
+    ) -> bool {
+        if !speculation::is_reading_cache() || !settings::are_increments_enabled() || handle::are_identifiers_exposed()
+        {
+            return false;
+        }
+        let Some(plan) = self.plan.get_or_insert_with(|| {
+            let _switch = ffi::ContextSwitch::new((*(*self.node).ps.state).es_query_cxt);
+            IncrementPlan::analyze_update(&*self.node)
+        }) else {
+            return false;
+        };
+        let row = transaction::with(|transaction| transaction.read_for_increment(table, key, plan.read_columns));
+        row.map(|row| LAST_READ.set(Some((handle::get_position(store_row(&row)), self)))).is_some()
+    }
+}
+
+/// Returns whether the update of `old` to `new_row` was buffered as an increment. It must change no indexed column.
+#[inline]
+pub unsafe fn try_increment(identifier: ItemPointerData, old: &Handle, new_row: &[u8], command: CommandId) -> bool {
+    let last_read = LAST_READ.take().filter(|&(position, _)| position == handle::get_position(identifier));
+    let Some(changes) = last_read.and_then(|(_, update)| (*update).plan??.list_changes(&old.row, new_row)) else {
+        return false;
+    };
+    let timeouts_ms = [pg_sys::LockTimeout, pg_sys::StatementTimeout, pg_sys::TransactionTimeout];
+    let timeouts = timeouts_ms.into_iter().filter(|&timeout_ms| timeout_ms > 0);
+    let timeouts = timeouts.map(|timeout_ms| Duration::from_millis(timeout_ms as u64) / TIMEOUT_DIVISOR);
+    let lock_timeout = timeouts.fold(MAX_LOCK_TIMEOUT, Duration::min);
+    let version = (old.table, &old.key, old.origin);
+    transaction::with(|transaction| transaction.try_increment(version, new_row, changes, lock_timeout, command))
+}
