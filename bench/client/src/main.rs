@@ -18,7 +18,7 @@ use waterline_protocol::ClusterConfig;
 use waterline_types::ErrorKind;
 
 use crate::mix::{Kind, Mix, SimulatedClient};
-use crate::transactions::{OrderSystem, Tables};
+use crate::transactions::{FreeIds, OrderSystem, Tables};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -125,8 +125,9 @@ async fn run_thread(options: &Options, thread_index: u64, start: Instant) -> any
     let client = Client::connect_with_row_cache(&config, "client-bench", CACHE_BYTES, CACHE_BYTES).await?;
     let tables = Tables::find_in(&client.fetch_control_state().await?)?;
     let mut tasks = JoinSet::new();
+    let free_ids = FreeIds::default();
     for index in 0..options.concurrency {
-        let system = OrderSystem::new(client.open_transaction(), tables, !options.no_increments);
+        let system = OrderSystem::new(client.open_transaction(), tables, free_ids.clone(), !options.no_increments);
         let seed = options.seed << 32 | (thread_index * options.concurrency + index);
         tasks.spawn(run_client(
             SimulatedClient::new(system, options.mix, options.orders, seed),

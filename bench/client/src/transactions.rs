@@ -18,7 +18,7 @@ pub const PRODUCT_COUNT: i64 = 20_000;
 const ID_SEQUENCE: SequenceId = SequenceId(63);
 const ID_DEFINITION: SequenceDefinition =
     SequenceDefinition { start: 1 << 39, increment: 1, min_value: 1, max_value: i64::MAX, is_cyclic: false };
-const IDS_PER_ALLOCATION: u32 = 1000;
+const IDS_PER_ALLOCATION: u32 = 4096;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 mod customers {
@@ -117,29 +117,33 @@ fn get_current_time() -> Value<'static> {
     Value::Int(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64)
 }
 
+/// The clients of a session share one range of ids, as the backends of a compute node do.
+pub type FreeIds = std::sync::Arc<tokio::sync::Mutex<std::ops::Range<i64>>>;
+
 pub struct OrderSystem {
     pub transaction: Transaction<Channel>,
     tables: Tables,
-    free_ids: std::ops::Range<i64>,
+    free_ids: FreeIds,
     uses_increments: bool,
 }
 
 impl OrderSystem {
-    pub fn new(transaction: Transaction<Channel>, tables: Tables, uses_increments: bool) -> Self {
-        Self { transaction, tables, free_ids: 0..0, uses_increments }
+    pub fn new(transaction: Transaction<Channel>, tables: Tables, free_ids: FreeIds, uses_increments: bool) -> Self {
+        Self { transaction, tables, free_ids, uses_increments }
     }
 
     async fn allocate_id(&mut self) -> Result<i64> {
-        if self.free_ids.is_empty() {
+        let mut free_ids = self.free_ids.lock().await;
+        if free_ids.is_empty() {
             let record = Record::AllocateSequence {
                 sequence: ID_SEQUENCE,
                 definition: ID_DEFINITION,
                 count: IDS_PER_ALLOCATION,
             };
             let range = self.transaction.submit_record(record).await?.sequence_range;
-            self.free_ids = range.map_or(0..0, |range| range.first..range.first + i64::from(range.count));
+            *free_ids = range.map_or(0..0, |range| range.first..range.first + i64::from(range.count));
         }
-        self.free_ids.next().ok_or_else(|| error!(Internal, "the log allocated no ids"))
+        free_ids.next().ok_or_else(|| error!(Internal, "the log allocated no ids"))
     }
 
     async fn lock_row(&mut self, table: TableId, id: i64) -> Result<Row> {
@@ -151,10 +155,10 @@ impl OrderSystem {
     /// Adds each delta to its column, which must not become negative.
     async fn add_to_columns(&mut self, table: TableId, id: i64, deltas: &[(usize, i64)]) -> Result<()> {
         let key = encode_key(&[id]);
-        let add_deltas = |row: &Row| {
+        let add_deltas = |row: &Row| -> Result<Bytes> {
             let mut values = decode_row(row)?;
             deltas.iter().try_for_each(|&(column, delta)| add_int(&mut values, column, delta))?;
-            Result::Ok(encode_row(&values))
+            Ok(encode_row(&values))
         };
         if self.uses_increments
             && let Some(row) = self.transaction.read_for_increment(table, &key, ColumnMask::for_columns([]))?

@@ -19,11 +19,13 @@ pub(crate) enum FastPath {
     ParallelScan,
     RangeBatch,
     ReadWithPosition,
+    ReservationRevocation,
+    ReservedInsertCommit,
     StatementValidation,
 }
 
 /// In the order of the variants.
-const LABELS: [&str; 12] = [
+const LABELS: [&str; 14] = [
     "background_checks",
     "background_locks",
     "cached_read_commit",
@@ -35,6 +37,8 @@ const LABELS: [&str; 12] = [
     "parallel_scan",
     "range_batch",
     "read_with_position",
+    "reservation_revocation",
+    "reserved_insert_commit",
     "statement_validation",
 ];
 

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use waterline_protocol::page::{Contention, GetWaitEdges, LockReply, PageRequest, ReadValidation, ValidateReads};
+use waterline_protocol::page::{
+    Contention, GetWaitEdges, LockReply, LockWait, PageRequest, ReadValidation, ValidateReads,
+};
 use waterline_protocol::transport::Responder;
 use waterline_types::{Error, Lsn, Result, RowVersion, error};
 
@@ -152,6 +154,9 @@ impl Server {
                 tokio::spawn(Arc::clone(self).wait_for_writers(request, responder));
             }
             PageRequest::ValidateReads(request, responder) => self.validate_reads(request, responder),
+            PageRequest::ReserveKeys(request, responder) => {
+                responder.send(self.update_locks(|locks| locks.reserve_keys(&request)))
+            }
             PageRequest::Release(request, responder) => {
                 self.update_locks(|locks| locks.release_locks(&request));
                 responder.send(Ok(()));
@@ -186,7 +191,7 @@ impl Server {
     /// Answers a lock request. The position is taken after the grant, so it covers the previous holders' commits.
     fn complete_lock(self: &Arc<Self>, completion: Completion<Responder<LockReply>>) {
         let Completion { token: responder, request, result } = completion;
-        let Grant { epochs, contention, predecessor } = match result {
+        let Grant { epochs, contention, predecessor, mut reservations } = match result {
             Ok(grant) => grant,
             Err(error) => return responder.send(Err(error)),
         };
@@ -200,20 +205,36 @@ impl Server {
         if let Some(Predecessor { transaction, row }) = predecessor {
             let versions = vec![Some(RowVersion { lsn: Lsn::MAX, row })];
             let predecessor = Some(transaction);
-            return responder.send(Ok(LockReply { epochs, applied_lsn, versions, contention, predecessor }));
+            return responder.send(Ok(LockReply {
+                epochs,
+                applied_lsn,
+                versions,
+                contention,
+                predecessor,
+                reservations: Vec::new(),
+            }));
         }
         let reads = request.targets.iter().map(|target| PointRead {
             table: target.table,
             key: &target.key,
             returns_row: target.returns_row,
         });
+        let insert_check = (request.wait == LockWait::NeverAndOnlyIfAbsent)
+            .then(|| (Arc::clone(self), request.transaction, request.request_number));
         self.read_rows(view, reads, applied_lsn, move |versions| {
+            if let Ok(versions) = &versions {
+                reservations.retain(|&(index, _)| versions[index as usize].is_none());
+                if let Some((server, id, number)) = insert_check.filter(|_| versions.iter().any(Option::is_some)) {
+                    server.update_locks(|locks| locks.release_requests(id, &(number..=number)));
+                }
+            }
             responder.send(versions.map(|versions| LockReply {
                 epochs,
                 applied_lsn,
                 versions,
                 contention,
                 predecessor: None,
+                reservations,
             }));
         });
     }
@@ -276,6 +297,7 @@ fn get_required_lsn(request: &PageRequest) -> Lsn {
             Lsn(request.transaction.session.0)
         }
         PageRequest::ValidateReads(request, _) => request.snapshot_lsn.max(Lsn(request.transaction.session.0)),
+        PageRequest::ReserveKeys(request, _) => Lsn(request.transaction.session.0),
         PageRequest::Release(request, _) => Lsn(request.transaction.session.0),
         _ => Lsn::ZERO,
     }
@@ -287,6 +309,7 @@ pub fn reject_request(request: PageRequest, error: Error) {
         PageRequest::GetChanges(_, responder) => responder.send(Err(error)),
         PageRequest::Lock(_, responder) => responder.send(Err(error)),
         PageRequest::ValidateReads(_, responder) => responder.send(Err(error)),
+        PageRequest::ReserveKeys(_, responder) => responder.send(Err(error)),
         PageRequest::Release(_, responder)
         | PageRequest::HandOverRow(_, responder)
         | PageRequest::Evict(_, responder) => responder.send(Err(error)),

@@ -19,6 +19,7 @@ define_service! {
         GetChanges -> Changes,
         Lock -> LockReply,
         ValidateReads -> ReadValidation,
+        ReserveKeys -> ReservedKeys,
         Release -> (),
         HandOverRow -> (),
         Evict -> (),
@@ -189,6 +190,8 @@ pub enum LockWait {
     WhileKeyIsStable,
     /// Fails with `LockNotAvailable`.
     Never,
+    /// As `Never`, for keys that are being inserted. If one exists, the owner releases the request before it replies.
+    NeverAndOnlyIfAbsent,
 }
 
 /// Locks keys, present or absent, and returns their newest committed versions. Locking a held key again is harmless.
@@ -232,6 +235,25 @@ pub struct LockReply {
     /// If set, the version is the uncommitted row of this transaction and has the LSN `Lsn::MAX`. Nothing derived from
     /// it may reach a client before a commit that names the predecessor has succeeded.
     pub predecessor: Option<TransactionId>,
+    /// The indexes of the absent targets that are reserved, each with the holder, which may insert it despite the lock.
+    pub reservations: Vec<(u32, TransactionId)>,
+}
+
+/// Makes every later grant of an absent key in `range` name `transaction`, until that is aborted. Fails with
+/// `LockNotAvailable` if `range` overlaps a range lock or another reservation. A transaction reserves at most one range.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReserveKeys {
+    pub transaction: TransactionId,
+    pub table: TableId,
+    pub range: KeyRange,
+    pub shards: ShardSet,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReservedKeys {
+    pub epochs: ShardEpochs,
+    /// The keys in the range that were granted earlier and are still held.
+    pub locked_keys: Vec<Bytes>,
 }
 
 /// Offers a locked row to its next waiter. It is sent once the commit that writes `row` has been submitted.

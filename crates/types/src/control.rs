@@ -154,6 +154,9 @@ impl ControlState {
         if let Some(predecessor) = commit.predecessor.filter(|&predecessor| !self.has_committed(predecessor)) {
             return abort(error!(SerializationFailure, "the preceding transaction {predecessor} has not committed"));
         }
+        if !commit.footprint.iter().flat_map(|footprint| &footprint.reservations).all(|&id| self.is_undecided(id)) {
+            return abort(error!(SerializationFailure, "{}", crate::footprint::REVOKED_RESERVATION_MESSAGE));
+        }
         let session = &self.sessions[&commit.transaction.session];
         let catalog_lsn = commit.footprint.as_ref().and_then(|footprint| footprint.catalog_lsn);
         if catalog_lsn.is_some_and(|lsn| lsn < session.missed_change_lsn) {

@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::increment::Increment;
-use crate::{Lsn, RowReader, TableId};
+use crate::{Lsn, RowReader, TableId, TransactionId};
+
+pub const REVOKED_RESERVATION_MESSAGE: &str = "a key reservation was revoked";
 
 /// The parts of a row that a read depends on, or that a write changed. High column positions share one bit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +88,8 @@ pub struct Footprint {
     /// One for each write that replaces a row, in order. A missing one means [`ColumnMask::ALL`].
     pub changed_columns: SmallVec<[ColumnMask; 4]>,
     pub increments: SmallVec<[Increment; 1]>,
+    /// The holders of the key reservations that stand in for locks. The commit is rejected if one has been aborted.
+    pub reservations: SmallVec<[TransactionId; 2]>,
 }
 
 #[cfg(test)]

@@ -110,6 +110,16 @@ pub fn split_first_component(key: &[u8]) -> Option<(&[u8], &[u8])> {
     key.split_at_checked(length)
 }
 
+/// Returns the first component of `key`, if that is an ascending integer.
+#[inline]
+pub fn decode_first_int(key: &[u8]) -> Option<i64> {
+    let (&tag, rest) = key.split_first().filter(|(tag, _)| tag.abs_diff(TAG_ZERO) <= 8)?;
+    let payload = rest.get(..tag.abs_diff(TAG_ZERO).into())?;
+    let mask = if tag < TAG_ZERO { 0xff } else { 0 };
+    let magnitude = payload.iter().fold(0, |magnitude, &byte| magnitude << 8 | u64::from(byte ^ mask)) as i64;
+    Some(if tag < TAG_ZERO { magnitude.wrapping_neg() } else { magnitude })
+}
+
 /// Returns the part of `key` after its first `component_count` components.
 pub fn skip_components(key: &[u8], component_count: usize) -> Option<&[u8]> {
     (0..component_count).try_fold(key, |rest, _| Some(split_first_component(rest)?.1))

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use waterline_types::key::{skip_components, split_first_component};
+use waterline_types::key::{decode_first_int, skip_components, split_first_component};
 use waterline_types::{
     KeyBuilder, KeyRange, Lsn, Replaced, RowBuilder, RowReader, ShardId, SortOrder, TableId, Value, Write, WriteBatch,
 };
@@ -49,6 +49,13 @@ fn compare_components<T: Ord>(left: &Option<T>, right: &Option<T>, order: SortOr
 
 proptest! {
     #![proptest_config(ProptestConfig { cases: 4096, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn only_an_ascending_integer_is_decoded(value in generate_int(), is_descending: bool) {
+        let order = SortOrder { is_descending, has_nulls_first: false };
+        let key = KeyBuilder::new().push_int(value, order).push_null(order).to_bytes();
+        prop_assert_eq!(decode_first_int(&key), (!is_descending).then_some(value));
+    }
 
     #[test]
     fn keys_sort_and_split_like_their_components(

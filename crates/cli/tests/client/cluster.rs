@@ -25,8 +25,13 @@ pub struct Cluster {
 
 impl Cluster {
     pub async fn start() -> Self {
-        let mut first_ports = (9000..11_000).step_by(PORTS_PER_CLUSTER.into());
-        let reservation = first_ports.find_map(|port| TcpListener::bind(("127.0.0.1", port)).ok()).unwrap();
+        let reservation = loop {
+            let mut first_ports = (9000..10_000).step_by(PORTS_PER_CLUSTER.into());
+            match first_ports.find_map(|port| TcpListener::bind(("127.0.0.1", port)).ok()) {
+                Some(listener) => break listener,
+                None => tokio::time::sleep(std::time::Duration::from_millis(100)).await,
+            }
+        };
         let base_port = format!("--base-port={}", reservation.local_addr().unwrap().port() + 1);
         let mut cluster =
             Self { directory: tempfile::tempdir().unwrap(), schema_lsn: Lsn::ZERO, _reservation: reservation };

@@ -6,5 +6,6 @@ mod history;
 mod increments;
 mod intents;
 mod planned_move;
+mod reservations;
 mod speculation;
 mod wait_visibility;

@@ -47,8 +47,7 @@ impl Channel {
         transaction.background.locks = Some(AbortOnDropHandle::new(client.0.runtime.spawn(async move {
             // The position shows which owners are deposed, and the schema that the others must have applied.
             task_client.fetch_read_position().await?;
-            let call =
-                LockCall { client: &task_client, transaction: id, request_number, min_lsn, accepts_hand_over: false };
+            let call = LockCall { min_lsn, ..LockCall::new(&task_client, id, request_number) };
             call.lock_targets(&targets, WaitPolicy::NoWait).await
         })));
         Reply::Done

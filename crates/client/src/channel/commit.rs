@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tokio::task::JoinHandle;
+use waterline_types::footprint::REVOKED_RESERVATION_MESSAGE;
 use waterline_types::{Commit, ErrorKind, Footprint, Lsn, Record, Result, error};
 
 use super::deferred_locks::DeferredTargets;
@@ -49,6 +50,10 @@ impl Channel {
         let mut footprint = Footprint { catalog_lsn, changed_columns, ..Footprint::default() };
         if let Some(mut validation) = validation {
             self.client.0.router.observe_schema_change(validation.reads.schema_lsn);
+            let (client, transaction) = self.get_or_begin_transaction();
+            transaction.claim_inserted_keys(client, &mut locks.checks)?;
+            footprint.reservations.extend(transaction.claims.iter().map(|claim| claim.holder));
+            footprint.reservations.dedup();
             let deferred = DeferredTargets::take_from(&mut validation, &mut locks);
             self.take_deferred_locks(deferred, &validation.increments, locks.request_number).await?;
             let (client, transaction) = self.get_or_begin_transaction();
@@ -110,6 +115,9 @@ impl Channel {
         if commit.footprint.iter().flat_map(|footprint| &footprint.cached_reads).any(|reads| !reads.rows.is_empty()) {
             FastPath::CachedReadCommit.count_use();
         }
+        if !transaction.claims.is_empty() {
+            FastPath::ReservedInsertCommit.count_use();
+        }
         let increments = commit.footprint.iter().flat_map(|footprint| &footprint.increments);
         let increment_indexes: SmallVec<[u32; 4]> = increments.map(|increment| increment.write_index).collect();
         if !increment_indexes.is_empty() {
@@ -125,6 +133,10 @@ impl Channel {
         let (outcome, ()) = tokio::join!(biased; submission, hand_over);
         client.0.router.delay_injector.inject_delay().await;
         if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::SerializationFailure) {
+            if outcome.as_ref().is_err_and(|error| error.message == REVOKED_RESERVATION_MESSAGE) {
+                transaction.claims.iter().for_each(|claim| client.0.reservations.stop_claims(claim.holder));
+            }
+            transaction.release_claims(client);
             // The conflicts that this records keep later speculations from failing in the same way.
             if let Some((client, reads)) = cached_reads.map(|reads| (client.clone(), reads)) {
                 tokio::spawn(async move { client.validate_cached_reads(&reads).await });
@@ -174,6 +186,9 @@ impl Channel {
     pub(super) fn spawn_abort(&mut self) -> Option<JoinHandle<()>> {
         let mut transaction = self.open_transaction.take()?;
         transaction.background = Default::default();
+        if !transaction.is_submitted {
+            transaction.release_claims(&self.client);
+        }
         self.client.0.session.detach_slot(&transaction.slot);
         Some(self.client.0.runtime.spawn(abort_transaction(self.client.clone(), transaction)))
     }

@@ -13,6 +13,9 @@ use crate::request::{DeferredIncrement, LockRequest, NUMBERS_PER_LOCK_ATTEMPT, V
 use crate::row_cache::Conflict;
 use crate::{Client, WaitPolicy};
 
+/// Keys with one first value are usually inserted together. A key whose claim is further back is checked as usual.
+const MAX_COMPARED_CLAIM_COUNT: usize = 256;
+
 /// The deferred locks, and after them the insert checks.
 #[derive(Default)]
 pub(super) struct DeferredTargets {
@@ -101,6 +104,20 @@ impl Channel {
 }
 
 impl OpenTransaction {
+    /// Removes the `checks` that a key reservation makes unnecessary. The commit must follow.
+    pub(super) fn claim_inserted_keys(&mut self, client: &Client, checks: &mut Vec<(TableId, Bytes)>) -> Result<()> {
+        checks.retain(|(table, key)| {
+            !self.claims.iter().rev().take(MAX_COMPARED_CLAIM_COUNT).any(|claim| claim.covers_key(*table, key))
+                && client.try_claim_key(*table, key).map(|claim| self.claims.push(claim)).is_none()
+        });
+        self.record_epochs(&self.claims.iter().map(|claim| claim.shard_epoch).collect())
+    }
+
+    /// The transaction must be known not to commit. Its next attempt may use the same sequence values.
+    pub(super) fn release_claims(&mut self, client: &Client) {
+        self.claims.drain(..).for_each(|claim| client.0.reservations.release_claim(&claim));
+    }
+
     /// A failed increment would run again with an exclusive lock, and so fail the next ones. It waits instead, in
     /// statement order and without the other deferred locks, which cannot deadlock where PostgreSQL would not.
     async fn wait_for_increment_locks(

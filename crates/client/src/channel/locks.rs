@@ -3,12 +3,14 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use smallvec::SmallVec;
 use waterline_protocol::page::{Contention, Lock, LockMode, LockReply, LockTarget, LockWait, Release, ShardEpochs};
 use waterline_types::{ErrorKind, Lsn, Result, RowVersion, ShardId, ShardSet, TableId, TransactionId, error};
 
 use super::{Channel, OpenTransaction};
 use crate::cluster::{Router, Target};
+use crate::fast_path::FastPath;
 use crate::request::{LockRequest, NUMBERS_PER_LOCK_ATTEMPT, Reply};
 use crate::{Client, WaitPolicy};
 
@@ -20,6 +22,8 @@ pub(super) struct LockCall<'a> {
     pub request_number: u32,
     pub min_lsn: Lsn,
     pub accepts_hand_over: bool,
+    /// The request fails the statement if a target exists, so it needs no lock then.
+    pub is_insert_check: bool,
 }
 
 /// The merged [`LockReply`] of all owners.
@@ -31,6 +35,8 @@ pub(super) struct Grant {
     pub versions: Vec<Option<RowVersion>>,
     pub contention: Contention,
     pub predecessor: Option<TransactionId>,
+    /// The holders of the reservations under which an absent target may be inserted despite its lock.
+    reservations: Vec<TransactionId>,
 }
 
 /// Rejects a grant by an owner that the routes show to be deposed.
@@ -41,8 +47,40 @@ pub(super) fn check_epochs(router: &Router, epochs: &ShardEpochs) -> Result<()> 
     }
 }
 
-impl LockCall<'_> {
+impl<'a> LockCall<'a> {
+    pub fn new(client: &'a Client, transaction: TransactionId, request_number: u32) -> Self {
+        Self {
+            client,
+            transaction,
+            request_number,
+            min_lsn: Lsn::ZERO,
+            accepts_hand_over: false,
+            is_insert_check: false,
+        }
+    }
+
     pub async fn lock_targets(&self, targets: &[LockTarget], wait_policy: WaitPolicy) -> Result<Grant> {
+        match self.send_requests(targets, wait_policy).await? {
+            grant if grant.reservations.is_empty() => return Ok(grant),
+            _ => {}
+        }
+        Box::pin(self.lock_reserved_targets(targets, wait_policy)).await
+    }
+
+    /// An absent key may be in a commit that its owner has not applied yet. If not, its reservation has to end first.
+    async fn lock_reserved_targets(&self, targets: &[LockTarget], wait_policy: WaitPolicy) -> Result<Grant> {
+        loop {
+            let min_lsn = self.client.fetch_read_position().await?.lsn;
+            let grant = LockCall { min_lsn, ..*self }.send_requests(targets, wait_policy).await?;
+            if grant.reservations.is_empty() {
+                return Ok(grant);
+            }
+            FastPath::ReservationRevocation.count_use();
+            try_join_all(grant.reservations.iter().map(|&holder| self.client.revoke_reservation(holder))).await?;
+        }
+    }
+
+    async fn send_requests(&self, targets: &[LockTarget], wait_policy: WaitPolicy) -> Result<Grant> {
         let router = &*self.client.0.router;
         let mut merged = Grant { versions: vec![None; targets.len()], min_applied_lsn: Lsn::MAX, ..Grant::default() };
         if targets.is_empty() {
@@ -60,6 +98,7 @@ impl LockCall<'_> {
             wait: match wait_policy {
                 WaitPolicy::Block | WaitPolicy::Timeout(_) => LockWait::Always,
                 WaitPolicy::WhileKeyIsStable(_) => LockWait::WhileKeyIsStable,
+                WaitPolicy::NoWait if self.is_insert_check => LockWait::NeverAndOnlyIfAbsent,
                 WaitPolicy::NoWait => LockWait::Never,
             },
             accepts_hand_over: self.accepts_hand_over && targets.len() == 1,
@@ -67,6 +106,15 @@ impl LockCall<'_> {
         };
         let accept_reply = |group: &ShardSet, reply: LockReply| {
             check_epochs(router, &reply.epochs)?;
+            let mut reservations = reply.reservations.iter().peekable();
+            for (group_index, index) in (0..).zip(select_indexes(*group)) {
+                if let Some(&(_, holder)) = reservations.next_if(|reservation| reservation.0 == group_index)
+                    && !merged.reservations.contains(&holder)
+                    && !self.client.0.reservations.try_exclude_key(holder, &targets[index].key)
+                {
+                    merged.reservations.push(holder);
+                }
+            }
             merged.epochs.extend(reply.epochs);
             merged.contention = merged.contention.max(reply.contention);
             merged.predecessor = reply.predecessor;
@@ -83,6 +131,9 @@ impl LockCall<'_> {
                     .map_err(|_| error!(LockNotAvailable, "canceling statement due to lock timeout"))??
             }
             _ => call.await?,
+        }
+        if self.is_insert_check && merged.versions.iter().any(Option::is_some) {
+            merged.reservations.clear();
         }
         Ok(merged)
     }
@@ -132,7 +183,7 @@ impl OpenTransaction {
         targets: &[LockTarget],
     ) -> LockCall<'a> {
         self.record_request(request_number, iter_shards(targets));
-        LockCall { client, transaction: self.id, request_number, min_lsn: Lsn::ZERO, accepts_hand_over: false }
+        LockCall::new(client, self.id, request_number)
     }
 
     pub(super) fn record_epochs(&mut self, epochs: &ShardEpochs) -> Result<()> {
@@ -223,18 +274,14 @@ impl Channel {
         transaction.record_request(request_number, iter_shards(&checks));
         transaction.record_request(request_number + 1, iter_shards(&targets));
         let (router, id) = (&*client.0.router, transaction.id);
-        let create_call = |offset, min_lsn| LockCall {
-            client,
-            transaction: id,
-            request_number: request_number + offset,
-            min_lsn,
-            accepts_hand_over: false,
-        };
+        let create_call = |offset, min_lsn| LockCall { min_lsn, ..LockCall::new(client, id, request_number + offset) };
 
         // Only a request that reports a conflict needs an owner that has seen every acknowledged commit.
         let (known_lsn, min_lsn) = (min_lsn, if wait_policy == WaitPolicy::NoWait { min_lsn } else { Lsn::ZERO });
-        let (check_call, mut target_call) =
-            (create_call(0, Lsn::ZERO), LockCall { accepts_hand_over, ..create_call(1, min_lsn) });
+        let (check_call, mut target_call) = (
+            LockCall { is_insert_check: true, ..create_call(0, Lsn::ZERO) },
+            LockCall { accepts_hand_over, ..create_call(1, min_lsn) },
+        );
         let run_checks = async {
             match check_call.lock_targets(&checks, WaitPolicy::NoWait).await {
                 Ok(reply) => match reply.versions.iter().position(Option::is_some) {

@@ -16,10 +16,10 @@ use std::sync::LazyLock;
 use metrics::Counter;
 use smallvec::SmallVec;
 use waterline_protocol::page::ShardEpochs;
-use waterline_types::{Result, ShardSet, TransactionId};
+use waterline_types::{Record, Result, ShardSet, TransactionId};
 
 use self::cursors::Cursors;
-use crate::cluster::Slot;
+use crate::cluster::{Claim, Slot};
 use crate::fast_path::FastPath;
 use crate::request::{LockProof, Reply, Request};
 use crate::{Client, RowCache, SnapshotGuard, Storage};
@@ -58,6 +58,7 @@ struct OpenTransaction {
     is_submitted: bool,
     contended_keys: hand_over::ContendedKeys,
     increment_bases: SmallVec<[deferred_locks::IncrementBase; 1]>,
+    claims: SmallVec<[Claim; 2]>,
     renewed_reads: Option<Box<validation::RenewedReads>>,
     /// The transaction whose uncommitted row this one was handed.
     predecessor: Option<TransactionId>,
@@ -94,12 +95,22 @@ impl Channel {
                 is_submitted: false,
                 contended_keys: Vec::new(),
                 increment_bases: SmallVec::new(),
+                claims: SmallVec::new(),
                 renewed_reads: None,
                 predecessor: None,
             }
         });
         (&self.client, transaction)
     }
+}
+
+async fn submit_record(client: &Client, record: Record) -> Result<Reply> {
+    let is_consecutive = matches!(record, Record::AllocateSequence { definition, .. } if definition.increment == 1);
+    let receipt = client.0.log.submit(record).await?;
+    if let Some(range) = receipt.sequence_range.filter(|_| is_consecutive) {
+        client.0.reservations.add_range(range);
+    }
+    Ok(Reply::Receipt(receipt))
 }
 
 impl Storage for Channel {
@@ -155,7 +166,7 @@ impl Storage for Channel {
                 self.submit_commit(prepared).await
             }
             Request::Rollback => Box::pin(self.rollback()).await,
-            Request::Submit(record) => Box::pin(self.client.0.log.submit(*record)).await.map(Reply::Receipt),
+            Request::Submit(record) => Box::pin(submit_record(&self.client, *record)).await,
             Request::SampleKeys { table, lsn, key_count } => {
                 Box::pin(self.client.sample_keys(table, lsn, key_count)).await.map(Reply::KeySample)
             }

@@ -5,6 +5,7 @@ mod leases;
 mod range_scan;
 mod read_index;
 mod reads;
+mod reservations;
 mod router;
 mod row_trace;
 mod sampling;
@@ -27,6 +28,7 @@ use self::leases::Leases;
 pub use self::leases::SnapshotGuard;
 pub(crate) use self::range_scan::RangeScan;
 use self::read_index::ReadIndex;
+pub(crate) use self::reservations::{Claim, Reservations};
 pub(crate) use self::router::{Router, Target};
 pub(crate) use self::session::{Session, Slot};
 pub(crate) use self::shared_scan::SharedScan;
@@ -45,6 +47,7 @@ pub(crate) struct Shared {
     pub session: Arc<Session>,
     pub runtime: tokio::runtime::Handle,
     pub row_cache: Option<Arc<RowCacheWriter>>,
+    pub reservations: Reservations,
     read_index: Arc<ReadIndex>,
     leases: Arc<Leases>,
     column_store: ColumnStore,
@@ -90,6 +93,7 @@ impl Client {
             session,
             runtime,
             row_cache,
+            reservations: Reservations::new(config.settings.key_reservations),
             read_index,
             leases,
             column_store,

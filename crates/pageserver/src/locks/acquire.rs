@@ -58,7 +58,7 @@ impl<T> LockTable<T> {
         }
         let result = match conflict {
             None => self.build_grant(&waiter),
-            Some(_) if waiter.request.wait == LockWait::Never => {
+            Some(_) if matches!(waiter.request.wait, LockWait::Never | LockWait::NeverAndOnlyIfAbsent) => {
                 let table = waiter.request.targets[waiter.target_index].table;
                 Err(error!(LockNotAvailable, "could not obtain lock on row in table {table}"))
             }
@@ -132,14 +132,15 @@ impl<T> LockTable<T> {
     fn build_grant(&mut self, Waiter { request, conflict, .. }: &Waiter<T>) -> Result<Grant> {
         let has_waited = conflict.is_some();
         let epochs = self.list_epochs(request.targets.iter().map(|target| ShardId::for_key(&target.key)))?;
+        let reservations = self.reservations.list_reserved_targets(&request.targets);
         if !request.accepts_hand_over {
             let contention = if has_waited { Contention::Current } else { Contention::None };
-            return Ok(Grant { epochs, contention, predecessor: None });
+            return Ok(Grant { epochs, contention, predecessor: None, reservations });
         }
         let row = get_target_lock(request, 0);
         let predecessor = self.get_predecessor(request.transaction, &row);
         let contention = self.recent_conflicts.record_grant(row.key_hash, has_waited || predecessor.is_some());
-        Ok(Grant { epochs, contention, predecessor })
+        Ok(Grant { epochs, contention, predecessor, reservations })
     }
 
     pub(super) fn list_epochs(&self, shards: impl Iterator<Item = ShardId>) -> Result<ShardEpochs> {

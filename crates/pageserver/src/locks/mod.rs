@@ -17,6 +17,7 @@ mod holders;
 mod range_lock;
 mod read_ranges;
 mod release;
+mod reservations;
 mod row_queue;
 mod wait_edges;
 
@@ -63,6 +64,8 @@ pub struct Grant {
     pub contention: Contention,
     /// The source of the row, if the lock was handed over.
     pub predecessor: Option<Predecessor>,
+    /// The indexes of the reserved targets, each with the reservation's holder.
+    pub reservations: Vec<(u32, TransactionId)>,
 }
 
 /// The row with the most waiters.
@@ -148,6 +151,8 @@ impl<T> Waiter<T> {
 struct Transaction {
     rows: Vec<RowLock>,
     has_range_locks: bool,
+    /// The table and the start key of the range that the transaction reserves.
+    reservation: Option<Box<(TableId, Bytes)>>,
     released_requests: Vec<RangeInclusive<u32>>,
 }
 
@@ -177,6 +182,7 @@ pub struct LockTable<T> {
     recent_conflicts: RecentConflicts,
     range_locks: BTreeMap<TableId, Vec<RangeLock>>,
     waiters: BTreeMap<RequestId, Box<Waiter<T>>>,
+    reservations: reservations::Reservations,
     last_arrival_number: u64,
     /// By key hash, the requests that a row lock blocks.
     row_queues: HashMap<u64, RowQueue>,
@@ -201,6 +207,7 @@ impl<T> LockTable<T> {
             recent_conflicts: RecentConflicts::new(),
             range_locks: BTreeMap::new(),
             waiters: BTreeMap::new(),
+            reservations: Default::default(),
             last_arrival_number: 0,
             row_queues: HashMap::default(),
             range_queues: HashMap::default(),

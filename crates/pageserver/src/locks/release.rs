@@ -94,10 +94,13 @@ impl<T> LockTable<T> {
 
     fn remove_transaction(&mut self, id: TransactionId) {
         self.release_requests(id, &(0..=u32::MAX));
-        self.transactions.remove(&id);
+        if let Some(reservation) = self.transactions.remove(&id).and_then(|transaction| transaction.reservation) {
+            self.reservations.remove_range(reservation.0, &reservation.1);
+        }
     }
 
-    fn release_requests(&mut self, id: TransactionId, numbers: &RangeInclusive<u32>) {
+    /// Unlike `release_locks`, accepts a retry of the requests.
+    pub fn release_requests(&mut self, id: TransactionId, numbers: &RangeInclusive<u32>) {
         let Some(transaction) = self.transactions.get_mut(&id) else { return };
         let has_range_locks = transaction.has_range_locks;
         let mut rows = std::mem::take(&mut transaction.rows);

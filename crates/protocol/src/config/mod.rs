@@ -110,6 +110,8 @@ pub struct Settings {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub log_threads: Option<std::num::NonZeroUsize>,
     pub request_batching: RequestBatching,
+    /// Whether clients reserve the key ranges of busy sequences, to insert there without locks.
+    pub key_reservations: bool,
     /// For tests: clients delay random requests and replies by up to this long.
     pub injected_delay_ms: u64,
     pub injected_delay_seed: u64,
@@ -146,6 +148,7 @@ impl Default for Settings {
             page_server_request_threads: None,
             log_threads: None,
             request_batching: RequestBatching::Remote,
+            key_reservations: true,
             injected_delay_ms: 0,
             injected_delay_seed: 0,
         }

@@ -1,0 +1,220 @@
+//! Lets a speculation insert keys that start with a fresh sequence value without a lock or a uniqueness check.
+//!
+//! When inserts into a table fall in a range that a sequence gave this client, the client *reserves* those keys at their
+//! lock owners, under the id of a transaction that does nothing else. The first commit that *claims* a value may then
+//! insert any keys that start with it, and the log accepts that commit only while the reserving transaction is undecided.
+//!
+//! **Invariant.** A value can be claimed only while no key that starts with it exists or is locked as absent. The keys that
+//! exist or are locked at the reservation are excluded. A later lock on an absent key either excludes its value, in this
+//! client, or revokes the reservation by logging its abort. So a paused client blocks nobody.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use waterline_protocol::page::{ReserveKeys, ReservedKeys};
+use waterline_types::key::decode_first_int;
+use waterline_types::record::SequenceRange;
+use waterline_types::{
+    Epoch, ErrorKind, KeyBuilder, KeyRange, Record, Result, SHARD_COUNT, ShardId, ShardSet, SortOrder, TableId,
+    TransactionId, error,
+};
+
+use super::{Client, RangeScan, Slot, Target};
+use crate::ScanOptions;
+use crate::request::ScanSpec;
+
+/// A reservation costs about as much as the checks of a few dozen inserts.
+const MIN_VALUE_COUNT: u32 = 128;
+const MAX_VALUE_COUNT: u32 = 1 << 17;
+/// Fewer inserts into a table may have fallen in a range by chance.
+const MIN_INSERT_COUNT: u32 = 4;
+const MAX_RANGE_COUNT: usize = 256;
+/// Several times the life of a busy sequence's range.
+const CLAIM_PERIOD: Duration = Duration::from_secs(2);
+/// The time that the commit of the last claim has to reach the log.
+const COMMIT_PERIOD: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ValueState {
+    Free,
+    /// A commit inserts keys with this value without locks, or has done so.
+    Claimed,
+    /// Every insert with this value takes locks.
+    Excluded,
+}
+
+#[derive(Default)]
+struct TableReservation {
+    insert_count: u32,
+    holder: Option<TransactionId>,
+    /// By shard. Empty unless values may be claimed.
+    epochs: Vec<Epoch>,
+    states: Vec<ValueState>,
+}
+
+struct AllocatedRange {
+    values: Range<i64>,
+    tables: Vec<(TableId, TableReservation)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Claim {
+    pub holder: TransactionId,
+    pub shard_epoch: (ShardId, Epoch),
+    table: TableId,
+    value: i64,
+}
+
+impl Claim {
+    pub fn covers_key(&self, table: TableId, key: &[u8]) -> bool {
+        self.table == table && decode_first_int(key) == Some(self.value)
+    }
+}
+
+pub(crate) struct Reservations {
+    is_enabled: bool,
+    /// Newest first.
+    ranges: Mutex<VecDeque<AllocatedRange>>,
+}
+
+impl Reservations {
+    pub fn new(is_enabled: bool) -> Self {
+        Self { is_enabled, ranges: Mutex::default() }
+    }
+
+    /// Records consecutive values that the log has allocated to this client.
+    pub fn add_range(&self, SequenceRange { first, count }: SequenceRange) {
+        if self.is_enabled && count >= MIN_VALUE_COUNT {
+            let count = count.min(MAX_VALUE_COUNT);
+            let mut ranges = self.ranges.lock();
+            ranges.truncate(MAX_RANGE_COUNT - 1);
+            ranges.push_front(AllocatedRange { values: first..first.saturating_add(count.into()), tables: Vec::new() });
+        }
+    }
+
+    /// Calls `update` with the reservation of `holder` and its first value, if this client still has it.
+    fn update_reservation<T>(
+        &self,
+        holder: TransactionId,
+        update: impl FnOnce(&mut TableReservation, i64) -> T,
+    ) -> Option<T> {
+        let mut ranges = self.ranges.lock();
+        let (reservation, first_value) = ranges.iter_mut().find_map(|range| {
+            let (_, reservation) = range.tables.iter_mut().find(|(_, each)| each.holder == Some(holder))?;
+            Some((reservation, range.values.start))
+        })?;
+        Some(update(reservation, first_value))
+    }
+
+    /// Returns whether no commit has inserted or can insert `key` without a lock under the reservation of `holder`.
+    pub fn try_exclude_key(&self, holder: TransactionId, key: &[u8]) -> bool {
+        let exclude_key = |reservation: &mut TableReservation, first_value: i64| {
+            let state = reservation.states.get_mut(decode_first_int(key)?.wrapping_sub(first_value) as usize)?;
+            (*state != ValueState::Claimed).then(|| *state = ValueState::Excluded)
+        };
+        self.update_reservation(holder, exclude_key).flatten().is_some()
+    }
+
+    /// The commit that made `claim` must be known to have failed.
+    pub fn release_claim(&self, claim: &Claim) {
+        self.update_reservation(claim.holder, |reservation, first_value| {
+            reservation.states[(claim.value - first_value) as usize] = ValueState::Free;
+        });
+    }
+
+    pub fn stop_claims(&self, holder: TransactionId) {
+        self.update_reservation(holder, |reservation, _| reservation.epochs = Vec::new());
+    }
+}
+
+impl Client {
+    /// Claims the first value of `key`, if it is reserved and free. Reserves its range in the background if that is due.
+    pub(crate) fn try_claim_key(&self, table: TableId, key: &[u8]) -> Option<Claim> {
+        let value = decode_first_int(key)?;
+        let mut ranges = self.0.reservations.ranges.lock();
+        let AllocatedRange { values, tables } = ranges.iter_mut().find(|range| range.values.contains(&value))?;
+        let index = tables.iter().position(|&(id, _)| id == table).unwrap_or_else(|| {
+            tables.push((table, TableReservation::default()));
+            tables.len() - 1
+        });
+        let reservation = &mut tables[index].1;
+        reservation.insert_count = reservation.insert_count.saturating_add(1);
+        if reservation.insert_count == MIN_INSERT_COUNT {
+            let mut slot = self.0.session.acquire_slot(0);
+            let holder = self.0.session.begin_transaction(&mut slot);
+            reservation.holder = Some(holder);
+            reservation.states = vec![ValueState::Free; (values.end - values.start) as usize];
+            self.0.runtime.spawn(self.clone().hold_reservation(slot, holder, table, values.clone()));
+        }
+        let shard = ShardId::for_key(key);
+        let epoch =
+            *reservation.epochs.get(shard.to_index()).filter(|&&epoch| epoch == self.0.router.get_epoch(shard))?;
+        let state = &mut reservation.states[(value - values.start) as usize];
+        (*state == ValueState::Free).then(|| *state = ValueState::Claimed)?;
+        Some(Claim { holder: reservation.holder?, shard_epoch: (shard, epoch), table, value })
+    }
+
+    async fn hold_reservation(self, slot: Slot, holder: TransactionId, table: TableId, values: Range<i64>) {
+        let acquire_and_hold = async {
+            match self.acquire_reservation(holder, table, values).await {
+                Ok(()) => std::future::pending().await,
+                Err(error) => tracing::debug!(%error, %table, "cannot reserve keys"),
+            }
+        };
+        let _ = tokio::time::timeout(CLAIM_PERIOD, acquire_and_hold).await;
+        self.0.reservations.stop_claims(holder);
+        tokio::time::sleep(COMMIT_PERIOD).await;
+        while self.revoke_reservation(holder).await.is_err_and(|error| error.kind == ErrorKind::Unavailable) {}
+        self.0.reservations.update_reservation(holder, |reservation, _| {
+            reservation.holder = None;
+            reservation.states = Vec::new();
+        });
+        self.0.session.release_slot(slot);
+    }
+
+    async fn acquire_reservation(&self, holder: TransactionId, table: TableId, values: Range<i64>) -> Result<()> {
+        let [start, end] =
+            [values.start, values.end].map(|value| KeyBuilder::new().push_int(value, SortOrder::ASCENDING).to_bytes());
+        let range = KeyRange { start, end };
+        let mut epochs = vec![Epoch::default(); SHARD_COUNT];
+        let mut used_keys: Vec<Bytes> = Vec::new();
+        let build_request =
+            |shards: &ShardSet| ReserveKeys { transaction: holder, table, range: range.clone(), shards: *shards };
+        let accept_reply = |_: &ShardSet, reply: ReservedKeys| {
+            reply.epochs.iter().for_each(|&(shard, epoch)| epochs[shard.to_index()] = epoch);
+            used_keys.extend(reply.locked_keys);
+            Ok(())
+        };
+        self.0.router.call_shards(ShardSet::ALL, Target::LockOwner, build_request, accept_reply).await?;
+        // This position covers every lock that was released, and every reservation that ended, before this one began.
+        let lsn = self.fetch_read_position().await?.lsn;
+        let options =
+            ScanOptions { columns: Some(Vec::new()), row_count_hint: Some(MIN_VALUE_COUNT), ..ScanOptions::default() };
+        let mut scan = RangeScan::open(self.clone(), ScanSpec { table, range, lsn, options }).await?;
+        while !scan.is_complete() {
+            let mut rows = scan.read_batch().await?;
+            used_keys.extend(std::iter::from_fn(|| rows.next_row().map(|row| Bytes::copy_from_slice(row.key))));
+        }
+        if used_keys.iter().all(|key| self.0.reservations.try_exclude_key(holder, key)) {
+            self.0.reservations.update_reservation(holder, |reservation, _| reservation.epochs = epochs);
+        }
+        Ok(())
+    }
+
+    /// Returns once the log accepts no more commits under the reservation of `holder`, which may be another client's.
+    pub(crate) async fn revoke_reservation(&self, holder: TransactionId) -> Result<()> {
+        let reason = error!(Canceled, "the key reservation has ended");
+        match self.0.log.submit(Record::Abort { transaction: holder, reason }).await {
+            // The holder was aborted, its session has ended, or its slot has a later outcome.
+            Err(error)
+                if matches!(error.kind, ErrorKind::Canceled | ErrorKind::SessionFenced | ErrorKind::OutcomeUnknown) =>
+            {
+                Ok(())
+            }
+            result => result.map(drop),
+        }
+    }
+}
