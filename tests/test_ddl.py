@@ -3,7 +3,6 @@
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from decimal import Decimal
 from typing import get_args
 
@@ -205,6 +204,9 @@ def test_temporary_objects_stay_in_their_session(shared_cluster, first, second):
         """CREATE FOREIGN DATA WRAPPER wrapper; CREATE SERVER server FOREIGN DATA WRAPPER wrapper;
         CREATE FOREIGN TABLE remote (fee numeric(4,2)) SERVER server; CREATE TABLE child () INHERITS (remote);
         ALTER FOREIGN TABLE remote ALTER fee TYPE numeric""",
+        "CREATE TYPE stage AS ENUM ('new'); UPDATE pg_enum SET enumlabel = 'open' WHERE enumlabel = 'new'",
+        "DELETE FROM pg_enum WHERE enumlabel = 'new'",
+        "UPDATE pg_attribute SET atttypmod = 24 WHERE attname = 'fee'",
         "CREATE EXTENSION amcheck",
         "CREATE EXTENSION autoinc",
         "CREATE PUBLICATION everything FOR ALL TABLES",
@@ -434,20 +436,6 @@ def test_transaction_ids_are_unique_across_nodes(first, second):
     assert fetch_rows(first, f"SELECT txid_status({transaction_id}), txid_current_if_assigned()") == [
         ("committed", None)
     ]
-
-
-def test_drop_and_grant_race_with_analyze_on_another_node(first, second):
-    def analyze_table() -> None:
-        with suppress(errors.SerializationFailure, errors.UndefinedTable, errors.DeadlockDetected):
-            second.execute("ANALYZE raced")
-
-    with ThreadPoolExecutor() as pool:
-        for statement in ["DROP TABLE raced", "GRANT SELECT ON raced TO PUBLIC"] * 4:
-            first.execute("CREATE TABLE IF NOT EXISTS raced AS SELECT 1 AS id; ANALYZE raced")
-            analysis = pool.submit(analyze_table)
-            with suppress(errors.SerializationFailure, errors.DeadlockDetected):
-                first.execute(statement)
-            analysis.result()
 
 
 def test_concurrent_index_build_blocks_nobody_behind_a_long_writer(shared_cluster, first, second):

@@ -44,12 +44,14 @@ unsafe extern "C-unwind" fn plan_query(
 ) -> *mut pg_sys::PlannedStmt {
     let query = sequence::replace_identity_values(query);
     let has_order_by_tid = crate::ctid::has_order_by_tid(query.cast(), std::ptr::null_mut());
+    let _settings = ddl::past::PlannerSettings::override_for_past();
     let statement = match NEXT_PLANNER_HOOK.get() {
         Some(hook) => ffi::call_guarded!(hook(query, text, options, parameters)),
         None => pg_sys::standard_planner(query, text, options, parameters),
     };
     ffi::iter_pointers((*statement).permInfos)
         .for_each(|permissions| check_system_columns(statement, permissions, has_order_by_tid));
+    ddl::past::check_plan(&*statement);
     statement
 }
 
@@ -103,6 +105,7 @@ unsafe extern "C-unwind" fn adjust_relation_info(
         ffi::call_guarded!(hook(root, table_oid, is_parent, info));
     }
     let table = relation::open_relation(table_oid);
+    ddl::past::restrict_relation(root, table.as_ptr(), info);
     if !relation::is_stored(table.as_ptr()) {
         return;
     }

@@ -10,13 +10,14 @@ use foldhash::HashMap;
 use pgrx::pg_sys::{self, Datum, Oid, Relation};
 use pgrx::{PgRelation, pg_guard};
 use waterline_types::schema::IndexDescriptor;
-use waterline_types::{Column, ColumnType, TableDescriptor, TableId};
+use waterline_types::{Column, ColumnType, Lsn, TableDescriptor, TableId};
 
 use crate::codec::RowCodec;
+use crate::ddl::{self, past};
 use crate::error::Report;
 use crate::index::{IndexKind, IndexLayout};
 use crate::local::BackendLocal;
-use crate::{ffi, table};
+use crate::{executor, ffi, parallel, snapshot, table};
 
 pub struct TableLayout {
     pub id: TableId,
@@ -33,6 +34,8 @@ pub struct TableLayout {
 struct LayoutCache {
     layouts: HashMap<Oid, Rc<TableLayout>>,
     tables_by_index: HashMap<Oid, Oid>,
+    /// The last result of `find_past_layout` for each table that has been rewritten since that position.
+    past_layouts: HashMap<Oid, (Lsn, Rc<TableLayout>)>,
 }
 
 static CACHE: BackendLocal<RefCell<Option<LayoutCache>>> = BackendLocal::new(RefCell::new(None));
@@ -47,7 +50,8 @@ unsafe extern "C-unwind" fn invalidate_layout(_argument: Datum, relation_oid: Oi
     INVALIDATION_COUNT.set(INVALIDATION_COUNT.get() + 1);
     let mut cache = CACHE.borrow_mut();
     match &mut *cache {
-        Some(LayoutCache { layouts, tables_by_index }) if relation_oid != Oid::INVALID => {
+        Some(LayoutCache { layouts, tables_by_index, past_layouts }) if relation_oid != Oid::INVALID => {
+            past_layouts.clear();
             layouts.remove(&tables_by_index.remove(&relation_oid).unwrap_or(relation_oid));
         }
         _ => *cache = None,
@@ -106,8 +110,45 @@ unsafe fn describe_index(index: Relation) -> Option<IndexDescriptor> {
     })
 }
 
+/// Returns the position of the session's queries, if it is fixed and the schema has changed since.
+#[inline]
+pub unsafe fn get_past_lsn() -> Option<Lsn> {
+    snapshot::get_fixed_lsn().or_else(|| parallel::get_position()).filter(|&lsn| lsn < ddl::get_schema_lsn())
+}
+
+/// Returns the layout of the storage that `table` had at `lsn`, if that is another one and the transaction only reads it.
+#[cold]
+unsafe fn find_past_layout(table: Relation, lsn: Lsn) -> Option<Rc<TableLayout>> {
+    let oid = (*table).rd_id;
+    if pg_sys::CheckRelationLockedByMe(table, pg_sys::RowShareLock as i32, true) {
+        return None;
+    }
+    let id = past::find_storage_at(oid, lsn).filter(|&id| id != get_storage_id(table))?;
+    executor::forbid_reuse();
+    let cached_layout = CACHE.borrow().as_ref().and_then(|cache| cache.past_layouts.get(&oid).cloned());
+    if let Some((_, layout)) = cached_layout.filter(|(cached_lsn, _)| *cached_lsn == lsn) {
+        return Some(layout);
+    }
+    ffi::with_temporary_context(|| {
+        let mut layout =
+            past::has_same_row_format(table, lsn).then(|| TableLayout { id, ..TableLayout::new(table) })?;
+        for index in layout.primary_key.iter_mut().chain(&mut layout.secondary_indexes) {
+            let index = Rc::get_mut(index).expect("a new layout is not shared");
+            let has_same_keys = past::was_primary_key(index.oid, lsn) == (index.kind == IndexKind::RowKey);
+            // `ddl::exists_at` rejects an index that keeps its current storage.
+            index.id = past::find_storage_at(index.oid, lsn).filter(|_| has_same_keys).unwrap_or(index.id);
+        }
+        let layout = Rc::new(layout);
+        CACHE.borrow_mut().get_or_insert_default().past_layouts.insert(oid, (lsn, layout.clone()));
+        Some(layout)
+    })
+}
+
 #[inline]
 pub unsafe fn get_layout(table: Relation) -> Rc<TableLayout> {
+    if let Some(layout) = get_past_lsn().and_then(|lsn| find_past_layout(table, lsn)) {
+        return layout;
+    }
     let cached_layout = CACHE.borrow().as_ref().and_then(|cache| cache.layouts.get(&(*table).rd_id).cloned());
     cached_layout.unwrap_or_else(|| cache_layout(table))
 }
@@ -129,9 +170,11 @@ unsafe fn cache_layout(table: Relation) -> Rc<TableLayout> {
 
 impl TableLayout {
     unsafe fn new(table: Relation) -> Self {
+        ddl::lock_stored_types(table);
         let indexes = ffi::iter_oids(pg_sys::RelationGetIndexList(table))
             .map(|oid| open_relation(oid))
             .filter(|index| (*index.rd_rel).relam == pg_sys::BTREE_AM_OID && (*index.rd_index).indisready)
+            .inspect(|index| ddl::lock_stored_types(index.as_ptr()))
             .map(|index| Rc::new(IndexLayout::new(index.as_ptr())));
         let (mut primary_keys, secondary_indexes): (Vec<_>, Vec<_>) =
             indexes.partition(|index| index.kind == IndexKind::RowKey);

@@ -262,7 +262,13 @@ pub unsafe fn resolve(snapshot: pg_sys::Snapshot) -> Snapshot {
 /// DDL that validates or copies rows must see every commit, so it first stops the table's writers on all nodes.
 pub unsafe fn resolve_for_scan(table: pg_sys::Relation, snapshot: pg_sys::Snapshot) -> Snapshot {
     let snapshot = if snapshot.is_null() { &raw mut pg_sys::SnapshotSelfData } else { snapshot };
-    if ddl::fence_writers(table) {
+    // The query of REFRESH or CREATE TABLE AS keeps the transaction's snapshot.
+    let is_transaction_snapshot = || {
+        (*snapshot).snapshot_type == pg_sys::SnapshotType::SNAPSHOT_MVCC
+            && POSITIONS.borrow().is_latest_marked
+            && assign_number(snapshot).is_none()
+    };
+    if ddl::fence_writers(table) && !is_transaction_snapshot() {
         let lsn = fetch_newest_lsn();
         return Snapshot { lsn, ..resolve(snapshot) };
     }

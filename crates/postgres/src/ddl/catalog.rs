@@ -11,16 +11,19 @@ use waterline_types::{KeyBuilder, SortOrder};
 use crate::ffi::{call_guarded, get_attributes, get_varlena_bytes};
 use crate::local::BackendLocal;
 
+pub const ATTRIBUTE: u32 = 1249;
+pub const ATTRIBUTE_DEFAULT: u32 = 2604;
 pub const CLASS: u32 = 1259;
 pub const DATABASE: u32 = 1262;
 pub const DEPEND: u32 = 2608;
+pub const ENUM: u32 = 3501;
 pub const INDEX: u32 = 2610;
 pub const INHERITS: u32 = 2611;
 pub const NAMESPACE: u32 = 2615;
 pub const SHARED_DEPEND: u32 = 1214;
 pub const STATISTIC: u32 = 2619;
 pub const CLASS_OID_INDEX: u32 = 2662;
-const DEPENDER_INDEX: u32 = 2673;
+pub const DEPENDER_INDEX: u32 = 2673;
 const SHARED_DEPENDER_INDEX: u32 = 1232;
 const FIRST_UNPINNED_OID: u32 = 12000;
 /// Objects below this OID exist on every node from its creation.
@@ -28,6 +31,17 @@ pub const FIRST_USER_OID: u32 = pg_sys::FirstNormalObjectId;
 
 unsafe extern "C-unwind" {
     fn toast_flatten_tuple(tuple: pg_sys::HeapTuple, descriptor: pg_sys::TupleDesc) -> pg_sys::HeapTuple;
+}
+
+/// The leading columns of `pg_depend`.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct DependencyForm {
+    pub classid: Oid,
+    pub objid: Oid,
+    pub objsubid: i32,
+    pub refclassid: Oid,
+    pub refobjid: Oid,
 }
 
 /// The new state of one catalog row.
@@ -54,6 +68,12 @@ impl RowChange {
 /// Returns the fixed-width leading columns of a catalog tuple.
 pub unsafe fn get_form<'a, T>(tuple: pg_sys::HeapTuple) -> &'a mut T {
     &mut *pg_sys::GETSTRUCT(tuple).cast()
+}
+
+/// Returns a copy of the row `oid` from a system cache with one key.
+pub unsafe fn find_cached_row(cache: pg_sys::SysCacheIdentifier::Type, oid: Oid) -> Option<pg_sys::HeapTuple> {
+    let zero = Datum::null();
+    Some(pg_sys::SearchSysCacheCopy(cache as i32, oid.into(), zero, zero, zero)).filter(|tuple| !tuple.is_null())
 }
 
 pub unsafe fn to_string(name: *const c_char) -> String {

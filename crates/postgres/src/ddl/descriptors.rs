@@ -13,12 +13,7 @@ use super::capture::{CapturedCatalog, CapturedRow, RowState};
 use super::catalog::{self, FIRST_USER_OID, OpenRelation, get_form, has_new_storage, scan_catalog, to_string};
 use super::partitions;
 use crate::error::raise_unsupported;
-use crate::ffi::call_guarded;
 use crate::relation::{describe_relation, is_stored};
-
-unsafe extern "C-unwind" {
-    fn get_partition_parent(relation: Oid, even_if_detached: bool) -> Oid;
-}
 
 pub fn get_storage_id(class: &FormData_pg_class) -> Option<u32> {
     let id = if class.relkind as u8 == pg_sys::RELKIND_PARTITIONED_TABLE { class.oid } else { class.relfilenode };
@@ -124,7 +119,7 @@ unsafe fn get_put_change(relation: &OpenRelation) -> Option<CatalogChange> {
         database: to_string(pg_sys::get_database_name(pg_sys::MyDatabaseId)),
         namespace: to_string(pg_sys::get_namespace_name(class.relnamespace)),
         name: to_string(class.relname.data.as_ptr()),
-        parent: has_parent.then(|| TableId(call_guarded!(get_partition_parent(class.oid, true)).into())),
+        parent: has_parent.then(|| TableId(partitions::get_parent(class.oid).into())),
         field_ids: if has_parent { partitions::list_field_ids(relation) } else { Vec::new() },
         is_hidden: descriptor.is_hidden || partitions::has_unlinked_descendant(class.oid),
         ..descriptor

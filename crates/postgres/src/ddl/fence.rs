@@ -7,11 +7,11 @@ use std::time::Duration;
 use pgrx::pg_sys::{self, FormData_pg_class, Oid};
 use waterline_client::gateway::block_on;
 use waterline_client::{LockMode, WaitPolicy};
+use waterline_types::TableId;
 use waterline_types::record::CatalogChange;
-use waterline_types::{Lsn, TableId};
 
-use super::catalog::{self, OpenRelation, get_form, has_new_storage};
-use super::store::{self, CATALOG_ROWS, LOCKS, StoredRow};
+use super::catalog::{OpenRelation, get_form, has_new_storage};
+use super::store::{self, LOCKS};
 use super::{capture, locks, peers, utility};
 use crate::local::BackendLocal;
 use crate::relation::get_storage_id;
@@ -111,31 +111,4 @@ unsafe fn find_committed_storage(oid: Oid) -> Option<TableId> {
         Some(relation) if !has_new_storage(relation.0) => get_table_id(relation.get_class()),
         _ => get_table_id(get_form(capture::find_replaced_class_row(oid)?)),
     }
-}
-
-/// Returns whether the current storage of `relation` holds its contents as of `lsn`. An index that was built later
-/// does not.
-#[inline]
-pub unsafe fn exists_at(relation: pg_sys::Relation, lsn: Lsn) -> bool {
-    if !(*relation).rd_index.is_null() {
-        // DROP INDEX CONCURRENTLY does not wait for a node that it cannot reach.
-        pg_sys::AcceptInvalidationMessages();
-        if !(*(*relation).rd_index).indisready {
-            return false;
-        }
-    }
-    if lsn >= super::get_schema_lsn() || has_new_storage(relation) {
-        return true;
-    }
-    let read_row = |catalog_oid| {
-        let key = [pg_sys::MyDatabaseId.to_u32(), catalog_oid, (*relation).rd_id.to_u32()].map(i64::from);
-        let row =
-            store::run_separately(|storage| store::get_value(storage, CATALOG_ROWS, &store::encode_key(&key), lsn));
-        row.map(|row: StoredRow| row.change.to_tuple())
-    };
-    let has_same_storage =
-        |tuple| get_form::<pg_sys::FormData_pg_class>(tuple).relfilenode == (*relation).rd_locator.relNumber;
-    let is_valid_index = |tuple| get_form::<pg_sys::FormData_pg_index>(tuple).indisvalid;
-    read_row(catalog::CLASS).is_some_and(has_same_storage)
-        && ((*relation).rd_index.is_null() || read_row(catalog::INDEX).is_some_and(is_valid_index))
 }

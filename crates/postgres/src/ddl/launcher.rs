@@ -15,7 +15,7 @@ use waterline_types::{Lsn, Result, error};
 use super::databases::TEMPLATE0_OID;
 use super::shared::{get_state, request_rebuild};
 use super::store::{self, HistoryEntry, try_run_separately};
-use super::{apply, locks, nodes, object_ids, progress, sql_types};
+use super::{apply, build_checks, locks, nodes, object_ids, progress, sql_types};
 
 /// The supervisor reads these two files in the data directory.
 const READY_FILE: &str = "waterline.ready";
@@ -187,6 +187,7 @@ impl Launcher {
                 head.last_builtin_oid
             ));
         }
+        build_checks::check_collator_versions()?;
         for database in databases {
             get_state().applied_version.store(0, Ordering::SeqCst);
             self.run_worker(Task { database, kind: TaskKind::Load, lsn, version: head.version })?;

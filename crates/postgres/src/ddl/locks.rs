@@ -5,11 +5,12 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use pgrx::pg_sys::{self, LockTagType};
 use serde::{Deserialize, Serialize};
 
-use super::catalog::FIRST_USER_OID;
+use super::catalog::{FIRST_USER_OID, NAMESPACE};
 use super::local_objects::is_local_object;
 use crate::local::BackendLocal;
 
@@ -116,7 +117,7 @@ impl HeldLock {
         pg_sys::LockRelease(&self.to_tag(), self.mode as i32, false);
     }
 
-    unsafe fn is_visible_to_peers(&self) -> bool {
+    pub unsafe fn is_visible_to_peers(&self) -> bool {
         let oid = self.get_relation_oid().unwrap_or(self.fields.2);
         let is_temporary_relation = || {
             let namespace = pg_sys::get_rel_namespace(oid.into());
@@ -125,13 +126,17 @@ impl HeldLock {
         match self.get_relation_oid() {
             _ if is_local_object(oid) || is_created_object(oid) => false,
             Some(_) => oid >= FIRST_USER_OID && !is_temporary_relation(),
-            None => true,
+            None => self.fields.1 != NAMESPACE || !pg_sys::isAnyTempNamespace(oid.into()),
         }
     }
 }
 
-/// Returns this backend's relation and object locks in the modes of DDL, ordered by object and then by mode.
 pub unsafe fn list_ddl_locks() -> Vec<HeldLock> {
+    list_held_locks(pg_sys::ShareUpdateExclusiveLock..=pg_sys::AccessExclusiveLock)
+}
+
+/// Returns this backend's relation and object locks in `modes`, ordered by object and then by mode.
+pub unsafe fn list_held_locks(modes: RangeInclusive<u32>) -> Vec<HeldLock> {
     let status = pg_sys::GetLockStatusData();
     let mut locks = Vec::new();
     for instance in std::slice::from_raw_parts((*status).locks, (*status).nelements as usize) {
@@ -139,8 +144,7 @@ pub unsafe fn list_ddl_locks() -> Vec<HeldLock> {
         let is_object = matches!(tag.locktag_type.into(), LockTagType::LOCKTAG_RELATION | LockTagType::LOCKTAG_OBJECT);
         if instance.pid == pg_sys::MyProcPid && is_object {
             let fields = (tag.locktag_field1, tag.locktag_field2, tag.locktag_field3, tag.locktag_field4);
-            let modes = pg_sys::ShareUpdateExclusiveLock..=pg_sys::AccessExclusiveLock;
-            let held_modes = modes.filter(|mode| instance.holdMask & (1 << mode) != 0);
+            let held_modes = modes.clone().filter(|mode| instance.holdMask & (1 << mode) != 0);
             locks.extend(held_modes.map(|mode| HeldLock {
                 tag_type: tag.locktag_type,
                 fields,

@@ -15,10 +15,12 @@
 
 mod advisory;
 mod apply;
+mod build_checks;
 mod capture;
 pub mod catalog;
 mod concurrent_index;
 mod databases;
+mod dependencies;
 mod descriptors;
 mod exported_snapshot;
 mod fence;
@@ -30,6 +32,7 @@ pub mod locks;
 pub mod nodes;
 mod object_ids;
 mod partitions;
+pub mod past;
 mod peer_session;
 pub mod peers;
 mod progress;
@@ -53,9 +56,11 @@ use std::sync::atomic::Ordering;
 use pgrx::{pg_guard, pg_sys};
 use waterline_types::Lsn;
 
-pub use self::fence::{exists_at, fence_writers, get_wait_policy};
+pub use self::dependencies::lock_stored_types;
+pub use self::fence::{fence_writers, get_wait_policy};
 pub use self::freshness::{check_statement_catalog, get_transaction_catalog_lsn, wait_for_catalog_lease};
 pub use self::launcher::{describe_process, wait_for_latch};
+pub use self::past::exists_at;
 pub use self::peer_session::serve_peer;
 pub use self::progress::wait_for_schema;
 pub use self::publish::{prepare_commit, record_commit};
@@ -73,6 +78,7 @@ static mut NODE_ADDRESS: *mut c_char = null_mut();
 
 pub unsafe fn initialize() {
     define_settings();
+    build_checks::check_minor_version();
     shared::install_hooks();
     // The bootstrap script runs in single-user mode, and its objects are not replicated.
     if !pg_sys::IsPostmasterEnvironment {
@@ -125,6 +131,7 @@ unsafe extern "C-unwind" fn observe_transaction(event: pg_sys::XactEvent::Type, 
     peers::end_transaction();
     peer_session::end_transaction();
     locks::end_transaction();
+    dependencies::end_transaction();
     fence::clear_fenced_tables();
     sequence_rewrite::forget_copied_sequences();
     local_objects::end_transaction(is_committed);

@@ -19,17 +19,27 @@ const FIRST_UNMATCHED_FIELD_ID: i32 = 10_000;
 
 unsafe extern "C-unwind" {
     fn find_all_inheritors(parent: Oid, lock_mode: i32, parent_counts: *mut *mut pg_sys::List) -> *mut pg_sys::List;
+    fn get_default_partition_oid(parent: Oid) -> Oid;
+    fn get_partition_parent(relation: Oid, even_if_detached: bool) -> Oid;
     fn get_partition_ancestors(partition: Oid) -> *mut pg_sys::List;
 }
 
 /// The first columns of `pg_inherits`.
 #[repr(C)]
 pub struct InheritanceForm {
-    _child: Oid,
-    parent: Oid,
+    pub child: Oid,
+    pub parent: Oid,
 }
 
-unsafe fn iter_inheritors(relation: Oid) -> impl Iterator<Item = Oid> {
+pub unsafe fn get_parent(partition: Oid) -> Oid {
+    call_guarded!(get_partition_parent(partition, true))
+}
+
+pub unsafe fn get_default_partition(parent: Oid) -> Oid {
+    call_guarded!(get_default_partition_oid(parent))
+}
+
+pub unsafe fn iter_inheritors(relation: Oid) -> impl Iterator<Item = Oid> {
     iter_oids(call_guarded!(find_all_inheritors(relation, pg_sys::NoLock as i32, std::ptr::null_mut())))
 }
 

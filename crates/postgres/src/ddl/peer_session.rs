@@ -3,11 +3,12 @@
 use std::cell::Cell;
 
 use pgrx::pg_sys::{self, Datum};
+use waterline_client::gateway::block_on;
 
 use super::locks::APPLY_LOCK;
 use super::peers::PeerRequest;
 use super::shared::get_state;
-use super::{apply, nodes, progress};
+use super::{apply, nodes, progress, store};
 use crate::error::OrRaise;
 use crate::ffi::get_varlena_bytes;
 use crate::local::BackendLocal;
@@ -40,8 +41,16 @@ pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
             entry.iter().for_each(|entry| apply::apply_changes(entry));
             IS_ENTRY_WRITTEN.set(entry.is_some());
         }
-        PeerRequest::Apply { version, lsn } if IS_ENTRY_WRITTEN.get() => progress::advance_at_commit(version, lsn),
-        PeerRequest::Apply { version, lsn } => _ = apply::apply_entry(version, lsn, true),
+        PeerRequest::Apply { version, lsn } => {
+            // A new table or index was filled without row locks. Once the gateway has seen the schema position, its lock
+            // requests wait until their owner has those rows.
+            store::run_separately(|storage| block_on(storage.fetch_read_position()));
+            if IS_ENTRY_WRITTEN.get() {
+                progress::advance_at_commit(version, lsn);
+            } else {
+                apply::apply_entry(version, lsn, true);
+            }
+        }
         PeerRequest::CheckDatabaseIsUnused { database } => databases::check_is_unused(database.into(), "database"),
         PeerRequest::DiscardSequenceRange { sequence, lsn } => get_state().sequence_ranges.discard_range(sequence, lsn),
     }

@@ -18,7 +18,9 @@ use super::catalog::{self, Catalog, FIRST_USER_OID, RowChange, get_form};
 use super::locks::{self, APPLY_LOCK, HeldLock};
 use super::peers::{self, PeerRequest};
 use super::store::{self, CATALOG_ROWS, HistoryEntry, StoredRow};
-use super::{concurrent_index, databases, descriptors, local_objects, object_ids, progress, refusals, statistics};
+use super::{
+    concurrent_index, databases, dependencies, descriptors, local_objects, object_ids, progress, refusals, statistics,
+};
 use crate::ffi::with_temporary_context;
 use crate::local::BackendLocal;
 use crate::transaction;
@@ -106,6 +108,7 @@ unsafe fn publish_changes() {
     let altered_relations = altered_relations.filter(|oid| invalidated_relations.binary_search(oid).is_ok()).collect();
     let has_only_statistics =
         cluster_locks.is_empty() && statistics::are_statistics(captured.iter().map(|each| each.catalog.oid));
+    cluster_locks.extend(dependencies::list_locks());
     peers::acquire_locks(&cluster_locks);
     cluster_locks.extend(weak_locks.into_iter().map(|lock| lock.with_mode(pg_sys::RowExclusiveLock)));
 
@@ -186,9 +189,9 @@ unsafe fn encode_changes(captured: &[CapturedCatalog]) -> ChangesByKey {
 unsafe fn add_updates_in_place(ddl_locks: &[HeldLock], changes: &mut ChangesByKey) {
     let catalog = Catalog::open(catalog::CLASS, pg_sys::AccessShareLock);
     for oid in ddl_locks.iter().filter_map(HeldLock::get_relation_oid).filter(|&oid| oid >= FIRST_USER_OID) {
-        let zero = pg_sys::Datum::null();
-        let tuple = pg_sys::SearchSysCacheCopy(pg_sys::SysCacheIdentifier::RELOID as i32, oid.into(), zero, zero, zero);
-        if !tuple.is_null() && local_objects::is_permanent_user_relation(tuple) {
+        if let Some(tuple) = catalog::find_cached_row(pg_sys::SysCacheIdentifier::RELOID, oid.into())
+            && local_objects::is_permanent_user_relation(tuple)
+        {
             let (key, change) = encode_change(&catalog, tuple, false);
             changes.entry(key).or_insert(change);
         }

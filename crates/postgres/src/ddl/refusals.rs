@@ -1,11 +1,12 @@
-//! Refuses the features that would act on one compute node only.
+//! Refuses the features that would act on one compute node only, or leave stored rows unreadable.
 
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, NodeTag};
 
-use super::catalog::to_string;
+use super::catalog::{FIRST_USER_OID, to_string};
 use crate::builtin::replace_function;
 use crate::error::{OrRaise, raise_unsupported};
+use crate::ffi::{call_guarded, iter_attribute_numbers, iter_pointers};
 
 const LARGE_OBJECT: u32 = 2613;
 const LARGE_OBJECT_METADATA: u32 = 2995;
@@ -13,8 +14,56 @@ const PUBLICATION: u32 = 6104;
 const REPLICATION_ORIGIN: u32 = 6000;
 const SUBSCRIPTION: u32 = 6100;
 
-pub fn install_hooks() {
+/// The catalogs that determine how rows are encoded, found or named in storage, and their columns that do not.
+const STORAGE_CATALOGS: [(&str, &[&str]); 13] = [
+    ("pg_attribute", &["attstattarget"]),
+    ("pg_class", &["relpages", "reltuples", "relallvisible", "relallfrozen"]),
+    ("pg_collation", &["collversion"]),
+    ("pg_database", &["datistemplate", "datallowconn", "datconnlimit", "datcollversion"]),
+    ("pg_enum", &[]),
+    ("pg_index", &[]),
+    ("pg_inherits", &[]),
+    ("pg_namespace", &[]),
+    ("pg_opclass", &[]),
+    ("pg_partitioned_table", &[]),
+    ("pg_range", &[]),
+    ("pg_sequence", &[]),
+    ("pg_type", &[]),
+];
+
+static mut NEXT_PERMISSION_HOOK: pg_sys::ExecutorCheckPerms_hook_type = None;
+
+pub unsafe fn install_hooks() {
+    NEXT_PERMISSION_HOOK = (&raw mut pg_sys::ExecutorCheckPerms_hook).replace(Some(check_catalog_edits));
     replace_function(pg_sys::F_PG_NOTIFY, c"pg_notify", refuse_notify_function).or_raise();
+}
+
+/// DML on a catalog takes no lock on the tables that it affects, and rewrites none.
+#[pg_guard]
+unsafe extern "C-unwind" fn check_catalog_edits(
+    range_table: *mut pg_sys::List,
+    permissions: *mut pg_sys::List,
+    raises_error: bool,
+) -> bool {
+    for access in iter_pointers::<pg_sys::RTEPermissionInfo>(permissions) {
+        if (*access).relid.to_u32() < FIRST_USER_OID && (*access).requiredPerms != u64::from(pg_sys::ACL_SELECT) {
+            check_catalog_edit(&*access);
+        }
+    }
+    NEXT_PERMISSION_HOOK.is_none_or(|next_hook| call_guarded!(next_hook(range_table, permissions, raises_error)))
+}
+
+#[cold]
+unsafe fn check_catalog_edit(access: &pg_sys::RTEPermissionInfo) {
+    let name = to_string(pg_sys::get_rel_name(access.relid));
+    let Some((_, editable_columns)) = STORAGE_CATALOGS.iter().find(|(each, _)| *each == name) else { return };
+    let get_column_name = |number: i32| to_string(pg_sys::get_attname(access.relid, number as i16, false));
+    let is_harmless = access.requiredPerms & u64::from(pg_sys::ACL_INSERT | pg_sys::ACL_DELETE) == 0
+        && iter_attribute_numbers(access.updatedCols)
+            .all(|number| editable_columns.contains(&&*get_column_name(number)));
+    if !is_harmless && !pg_sys::creating_extension {
+        raise_unsupported(format_args!("editing {name} directly"), "Use DDL, such as ALTER TYPE or ALTER TABLE.");
+    }
 }
 
 /// Refuses a write to the catalog `oid`.

@@ -10,7 +10,7 @@ use waterline_client::WaitPolicy;
 use super::catalog::{FIRST_USER_OID, OpenRelation, to_string};
 use super::sequence_rewrite::{prepare_sequence_rewrite, require_copied_states};
 use super::type_changes::{check_reshaped_relations, force_rewrite, rewrite_renamed_labels};
-use super::{databases, fence, locks, partitions, peers};
+use super::{capture, databases, dependencies, fence, locks, partitions, peers};
 use crate::ffi::{iter_oids, iter_pointers};
 use crate::sessions;
 
@@ -91,6 +91,10 @@ pub unsafe fn finish_statement(statement: *mut Node) {
             fence::acquire_cluster_locks_within(Some(Duration::ZERO))
         }
         _ => fence::acquire_cluster_locks(),
+    }
+    // DDL on temporary objects involves no other node. If it turns out to be permanent, its commit takes these locks.
+    if capture::may_have_changes() && pg_sys::MyXactFlags as u32 & pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE == 0 {
+        peers::acquire_locks(&dependencies::list_locks());
     }
     check_reshaped_relations();
     match (*statement).type_ {

@@ -5,6 +5,7 @@
 //! entries are in commit order.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -194,6 +195,19 @@ pub fn create_tables(storage: &mut Storage, last_builtin_oid: u32) -> Result<()>
     }
     put_value(storage, HISTORY, get_head_key(), &Head { version: 0, last_builtin_oid })?;
     commit(storage).map(drop)
+}
+
+/// Returns the cluster's ICU collator versions by locale. Records `versions` if there are none.
+pub fn get_or_insert_collators(
+    storage: &mut Storage,
+    versions: &BTreeMap<String, String>,
+) -> Result<BTreeMap<String, String>> {
+    let key = encode_key(&[2]);
+    if let Some(row) = block_on(storage.lock(HISTORY, &key, LockMode::Update, WaitPolicy::Block, false))? {
+        return decode_row(&row.row);
+    }
+    put_value(storage, HISTORY, key, versions)?;
+    commit(storage).map(|_| versions.clone())
 }
 
 /// Commits a transaction that wrote only system tables, whose schemas never change.

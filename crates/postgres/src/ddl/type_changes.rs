@@ -8,7 +8,7 @@ use pgrx::pg_sys::{self, NodeTag, Oid};
 
 use waterline_types::ColumnType;
 
-use super::catalog::{self, OpenRelation, get_form, scan_catalog, to_string};
+use super::catalog::{self, DependencyForm, OpenRelation, get_form, scan_catalog, to_string};
 use crate::codec::ValueCodec;
 use crate::codec::stable_text::{RenamedLabel, with_renamed_label};
 use crate::error::raise_unsupported;
@@ -23,27 +23,18 @@ const REFERENCED_OBJECT_COLUMN: i16 = 5;
 /// The relations to which the running statement has added a column, or from which it has dropped one.
 static RESHAPED_RELATIONS: BackendLocal<RefCell<Vec<Oid>>> = BackendLocal::new(RefCell::new(Vec::new()));
 
-/// The leading fields of `FormData_pg_depend`.
-#[derive(Clone, Copy)]
-#[repr(C)]
-struct Dependent {
-    classid: Oid,
-    objid: Oid,
-    objsubid: i32,
-}
-
 unsafe extern "C-unwind" {
     /// Closes `table`. `options` is a `ClusterParams`.
     fn cluster_rel(table: pg_sys::Relation, index: Oid, options: *mut u32);
     fn has_subclass(table: Oid) -> bool;
 }
 
-unsafe fn list_dependents(type_oid: Oid) -> Vec<Dependent> {
+unsafe fn list_dependents(type_oid: Oid) -> Vec<DependencyForm> {
     let dependencies = OpenRelation::open(catalog::DEPEND.into(), pg_sys::AccessShareLock);
     let columns = [(REFERENCED_CATALOG_COLUMN, pg_sys::TypeRelationId), (REFERENCED_OBJECT_COLUMN, type_oid)];
     let mut keys = columns.map(|(column, oid)| catalog::build_oid_key(column, oid));
     let tuples = scan_catalog(&dependencies, DEPEND_REFERENCE_INDEX.into(), &mut keys);
-    tuples.into_iter().map(|tuple| *get_form::<Dependent>(tuple)).collect()
+    tuples.into_iter().map(|tuple| *get_form::<DependencyForm>(tuple)).collect()
 }
 
 /// Adds the stored tables with values of `type_oid`, directly or inside another type.

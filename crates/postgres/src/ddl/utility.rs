@@ -6,7 +6,7 @@ use std::ffi::{c_int, c_void};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, NodeTag, Oid};
 
-use super::{concurrent_index, locks, object_ids, refusals, statements, type_changes};
+use super::{concurrent_index, dependencies, locks, object_ids, past, refusals, statements, type_changes};
 use crate::error::OrRaise;
 use crate::ffi::call_guarded;
 use crate::local::BackendLocal;
@@ -87,7 +87,12 @@ pub unsafe fn run_utility(
         && let Some((local_plan, lsn)) = super::exported_snapshot::split_import(plan)
     {
         run_statement(local_plan, false);
+        // The indexes and the storage that a plan reads depend on the position.
+        pg_sys::ResetPlanCache();
         return crate::snapshot::import_position(lsn);
+    }
+    if tag == NodeTag::T_CopyStmt {
+        past::check_copy(&*(*plan).utilityStmt.cast());
     }
     let kind = classify_statement(tag);
     if kind == StatementKind::Other {
@@ -136,7 +141,10 @@ unsafe extern "C-unwind" fn observe_object_access(
     column: c_int,
     argument: *mut c_void,
 ) {
-    use pg_sys::ObjectAccessType::{OAT_DROP, OAT_POST_CREATE};
+    use pg_sys::ObjectAccessType::{OAT_DROP, OAT_POST_ALTER, OAT_POST_CREATE};
+    if matches!(access, OAT_POST_CREATE | OAT_POST_ALTER) {
+        dependencies::record_changed_object(catalog, object);
+    }
     match access {
         OAT_POST_CREATE if column == 0 => {
             refusals::check_catalog(catalog.into());

@@ -1,0 +1,90 @@
+//! Reads at a position below a schema change: with an old snapshot, or with `waterline.read_lsn`.
+//!
+//! PostgreSQL plans with the current catalog. If a table has since been truncated, refreshed or rewritten with the same
+//! columns, a reader gets the storage that the table had at the position.
+
+mod queries;
+mod rows;
+
+use std::collections::BTreeSet;
+
+use pgrx::name_data_to_str;
+use pgrx::pg_sys::{self, FormData_pg_attribute, FormData_pg_class, FormData_pg_enum, FormData_pg_index, Relation};
+use waterline_types::{Lsn, TableId};
+
+pub use self::queries::{PlannerSettings, check_copy, check_plan, restrict_relation};
+use self::rows::PastCatalog;
+use crate::ddl::catalog::{self, get_form, has_new_storage};
+use crate::ddl::dependencies::add_nested_types;
+use crate::ffi::{get_attributes, with_temporary_context};
+use crate::{relation, settings};
+
+/// Returns the storage that a table or a complete index had at `lsn`.
+pub unsafe fn find_storage_at(relation: pg_sys::Oid, lsn: Lsn) -> Option<TableId> {
+    let past = PastCatalog(lsn);
+    with_temporary_context(|| {
+        let class = past.find_form::<FormData_pg_class>(catalog::CLASS, relation)?;
+        let is_complete = class.relkind as u8 != pg_sys::RELKIND_INDEX
+            || past.find_form::<FormData_pg_index>(catalog::INDEX, relation)?.indisvalid;
+        is_complete.then(|| TableId(class.relfilenode.into()))
+    })
+}
+
+pub unsafe fn was_primary_key(index: pg_sys::Oid, lsn: Lsn) -> bool {
+    let definition = PastCatalog(lsn).find_form::<FormData_pg_index>(catalog::INDEX, index);
+    definition.is_some_and(|index| index.indisprimary && index.indimmediate)
+}
+
+/// Returns whether a scan of the table or index `relation` at `lsn` gives the rows of that position.
+#[inline]
+pub unsafe fn exists_at(relation: Relation, lsn: Lsn) -> bool {
+    if !(*relation).rd_index.is_null() {
+        // DROP INDEX CONCURRENTLY does not wait for a node that it cannot reach.
+        pg_sys::AcceptInvalidationMessages();
+        if !(*(*relation).rd_index).indisready {
+            return false;
+        }
+    }
+    let is_current = match has_new_storage(relation) {
+        true => settings::get_read_lsn().is_none(),
+        false => lsn >= super::get_schema_lsn() && relation::get_past_lsn().is_none(),
+    };
+    is_current || has_storage_of_position(relation, lsn)
+}
+
+#[cold]
+unsafe fn has_storage_of_position(relation: Relation, lsn: Lsn) -> bool {
+    let oid = (*relation).rd_id;
+    let table = relation::open_relation((*relation).rd_index.as_ref().map_or(oid, |index| index.indrelid));
+    let layout = relation::get_layout(table.as_ptr());
+    if lsn >= super::get_schema_lsn() {
+        return layout.id == relation::get_storage_id(table.as_ptr()) && !has_new_storage(relation);
+    }
+    match find_storage_at(table.oid(), lsn) {
+        // As in PostgreSQL, a snapshot sees a later table as empty.
+        None => settings::get_read_lsn().is_none(),
+        Some(id) if table.oid() == oid => id == layout.id,
+        Some(_) => layout.find_index(oid).is_some_and(|index| Some(index.id) == find_storage_at(oid, lsn)),
+    }
+}
+
+/// Returns whether the current definition of `table` decodes the rows that its storage of `lsn` holds.
+pub unsafe fn has_same_row_format(table: Relation, lsn: Lsn) -> bool {
+    let past = PastCatalog(lsn);
+    let old_columns = past.list_forms::<FormData_pg_attribute>(catalog::ATTRIBUTE, Some((*table).rd_id));
+    let mut types = BTreeSet::new();
+    for column in get_attributes((*table).rd_att).iter().filter(|column| !column.attisdropped) {
+        let describe = |each: &FormData_pg_attribute| (each.attnum, each.atttypid, each.atttypmod, each.attcollation);
+        // A rewrite clears the value that stands for a column in older rows.
+        if !old_columns.iter().any(|old_column| describe(old_column) == describe(column) && !old_column.atthasmissing) {
+            return false;
+        }
+        add_nested_types(column.atttypid, &mut types);
+    }
+    let labels = past.list_forms::<FormData_pg_enum>(catalog::ENUM, None);
+    labels.iter().filter(|label| types.contains(&label.enumtypid.to_u32())).all(|label| {
+        catalog::find_cached_row(pg_sys::SysCacheIdentifier::ENUMOID, label.oid).is_some_and(|row| {
+            name_data_to_str(&get_form::<FormData_pg_enum>(row).enumlabel) == name_data_to_str(&label.enumlabel)
+        })
+    })
+}
