@@ -10,7 +10,7 @@ import pytest
 
 from harness import Cluster
 from harness.cluster import CommandError
-from harness.engines import ENGINES
+from harness.engines import ENGINES, attach_catalog, create_duckdb
 from harness.polling import wait_until
 from harness.ports import reserve_ports
 
@@ -182,3 +182,32 @@ def test_restore_in_place_after_losing_every_disk(cluster):
     assert cluster.get_current_lsn() > lost_lsn
     assert query_at(cluster, pinned_lsn, "SELECT count(*) FROM items") == [(1000,)]
     check_restored_items(cluster, expected_rows)
+
+
+def test_bucket_that_was_copied_under_another_name_shows_no_deleted_rows(cluster: Cluster) -> None:
+    cluster.query(
+        "CREATE TABLE numbers (id int PRIMARY KEY, value int); INSERT INTO numbers SELECT generate_series(1, 1000)"
+    )
+    cluster.tier()
+    cluster.query("UPDATE numbers SET value = 1 WHERE id <= 10; DELETE FROM numbers WHERE id > 990")
+    cluster.run_command("pin create", "copied")
+    cluster.query("DELETE FROM numbers WHERE id = 500")
+    cluster.tier()
+    cluster.stop()
+    for name in ("objects", "checksums"):
+        (cluster.directory / "object-store" / name / "waterline").rename(
+            cluster.directory / "object-store" / name / "copy"
+        )
+    cluster.replace_config(cluster.config_path.read_text().replace('bucket = "waterline"', 'bucket = "copy"'))
+    for node_name in set(cluster.get_node_names()) - {"object-store"}:
+        cluster.delete_node_data(node_name)
+    cluster.run_command("restore")
+    token = cluster.get_config()["credentials"]["analytics_token"]
+    for compactor_count in (0, 1):
+        cluster.stop()
+        cluster.start(compactors=compactor_count)
+        cluster.run_command("tier", *["--compact"] * compactor_count)
+        assert len(cluster.query("SELECT * FROM numbers", "duckdb")) == 989
+        with create_duckdb() as connection:
+            attach_catalog(connection, cluster.get_catalog_uri(), "postgres.history", token, "public_pin_copied")
+            assert len(connection.execute("FROM numbers").fetchall()) == 990

@@ -251,6 +251,7 @@ def test_store_checks_the_blocks_of_each_read_by_an_engine(start_cluster, extern
     for offset, length in ((3_000_001, 1), (0, len(content))):
         with pytest.raises(OSError):
             stored.read_at(length, offset)
-    # An object without checksums is served unchecked.
+    # A read computes the checksums that a power loss has removed.
     shutil.rmtree(cluster.directory / "object-store/checksums")
     assert stored.read_at(1, 3_000_001) == content[3_000_001:3_000_002]
+    assert len(list((cluster.directory / "object-store/checksums").rglob("sample.crc"))) == 1

@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
+import duckdb
 import psycopg
 import pytest
 
@@ -30,6 +31,13 @@ ANALYTICS_QUERIES = [
     *(f"SELECT * FROM {name}" for name in ANALYTICS_TABLES),
     "SELECT id FROM events",
     "SELECT id, body FROM notes",
+]
+# The old files have these numbers as text, and the padding of `code`.
+ICEBERG_QUERIES = [
+    "SELECT max(amount), sum(listed) FROM fees",
+    "SELECT id FROM fees WHERE code = 'ab'",
+    "SELECT max(amount) FROM events",
+    "SELECT max(fee) FROM notes",
 ]
 PIN_QUERY = "SELECT * FROM orders"
 NEW_WRITES = [
@@ -72,6 +80,10 @@ def check_all_engines(cluster: Cluster, stock: psycopg.Connection[Row]) -> None:
         expected_rows = Counter(normalize_rows(stock.execute(sql).fetchall()))
         for engine in ENGINES:
             assert Counter(cluster.query(sql, engine)) == expected_rows, (engine, sql)
+    for sql in ICEBERG_QUERIES:
+        assert cluster.query(sql, "duckdb") == stock.execute(sql).fetchall(), sql
+    with pytest.raises(duckdb.Error, match="cannot hold"):
+        cluster.query("SELECT * FROM exceptional", "duckdb")
     cluster.run_command("verify")
 
 
@@ -83,6 +95,8 @@ def check_pin(cluster: Cluster, expected_rows: list[Row]) -> None:
     with create_duckdb() as connection:
         attach_catalog(connection, cluster.get_catalog_uri(), "postgres.history", token, f"public_pin_{PIN_NAME}")
         assert sorted(connection.execute(PIN_QUERY).fetchall()) == expected_rows
+        with pytest.raises(duckdb.Error, match="earlier format"):
+            connection.execute("SELECT max(amount) FROM fees")
 
 
 def test_cluster_of_format_1_opens_whole_and_accepts_writes(old_cluster: Cluster, stock) -> None:

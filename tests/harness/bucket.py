@@ -1,6 +1,8 @@
 """A cluster's bucket, through the S3 protocol."""
 
+import json
 from collections.abc import Callable, Mapping
+from pathlib import Path
 
 import pyarrow.fs
 import pytest
@@ -26,6 +28,12 @@ def list_bucket(cluster: Cluster) -> dict[str, int]:
     store = open_bucket(cluster, cluster.get_config()["object_store"]["read_write"])
     entries = store.get_file_info(pyarrow.fs.FileSelector("", recursive=True))
     return {entry.path: entry.size for entry in entries if entry.is_file}
+
+
+def list_current_files(cluster: Cluster) -> list[Path]:
+    """Returns the local store's copies of the column files that the newest manifest names."""
+    names = {Path(file["path"]).name for file in json.loads(cluster.run_command("files", "--json"))["files"]}
+    return [path for path in cluster.list_objects("*.parquet") if path.name in names]
 
 
 def check_key_reads_only(cluster: Cluster, access_key: Mapping[str, str], is_readable: Callable[[str], bool]) -> None:

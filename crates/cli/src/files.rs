@@ -6,7 +6,7 @@ use clap::Args;
 use serde::Serialize;
 use waterline_columnar::manifest::Manifest;
 use waterline_columnar::{FileInfo, TableFiles, open_object_store};
-use waterline_metadata::verify::format_table_name;
+use waterline_metadata::verify::{format_table_name, has_table_name};
 use waterline_types::{Lsn, TableDescriptor};
 
 use crate::position::Position;
@@ -64,8 +64,7 @@ pub async fn print_files(arguments: &FilesArguments) -> Result<()> {
     let (lsn, manifest) = arguments.position.load_manifest(&store).await?;
     let mut descriptors = manifest.get_descriptors_at(lsn);
     if let Some(name) = &arguments.table {
-        descriptors
-            .retain(|_, descriptor| format!(".{}", format_table_name(descriptor)).ends_with(&format!(".{name}")));
+        descriptors.retain(|_, descriptor| has_table_name(descriptor, name));
         ensure!(!descriptors.is_empty(), "no table is named {name:?} at LSN {lsn}");
     }
     let tables = descriptors.values().filter_map(|descriptor| Some((descriptor, manifest.tables.get(&descriptor.id)?)));

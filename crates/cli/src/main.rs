@@ -11,6 +11,7 @@ mod node;
 mod pin;
 mod position;
 mod process;
+mod purge;
 mod query;
 mod restore;
 mod status;
@@ -51,6 +52,8 @@ enum Command {
     Status(status::StatusArguments),
     /// Fold up to the newest commit and wait until the catalog serves it
     Tier(tier::TierArguments),
+    /// Rewrite a table's files now, without deleted rows, replaced versions and dropped columns
+    Purge(purge::PurgeArguments),
     /// List the column files with their log ranges
     Files(files::FilesArguments),
     /// Check the manifest, the column files and the indexes against each other
@@ -102,6 +105,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Verify(arguments) => block_on_thread_pool(verify::verify_bucket(&arguments)),
         Command::Pin(command) => block_on(pin::run_command(command)),
         Command::Restore(arguments) => block_on_thread_pool(restore::restore_cluster(&arguments)),
+        Command::Purge(arguments) => block_on(purge::purge_table(&arguments)),
         Command::Tier(arguments) => block_on(tier::tier_commits(&arguments)),
     }
 }

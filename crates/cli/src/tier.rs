@@ -73,7 +73,7 @@ pub async fn request_fold(config: &ClusterConfig, transport: &Transport, commit_
 }
 
 /// Returns the lowest watermark that the reachable catalogs serve, once that is at least `commit_lsn`.
-async fn wait_for_catalog(config: &ClusterConfig, commit_lsn: Lsn) -> Result<Lsn> {
+pub async fn wait_for_catalog(config: &ClusterConfig, commit_lsn: Lsn) -> Result<Lsn> {
     let client = StatusClient::new(config)?;
     loop {
         let reports = client.fetch_reports(config.iter_nodes(Role::Metadata)).await;

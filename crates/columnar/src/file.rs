@@ -12,7 +12,8 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use waterline_types::{Lsn, TableId};
 
-use crate::Statistics;
+use crate::manifest::format::deserialize_since_version_2;
+use crate::{Derivation, Statistics};
 
 /// The key prefix of all column files.
 pub const TABLES_PREFIX: &str = "tables";
@@ -22,7 +23,7 @@ pub const ICEBERG_PREFIX: &str = "iceberg";
 /// The key prefix of the files of system tables, which hold password hashes. Analytics keys must not read it.
 pub const SYSTEM_TABLES_PREFIX: &str = "tables/system";
 /// PostgreSQL's `FirstNormalObjectId`.
-const FIRST_USER_TABLE: TableId = TableId(16_384);
+pub const FIRST_USER_TABLE: TableId = TableId(16_384);
 
 /// Returns the key prefix of the files of `table`, with a trailing slash.
 pub fn get_table_prefix(table: TableId) -> String {
@@ -150,15 +151,45 @@ pub struct DataFile {
     pub min_key: Bytes,
     pub max_key: Bytes,
     pub statistics: Statistics,
-    /// Whether some value is null in its column and stored in the hidden column of exceptional values.
+    /// Whether some value is stored in the hidden column of exceptional values.
     pub has_exceptional_values: bool,
     /// How many times the rows were merged. Writers leave it 0; compaction sets it.
     pub level: u8,
     /// Whether the file holds new versions of old keys, which compaction keeps apart from new keys. Writers leave it false.
     pub is_rewrite: bool,
+    /// One for each column of `statistics`. `None` for a file of format version 1.
+    #[serde(deserialize_with = "deserialize_since_version_2")]
+    pub iceberg_columns: Option<Box<[IcebergColumn]>>,
+    /// The size of the sections that only look-ups read. `None` if the writer was not asked for them.
+    #[serde(deserialize_with = "deserialize_since_version_2")]
+    pub lookup_bytes: Option<u64>,
+}
+
+/// Describes the Parquet column that Iceberg engines read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IcebergColumn {
+    /// See [`compute_name_digest`].
+    pub name_digest: u16,
+    pub derivation: Option<Derivation>,
+    /// Whether a null in it stands for a value that its type cannot hold.
+    pub has_unrepresentable_values: bool,
+}
+
+/// Ignores case, as some engines do.
+pub fn compute_name_digest(column_name: &str) -> u16 {
+    xxhash_rust::xxh3::xxh3_64(column_name.to_lowercase().as_bytes()) as u16
+}
+
+pub fn compute_root_digest(root_uri: &str) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(root_uri.as_bytes())
 }
 
 impl DataFile {
+    /// Returns the number of columns that the table had when the file was written.
+    pub fn get_column_count(&self) -> usize {
+        self.iceberg_columns.as_ref().map_or_else(|| self.statistics.iter().count(), |columns| columns.len())
+    }
+
     pub fn get_id(&self) -> FileId {
         self.info.name.id
     }
@@ -170,6 +201,9 @@ pub struct DeleteFile {
     pub info: FileInfo,
     /// The data files that it deletes rows from, in ascending order, each with the number of rows.
     pub targets: Vec<(FileId, u64)>,
+    /// [`compute_root_digest`] of the URI that the paths in the file start with. `None` in format version 1.
+    #[serde(deserialize_with = "deserialize_since_version_2")]
+    pub root_digest: Option<u64>,
 }
 
 impl DeleteFile {

@@ -42,6 +42,8 @@ fn describe_data_file(index: u64, lsn: Lsn) -> Arc<DataFile> {
         has_exceptional_values: false,
         level: 0,
         is_rewrite: false,
+        lookup_bytes: None,
+        iceberg_columns: Some((0..COLUMN_COUNT).map(|_| Default::default()).collect()),
     })
 }
 
@@ -57,7 +59,11 @@ fn build_fold(base: &Manifest, data_file_count: u64, old_files: &[FileId]) -> Fo
         let targets: BTreeSet<_> =
             (0..DELETES_PER_FOLD).map(|_| (old_files[rand::random_range(0..old_files.len())], 1)).collect();
         let info = describe_file(FileKind::Delete, targets.len() as u64, lsn);
-        edit.files.delete_files.push(Arc::new(DeleteFile { info, targets: targets.into_iter().collect() }));
+        edit.files.delete_files.push(Arc::new(DeleteFile {
+            info,
+            targets: targets.into_iter().collect(),
+            root_digest: Some(waterline_columnar::compute_root_digest("")),
+        }));
     }
     edit
 }
@@ -88,7 +94,11 @@ async fn measure_manifest(file_count: u64) -> anyhow::Result<()> {
     let start_time = Instant::now();
     let manifest = create_reader().load_latest().await?;
     let load_time = start_time.elapsed();
-    Policy { target_file_bytes: FILE_BYTES }.plan_jobs(&manifest, &BTreeSet::new(), get_unix_ms());
+    Policy { target_file_bytes: FILE_BYTES, ..Policy::new(&Default::default(), "") }.plan_jobs(
+        &manifest,
+        &BTreeSet::new(),
+        get_unix_ms(),
+    );
     let plan_time = start_time.elapsed() - load_time;
     anyhow::ensure!(manifest == *writer.get_head(), "the loaded manifest differs from the writer's");
     println!(

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use waterline_columnar::manifest::format::list_checkpoints;
-use waterline_columnar::manifest::{Edit, Manifest};
+use waterline_columnar::manifest::{CompactionEdit, Edit, Manifest};
 use waterline_protocol::log::GetControlState;
+use waterline_types::schema::MOVED_ROWS;
 use waterline_types::{Lsn, Record, Result};
 
 use crate::collector::Collector;
@@ -92,6 +93,7 @@ async fn run_collection(
         node.log.submit(Record::RaiseRetentionFloor { floor, now_unix_ms }).await?;
         control = node.log.call_leader(&GetControlState).await?;
     }
+    remove_expired_files(service, control.retention_floor).await?;
     let leased_lsns = control.leases.values().map(|lease| lease.lsn);
     let state = (oldest.number, leased_lsns.filter(|&lsn| lsn <= oldest.min_readable_lsn).collect());
     // A lease that was taken meanwhile may have held the floor back.
@@ -108,6 +110,22 @@ async fn run_collection(
             }
         }
         _ => *finished_state = state,
+    }
+    Ok(())
+}
+
+/// Removes from the newest manifest the files that no position above `retention_floor` needs.
+async fn remove_expired_files(service: &ActiveService, retention_floor: Lsn) -> Result<()> {
+    let manifest = service.node.reader.get_cached_latest();
+    let move_files = manifest.tables.get(&MOVED_ROWS).into_iter().flat_map(|files| files.get_data_files().values());
+    let inputs: Vec<_> =
+        move_files.filter(|file| file.info.max_lsn <= retention_floor).map(|file| file.get_id()).collect();
+    if !inputs.is_empty() {
+        let expiry = CompactionEdit { table: MOVED_ROWS, inputs, ..CompactionEdit::default() };
+        service.publish_edit(Edit::Compactions(vec![Arc::new(expiry)])).await?;
+    } else if manifest.watermark <= retention_floor && manifest.has_fold_history() {
+        // In an idle database the manifest would have no successor.
+        service.publish_edit(Edit::Fence).await?;
     }
     Ok(())
 }

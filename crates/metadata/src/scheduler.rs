@@ -53,7 +53,7 @@ struct RunningJob {
 pub struct Scheduler {
     fold: Option<RunningFold>,
     jobs: BTreeMap<FileId, RunningJob>,
-    /// Jobs with disjoint inputs, cheapest last.
+    /// Jobs with disjoint inputs: purges last, and otherwise cheapest last.
     plan: Vec<PlannedJob>,
     plan_manifest_number: u64,
     /// `None` before the first plan.
@@ -118,20 +118,32 @@ impl Scheduler {
             return None;
         }
         self.plan.clear();
-        (self.plan_manifest_number, self.plan_time, self.is_planning) = (manifest.number, Some(now), true);
+        self.plan_manifest_number = manifest.number;
+        self.plan_time = Some(now);
+        self.is_planning = true;
         Some(self.jobs.values().flat_map(|job| job.inputs.iter().copied()).collect())
     }
 
     pub fn finish_plan(&mut self, mut jobs: Vec<PlannedJob>) {
-        jobs.sort_by_key(|job| std::cmp::Reverse(job.input_bytes));
-        (self.plan, self.is_planning) = (jobs, false);
+        jobs.sort_by_key(|job| (job.is_purge, std::cmp::Reverse(job.input_bytes)));
+        self.plan = jobs;
+        self.is_planning = false;
+    }
+
+    /// Makes the next plan due at once.
+    pub fn expire_plan(&mut self) {
+        self.plan_time = None;
     }
 
     /// A claim with no size limit takes the largest job, so that a stream of small jobs cannot starve it.
     pub fn claim_job(&mut self, claim: ClaimCompaction, manifest: &Manifest, now: Duration) -> Option<CompactionJob> {
         let index = match claim.max_input_bytes {
             u64::MAX => (!self.plan.is_empty()).then_some(0),
-            limit => self.plan.iter().rposition(|job| job.input_bytes <= limit),
+            limit => {
+                let find_job =
+                    |is_purge| self.plan.iter().rposition(|job| job.input_bytes <= limit && job.is_purge == is_purge);
+                find_job(false).or_else(|| find_job(true))
+            }
         };
         let job = CompactionJob { manifest_number: manifest.number, ..self.plan.remove(index?).job };
         let (inputs, watermark) = (job.inputs.clone(), manifest.watermark);

@@ -1,20 +1,21 @@
 //! The active metadata service: it answers workers' requests and commits their edits, one manifest at a time.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
-use waterline_columnar::FileId;
-use waterline_columnar::manifest::rpc::{MetadataRequest, PublishCompaction, PublishFold, TieringState};
+use waterline_columnar::manifest::rpc::{MetadataRequest, PublishCompaction, PublishFold, PurgeTables, TieringState};
 use waterline_columnar::manifest::{Edit, Manifest, ManifestReader};
+use waterline_columnar::{FileId, get_root_uri};
 use waterline_protocol::{LogClient, NodeContext};
 use waterline_types::record::Watermark;
-use waterline_types::{Epoch, Error, ErrorKind, Result, error};
+use waterline_types::{Epoch, Error, ErrorKind, Lsn, Result, TableId, error};
 
 use crate::maintenance;
-use crate::planner::Policy;
+use crate::planner::{Policy, PurgeRules};
 use crate::scheduler::Scheduler;
 use crate::writer::{ManifestWriter, get_unix_ms};
 
@@ -64,6 +65,7 @@ struct Publication {
 pub struct ActiveService {
     pub node: Arc<Node>,
     scheduler: Mutex<Scheduler>,
+    requested_purges: Mutex<BTreeMap<TableId, Lsn>>,
     publications: mpsc::Sender<Publication>,
     start_time: Instant,
 }
@@ -77,8 +79,13 @@ pub async fn serve_epoch(node: Arc<Node>, epoch: Epoch, requests: &mut mpsc::Rec
     tracing::info!(%epoch, manifest = writer.get_head().number, "took over the manifest");
     node.set_latest(writer.get_head().clone());
     let (publications, queue) = mpsc::channel(PUBLICATION_QUEUE_LENGTH);
-    let scheduler = Mutex::default();
-    let service = Arc::new(ActiveService { node, scheduler, publications, start_time: Instant::now() });
+    let service = Arc::new(ActiveService {
+        node,
+        scheduler: Mutex::default(),
+        requested_purges: Mutex::default(),
+        publications,
+        start_time: Instant::now(),
+    });
     let mut tasks = tokio::task::JoinSet::new();
     tasks.spawn(maintenance::announce_manifests(service.node.clone()));
     tasks.spawn(maintenance::write_checkpoints(service.node.clone()));
@@ -150,6 +157,7 @@ impl ActiveService {
                 self.scheduler.lock().finish_job(cancel.0);
                 responder.send(Ok(()));
             }
+            MetadataRequest::PurgeTables(purge, responder) => responder.send(Ok(self.request_purge(&purge))),
             MetadataRequest::GetTieringState(_, responder) => {
                 self.refresh_plan().await;
                 responder.send(Ok(self.use_scheduler(|scheduler, manifest, _| TieringState {
@@ -160,6 +168,28 @@ impl ActiveService {
         }
     }
 
+    /// Returns the number of files that are still to be rewritten.
+    fn request_purge(&self, purge: &PurgeTables) -> u64 {
+        let manifest = self.node.reader.get_cached_latest();
+        let mut requested_purges = self.requested_purges.lock();
+        let mut total_count = 0;
+        for id in &purge.tables {
+            let file_count =
+                manifest.control.tables.get(id).zip(manifest.tables.get(id)).map_or(0, |(table, files)| {
+                    let rules = PurgeRules::new(table, files);
+                    files.get_data_files().values().filter(|file| rules.is_purged_on_request(file, purge.lsn)).count()
+                });
+            if file_count == 0 {
+                requested_purges.remove(id);
+            } else if requested_purges.get(id) < Some(&purge.lsn) {
+                requested_purges.insert(*id, purge.lsn);
+                self.scheduler.lock().expire_plan();
+            }
+            total_count += file_count as u64;
+        }
+        total_count
+    }
+
     /// Plans on another thread and without the scheduler's lock, so that folds do not wait.
     async fn refresh_plan(&self) {
         let Some((reserved, manifest)) = self
@@ -167,9 +197,13 @@ impl ActiveService {
         else {
             return;
         };
-        let policy = Policy { target_file_bytes: self.node.context.config.settings.target_file_size.as_u64() };
+        let config = &self.node.context.config;
+        let requested_purges = self.requested_purges.lock().clone();
+        let policy = Policy { requested_purges, ..Policy::new(&config.settings, &get_root_uri(&config.object_store)) };
         let jobs = tokio::task::spawn_blocking(move || policy.plan_jobs(&manifest, &reserved, get_unix_ms())).await;
-        self.scheduler.lock().finish_plan(jobs.unwrap_or_default());
+        let jobs = jobs.unwrap_or_default();
+        metrics::gauge!("waterline_purge_pending_files").set(jobs.iter().filter(|job| job.is_purge).count() as f64);
+        self.scheduler.lock().finish_plan(jobs);
     }
 
     async fn wait_for_turn(

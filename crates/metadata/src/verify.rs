@@ -37,6 +37,11 @@ pub fn format_table_name(descriptor: &TableDescriptor) -> String {
     parts.into_iter().filter(|part| !part.is_empty()).map(String::as_str).collect::<Vec<_>>().join(".")
 }
 
+/// `name` is `NAME`, `SCHEMA.NAME` or `DATABASE.SCHEMA.NAME`.
+pub fn has_table_name(descriptor: &TableDescriptor, name: &str) -> bool {
+    format!(".{}", format_table_name(descriptor)).ends_with(&format!(".{name}"))
+}
+
 /// Checks that every file exists with its recorded size.
 pub async fn verify_objects(store: &dyn ObjectStore, manifest: &Manifest) -> Report {
     let check_object = async |file: &FileInfo| match store.head(&file.name.to_path()).await {

@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use waterline_columnar::manifest::Manifest;
 use waterline_columnar::{ColumnStatistics, DataFile, FileId, FileInfo, FileKind, FileName};
-use waterline_metadata::catalog::{Publisher, TableSource};
+use waterline_metadata::catalog::{ClientLibrary, Publisher, TableSource};
 use waterline_types::{Column, ColumnType, Lsn, TableDescriptor, TableId, Value};
 
 const TABLE: TableId = TableId(100);
@@ -43,6 +43,8 @@ fn add_file(manifest: &mut Manifest, random: &mut StdRng) {
         has_exceptional_values: false,
         level: 0,
         is_rewrite: false,
+        lookup_bytes: None,
+        iceberg_columns: Some([Default::default(); COLUMN_COUNT].into()),
     };
     Arc::make_mut(manifest.tables.entry(TABLE).or_default()).insert_data_file(Arc::new(file));
 }
@@ -57,7 +59,9 @@ async fn measure_store(store: &dyn ObjectStore) -> (usize, u64) {
 async fn load_table(publisher: &Publisher, store: &dyn ObjectStore, manifest: &Manifest) -> (usize, u64) {
     let (old_count, old_bytes) = measure_store(store).await;
     let started_at = Instant::now();
-    let source = TableSource::new(manifest, &manifest.control.tables[&TABLE]).unwrap();
+    let source =
+        TableSource::new(manifest, &manifest.control.tables[&TABLE], &manifest.control.tables, ClientLibrary::Other)
+            .unwrap();
     publisher.publish_table(&source, manifest.number).await.unwrap();
     let elapsed = started_at.elapsed();
     let (count, bytes) = measure_store(store).await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use waterline_columnar::manifest::Manifest;
 use waterline_columnar::manifest::rpc::ClaimCompaction;
-use waterline_columnar::{DataFile, FileId, FileInfo, FileKind, FileName, TableFiles};
+use waterline_columnar::{DataFile, DeleteFile, FileId, FileInfo, FileKind, FileName, TableFiles};
 use waterline_metadata::planner::Policy;
 use waterline_metadata::scheduler::Scheduler;
 use waterline_types::{ErrorKind, Lsn, TableId};
@@ -15,12 +15,26 @@ const FOLD: FileId = FileId(1000);
 const JOBS: [FileId; 3] = [FileId(2001), FileId(2002), FileId(2003)];
 const START: Duration = Duration::ZERO;
 
+fn create_policy() -> Policy {
+    Policy::new(&Default::default(), "s3://bucket")
+}
+
 fn build_file(table: TableId, id: FileId, size_bytes: u64) -> Arc<DataFile> {
     let name = FileName { table, kind: FileKind::Data, id };
     let (min_lsn, max_lsn, directory, min_key, max_key, statistics) = Default::default();
     let info = FileInfo { name, size_bytes, row_count: 1, min_lsn, max_lsn, directory };
     let (has_exceptional_values, level, is_rewrite) = Default::default();
-    Arc::new(DataFile { info, min_key, max_key, statistics, has_exceptional_values, level, is_rewrite })
+    Arc::new(DataFile {
+        info,
+        min_key,
+        max_key,
+        statistics,
+        has_exceptional_values,
+        level,
+        is_rewrite,
+        lookup_bytes: None,
+        iceberg_columns: Some([].into()),
+    })
 }
 
 /// Two tables that each need one merge.
@@ -41,7 +55,7 @@ fn claim_job(scheduler: &mut Scheduler, job_id: FileId, now: Duration) -> bool {
     let (manifest, claim) = (build_manifest(), ClaimCompaction { job_id, max_input_bytes: u64::MAX });
     if let Some(reserved) = scheduler.begin_plan(&manifest, now) {
         assert!(scheduler.claim_job(claim, &manifest, now).is_none() && scheduler.has_pending_compaction(&manifest));
-        scheduler.finish_plan(Policy { target_file_bytes: 1 << 20 }.plan_jobs(&manifest, &reserved, 0));
+        scheduler.finish_plan(create_policy().plan_jobs(&manifest, &reserved, 0));
     }
     scheduler.claim_job(claim, &manifest, now).is_some()
 }
@@ -95,7 +109,8 @@ fn turn_of_a_paused_worker_expires() {
 fn small_files_stay_few_at_a_logarithmic_cost() {
     const FOLD_BYTES: u64 = 30_000;
     const FOLD_COUNT: u64 = 4000;
-    let (table, policy) = (TableId(1), Policy { target_file_bytes: 512 << 20 });
+    let table = TableId(1);
+    let policy = create_policy();
     let (mut manifest, mut files) = (build_manifest(), TableFiles::default());
     manifest.tables.clear();
     let (mut ids, mut written_bytes) = ((0..).map(FileId), 0);
@@ -110,4 +125,29 @@ fn small_files_stay_few_at_a_logarithmic_cost() {
         assert!(files.get_data_files().len() <= 12);
     }
     assert!(written_bytes < 6 * FOLD_COUNT * FOLD_BYTES, "{written_bytes} bytes were written");
+}
+
+#[test]
+fn purge_delay_grows_with_the_database_up_to_28_days() {
+    const HOUR_MS: u64 = 3_600_000;
+    let table = TableId(1);
+    let policy = create_policy();
+    for (size_bytes, expected_delay_ms) in
+        [(1 << 20, 2 * HOUR_MS), (36_000 << 20, 10 * HOUR_MS), (60 << 40, 672 * HOUR_MS)]
+    {
+        let mut data_file = Arc::unwrap_or_clone(build_file(table, FileId(1), size_bytes));
+        let info = FileInfo { name: FileName { table, kind: FileKind::Delete, id: FileId(2) }, ..data_file.info };
+        data_file.info.row_count = 200_000;
+        let mut files = TableFiles::default();
+        files.insert_data_file(Arc::new(data_file));
+        let count_jobs = |files: &TableFiles, now_unix_ms| {
+            let manifest =
+                Manifest { tables: [(table, Arc::new(files.clone()))].into_iter().collect(), ..build_manifest() };
+            policy.plan_jobs(&manifest, &BTreeSet::new(), now_unix_ms).len()
+        };
+        assert_eq!(count_jobs(&files, expected_delay_ms), 0);
+        let root_digest = Some(policy.root_digest);
+        files.insert_delete_file(Arc::new(DeleteFile { info, targets: vec![(FileId(1), 1)], root_digest }));
+        assert_eq!([expected_delay_ms - 1, expected_delay_ms].map(|now| count_jobs(&files, now)), [0, 1]);
+    }
 }

@@ -1,8 +1,8 @@
 //! Detects damage on the server's disk, which the engines that read column files would not notice.
 //!
-//! An object's checksum file holds its size, the CRC-32C of each block, and the CRC-32C of those, all little-endian.
+//! An object's checksum file holds a header, its size, the CRC-32C of each block, and the CRC-32C of those, all little-endian.
 //! It is removed durably before its object changes, and written afterwards without a sync. So a crash can leave it
-//! missing or incomplete, and the object is then served unchecked, but never leaves it with another version.
+//! missing or incomplete, and the next read then writes it again, but never leaves it with another version.
 
 use std::fs::{self, File};
 use std::io;
@@ -12,6 +12,9 @@ use std::path::Path;
 use bytes::Bytes;
 
 const BLOCK_BYTES: u64 = 64 << 10;
+/// The header is the version and then this. Version 1 has no header, and no object's size has these high bytes.
+const MAGIC: [u8; 4] = *b"WLCK";
+const FORMAT_VERSION: u32 = 2;
 
 pub struct BlockChecksums {
     size_bytes: u64,
@@ -29,15 +32,31 @@ impl BlockChecksums {
     }
 
     /// Returns `None` if the file is missing or incomplete.
-    pub fn read_from(path: &Path) -> Option<Self> {
-        let bytes = fs::read(path).ok()?;
-        let (content, _) = bytes.split_last_chunk().filter(|(content, sum)| compute_checksum(content) == **sum)?;
-        let (size_bytes, checksums) = content.split_first_chunk()?;
-        Some(Self { size_bytes: u64::from_le_bytes(*size_bytes), checksums: checksums.as_chunks().0.to_vec() })
+    pub fn read_from(path: &Path) -> io::Result<Option<Self>> {
+        let bytes = fs::read(path).unwrap_or_default();
+        let Some((content, _)) = bytes.split_last_chunk().filter(|(content, sum)| compute_checksum(content) == **sum)
+        else {
+            return Ok(None);
+        };
+        let payload = match content.as_chunks().0 {
+            [version, MAGIC, payload @ ..] => match u32::from_le_bytes(*version) {
+                FORMAT_VERSION => payload.as_flattened(),
+                version => {
+                    return Err(io::Error::other(format!("{} has the unknown version {version}", path.display())));
+                }
+            },
+            _ => content,
+        };
+        Ok(payload.split_first_chunk().map(|(size_bytes, checksums)| Self {
+            size_bytes: u64::from_le_bytes(*size_bytes),
+            checksums: checksums.as_chunks().0.to_vec(),
+        }))
     }
 
     pub fn write_to(&self, path: &Path) -> io::Result<()> {
-        let mut bytes = [&self.size_bytes.to_le_bytes(), self.checksums.as_flattened()].concat();
+        let mut bytes =
+            [&FORMAT_VERSION.to_le_bytes()[..], &MAGIC, &self.size_bytes.to_le_bytes(), self.checksums.as_flattened()]
+                .concat();
         bytes.extend(compute_checksum(&bytes));
         fs::create_dir_all(path.parent().expect("a checksum file is in a directory"))?;
         fs::write(path, bytes)
@@ -84,5 +103,24 @@ impl ObjectReader {
             }
         }
         Ok(Bytes::from(buffer).slice((offset - start) as usize..(offset - start + length) as usize))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn versions_1_and_2_are_read_and_a_later_one_is_refused() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let read_with_header = |header: &[u8]| {
+            let content = [header, &5u64.to_le_bytes(), b"abcd"].concat();
+            fs::write(file.path(), [&content[..], &compute_checksum(&content)].concat()).unwrap();
+            BlockChecksums::read_from(file.path()).map(|found| found.map(|found| (found.size_bytes, found.checksums)))
+        };
+        for header in [&b""[..], b"\x02\0\0\0WLCK"] {
+            assert_eq!(read_with_header(header).unwrap(), Some((5, vec![*b"abcd"])));
+        }
+        assert!(read_with_header(b"\x03\0\0\0WLCK").is_err());
     }
 }

@@ -158,7 +158,16 @@ impl Storage {
         loop {
             let indexed = get_indexed_version();
             let (file, version) = self.open_object(key)?;
-            let checksums = is_checked.then(|| BlockChecksums::read_from(&self.get_checksum_path(key))).flatten();
+            let path = self.get_checksum_path(key);
+            let mut checksums =
+                if is_checked { BlockChecksums::read_from(&path).map_err(convert_io_error)? } else { None };
+            if is_checked && checksums.is_none() {
+                let _key_guard = self.lock_key(key);
+                if get_indexed_version() == Some(version) {
+                    let computed = BlockChecksums::compute_for(&file).map_err(convert_io_error)?;
+                    checksums.insert(computed).write_to(&path).map_err(convert_io_error)?;
+                }
+            }
             // A write changes the index before it stores its checksums.
             if get_indexed_version() == indexed {
                 return Ok((ObjectReader { file, checksums }, version));

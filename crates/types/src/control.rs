@@ -341,6 +341,7 @@ impl ControlState {
         table.version = self.lsn;
         if let Some(old_table) = self.tables.get(&table.id) {
             table.keep_field_ids(old_table);
+            table.mark_former_key_columns(old_table);
         }
         // PostgreSQL forgets the type of a dropped column, but reads at earlier positions need it.
         let old_columns = self.tables.get(&table.id).into_iter().flat_map(|old_table| &old_table.columns);

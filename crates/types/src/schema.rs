@@ -51,6 +51,8 @@ pub struct SqlType {
     pub is_enum: bool,
     /// Whether the column is in a primary key that is not deferrable.
     pub is_primary_key: bool,
+    /// Whether it was in one earlier. Rows keep their keys, which then still hold its values. The control state sets it.
+    pub was_primary_key: bool,
     /// These three describe the column's collation, or the database's if the type has none.
     pub has_byte_order: bool,
     pub has_byte_equality: bool,
@@ -86,6 +88,7 @@ impl SqlType {
             name: name.to_owned(),
             is_enum: false,
             is_primary_key: false,
+            was_primary_key: false,
             has_byte_order: true,
             has_byte_equality: true,
             has_default_case_rules: true,
@@ -193,6 +196,14 @@ impl TableDescriptor {
             }
         }
         table
+    }
+
+    pub fn mark_former_key_columns(&mut self, previous: &Self) {
+        for (column, previous_column) in self.columns.iter_mut().zip(&previous.columns) {
+            if let (Some(sql_type), Some(previous_type)) = (&mut column.sql_type, &previous_column.sql_type) {
+                sql_type.was_primary_key = previous_type.is_primary_key || previous_type.was_primary_key;
+            }
+        }
     }
 
     /// Keeps the ids that the files of `previous` have, when the table is attached or detached. A new column whose id

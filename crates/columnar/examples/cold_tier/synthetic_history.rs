@@ -65,7 +65,10 @@ fn build_files(template: &DataFile, index: u64, size_bytes: u64) -> (DataFile, D
     // Dense enough that the compactor leaves the file alone.
     let delete_count = (row_count / 25).max(DELETE_FILE_TARGET_ROWS / 4);
     let targets = vec![(data_file.get_id(), delete_count)];
-    (data_file, DeleteFile { info: build_info(FileKind::Delete, 5 * delete_count, delete_count), targets })
+    (
+        data_file,
+        DeleteFile { info: build_info(FileKind::Delete, 5 * delete_count, delete_count), targets, root_digest: None },
+    )
 }
 
 pub async fn add_history(source: &Source, options: &Options) -> anyhow::Result<Value> {

@@ -76,6 +76,7 @@ impl<'a> ValueReader<'a> {
 pub(crate) fn encode_row<'a>(
     values: impl Iterator<Item = Value<'a>>,
     exceptional: Value<'a>,
+    is_projected: impl Fn(usize) -> bool,
     output: &mut Vec<u8>,
 ) -> Result<()> {
     let Value::Bytes(overrides) = exceptional else {
@@ -87,7 +88,9 @@ pub(crate) fn encode_row<'a>(
     while let Some(position) = entries.next().transpose()? {
         match (position, entries.next().transpose()?) {
             (Value::Int(position), Some(value)) if (position as usize) < values.len() => {
-                values[position as usize] = value;
+                if is_projected(position as usize) {
+                    values[position as usize] = value;
+                }
             }
             _ => return Err(error!(Corrupt, "an exceptional value has the invalid position {position:?}")),
         }

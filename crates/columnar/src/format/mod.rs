@@ -6,6 +6,7 @@
 
 pub(crate) mod arrays_to_rows;
 pub(crate) mod directory;
+pub(crate) mod iceberg_values;
 pub(crate) mod key_filter;
 pub(crate) mod rows_to_arrays;
 pub(crate) mod schema;

@@ -9,6 +9,7 @@ use arrow::array::{
 use arrow::datatypes::{DataType, Decimal128Type, SchemaRef};
 use waterline_types::{Column, ColumnType, Result, RowReader, TableDescriptor, Value, error};
 
+use super::iceberg_values::get_exceptional_text;
 use super::schema::{Projection, get_arrow_schema, get_arrow_type};
 
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
@@ -59,7 +60,7 @@ impl ColumnBuilder {
         Self { builder, data_type: get_arrow_type(column_type), min_value, max_value }
     }
 
-    /// Appends `value`. If the column's type cannot hold it, appends null and returns false.
+    /// Appends `value`. If the column's type cannot hold it, appends its text or null, and returns false.
     #[inline]
     pub fn append_value(&mut self, value: Value<'_>) -> bool {
         let is_appended = match value {
@@ -68,7 +69,7 @@ impl ColumnBuilder {
             Value::Bytes(bytes) => self.append_bytes(bytes),
             Value::Null | Value::Exceptional(_) => false,
         };
-        if !is_appended {
+        if !is_appended && !get_exceptional_text(value).is_some_and(|text| self.append_bytes(text)) {
             self.append_null();
         }
         is_appended || value == Value::Null
@@ -82,7 +83,9 @@ impl ColumnBuilder {
         column: &Column,
         substitute: Option<Substitute>,
     ) -> Result<()> {
-        if let (Value::Exceptional(text), Some(substitute)) = (value, substitute) {
+        if let (Value::Exceptional(text), Some(substitute)) = (value, substitute)
+            && get_exceptional_text(value).is_none()
+        {
             let is_appended = self.append_unchecked_integer(substitute(column, text)?.into());
             assert!(is_appended, "column {:?} does not hold integers", column.name);
         } else {

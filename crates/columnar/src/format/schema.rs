@@ -11,7 +11,11 @@ use parquet::schema::types::{Type, TypePtr};
 use serde::{Deserialize, Serialize};
 use waterline_types::{Column, ColumnType, Result, TableDescriptor, error};
 
+use super::iceberg_values::Derivation;
+
 const FIRST_HIDDEN_FIELD_ID: i32 = 1_000_000;
+/// Added to the field id of a column whose own id goes to its derived column.
+const STORED_FIELD_ID_OFFSET: i32 = 2_000_000;
 /// Reserved by the Iceberg specification.
 pub const DELETE_FILE_PATH_FIELD_ID: i32 = 2_147_483_546;
 /// Reserved by the Iceberg specification.
@@ -133,8 +137,10 @@ impl FileColumn {
     }
 }
 
-pub(crate) fn build_parquet_schema(columns: &[FileColumn]) -> Result<TypePtr, ParquetError> {
-    let fields = columns.iter().map(FileColumn::to_parquet_type).collect::<Result<_, _>>()?;
+pub(crate) fn build_parquet_schema<'a>(
+    columns: impl IntoIterator<Item = &'a FileColumn>,
+) -> Result<TypePtr, ParquetError> {
+    let fields = columns.into_iter().map(FileColumn::to_parquet_type).collect::<Result<_, _>>()?;
     Ok(Arc::new(Type::group_type_builder("table").with_fields(fields).build()?))
 }
 
@@ -142,12 +148,15 @@ pub(crate) fn build_parquet_schema(columns: &[FileColumn]) -> Result<TypePtr, Pa
 pub(crate) struct FileSchema {
     pub columns: Vec<FileColumn>,
     pub value_column_count: usize,
+    /// They follow `columns` in the file, and only Iceberg engines read them.
+    pub derived_columns: Vec<FileColumn>,
 }
 
 impl FileSchema {
     /// Readers match columns by field id, so names only have to be unique, whatever case a reader compares in.
     pub fn for_table(table: &TableDescriptor, last_hidden_column: HiddenColumn) -> Self {
         let mut used_names = foldhash::HashSet::default();
+        let mut derived_columns = Vec::new();
         let columns = table.columns.iter().enumerate().map(|(position, column)| {
             let is_usable = !column.is_dropped
                 && column.name.starts_with(char::is_alphabetic)
@@ -155,9 +164,14 @@ impl FileSchema {
                 && used_names.insert(column.name.to_lowercase());
             let field_id = table.get_field_id(position);
             let name = if is_usable { column.name.clone() } else { format!("_column_{field_id}") };
-            FileColumn { name, field_id, format: ColumnFormat { column_type: column.column_type, is_nullable: true } }
+            let format = ColumnFormat { column_type: column.column_type, is_nullable: true };
+            let Some(derivation) = Derivation::for_column(column) else { return FileColumn { name, field_id, format } };
+            let column_type = derivation.get_column_type();
+            derived_columns.push(FileColumn { name, field_id, format: ColumnFormat { column_type, ..format } });
+            FileColumn { name: format!("_stored_{field_id}"), field_id: STORED_FIELD_ID_OFFSET + field_id, format }
         });
-        Self::new(columns.collect(), last_hidden_column)
+        let schema = Self::new(columns.collect(), last_hidden_column);
+        Self { derived_columns, ..schema }
     }
 
     pub fn for_deletes() -> Self {
@@ -174,7 +188,11 @@ impl FileSchema {
     fn new(mut columns: Vec<FileColumn>, last_hidden_column: HiddenColumn) -> Self {
         let value_column_count = columns.len();
         columns.extend(HiddenColumn::ALL[..=last_hidden_column as usize].iter().map(|column| column.to_file_column()));
-        Self { columns, value_column_count }
+        Self { columns, value_column_count, derived_columns: Vec::new() }
+    }
+
+    pub fn iter_parquet_columns(&self) -> impl Iterator<Item = &FileColumn> {
+        self.columns.iter().chain(&self.derived_columns)
     }
 
     pub fn get_column_index(&self, column: HiddenColumn) -> usize {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use waterline_types::record::SequenceState;
+use waterline_types::schema::MOVED_ROWS;
 use waterline_types::{ControlState, Epoch, Lsn, Result, SequenceId, TableDescriptor, TableId, error};
 
 use super::Manifest;
@@ -151,7 +152,8 @@ impl Manifest {
         let mut after = TableFiles::clone(before);
         apply_compaction(&mut after, compaction);
         let (expected_count, actual_count) = (before.get_live_row_count(), after.get_live_row_count());
-        if actual_count != expected_count {
+        let is_expiry = table == MOVED_ROWS && compaction.outputs == NewFiles::default();
+        if actual_count != expected_count && !is_expiry {
             return Err(error!(
                 SerializationFailure,
                 "compaction leaves table {table} with {actual_count} live rows instead of {expected_count}"
@@ -190,6 +192,13 @@ impl Manifest {
             }
         }
         Ok(next)
+    }
+
+    /// Returns whether the manifest names files that only reads inside its fold need.
+    pub fn has_fold_history(&self) -> bool {
+        self.tables
+            .iter()
+            .any(|(id, files)| !self.control.tables.contains_key(id) || !files.get_history_files().is_empty())
     }
 
     /// Removes what only reads inside the last fold need: its history files and the tables that it dropped.

@@ -229,6 +229,7 @@ impl Block {
             encode_row(
                 readers.iter().map(|reader| reader.get_value(index)),
                 exceptional.get_value(index),
+                |position| self.get_array(position).is_some(),
                 &mut buffer,
             )?;
             let (lsn, position) = (Lsn(lsns[index] as u64), self.first_location.position + index as u64);

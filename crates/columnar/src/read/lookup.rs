@@ -299,7 +299,7 @@ impl Search<'_> {
             if self.purpose == Purpose::Rows {
                 buffer.reserve(256);
                 let exceptional = get_value(directory.get_column_index(HiddenColumn::Exceptional));
-                encode_row((0..directory.value_column_count).map(get_value), exceptional, &mut buffer)?;
+                encode_row((0..directory.value_column_count).map(get_value), exceptional, |_| true, &mut buffer)?;
             }
             let location = RowLocation { file: group.file.name.id, position: group.to_positions(&(row..row)).start };
             matches.push((probe.index, Match { lsn, location, row: Bytes::copy_from_slice(&buffer) }));

@@ -9,9 +9,10 @@ use waterline_types::{Column, Lsn, Result, RowReader, TableDescriptor, Value, er
 use super::WriterOptions;
 use super::encoder::{FileEncoder, convert_encoding_error};
 use super::upload::Upload;
+use crate::format::iceberg_values::get_exceptional_text;
 use crate::format::rows_to_arrays::ColumnBuilder;
 use crate::format::schema::{FileSchema, HiddenColumn};
-use crate::{DataFile, FileId, FileKind, FileName};
+use crate::{DataFile, Derivation, FileId, FileKind, FileName, IcebergColumn, compute_name_digest};
 
 const MAX_BATCH_BYTES: usize = 8 << 20;
 
@@ -106,13 +107,13 @@ impl DataFileWriter {
         let Some(encoder) = self.encoder else { return Ok(None) };
         let (file, last_bytes) = encoder.finish().map_err(convert_encoding_error(self.name))?;
         self.upload.finish(last_bytes).await?;
-        Ok(Some(file))
+        let iceberg_columns = Some(self.batch.columns.iter().map(|builder| builder.iceberg_column).collect());
+        Ok(Some(DataFile { iceberg_columns, ..file }))
     }
 
     async fn encode_batch(&mut self) -> Result<()> {
         let convert_error = convert_encoding_error(self.name);
-        let mut arrays = self.batch.finish()?;
-        arrays.truncate(self.schema.columns.len());
+        let arrays = self.batch.finish(&self.schema)?;
         let encoder = match &mut self.encoder {
             Some(encoder) => encoder,
             empty => empty.insert(
@@ -128,8 +129,42 @@ impl DataFileWriter {
     }
 }
 
+struct ValueColumnBuilder {
+    stored_values: ColumnBuilder,
+    derived_values: Option<(Derivation, ColumnBuilder)>,
+    iceberg_column: IcebergColumn,
+}
+
+impl ValueColumnBuilder {
+    fn new(column: &Column) -> Self {
+        let derivation = Derivation::for_column(column);
+        let name_digest = compute_name_digest(&column.name);
+        Self {
+            stored_values: ColumnBuilder::new(column.column_type),
+            derived_values: derivation.map(|derivation| (derivation, ColumnBuilder::new(derivation.get_column_type()))),
+            iceberg_column: IcebergColumn { name_digest, derivation, has_unrepresentable_values: false },
+        }
+    }
+
+    /// Returns false if `value` is exceptional.
+    #[inline]
+    fn append_value(&mut self, value: Value<'_>) -> bool {
+        let is_stored = self.stored_values.append_value(value);
+        let is_representable = match &mut self.derived_values {
+            None => is_stored || get_exceptional_text(value).is_some(),
+            Some((derivation, builder)) => {
+                let derived_value = derivation.derive_value(value);
+                builder.append_value(derived_value.unwrap_or(Value::Null)) && derived_value.is_some()
+            }
+        };
+        self.iceberg_column.has_unrepresentable_values |= !is_representable;
+        is_stored
+    }
+}
+
 struct BatchBuilder {
-    columns: Vec<(Column, ColumnBuilder)>,
+    table_columns: Vec<Column>,
+    columns: Vec<ValueColumnBuilder>,
     keys: BinaryViewBuilder,
     lsns: Int64Builder,
     exceptional: BinaryViewBuilder,
@@ -140,9 +175,9 @@ struct BatchBuilder {
 
 impl BatchBuilder {
     fn new(table: &TableDescriptor) -> Self {
-        let columns = table.columns.iter().map(|column| (column.clone(), ColumnBuilder::new(column.column_type)));
         Self {
-            columns: columns.collect(),
+            table_columns: table.columns.clone(),
+            columns: table.columns.iter().map(ValueColumnBuilder::new).collect(),
             keys: BinaryViewBuilder::new(),
             lsns: Int64Builder::new(),
             exceptional: BinaryViewBuilder::new(),
@@ -155,8 +190,8 @@ impl BatchBuilder {
     fn append_row(&mut self, key: &[u8], lsn: Lsn, row: &[u8]) -> Result<()> {
         let mut values = RowReader::new(row);
         let mut overrides = Vec::new();
-        for (position, (column, builder)) in self.columns.iter_mut().enumerate() {
-            let value = values.next().unwrap_or_else(|| column.decode_missing_value())?;
+        for (position, builder) in self.columns.iter_mut().enumerate() {
+            let value = values.next().unwrap_or_else(|| self.table_columns[position].decode_missing_value())?;
             if !builder.append_value(value) {
                 Value::Int(position as i64).encode(&mut overrides);
                 value.encode(&mut overrides);
@@ -173,14 +208,20 @@ impl BatchBuilder {
         Ok(())
     }
 
-    /// Returns the value columns, then every hidden column.
-    fn finish(&mut self) -> Result<Vec<ArrayRef>> {
-        (self.row_count, self.size_bytes) = (0, 0);
-        let mut arrays = self.columns.iter_mut().map(|(_, builder)| builder.finish()).collect::<Result<Vec<_>>>()?;
+    /// Returns an array for each Parquet column of `schema`.
+    fn finish(&mut self, schema: &FileSchema) -> Result<Vec<ArrayRef>> {
+        self.row_count = 0;
+        self.size_bytes = 0;
+        let mut arrays =
+            self.columns.iter_mut().map(|builder| builder.stored_values.finish()).collect::<Result<Vec<_>>>()?;
         arrays.push(Arc::new(self.keys.finish()));
         arrays.push(Arc::new(self.lsns.finish()));
         arrays.push(Arc::new(self.exceptional.finish()));
         arrays.push(Arc::new(self.end_lsns.finish()));
+        arrays.truncate(schema.columns.len());
+        for (_, builder) in self.columns.iter_mut().filter_map(|builder| builder.derived_values.as_mut()) {
+            arrays.push(builder.finish()?);
+        }
         Ok(arrays)
     }
 }

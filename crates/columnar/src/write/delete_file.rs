@@ -13,7 +13,7 @@ use super::WriterOptions;
 use super::encoder::{FileEncoder, convert_encoding_error};
 use super::upload::Upload;
 use crate::format::schema::FileSchema;
-use crate::{DeleteFile, FileId, FileKind, FileName, PositionDelete, RowLocation};
+use crate::{DeleteFile, FileId, FileKind, FileName, PositionDelete, RowLocation, compute_root_digest};
 
 pub(crate) fn encode_delete_key(location: RowLocation) -> [u8; 24] {
     let mut key = [0; 24];
@@ -44,19 +44,19 @@ pub async fn write_delete_file(
     }
     let options = WriterOptions::default();
     let convert_error = convert_encoding_error(name);
-    let mut batches =
-        deletes.chunks(options.page_row_count).map(|chunk| build_arrays(root_uri, table, chunk)).peekable();
-    let Some(sample) = batches.peek() else { return Ok(None) };
-    let mut encoder = FileEncoder::new(name, FileSchema::for_deletes(), sample, options).map_err(&convert_error)?;
+    let mut chunks = deletes.chunks(options.page_row_count);
+    let Some(sample) = chunks.next().map(|chunk| build_arrays(root_uri, table, chunk)) else { return Ok(None) };
+    let mut encoder = FileEncoder::new(name, FileSchema::for_deletes(), &sample, options).map_err(&convert_error)?;
+    encoder.append_batch(&sample).map_err(&convert_error)?;
     let mut upload = Upload::new(store, name);
-    for arrays in batches {
-        encoder.append_batch(&arrays).map_err(&convert_error)?;
+    for chunk in chunks {
+        encoder.append_batch(&build_arrays(root_uri, table, chunk)).map_err(&convert_error)?;
         upload.write_bytes(encoder.take_bytes()).await?;
     }
     let (file, last_bytes) = encoder.finish().map_err(convert_error)?;
     upload.finish(last_bytes).await?;
     let targets = split_by_file(deletes).map(|run| (run[0].location.file, run.len() as u64)).collect();
-    Ok(Some(DeleteFile { info: file.info, targets }))
+    Ok(Some(DeleteFile { info: file.info, targets, root_digest: Some(compute_root_digest(root_uri)) }))
 }
 
 fn split_by_file(deletes: &[PositionDelete]) -> impl Iterator<Item = &[PositionDelete]> {

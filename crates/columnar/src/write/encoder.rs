@@ -6,6 +6,7 @@ use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray};
 use arrow::datatypes::{Int64Type, Schema, SchemaRef};
 use bytes::Bytes;
 use parquet::arrow::arrow_writer::{ArrowColumnWriter, ArrowRowGroupWriterFactory, compute_leaves};
+use parquet::basic::LogicalType;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaDataPtr};
 use parquet::file::page_index::offset_index::PageLocation;
@@ -58,8 +59,9 @@ impl FileEncoder {
     /// `sample` is the first batch, which the caller must still append.
     pub fn new(name: FileName, schema: FileSchema, sample: &[ArrayRef], options: WriterOptions) -> Result<Self> {
         let properties = Arc::new(choose_properties(name.kind, &schema, sample, &options)?);
-        let writer = SerializedFileWriter::new(Vec::new(), build_parquet_schema(&schema.columns)?, properties)?;
-        let fields: Vec<_> = schema.columns.iter().map(|column| column.to_arrow_field()).collect();
+        let writer =
+            SerializedFileWriter::new(Vec::new(), build_parquet_schema(schema.iter_parquet_columns())?, properties)?;
+        let fields: Vec<_> = schema.iter_parquet_columns().map(|column| column.to_arrow_field()).collect();
         let arrow_schema = Arc::new(Schema::new(fields));
         Ok(Self {
             name,
@@ -87,7 +89,8 @@ impl FileEncoder {
             group.decoded_bytes += array.get_buffer_memory_size();
         }
         for &lsn in arrays[self.schema.get_column_index(HiddenColumn::Lsn)].as_primitive::<Int64Type>().values() {
-            (self.min_lsn, self.max_lsn) = (self.min_lsn.min(Lsn(lsn as u64)), self.max_lsn.max(Lsn(lsn as u64)));
+            self.min_lsn = self.min_lsn.min(Lsn(lsn as u64));
+            self.max_lsn = self.max_lsn.max(Lsn(lsn as u64));
         }
         let exceptional = arrays.get(self.schema.get_column_index(HiddenColumn::Exceptional));
         group.has_exceptional_values |= exceptional.is_some_and(|array| array.null_count() < array.len());
@@ -144,6 +147,8 @@ impl FileEncoder {
             has_exceptional_values: directory.row_groups.iter().any(|group| group.has_exceptional_values),
             level: 0,
             is_rewrite: false,
+            lookup_bytes: None,
+            iceberg_columns: None,
         };
         Ok((file, self.take_bytes()))
     }
@@ -152,7 +157,8 @@ impl FileEncoder {
         let mut group = std::mem::take(&mut self.open_row_group);
         let (metadata, page_locations) = self.write_column_chunks(std::mem::take(&mut group.column_writers))?;
         let mut columns = Vec::with_capacity(page_locations.len());
-        for (index, (chunk, locations)) in metadata.columns().iter().zip(&page_locations).enumerate() {
+        let chunks = metadata.columns().iter().zip(&page_locations).take(self.schema.columns.len());
+        for (index, (chunk, locations)) in chunks.enumerate() {
             let is_unused = self.name.kind == FileKind::Delete && index < self.schema.value_column_count;
             let null_count = chunk.statistics().and_then(|statistics| statistics.null_count_opt());
             let is_indexed = !is_unused && null_count != Some(group.row_count as u64);
@@ -190,7 +196,7 @@ impl FileEncoder {
         let mut page_locations = Vec::with_capacity(column_writers.len());
         for column_writer in column_writers {
             let mut chunk = column_writer.close()?;
-            remove_bounds_beside_nan(&mut chunk.close_mut().metadata)?;
+            remove_ambiguous_bounds(&mut chunk.close_mut().metadata)?;
             let offset_index = chunk.close().offset_index.as_ref().expect("offset indexes are enabled");
             page_locations.push(offset_index.page_locations().clone());
             chunk.append_to_row_group(&mut row_group_writer)?;
@@ -257,13 +263,19 @@ impl FileEncoder {
 }
 
 /// Parquet's bounds exclude NaN, and engines that ignore `nan_count` would skip the chunk for a filter that NaN passes.
-fn remove_bounds_beside_nan(chunk: &mut ColumnChunkMetaData) -> Result<()> {
+/// Parquet orders UUIDs as unsigned bytes, and Iceberg's Java library as two signed integers.
+fn remove_ambiguous_bounds(chunk: &mut ColumnChunkMetaData) -> Result<()> {
     fn keep_counts<T>(values: &ValueStatistics<T>) -> ValueStatistics<T> {
         ValueStatistics::new(None, None, None, values.null_count_opt(), false).with_nan_count(values.nan_count_opt())
     }
     let statistics = match chunk.statistics().filter(|statistics| statistics.nan_count_opt() != Some(0)) {
         Some(Statistics::Float(values)) => Statistics::Float(keep_counts(values)),
         Some(Statistics::Double(values)) => Statistics::Double(keep_counts(values)),
+        Some(Statistics::FixedLenByteArray(values))
+            if chunk.column_descr().logical_type_ref() == Some(&LogicalType::Uuid) =>
+        {
+            Statistics::FixedLenByteArray(keep_counts(values))
+        }
         _ => return Ok(()),
     };
     *chunk = chunk.clone().into_builder().set_statistics(statistics).build()?;

@@ -38,7 +38,7 @@ pub(super) fn choose_properties(
         // Engines prune delete files by whole paths.
         builder = builder.set_statistics_truncate_length(None);
     }
-    for (index, (column, array)) in schema.columns.iter().zip(sample).enumerate() {
+    for (index, (column, array)) in schema.iter_parquet_columns().zip(sample).enumerate() {
         let path = ColumnPath::from(column.name.as_str());
         if column.field_id == DELETE_FILE_PATH_FIELD_ID {
             // PyIceberg reads this column as a dictionary, which Arrow cannot do from a delta encoding.
@@ -47,7 +47,8 @@ pub(super) fn choose_properties(
         }
         let is_key = index == schema.get_column_index(HiddenColumn::Key);
         let encoding = if is_key { Encoding::DELTA_BYTE_ARRAY } else { choose_encoding(column.format.column_type) };
-        let has_dictionary = index < schema.value_column_count && has_few_distinct_values(array);
+        let is_hidden = (schema.value_column_count..schema.columns.len()).contains(&index);
+        let has_dictionary = !is_hidden && has_few_distinct_values(array);
         builder =
             builder.set_column_encoding(path.clone(), encoding).set_column_dictionary_enabled(path, has_dictionary);
     }

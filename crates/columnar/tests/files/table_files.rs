@@ -23,7 +23,11 @@ fn change_files(files: &mut TableFiles, random: &mut StdRng) {
         0 => drop(files.remove_file(id)),
         1 => {
             let targets = (0..200).filter(|_| random.random_bool(0.02)).map(|target| (FileId(target), 3)).collect();
-            files.insert_delete_file(Arc::new(DeleteFile { info: build_info(FileKind::Delete, id), targets }));
+            files.insert_delete_file(Arc::new(DeleteFile {
+                info: build_info(FileKind::Delete, id),
+                targets,
+                root_digest: None,
+            }));
         }
         _ => {
             let min_id = random.random_range(0..300);
@@ -36,6 +40,8 @@ fn change_files(files: &mut TableFiles, random: &mut StdRng) {
                 has_exceptional_values: false,
                 level: 0,
                 is_rewrite: false,
+                lookup_bytes: None,
+                iceberg_columns: None,
             }));
         }
     }

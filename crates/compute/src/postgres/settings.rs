@@ -67,6 +67,7 @@ pub fn render_settings(
         ("work_mem", format!("{work_memory_kib}kB")),
         ("dynamic_library_path", format!("$libdir:{}", library_directory.display())),
         ("waterline.gateway_socket", format!("../{GATEWAY_SOCKET_FILE}")),
+        ("waterline.max_purge_delay", context.config.settings.max_purge_delay_seconds.min(i32::MAX as u64).to_string()),
         ("waterline.node_address", context.node.address.clone()),
     ];
     let user_lines = &context.node.postgres_settings;

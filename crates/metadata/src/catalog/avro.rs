@@ -152,7 +152,7 @@ pub fn encode_manifest(content: Content, table_schema: &Json, files: Vec<FileEnt
     });
     let metadata = [
         ("schema", &*table_schema.to_string()),
-        ("schema-id", "0"),
+        ("schema-id", &table_schema["schema-id"].to_string()),
         ("partition-spec", "[]"),
         ("partition-spec-id", "0"),
         ("content", if content == Content::Data { "data" } else { "deletes" }),

@@ -6,7 +6,9 @@
 //! - A table is returned only after its position is leased, and only if the position is fresh at that moment.
 
 mod avro;
+mod client;
 mod credentials;
+pub(crate) mod defects;
 mod freshness;
 mod names;
 mod positions;
@@ -26,6 +28,7 @@ use waterline_columnar::manifest::{Manifest, ManifestReader};
 use waterline_protocol::transport::StreamListener;
 use waterline_protocol::{ClusterConfig, LogClient, NodeContext};
 
+pub use self::client::ClientLibrary;
 use self::credentials::CredentialVendor;
 use self::positions::Positions;
 pub use self::publisher::Publisher;

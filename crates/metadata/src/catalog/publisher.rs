@@ -7,21 +7,27 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use object_store::path::Path;
+use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
 use quick_cache::sync::Cache;
+use tokio::sync::Semaphore;
 use uuid::Uuid;
-use waterline_columnar::{ICEBERG_PREFIX, convert_store_error};
-use waterline_types::{Lsn, Result, TableId, error};
+use waterline_columnar::{
+    DeleteFile, FileId, FileName, FileReader, ICEBERG_PREFIX, compute_root_digest, convert_store_error,
+    write_delete_file,
+};
+use waterline_types::{Result, TableId, error};
 
-use super::avro::{ManifestEntry, encode_manifest, encode_manifest_list};
-use super::schema::build_schema;
-use super::table::{FileGroup, PublishedTable, TableSource};
+use super::avro::{FileEntry, ManifestEntry, encode_manifest, encode_manifest_list};
+use super::table::{FileGroup, PublishedTable, TableSource, build_delete_entry};
 
 const CACHED_TABLE_COUNT: usize = 1024;
 const CACHED_MANIFEST_COUNT: usize = 32 * 1024;
 const CONCURRENT_WRITE_COUNT: usize = 32;
+const CONCURRENT_COPY_COUNT: usize = 8;
+const COPY_CACHE_BYTES: u64 = 8 << 20;
 /// Allows for a difference between this machine's clock and the object store's.
 const CLOCK_SKEW_ALLOWANCE: Duration = Duration::from_secs(60);
 
@@ -54,20 +60,15 @@ struct Expiring<T> {
     expires_at: Instant,
 }
 
-#[derive(Clone)]
-struct PublishedManifest {
-    entry: ManifestEntry,
-    stored_column_count: usize,
-}
-
 pub struct Publisher {
     store: Arc<dyn ObjectStore>,
     root_uri: String,
     max_scan_duration: Duration,
-    /// By table and manifest number.
-    tables: Cache<(TableId, u64), Expiring<Arc<PublishedTable>>>,
-    /// By table, descriptor version and the digest of the files.
-    manifests: Cache<(TableId, Lsn, u128), Expiring<PublishedManifest>>,
+    copy_permits: Semaphore,
+    /// By table, schema id and manifest number.
+    tables: Cache<(TableId, u64, u64), Expiring<Arc<PublishedTable>>>,
+    /// By table, schema id and the digest of the files.
+    manifests: Cache<(TableId, u64, u128), Expiring<ManifestEntry>>,
 }
 
 /// Concurrent callers share one call of `create`.
@@ -82,8 +83,14 @@ async fn get_or_create<K: Clone + Eq + std::hash::Hash, T: Clone>(
 
 impl Publisher {
     pub fn new(store: Arc<dyn ObjectStore>, root_uri: String, max_scan_duration: Duration) -> Self {
-        let (tables, manifests) = (Cache::new(CACHED_TABLE_COUNT), Cache::new(CACHED_MANIFEST_COUNT));
-        Self { store, root_uri, max_scan_duration, tables, manifests }
+        Self {
+            store,
+            root_uri,
+            max_scan_duration,
+            copy_permits: Semaphore::new(CONCURRENT_COPY_COUNT),
+            tables: Cache::new(CACHED_TABLE_COUNT),
+            manifests: Cache::new(CACHED_MANIFEST_COUNT),
+        }
     }
 
     fn get_reuse_period(&self) -> Duration {
@@ -96,7 +103,7 @@ impl Publisher {
     }
 
     pub async fn publish_table(&self, source: &TableSource, manifest_number: u64) -> Result<Arc<PublishedTable>> {
-        let key = (source.descriptor.id, manifest_number);
+        let key = (source.descriptor.id, source.get_schema_id(), manifest_number);
         Ok(get_or_create(&self.tables, key, self.write_table(source)).await?.value)
     }
 
@@ -104,18 +111,17 @@ impl Publisher {
         let table = &source.descriptor;
         let mut writes = Vec::new();
         for group in source.group_files() {
-            let key = (table.id, table.version, group.compute_digest());
+            let key = (table.id, source.get_schema_id(), group.compute_digest());
             writes.push(get_or_create(&self.manifests, key, self.write_manifest(source, group)));
         }
         let manifests: Vec<_> = stream::iter(writes).buffer_unordered(CONCURRENT_WRITE_COUNT).try_collect().await?;
         let expires_at = manifests.iter().map(|manifest| manifest.expires_at).fold(self.draw_expiry(), Instant::min);
-        let stored_column_count = manifests.iter().map(|manifest| manifest.value.stored_column_count).min();
-        let entries: Vec<_> = manifests.into_iter().map(|manifest| manifest.value.entry).collect();
+        let entries: Vec<_> = manifests.into_iter().map(|manifest| manifest.value).collect();
 
         let list_path = MANIFEST_LIST_NAME.generate_path(table.id);
         let metadata_path = METADATA_NAME.generate_path(table.id);
         let list_uri = format!("{}/{list_path}", self.root_uri);
-        let metadata = source.build_metadata(&self.root_uri, &list_uri, stored_column_count.unwrap_or(usize::MAX))?;
+        let metadata = source.build_metadata(&self.root_uri, &list_uri);
         tokio::try_join!(
             self.write_object(&list_path, encode_manifest_list(source.get_snapshot_id(), &entries)?),
             self.write_object(&metadata_path, metadata.to_string().into_bytes()),
@@ -124,21 +130,45 @@ impl Publisher {
         Ok(Expiring { value: Arc::new(PublishedTable { metadata_location, metadata }), expires_at })
     }
 
-    async fn write_manifest(&self, source: &TableSource, group: FileGroup<'_>) -> Result<Expiring<PublishedManifest>> {
-        let (table, expires_at) = (&source.descriptor, self.draw_expiry());
-        let (content, files) = (group.get_content(), group.build_entries(source, &self.root_uri));
-        let (file_count, row_count) = (files.len(), files.iter().map(|file| file.row_count).sum());
-        let schema = build_schema(table, usize::MAX)?;
+    async fn write_manifest(&self, source: &TableSource, group: FileGroup<'_>) -> Result<Expiring<ManifestEntry>> {
+        let table = source.descriptor.id;
+        let expires_at = self.draw_expiry();
+        let mut files = group.build_entries(source, &self.root_uri);
+        if let FileGroup::Deletes(delete_files) = &group {
+            let root_digest = Some(compute_root_digest(&self.root_uri));
+            let mut copies = Vec::new();
+            for (entry, (_, file)) in files.iter_mut().zip(delete_files) {
+                if file.root_digest != root_digest {
+                    copies.push(self.replace_with_copy(table, file, entry).boxed());
+                }
+            }
+            future::try_join_all(copies).await?;
+        }
+        let content = group.get_content();
+        let file_count = files.len();
+        let row_count = files.iter().map(|file| file.row_count).sum();
+        let schema = source.schema.clone();
         let encoded = tokio::task::spawn_blocking(move || encode_manifest(content, &schema, files)).await;
         let bytes = encoded.map_err(|cause| error!(Internal, "encoding a manifest failed: {cause}"))??;
-        let path = MANIFEST_NAME.generate_path(table.id);
+        let path = MANIFEST_NAME.generate_path(table);
         let uri = format!("{}/{path}", self.root_uri);
         let entry = ManifestEntry { uri, content, size_bytes: bytes.len() as u64, file_count, row_count };
         self.write_object(&path, bytes).await?;
-        Ok(Expiring {
-            value: PublishedManifest { entry, stored_column_count: group.count_stored_columns() },
-            expires_at,
-        })
+        Ok(Expiring { value: entry, expires_at })
+    }
+
+    /// Engines ignore a delete whose path is not exactly that of a data file, as in a bucket that was copied under
+    /// another name. Compaction replaces such a delete file, but not in the manifests of earlier positions.
+    async fn replace_with_copy(&self, table: TableId, file: &DeleteFile, entry: &mut FileEntry) -> Result<()> {
+        let _permit = self.copy_permits.acquire().await;
+        let deletes = FileReader::new(self.store.clone(), COPY_CACHE_BYTES).read_deletes(file).await?;
+        let prefix = format!("{ICEBERG_PREFIX}/{table}");
+        let store = Arc::new(PrefixStore::new(self.store.clone(), prefix.as_str()));
+        let copy = write_delete_file(store, &self.root_uri, file.info.name.table, FileId::generate(), &deletes).await?;
+        let copy = copy.expect("a delete file has rows");
+        let uri = copy.info.name.to_uri(&format!("{}/{prefix}", self.root_uri));
+        *entry = FileEntry { uri, ..build_delete_entry(&copy, &self.root_uri) };
+        Ok(())
     }
 
     async fn write_object(&self, path: &Path, bytes: Vec<u8>) -> Result<()> {
@@ -162,7 +192,8 @@ impl Publisher {
         let objects = self.store.list(Some(&ICEBERG_PREFIX.into()));
         let expired = objects.try_filter(move |object| {
             let patterns = [MANIFEST_NAME, MANIFEST_LIST_NAME, METADATA_NAME];
-            let is_own = patterns.iter().any(|pattern| pattern.matches_path(&object.location));
+            let is_copy = FileName::parse_path(&object.location.parts().skip(2).collect()).is_some();
+            let is_own = is_copy || patterns.iter().any(|pattern| pattern.matches_path(&object.location));
             future::ready(is_own && SystemTime::from(object.last_modified) < cutoff)
         });
         let deleted = self.store.delete_stream(expired.map_ok(|object| object.location).boxed());

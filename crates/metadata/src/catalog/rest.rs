@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::extract::{Path, Query, Request, State};
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state, map_request};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -13,15 +13,19 @@ use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use waterline_columnar::get_root_uri;
-use waterline_protocol::analytics::{DEFAULT_DATABASE, Principal};
+use waterline_protocol::analytics::{DEFAULT_DATABASE, Principal, Tables};
 use waterline_protocol::transport::{AcceptedStream, StreamListener};
 use waterline_types::{Error, ErrorKind, Lsn, TableDescriptor, error};
 
-use super::Catalog;
 use super::names::{Position, Warehouse, WarehouseKind};
 use super::positions::{ReadKind, ResolvedPosition};
 use super::table::TableSource;
+use super::{Catalog, ClientLibrary};
 
+/// Appended to a table's name, it selects the table without the columns that the client would read wrongly.
+const PARTIAL_SUFFIX: &str = "__partial";
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(10);
+const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const ENDPOINTS: [&str; 6] = [
     "GET /v1/{prefix}/namespaces",
     "GET /v1/{prefix}/namespaces/{namespace}",
@@ -211,8 +215,10 @@ impl Namespace {
         Ok(Self { position, tables })
     }
 
+    /// `name` may be a table's name followed by `PARTIAL_SUFFIX`.
     fn find_table(&self, name: &str) -> Reply<&Arc<TableDescriptor>> {
-        self.tables.iter().find(|table| table.name == name).ok_or_else(|| {
+        let find_by_name = |name: &str| self.tables.iter().find(|table| table.name == name);
+        find_by_name(name).or_else(|| find_by_name(name.strip_suffix(PARTIAL_SUFFIX)?)).ok_or_else(|| {
             let message = format!("table {name:?} does not exist at position {}", self.position.manifest.watermark);
             RestError(StatusCode::NOT_FOUND, "NoSuchTableException", message)
         })
@@ -263,14 +269,62 @@ async fn check_table(
     Ok(StatusCode::NO_CONTENT)
 }
 
+/// An engine that ignores case would take one of two such tables for the other.
+fn check_name_is_unique(table: &TableDescriptor, principal: &Principal, tables: &Tables) -> Reply<()> {
+    let fold_case = |table: &TableDescriptor| [&table.namespace, &table.name].map(|name| name.to_lowercase());
+    let folded_name = fold_case(table);
+    let mut others = principal.iter_readable_tables(tables).filter(|other| other.id != table.id);
+    let Some(other) = others.find(|other| other.database == table.database && fold_case(other) == folded_name) else {
+        return Ok(());
+    };
+    let [name, other_name] = [table, other].map(|table| format!("{:?}.{:?}", table.namespace, table.name));
+    Err(error!(Unsupported, "{name} and {other_name} differ only in case; rename one, or use the query server").into())
+}
+
+/// Returns the table once `client` would read it correctly. Waits for compaction to repair the current files.
+async fn resolve_table(
+    catalog: &Catalog,
+    principal: &Principal,
+    client: ClientLibrary,
+    (prefix, namespace, name): &(String, String, String),
+) -> Reply<(Namespace, TableSource)> {
+    let deadline = Instant::now() + REPAIR_TIMEOUT;
+    loop {
+        let namespace = Namespace::resolve(catalog, principal, prefix, namespace).await?;
+        namespace.check_freshness(catalog)?;
+        let manifest = &namespace.position.manifest;
+        let table = namespace.find_table(name)?;
+        if !client.distinguishes_case() {
+            check_name_is_unique(table, principal, &manifest.control.tables)?;
+        }
+        let latest = catalog.positions.get_latest()?;
+        let source = TableSource::new(manifest, table, &latest.control.tables, client)?;
+        let omitted_column = source.omitted_columns.iter().min_by_key(|(_, defect)| defect.is_repaired_automatically());
+        let Some((column, defect)) = omitted_column.filter(|_| table.name == *name) else {
+            return Ok((namespace, source));
+        };
+        let is_current = manifest.watermark >= latest.control.commit_lsn;
+        if !defect.is_repaired_automatically() || !is_current || Instant::now() > deadline {
+            let description = defect.get_description();
+            return Err(error!(
+                Unsupported,
+                "column {column:?} of table {name:?} {description}, or read the other columns from \
+                 \"{name}{PARTIAL_SUFFIX}\", or use the query server"
+            )
+            .into());
+        }
+        tokio::time::sleep(REPAIR_POLL_INTERVAL).await;
+    }
+}
+
 async fn load_table(
     State(catalog): CatalogState,
     Extension(principal): Extension<Principal>,
-    Path((prefix, namespace, table)): Path<(String, String, String)>,
+    Path(path): Path<(String, String, String)>,
+    headers: HeaderMap,
 ) -> Reply {
-    let namespace = Namespace::resolve(&catalog, &principal, &prefix, &namespace).await?;
-    namespace.check_freshness(&catalog)?;
-    let source = TableSource::new(&namespace.position.manifest, namespace.find_table(&table)?)?;
+    let client = ClientLibrary::from_headers(&headers);
+    let (namespace, source) = resolve_table(&catalog, &principal, client, &path).await?;
     let ((), published, scopes) = tokio::try_join!(
         catalog.positions.lease_position(&namespace.position),
         catalog.publisher.publish_table(&source, namespace.position.manifest.number),
@@ -285,6 +339,7 @@ async fn load_table(
     let prefixes = scopes.iter().flat_map(|scope| scope.key_prefixes.iter().map(move |prefix| (prefix, scope)));
     let credentials = prefixes
         .chain([(&manifest_prefix, &scopes[0])])
+        .filter(|_| client.accepts_several_credentials())
         .map(|(prefix, scope)| json!({ "prefix": format!("{root_uri}/{prefix}"), "config": scope.properties }));
     Ok(Json(json!({
         "metadata-location": published.metadata_location,

@@ -2,19 +2,18 @@
 
 use std::fmt::Write;
 
-use chrono::DateTime;
+use chrono::{DateTime, Datelike};
 use serde_json::{Value as Json, json};
-
+use waterline_columnar::{convert_to_iceberg_value, get_iceberg_type};
 use waterline_types::{Column, ColumnType, Result, TableDescriptor, Value, error};
 
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 
-/// Every field is optional, because a value outside its Iceberg type reads as null even in a NOT NULL column.
 /// Fields from `first_defaulted_position` on carry their `initial-default`, which needs format version 3.
 pub fn build_schema(table: &TableDescriptor, first_defaulted_position: usize) -> Result<Json> {
     let mut fields = Vec::new();
     for (position, column) in table.columns.iter().enumerate().filter(|(_, column)| !column.is_dropped) {
-        let column_type = format_type(column.column_type);
+        let column_type = format_type(get_iceberg_type(column));
         let mut field =
             json!({ "id": table.get_field_id(position), "name": column.name, "required": false, "type": column_type });
         if position >= first_defaulted_position
@@ -24,7 +23,9 @@ pub fn build_schema(table: &TableDescriptor, first_defaulted_position: usize) ->
         }
         fields.push(field);
     }
-    Ok(json!({ "type": "struct", "schema-id": 0, "fields": fields }))
+    // Engines cache schemas by table UUID and schema id.
+    let schema_id = xxhash_rust::xxh3::xxh3_64(json!(fields).to_string().as_bytes()) >> 33;
+    Ok(json!({ "type": "struct", "schema-id": schema_id, "fields": fields }))
 }
 
 fn format_type(column_type: ColumnType) -> String {
@@ -47,12 +48,14 @@ fn format_type(column_type: ColumnType) -> String {
 }
 
 /// Returns `None` if rows that predate the column read as null.
-fn format_default(column: &Column) -> Result<Option<Json>> {
+pub(super) fn format_default(column: &Column) -> Result<Option<Json>> {
     let value = column.decode_missing_value()?;
-    if matches!(value, Value::Null | Value::Exceptional(_)) {
+    if value == Value::Null {
         return Ok(None);
     }
-    let default = format_value(column.column_type, value).ok_or_else(|| {
+    let default =
+        convert_to_iceberg_value(column, value).and_then(|value| format_value(get_iceberg_type(column), value));
+    let default = default.ok_or_else(|| {
         error!(Unsupported, "Iceberg cannot express the default of column {:?}; use the query server", column.name)
     })?;
     Ok(Some(default))
@@ -60,7 +63,8 @@ fn format_default(column: &Column) -> Result<Option<Json>> {
 
 fn format_value(column_type: ColumnType, value: Value<'_>) -> Option<Json> {
     let format_time = |microseconds, format| {
-        let time = DateTime::from_timestamp_micros(microseconds)?;
+        // Engines disagree on the syntax of other years.
+        let time = DateTime::from_timestamp_micros(microseconds).filter(|time| (1..=9999).contains(&time.year()))?;
         Some(time.format(format).to_string().into())
     };
     let format_float = |float| serde_json::Number::from_f64(float).map(Json::Number);

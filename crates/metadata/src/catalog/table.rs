@@ -1,15 +1,20 @@
 //! One table of one manifest in Iceberg's terms: its files, grouped into manifests, and its metadata document.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde_json::{Value as Json, json};
 use waterline_columnar::TableFiles;
 use waterline_columnar::manifest::Manifest;
-use waterline_columnar::{DELETE_FILE_PATH_FIELD_ID, DataFile, DeleteFile, FileId, FileInfo, FileKind, FileName};
-use waterline_protocol::analytics::collect_partitions;
+use waterline_columnar::{
+    DELETE_FILE_PATH_FIELD_ID, DataFile, DeleteFile, Derivation, FileId, FileInfo, FileKind, FileName,
+};
+use waterline_protocol::analytics::{Tables, collect_partitions};
 use waterline_types::{Lsn, Result, TableDescriptor, TableId, error};
 
 use super::avro::{Content, FileEntry, SEQUENCE_NUMBER};
+use super::client::ClientLibrary;
+use super::defects::{Defect, DefectFinder};
 use super::schema::{build_schema, encode_bound};
 
 /// The mean number of files in an Iceberg manifest. A fold rewrites about one manifest of each kind.
@@ -21,12 +26,14 @@ const BACKDATED_UNIX_MS: u64 = 946_684_800_000;
 type Partition = (Arc<TableDescriptor>, Arc<TableFiles>);
 
 pub struct TableSource {
-    pub descriptor: Arc<TableDescriptor>,
+    pub descriptor: TableDescriptor,
+    pub(super) schema: Json,
     pub watermark: Lsn,
     published_unix_ms: u64,
     /// The table itself and its partitions, if they have files.
     partitions: Vec<Partition>,
-    is_partitioned: bool,
+    /// By name.
+    pub(super) omitted_columns: BTreeMap<String, Defect>,
 }
 
 pub struct PublishedTable {
@@ -43,20 +50,47 @@ pub(super) enum FileGroup<'a> {
 }
 
 impl TableSource {
-    /// Fails if a partition's files would be misread under the table's schema.
-    pub fn new(manifest: &Manifest, descriptor: &Arc<TableDescriptor>) -> Result<Self> {
+    /// Leaves out the columns that `client` would read wrongly. `newest_tables` supplies the SQL types that descriptors
+    /// of format version 1 lack. Fails if a partition's files would be misread under the table's schema.
+    pub fn new(
+        manifest: &Manifest,
+        descriptor: &Arc<TableDescriptor>,
+        newest_tables: &Tables,
+        client: ClientLibrary,
+    ) -> Result<Self> {
+        let add_sql_types = |table: &Arc<TableDescriptor>| match newest_tables.get(&table.id) {
+            Some(newest) if table.lacks_sql_types() => Arc::new(table.with_sql_types_of(newest)),
+            _ => table.clone(),
+        };
         let partitions: Vec<_> = collect_partitions(&manifest.control.tables, descriptor)
             .into_iter()
-            .filter_map(|partition| Some((partition.clone(), manifest.tables.get(&partition.id)?.clone())))
+            .filter_map(|partition| Some((add_sql_types(partition), manifest.tables.get(&partition.id)?.clone())))
             .collect();
-        let is_partitioned = partitions.iter().any(|(partition, _)| partition.id != descriptor.id);
-        let descriptor = if is_partitioned {
-            Arc::new(describe_partitioned_table(descriptor, &partitions)?)
+        let omitted_columns = find_defective_columns(descriptor, &partitions, client);
+        let mut descriptor = Arc::unwrap_or_clone(add_sql_types(descriptor));
+        descriptor
+            .columns
+            .iter_mut()
+            .for_each(|column| column.is_dropped |= omitted_columns.contains_key(&column.name));
+        let first_defaulted_position = if partitions.iter().any(|(partition, _)| partition.id != descriptor.id) {
+            descriptor = describe_partitioned_table(&descriptor, &partitions)?;
+            0
         } else {
-            descriptor.clone()
+            let files = partitions.iter().flat_map(|(_, files)| files.get_data_files().values());
+            files.map(|file| file.get_column_count()).min().unwrap_or(usize::MAX)
         };
-        let (watermark, published_unix_ms) = (manifest.watermark, manifest.unix_ms);
-        Ok(Self { descriptor, watermark, published_unix_ms, partitions, is_partitioned })
+        Ok(Self {
+            schema: build_schema(&descriptor, first_defaulted_position)?,
+            descriptor,
+            watermark: manifest.watermark,
+            published_unix_ms: manifest.unix_ms,
+            partitions,
+            omitted_columns,
+        })
+    }
+
+    pub(super) fn get_schema_id(&self) -> u64 {
+        self.schema["schema-id"].as_u64().expect("a schema has an id")
     }
 
     pub fn iter_partition_ids(&self) -> impl Iterator<Item = TableId> {
@@ -85,14 +119,8 @@ impl TableSource {
         data_groups.chain(delete_groups.into_iter().map(FileGroup::Deletes)).collect()
     }
 
-    /// `stored_column_count` is the least number of columns that any data file has.
-    pub(super) fn build_metadata(
-        &self,
-        location: &str,
-        manifest_list: &str,
-        stored_column_count: usize,
-    ) -> Result<Json> {
-        let schema = build_schema(&self.descriptor, if self.is_partitioned { 0 } else { stored_column_count })?;
+    pub(super) fn build_metadata(&self, location: &str, manifest_list: &str) -> Json {
+        let schema = &self.schema;
         let has_defaults =
             schema["fields"].as_array().into_iter().flatten().any(|field| field.get("initial-default").is_some());
         let snapshot_id = self.get_snapshot_id();
@@ -101,23 +129,28 @@ impl TableSource {
             "waterline.lsn": self.watermark.to_string(),
             "waterline.published-unix-ms": self.published_unix_ms.to_string(),
         });
-        let identity = format!("{location}/{}/{}/{schema}", self.descriptor.id, self.descriptor.version);
+        // Iceberg's Java library refuses a table whose UUID has changed, and TRUNCATE changes the id in storage.
+        let TableDescriptor { database, namespace, name, .. } = &self.descriptor;
+        let identity = json!([location, database, namespace, name]).to_string();
         let mut metadata = json!({
             "format-version": 2,
-            // Engines cache schemas by table UUID and schema id, so each schema is another table.
             "table-uuid": uuid::Uuid::new_v5(&uuid::Uuid::NAMESPACE_URL, identity.as_bytes()).to_string(),
             "location": location,
             "last-sequence-number": SEQUENCE_NUMBER,
             "last-updated-ms": BACKDATED_UNIX_MS,
             "last-column-id": self.descriptor.iter_field_ids().max().unwrap_or(0),
-            "current-schema-id": 0,
+            "current-schema-id": self.get_schema_id(),
             "schemas": [schema],
             "default-spec-id": 0,
             "partition-specs": [{ "spec-id": 0, "fields": [] }],
             "last-partition-id": 999,
             "default-sort-order-id": 0,
             "sort-orders": [{ "order-id": 0, "fields": [] }],
-            "properties": { "waterline.lsn": self.watermark.to_string() },
+            "properties": {
+                "waterline.lsn": self.watermark.to_string(),
+                // Before Iceberg 1.11, Spark's vectorized reader rejects the delta encodings.
+                "read.parquet.vectorization.enabled": "false",
+            },
             "current-snapshot-id": snapshot_id,
             "refs": { "main": { "snapshot-id": snapshot_id, "type": "branch" } },
             "snapshots": [{
@@ -126,7 +159,7 @@ impl TableSource {
                 "timestamp-ms": BACKDATED_UNIX_MS,
                 "manifest-list": manifest_list,
                 "summary": summary,
-                "schema-id": 0,
+                "schema-id": self.get_schema_id(),
             }],
             "snapshot-log": [{ "snapshot-id": snapshot_id, "timestamp-ms": BACKDATED_UNIX_MS }],
             "metadata-log": [],
@@ -136,12 +169,37 @@ impl TableSource {
             metadata["format-version"] = 3.into();
             metadata["next-row-id"] = 0.into();
         }
-        Ok(metadata)
+        metadata
     }
 
     pub(super) fn get_snapshot_id(&self) -> u64 {
         self.watermark.0
     }
+}
+
+fn find_defective_columns(
+    table: &TableDescriptor,
+    partitions: &[Partition],
+    client: ClientLibrary,
+) -> BTreeMap<String, Defect> {
+    let mut columns = BTreeMap::new();
+    let mut names_by_lowercase = BTreeMap::new();
+    for column in table.columns.iter().filter(|column| !column.is_dropped) {
+        if let Some(other_name) = names_by_lowercase.insert(column.name.to_lowercase(), &column.name)
+            && client.is_affected_by(Defect::AmbiguousName)
+        {
+            columns.extend([other_name, &column.name].map(|name| (name.clone(), Defect::AmbiguousName)));
+        }
+    }
+    for (partition, files) in partitions {
+        let finder = DefectFinder::new(partition);
+        let defects = files.get_data_files().values().flat_map(|file| finder.find_defects(file));
+        for (position, defect) in defects.filter(|&(_, defect)| client.is_affected_by(defect)) {
+            let reported_defect = columns.entry(partition.columns[position].name.clone()).or_insert(defect);
+            *reported_defect = defect.min(*reported_defect);
+        }
+    }
+    columns
 }
 
 /// Gives each column of `table` its field id in the partitions, and the initial default of those whose files lack it.
@@ -157,8 +215,7 @@ fn describe_partitioned_table(table: &TableDescriptor, partitions: &[Partition])
             let own_position = partition.columns.iter().position(|own| !own.is_dropped && own.name == column.name);
             let is_match = own_position.is_some_and(|own_position| {
                 let (own, own_field_id) = (&partition.columns[own_position], partition.get_field_id(own_position));
-                let is_stored =
-                    || files.get_data_files().values().all(|file| file.statistics.get_column(own_position).is_some());
+                let is_stored = || files.get_data_files().values().all(|file| own_position < file.get_column_count());
                 own.column_type == column.column_type
                     && *field_id.get_or_insert(own_field_id) == own_field_id
                     && (!needs_default
@@ -195,12 +252,6 @@ impl FileGroup<'_> {
         xxhash_rust::xxh3::xxh3_128(ids.as_flattened())
     }
 
-    /// Returns the least number of columns that a data file of the group has.
-    pub fn count_stored_columns(&self) -> usize {
-        let Self::Data(files) = self else { return usize::MAX };
-        files.iter().map(|(_, file)| file.statistics.iter().count()).min().unwrap_or(usize::MAX)
-    }
-
     pub fn build_entries(&self, source: &TableSource, root_uri: &str) -> Vec<FileEntry> {
         let get_partition = |file: &DataFile| {
             let partition = source.partitions.iter().find(|(partition, _)| partition.id == file.info.name.table);
@@ -208,7 +259,7 @@ impl FileGroup<'_> {
         };
         match self {
             Self::Data(files) => {
-                files.iter().map(|(_, file)| build_data_entry(file, get_partition(file), root_uri)).collect()
+                files.iter().map(|(_, file)| build_data_entry(file, get_partition(file), source, root_uri)).collect()
             }
             Self::Deletes(files) => files.iter().map(|(_, file)| build_delete_entry(file, root_uri)).collect(),
         }
@@ -220,14 +271,18 @@ fn build_entry(file: &FileInfo, root_uri: &str) -> FileEntry {
     FileEntry { uri: file.name.to_uri(root_uri), row_count, size_bytes, ..Default::default() }
 }
 
-fn build_data_entry(file: &DataFile, table: &TableDescriptor, root_uri: &str) -> FileEntry {
+fn build_data_entry(file: &DataFile, table: &TableDescriptor, source: &TableSource, root_uri: &str) -> FileEntry {
     let mut entry = build_entry(&file.info, root_uri);
     let columns = table.columns.iter().zip(file.statistics.iter()).enumerate();
-    for (position, (column, statistics)) in columns.filter(|(_, (column, _))| !column.is_dropped) {
+    for (position, (column, statistics)) in columns {
+        if column.is_dropped || source.omitted_columns.contains_key(&column.name) {
+            continue;
+        }
         let field_id = table.get_field_id(position);
         entry.null_counts.push((field_id, statistics.null_count));
         let [lower, upper] = [statistics.min, statistics.max].map(|bound| encode_bound(column.column_type, bound));
-        if let (Some(lower), Some(upper)) = (lower, upper) {
+        // The bounds are those of the stored column.
+        if let (Some(lower), Some(upper), None) = (lower, upper, Derivation::for_column(column)) {
             entry.lower_bounds.push((field_id, lower));
             entry.upper_bounds.push((field_id, upper));
         }
@@ -236,7 +291,7 @@ fn build_data_entry(file: &DataFile, table: &TableDescriptor, root_uri: &str) ->
 }
 
 /// The bounds on the data file's path let an engine skip the delete file for data files outside them.
-fn build_delete_entry(file: &DeleteFile, root_uri: &str) -> FileEntry {
+pub(super) fn build_delete_entry(file: &DeleteFile, root_uri: &str) -> FileEntry {
     let build_bound = |&(id, _): &(FileId, u64)| {
         let name = FileName { table: file.info.name.table, kind: FileKind::Data, id };
         (DELETE_FILE_PATH_FIELD_ID, name.to_uri(root_uri).into_bytes())

@@ -2,27 +2,42 @@
 
 mod data;
 mod deletes;
+mod purge;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use waterline_columnar::manifest::Manifest;
 use waterline_columnar::manifest::rpc::{CompactionJob, CompactionKind};
-use waterline_columnar::{FileId, FileInfo};
+use waterline_columnar::{FIRST_USER_TABLE, FileId, FileInfo, compute_root_digest};
+use waterline_protocol::config::Settings;
+use waterline_types::schema::MOVED_ROWS;
+use waterline_types::{Lsn, TableId};
+
+pub(crate) use self::purge::PurgeRules;
 
 /// Small files of one size tier are merged once there are this many. It is also the ratio between tiers.
 const TIER_FAN_IN: usize = 8;
 /// Bounds the number of files that one job reads at once, and so its memory.
 const MAX_INPUT_COUNT: usize = 32;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Policy {
     pub target_file_bytes: u64,
+    pub min_purge_delay: Duration,
+    pub max_purge_delay: Duration,
+    /// Of the bucket's current URI.
+    pub root_digest: u64,
+    /// The tables that `waterline purge` has named, each with the position of the request.
+    pub requested_purges: BTreeMap<TableId, Lsn>,
 }
 
 #[derive(Clone, Debug)]
 pub struct PlannedJob {
     pub job: CompactionJob,
     pub input_bytes: u64,
+    /// A purge runs only if no other job suits the worker.
+    pub is_purge: bool,
 }
 
 /// The jobs chosen so far, and the files that they and the running jobs reserve.
@@ -42,7 +57,11 @@ impl Plan {
         self.reserved.extend(&ids);
         let job =
             CompactionJob { manifest_number: self.manifest_number, table: inputs[0].name.table, inputs: ids, kind };
-        self.jobs.push(PlannedJob { job, input_bytes: inputs.iter().map(|file| file.size_bytes).sum() });
+        self.jobs.push(PlannedJob {
+            job,
+            input_bytes: inputs.iter().map(|file| file.size_bytes).sum(),
+            is_purge: false,
+        });
     }
 }
 
@@ -52,12 +71,33 @@ fn get_size_tier(size: u64, first_tier_limit: u64) -> u32 {
 }
 
 impl Policy {
+    pub fn new(settings: &Settings, root_uri: &str) -> Self {
+        Self {
+            target_file_bytes: settings.target_file_size.as_u64(),
+            min_purge_delay: Duration::from_secs(settings.retention_seconds),
+            max_purge_delay: Duration::from_secs(settings.max_purge_delay_seconds),
+            root_digest: compute_root_digest(root_uri),
+            requested_purges: BTreeMap::new(),
+        }
+    }
+
     /// Returns every job that is worth running and uses no file in `reserved`.
     pub fn plan_jobs(&self, manifest: &Manifest, reserved: &BTreeSet<FileId>, now_unix_ms: u64) -> Vec<PlannedJob> {
         let mut plan = Plan { manifest_number: manifest.number, reserved: reserved.clone(), jobs: Vec::new() };
-        for (_, files) in manifest.tables.iter().filter(|(table, _)| manifest.control.tables.contains_key(table)) {
+        let purge_delay = purge::compute_purge_delay(self, manifest);
+        for (id, files) in &manifest.tables {
+            let Some(table) = manifest.control.tables.get(id) else { continue };
+            if *id == MOVED_ROWS {
+                // A file is removed once all its entries have expired, so one that has begun to expire gets no newer ones.
+                let floor = manifest.control.retention_floor;
+                let expiring_files = files.get_data_files().values().filter(|file| file.info.min_lsn <= floor);
+                plan.reserved.extend(expiring_files.map(|file| file.get_id()));
+            }
             data::plan_data_merges(&mut plan, files, self.target_file_bytes, now_unix_ms);
             deletes::plan_delete_merges(&mut plan, files);
+            // System tables are small, and their planner statistics are replaced only after a delay of their own.
+            let delay = if *id < FIRST_USER_TABLE { purge_delay.min(self.min_purge_delay) } else { purge_delay };
+            purge::plan_purges(&mut plan, self, table, files, now_unix_ms.saturating_sub(delay.as_millis() as u64));
         }
         plan.jobs
     }

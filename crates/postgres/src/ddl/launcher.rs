@@ -271,13 +271,8 @@ unsafe fn apply_control_state(lsn: Lsn) -> Result<()> {
 #[unsafe(no_mangle)]
 pub unsafe extern "C-unwind" fn waterline_run_catalog_worker(_argument: Datum) {
     let task = (*pg_sys::MyBgworkerEntry).bgw_extra.as_ptr().cast::<Task>().read_unaligned();
-    pg_sys::BackgroundWorkerUnblockSignals();
     let database = if task.database == 0 { TEMPLATE0_OID } else { task.database };
-    pg_sys::BackgroundWorkerInitializeConnectionByOid(database.into(), Oid::INVALID, pg_sys::BGWORKER_BYPASS_ALLOWCONN);
-    for name in [c"lock_timeout", c"statement_timeout", c"transaction_timeout", c"default_transaction_read_only"] {
-        let (context, source) = (pg_sys::GucContext::PGC_SUSET, pg_sys::GucSource::PGC_S_OVERRIDE);
-        pg_sys::SetConfigOption(name.as_ptr(), c"0".as_ptr(), context, source);
-    }
+    start_worker_session(database);
     if task.kind == TaskKind::UpgradeDescriptors {
         return run_in_transaction(|| store::run_separately(|storage| sql_types::upgrade_descriptors(storage)));
     }
@@ -296,7 +291,23 @@ pub unsafe extern "C-unwind" fn waterline_run_catalog_worker(_argument: Datum) {
     }
 }
 
-unsafe fn run_in_transaction<T>(operation: impl FnOnce() -> T) -> T {
+/// Connects a background worker, and overrides the settings of `database` that could hinder or subvert it.
+pub unsafe fn start_worker_session(database: u32) {
+    pg_sys::BackgroundWorkerUnblockSignals();
+    pg_sys::BackgroundWorkerInitializeConnectionByOid(database.into(), Oid::INVALID, pg_sys::BGWORKER_BYPASS_ALLOWCONN);
+    let disabled_names =
+        [c"lock_timeout", c"statement_timeout", c"transaction_timeout", c"default_transaction_read_only"];
+    for (name, value) in disabled_names.map(|name| (name, c"0")).into_iter().chain([(c"search_path", c"pg_catalog")]) {
+        pg_sys::SetConfigOption(
+            name.as_ptr(),
+            value.as_ptr(),
+            pg_sys::GucContext::PGC_SUSET,
+            pg_sys::GucSource::PGC_S_OVERRIDE,
+        );
+    }
+}
+
+pub unsafe fn run_in_transaction<T>(operation: impl FnOnce() -> T) -> T {
     pg_sys::SetCurrentStatementStartTimestamp();
     pg_sys::StartTransactionCommand();
     pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());

@@ -44,6 +44,7 @@ pub mod shared;
 mod sql_types;
 mod statements;
 mod statistics;
+mod statistics_purge;
 pub mod store;
 mod transaction_ids;
 mod type_changes;
@@ -91,6 +92,7 @@ pub unsafe fn initialize() {
     advisory::install_hooks();
     exported_snapshot::install_hooks();
     launcher::register();
+    statistics_purge::register();
     freshness::register_process();
     pg_sys::RegisterXactCallback(Some(observe_transaction), null_mut());
     pg_sys::RegisterSubXactCallback(Some(observe_subtransaction), null_mut());

@@ -13,6 +13,7 @@ use super::shared::get_state;
 use super::store::{self, Storage};
 use crate::codec::key::{get_collation_order, is_builtin_c_utf8};
 use crate::ffi::get_attributes;
+use crate::relation::{get_storage_id, is_stored};
 
 pub unsafe fn add_sql_types(relation: &OpenRelation, descriptor: &mut TableDescriptor) {
     let key_index = OpenRelation::try_open(pg_sys::RelationGetPrimaryKeyIndex(relation.0, false), pg_sys::NoLock);
@@ -33,11 +34,31 @@ pub unsafe fn add_sql_types(relation: &OpenRelation, descriptor: &mut TableDescr
             name: to_string(pg_sys::format_type_be(base_type)),
             is_enum: pg_sys::type_is_enum(base_type),
             is_primary_key: key_numbers.contains(&attribute.attnum),
+            was_primary_key: false,
             has_byte_order: order == Some(true),
             has_byte_equality: order.is_some(),
             has_default_case_rules: is_builtin_c_utf8(collation),
         });
     }
+}
+
+/// Returns whether the keys of the rows of `relation` may hold the values of a dropped column.
+pub unsafe fn has_dropped_key_column(relation: &OpenRelation) -> bool {
+    let attributes = get_attributes((*relation.0).rd_att);
+    if !is_stored(relation.0)
+        || !attributes.iter().any(|attribute| attribute.attisdropped)
+        || pg_sys::RelationGetPrimaryKeyIndex(relation.0, false) != Oid::INVALID
+    {
+        return false;
+    }
+    let control = store::run_separately(|storage| block_on(storage.fetch_control_state()));
+    // Storage that this transaction has created has no descriptor yet.
+    control.tables.get(&get_storage_id(relation.0)).is_none_or(|table| {
+        let dropped_columns = table.columns.iter().zip(attributes).filter(|(_, attribute)| attribute.attisdropped);
+        dropped_columns
+            .flat_map(|(column, _)| &column.sql_type)
+            .any(|known| known.is_primary_key || known.was_primary_key)
+    })
 }
 
 /// Returns the descriptors of format version 1 that analytics reads.
@@ -50,12 +71,17 @@ fn list_untyped_tables(storage: &mut Storage) -> Result<Vec<TableDescriptor>> {
 /// Returns the databases that need [`upgrade_descriptors`]. No transaction may be open.
 pub unsafe fn list_databases_to_upgrade() -> Result<BTreeSet<u32>> {
     let tables = store::try_run_separately(list_untyped_tables)?;
+    Ok(find_database_oids(tables.iter().map(|table| &*table.database)))
+}
+
+/// Skips the names that no database has. No transaction may be open.
+pub unsafe fn find_database_oids<'a>(names: impl Iterator<Item = &'a str>) -> BTreeSet<u32> {
     pg_sys::StartTransactionCommand();
-    let names = tables.into_iter().filter_map(|table| CString::new(table.database).ok());
-    let oids = names.map(|name| pg_sys::get_database_oid(name.as_ptr(), true).to_u32()).filter(|&oid| oid != 0);
-    let databases = oids.collect();
+    let names = BTreeSet::from_iter(names).into_iter().filter_map(|name| CString::new(name).ok());
+    let oids =
+        names.map(|name| pg_sys::get_database_oid(name.as_ptr(), true).to_u32()).filter(|&oid| oid != 0).collect();
     pg_sys::AbortCurrentTransaction();
-    Ok(databases)
+    oids
 }
 
 /// Adds the SQL types to the descriptors of the current database, unless the local catalog is behind.

@@ -178,6 +178,11 @@ pub fn append_entry(storage: &mut Storage, head: Head, entry: &HistoryEntry) -> 
     Ok(())
 }
 
+pub fn delete_entries_through(storage: &mut Storage, last_version: u64) -> Result<()> {
+    let mut versions = last_version.saturating_sub(RETAINED_ENTRY_COUNT) + 1..=last_version;
+    versions.try_for_each(|version| delete_value(storage, HISTORY, get_entry_key(version)))
+}
+
 /// Creates the system tables in a new cluster.
 pub fn create_tables(storage: &mut Storage, last_builtin_oid: u32) -> Result<()> {
     if block_on(storage.fetch_control_state())?.tables.contains_key(&HISTORY) || lock_head(storage)?.is_some() {

@@ -86,10 +86,16 @@ pub fn forget_reshaped_relations() {
 
 /// Must run when the statement has ended, because CASCADE may drop a column and then the tables that store its row type.
 pub unsafe fn check_reshaped_relations() {
-    let relations = RESHAPED_RELATIONS.take().into_iter().filter_map(|oid| OpenRelation::try_open(oid, pg_sys::NoLock));
-    relations
-        .filter(|relation| relation.get_class().reltype != Oid::INVALID)
-        .for_each(|relation| check_row_type_is_unused(&relation));
+    for oid in RESHAPED_RELATIONS.take() {
+        let Some(relation) = OpenRelation::try_open(oid, pg_sys::NoLock) else { continue };
+        if relation.get_class().reltype != Oid::INVALID {
+            check_row_type_is_unused(&relation);
+        }
+        if super::sql_types::has_dropped_key_column(&relation) {
+            drop(relation);
+            rewrite_table(oid);
+        }
+    }
 }
 
 /// A stored value or key of a composite type has one field per attribute.

@@ -6,6 +6,8 @@
 //!
 //! A key has one such entry per transaction, for the first row that leaves it. If a row that may have moved to the key
 //! leaves it too, a second entry says that the transaction's moves to this key cannot be followed.
+//!
+//! Entries at or below the retention floor are removed from the column files.
 
 use std::cell::Cell;
 
@@ -14,13 +16,16 @@ use pgrx::pg_sys;
 use waterline_client::gateway::block_on;
 use waterline_client::{CommandId, Origin, Row, Snapshot, TraceVersions};
 use waterline_types::schema::MOVED_ROWS;
-use waterline_types::{KeyBuilder, Lsn, Replaced, RowBuilder, RowReader, SortOrder, TableId, Value};
+use waterline_types::{KeyBuilder, Lsn, Replaced, RowBuilder, RowReader, SortOrder, TableId, Value, error};
 
+use crate::error::raise_error;
 use crate::handle::Handle;
 use crate::local::BackendLocal;
-use crate::transaction;
+use crate::{snapshot, transaction};
 
 const FORMAT_VERSION: i64 = 1;
+/// The shortest retention period.
+const MIN_RETENTION_US: i64 = 1_000_000;
 
 /// The last local transaction that changed a primary key.
 static MOVING_TRANSACTION: BackendLocal<Cell<pg_sys::LocalTransactionId>> = BackendLocal::new(Cell::new(0));
@@ -108,8 +113,23 @@ fn trace_row(row: &Handle, later: Option<&Row>, other_key: (TableId, Bytes), max
     transaction::with(|transaction| block_on(transaction.trace_row(versions, other_key, max_lsn)))
 }
 
+/// The entry of a move after the active snapshot has not expired, unless the node has lost its lease.
+unsafe fn check_snapshot_is_retained() {
+    if pg_sys::GetCurrentTimestamp() - pg_sys::GetCurrentTransactionStartTimestamp() < MIN_RETENTION_US
+        || !pg_sys::ActiveSnapshotSet()
+        || !snapshot::has_position(pg_sys::GetActiveSnapshot())
+    {
+        return;
+    }
+    let lsn = snapshot::resolve(pg_sys::GetActiveSnapshot()).lsn;
+    let floor = transaction::with(|transaction| block_on(transaction.fetch_control_state())).retention_floor;
+    if lsn < floor {
+        raise_error(error!(SnapshotTooOld, "snapshot too old: LSN {lsn} is below the retention floor {floor}"));
+    }
+}
+
 /// Returns where `row` went, unless `newest`, the newest version of its locked key, descends from it.
-pub fn find_committed_move(row: &Handle, newest: Option<&Row>) -> Option<Move> {
+pub unsafe fn find_committed_move(row: &Handle, newest: Option<&Row>) -> Option<Move> {
     let deletion = Move { origin: row.origin, destination: Destination::Deleted };
     let entry_key = (MOVED_ROWS, build_entry_key(row.table, &row.key));
     let (was_absent, mut entry) = trace_row(row, newest, entry_key.clone(), Lsn::MAX);
@@ -121,7 +141,12 @@ pub fn find_committed_move(row: &Handle, newest: Option<&Row>) -> Option<Move> {
         first_move = Some((lsn, destination));
         entry = trace_row(row, None, entry_key.clone(), Lsn(lsn.0 - 1)).1;
     }
-    let Some((lsn, mut destination)) = first_move else { return was_absent.then_some(deletion) };
+    let Some((lsn, mut destination)) = first_move else {
+        if was_absent || newest.is_none() {
+            check_snapshot_is_retained();
+        }
+        return was_absent.then_some(deletion);
+    };
     // A plain deletion before that move has left no entry.
     let Some(moved_version) = trace_row(row, None, (row.table, row.key.clone()), Lsn(lsn.0 - 1)).1 else {
         return Some(deletion);

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use waterline_columnar::manifest::Manifest;
 use waterline_columnar::{DataFile, DataFileWriter, DeleteFile, FileId, PositionDelete, View, WriterOptions};
-use waterline_types::{Lsn, Replaced, Result, TableDescriptor, TableId};
+use waterline_types::{Lsn, Replaced, Result, TableDescriptor, TableId, error};
 
 use super::FoldPlan;
 use super::plan::{Entry, Partition, split_by_key};
@@ -39,7 +39,9 @@ impl FoldPlan<'_> {
         let mut partitions = self.list_partitions();
         partitions.retain(Partition::has_replacements);
         self.process_partitions(partitions, runtime, async |table: &TableDescriptor, entries: &[Entry<'_>]| {
-            let deletes = locate_replaced_rows(&view, table.id, entries).await?;
+            let deletes =
+                locate_replaced_rows(&view, table.id, entries, self.options.accept_missing_versions_through_lsn)
+                    .await?;
             Ok(target.write_deletes(table.id, &deletes).await?.into_iter().collect())
         })
     }
@@ -113,7 +115,12 @@ async fn write_rows(
 }
 
 /// Returns, sorted, a delete for each version in `view` that a key's first write in the fold replaces.
-async fn locate_replaced_rows(view: &View, table: TableId, entries: &[Entry<'_>]) -> Result<Vec<PositionDelete>> {
+async fn locate_replaced_rows(
+    view: &View,
+    table: TableId,
+    entries: &[Entry<'_>],
+    max_accepted_lsn: Lsn,
+) -> Result<Vec<PositionDelete>> {
     let first_writes = split_by_key(entries).map(|writes| &writes[0]);
     let mut writes: Vec<&Entry> = first_writes.filter(|write| write.replaced != Replaced::Nothing).collect();
     let get_replaced_lsn = |write: &Entry| match write.replaced {
@@ -122,12 +129,21 @@ async fn locate_replaced_rows(view: &View, table: TableId, entries: &[Entry<'_>]
     };
     let mut deletes = Vec::with_capacity(writes.len());
     writes = locate_writes(view, table, writes, get_replaced_lsn, &mut deletes).await?;
-    // The log's meaning is that a write replaces whichever version is live, so a wrong LSN must not leave a duplicate.
     writes.retain(|write| get_replaced_lsn(write).is_some());
-    if let Some(write) = writes.first() {
-        let (lsn, count, replaced) = (write.lsn, writes.len(), write.replaced);
-        tracing::warn!(%table, %lsn, count, ?replaced, "writes name replaced versions that no column file holds");
+    if let Some(write) = writes.iter().max_by_key(|write| write.lsn) {
+        let Entry { lsn, replaced, .. } = **write;
+        let count = writes.len();
+        // Either the files have lost a row or the log has lost an update. Folding on would truncate the evidence.
+        if lsn > max_accepted_lsn {
+            return Err(error!(
+                Corrupt,
+                "{count} writes to table {table} replace versions that no column file holds, the last at LSN {lsn} \
+                 ({replaced:?}); run `waterline verify`, then set settings.accept_missing_versions_through_lsn = {lsn} \
+                 and restart the transcoder"
+            ));
+        }
         metrics::counter!("waterline_fold_unmatched_versions_total").increment(count as u64);
+        // A write replaces whichever version is live, so a wrong LSN must not leave a duplicate.
         locate_writes(view, table, writes, |_| None, &mut deletes).await?;
     }
     deletes.sort_unstable();

@@ -52,7 +52,10 @@ async fn serve_node(context: NodeContext) -> anyhow::Result<()> {
         context: context.clone(),
         target: TargetStore::open(&context.config.object_store, memory_share_bytes)?,
         metadata: SingletonClient::new(&context.config, &transport, Role::Metadata),
-        options: FoldOptions::for_memory(memory_share_bytes as usize),
+        options: FoldOptions {
+            accept_missing_versions_through_lsn: Lsn(context.config.settings.accept_missing_versions_through_lsn),
+            ..FoldOptions::for_memory(memory_share_bytes as usize)
+        },
         runtime: tokio::runtime::Handle::current(),
     });
     let (assignment_sender, mut assignment) = watch::channel(Assignment::default());

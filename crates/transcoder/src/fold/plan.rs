@@ -22,12 +22,17 @@ pub struct FoldOptions {
     pub partition_bytes: usize,
     /// The most partitions of that size that each of the two passes works on at once.
     pub concurrent_partition_count: usize,
+    pub accept_missing_versions_through_lsn: Lsn,
 }
 
 impl FoldOptions {
     pub fn for_memory(memory_bytes: usize) -> Self {
         let partition_bytes = (memory_bytes / 16).clamp(1 << 20, 32 << 20);
-        Self { partition_bytes, concurrent_partition_count: (memory_bytes / partition_bytes).max(1) }
+        Self {
+            partition_bytes,
+            concurrent_partition_count: (memory_bytes / partition_bytes).max(1),
+            accept_missing_versions_through_lsn: Lsn::ZERO,
+        }
     }
 }
 

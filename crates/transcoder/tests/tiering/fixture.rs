@@ -55,7 +55,11 @@ impl Fixture {
             target: TargetStore::new(store, "s3://bucket".into(), CACHE_BYTES),
             runtime,
             target_file_bytes: 1 << 30,
-            fold_options: FoldOptions { partition_bytes: 16 << 10, concurrent_partition_count: 64 },
+            fold_options: FoldOptions {
+                partition_bytes: 16 << 10,
+                concurrent_partition_count: 64,
+                accept_missing_versions_through_lsn: Lsn::ZERO,
+            },
             min_new_file_id: FileId::default(),
             pinned_lsns: Vec::new(),
             writer: writer.unwrap(),
@@ -104,7 +108,8 @@ impl Fixture {
     }
 
     pub fn plan_jobs(&self, reserved: &BTreeSet<FileId>) -> Vec<CompactionJob> {
-        let policy = Policy { target_file_bytes: self.target_file_bytes };
+        let policy =
+            Policy { target_file_bytes: self.target_file_bytes, ..Policy::new(&Default::default(), "s3://bucket") };
         // The files count as old, so the stricter limit on deleted rows applies.
         let jobs = policy.plan_jobs(&self.get_head(), reserved, get_unix_ms() + 3_600_000);
         jobs.into_iter().map(|planned| planned.job).collect()

@@ -7,7 +7,8 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use waterline_columnar::FileId;
 use waterline_columnar::manifest::{Edit, ManifestReader};
-use waterline_types::{ErrorKind, Lsn, TableId};
+use waterline_transcoder::fold::FoldPlan;
+use waterline_types::{ErrorKind, Lsn, Record, Replaced, TableId, Write};
 
 use crate::fixture::Fixture;
 use crate::model::{Changes, encode_key};
@@ -193,4 +194,19 @@ fn large_files_of_increasing_keys_are_not_rewritten() {
         assert!(files.len() < large_files.len() + 8);
     }
     assert!(large_files.len() > 1);
+}
+
+#[test]
+fn write_that_replaces_a_missing_version_stops_the_fold_until_it_is_accepted() {
+    let mut fixture = create_loaded_fixture(10);
+    let lsn = fixture.model.commit_changes(&build_changes(9..11, Some(2)));
+    let Some(Record::Commit(commit)) = fixture.model.log.last_mut() else { unreachable!() };
+    commit.writes = commit.writes.iter().map(|write| Write { replaced: Replaced::Version(Lsn(1)), ..write }).collect();
+    let input = fixture.take_fold();
+    let plan = FoldPlan::new(&input, fixture.fold_options).unwrap();
+    let error = plan.write_delete_files(&fixture.target, &fixture.get_head(), fixture.runtime.handle()).unwrap_err();
+    assert!(error.kind == ErrorKind::Corrupt && error.message.contains(&format!("through_lsn = {lsn}")), "{error}");
+    fixture.fold_options.accept_missing_versions_through_lsn = lsn;
+    fixture.commit_edit(fixture.prepare_fold(&input)).unwrap();
+    fixture.check_watermark(TABLE);
 }

@@ -1,0 +1,73 @@
+//! `waterline purge`.
+
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use clap::Args;
+use waterline_columnar::manifest::rpc::{MetadataRequest, PurgeTables};
+use waterline_metadata::verify::has_table_name;
+use waterline_protocol::analytics::{Tables, collect_partitions};
+use waterline_protocol::log::GetControlState;
+use waterline_protocol::singleton::SingletonClient;
+use waterline_protocol::transport::Transport;
+use waterline_protocol::{LogClient, Role};
+use waterline_types::{ErrorKind, TableId};
+
+use crate::target::Target;
+use crate::tier::{request_fold, wait_for_catalog};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Args)]
+pub struct PurgeArguments {
+    #[command(flatten)]
+    target: Target,
+    /// NAME, SCHEMA.NAME or DATABASE.SCHEMA.NAME. Includes the table's partitions and indexes
+    table: String,
+    /// The purge continues after the timeout
+    #[arg(long, value_name = "SECONDS", default_value_t = 86_400)]
+    timeout: u64,
+}
+
+fn list_tables(tables: &Tables, name: &str) -> Result<Vec<TableId>> {
+    let roots = tables.values().filter(|table| has_table_name(table, name));
+    let mut ids: Vec<_> = roots.flat_map(|root| collect_partitions(tables, root)).map(|table| table.id).collect();
+    ensure!(!ids.is_empty(), "no table is named {name:?}");
+    let indexes = tables.values().filter(|table| table.index.is_some_and(|index| ids.contains(&index.table)));
+    ids.extend(indexes.map(|index| index.id).collect::<Vec<_>>());
+    Ok(ids)
+}
+
+pub async fn purge_table(arguments: &PurgeArguments) -> Result<()> {
+    let config = arguments.target.load_config()?;
+    ensure!(config.iter_nodes(Role::Compactor).next().is_some(), "the cluster has no compactor");
+    let transport = Transport::new(&config)?;
+    let log = LogClient::new(&config, &transport);
+    let lsn = log.get_read_position().await?.commit_lsn;
+    let tables = list_tables(&log.call_leader(&GetControlState).await?.tables, &arguments.table)?;
+    let request = PurgeTables { tables, lsn };
+    let metadata = SingletonClient::<MetadataRequest>::new(&config, &transport, Role::Metadata);
+    let run_purge = async {
+        request_fold(&config, &transport, lsn).await?;
+        loop {
+            match metadata.call_active(&request).await {
+                Ok(0) => break,
+                Err(error) if error.kind != ErrorKind::Unavailable => return Err(error.into()),
+                _ => tokio::time::sleep(POLL_INTERVAL).await,
+            }
+        }
+        // Only positions above the current watermark are certain to be served from the new files.
+        let watermark = request_fold(&config, &transport, log.get_read_position().await?.lsn).await?;
+        wait_for_catalog(&config, watermark).await
+    };
+    let timeout = Duration::from_secs(arguments.timeout);
+    tokio::time::timeout(timeout, run_purge)
+        .await
+        .map_err(|_| anyhow!("the purge is still running after {timeout:?}"))??;
+    println!("purged_lsn {lsn}");
+    println!(
+        "The replaced files are deleted after the retention period of {} s, unless a pin or a scan keeps them.",
+        config.settings.retention_seconds
+    );
+    Ok(())
+}

@@ -1,0 +1,89 @@
+//! When a file is rewritten for its content, whatever that gains for reads.
+//!
+//! A file with a deleted row or a dropped column is rewritten once it is older than the purge delay. It was created
+//! before the deletion, so the data is gone within that delay, and no row is rewritten more than once in it.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use waterline_columnar::manifest::Manifest;
+use waterline_columnar::manifest::rpc::CompactionKind;
+use waterline_columnar::{DataFile, TableFiles};
+use waterline_types::{Lsn, TableDescriptor};
+
+use super::{Plan, Policy};
+use crate::catalog::defects::{Defect, DefectFinder};
+
+/// The rate at which purges rewrite a database whose delay is within the policy's bounds.
+const PURGE_BYTES_PER_SECOND: u64 = 1 << 20;
+
+pub(super) fn compute_purge_delay(policy: &Policy, manifest: &Manifest) -> Duration {
+    let data_bytes: u64 = manifest.tables.values().map(|files| files.get_data_bytes()).sum();
+    Duration::from_secs(data_bytes / PURGE_BYTES_PER_SECOND).max(policy.min_purge_delay).min(policy.max_purge_delay)
+}
+
+pub struct PurgeRules<'a> {
+    files: &'a TableFiles,
+    dropped_positions: Vec<usize>,
+    defect_finder: DefectFinder,
+    is_hidden: bool,
+}
+
+impl<'a> PurgeRules<'a> {
+    pub fn new(table: &TableDescriptor, files: &'a TableFiles) -> Self {
+        let dropped_positions =
+            (0..table.columns.len()).filter(|&position| table.columns[position].is_dropped).collect();
+        Self { files, dropped_positions, defect_finder: DefectFinder::new(table), is_hidden: table.is_hidden }
+    }
+
+    fn has_defect(&self, file: &DataFile, is_relevant: fn(Defect) -> bool) -> bool {
+        !self.is_hidden && self.defect_finder.find_defects(file).into_iter().any(|(_, defect)| is_relevant(defect))
+    }
+
+    /// Returns whether `file` may have a dropped column, or a row that was deleted at or below `lsn`. Format version 1
+    /// does not tell which columns have exceptional values.
+    fn has_obsolete_data(&self, file: &DataFile, lsn: Lsn) -> bool {
+        let Some(iceberg_columns) = &file.iceberg_columns else { return true };
+        let has_values = |&position: &usize| {
+            file.statistics.get_column(position).is_some_and(|statistics| {
+                statistics.null_count < file.info.row_count || iceberg_columns[position].has_unrepresentable_values
+            })
+        };
+        self.files.iter_delete_files_for(file.get_id()).any(|deletes| deletes.info.min_lsn <= lsn)
+            || self.dropped_positions.iter().any(has_values)
+    }
+
+    /// Returns whether `waterline purge` at `lsn` rewrites `file`.
+    pub fn is_purged_on_request(&self, file: &DataFile, lsn: Lsn) -> bool {
+        self.has_obsolete_data(file, lsn) || self.has_defect(file, |defect| defect != Defect::UnrepresentableValue)
+    }
+}
+
+/// Files that were created by `due_unix_ms` are older than the purge delay.
+pub(super) fn plan_purges(
+    plan: &mut Plan,
+    policy: &Policy,
+    table: &TableDescriptor,
+    files: &TableFiles,
+    due_unix_ms: u64,
+) {
+    let first_job_index = plan.jobs.len();
+    let rules = PurgeRules::new(table, files);
+    let due_time = UNIX_EPOCH + Duration::from_millis(due_unix_ms);
+    for file in files.get_data_files().values() {
+        let is_due = file.get_id().get_creation_time() <= due_time && rules.has_obsolete_data(file, Lsn::MAX)
+            || policy.requested_purges.get(&table.id).is_some_and(|&lsn| rules.is_purged_on_request(file, lsn))
+            || rules.has_defect(file, Defect::is_repaired_automatically);
+        if is_due && plan.is_available(&file.info) {
+            plan.add_job(
+                CompactionKind::MergeData { level: file.level, is_rewrite: file.is_rewrite },
+                vec![&file.info],
+            );
+        }
+    }
+    for file in files.get_delete_files().values() {
+        if !table.is_hidden && file.root_digest != Some(policy.root_digest) && plan.is_available(&file.info) {
+            plan.add_job(CompactionKind::MergeDeletes, vec![&file.info]);
+        }
+    }
+    plan.jobs[first_job_index..].iter_mut().for_each(|job| job.is_purge = true);
+}
