@@ -4,6 +4,7 @@ They respect real time: a request starts after every request whose reply arrived
 documented differences from PostgreSQL.
 """
 
+import itertools
 import re
 from dataclasses import replace
 from enum import Enum, auto
@@ -40,6 +41,8 @@ def drop_unconfirmed_output(reply: list[str]) -> list[str]:
 class ExpectedReply:
     def __init__(self, operation: Operation, allows_serialization_failure: bool) -> None:
         self.operation = operation
+        # Requests that were sent after this time must follow the operation.
+        self.end_time = operation.end_time
         self.messages = [ROLLBACK_ERROR.sub(r"\g<1>40001", message) for message in operation.reply or []]
         if "E 23505" in self.messages:
             self.messages = drop_unconfirmed_output(self.messages)
@@ -85,6 +88,11 @@ def list_expected_replies(operations: list[Operation], history: History) -> list
         is_repeatable_read |= any("REPEATABLE READ" in statement.sql for statement in operation.request.statements)
         replies.append(ExpectedReply(operation, is_repeatable_read or history.allows_serialization_failure))
         is_repeatable_read &= "Z I" not in (operation.reply or [])
+    if history.allows_lock_loss:
+        # A table lock does not block the readers of a faulty node, as if it were taken later in its transaction.
+        for later, earlier in itertools.pairwise(reversed(replies)):
+            if "Z I" not in earlier.messages:
+                earlier.end_time = later.end_time
     return replies
 
 
@@ -140,11 +148,12 @@ class Execution:
     def list_transitions(self) -> list[Transition]:
         """Returns the possible transitions, with those of the earliest reply first."""
         end_times = sorted((queue[0].operation.end_time, index) for index, queue in enumerate(self.queues) if queue)
+        min_end_time = min(queue[0].end_time for queue in self.queues if queue)
         transitions = []
         for _, index in end_times:
             backend = self.replay.backends[index]
             expected = self.queues[index][0]
-            if backend.status == Status.RUNNING or expected.operation.start_time > end_times[0][0]:
+            if backend.status == Status.RUNNING or expected.operation.start_time > min_end_time:
                 continue
             if expected.operation.reply is not None or expected.operation.request.statements:
                 transitions.append((index, Action.RUN))
@@ -188,7 +197,9 @@ class Execution:
             del self.queues[index][0]
         # A lock wait is nearly equivalent to a wait at the previous breakpoint. Two waiters would race when they wake.
         waiter_count = sum(other.status == Status.RUNNING for other in self.replay.backends)
-        return waiter_count <= int(self.is_exhaustive)
+        if backend.status == Status.RUNNING and waiter_count > int(self.is_exhaustive):
+            return self.record_mismatch(index, "waits for a lock")
+        return True
 
     def record_mismatch(self, index: int, description: str) -> bool:
         request_index = len(self.expected[index]) - len(self.queues[index])

@@ -29,7 +29,8 @@ def mark_transaction_snapshot(body: list[Statement]) -> list[Statement]:
 
 
 class ProgramGrammar:
-    def __init__(self, chooser: Chooser, name_prefix: str) -> None:
+    def __init__(self, chooser: Chooser, name_prefix: str, timeout_factor: int) -> None:
+        self.timeouts_seconds = [timeout * timeout_factor for timeout in STEP_TIMEOUTS_SECONDS]
         self.chooser = chooser
         self.statements = StatementGrammar(chooser)
         self.routines = RoutineGrammar(self.statements, name_prefix)
@@ -122,9 +123,9 @@ class ProgramGrammar:
         ending = "ROLLBACK" if chooser.choose_flag("rollback", 0.3, 0.4) else "COMMIT"
         return [create_command(beginning), *body, create_command(ending)]
 
-    def generate_transaction(self, has_ddl: bool) -> list[Request]:
+    def generate_transaction(self, is_block: bool, has_ddl: bool) -> list[Request]:
         chooser = self.chooser
-        if has_ddl or chooser.choose_flag("transaction block", 1):
+        if is_block or chooser.choose_flag("transaction block", 0.7):
             statements = self.generate_transaction_block(has_ddl)
         else:
             statement_count = chooser.randint(2, 3) if chooser.choose_flag("batch", 0.3) else 1
@@ -144,9 +145,11 @@ class ProgramGrammar:
         is_extended = any(statement.statement_name or statement.portal_name for statement in statements)
         return Request(tuple(statements), is_extended or self.chooser.choose_flag("extended protocol", 0.6, 0.8))
 
-    def generate_steps(self, session_index: int, transaction_count: int, has_ddl: bool) -> list[Step]:
+    def generate_steps(self, session_index: int, transaction_count: int, is_block: bool, has_ddl: bool) -> list[Step]:
         chooser = self.chooser
-        requests = [request for _ in range(transaction_count) for request in self.generate_transaction(has_ddl)]
+        requests = [
+            request for _ in range(transaction_count) for request in self.generate_transaction(is_block, has_ddl)
+        ]
         if chooser.choose_flag("session lock", 0.07, 0.8):
             lock = Statement(
                 self.statements.generate_advisory_call("pg_advisory_lock").sql, self.statements.choose_key()
@@ -158,57 +161,56 @@ class ProgramGrammar:
             if steps and chooser.choose_flag("pipeline", 0.2):
                 steps[-1] = replace(steps[-1], requests=(*steps[-1].requests, request))
             else:
-                steps.append(Step(session_index, (request,), chooser.choose_option("timeout", STEP_TIMEOUTS_SECONDS)))
+                steps.append(Step(session_index, (request,), chooser.choose_option("timeout", self.timeouts_seconds)))
         return steps
 
-    def generate_session(self, node_count: int, is_owner: bool) -> Session:
+    def generate_session(self, node_indexes: list[int], is_owner: bool) -> Session:
         setup = list(self.setup)
         if not is_owner and self.chooser.choose_flag("role", 0.3):
             setup.append(Request((Statement(f"SET ROLE {ROLE}"),)))
-        is_on_first_node = self.chooser.choose_flag("one node", 0.25, 1)
-        node_index = 0 if is_on_first_node else self.chooser.randrange(node_count)
-        return Session(node_index, tuple(setup), warms_cache=self.chooser.random() < 0.7)
+        node_index = 0 if self.chooser.choose_flag("one node", 0.25, 1) else self.chooser.choice(node_indexes)
+        return Session(node_index, tuple(setup), warms_cache=self.chooser.random() < 0.8)
 
 
-def interleave_steps(chooser: Chooser, queues: list[list[Step]]) -> Iterator[Step]:
-    # A low weight keeps transactions open until the other sessions have met their locks.
-    commit_weight = chooser.choice((1, 0.02))
+def is_commit(step: Step) -> bool:
+    return any(request.statements[-1].sql in ("COMMIT", "ROLLBACK") for request in step.requests)
+
+
+def interleave_steps(chooser: Chooser, queues: list[list[Step]], commit_weight: float) -> Iterator[Step]:
     while queues := [queue for queue in queues if queue]:
-        are_commits = (queue[0].requests[-1].statements[-1].sql == "COMMIT" for queue in queues)
-        weights = [
-            commit_weight if is_commit else len(queue) for queue, is_commit in zip(queues, are_commits, strict=True)
-        ]
+        weights = [commit_weight if is_commit(queue[0]) else len(queue) for queue in queues]
         yield chooser.choices(queues, weights)[0].pop(0)
 
 
-def generate_program(seed: str, name_prefix: str, node_count: int, has_ddl: bool, has_fault: bool) -> Program:
+def generate_program(seed: str, name_prefix: str, node_indexes: list[int], has_ddl: bool, has_fault: bool) -> Program:
     """Only session 0 runs DDL, because PostgreSQL fails concurrent changes of one catalog row with XX000."""
     chooser = Chooser(seed)
+    # In "open transaction", session 0 runs up to its COMMIT before the others start, so that they meet its locks.
+    shapes = ("open transaction", "short transactions", "random")
+    (shape,) = chooser.choices(shapes, (3, 0, 1) if has_fault else (2, 1, 2))
     if has_fault:
         # The checker skips the rest of a transaction that lost its locks, so a rollback must undo all its effects.
-        chooser.disable_flags("session state", "session lock")
-    grammar = ProgramGrammar(chooser, name_prefix)
-    grammar.add_definitions()
-    session_count = chooser.choice((2, 2, 3, 3, 4))
-    sessions = tuple(grammar.generate_session(node_count, index == 0) for index in range(session_count))
-    max_transaction_count = 6 // session_count
-    if chooser.random() < 0.2:
-        # Many short transactions make a row hot.
+        chooser.disable_flags("session state", "session lock", "one node")
+    if shape == "short transactions":
         chooser.disable_flags("transaction block", "batch")
-        max_transaction_count = 3
-    queues = [
-        grammar.generate_steps(index, chooser.randint(1, max_transaction_count), has_ddl and index == 0)
-        for index in range(session_count)
-    ]
     # DDL and a restarted node take longer to reply.
-    timeout_factor = chooser.choice((1, 20, 20)) if has_ddl or has_fault else 1
-    steps: list[Step | Barrier] = [
-        replace(step, timeout_seconds=step.timeout_seconds * timeout_factor)
-        for step in interleave_steps(chooser, queues)
-    ]
+    grammar = ProgramGrammar(chooser, name_prefix, chooser.choice((1, 20, 20)) if has_ddl or has_fault else 1)
+    grammar.add_definitions()
+    session_count = chooser.choice((3, 4) if shape == "short transactions" else (2, 2, 3, 3, 4))
+    sessions = tuple(grammar.generate_session(node_indexes, index == 0) for index in range(session_count))
+    queues = []
+    for index in range(session_count):
+        transaction_count = chooser.randint(1, 4 if shape == "short transactions" else 6 // session_count)
+        is_block = index == 0 and (has_ddl or shape == "open transaction")
+        queues.append(grammar.generate_steps(index, transaction_count, is_block, is_block and has_ddl))
+    steps: list[Step | Barrier] = []
+    while shape == "open transaction" and not is_commit(queues[0][0]):
+        steps.append(replace(queues[0].pop(0), timeout_seconds=1))
+    first_step_count = len(steps)
+    steps += interleave_steps(chooser, queues, 0.02 if shape == "open transaction" else 1)
     if has_fault:
-        start_index = chooser.randrange(len(steps))
-        steps.insert(min(start_index + chooser.choice((0, 0, 1, 2, 5)), len(steps) - 1), Barrier.END_FAULT)
-        steps.insert(start_index, Barrier.START_FAULT)
+        start_index = chooser.choice((first_step_count, first_step_count, chooser.randrange(len(steps))))
+        steps.insert(min(start_index + chooser.choice((0, 0, 0, 2, 5)), len(steps) - 1), Barrier.END_FAULT)
+        steps.insert(chooser.choice((start_index, start_index, 0)), Barrier.START_FAULT)
     routines = tuple(routine.definition for routine in grammar.routines.routines)
     return Program(routines, generate_initial_rows(chooser), sessions, tuple(steps), has_ddl)

@@ -5,9 +5,10 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from harness.wire import build_query
 from programs.model import Barrier, ConnectionHistory, Operation, Program, Request, Session, Statement, Step
 from programs.schema import CACHE_WARMING_SQL, FINAL_QUERIES
-from programs.wire import Connection, RequestError, encode_query, encode_request
+from programs.wire import Connection, RequestError, encode_request
 
 REPLY_TIMEOUT_SECONDS = 90
 BARRIER_TIMEOUT_SECONDS = 0.3
@@ -99,20 +100,20 @@ class Recorder:
         if not self.idle_connections[node_index]:
             return Connection(self.urls[node_index])
         connection = self.idle_connections[node_index].pop()
-        run_with_retries(connection, encode_query("DISCARD ALL"))
+        run_with_retries(connection, build_query("DISCARD ALL"))
         return connection
 
     def run_setup(self, sql: str, node_index: int = 0) -> None:
         connection = self.acquire_connection(node_index)
         self.idle_connections[node_index].append(connection)
-        run_with_retries(connection, encode_query(sql))
+        run_with_retries(connection, build_query(sql))
 
     def create_client(self, session: Session) -> Client:
         connection = self.acquire_connection(session.node_index)
         for request in session.setup:
             run_with_retries(connection, encode_request(request))
         if session.warms_cache:
-            run_with_retries(connection, encode_query(CACHE_WARMING_SQL))
+            run_with_retries(connection, build_query(CACHE_WARMING_SQL))
         self.histories.append(ConnectionHistory(session))
         return Client(self.histories[-1], connection)
 

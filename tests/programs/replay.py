@@ -7,9 +7,10 @@ from pathlib import Path
 
 from psycopg.conninfo import make_conninfo
 
+from harness.wire import build_query
 from programs.model import Program, Request, Session, Statement, render_sql
 from programs.schema import format_schema_creation
-from programs.wire import Connection, encode_query, encode_request
+from programs.wire import Connection, encode_request
 
 EVENT_PREFIX = "N 00000 replay "
 BREAKPOINT_STATEMENT = Statement("DO $$ BEGIN PERFORM replay.wait_for_controller('request'); END $$")
@@ -17,6 +18,8 @@ BREAKPOINT_STATEMENT = Statement("DO $$ BEGIN PERFORM replay.wait_for_controller
 OPTIONS = "-c search_path=program -c deadlock_timeout=1h -c enable_seqscan=off -c enable_bitmapscan=off"
 RESET_SESSION_SQL = "RESET ROLE; RESET ALL; DEALLOCATE ALL; DISCARD TEMP; DISCARD SEQUENCES"
 POLL_INTERVAL_SECONDS = 0.001
+# Autovacuum is off, because its locks would block the programs.
+EXECUTIONS_PER_VACUUM = 200
 
 
 class Flag(IntEnum):
@@ -79,6 +82,7 @@ class Replay:
         self.connections: list[Connection] = []
         self.backends: list[Backend] = []
         self.schema_sql = ""
+        self.execution_count = 0
         self.routines: set[str] = set()
 
     def install_program(self, schema_sql: str, program: Program) -> None:
@@ -93,6 +97,9 @@ class Replay:
 
     def restart_program(self, schema_sql: str, program: Program, sessions: list[Session], breaks_at_rows: bool) -> None:
         self.abort_backends(self.backends)
+        self.execution_count += 1
+        if self.execution_count % EXECUTIONS_PER_VACUUM == 0:
+            self.controller.run_query("VACUUM")
         self.install_program(schema_sql, program)
         self.connections += [Connection(self.url) for _ in sessions[len(self.connections) :]]
         self.backends = [Backend(connection) for connection in self.connections[: len(sessions)]]
@@ -101,7 +108,7 @@ class Replay:
         self.controller.run_query(f"SELECT pg_advisory_unlock_all(), {', '.join(locks)}; {program.initial_rows_sql}")
         for backend, session in zip(self.backends, sessions, strict=True):
             setup = (encode_request(request, is_replay=True) for request in session.setup)
-            backend.connection.run_requests(encode_query(RESET_SESSION_SQL), *setup)
+            backend.connection.run_requests(build_query(RESET_SESSION_SQL), *setup)
 
     def abort_backends(self, backends: list[Backend]) -> None:
         """Cancels the backends' requests, rolls their transactions back and releases their locks."""

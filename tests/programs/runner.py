@@ -71,19 +71,21 @@ def plan_settings(generator: random.Random, fast_path_settings: list[str]) -> di
 
 def plan_fault(generator: random.Random) -> Fault:
     role = generator.choice(("compute", "compute", "compute", "compute", "pageserver", "log"))
-    action = generator.choice(("restart", "restart", "pause", "pause", "evict"))
+    action = generator.choice(("restart", "restart", "restart", "pause", "pause", "evict"))
     return Fault(action, f"{role}-{generator.randrange(3)}", generator.choice((0, 5)) if action == "pause" else 0)
 
 
 def plan_round(seed: int, fast_path_settings: list[str]) -> Round:
     generator = random.Random(seed)
-    fault = plan_fault(generator) if generator.random() < 0.2 else None
+    fault = plan_fault(generator) if generator.random() < 0.25 else None
     has_ddl = generator.random() < (0.7 if fault else 0.25)
     program_count = 1 if has_ddl or fault else PROGRAMS_PER_LANE
+    node_indexes = list(range(NODE_COUNT))
+    node_indexes += [index for index in node_indexes if fault and fault.node_name == f"compute-{index}"]
     lanes = []
     for name in (f"{seed}-{index}" for index in range(LANE_COUNT)):
         programs = [
-            generate_program(f"{name}-{index}", f"routine_{index}", NODE_COUNT, has_ddl, fault is not None)
+            generate_program(f"{name}-{index}", f"routine_{index}", node_indexes, has_ddl, fault is not None)
             for index in range(program_count)
         ]
         settings = plan_settings(random.Random(f"{name} settings"), fast_path_settings)

@@ -16,6 +16,8 @@ TABLE_LOCK_MODES = (
 )
 # The condition on `id` makes the replay scan an index, because the heap order varies between executions.
 ROW_BREAKPOINT = "/*+ AND t.id > 0 AND replay.break_at_row(t::text)*/"
+UPSERT_CLAUSE = " ON CONFLICT (id) DO UPDATE SET amount = t.amount + excluded.amount/*+ WHERE replay.break_at_row('')*/"
+NO_WAIT_PROGRAM_FRACTION = 0.2
 
 
 class Chooser(random.Random):
@@ -119,7 +121,7 @@ class StatementGrammar:
         where_clause, is_single_row = self.generate_where_clause()
         limit = " LIMIT 1" if self.chooser.choose_flag("lock limit", 0.3) else ""
         mode = self.chooser.choose_option("row lock mode", ROW_LOCK_MODES)
-        if self.chooser.choose_flag("no wait", 0.2):
+        if self.chooser.choose_flag("no wait", NO_WAIT_PROGRAM_FRACTION):
             mode += self.chooser.choose_option("wait policy", (" NOWAIT", " SKIP LOCKED"))
         source = f"{self.choose_table('lock')} t {where_clause}" + ("" if is_single_row else f" ORDER BY t.id{limit}")
         return Query(f"SELECT ({self.generate_column()})::int AS value FROM {source} FOR {mode}", "", is_single_row)
@@ -128,10 +130,9 @@ class StatementGrammar:
         table = self.choose_table("access")
         row_count = 2 if self.chooser.choose_flag("several rows", 0.15) else 1
         rows = [f"({self.generate_key()}, {self.generate_key()}, {self.generate_amount()})" for _ in range(row_count)]
-        upsert = " ON CONFLICT (id) DO UPDATE SET amount = t.amount + excluded.amount"
-        action = self.chooser.choose_option("conflict action", ("", "", "", " ON CONFLICT DO NOTHING", upsert))
-        arguments = f"'{table}', v.id, v.link, {bool(action)}"
-        call = "break_at_row(v::text)" if action == upsert else f"break_at_insert({arguments})"
+        action = self.chooser.choose_option("conflict action", ("", "", "", " ON CONFLICT DO NOTHING", UPSERT_CLAUSE))
+        arguments = "0, v.link, false" if action == UPSERT_CLAUSE else f"v.id, v.link, {bool(action)}"
+        call = f"break_at_insert('{table}', {arguments})"
         source = f"/*+SELECT * FROM (*/VALUES {', '.join(rows)}/*+) v (id, link, amount) WHERE replay.{call}*/"
         return self.create_change(f"INSERT INTO {table} AS t (id, link, amount) {source}{action}", row_count == 1)
 
@@ -144,15 +145,20 @@ class StatementGrammar:
         return self.create_change(f"INSERT INTO {table} AS t (id, link, amount) {source}{condition}")
 
     def generate_update(self) -> Query:
+        table = self.choose_table("access")
         where_clause, is_single_row = self.generate_where_clause()
         amount = self.generate_amount()
         assignment = self.chooser.choose_option("assignment", (f"amount = t.amount + {amount}", f"amount = {amount}"))
+        # NOWAIT could see the row's lock just before a duplicate key error, where the replay has no breakpoint.
+        has_no_wait = self.chooser.choose_flag("no wait", NO_WAIT_PROGRAM_FRACTION, 1)
         # With several rows, the result of a change to a unique column depends on the scan order.
-        if is_single_row and self.chooser.choose_flag("key update", 0.25):
-            assignment = f"{self.chooser.choose_option('key column', ('id', 'link', 'link'))} = {self.generate_key()}"
-        return self.create_change(
-            f"UPDATE {self.choose_table('access')} t SET {assignment} {where_clause}", is_single_row
-        )
+        if is_single_row and not has_no_wait and self.chooser.choose_flag("key update", 0.25):
+            column = self.chooser.choose_option("key column", ("id", "link", "link"))
+            key = self.generate_key()
+            assignment = f"{column} = {key}"
+            keys = f"{key}, 0" if column == "id" else f"0, {key}"
+            where_clause += f"/*+ AND (t.{column} = {key} OR replay.break_at_insert('{table}', {keys}, false))*/"
+        return self.create_change(f"UPDATE {table} t SET {assignment} {where_clause}", is_single_row)
 
     def generate_delete(self) -> Query:
         where_clause, is_single_row = self.generate_where_clause()
@@ -172,7 +178,8 @@ class StatementGrammar:
         return Query(f"SELECT length({call}::text) AS value/*+ WHERE replay.break_at_row('')*/")
 
     def generate_advisory_lock(self) -> Query:
-        functions = ("pg_advisory_xact_lock", "pg_advisory_xact_lock_shared", "pg_try_advisory_xact_lock")
+        # A `pg_try_` function would show that a commit releases advisory locks last, but the replay commits atomically.
+        functions = ("pg_advisory_xact_lock", "pg_advisory_xact_lock_shared")
         return self.generate_advisory_call(self.chooser.choose_option("advisory function", functions))
 
     def generate_table_lock(self) -> str:

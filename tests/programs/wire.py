@@ -7,6 +7,7 @@ from collections.abc import Iterator
 
 import psycopg
 
+from harness.wire import build_execute, build_message, build_query, parse_error
 from programs.model import Request, Statement, render_sql
 
 INT4_OID = 23
@@ -16,40 +17,32 @@ PADDING = re.compile(rb"~{100,}")
 ERRORS_WITH_TEXT = ("P0", "XX", "0A")
 
 
-def encode_message(kind: bytes, body: bytes = b"") -> bytes:
-    return kind + struct.pack("!i", len(body) + 4) + body
-
-
 def encode_extended(statement: Statement, is_replay: bool) -> Iterator[bytes]:
     name = statement.statement_name.encode() + b"\0"
     portal = statement.portal_name.encode() + b"\0"
     has_argument = bool(statement.statement_name) or inline_argument(statement) != statement.sql
     if statement.sql:
         sql = render_sql(statement.sql, is_replay).encode()
-        yield encode_message(b"P", name + sql + (struct.pack("!xhi", 1, INT4_OID) if has_argument else bytes(3)))
+        yield build_message(b"P", name + sql + (struct.pack("!xhi", 1, INT4_OID) if has_argument else bytes(3)))
     if statement.sql or statement.statement_name:
         arguments = struct.pack("!hhhii", 1, 1, 1, 4, statement.argument) if has_argument else bytes(4)
-        yield encode_message(b"B", portal + name + arguments + bytes(2))
-        yield encode_message(b"D", b"P" + portal)
-    yield encode_message(b"E", portal + struct.pack("!i", statement.row_limit))
+        yield build_message(b"B", portal + name + arguments + bytes(2))
+        yield build_message(b"D", b"P" + portal)
+    yield build_execute(statement.portal_name, statement.row_limit)
 
 
 def encode_request(request: Request, is_replay: bool = False) -> bytes:
     if request.is_parse_only:
-        return b"".join(next(encode_extended(item, is_replay)) for item in request.statements) + encode_message(b"S")
+        return b"".join(next(encode_extended(item, is_replay)) for item in request.statements) + build_message(b"S")
     if request.is_extended:
         messages = (message for statement in request.statements for message in encode_extended(statement, is_replay))
-        return b"".join(messages) + encode_message(b"S")
-    return encode_query(render_sql("; ".join(map(inline_argument, request.statements)), is_replay))
+        return b"".join(messages) + build_message(b"S")
+    return build_query(render_sql("; ".join(map(inline_argument, request.statements)), is_replay))
 
 
 def inline_argument(statement: Statement) -> str:
     is_definition = statement.sql.startswith(("PREPARE", "CREATE", "DO"))
     return statement.sql if is_definition else statement.sql.replace("$1", str(statement.argument))
-
-
-def encode_query(sql: str) -> bytes:
-    return encode_message(b"Q", sql.encode() + b"\0")
 
 
 def decode_row(body: bytes) -> Iterator[str]:
@@ -69,7 +62,7 @@ def decode_message(kind: str, body: bytes) -> str:
         columns = re.findall(rb"([^\0]*)\0.{6}(.{4}).{8}", body[2:], re.DOTALL)
         return "T " + "|".join(f"{name.decode()}:{int.from_bytes(type_oid)}" for name, type_oid in columns)
     if kind in "EN":
-        fields = {field[:1]: field[1:] for field in body.decode().split("\0")}
+        fields = parse_error(body)
         has_text = kind == "N" or fields["C"].startswith(ERRORS_WITH_TEXT)
         return f"{kind} {fields['C']} {fields['M'] if has_text else ''}".rstrip()
     return f"{kind} {body.decode().replace(chr(0), ' ')}".rstrip()
@@ -105,7 +98,7 @@ class Connection:
             if kind == "Z":
                 self.transaction_status = body.decode()
             elif kind == "E":
-                self.last_error = next(field[1:] for field in body.decode().split("\0") if field[0] == "M")
+                self.last_error = parse_error(body)["M"]
             messages.append(decode_message(kind, body))
         return messages
 
@@ -120,7 +113,7 @@ class Connection:
         return [message[2:] for message in messages if message[0] == "D"]
 
     def run_query(self, sql: str) -> list[str]:
-        return self.run_requests(encode_query(sql))
+        return self.run_requests(build_query(sql))
 
 
 class RequestError(Exception):
