@@ -154,21 +154,20 @@ impl Cluster {
         }
     }
 
-    /// Cuts a page server off until it is deposed, then lets only the clients reach it. Random cuts rarely get here: an
-    /// owner that clients can reach throughout ends up with every key locked, since it sees no commit.
+    /// Isolates a page server and a client until the server is deposed, and then lets them reach only each other. Random
+    /// cuts rarely get here: an owner that clients can reach throughout ends up with every key locked, since it sees no
+    /// commit, and a client that reaches the log learns the new owner.
     pub async fn expose_deposed_owner(&self) {
-        let (world, victim) = (&self.world, self.choose_victim("pageserver"));
-        for other in world.machines.keys() {
+        let world = &self.world;
+        let victims = [self.choose_victim("pageserver"), self.choose_victim("client")];
+        for (victim, other) in victims.iter().flat_map(|victim| world.machines.keys().map(move |other| (victim, other)))
+        {
             let links = [(victim.clone(), other.clone()), (other.clone(), victim.clone())];
             world.network.borrow_mut().cut_links.extend(links);
         }
-        self.operator.sleep_ms(4000).await;
-        world
-            .network
-            .borrow_mut()
-            .cut_links
-            .retain(|(from, to)| !from.starts_with("client") && !to.starts_with("client"));
-        self.operator.sleep_ms(1500).await;
+        self.operator.sleep_ms(2500).await;
+        world.network.borrow_mut().cut_links.retain(|(from, to)| !(victims.contains(from) && victims.contains(to)));
+        self.operator.sleep_ms(2000).await;
     }
 
     fn send_operator_request(&self, victim: NodeName) {

@@ -1,9 +1,11 @@
 //! A deterministic simulator of a whole cluster, and an exhaustive check of the election rule.
 //!
-//! The log node, the lock table, the fold and the manifest commit are the production code. Time, the network, disks
-//! and the code around those state machines are simulated, on one thread and from one seed. The [`model`] is told of
-//! every commit, reply and manifest, and panics at the first broken promise.
+//! The client, the log node, the lock table, the fold and the manifest commit are the production code. Time, the network,
+//! disks and the code around those state machines are simulated, on one thread and from one seed. The [`model`] is told
+//! of every commit, reply and manifest, and panics at the first broken promise.
 
+mod clock;
+mod connection;
 mod disk;
 pub mod election_model;
 mod faults;
@@ -13,4 +15,4 @@ mod roles;
 mod scenario;
 mod world;
 
-pub use scenario::{Failure, PlantedFault, Report, run_simulation};
+pub use scenario::{Failure, PlantedFault, Report, Scenario, run_simulation};

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use clap::Parser;
 use parking_lot::Mutex;
 use waterline_sim::election_model::{Bounds, check_model};
-use waterline_sim::{PlantedFault, run_simulation};
+use waterline_sim::{PlantedFault, Scenario, run_simulation};
 
 #[derive(Parser)]
 enum Command {
@@ -48,8 +48,9 @@ fn run_seeds(first_seed: u64, seed_count: u64, thread_count: usize, planted_faul
     let run_remaining_seeds = || {
         let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
         for seed in seeds.take_while(|seed| *seed < first_seed + seed_count) {
-            let counts =
-                run_simulation(seed, planted_fault).map(|report| report.event_counts).unwrap_or_else(|failure| {
+            let counts = run_simulation(seed, Scenario::Faults, planted_fault)
+                .map(|report| report.event_counts)
+                .unwrap_or_else(|failure| {
                     println!("seed {seed} failed at {} ms: {:.300}", failure.time_us / 1000, failure.message);
                     BTreeMap::from([("failed seeds", 1)])
                 });

@@ -3,40 +3,30 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use futures::future::{join, join_all};
+use tokio::io::DuplexStream;
 use waterline_columnar::manifest::Manifest;
 use waterline_log::consensus::Envelope;
 use waterline_log::node::Attempt;
 use waterline_metadata::writer::{StoreRequest, StoreResponse};
-use waterline_pageserver::locks::Predecessor;
 use waterline_protocol::Role;
-use waterline_protocol::log::{ChangeMembership, NodeHeartbeat, PositionWithChanges, ReadQuorum, Receipt, TermReport};
-use waterline_protocol::page::{HandOverRow, Lock, Release};
+use waterline_protocol::log::{ChangeMembership, NodeHeartbeat, Receipt};
 use waterline_types::control::Layout;
-use waterline_types::{Epoch, ErrorKind, Lsn, NodeName, ProcessId, Record, Result, SessionId, ShardSet};
+use waterline_types::{ErrorKind, Lsn, NodeName, ProcessId, Record, Result, ShardSet};
 
-use crate::PlantedFault;
-use crate::model::{Account, Accounts};
+use crate::model::Accounts;
 use crate::world::Host;
 
 pub enum Request {
+    /// Opens a connection on which a client sends production requests.
+    Connect(DuplexStream),
     Replicate(Envelope),
     Submit(Record, Attempt),
     /// A read index.
     GetLayout,
-    /// A node's committed position, which the client confirms with `GetTerm`.
-    GetPosition,
-    GetTerm,
-    /// One reply of a subscription to the changes above a position.
-    FollowChanges(Lsn),
-    SessionHeartbeat(SessionId),
     NodeHeartbeat(NodeHeartbeat),
     Fetch(Lsn),
     ChangeMembership(ChangeMembership),
     HandOver(NodeName),
-    Lock(Lock),
-    Release(Release),
-    HandOverRow(HandOverRow),
     LoadManifest,
     /// One step of the commit of a manifest, with the id of its parent.
     Store(StoreRequest, Arc<Manifest>, u128),
@@ -46,13 +36,7 @@ pub enum Reply {
     Done,
     Receipt(Receipt),
     Layout(Lsn, Rc<Layout>),
-    Position(Lsn, Option<ReadQuorum>),
-    Term(TermReport),
-    Changes(PositionWithChanges),
     Records(Vec<(Lsn, Record)>),
-    Locked(Epoch, Option<Account>),
-    /// A grant with the uncommitted row of its predecessor.
-    HandedOver(Epoch, Predecessor),
     /// With the rows in its files.
     Manifest(Arc<Manifest>, Accounts),
     Store(StoreResponse),
@@ -67,7 +51,6 @@ macro_rules! expect_reply {
         }
     };
 }
-pub(crate) use expect_reply;
 
 impl Host {
     pub fn draw_process_id(&self) -> ProcessId {
@@ -87,22 +70,6 @@ impl Host {
         let (lsn, layout) = expect_reply!(reply, Ok(Reply::Layout(lsn, layout)) => (lsn, layout));
         assert!(lsn >= committed_lsn, "stale read position: {lsn}, requested after {committed_lsn} was committed");
         layout
-    }
-
-    /// Asks one log node for its position and the others for their terms, and checks a confirmed position against the model.
-    pub async fn check_read_position(&self) {
-        let (committed_lsn, names) = (self.world.model.borrow().get_lsn(), self.world.list_machines("log"));
-        let leader = self.world.choose_item(&names);
-        let followers = names.iter().filter(|&name| name != leader);
-        let term_calls = join_all(followers.map(|name| self.call_node(name, Request::GetTerm, 150)));
-        let (position, replies) = join(self.call_node(leader, Request::GetPosition, 150), term_calls).await;
-        let Ok(Reply::Position(lsn, Some(quorum))) = position else { return };
-        let reports: Vec<_> =
-            replies.into_iter().flatten().map(|reply| expect_reply!(reply, Reply::Term(report) => report)).collect();
-        if quorum.is_reached(&reports) || self.world.planted_fault == Some(PlantedFault::ReadFromDeposedLeader) {
-            self.world.model.borrow_mut().count_event("positions confirmed by a client");
-            assert!(lsn >= committed_lsn, "stale read position: {lsn}, requested after {committed_lsn} was committed");
-        }
     }
 
     /// Returns `None` if a log node has truncated the records above `after`.

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use waterline_types::{
-    Commit, ControlState, KeyBuilder, Lsn, Record, Replaced, RowBuilder, SortOrder, TableId, TransactionId, Value,
-    WriteBatch,
+    Commit, ControlState, ErrorKind, KeyBuilder, Lsn, Record, Replaced, Result, RowBuilder, SortOrder, TableId,
+    TransactionId, Value, WriteBatch,
 };
 
 pub const TABLE: TableId = TableId(100);
@@ -66,6 +66,31 @@ impl Replica {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ReadKind {
+    Snapshot,
+    Cached,
+    Locked,
+    HandedOver,
+}
+
+#[derive(Clone)]
+pub struct Read {
+    pub key: Bytes,
+    pub row: Option<Bytes>,
+    pub kind: ReadKind,
+}
+
+/// A transaction as its user sees it.
+#[derive(Clone, Default)]
+pub struct Attempt {
+    /// The position that was committed when it began.
+    pub start_lsn: Lsn,
+    pub reads: Vec<Read>,
+    /// The first row that it wrote. Rows are unique, so this identifies its commit record.
+    pub first_row: Option<Bytes>,
+}
+
 #[derive(Default)]
 pub struct Model {
     /// The record at LSN `index + 1`.
@@ -73,13 +98,13 @@ pub struct Model {
     replica: Replica,
     /// By key: the state from each LSN at which it was written.
     history: BTreeMap<Bytes, Vec<(Lsn, Option<Account>)>>,
-    commit_lsns: BTreeMap<TransactionId, Lsn>,
-    /// Transactions whose clients were told that they did not commit.
-    failed_transactions: BTreeSet<TransactionId>,
-    /// The key and the uncommitted row that a transaction was handed.
-    pub handed_rows: BTreeMap<TransactionId, (Bytes, Bytes)>,
-    /// The key and the row that a transaction read from its cache, without a lock.
-    pub cached_rows: BTreeMap<TransactionId, (Bytes, Bytes)>,
+    committed_transactions: BTreeSet<TransactionId>,
+    /// The attempts that have begun to commit, by `Attempt::first_row`.
+    attempts: BTreeMap<Bytes, Attempt>,
+    /// The outcomes that the log or a client has seen, by `Attempt::first_row`: the commit LSN, or `None` for a failure.
+    outcomes: BTreeMap<Bytes, Option<Lsn>>,
+    /// By key: the commit of the last attempt that locked it.
+    lock_holder_lsns: BTreeMap<Bytes, Lsn>,
     /// The ids of the manifests in the one true chain.
     pub manifest_ids: BTreeSet<u128>,
     pub watermark: Lsn,
@@ -90,10 +115,6 @@ pub struct Model {
 impl Model {
     pub fn get_lsn(&self) -> Lsn {
         Lsn(self.log.len() as u64)
-    }
-
-    pub fn get_replica(&self) -> &Replica {
-        &self.replica
     }
 
     pub fn count_event(&mut self, name: &'static str) {
@@ -111,58 +132,97 @@ impl Model {
         }
         assert_eq!(lsn, self.get_lsn().next(), "the log has a gap");
         self.log.push(record.clone());
-        if let Record::Commit(commit) = record
-            && let Some((key, row)) = self.handed_rows.remove(&commit.transaction)
-        {
-            let live_row = self.replica.accounts.get(&key).map(|(_, row)| row);
-            assert_eq!(live_row, Some(&row), "dirty read: the commit at LSN {lsn} was handed a row that is not live");
-            self.count_event("commits after a hand-over");
+        if let Record::FenceSession(_) = record {
+            self.count_event("fenced sessions");
         }
-        if let Record::Commit(commit) = record
-            && let Some((key, row)) = self.cached_rows.remove(&commit.transaction)
-        {
-            let live_row = self.replica.accounts.get(&key).map(|(_, row)| row);
-            assert_eq!(live_row, Some(&row), "stale cached read: the commit at LSN {lsn} read a row that is not live");
-            self.count_event("commits after a cached read");
+        let keys = self.replica.apply_record(lsn, record);
+        let mut rows = keys.iter().filter_map(|key| self.replica.accounts.get(key));
+        if let Some((first_row, attempt)) = rows.find_map(|(_, row)| self.attempts.remove_entry(row)) {
+            assert!(
+                self.outcomes.insert(first_row, Some(lsn)).is_none(),
+                "a failed transaction committed at LSN {lsn}"
+            );
+            self.check_committed_reads(&attempt, lsn);
         }
-        for key in self.replica.apply_record(lsn, record) {
+        for key in keys {
             let account = self.replica.accounts.get(&key).cloned();
             self.history.entry(key).or_default().push((lsn, account));
         }
         if let Record::Commit(Commit { transaction, .. }) = record {
-            assert!(self.commit_lsns.insert(*transaction, lsn).is_none(), "{transaction} committed twice");
-            assert!(!self.failed_transactions.contains(transaction), "{transaction} committed after it failed");
+            assert!(self.committed_transactions.insert(*transaction), "{transaction} committed twice");
         }
     }
 
-    /// A client was told the outcome of `transaction`: its commit LSN, or `None` for a failure.
-    pub fn check_outcome(&mut self, transaction: TransactionId, outcome: Option<Lsn>) {
-        assert_eq!(outcome, self.commit_lsns.get(&transaction).copied(), "wrong outcome of {transaction}");
-        self.failed_transactions.extend(outcome.is_none().then_some(transaction));
-        self.count_event(if outcome.is_some() { "commits" } else { "aborts" });
+    /// A commit proves that no lock was lost. So each locked row is unchanged, and each read after a lock includes the
+    /// commit of its previous holder.
+    fn check_committed_reads(&mut self, attempt: &Attempt, commit_lsn: Lsn) {
+        let mut min_lsn = attempt.start_lsn;
+        for read in &attempt.reads {
+            if matches!(read.kind, ReadKind::Locked | ReadKind::HandedOver) {
+                self.check_read(read, Lsn(commit_lsn.0 - 1));
+                min_lsn = min_lsn.max(self.lock_holder_lsns.insert(read.key.clone(), commit_lsn).unwrap_or_default());
+            } else {
+                self.check_read(read, min_lsn);
+            }
+        }
     }
 
-    /// A client was shown `account` by a statement that began when `start_lsn` was committed.
-    pub fn check_read(&self, key: &Bytes, account: &Option<Account>, start_lsn: Lsn) {
-        let history = self.history.get(key).map_or(&[][..], Vec::as_slice);
-        let (older, newer) = history.split_at(history.partition_point(|(lsn, _)| *lsn <= start_lsn));
-        let is_current = older.last().and_then(|(_, account)| account.as_ref()) == account.as_ref()
-            || newer.iter().any(|(_, newer_account)| newer_account == account);
-        assert!(is_current, "stale read: {account:?} was replaced at or before LSN {start_lsn}");
+    pub fn register_commit(&mut self, attempt: &Attempt) {
+        self.attempts.extend(attempt.first_row.clone().map(|row| (row, attempt.clone())));
     }
 
-    /// Returns whether a commit in `(after, through]` replaced or deleted a version of `key`.
-    pub fn is_replaced_between(&self, key: &Bytes, after: Lsn, through: Lsn) -> bool {
-        let mut pairs = self.history.get(key).into_iter().flat_map(|history| history.windows(2));
-        pairs.any(|pair| pair[0].1.is_some() && after < pair[1].0 && pair[1].0 <= through)
+    /// Checks the `result` with which `attempt` ended at its client.
+    pub fn check_outcome(&mut self, attempt: &Attempt, result: &Result<Option<Lsn>>) {
+        let has_read = |kind| attempt.reads.iter().any(|read| read.kind == kind);
+        let error_kind = result.as_ref().err().map(|error| error.kind);
+        let events = [
+            ("commits", result.is_ok()),
+            ("commits after a cached read", result.is_ok() && has_read(ReadKind::Cached)),
+            ("commits after a hand-over", result.is_ok() && has_read(ReadKind::HandedOver)),
+            ("aborts", result.is_err()),
+            ("aborts after a hand-over", result.is_err() && has_read(ReadKind::HandedOver)),
+            ("duplicate keys", error_kind == Some(ErrorKind::UniqueViolation)),
+            ("refused writes", error_kind == Some(ErrorKind::DiskFull)),
+        ];
+        events.into_iter().filter(|&(_, has_occurred)| has_occurred).for_each(|(name, _)| self.count_event(name));
+        assert_ne!(error_kind, Some(ErrorKind::Internal), "{result:?}");
+        if result.is_ok() {
+            self.check_visible_reads(attempt);
+        }
+        if let Some(first_row) = attempt.first_row.as_ref().filter(|_| error_kind != Some(ErrorKind::OutcomeUnknown)) {
+            let outcome = result.clone().ok().flatten();
+            assert_eq!(outcome, *self.outcomes.entry(first_row.clone()).or_default(), "wrong outcome: {result:?}");
+        }
+    }
+
+    /// Checks reads that the user has seen, whether or not `attempt` commits.
+    pub fn check_visible_reads(&self, attempt: &Attempt) {
+        attempt.reads.iter().for_each(|read| self.check_read(read, attempt.start_lsn));
+    }
+
+    /// Requires that `read` returned the committed state at `min_lsn` or at a later position.
+    fn check_read(&self, Read { key, row, kind }: &Read, min_lsn: Lsn) {
+        let newer_states = self.history.get(key).into_iter().flatten().rev().take_while(|(lsn, _)| *lsn > min_lsn);
+        let mut accounts = newer_states.map(|(_, account)| account.as_ref()).chain([self.get_account_at(key, min_lsn)]);
+        let anomaly = match kind {
+            ReadKind::Snapshot | ReadKind::Locked => "stale read",
+            ReadKind::Cached => "stale cached read",
+            ReadKind::HandedOver => "dirty read",
+        };
+        let is_valid = accounts.any(|account| account.map(|(_, row)| row) == row.as_ref());
+        assert!(is_valid, "{anomaly}: the row of key {key:?} is not live at or above LSN {min_lsn}");
+    }
+
+    pub fn get_account_at(&self, key: &Bytes, read_lsn: Lsn) -> Option<&Account> {
+        self.history.get(key)?.iter().rfind(|(lsn, _)| *lsn <= read_lsn)?.1.as_ref()
     }
 
     /// The column files hold `rows` at `watermark`.
     pub fn check_column_files(&self, watermark: Lsn, rows: &[(Bytes, Account)]) {
-        let expected_rows: Vec<(Bytes, Account)> = (self.history.iter())
-            .filter_map(|(key, history)| {
-                Some((key.clone(), history.iter().rfind(|(lsn, _)| *lsn <= watermark)?.1.clone()?))
-            })
+        let expected_rows: Vec<(Bytes, Account)> = self
+            .history
+            .keys()
+            .filter_map(|key| Some((key.clone(), self.get_account_at(key, watermark)?.clone())))
             .collect();
         assert!(rows == expected_rows, "wrong column files at LSN {watermark}: {rows:?}, expected {expected_rows:?}");
     }

@@ -15,6 +15,8 @@ use crate::roles::log_node::LogSettings;
 use crate::world::World;
 
 const FAULT_COUNT: usize = 40;
+const STARTUP_MS: u64 = 2000;
+const HOT_ROW_DURATION_MS: u64 = 3000;
 const RECOVERY_TIMEOUT_MS: u64 = 20_000;
 
 /// A deliberate bug, to show that the checks can fail. Each is planted outside the production code.
@@ -29,6 +31,14 @@ pub enum PlantedFault {
     IgnorePredecessor,
     OmitCachedRead,
     IgnoreLostChanges,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scenario {
+    /// Random transactions under random faults.
+    Faults,
+    /// Every transaction updates the same row, and nothing fails.
+    HotRow,
 }
 
 /// Equal for equal seeds.
@@ -46,7 +56,7 @@ pub struct Failure {
     pub message: String,
 }
 
-pub fn run_simulation(seed: u64, planted_fault: Option<PlantedFault>) -> Result<Report, Failure> {
+pub fn run_simulation(seed: u64, scenario: Scenario, planted_fault: Option<PlantedFault>) -> Result<Report, Failure> {
     // The log nodes that exist, and those that are members at the start.
     let (log_count, member_count) = [(3, 3), (5, 5), (3, 3), (5, 3)][seed as usize % 4];
     let groups = [("log", log_count), ("pageserver", 2), ("tiering", 2), ("client", 3)];
@@ -54,13 +64,18 @@ pub fn run_simulation(seed: u64, planted_fault: Option<PlantedFault>) -> Result<
         groups.into_iter().flat_map(|(role, count)| (0..count).map(move |index| format!("{role}-{index}")));
     let names: Vec<NodeName> = numbered_names.map(NodeName::from).chain(["store".into(), "operator".into()]).collect();
     let mut pool = LocalPool::new();
-    let world = World::new(seed, &names, planted_fault, &pool);
-    let settings = LogSettings {
+    let world = World::new(seed, &names, scenario, planted_fault, &pool);
+    let disk_budgets: &[u64] = if scenario == Scenario::HotRow { &[4 << 20] } else { &[128 << 10, 256 << 10, 4 << 20] };
+    let mut settings = LogSettings {
         initial_members: names[..member_count].to_vec(),
-        disk_budget: DiskBudget(*world.choose_item(&[128 << 10, 256 << 10, 4 << 20])),
+        disk_budget: DiskBudget(*world.choose_item(disk_budgets)),
         cache_bytes: *world.choose_item(&[0, 4 << 10, 1 << 20]),
         max_sync_ms: *world.choose_item(&[1, 5, 30]),
     };
+    if planted_fault == Some(PlantedFault::AcknowledgeBeforeSync) {
+        // A smaller cache fails on a read of an unsynced entry, before any is lost.
+        settings = LogSettings { cache_bytes: 1 << 20, max_sync_ms: 30, ..settings };
+    }
     let (cluster, is_done) = (Cluster::new(&world, settings), Rc::new(Cell::new(false)));
     cluster.operator.clone().spawn_task(run_scenario(cluster, is_done.clone()));
     let outcome = catch_unwind(AssertUnwindSafe(|| world.run_until(&mut pool, || is_done.get())));
@@ -81,6 +96,12 @@ async fn run_scenario(mut cluster: Cluster, is_done: Rc<Cell<bool>>) {
     cluster.start_machines("log");
     create_table(&host).await;
     cluster.start_machines("");
+    if world.scenario == Scenario::HotRow {
+        host.sleep_ms(STARTUP_MS).await;
+        world.model.borrow_mut().event_counts.clear();
+        host.sleep_ms(HOT_ROW_DURATION_MS).await;
+        return is_done.set(true);
+    }
     if world.draw_chance(0.3) {
         // An object store outage that is long enough to use up a small disk budget.
         host.sleep_ms(1000).await;

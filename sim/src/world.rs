@@ -14,9 +14,9 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use waterline_types::{NodeName, Result, error};
 
-use crate::PlantedFault;
 use crate::message::{Reply, Request};
 use crate::model::Model;
+use crate::{PlantedFault, Scenario};
 
 /// Keyed by the time in microseconds and the order of scheduling.
 type Timers = BTreeMap<(u64, u64), Box<dyn FnOnce()>>;
@@ -68,11 +68,18 @@ pub struct World {
     pub network: RefCell<Network>,
     pub machines: BTreeMap<NodeName, Rc<Machine>>,
     pub model: RefCell<Model>,
+    pub scenario: Scenario,
     pub planted_fault: Option<PlantedFault>,
 }
 
 impl World {
-    pub fn new(seed: u64, names: &[NodeName], planted_fault: Option<PlantedFault>, pool: &LocalPool) -> Rc<Self> {
+    pub fn new(
+        seed: u64,
+        names: &[NodeName],
+        scenario: Scenario,
+        planted_fault: Option<PlantedFault>,
+        pool: &LocalPool,
+    ) -> Rc<Self> {
         Rc::new(Self {
             now_us: Cell::new(0),
             timer_count: Cell::new(0),
@@ -82,6 +89,7 @@ impl World {
             network: RefCell::default(),
             machines: names.iter().map(|name| (name.clone(), Rc::default())).collect(),
             model: RefCell::default(),
+            scenario,
             planted_fault,
         })
     }
@@ -136,6 +144,13 @@ impl World {
         }
         let max_delay_us = if self.draw_chance(network.long_delay_probability) { 4_000_000 } else { 1500 };
         self.schedule_action(self.draw_number(100..max_delay_us), deliver);
+    }
+
+    /// Returns true after the network's delay, or false at once if the packet is lost.
+    pub async fn transmit_packet(&self, from: &NodeName, to: &NodeName) -> bool {
+        let (sender, receiver) = oneshot::channel();
+        self.transmit_message(from, to, move || sender.send(()).unwrap_or_default());
+        receiver.await.is_ok()
     }
 
     /// Starts a process on a machine that has none.
@@ -193,6 +208,11 @@ impl Host {
         let duration_us = duration_ms * 10 * (100 + self.machine.clock_skew_percent.get()) as u64;
         self.world.schedule_action(duration_us, move || sender.send(()).unwrap_or_default());
         receiver.await.unwrap_or_default();
+    }
+
+    /// Returns by how much the machine's clock advances in `duration_us` of true time.
+    pub fn convert_to_local_us(&self, duration_us: u64) -> u64 {
+        duration_us * 100 / (100 + self.machine.clock_skew_percent.get()) as u64
     }
 
     pub fn send_request(&self, to: &NodeName, request: Request) -> oneshot::Receiver<Result<Reply>> {

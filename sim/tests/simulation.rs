@@ -1,12 +1,13 @@
 use waterline_sim::election_model::{Bounds, Safeguard, check_model};
-use waterline_sim::{PlantedFault, run_simulation};
+use waterline_sim::{PlantedFault, Scenario, run_simulation};
 
 const QUICK_SEED_COUNT: u64 = 16;
 const MAX_PLANTED_SEED_COUNT: u64 = 200;
 
 #[test]
 fn quick_seeds_keep_every_promise() {
-    let reports: Vec<_> = (0..QUICK_SEED_COUNT).map(|seed| run_simulation(seed, None).unwrap()).collect();
+    let reports: Vec<_> =
+        (0..QUICK_SEED_COUNT).map(|seed| run_simulation(seed, Scenario::Faults, None).unwrap()).collect();
     for event in [
         "commits",
         "aborts",
@@ -17,8 +18,10 @@ fn quick_seeds_keep_every_promise() {
         "refused writes",
         "commits after a hand-over",
         "commits after a cached read",
-        "changes followed",
-        "positions confirmed by a client",
+        "aborts after a hand-over",
+        "validations before the commit",
+        "duplicate keys",
+        "positions without a read index",
     ] {
         assert!(reports.iter().any(|report| report.event_counts.contains_key(event)), "no seed has {event}");
     }
@@ -26,13 +29,24 @@ fn quick_seeds_keep_every_promise() {
 
 #[test]
 fn a_seed_repeats_itself() {
-    let report = run_simulation(3, None).unwrap();
-    assert!(report == run_simulation(3, None).unwrap());
-    assert!(report != run_simulation(7, None).unwrap());
+    let report = run_simulation(3, Scenario::Faults, None).unwrap();
+    assert!(report == run_simulation(3, Scenario::Faults, None).unwrap());
+    assert!(report != run_simulation(7, Scenario::Faults, None).unwrap());
+}
+
+#[test]
+fn hand_overs_of_a_hot_row_succeed() {
+    for seed in 0..4 {
+        let counts = run_simulation(seed, Scenario::HotRow, None).unwrap().event_counts;
+        assert!(counts["commits"] > 300, "{counts:?}");
+        assert!(counts["commits after a hand-over"] > counts["commits"] * 8 / 10, "{counts:?}");
+        assert!(!counts.contains_key("aborts after a hand-over"), "{counts:?}");
+    }
 }
 
 fn assert_fault_is_caught(fault: PlantedFault, expected_message: &str) {
-    let mut failures = (0..MAX_PLANTED_SEED_COUNT).filter_map(|seed| run_simulation(seed, Some(fault)).err());
+    let mut failures =
+        (0..MAX_PLANTED_SEED_COUNT).filter_map(|seed| run_simulation(seed, Scenario::Faults, Some(fault)).err());
     assert!(failures.any(|failure| failure.message.contains(expected_message)), "{fault:?} was not caught");
 }
 
@@ -78,7 +92,7 @@ fn committing_with_an_unvalidated_cached_read_is_caught() {
 
 #[test]
 fn keeping_a_row_cache_that_has_missed_changes_is_caught() {
-    assert_fault_is_caught(PlantedFault::IgnoreLostChanges, "lost change");
+    assert_fault_is_caught(PlantedFault::IgnoreLostChanges, "stale");
 }
 
 const THREE_NODES: Bounds = Bounds { node_count: 3, max_term: 3, max_campaigns: 2, max_restarts: 2, omit: None };

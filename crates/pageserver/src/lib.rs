@@ -17,3 +17,4 @@ mod waits;
 mod warm_up;
 
 pub use node::run;
+pub use server::get_required_lsn;

@@ -285,7 +285,7 @@ impl Server {
 }
 
 /// Returns the position that must be applied before `request` runs. A session is unknown until its record is applied.
-fn get_required_lsn(request: &PageRequest) -> Lsn {
+pub fn get_required_lsn(request: &PageRequest) -> Lsn {
     match request {
         PageRequest::Read(read, _) => read.lsn,
         PageRequest::GetChanges(request, _) => request.lsn,

@@ -3,19 +3,26 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use futures::StreamExt;
+use waterline_pageserver::get_required_lsn;
 use waterline_pageserver::locks::{Completion, LockLimits, LockTable};
 use waterline_protocol::Role;
-use waterline_types::{ControlState, Lsn, ProcessId, Record, SessionId, ShardId};
+use waterline_protocol::page::{LockReply, LockTarget, PageRequest};
+use waterline_protocol::transport::Responder;
+use waterline_types::{ControlState, Lsn, ProcessId, Record, RowVersion, SessionId, ShardId};
 
-use crate::message::{Reply, Request};
-use crate::model::{Accounts, Replica};
-use crate::world::{Host, Inbox, Responder};
+use crate::message::Request;
+use crate::model::{Account, Accounts, Replica};
+use crate::world::{Host, Inbox};
 
 struct PageServer {
+    host: Host,
     process: ProcessId,
     replica: Replica,
-    locks: LockTable<Responder>,
+    locks: LockTable<Responder<LockReply>>,
+    /// These wait for replay, until the next heartbeat at most.
+    deferred_requests: Vec<PageRequest>,
 }
 
 pub fn start_page_server(host: Host, mut inbox: Inbox) {
@@ -28,12 +35,15 @@ pub fn start_page_server(host: Host, mut inbox: Inbox) {
             let ready_shards = ShardId::iter_all().filter(|&shard| !closed_shards.contains(shard)).collect();
             let applied_lsn = heartbeat_server.borrow().replica.control.lsn;
             heartbeat_host.send_heartbeat(&process, Role::Pageserver, applied_lsn, ready_shards).await;
+            heartbeat_server.borrow_mut().deferred_requests.clear();
         }
     });
     host.spawn_task(replay_log(host.clone(), server.clone()));
-    host.spawn_task(async move {
+    host.clone().spawn_task(async move {
         while let Some((request, responder)) = inbox.next().await {
-            server.borrow_mut().handle_request(request, responder);
+            let Request::Connect(stream) = request else { unreachable!("only clients call a page server") };
+            let server = server.clone();
+            host.accept_connection(stream, responder, move |request| server.borrow_mut().handle_request(request));
         }
     });
 }
@@ -49,6 +59,8 @@ async fn replay_log(host: Host, server: Rc<RefCell<PageServer>>) {
                 server.borrow_mut().apply_record(lsn, &record);
                 after = lsn;
             }
+            let requests = std::mem::take(&mut server.borrow_mut().deferred_requests);
+            requests.into_iter().for_each(|request| server.borrow_mut().handle_request(request));
         }
     }
 }
@@ -59,7 +71,13 @@ impl PageServer {
         let mut locks =
             LockTable::new(LockLimits { escalation_row_count: 3, max_key_hash_count: 4, max_row_waiter_count: 64 });
         control.sessions.keys().for_each(|&session| locks.open_session(session));
-        Self { process: host.draw_process_id(), replica: Replica::new(control, accounts), locks }
+        Self {
+            host: host.clone(),
+            deferred_requests: Vec::new(),
+            process: host.draw_process_id(),
+            replica: Replica::new(control, accounts),
+            locks,
+        }
     }
 
     fn apply_record(&mut self, lsn: Lsn, record: &Record) {
@@ -83,22 +101,29 @@ impl PageServer {
         self.answer_waiters();
     }
 
-    fn handle_request(&mut self, request: Request, responder: Responder) {
+    fn handle_request(&mut self, request: PageRequest) {
+        if get_required_lsn(&request) > self.replica.control.lsn {
+            return self.deferred_requests.push(request);
+        }
         match request {
-            Request::Lock(lock) => {
+            // The model has checked that its history equals the log that this server applied.
+            PageRequest::Read(read, responder) => {
+                let model = self.host.world.model.borrow();
+                let accounts = read.keys.iter().map(|key| model.get_account_at(key, read.lsn));
+                responder
+                    .send(Ok(accounts.map(|account| account.map(|account| build_version(account, true))).collect()));
+            }
+            PageRequest::Lock(lock, responder) => {
                 if let Some(completion) = self.locks.acquire_locks(lock, responder) {
                     self.answer_request(completion);
                 }
             }
-            Request::Release(release) => {
+            PageRequest::Release(release, responder) => {
                 self.locks.release_locks(&release);
-                responder.send(Ok(Reply::Done));
+                responder.send(Ok(()));
             }
-            Request::HandOverRow(request) => {
-                self.locks.hand_over_row(request);
-                responder.send(Ok(Reply::Done));
-            }
-            _ => unreachable!("not a request for a page server"),
+            PageRequest::HandOverRow(request, _) => self.locks.hand_over_row(request),
+            _ => unreachable!("the simulated backends only read and lock by key"),
         }
         self.answer_waiters();
     }
@@ -107,11 +132,23 @@ impl PageServer {
         self.locks.take_completions().into_iter().for_each(|completion| self.answer_request(completion));
     }
 
-    fn answer_request(&self, Completion { token, request, result }: Completion<Responder>) {
-        let account = self.replica.accounts.get(&request.targets[0].key).cloned();
-        token.send(result.map(|grant| match grant.predecessor {
-            Some(predecessor) => Reply::HandedOver(grant.epochs[0].1, predecessor),
-            None => Reply::Locked(grant.epochs[0].1, account),
+    fn answer_request(&self, Completion { token, request, result }: Completion<Responder<LockReply>>) {
+        let read_target =
+            |target: &LockTarget| Some(build_version(self.replica.accounts.get(&target.key)?, target.returns_row));
+        token.send(result.map(|grant| LockReply {
+            epochs: grant.epochs,
+            applied_lsn: self.replica.control.lsn,
+            contention: grant.contention,
+            reservations: grant.reservations,
+            predecessor: grant.predecessor.as_ref().map(|predecessor| predecessor.transaction),
+            versions: match grant.predecessor {
+                Some(predecessor) => vec![Some(RowVersion { lsn: Lsn::MAX, row: predecessor.row })],
+                None => request.targets.iter().map(read_target).collect(),
+            },
         }));
     }
+}
+
+fn build_version((lsn, row): &Account, has_row: bool) -> RowVersion {
+    RowVersion { lsn: *lsn, row: if has_row { row.clone() } else { Bytes::new() } }
 }

@@ -68,14 +68,25 @@ impl Client {
         cache_bytes: u64,
         row_cache_bytes: u64,
     ) -> Result<Self> {
-        let row_cache =
-            (row_cache_bytes > 0).then(|| RowCacheWriter::create(row_cache_bytes).map(Arc::new)).transpose()?;
         let transport = Transport::new(config)?;
-        let log = LogClient::new(config, &transport);
         let column_store = ColumnStore::new(open_object_store(&config.object_store)?, cache_bytes);
         column_store.spawn_follower(MANIFEST_POLL_INTERVAL);
+        Self::connect_with_transport(config, name, &transport, column_store, row_cache_bytes).await
+    }
+
+    /// Like `connect_with_row_cache`, but does all I/O through `transport` and `column_store`, which may be simulated.
+    pub async fn connect_with_transport(
+        config: &ClusterConfig,
+        name: &str,
+        transport: &Transport,
+        column_store: ColumnStore,
+        row_cache_bytes: u64,
+    ) -> Result<Self> {
+        let row_cache =
+            (row_cache_bytes > 0).then(|| RowCacheWriter::create(row_cache_bytes).map(Arc::new)).transpose()?;
+        let log = LogClient::new(config, transport);
         let session = Arc::new(Session::open(log.clone(), name).await?);
-        let router = Arc::new(Router::new(config, &transport, log.clone(), DelayInjector::new(config, name)));
+        let router = Arc::new(Router::new(config, transport, log.clone(), DelayInjector::new(config, name)));
         let read_index = Arc::new(ReadIndex::new(log.clone(), router.clone(), row_cache.is_some()));
         let leases = Arc::new(Leases::new(log.clone(), session.clone()));
 

@@ -5,12 +5,13 @@
 //! be stale by the time a statement asks for locks. So is the row cache, whose changes arrive just before the reply.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
 use waterline_protocol::changed_keys::ChangedKeys;
 use waterline_protocol::log::ReadPosition;
@@ -30,15 +31,24 @@ pub(super) struct ReadIndex {
     log: Arc<LogClient>,
     router: Arc<Router>,
     /// The row cache's position, or `Lsn::MAX` without one.
-    cache_lsn: watch::Sender<Lsn>,
+    cache_lsn: AtomicU64,
+    /// Unlike a `watch` channel, this wakes its waiters in a reproducible order.
+    has_cache_advanced: Notify,
     waiters: Mutex<Vec<oneshot::Sender<Result<ReadPosition>>>>,
     has_waiters: Notify,
 }
 
 impl ReadIndex {
     pub fn new(log: Arc<LogClient>, router: Arc<Router>, has_row_cache: bool) -> Self {
-        let cache_lsn = watch::Sender::new(if has_row_cache { Lsn::ZERO } else { Lsn::MAX });
-        Self { log, router, cache_lsn, waiters: Mutex::default(), has_waiters: Notify::new() }
+        let cache_lsn = AtomicU64::new(if has_row_cache { 0 } else { Lsn::MAX.0 });
+        Self {
+            log,
+            router,
+            cache_lsn,
+            has_cache_advanced: Notify::new(),
+            waiters: Mutex::default(),
+            has_waiters: Notify::new(),
+        }
     }
 
     pub async fn fetch_position(&self) -> Result<ReadPosition> {
@@ -80,16 +90,26 @@ impl ReadIndex {
             let (position, changes) = feed.read_changes().await;
             self.router.delay_injector.inject_delay().await;
             writer.advance_to(&position, changes.as_ref().map(ChangedKeys::iter));
-            self.cache_lsn.send_replace(writer.cache.get_position());
+            self.cache_lsn.store(writer.cache.get_position().0, Ordering::SeqCst);
+            self.has_cache_advanced.notify_waiters();
             // A request that needs the routes reports the failure.
             let _ = self.router.advance_to(&position).await;
         }
     }
 
+    async fn wait_for_cache(&self, lsn: Lsn) {
+        loop {
+            let advance = self.has_cache_advanced.notified();
+            if self.cache_lsn.load(Ordering::SeqCst) >= lsn.0 {
+                return;
+            }
+            advance.await;
+        }
+    }
+
     async fn fetch_from_leader(&self) -> Result<ReadPosition> {
         let position = self.log.get_read_position().await?;
-        let mut cache_lsn = self.cache_lsn.subscribe();
-        while timeout(CHANGES_TIMEOUT, cache_lsn.wait_for(|&lsn| lsn >= position.lsn)).await.is_err() {
+        while timeout(CHANGES_TIMEOUT, self.wait_for_cache(position.lsn)).await.is_err() {
             // This finds the leader or fails, and its reply brings the deferred changes.
             self.log.get_read_position().await?;
         }

@@ -31,7 +31,7 @@ use self::feed::Feed;
 use self::filter::get_filtered_shards;
 use self::pacer::Pacer;
 use self::peers::Peers;
-use self::subscribers::Subscribers;
+pub use self::subscribers::Subscribers;
 use crate::consensus::DiskWrite;
 use crate::entry::{Checkpoint, append_encoded};
 use crate::node::{BatchId, LogNode};

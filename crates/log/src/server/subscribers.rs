@@ -15,7 +15,7 @@ use crate::node::LogNode;
 const SUBSCRIPTION_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub(super) struct Subscribers {
+pub struct Subscribers {
     /// With their expiry times.
     responders: Vec<(Instant, Responder<PositionWithChanges>)>,
     /// Every subscriber has the changes through this position.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::net::TcpStream;
 use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
@@ -24,12 +24,15 @@ pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
+type Connector = Arc<dyn Fn(&str) -> DuplexStream + Send + Sync>;
+
 /// The credentials with which a process makes and accepts connections.
 #[derive(Clone)]
 pub struct Transport {
     secret: Secret,
     tls: Option<(TlsConnector, TlsAcceptor)>,
     request_batching: RequestBatching,
+    connector: Option<Connector>,
 }
 
 impl Transport {
@@ -39,12 +42,24 @@ impl Transport {
             secret: config.credentials.cluster_secret.clone(),
             tls,
             request_batching: config.settings.request_batching,
+            connector: None,
         })
     }
 
     /// Returns a transport that is restricted to loopback.
     pub fn without_tls(secret: Secret) -> Self {
-        Self { secret, tls: None, request_batching: RequestBatching::Remote }
+        Self { secret, tls: None, request_batching: RequestBatching::Remote, connector: None }
+    }
+
+    /// Returns a transport for a simulated network. `connect` maps an address to a stream whose other end is passed to
+    /// [`serve_stream`](super::serve_stream), so there is no handshake.
+    pub fn with_connector(connect: impl Fn(&str) -> DuplexStream + Send + Sync + 'static) -> Self {
+        Self {
+            secret: Secret::generate(),
+            tls: None,
+            request_batching: RequestBatching::Remote,
+            connector: Some(Arc::new(connect)),
+        }
     }
 
     #[must_use]
@@ -69,6 +84,9 @@ impl Transport {
     }
 
     pub(super) async fn connect(&self, address: &str, service: &str) -> Result<(Box<dyn Stream>, FrameReader)> {
+        if let Some(connect) = &self.connector {
+            return Ok((Box::new(connect(address)), FrameReader::default()));
+        }
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         self.check_address(socket.peer_addr()?)?;

@@ -15,7 +15,7 @@ pub use frame::{MAX_FRAME_BYTES, Urgency};
 pub use handshake::{PROTOCOL_VERSION, Transport, is_loopback_address};
 pub use peer::{Peer, ReplyStream};
 pub use server::UntypedResponder;
-pub use server::{Listener, ReplyBatch, Responder};
+pub use server::{Listener, ReplyBatch, Responder, serve_stream};
 #[doc(hidden)]
 pub use stream_listener::{AcceptedStream, StreamListener};
 

@@ -1,11 +1,12 @@
 //! The calling side of a connection.
 
+use std::collections::HashMap;
 use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
@@ -37,11 +38,12 @@ struct Connection {
     calls: Mutex<PendingCalls>,
 }
 
+/// The fixed hasher makes calls fail in a reproducible order.
 #[derive(Default)]
 struct PendingCalls {
     last_id: u64,
-    senders: HashMap<u64, oneshot::Sender<Bytes>>,
-    stream_senders: HashMap<u64, mpsc::UnboundedSender<Bytes>>,
+    senders: HashMap<u64, oneshot::Sender<Bytes>, FixedState>,
+    stream_senders: HashMap<u64, mpsc::UnboundedSender<Bytes>, FixedState>,
     failure: Option<Error>,
 }
 

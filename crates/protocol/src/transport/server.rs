@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::io::DuplexStream;
 use tokio::net::{TcpListener, TcpStream};
 use waterline_types::{Error, Result, error};
 
-use super::frame::{MAX_FRAME_BYTES, OutputQueue, Urgency};
-use super::handshake::HANDSHAKE_TIMEOUT;
+use super::frame::{FrameReader, MAX_FRAME_BYTES, OutputQueue, Urgency};
+use super::handshake::{HANDSHAKE_TIMEOUT, Stream};
 use super::{Service, Transport};
 
 /// The request id of a message that expects no reply.
@@ -136,9 +137,22 @@ impl Listener {
 }
 
 async fn serve_connection<S: Service>(transport: &Transport, socket: TcpStream, handler: &impl Fn(S)) -> Result<()> {
-    let (stream, mut reader) = tokio::time::timeout(HANDSHAKE_TIMEOUT, transport.accept(socket, S::NAME))
+    let (stream, reader) = tokio::time::timeout(HANDSHAKE_TIMEOUT, transport.accept(socket, S::NAME))
         .await
         .map_err(|_| error!(Unavailable, "handshake timed out"))??;
+    serve_frames(stream, reader, handler).await
+}
+
+/// Serves one connection of [`Transport::with_connector`], as [`Listener::serve`] does.
+pub async fn serve_stream<S: Service>(stream: DuplexStream, handler: impl Fn(S)) -> Result<()> {
+    serve_frames(Box::new(stream), FrameReader::default(), &handler).await
+}
+
+async fn serve_frames<S: Service>(
+    stream: Box<dyn Stream>,
+    mut reader: FrameReader,
+    handler: &impl Fn(S),
+) -> Result<()> {
     let (mut input, output_stream) = tokio::io::split(stream);
     let output = Arc::new(OutputQueue::default());
     let read_requests = async {

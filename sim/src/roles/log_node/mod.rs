@@ -1,23 +1,31 @@
 //! The production [`LogNode`] on a simulated disk.
 
+mod client_requests;
+
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use futures::StreamExt;
+use waterline_log::Subscribers;
 use waterline_log::consensus::{ConsensusOptions, TICK_MS};
 use waterline_log::node::{
     BatchId, CoordinatorOptions, DiskBudget, FeedEvent, LeaderWork, LogNode, NodeOptions, PageServerSite,
 };
 use waterline_protocol::batch::PlainBatch;
-use waterline_types::{Lsn, NodeName, error};
+use waterline_protocol::log::{LeaderPosition, Receipt};
+use waterline_types::{ControlState, Lsn, NodeName, Result, error};
 
-use crate::PlantedFault;
+use crate::clock::run_at_time;
 use crate::disk::Disk;
 use crate::message::{Reply, Request};
 use crate::world::{Host, Inbox, Responder};
+use crate::{PlantedFault, Scenario};
 
 const MAX_FETCH_RECORD_COUNT: usize = 200;
+
+type ReceiptCallback = Box<dyn FnOnce(Result<Receipt>)>;
+type ReadCallback = Box<dyn FnOnce(Result<(&ControlState, LeaderPosition)>)>;
 
 #[derive(Clone)]
 pub struct LogSettings {
@@ -29,7 +37,10 @@ pub struct LogSettings {
 
 pub struct LogProcess {
     host: Host,
-    pub node: LogNode<Responder, Responder>,
+    pub node: LogNode<ReceiptCallback, ReadCallback>,
+    subscribers: Subscribers,
+    /// Their clients ask the followers for the confirmation.
+    unconfirmed_reads: Vec<ReadCallback>,
     disk: Arc<Disk>,
     disk_budget: DiskBudget,
     is_syncing: bool,
@@ -60,8 +71,16 @@ pub fn start_log_node(
     };
     let node = LogNode::new(options, disk.recover_log(), disk.clone());
     let (disk_budget, max_sync_ms) = (settings.disk_budget, settings.max_sync_ms);
-    let process =
-        LogProcess { host: host.clone(), node, disk, disk_budget, is_syncing: false, waiting_fetches: Vec::new() };
+    let process = LogProcess {
+        host: host.clone(),
+        node,
+        subscribers: Subscribers::default(),
+        unconfirmed_reads: Vec::new(),
+        disk,
+        disk_budget,
+        is_syncing: false,
+        waiting_fetches: Vec::new(),
+    };
     let process = Rc::new(RefCell::new(process));
     let (ticked, served, ticking_host) = (process.clone(), process.clone(), host.clone());
     host.spawn_task(async move {
@@ -73,14 +92,26 @@ pub fn start_log_node(
     });
     host.spawn_task(async move {
         while let Some((request, responder)) = inbox.next().await {
-            served.borrow_mut().handle_request(request, responder);
-            // The real driver takes output once per batch of events.
-            if served.borrow().host.world.draw_chance(0.9) {
-                process_output(&served, max_sync_ms);
+            if let Request::Connect(stream) = request {
+                let process = served.clone();
+                served.borrow().host.accept_connection(stream, responder, move |request| {
+                    process.borrow_mut().handle_client_request(request);
+                    finish_event(&process, max_sync_ms);
+                });
+            } else {
+                served.borrow_mut().handle_request(request, responder);
+                finish_event(&served, max_sync_ms);
             }
         }
     });
     process
+}
+
+/// The real driver takes output once per batch of events.
+fn finish_event(process: &Rc<RefCell<LogProcess>>, max_sync_ms: u64) {
+    if process.borrow().host.world.draw_chance(0.9) {
+        process_output(process, max_sync_ms);
+    }
 }
 
 /// Carries out the node's output, and starts a sync if the disk is idle.
@@ -100,7 +131,8 @@ fn process_output(shared_process: &Rc<RefCell<LogProcess>>, max_sync_ms: u64) {
     }
     let (host, shared_process) = (process.host.clone(), shared_process.clone());
     process.host.spawn_task(async move {
-        let max_sync_ms = if host.world.draw_chance(0.002) { 1500 } else { max_sync_ms };
+        let is_stalled = host.world.scenario == Scenario::Faults && host.world.draw_chance(0.002);
+        let max_sync_ms = if is_stalled { 1500 } else { max_sync_ms };
         host.sleep_ms(host.world.draw_number(0..max_sync_ms + 1)).await;
         shared_process.borrow_mut().finish_sync(write_count);
         process_output(&shared_process, max_sync_ms.min(50));
@@ -140,15 +172,12 @@ impl LogProcess {
             Request::Replicate(envelope) => {
                 node.receive(envelope).unwrap_or_else(|cause| panic!("lost record: {cause}"))
             }
-            Request::Submit(record, attempt) => node.submit(responder, record, attempt),
-            Request::GetLayout => node.request_read(responder),
-            Request::GetPosition => {
-                let (position, quorum) = node.get_leader_position();
-                responder.send(Ok(Reply::Position(position.lsn, quorum)));
+            Request::Submit(record, attempt) => {
+                node.submit(Box::new(|result| responder.send(result.map(Reply::Receipt))), record, attempt);
             }
-            Request::GetTerm => responder.send(Ok(Reply::Term(node.get_consensus().get_term_report()))),
-            Request::FollowChanges(after) => responder.send(node.get_recent_changes(after).map(Reply::Changes)),
-            Request::SessionHeartbeat(session) => responder.send(node.renew_session(session).map(|_| Reply::Done)),
+            Request::GetLayout => node.request_read(Box::new(|result| {
+                responder.send(result.map(|(state, _)| Reply::Layout(state.lsn, Rc::new(state.layout.clone()))));
+            })),
             Request::NodeHeartbeat(heartbeat) => responder.send(node.record_heartbeat(heartbeat).map(|_| Reply::Done)),
             Request::ChangeMembership(change) => responder.send(node.change_membership(&change).map(|()| Reply::Done)),
             Request::HandOver(name) => responder.send(node.hand_over(&name).map(|()| Reply::Done)),
@@ -182,12 +211,14 @@ impl LogProcess {
             }
             drop(self.host.send_request(&to, Request::Replicate(envelope)));
         }
-        output.receipts.into_iter().for_each(|(responder, result)| responder.send(result.map(Reply::Receipt)));
-        output.failed_reads.into_iter().for_each(|(responder, error)| responder.send(Err(error)));
-        let state = self.node.get_state();
-        for responder in output.confirmed_reads {
-            responder.send(Ok(Reply::Layout(state.lsn, Rc::new(state.layout.clone()))));
-        }
+        run_at_time(world.get_now_us(), || self.subscribers.publish_changes(&mut self.node));
+        output.receipts.into_iter().for_each(|(callback, result)| callback(result));
+        output.failed_reads.into_iter().for_each(|(callback, error)| callback(Err(error)));
+        let leadership = if self.unconfirmed_reads.is_empty() { Ok(()) } else { self.node.check_leadership() };
+        let node = &self.node;
+        let read_state = || (node.get_state(), node.get_leader_position());
+        output.confirmed_reads.into_iter().for_each(|callback| callback(Ok(read_state())));
+        self.unconfirmed_reads.drain(..).for_each(|callback| callback(leadership.clone().map(|()| read_state())));
         self.answer_fetches();
         output.plain_batches
     }

@@ -1,0 +1,140 @@
+//! Random READ COMMITTED transactions, through the calls that the PostgreSQL extension makes.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use waterline_client::request::FirstRead;
+use waterline_client::{Channel, Client, LockMode, Origin, Row, Snapshot, Transaction, WaitPolicy};
+use waterline_types::{ColumnMask, Lsn, Result, error};
+
+use super::gateway::SimulatedGateway;
+use crate::model::{Attempt, Read, ReadKind, TABLE, encode_key, encode_row};
+use crate::world::World;
+use crate::{PlantedFault, Scenario};
+
+const ACCOUNT_COUNT: u64 = 24;
+/// Keys are locked in ascending order, so this one is last.
+const HOT_ACCOUNT: u64 = ACCOUNT_COUNT - 1;
+const TRANSACTION_TIMEOUT: Duration = Duration::from_millis(600);
+
+pub struct Backend<'a> {
+    world: &'a World,
+    transaction: Transaction<SimulatedGateway>,
+    attempt: Attempt,
+    has_position: bool,
+}
+
+impl<'a> Backend<'a> {
+    pub fn new(world: &'a World, client: &Client) -> Self {
+        let gateway = SimulatedGateway {
+            channel: Channel::new(client.clone(), tokio::runtime::Handle::current()),
+            uses_intents: false,
+            skips_epoch_confirmation: world.planted_fault == Some(PlantedFault::ReadFromDeposedOwner),
+        };
+        Self { world, transaction: Transaction::new(gateway), attempt: Attempt::default(), has_position: false }
+    }
+
+    pub async fn run_transactions(mut self) {
+        let world = self.world;
+        loop {
+            let max_delay_ms = if world.scenario == Scenario::HotRow { 2 } else { 60 };
+            tokio::time::sleep(Duration::from_millis(world.draw_number(1..max_delay_ms))).await;
+            self.attempt = Attempt { start_lsn: world.model.borrow().get_lsn(), ..Attempt::default() };
+            self.has_position = false;
+            // The timeout cancels the transaction at any point, its commit included.
+            let result = tokio::time::timeout(TRANSACTION_TIMEOUT, self.run_transaction()).await;
+            let result = result.unwrap_or_else(|_| Err(error!(OutcomeUnknown, "timeout of {TRANSACTION_TIMEOUT:?}")));
+            world.model.borrow_mut().check_outcome(&self.attempt, &result);
+            if result.is_err() {
+                self.transaction.rollback().await.expect("a rollback continues in the background");
+            }
+        }
+    }
+
+    async fn run_transaction(&mut self) -> Result<Option<Lsn>> {
+        let world = self.world;
+        let is_hot_row = world.scenario == Scenario::HotRow;
+        if world.draw_chance(0.5) {
+            self.has_position = self.transaction.begin_speculation().is_some();
+        } else if is_hot_row || world.draw_chance(0.3) {
+            self.transaction.speculate_without_cache().await?;
+        }
+        if is_hot_row {
+            self.change_account(&encode_key(HOT_ACCOUNT), false).await?;
+        } else {
+            self.run_random_statements().await?;
+        }
+        self.transaction.get_storage_mut().uses_intents = !is_hot_row && world.draw_chance(0.2);
+        world.model.borrow_mut().register_commit(&self.attempt);
+        self.transaction.commit(Lsn::MAX).await
+    }
+
+    async fn run_random_statements(&mut self) -> Result<()> {
+        let world = self.world;
+        let draw_key = || encode_key(world.draw_number(0..ACCOUNT_COUNT));
+        let mut keys: BTreeSet<Bytes> = (0..world.draw_number(1..4)).map(|_| draw_key()).collect();
+        keys.extend(world.draw_chance(0.5).then(|| encode_key(HOT_ACCOUNT)));
+        for key in &keys {
+            match world.draw_number(0..20) {
+                0..5 => self.read_account(key).await?,
+                5..8 => drop(self.lock_account(key, LockMode::Update).await?),
+                8 => self.insert_account(key).await?,
+                number => self.change_account(key, number == 9).await?,
+            }
+            if self.transaction.is_speculating() && world.draw_chance(0.15) {
+                self.transaction.validate_speculation().await?;
+                world.model.borrow_mut().count_event("validations before the commit");
+            }
+            // Outside a speculation, the user sees each result at once.
+            if !self.transaction.is_speculating() {
+                world.model.borrow().check_visible_reads(&self.attempt);
+            }
+        }
+        if world.draw_chance(0.1) { Err(error!(Canceled, "rolled back")) } else { Ok(()) }
+    }
+
+    fn record_read(&mut self, key: &Bytes, row: Option<&Row>, kind: ReadKind) {
+        self.attempt.reads.push(Read { key: key.clone(), row: row.map(|row| row.row.clone()), kind });
+    }
+
+    fn create_row(&mut self) -> Bytes {
+        let row = encode_row(self.world.draw_number(0..u64::MAX));
+        self.attempt.first_row.get_or_insert_with(|| row.clone());
+        row
+    }
+
+    async fn read_account(&mut self, key: &Bytes) -> Result<()> {
+        if !std::mem::replace(&mut self.has_position, true) {
+            let read = FirstRead::Keys(TABLE, vec![key.clone()]);
+            self.transaction.fetch_position_for_read(read, ColumnMask::ALL).await?;
+        }
+        let snapshot = Snapshot::at(self.transaction.get_next_snapshot_lsn().await?);
+        let row = self.transaction.get(TABLE, key, snapshot).await?;
+        let kind = if self.transaction.is_reading_cache() { ReadKind::Cached } else { ReadKind::Snapshot };
+        self.record_read(key, row.as_ref(), kind);
+        Ok(())
+    }
+
+    async fn lock_account(&mut self, key: &Bytes, mode: LockMode) -> Result<Option<Row>> {
+        let row = self.transaction.lock(TABLE, key, mode, WaitPolicy::Block, false).await?;
+        let is_handed_over = row.as_ref().is_some_and(|row| row.origin == Origin::Committed(Lsn::MAX));
+        self.record_read(key, row.as_ref(), if is_handed_over { ReadKind::HandedOver } else { ReadKind::Locked });
+        Ok(row)
+    }
+
+    /// Inserts without a lock, which defers the check for a duplicate.
+    async fn insert_account(&mut self, key: &Bytes) -> Result<()> {
+        let row = self.create_row();
+        self.transaction.insert(TABLE, key, &row, 0).await
+    }
+
+    async fn change_account(&mut self, key: &Bytes, is_deletion: bool) -> Result<()> {
+        let mode = if is_deletion { LockMode::InsertOrDelete } else { LockMode::NoKeyUpdate };
+        let Some(Row { origin, .. }) = self.lock_account(key, mode).await? else {
+            return self.insert_account(key).await;
+        };
+        let row = (!is_deletion).then(|| self.create_row());
+        self.transaction.update(TABLE, key, origin, row.as_ref(), 0)
+    }
+}

@@ -1,0 +1,61 @@
+//! The requests of the production client. A planted fault of the client is a change to one of these messages.
+
+use waterline_log::node::Attempt;
+use waterline_protocol::log::{LogRequest, ReadQuorum, Receipt};
+use waterline_protocol::transport::Responder;
+use waterline_types::Record;
+
+use super::{LogProcess, ReadCallback};
+use crate::PlantedFault;
+use crate::clock::run_at_time;
+
+impl LogProcess {
+    pub(super) fn handle_client_request(&mut self, request: LogRequest) {
+        let world = &self.host.world;
+        let node = &mut self.node;
+        match request {
+            LogRequest::Submit(request, responder) => self.submit_record(request.0, Attempt::Repeated, responder),
+            LogRequest::SubmitOnce(request, responder) => self.submit_record(request.0, Attempt::First, responder),
+            LogRequest::GetReadPosition(_, responder) => {
+                node.request_read(Box::new(|result| responder.send(result.map(|(state, _)| state.into()))));
+            }
+            LogRequest::GetLayout(_, responder) => {
+                node.request_read(Box::new(|result| responder.send(result.map(|(state, _)| state.layout.clone()))));
+            }
+            LogRequest::GetLeaderPosition(request, responder) => {
+                let skips_quorum = world.planted_fault == Some(PlantedFault::ReadFromDeposedLeader);
+                let plant_fault =
+                    move |quorum| if skips_quorum { ReadQuorum { required_count: 0, ..quorum } } else { quorum };
+                let callback: ReadCallback = Box::new(move |result| {
+                    responder.send(result.map(|(_, (position, quorum))| (position, quorum.map(plant_fault))));
+                });
+                if request.is_read_index {
+                    node.request_read(callback);
+                } else {
+                    world.model.borrow_mut().count_event("positions without a read index");
+                    self.unconfirmed_reads.push(callback);
+                }
+            }
+            LogRequest::FollowChanges(request, responder) => {
+                let skips_changes = world.planted_fault == Some(PlantedFault::IgnoreLostChanges);
+                let after = if skips_changes { node.get_state().lsn } else { request.after };
+                run_at_time(world.get_now_us(), || self.subscribers.add_subscriber(node, after, responder));
+            }
+            LogRequest::GetTerm(_, responder) => responder.send(Ok(node.get_consensus().get_term_report())),
+            LogRequest::SessionHeartbeat(heartbeat, responder) => responder.send(node.renew_session(heartbeat.0)),
+            LogRequest::GetLogStatus(_, responder) => responder.send(Ok(node.get_status())),
+            _ => unreachable!("not a request of a simulated client"),
+        }
+    }
+
+    fn submit_record(&mut self, mut record: Record, attempt: Attempt, responder: Responder<Receipt>) {
+        match (&mut record, self.host.world.planted_fault) {
+            (Record::Commit(commit), Some(PlantedFault::IgnorePredecessor)) => commit.predecessor = None,
+            (Record::Commit(commit), Some(PlantedFault::OmitCachedRead)) => {
+                commit.footprint.iter_mut().for_each(|footprint| footprint.cached_reads = None);
+            }
+            _ => {}
+        }
+        self.node.submit(Box::new(|result| responder.send(result)), record, attempt);
+    }
+}
