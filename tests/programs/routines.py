@@ -13,6 +13,8 @@ BREAKPOINT = "/*+ PERFORM replay.break_at_statement(trace);*/"
 SNAPSHOT_EVENT = "/*+ RAISE NOTICE 'replay snapshot'; */"
 END_EVENT = "/*+ RAISE NOTICE 'replay end';*/"
 APPEND_RESULT = f" trace := concat(trace, x, ',');{BREAKPOINT}"
+# The checker must know of these errors even if a later one discards the trace.
+REPORT_ROLLBACK_ERROR = "IF SQLSTATE LIKE '40%' THEN RAISE NOTICE 'E%', SQLSTATE; END IF;"
 CONDITIONS = (
     *("unique_violation", "integrity_constraint_violation", "raise_exception OR lock_not_available"),
     *("assert_failure", "OTHERS", "OTHERS"),
@@ -83,7 +85,7 @@ class RoutineGrammar:
         handler = self.generate_block(scope, 2) if self.chooser.random() < 0.6 else ""
         return (
             f"BEGIN{BREAKPOINT}{body}\n  EXCEPTION WHEN {self.chooser.choose_option('condition', CONDITIONS)} THEN "
-            f"trace := concat(trace, 'E', SQLSTATE, ',');{BREAKPOINT}{handler}\n  END;"
+            f"{REPORT_ROLLBACK_ERROR} trace := concat(trace, 'E', SQLSTATE, ',');{BREAKPOINT}{handler}\n  END;"
         )
 
     def generate_row_source(self) -> str:
