@@ -124,3 +124,29 @@ def test_analyze_beside_ddl_leaves_equal_catalogs(shared_cluster: Cluster, state
             assert statement.startswith(result)
             expected = ",0,0" if result == "DROP TABLE" else "t,1,0"
             assert [first.run(state_query), second.run(state_query)] == [expected] * 2
+
+
+def test_grant_beside_an_uncommitted_first_index_keeps_it_in_use(shared_cluster: Cluster):
+    with open_sessions(shared_cluster, 0, 1) as (first, second):
+        first.run_checked("CREATE TABLE codes AS SELECT 1 AS code")
+        first.run_checked("BEGIN; CREATE UNIQUE INDEX ON codes (code)")
+        second.run_checked("GRANT SELECT ON codes TO PUBLIC")
+        first.run_checked("COMMIT")
+        assert [session.run("INSERT INTO codes VALUES (1)") for session in (first, second)] == ["23505"] * 2
+
+
+def test_concurrent_detach_waits_for_a_statement_on_another_node(shared_cluster: Cluster):
+    with open_sessions(shared_cluster, 0, 1, 1) as (admin, writer, blocker):
+        admin.run_checked("""CREATE TABLE events (month int) PARTITION BY LIST (month);
+            CREATE TABLE events_1 PARTITION OF events FOR VALUES IN (1);
+            CREATE TABLE events_2 PARTITION OF events FOR VALUES IN (2)""")
+        blocker.run_checked("BEGIN; SELECT pg_advisory_xact_lock(2)")
+        insert = writer.start_blocked("""INSERT INTO events
+            SELECT month FROM generate_series(1, 2) AS month WHERE pg_advisory_xact_lock(month) IS NOT NULL""")
+        detach = admin.start_blocked("ALTER TABLE events DETACH PARTITION events_2 CONCURRENTLY")
+        blocker.run_checked("COMMIT")
+        assert [get_summary(detach), admin.run("TABLE events_2"), get_summary(insert)] == [
+            "ALTER TABLE",
+            "2",
+            "INSERT 0 2",
+        ]

@@ -6,6 +6,7 @@ import pytest
 from psycopg import errors
 
 from harness import Cluster
+from harness.sessions import open_sessions
 
 
 def fetch_value(connection, sql: str):
@@ -73,3 +74,23 @@ def test_values_are_not_repeated_after_a_crash(cluster: Cluster):
     cluster.kill_node("compute-0")
     cluster.restart_node("compute-0")
     assert cluster.query("SELECT nextval('durable')")[0][0] > last_value
+
+
+def test_reader_of_an_older_state_does_not_rewind_an_altered_sequence(shared_cluster: Cluster):
+    """An event trigger stops ALTER SEQUENCE between its refresh of the local page and PostgreSQL's read of it."""
+    with open_sessions(shared_cluster, 0, 0, 0) as (admin, reader, blocker):
+        admin.run_checked("""CREATE SEQUENCE numbers; CREATE SEQUENCE other;
+            CREATE FUNCTION wait_for_lock() RETURNS event_trigger LANGUAGE plpgsql
+                AS 'BEGIN PERFORM pg_advisory_xact_lock(2); END';
+            CREATE EVENT TRIGGER delay ON ddl_command_start WHEN tag IN ('ALTER SEQUENCE')
+                EXECUTE FUNCTION wait_for_lock()""")
+        blocker.run_checked("SELECT pg_advisory_lock(1), pg_advisory_lock(2)")
+        query = reader.start_blocked(
+            "SELECT pg_get_sequence_data('other'), pg_advisory_xact_lock(1), pg_get_sequence_data('numbers')"
+        )
+        assert admin.run("SELECT nextval('numbers')") == "1"
+        change = admin.start_blocked("ALTER SEQUENCE numbers MAXVALUE 1000; DROP EVENT TRIGGER delay")
+        for key, request in enumerate((query, change), 1):
+            blocker.run_checked(f"SELECT pg_advisory_unlock({key})")
+            assert request.result().sqlstate is None
+        assert admin.run("SELECT nextval('numbers')") == "2"

@@ -125,17 +125,17 @@ def test_log_rejects_the_commit_of_a_live_node_that_missed_a_change(cluster: Clu
     cluster.query(CATALOG_OBJECTS)
     [launcher_pid] = find_pids(cluster, "backend_type = 'waterline catalog launcher'")
     with open_sessions(cluster, 0, 1) as (first, second):
-        second.run_checked("SET ROLE cashier")
-        first.run_checked("BEGIN; LOCK TABLE public.lines")
+        first.run_checked("BEGIN; ALTER DOMAIN public.quantity ADD CHECK (VALUE > 0)")
         [peer_pid] = find_pids(cluster, "usename = 'pg_waterline_peer' AND state = 'idle in transaction'")
         cluster.query(f"SELECT pg_terminate_backend({peer_pid}, 10000)", compute_index=1)
+        second.run_checked("BEGIN; INSERT INTO public.lines VALUES (-1)")
         os.kill(launcher_pid, signal.SIGSTOP)
         try:
-            first.run_checked("REVOKE INSERT ON public.payouts FROM cashier; COMMIT")
-            assert second.run("BEGIN; INSERT INTO public.payouts VALUES (2); COMMIT") == "40001"
+            first.run_checked("COMMIT")
+            assert second.run("COMMIT") == "40001"
         finally:
             os.kill(launcher_pid, signal.SIGCONT)
-    assert cluster.query("TABLE payouts") == [(1,)]
+    assert cluster.query("TABLE lines") == []
 
 
 def test_unrelated_changes_abort_no_transaction(cluster: Cluster):
@@ -171,3 +171,15 @@ def test_unrelated_changes_abort_no_transaction(cluster: Cluster):
         change_run.result()
         long_writer.execute("COMMIT")
     assert cluster.query("SELECT count(*) FROM orders") == [(commit_count + 1,)]
+
+
+def test_long_migration_aborts_no_unrelated_transaction_on_a_restarted_node(cluster: Cluster):
+    cluster.query("CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE other (id int)")
+    with cluster.connect_postgres(0) as migrator:
+        migrator.execute("BEGIN; CREATE INDEX other_id ON other (id)")
+        cluster.restart_node("compute-1")
+        with cluster.connect_postgres(1) as writer:
+            writer.execute("BEGIN; INSERT INTO orders VALUES (1)")
+            migrator.execute("COMMIT")
+            writer.execute("COMMIT")
+    assert cluster.query("SELECT id, 'other_id'::regclass::text FROM orders", compute_index=1) == [(1, "other_id")]

@@ -71,6 +71,7 @@ unsafe fn apply_to_catalog(changes: &[RowChange], new_sequences: &mut Vec<Oid>) 
             (catalog::CLASS, Some(&old_tuple)) if catalog.get_object_oid(tuple) < FIRST_USER_OID => {
                 keep_local_columns(get_form(old_tuple), get_form(tuple));
             }
+            (catalog::CLASS, Some(&old_tuple)) => keep_hint_flags(get_form(old_tuple), get_form(tuple)),
             (catalog::DATABASE, Some(&old_tuple)) => {
                 let (old, new) = (get_form::<FormData_pg_database>(old_tuple), get_form::<FormData_pg_database>(tuple));
                 (new.datfrozenxid, new.datminmxid) = (old.datfrozenxid, old.datminmxid);
@@ -90,6 +91,14 @@ unsafe fn apply_to_catalog(changes: &[RowChange], new_sequences: &mut Vec<Oid>) 
     let indexes = pg_sys::CatalogOpenIndexes(catalog.relation.0);
     new_tuples.into_iter().for_each(|tuple| pg_sys::CatalogTupleInsertWithInfo(catalog.relation.0, tuple, indexes));
     pg_sys::CatalogCloseIndexes(indexes);
+}
+
+/// An open local transaction may rely on these flags without having replaced the row: CREATE INDEX sets one in place,
+/// and does not exclude GRANT. A flag that is set needlessly is harmless.
+fn keep_hint_flags(old: &FormData_pg_class, new: &mut FormData_pg_class) {
+    new.relhasindex |= old.relhasindex;
+    new.relhasrules |= old.relhasrules;
+    new.relhastriggers |= old.relhastriggers;
 }
 
 /// Only the privileges of a system relation are replicated, and they follow the fixed-width columns.

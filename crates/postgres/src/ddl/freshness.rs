@@ -6,6 +6,7 @@
 //! - A confirmation is also a lease. DDL that skipped a node returns only after the lease has expired, and a node without
 //!   a lease catches up before it parses a statement. So those checks rarely fail, and names resolve as on other nodes.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicI64, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
@@ -13,17 +14,25 @@ use pgrx::{pg_guard, pg_sys};
 use waterline_client::gateway::block_on;
 use waterline_types::Lsn;
 
+use super::catalog::FIRST_USER_OID;
 use super::launcher::{describe_process, wait_for_latch};
+use super::nodes;
 use super::progress::is_blocking_applier;
 use super::shared::{get_progress_variable, get_state, get_transaction_starts};
 use super::store::try_run_separately;
 use crate::error::Report;
+use crate::ffi::iter_oids;
+use crate::local::BackendLocal;
+use crate::snapshot;
 
-pub const LEASE_DURATION: Duration = Duration::from_millis(500);
+const LEASE_DURATION: Duration = Duration::from_millis(500);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
 const POLL_INTERVAL_MS: i64 = 20;
 /// A node that cannot reach storage still runs the statements that need none, such as ROLLBACK.
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Whether the node had its lease when the client's message arrived.
+static HAS_LEASE: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(true));
 
 /// All zeros is the initial state.
 pub struct Freshness {
@@ -147,13 +156,32 @@ pub fn get_transaction_catalog_lsn() -> Lsn {
 /// Must run before a client's message is processed. Raises no error.
 #[inline]
 pub unsafe fn wait_for_catalog_lease() {
-    if !get_state().freshness.has_lease() {
-        wait_for_renewal();
+    HAS_LEASE.set(get_state().freshness.has_lease() || wait_for_renewal());
+}
+
+/// Must run when a query starts. Without a lease, one that uses any permanent object asks the log first.
+#[inline]
+pub unsafe fn check_lease(statement: &pg_sys::PlannedStmt) {
+    let is_permanent = |oid: pg_sys::Oid| {
+        oid.to_u32() >= FIRST_USER_OID && !pg_sys::isAnyTempNamespace(pg_sys::get_rel_namespace(oid))
+    };
+    if !HAS_LEASE.get() && (!statement.invalItems.is_null() || iter_oids(statement.relationOids).any(is_permanent)) {
+        snapshot::fetch_newest_lsn();
+        check_statement_catalog();
+        HAS_LEASE.set(true);
     }
 }
 
+/// Must run between the commit of a change and its acknowledgement. `current_nodes` have confirmed the change.
+pub unsafe fn wait_for_lease_expiry(current_nodes: &[String]) {
+    if !nodes::list_other_nodes().is_ok_and(|nodes| nodes.iter().all(|node| current_nodes.contains(&node.name))) {
+        std::thread::sleep(LEASE_DURATION);
+    }
+}
+
+/// Returns whether the lease was renewed.
 #[cold]
-unsafe fn wait_for_renewal() {
+unsafe fn wait_for_renewal() -> bool {
     let freshness = &get_state().freshness;
     let new_deadline_ms = get_uptime_ms() + RENEWAL_TIMEOUT.as_millis() as u64;
     let earlier_deadline_ms = freshness.renewal_deadline_ms.compare_exchange(0, new_deadline_ms, SeqCst, SeqCst).err();
@@ -161,6 +189,7 @@ unsafe fn wait_for_renewal() {
     let deadline_ms = earlier_deadline_ms.unwrap_or(new_deadline_ms);
     wait_for_launcher(|| freshness.has_lease() || get_uptime_ms() >= deadline_ms || is_blocking_applier());
     pg_sys::InterruptHoldoffCount -= 1;
+    freshness.has_lease()
 }
 
 /// Must run after a statement has its read position. Fails if its privileges and its plan may come from a catalog that

@@ -125,7 +125,7 @@ impl Launcher {
         let is_check_due = has_schema_changed || self.last_membership_check.elapsed() > MEMBERSHIP_CHECK_INTERVAL;
         let membership_result = if is_check_due { self.check_membership() } else { Ok(()) };
         if has_schema_changed {
-            apply_control_state(position.lsn)?;
+            apply_control_state()?;
         }
         // Entries with only statistics do not show in the schema position.
         let may_lack_statistics = state.awaited_version.load(Ordering::SeqCst) > state.get_visible_version()
@@ -251,12 +251,9 @@ impl Launcher {
     }
 }
 
-/// Discards the sequence ranges that were reset at or below `lsn`, and records the last change that this node missed.
-unsafe fn apply_control_state(lsn: Lsn) -> Result<()> {
-    let control = try_run_separately(|storage| block_on(storage.fetch_control_state()))?;
-    if control.lsn < lsn {
-        return Err(error!(Unavailable, "the control state at LSN {} is older than the position {lsn}", control.lsn));
-    }
+/// Discards the sequence ranges that were reset, and records the last change that this node missed.
+unsafe fn apply_control_state() -> Result<()> {
+    let control = try_run_separately(store::fetch_current_control_state)?;
     let state = get_state();
     control.sequence_resets.iter().for_each(|(&id, &lsn)| state.sequence_ranges.discard_range(id, lsn));
     let own_name = nodes::get_own_name();

@@ -59,7 +59,9 @@ use waterline_types::Lsn;
 
 pub use self::dependencies::lock_stored_types;
 pub use self::fence::{fence_writers, get_wait_policy};
-pub use self::freshness::{check_statement_catalog, get_transaction_catalog_lsn, wait_for_catalog_lease};
+pub use self::freshness::{
+    check_lease, check_statement_catalog, get_transaction_catalog_lsn, wait_for_catalog_lease, wait_for_lease_expiry,
+};
 pub use self::launcher::{describe_process, wait_for_latch};
 pub use self::past::exists_at;
 pub use self::peer_session::serve_peer;

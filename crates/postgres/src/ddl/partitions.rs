@@ -9,6 +9,8 @@
 use pgrx::pg_sys::{self, AlterTableType, Oid};
 
 use super::catalog::OpenRelation;
+use super::locks::HeldLock;
+use super::peers;
 use super::statements::find_shared_relation;
 use super::type_changes::rewrite_table;
 use crate::ffi::{call_guarded, get_attributes, iter_oids, iter_pointers};
@@ -103,5 +105,18 @@ pub unsafe fn rewrite_attached_tables(statement: &pg_sys::AlterTableStmt) {
             drop(table);
             rewrite_table(oid);
         }
+    }
+}
+
+/// DETACH PARTITION CONCURRENTLY has waited only for the local statements that may still route rows to the partition.
+pub unsafe fn wait_for_users_of_parent(statement: &pg_sys::AlterTableStmt) {
+    let is_concurrent_detach = |command: *mut pg_sys::AlterTableCmd| match (*command).subtype {
+        AlterTableType::AT_DetachPartition => (*(*command).def.cast::<pg_sys::PartitionCmd>()).concurrent,
+        subtype => subtype == AlterTableType::AT_DetachPartitionFinalize,
+    };
+    if iter_pointers(statement.cmds).any(is_concurrent_detach)
+        && let Some(parent) = find_shared_relation(statement.relation)
+    {
+        peers::acquire_locks(&[HeldLock::for_barrier(parent)]);
     }
 }

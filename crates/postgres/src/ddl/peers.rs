@@ -15,7 +15,6 @@ use waterline_types::record::CatalogChange;
 use waterline_types::{Lsn, SequenceId};
 
 use super::catalog::to_string;
-use super::freshness::LEASE_DURATION;
 use super::libpq::{Failure, PeerConnection};
 use super::locks::HeldLock;
 use super::nodes::{self, Node};
@@ -36,6 +35,8 @@ const CONFLICT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A lock request that waits longer leaves the queue and is sent again, which lets the requests behind it pass.
 const FIRST_LOCK_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_LOCK_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
+/// A transaction that has run for longer looks again, before it commits, for nodes that it has no session on.
+const MAX_REGISTRY_AGE: Duration = Duration::from_millis(500);
 /// Overrides what `ALTER DATABASE` and `ALTER ROLE ALL` have set.
 const SESSION_OPTIONS: &str = "-c idle_session_timeout=3s -c deadlock_timeout=200ms -c statement_timeout=0 \
     -c lock_timeout=0 -c transaction_timeout=0 -c idle_in_transaction_session_timeout=0 -c event_triggers=off \
@@ -84,8 +85,8 @@ struct Peers {
     /// The sessions that have begun a transaction for the current one, or `None` before the first request.
     active: Option<Vec<Peer>>,
     idle: Vec<Peer>,
-    /// The number of other nodes that were registered at the transaction's first request.
-    registered_count: usize,
+    /// The other nodes, and when they were listed.
+    registry: Option<(Vec<Node>, Instant)>,
     /// The locks that some node may hold.
     requested_locks: BTreeSet<HeldLock>,
     /// The locks that all active sessions hold.
@@ -95,7 +96,7 @@ struct Peers {
 static PEERS: BackendLocal<RefCell<Peers>> = BackendLocal::new(RefCell::new(Peers {
     active: None,
     idle: Vec::new(),
-    registered_count: 0,
+    registry: None,
     requested_locks: BTreeSet::new(),
     granted_locks: BTreeSet::new(),
 }));
@@ -194,15 +195,20 @@ unsafe fn report_skipped(node: &Node, failure: &Failure) {
     let _ = nodes::remove_if_fenced(&node.name);
 }
 
+unsafe fn read_registry() -> Vec<Node> {
+    let other_nodes = nodes::list_other_nodes().or_raise();
+    PEERS.borrow_mut().registry = Some((other_nodes.clone(), Instant::now()));
+    other_nodes
+}
+
 /// Takes the active sessions out of the backend's state, so that an error closes them.
 unsafe fn take_active_peers() -> Vec<Peer> {
     if let Some(peers) = &mut PEERS.borrow_mut().active {
         return std::mem::take(peers);
     }
-    let other_nodes = nodes::list_other_nodes().or_raise();
+    let other_nodes = read_registry();
     PEERS.borrow_mut().active = Some(Vec::new());
     let mut idle_peers = std::mem::take(&mut PEERS.borrow_mut().idle);
-    PEERS.borrow_mut().registered_count = other_nodes.len();
     let begin_on_node = |node: Node| {
         let index = idle_peers.iter().position(|peer| peer.node == node);
         Peer::begin(node, index.map(|index| idle_peers.swap_remove(index).connection))
@@ -219,10 +225,10 @@ pub unsafe fn list_locking_nodes() -> Vec<String> {
     PEERS.borrow().active.iter().flatten().map(|peer| peer.node.name.clone()).chain([nodes::get_own_name()]).collect()
 }
 
-/// Returns whether a node that was registered at the transaction's first request does not hold its locks.
-pub fn has_skipped_node() -> bool {
-    let state = PEERS.borrow();
-    state.active.as_ref().is_some_and(|peers| peers.len() < state.registered_count)
+/// Returns whether a registered node does not hold the current transaction's locks.
+pub unsafe fn has_skipped_node() -> bool {
+    let locking_nodes = list_locking_nodes();
+    PEERS.borrow().registry.iter().flat_map(|(nodes, _)| nodes).any(|node| !locking_nodes.contains(&node.name))
 }
 
 /// Returns the change that fails the open transactions of the nodes that take no part in the current one.
@@ -305,14 +311,32 @@ pub unsafe fn broadcast(request: &PeerRequest) {
 
 /// Opens the sessions, or drops those that have ended.
 pub unsafe fn refresh_sessions() {
+    add_late_nodes();
     broadcast(&PeerRequest::Lock { locks: Vec::new() });
     pgrx::check_for_interrupts!();
 }
 
-/// Has the active sessions apply a committed change. Raises no error, as the storage commit is final.
-///
-/// If `affects_results` is set, then on return no node starts a statement or commits a transaction without the change.
-pub unsafe fn broadcast_committed_change(request: &PeerRequest, affects_results: bool) {
+/// Includes each node that has started or returned since the transaction's first request, if no transaction there
+/// conflicts with the locks. The commit then fails none of that node's transactions.
+pub unsafe fn add_late_nodes() {
+    if PEERS.borrow().registry.as_ref().is_none_or(|(_, time)| time.elapsed() < MAX_REGISTRY_AGE) {
+        return;
+    }
+    broadcast(&PeerRequest::Lock { locks: Vec::new() });
+    let locking_nodes = list_locking_nodes();
+    let locks: Vec<_> = PEERS.borrow().granted_locks.iter().copied().collect();
+    for node in read_registry().into_iter().filter(|node| !locking_nodes.contains(&node.name)) {
+        if let Some(mut peer) = Peer::begin(node, None)
+            && peer.attempt_locks(&locks, Duration::ZERO).is_ok()
+        {
+            PEERS.borrow_mut().active.get_or_insert_default().push(peer);
+        }
+    }
+}
+
+/// Has the active sessions apply a committed change, and returns the names of the nodes that have it. Raises no error,
+/// as the storage commit is final. If `affects_results` is set, no other node can commit without the change afterwards.
+pub unsafe fn broadcast_committed_change(request: &PeerRequest, affects_results: bool) -> Vec<String> {
     let ends_transaction = matches!(request, PeerRequest::Apply { .. });
     let mut peers = take_active_peers();
     let exempt_count = peers.len();
@@ -320,20 +344,16 @@ pub unsafe fn broadcast_committed_change(request: &PeerRequest, affects_results:
     run_on_all(&mut peers, &(build_query(request) + if ends_transaction { "; COMMIT" } else { "" }));
     let has_lost_peer = peers.len() < exempt_count;
     PEERS.borrow_mut().active = Some(peers);
-    if affects_results {
-        if has_lost_peer {
-            commit_invalidation();
-        }
-        let current_nodes = list_locking_nodes();
-        if !nodes::list_other_nodes().is_ok_and(|nodes| nodes.iter().all(|node| current_nodes.contains(&node.name))) {
-            std::thread::sleep(LEASE_DURATION);
-        }
+    if affects_results && has_lost_peer {
+        commit_invalidation();
     }
     pg_sys::InterruptHoldoffCount -= 1;
+    let current_nodes = list_locking_nodes();
     if ends_transaction {
         let mut state = PEERS.borrow_mut();
         state.idle = state.active.take().unwrap_or_default();
     }
+    current_nodes
 }
 
 /// Covers a node that the change's own commit exempted, but that has not confirmed the change.
@@ -369,6 +389,7 @@ pub unsafe fn release_unheld_locks() {
 /// Releases the locks on other nodes.
 pub unsafe fn end_transaction() {
     let Ok(mut state) = PEERS.try_borrow_mut() else { return };
+    state.registry = None;
     state.requested_locks.clear();
     state.granted_locks.clear();
     if let Some(mut peers) = state.active.take() {

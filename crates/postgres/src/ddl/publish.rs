@@ -4,7 +4,7 @@
 //! that conflicts with it blocks on its locks or rows, which fails it with 40001. So the local PostgreSQL validates
 //! concurrent DDL of different nodes as it validates that of its own sessions.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
@@ -19,7 +19,8 @@ use super::locks::{self, APPLY_LOCK, HeldLock};
 use super::peers::{self, PeerRequest};
 use super::store::{self, CATALOG_ROWS, HistoryEntry, StoredRow};
 use super::{
-    concurrent_index, databases, dependencies, descriptors, local_objects, object_ids, progress, refusals, statistics,
+    concurrent_index, databases, dependencies, descriptors, freshness, local_objects, object_ids, progress, refusals,
+    statistics,
 };
 use crate::ffi::with_temporary_context;
 use crate::local::BackendLocal;
@@ -27,6 +28,8 @@ use crate::transaction;
 
 /// The history entry that the current transaction appends, and whether it has only statistics.
 static PENDING_VERSION: BackendLocal<Cell<Option<(u64, bool)>>> = BackendLocal::new(Cell::new(None));
+/// The nodes that have confirmed the entry that the current transaction has committed.
+static CURRENT_NODES: BackendLocal<RefCell<Option<Vec<String>>>> = BackendLocal::new(RefCell::new(None));
 
 struct KeyedChange {
     database: u32,
@@ -58,8 +61,19 @@ pub fn record_commit(lsn: Lsn) {
     if let Some((version, has_only_statistics)) = PENDING_VERSION.take() {
         let lsn = if has_only_statistics { Lsn::ZERO } else { lsn };
         progress::advance_at_commit(version, lsn);
+        let request = PeerRequest::Apply { version, lsn };
         // SAFETY: the backend is in its pre-commit callback.
-        unsafe { peers::broadcast_committed_change(&PeerRequest::Apply { version, lsn }, !has_only_statistics) };
+        let current_nodes = unsafe { peers::broadcast_committed_change(&request, !has_only_statistics) };
+        CURRENT_NODES.replace((!has_only_statistics).then_some(current_nodes));
+    }
+}
+
+/// Runs once the local commit has released its locks, so that it delays only this client.
+pub unsafe fn finish_commit() {
+    if !pg_sys::IsTransactionState()
+        && let Some(current_nodes) = CURRENT_NODES.take()
+    {
+        freshness::wait_for_lease_expiry(&current_nodes);
     }
 }
 
@@ -110,6 +124,7 @@ unsafe fn publish_changes() {
         cluster_locks.is_empty() && statistics::are_statistics(captured.iter().map(|each| each.catalog.oid));
     cluster_locks.extend(dependencies::list_locks());
     peers::acquire_locks(&cluster_locks);
+    peers::add_late_nodes();
     cluster_locks.extend(weak_locks.into_iter().map(|lock| lock.with_mode(pg_sys::RowExclusiveLock)));
 
     let head = transaction::with(|storage| {

@@ -6,7 +6,7 @@ use std::ffi::c_void;
 
 use pgrx::{pg_guard, pg_sys};
 
-use super::{advisory, peers, progress};
+use super::{advisory, peers, progress, publish};
 use crate::local::BackendLocal;
 
 static IS_REGISTERED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
@@ -30,7 +30,10 @@ unsafe extern "C-unwind" fn observe_release(
     }
     match (is_commit, is_top_level) {
         (true, false) => return,
-        (true, true) => progress::mark_visible_after_commit(),
+        (true, true) => {
+            progress::mark_visible_after_commit();
+            publish::finish_commit();
+        }
         (false, false) => peers::release_unheld_locks(),
         (false, true) => {}
     }

@@ -85,6 +85,8 @@ pub unsafe fn finish_statement(statement: *mut Node) {
     require_copied_states();
     if (*statement).type_ == NodeTag::T_AlterEnumStmt {
         rewrite_renamed_labels(&*statement.cast());
+    } else if (*statement).type_ == NodeTag::T_AlterTableStmt {
+        partitions::wait_for_users_of_parent(&*statement.cast());
     }
     match (*statement).type_ {
         NodeTag::T_LockStmt if (*statement.cast::<pg_sys::LockStmt>()).nowait => {

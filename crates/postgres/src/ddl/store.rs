@@ -14,8 +14,8 @@ use waterline_client::{CommandId, LockMode, RowRef, ScanOptions, Snapshot, Trans
 use waterline_types::record::CatalogChange;
 use waterline_types::schema::MOVED_ROWS;
 use waterline_types::{
-    Column, ColumnType, ErrorKind, KeyBuilder, KeyRange, Lsn, Replaced, Result, RowBuilder, RowReader, SortOrder,
-    TableDescriptor, TableId, Value, error,
+    Column, ColumnType, ControlState, ErrorKind, KeyBuilder, KeyRange, Lsn, Replaced, Result, RowBuilder, RowReader,
+    SortOrder, TableDescriptor, TableId, Value, error,
 };
 
 use super::catalog::RowChange;
@@ -213,6 +213,17 @@ pub fn get_or_insert_collators(
     }
     put_value(storage, HISTORY, key, versions)?;
     commit(storage).map(|_| versions.clone())
+}
+
+/// Returns a control state that covers every acknowledged record. A deposed leader may answer with an older one.
+pub fn fetch_current_control_state(storage: &mut Storage) -> Result<ControlState> {
+    let lsn = block_on(storage.fetch_read_position())?.lsn;
+    loop {
+        let control = block_on(storage.fetch_control_state())?;
+        if control.lsn >= lsn {
+            return Ok(control);
+        }
+    }
 }
 
 /// Commits a transaction that wrote only system tables, whose schemas never change.

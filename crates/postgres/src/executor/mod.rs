@@ -133,6 +133,7 @@ unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
     if is_explain_only {
         return;
     }
+    ddl::check_lease(&*(*query).plannedstmt);
     snapshot::register_query((*query).snapshot, is_cursor);
     speculation::check_result_relations((*query).estate);
     if !may_reuse {

@@ -228,7 +228,10 @@ unsafe extern "C-unwind" fn set_value(call: FunctionCallInfo) -> Datum {
         });
         get_state().sequence_ranges.discard_range(sequence, lsn);
         forget_cluster_state();
-        peers::broadcast_committed_change(&PeerRequest::DiscardSequenceRange { sequence, lsn }, true);
+        let request = PeerRequest::DiscardSequenceRange { sequence, lsn };
+        crate::ddl::wait_for_lease_expiry(&peers::broadcast_committed_change(&request, true));
+        // This fails if the node missed an ALTER SEQUENCE, and so has set the state of the old storage.
+        crate::ddl::wait_for_schema(lsn);
     }
     if state.is_called {
         SESSION_VALUES.borrow_mut().insert((*relation.0).rd_id.into(), state.last_value);

@@ -7,9 +7,8 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use pgrx::pg_sys::{self, Datum};
-use waterline_client::gateway::block_on;
-use waterline_types::SequenceId;
 use waterline_types::record::SequenceState;
+use waterline_types::{Lsn, SequenceId};
 
 use super::{get_sequence_id, is_shared};
 use crate::ddl::catalog::iter_page_tuples;
@@ -19,6 +18,8 @@ use crate::local::BackendLocal;
 
 /// `SEQ_MAGIC` in `sequence.c`.
 const PAGE_MAGIC: u32 = 0x1717;
+/// The position of the copied state is kept at this offset, in the page's free space.
+const COPY_LSN_OFFSET: usize = pg_sys::BLCKSZ as usize / 2;
 
 /// `FormData_pg_sequence_data`.
 #[repr(C)]
@@ -30,6 +31,7 @@ struct SequenceData {
 
 struct ClusterState {
     statement_start: pg_sys::TimestampTz,
+    lsn: Lsn,
     sequences: BTreeMap<SequenceId, SequenceState>,
 }
 
@@ -62,18 +64,19 @@ pub unsafe fn create_page(sequence: pg_sys::Relation) {
 }
 
 /// Changes need no local WAL, because the node never recovers its data directory.
-unsafe fn with_page<T>(sequence: pg_sys::Relation, operation: impl FnOnce(&mut SequenceData) -> T) -> T {
+unsafe fn with_page<T>(sequence: pg_sys::Relation, operation: impl FnOnce(&mut SequenceData, &mut Lsn) -> T) -> T {
     let buffer = pg_sys::ReadBuffer(sequence, 0);
     pg_sys::LockBuffer(buffer, pg_sys::BUFFER_LOCK_EXCLUSIVE as i32);
     let (_, header, _) = iter_page_tuples(buffer).next().expect("a sequence page has one tuple");
-    let result = operation(&mut *header.byte_add((*header).t_hoff.into()).cast());
+    let copy_lsn = pg_sys::BufferGetPage(buffer).byte_add(COPY_LSN_OFFSET).cast();
+    let result = operation(&mut *header.byte_add((*header).t_hoff.into()).cast(), &mut *copy_lsn);
     pg_sys::MarkBufferDirty(buffer);
     pg_sys::UnlockReleaseBuffer(buffer);
     result
 }
 
 pub unsafe fn read_page(sequence: pg_sys::Relation) -> SequenceState {
-    with_page(sequence, |data| SequenceState { last_value: data.last_value, is_called: data.is_called })
+    with_page(sequence, |data, _| SequenceState { last_value: data.last_value, is_called: data.is_called })
 }
 
 /// Returns the log's state, if the sequence is shared.
@@ -85,12 +88,19 @@ pub unsafe fn refresh_page(sequence: pg_sys::Relation) -> Option<SequenceState> 
     let is_current =
         |state: &ClusterState| state.statement_start == statement_start && state.sequences.contains_key(&id);
     let cluster_state = CLUSTER_STATE.take().filter(is_current).unwrap_or_else(|| {
-        let sequences = store::run_separately(|storage| block_on(storage.fetch_control_state())).sequences;
-        ClusterState { statement_start, sequences }
+        let control = store::run_separately(store::fetch_current_control_state);
+        ClusterState { statement_start, lsn: control.lsn, sequences: control.sequences }
     });
     let Some(&state) = cluster_state.sequences.get(&id) else { super::raise_dropped(sequence) };
+    let lsn = cluster_state.lsn;
     CLUSTER_STATE.replace(Some(cluster_state));
-    let SequenceState { last_value, is_called } = get_state().sequence_ranges.subtract_unused(id, state);
-    with_page(sequence, |data| *data = SequenceData { last_value, log_count: 0, is_called });
+    with_page(sequence, |data, copy_lsn| {
+        // Another backend may be about to copy the page into a rewritten sequence, so the page never goes back.
+        if *copy_lsn <= lsn {
+            let SequenceState { last_value, is_called } = get_state().sequence_ranges.subtract_unused(id, state);
+            *data = SequenceData { last_value, log_count: 0, is_called };
+            *copy_lsn = lsn;
+        }
+    });
     Some(state)
 }
