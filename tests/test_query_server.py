@@ -1,16 +1,25 @@
 """The query server: positions, pruning, limits, cancellation and the Flight SQL protocol."""
 
 import re
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
+from pathlib import Path
 
 import adbc_driver_manager
 import pytest
 
 from harness import Cluster, CommandError, wait_until
 from harness.engines import connect_flight_sql
+from harness.paths import WATERLINE_BINARY
 
-ENDLESS_QUERY = "SELECT sum(value % 7) FROM generate_series(1, 1000000000000000)"
+GROUPED_ROWS = "(SELECT id, id % 100 AS bucket FROM generate_series(1, 200000) AS id)"
+ENDLESS_QUERIES = {
+    "scan": "SELECT sum(value % 7) FROM generate_series(1, 1000000000000000) AS value",
+    "join": f"SELECT count(*) FROM {GROUPED_ROWS}" + 2 * f" JOIN {GROUPED_ROWS} USING (bucket)",
+    "empty join": f"SELECT count(*) FROM {GROUPED_ROWS} AS a JOIN {GROUPED_ROWS} AS b ON md5(a.id || '' || b.id) = ''",
+    "recursion": "WITH RECURSIVE endless AS (SELECT 1 UNION ALL TABLE endless) SELECT count(*) FROM endless",
+}
 
 
 @pytest.fixture(scope="module")
@@ -29,8 +38,16 @@ def test_every_position_keeps_its_rows_and_columns_in_both_tiers(cluster: Cluste
         "DELETE FROM versions WHERE id = 1",
         "INSERT INTO versions VALUES (1, 0, 'new')",
         "ALTER TABLE versions DROP COLUMN amount",
+        "ALTER TABLE versions ALTER note TYPE char(5), ADD amount interval DEFAULT NULL",
+        "ALTER TABLE versions RENAME note TO label",
         "TRUNCATE versions",
         "INSERT INTO versions VALUES (9, 'last')",
+        "DROP TABLE versions; CREATE TABLE versions (id numeric) PARTITION BY RANGE (id)",
+        "CREATE TABLE loose AS SELECT 10.0 AS id UNION SELECT 9; ALTER TABLE versions ATTACH PARTITION loose DEFAULT",
+        "ALTER TABLE versions ALTER id SET NOT NULL",
+        "ALTER TABLE versions DETACH PARTITION loose",
+        "DROP TABLE versions; ALTER TABLE loose RENAME TO versions",
+        "ALTER TABLE versions ALTER id TYPE text",
     ]
     sql, expected = "SELECT * FROM versions ORDER BY id", {}
 
@@ -85,23 +102,103 @@ def test_eviction_drops_cached_pages(cluster: Cluster) -> None:
 
 def test_join_and_sort_larger_than_memory_spill(cluster: Cluster) -> None:
     row_count = 2_000_000
-    rows = f"(SELECT value, repeat('x', 100) || value AS padding FROM generate_series(1, {row_count}))"
+    rows = f"(SELECT value, repeat('x', 100) || value AS padding FROM generate_series(1, {row_count}) AS value)"
     sql = f"""SELECT count(*), sum(length(a.padding) - length(b.padding))
               FROM {rows} AS a FULL JOIN {rows} AS b ON a.value = {row_count} + 1 - b.value"""
     assert cluster.query(sql, "query-server") == [(row_count, 0)]
     assert cluster.get_metrics("query-0")["waterline_query_spilling_retries_total"] > 0
 
 
-def test_cancelled_statement_stops_running(cluster: Cluster) -> None:
-    def count_running_statements() -> float:
-        return cluster.get_metrics("query-0").get("waterline_query_running_statements", 0)
+def test_self_join_of_stored_strings_spills(cluster: Cluster, is_full_size: bool) -> None:
+    row_count = 8_000_000 if is_full_size else 1_500_000
+    cluster.query(
+        f"CREATE TABLE digests AS SELECT repeat(md5(id::text), 2) AS digest FROM generate_series(1, {row_count}) AS id"
+    )
+    cluster.tier()
+    retry_count = cluster.get_metrics("query-0").get("waterline_query_spilling_retries_total", 0)
+    assert cluster.query("SELECT count(*) FROM digests JOIN digests AS other USING (digest)", "query-server") == [
+        (row_count,)
+    ]
+    assert cluster.get_metrics("query-0")["waterline_query_spilling_retries_total"] > retry_count
 
+
+def count_running_statements(cluster: Cluster) -> float:
+    return cluster.get_metrics("query-0").get("waterline_query_running_statements", 0)
+
+
+def is_query_server_idle(cluster: Cluster) -> bool:
+    """A cancelled statement leaves the gauge before its tasks have yielded."""
+    pid = cluster.get_node_status("query-0")["pid"]
+    states = [path.read_text().rsplit(") ")[-1][0] for path in Path(f"/proc/{pid}/task").glob("*/stat")]
+    return "R" not in states and count_running_statements(cluster) == 0
+
+
+def test_cancelled_statement_stops_running(cluster: Cluster) -> None:
     with cluster.connect_query_server() as connection, connection.cursor() as cursor, ThreadPoolExecutor(1) as executor:
-        result = executor.submit(lambda: cursor.execute(ENDLESS_QUERY).fetchall())
-        wait_until(lambda: count_running_statements() == 1, "the statement to start")
+        result = executor.submit(lambda: cursor.execute(ENDLESS_QUERIES["scan"]).fetchall())
+        wait_until(lambda: count_running_statements(cluster) == 1, "the statement to start")
         cursor.adbc_cancel()
         assert re.search("cancel", str(result.exception()), re.IGNORECASE)
-        wait_until(lambda: count_running_statements() == 0, "the statement to stop")
+        wait_until(lambda: is_query_server_idle(cluster), "the statement to stop")
+
+
+@pytest.mark.parametrize("name", ENDLESS_QUERIES)
+def test_endless_statement_blocks_no_other_and_ends_with_its_client(cluster: Cluster, name: str) -> None:
+    with subprocess.Popen([WATERLINE_BINARY, "query", "--dir", cluster.directory, ENDLESS_QUERIES[name]]) as client:
+        try:
+            wait_until(lambda: count_running_statements(cluster) == 1, "the statement to start")
+            for _ in range(3):
+                assert cluster.query(f"SELECT count(DISTINCT bucket) FROM {GROUPED_ROWS}", "query-server") == [(100,)]
+            assert client.poll() is None
+        finally:
+            client.kill()
+    wait_until(lambda: is_query_server_idle(cluster), "the statement to stop")
+
+
+def test_large_statements_are_answered_or_refused(cluster: Cluster) -> None:
+    cluster.query("CREATE TABLE ids AS SELECT 1 AS id")
+    numbers = [str(number) for number in range(20_000)]
+    for sql, expected in {
+        "SELECT count(*) FROM ids WHERE id = " + " OR id = ".join(numbers): 1,
+        f"SELECT count(*) FROM ids WHERE id IN ({', '.join(numbers)})": 1,
+        f"SELECT count(*) FROM (VALUES ({'), ('.join(numbers)}))": len(numbers),
+        "SELECT count(*) FROM ids WHERE id > " + " OR id > ".join(numbers[:2000]): 1,
+        f"SELECT {' + '.join(['id'] * 190)} FROM ids": 190,
+        f"SELECT count(*) FROM ({' UNION ALL '.join(['TABLE ids'] * 150)})": 150,
+    }.items():
+        assert cluster.query(sql, "query-server") == [(expected,)]
+    doubling_queries = (f"q{level + 1} AS (TABLE q{level} UNION ALL TABLE q{level})" for level in range(60))
+    for sql, limit in {
+        f"SELECT '{'x' * 2**20}'": "bytes",
+        f"SELECT {' + '.join(['id'] * 1000)} FROM ids": "levels of nesting",
+        f"SELECT {'+'.join(['1'] * 500_000)}": "levels of nesting",
+        f"SELECT {'(' * 100_000}1{')' * 100_000}": "levels of nesting",
+        " UNION ".join(["SELECT 1"] * 50_000): "levels of nesting",
+        "SELECT count(*) FROM ids WHERE id > " + " OR id > ".join(numbers): "terms",
+        "SELECT count(*) FROM ids WHERE id > " + " AND id > ".join(numbers): "conditions",
+        f"SELECT {'nullif(' * 100}id{', 1)' * 100} FROM ids": "terms",
+        f"WITH q0 AS (TABLE ids), {', '.join(doubling_queries)} TABLE q60": "operators",
+        "SELECT count(*) FROM ids AS t" + ", ids AS t".join(numbers): "joins",
+        f"SELECT count(*) FROM ids GROUP BY CUBE (id + {', id + '.join(numbers[:40])})": "grouping sets",
+        "SELECT repeat('x', 2000000000 + id) FROM ids": "bytes",
+    }.items():
+        with pytest.raises(adbc_driver_manager.Error, match=rf"limit exceeded: .* {limit}"):
+            cluster.query(sql, "query-server")
+    with pytest.raises(adbc_driver_manager.Error, match=r"window function .* memory_budget"):
+        cluster.query("SELECT count(*) OVER () FROM generate_series(1, 1000000000000)", "query-server")
+
+
+def test_cold_partitions_are_opened_in_parallel(cluster: Cluster) -> None:
+    partitions = (f"CREATE TABLE part_{index} PARTITION OF parts FOR VALUES IN ({index})" for index in range(20))
+    cluster.query(f"CREATE TABLE parts (id int) PARTITION BY LIST (id); {'; '.join(partitions)}")
+    cluster.query("INSERT INTO parts SELECT generate_series(0, 19)")
+    cluster.tier(evict=True)
+    rule = {"action": "hang", "key_contains": ".parquet", "methods": ["GET"], "count": 15}
+    cluster.set_object_store_faults({"rules": [rule]})
+    try:
+        assert cluster.query("SELECT id < 20 FROM parts LIMIT 1", "query-server") == [(True,)]
+    finally:
+        cluster.set_object_store_faults({})
 
 
 def test_long_strings_are_sent_once(cluster: Cluster) -> None:
@@ -133,16 +230,14 @@ def test_integer_operators_fail_on_overflow_and_bigint_sums_are_exact(cluster: C
         "SELECT wide * narrow FROM extremes",
         "SELECT -(-wide - 1) FROM extremes",
         f"SELECT {maximum} + 1",
+        f"SELECT * FROM generate_series({maximum} - 1 + 2, {maximum} + 1)",
         "SELECT sum(wide + 1) FROM extremes",
         "SELECT id FROM extremes WHERE wide + 1 < 0",
         "SELECT id FROM extremes WHERE id IN (SELECT wide * 2 FROM extremes)",
         "SELECT a.id FROM extremes AS a JOIN extremes AS b ON a.wide + 1 = b.wide",
     ):
-        with pytest.raises(adbc_driver_manager.Error, match="Arithmetic overflow"):
+        with pytest.raises(adbc_driver_manager.Error, match=r"(integer|bigint) out of range"):
             cluster.query(sql, "query-server")
-    # DataFusion discards the overflow error of a table function's argument and rejects the unfolded expression.
-    with pytest.raises(adbc_driver_manager.Error, match="Arguments must be literals"):
-        cluster.query(f"SELECT * FROM generate_series({maximum} - 1 + 2, {maximum} + 1)", "query-server")
     for sql in (
         "SELECT sum(wide), sum(DISTINCT wide), sum(wide) + 1, sum(narrow) / 2 FROM extremes",
         "SELECT sum(wide) FILTER (WHERE id + 1 > 1), sum(CASE WHEN id = 1 THEN narrow ELSE wide END) FROM extremes",
@@ -155,7 +250,7 @@ def test_integer_operators_fail_on_overflow_and_bigint_sums_are_exact(cluster: C
     ):
         assert cluster.query(sql, "query-server") == cluster.query(sql), sql
     output = cluster.run_command("query", "--format=csv", "SELECT id + 1, sum(wide) FROM extremes GROUP BY 1")
-    assert output.splitlines()[0] == "extremes.id + Int64(1),sum(extremes.wide)"
+    assert output.splitlines()[0] == "?column?,sum"
 
 
 def test_sums_of_wide_decimals_are_exact(cluster: Cluster) -> None:
@@ -201,8 +296,9 @@ def test_writes_and_local_files_are_refused(cluster: Cluster, tmp_path) -> None:
     path = tmp_path / "rows.csv"
     for statement in (
         f"COPY (SELECT 1) TO '{path}'",
-        f"EXPLAIN ANALYZE COPY (SELECT 1) TO '{path}'",
-        f"CREATE EXTERNAL TABLE t STORED AS CSV LOCATION '{path}'",
+        "EXPLAIN ANALYZE CREATE TABLE copied AS SELECT 1",
+        "WITH removed AS (DELETE FROM absent RETURNING *) TABLE removed",
+        "SELECT 1 INTO copied",
         "SET datafusion.runtime.memory_limit = '100G'",
     ):
         with pytest.raises(adbc_driver_manager.Error, match="not supported"):

@@ -39,6 +39,8 @@ enum Command {
     IsolationTest(Forwarded),
     /// Compare random concurrent programs with stock PostgreSQL; see `cargo xtask program-test --help`
     ProgramTest(Forwarded),
+    /// Compare the query server and DuckDB with PostgreSQL; see `cargo xtask analytics-test --help`
+    AnalyticsTest(Forwarded),
     /// Check the promises on the order workload at a high rate; see `cargo xtask stress-test --help`
     StressTest(Forwarded),
     /// Install a release build that needs no checkout
@@ -98,6 +100,7 @@ fn main() -> Result<()> {
         Command::FaultTest(forwarded) => run_python_module(shell, Profile::Dev, "faults", &forwarded.arguments),
         Command::IsolationTest(forwarded) => run_python_module(shell, Profile::Dev, "histories", &forwarded.arguments),
         Command::ProgramTest(forwarded) => run_python_module(shell, Profile::Dev, "programs", &forwarded.arguments),
+        Command::AnalyticsTest(forwarded) => run_python_module(shell, Profile::Dev, "analytics", &forwarded.arguments),
         Command::StressTest(forwarded) => run_python_module(shell, Profile::Dev, "stress", &forwarded.arguments),
         Command::Install { prefix } => install::install_release(shell, &std::path::absolute(prefix)?),
         Command::Archive { prefix } => install::write_archive(shell, &std::path::absolute(prefix)?),

@@ -1,25 +1,26 @@
-//! A snapshot's tables as DataFusion sees them: a database is a catalog, and a partitioned table is one table.
+//! The tables that a statement sees. A partitioned table is one table.
 
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use datafusion::catalog::{
-    CatalogProvider, CatalogProviderList, MemoryCatalogProvider, MemoryCatalogProviderList, MemorySchemaProvider,
-    SchemaProvider, Session, TableProvider,
-};
+use datafusion::catalog::{Session, TableProvider};
 use datafusion::error::Result;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::{StreamExt, TryStreamExt, stream};
 use waterline_columnar::{Projection, get_arrow_schema};
 use waterline_protocol::analytics::{Principal, collect_partitions};
-use waterline_types::TableDescriptor;
+use waterline_scalar::{Bounds, Type};
+use waterline_types::schema::SqlType;
+use waterline_types::{Column, ColumnType, Lsn, TableDescriptor};
 
 use crate::pruning::extract_ranges;
 use crate::scan::{ScanExec, TableScan};
 use crate::snapshot::Snapshot;
+use crate::sql::results::{ResultColumns, ResultFormat};
 
-const CONCURRENT_PARTITION_PLAN_COUNT: usize = 16;
+const DEFAULT_SCHEMA: &str = "public";
+const CONCURRENT_PARTITION_PLAN_COUNT: usize = 64;
 
 pub struct TableSummary {
     pub database: String,
@@ -28,39 +29,86 @@ pub struct TableSummary {
     pub schema: SchemaRef,
 }
 
-/// Returns the tables in the order of their qualified names.
-pub fn summarize_tables(snapshot: &Snapshot, principal: &Principal) -> Vec<TableSummary> {
-    let mut tables: Vec<_> = principal.iter_readable_tables(&snapshot.tables).collect();
-    tables.sort_by_key(|table| (&table.database, &table.namespace, &table.name));
-    let summarize_table = |table: &Arc<TableDescriptor>| TableSummary {
-        database: table.database.clone(),
-        namespace: table.namespace.clone(),
-        name: table.name.clone(),
-        schema: build_visible_schema(table),
-    };
-    tables.into_iter().map(summarize_table).collect()
+pub struct Catalog {
+    pub snapshot: Arc<Snapshot>,
+    pub principal: Principal,
+    /// The database of unqualified names.
+    pub database: String,
 }
 
-pub fn build_catalog_list(snapshot: &Arc<Snapshot>, principal: &Principal) -> Result<Arc<dyn CatalogProviderList>> {
-    let catalogs = MemoryCatalogProviderList::new();
-    for table in principal.iter_readable_tables(&snapshot.tables) {
-        let catalog = catalogs.catalog(&table.database).unwrap_or_else(|| {
-            let catalog: Arc<dyn CatalogProvider> = Arc::new(MemoryCatalogProvider::new());
-            catalogs.register_catalog(table.database.clone(), catalog.clone());
-            catalog
-        });
-        let schema = match catalog.schema(&table.namespace) {
-            Some(schema) => schema,
-            None => {
-                let schema: Arc<dyn SchemaProvider> = Arc::new(MemorySchemaProvider::new());
-                catalog.register_schema(&table.namespace, schema.clone())?;
-                schema
-            }
-        };
-        let provider = SnapshotTable { snapshot: snapshot.clone(), descriptor: table.clone() };
-        schema.register_table(table.name.clone(), Arc::new(provider))?;
+impl Catalog {
+    pub fn get_lsn(&self) -> Lsn {
+        self.snapshot.lsn
     }
-    Ok(Arc::new(catalogs))
+
+    /// An empty `database` or `namespace` is the default one.
+    pub fn find_table(&self, database: &str, namespace: &str, name: &str) -> Option<Arc<SnapshotTable>> {
+        let database = if database.is_empty() { &self.database } else { database };
+        let namespace = if namespace.is_empty() { DEFAULT_SCHEMA } else { namespace };
+        let mut tables = self.principal.iter_readable_tables(&self.snapshot.tables);
+        let table =
+            tables.find(|table| table.name == name && table.namespace == namespace && table.database == database)?;
+        Some(Arc::new(SnapshotTable { snapshot: self.snapshot.clone(), descriptor: table.clone() }))
+    }
+
+    /// Returns the type of a column without a collation, since it describes the database's.
+    pub fn find_uncollatable_type(&self) -> Option<&SqlType> {
+        let tables = self.snapshot.tables.values().filter(|table| table.database == self.database && !table.is_hidden);
+        let mut columns =
+            tables.flat_map(|table| &table.columns).filter(|column| !column.is_dropped && column.sql_type.is_some());
+        let first_column = columns.clone().next();
+        columns.find(|column| column.column_type != ColumnType::Text).or(first_column)?.sql_type.as_ref()
+    }
+
+    /// Returns the tables in the order of their qualified names, each with the schema of `SELECT *`.
+    pub fn summarize_tables(&self) -> Vec<TableSummary> {
+        let mut tables: Vec<_> = self.principal.iter_readable_tables(&self.snapshot.tables).collect();
+        tables.sort_by_key(|table| (&table.database, &table.namespace, &table.name));
+        let describe_column = |column: &Column| {
+            let sql_type = column.sql_type.clone().unwrap_or_else(|| SqlType::for_column_type(column.column_type));
+            (!column.is_dropped).then(|| (column.name.clone(), resolve_column_type(column.column_type, &sql_type)))
+        };
+        let summarize_table = |table: &Arc<TableDescriptor>| TableSummary {
+            database: table.database.clone(),
+            namespace: table.namespace.clone(),
+            name: table.name.clone(),
+            schema: ResultColumns::new(table.columns.iter().filter_map(describe_column).collect(), ResultFormat::Arrow)
+                .schema,
+        };
+        tables.into_iter().map(summarize_table).collect()
+    }
+}
+
+pub fn resolve_column_type(column_type: ColumnType, sql_type: &SqlType) -> Type {
+    match (column_type, sql_type.oid) {
+        (ColumnType::Boolean, _) => Type::Bool,
+        (ColumnType::Int32, 21) => Type::Int2,
+        (ColumnType::Int32, _) => Type::Int4,
+        (ColumnType::Int64, 20) => Type::Int8,
+        (ColumnType::Int64, _) => Type::Oid,
+        (ColumnType::Float32, _) => Type::Float4,
+        (ColumnType::Float64, _) => Type::Float8,
+        (ColumnType::Decimal { .. }, 790) => Type::Money,
+        (ColumnType::Decimal { precision, scale }, _) => {
+            Type::Decimal(Bounds::new((precision - scale).into(), scale.into()))
+        }
+        (ColumnType::Date, _) => Type::Date,
+        (ColumnType::Time, _) => Type::Time,
+        (ColumnType::Timestamp, _) => Type::Timestamp,
+        (ColumnType::TimestampTz, _) => Type::TimestampTz,
+        (ColumnType::Uuid, _) => Type::Uuid,
+        (ColumnType::Binary, _) => Type::Bytea,
+        (ColumnType::Text, 19 | 25) => Type::Text,
+        (ColumnType::Text, 114) => Type::Json,
+        (ColumnType::Text, 1042) => Type::Char,
+        (ColumnType::Text, 1043) => Type::Varchar,
+        (ColumnType::Text, 1186) => Type::Interval,
+        (ColumnType::Text, 1700) => Type::NUMERIC,
+        (ColumnType::Text, 3802) => Type::Jsonb,
+        (ColumnType::Text, oid) if sql_type.is_enum => Type::Enum(oid),
+        (ColumnType::Text, _) if sql_type.name.rsplit('.').next() == Some("citext") => Type::Citext,
+        (ColumnType::Text, oid) => Type::Opaque(oid),
+    }
 }
 
 fn build_visible_schema(table: &TableDescriptor) -> SchemaRef {
@@ -69,9 +117,9 @@ fn build_visible_schema(table: &TableDescriptor) -> SchemaRef {
 }
 
 #[derive(Debug)]
-struct SnapshotTable {
+pub struct SnapshotTable {
     snapshot: Arc<Snapshot>,
-    descriptor: Arc<TableDescriptor>,
+    pub descriptor: Arc<TableDescriptor>,
 }
 
 #[async_trait::async_trait]
@@ -106,6 +154,6 @@ impl TableProvider for SnapshotTable {
         let plans: Vec<_> =
             collect_partitions(&self.snapshot.tables, &self.descriptor).into_iter().map(plan_partition).collect();
         let scans = stream::iter(plans).buffered(CONCURRENT_PARTITION_PLAN_COUNT).try_collect().await?;
-        Ok(Arc::new(ScanExec::new(self.descriptor.name.clone(), schema, scans)))
+        Ok(Arc::new(ScanExec::new(self.descriptor.name.clone(), schema, scans, session.config().target_partitions())))
     }
 }

@@ -15,7 +15,7 @@ use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use waterline_protocol::{ClusterConfig, NodeConfig, Role};
 use waterline_types::Lsn;
 
-use crate::{DATABASE_HEADER, DROP_PAGES_ACTION, LSN_HEADER};
+use crate::{DATABASE_HEADER, DROP_PAGES_ACTION, FORMAT_HEADER, LSN_HEADER};
 
 const CONNECT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(3);
 
@@ -44,6 +44,7 @@ pub async fn run_query(config: &ClusterConfig, request: &QueryRequest, output: &
     let mut client =
         FlightSqlServiceClient::new_from_inner(FlightServiceClient::new(channel).max_decoding_message_size(usize::MAX));
     client.set_token(config.credentials.analytics_token.0.clone());
+    client.set_header(FORMAT_HEADER, "text");
     if let Some(database) = &request.database {
         client.set_header(DATABASE_HEADER, utf8_percent_encode(database, NON_ALPHANUMERIC).to_string());
     }
@@ -109,23 +110,14 @@ async fn connect_to_server(config: &ClusterConfig, node: &NodeConfig) -> anyhow:
 
 /// Splits at the semicolons that lie outside quotes and comments.
 fn split_statements(sql: &str) -> anyhow::Result<Vec<String>> {
-    use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-    use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
+    use pg_query::protobuf::Token;
 
     let sql = sql.trim_start_matches('\u{feff}');
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location()?;
-    let line_offsets: Vec<_> = [0].into_iter().chain(sql.match_indices('\n').map(|(offset, _)| offset + 1)).collect();
-    let get_offset = |location: datafusion::sql::sqlparser::tokenizer::Location| {
-        let line_offset = line_offsets[location.line as usize - 1];
-        let character = sql[line_offset..].char_indices().nth(location.column as usize - 1);
-        character.map_or(sql.len(), |(offset, _)| line_offset + offset)
-    };
-    let statements = tokens.split(|token| token.token == Token::SemiColon).filter_map(|tokens| {
-        let mut significant = tokens.iter().filter(|token| !matches!(token.token, Token::Whitespace(_)));
-        let first = significant.next()?;
-        let last = significant.next_back().unwrap_or(first);
-        Some(sql[get_offset(first.span.start)..get_offset(last.span.end)].to_owned())
-    });
+    let mut tokens = pg_query::scan(sql)?.tokens;
+    tokens.retain(|token| !matches!(token.token(), Token::SqlComment | Token::CComment));
+    let statements = tokens.split(|token| token.token() == Token::Ascii59);
+    let statements = statements
+        .filter_map(|tokens| Some(sql[tokens.first()?.start as usize..tokens.last()?.end as usize].to_owned()));
     let statements: Vec<_> = statements.collect();
     anyhow::ensure!(!statements.is_empty(), "the SQL text has no statement");
     Ok(statements)

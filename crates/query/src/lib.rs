@@ -2,16 +2,18 @@
 //!
 //! A statement reads all tables at one position, the newest or any retained one. The server keeps no state.
 
-mod arithmetic;
 mod catalog;
 pub mod client;
 mod connection;
 mod engine;
+mod guard;
 mod memory;
+mod optimizer;
 mod pruning;
 mod scan;
 mod service;
 mod snapshot;
+mod sql;
 mod statement;
 mod status;
 
@@ -35,13 +37,15 @@ use self::snapshot::SnapshotSource;
 pub const LSN_HEADER: &str = "at-lsn";
 /// The percent-encoded database of unqualified table names.
 pub const DATABASE_HEADER: &str = "database";
+/// `text` asks for strings in place of the Arrow types that cannot hold every value. The default is `arrow`.
+pub const FORMAT_HEADER: &str = "result-format";
 
 /// The Flight action behind `waterline tier --evict`. Its bearer token is the cluster secret.
 const DROP_PAGES_ACTION: &str = "drop-cached-pages";
 
 const CONNECTION_THREAD_COUNT: usize = 4;
-/// Planning recurses over the depth of an expression.
-const THREAD_STACK_BYTES: usize = 16 << 20;
+/// Planning recurses over the depth of a statement, which `sql::limits` bounds. Unused stack takes no memory.
+const THREAD_STACK_BYTES: usize = 256 << 20;
 /// The pages that one partition of a scan fetches ahead.
 const PARTITION_BYTES: u64 = 32 << 20;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
@@ -82,7 +86,8 @@ async fn serve_node(context: NodeContext, compute_runtime: Handle) -> anyhow::Re
         environment,
         max_partition_count: compute_runtime.metrics().num_workers().min((cache_bytes / PARTITION_BYTES) as usize),
         compute_runtime,
-        admission: Semaphore::new(MAX_RUNNING_STATEMENT_COUNT),
+        execution_slots: Arc::new(Semaphore::new(MAX_RUNNING_STATEMENT_COUNT)),
+        description_slots: Arc::new(Semaphore::new(MAX_RUNNING_STATEMENT_COUNT)),
     };
     {
         let mut status = context.status.lock();

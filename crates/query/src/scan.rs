@@ -22,14 +22,16 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Par
 use futures::{StreamExt, TryStreamExt, stream};
 use waterline_client::SnapshotGuard;
 use waterline_columnar::{ColumnRange, Projection, Scan, ScanOptions, View, convert_rows, get_arrow_type};
-use waterline_types::{Direction, ErrorKind, KeyRange, Lsn, TableDescriptor, error};
+use waterline_types::{Column, ColumnType, Direction, ErrorKind, KeyRange, Lsn, TableDescriptor, error};
 
 use crate::snapshot::Snapshot;
-use crate::status::wrap_storage_error;
+use crate::status::wrap_error;
 
 /// How long a scan waits for a fold to take over changes that do not fit in memory.
 const FOLD_WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 const FOLD_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// For each output partition.
+const MAX_OPEN_TABLE_COUNT: u64 = 32;
 /// An estimate for planning joins.
 const VARIABLE_WIDTH_BYTES: usize = 24;
 
@@ -64,13 +66,14 @@ impl TableScan {
                 .ok_or_else(|| error!(Unsupported, "partition {:?} lacks column {:?}", table.name, field.name()))
         };
         let positions = schema.fields().iter().map(find_position).collect::<Result<_, _>>();
-        let projection = Projection::Columns(positions.map_err(wrap_storage_error)?);
-        let (view, changes) = open_tiers(snapshot, &table, &projection, session).await.map_err(wrap_storage_error)?;
+        let projection = Projection::Columns(positions.map_err(wrap_error)?);
+        let (view, changes) = open_tiers(snapshot, &table, &projection, session).await.map_err(wrap_error)?;
         let options = ScanOptions {
             projection,
             ranges,
             masked_keys: changes.keys.into(),
             partition_count: session.config().target_partitions(),
+            substitute: Some(substitute_value),
             ..Default::default()
         };
         Ok(Arc::new(Self {
@@ -84,6 +87,24 @@ impl TableScan {
 
     fn count_recent_rows(&self) -> usize {
         self.recent_batches.iter().map(RecordBatch::num_rows).sum()
+    }
+}
+
+/// Returns the representation in `waterline_scalar` of a value that the column files keep beside its column.
+fn substitute_value(column: &Column, text: &[u8]) -> waterline_types::Result<i64> {
+    match (column.column_type, text) {
+        (ColumnType::Date, b"-infinity") => Ok(i32::MIN.into()),
+        (ColumnType::Date, b"infinity") => Ok(i32::MAX.into()),
+        (ColumnType::Timestamp | ColumnType::TimestampTz, b"-infinity") => Ok(i64::MIN),
+        (ColumnType::Timestamp | ColumnType::TimestampTz, b"infinity") => Ok(i64::MAX),
+        (ColumnType::Time, b"24:00:00") => Ok(waterline_scalar::calendar::DAY),
+        _ => {
+            let value = String::from_utf8_lossy(text);
+            Err(error!(
+                Unsupported,
+                "not supported by the query server: the value \"{value:.100}\" in column {:?}", column.name
+            ))
+        }
     }
 }
 
@@ -127,7 +148,8 @@ async fn fetch_changes(
     let pages = snapshot.client.scan_changes(table.id, KeyRange::ALL, Direction::Forward, base_lsn, snapshot.lsn);
     let mut pages = pages.boxed();
     while let Some(page) = pages.try_next().await? {
-        let batch = convert_rows(table, projection, page.iter().filter_map(|change| change.row), None)?;
+        let batch =
+            convert_rows(table, projection, page.iter().filter_map(|change| change.row), Some(substitute_value))?;
         let key_bytes: usize = page.iter().map(|change| 2 * size_of::<Bytes>() + change.key.len()).sum();
         changes.reservation.try_grow(key_bytes + batch.get_array_memory_size()).map_err(|_| {
             error!(LimitExceeded, "the untiered changes of table {:?} exceed the query memory_budget", table.name)
@@ -146,8 +168,9 @@ pub struct ScanExec {
 }
 
 impl ScanExec {
-    pub fn new(table_name: String, schema: SchemaRef, scans: Vec<Arc<TableScan>>) -> Self {
-        let partition_count = scans.iter().map(|scan| scan.files.get_partition_count()).max().unwrap_or(1);
+    pub fn new(table_name: String, schema: SchemaRef, scans: Vec<Arc<TableScan>>, max_partition_count: usize) -> Self {
+        let partition_count =
+            scans.iter().map(|scan| scan.files.get_partition_count()).sum::<usize>().clamp(1, max_partition_count);
         let properties = PlanProperties::new(
             EquivalenceProperties::new(schema),
             Partitioning::UnknownPartitioning(partition_count),
@@ -211,10 +234,14 @@ impl ExecutionPlan for ScanExec {
             // The stream owns the scan, whose guard and reservation must outlive the plan.
             batches.map_err(move |error| {
                 let _ = &scan;
-                wrap_storage_error(error)
+                wrap_error(error)
             })
         };
-        let batches = stream::iter(self.scans.clone().into_iter().enumerate()).flat_map(read_table);
+        // Each table takes a few round trips to open, so several are read at once, as far as their pages fit.
+        let max_table_bytes = self.scans.iter().map(|scan| scan.files.get_max_task_bytes()).max().unwrap_or(0);
+        let table_count = (crate::PARTITION_BYTES / 2 / max_table_bytes.max(1)).clamp(1, MAX_OPEN_TABLE_COUNT) as usize;
+        let batches =
+            stream::iter(self.scans.clone().into_iter().enumerate()).flat_map_unordered(table_count, read_table);
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 

@@ -28,9 +28,10 @@ use waterline_protocol::analytics::Principal;
 use waterline_types::Lsn;
 
 use crate::engine::{Engine, QueryScope};
+use crate::sql::results::ResultFormat;
 use crate::statement::Statement;
 use crate::status::convert_to_status;
-use crate::{DATABASE_HEADER, DROP_PAGES_ACTION, LSN_HEADER};
+use crate::{DATABASE_HEADER, DROP_PAGES_ACTION, FORMAT_HEADER, LSN_HEADER};
 
 type Reply<T> = Result<Response<T>, Status>;
 type ReplyStream<T> = Pin<Box<dyn Stream<Item = Result<T, Status>> + Send>>;
@@ -67,6 +68,15 @@ impl QueryService {
         };
         Ok(QueryScope {
             principal,
+            format: match get_header(FORMAT_HEADER).map(|name| name.decode_utf8_lossy()).as_deref() {
+                None | Some("arrow") => ResultFormat::Arrow,
+                Some("text") => ResultFormat::Text,
+                Some(other) => {
+                    return Err(Status::invalid_argument(format!(
+                        "{FORMAT_HEADER} {other:?} is neither arrow nor text"
+                    )));
+                }
+            },
             database: get_header(DATABASE_HEADER).map(|name| name.decode_utf8_lossy().into_owned()),
             lsn: get_header(LSN_HEADER).map(|text| parse_lsn(text.decode_utf8_lossy())).transpose()?,
         })

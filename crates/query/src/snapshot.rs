@@ -49,7 +49,12 @@ impl SnapshotSource {
             }
             Some(lsn) => {
                 let guard = self.client.lease_history(lsn).await?;
-                let (tables, view) = self.open_history(lsn).await?;
+                let (mut tables, view) = self.open_history(lsn).await?;
+                if tables.values().any(|table| !table.is_hidden && table.lacks_sql_types()) {
+                    for (id, newer) in self.fetch_newest_tables().await?.1.iter() {
+                        tables.entry(*id).and_modify(|table| *table = Arc::new(table.with_sql_types_of(newer)));
+                    }
+                }
                 (lsn, Arc::new(tables), view, Some(guard))
             }
         };

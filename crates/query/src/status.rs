@@ -4,7 +4,7 @@ use datafusion::error::DataFusionError;
 use tonic::{Code, Status};
 use waterline_types::{Error, ErrorKind};
 
-pub fn wrap_storage_error(error: Error) -> DataFusionError {
+pub fn wrap_error(error: impl std::error::Error + Send + Sync + 'static) -> DataFusionError {
     DataFusionError::External(Box::new(error))
 }
 
@@ -24,15 +24,21 @@ pub fn convert_to_status(error: DataFusionError) -> Status {
         };
         return Status::new(code, message);
     }
-    let code = match root {
-        DataFusionError::ResourcesExhausted(_) => Code::ResourceExhausted,
-        DataFusionError::NotImplemented(_) => Code::Unimplemented,
-        DataFusionError::Internal(_) | DataFusionError::IoError(_) | DataFusionError::ExecutionJoin(_) => {
-            Code::Internal
+    let sql_error = if let DataFusionError::External(source) = root {
+        source.downcast_ref::<waterline_scalar::Error>()
+    } else {
+        None
+    };
+    let code = match (sql_error.map(|error| error.kind), root) {
+        (Some(waterline_scalar::ErrorKind::LimitExceeded), _) | (_, DataFusionError::ResourcesExhausted(_)) => {
+            Code::ResourceExhausted
         }
-        _ => Code::InvalidArgument,
+        (Some(waterline_scalar::ErrorKind::Unsupported), _) => Code::Unimplemented,
+        (Some(waterline_scalar::ErrorKind::Invalid), _) => Code::InvalidArgument,
+        // The binder has checked the statement, so DataFusion has no reason to reject it.
+        (None, _) => Code::Internal,
     };
     // The message travels in an HTTP/2 header, which clients limit to a few kilobytes after percent-encoding.
-    let message = error.strip_backtrace();
+    let message = sql_error.map_or_else(|| error.strip_backtrace(), ToString::to_string);
     Status::new(code, &message[..message.floor_char_boundary(2000)])
 }

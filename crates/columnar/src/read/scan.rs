@@ -149,6 +149,11 @@ impl Scan {
         self.0.tasks.iter().flatten().map(|segment| segment.positions.end - segment.positions.start).sum()
     }
 
+    /// Returns an estimate of the most pages that a partition holds outside the reader's prefetch budget.
+    pub fn get_max_task_bytes(&self) -> u64 {
+        self.0.tasks.iter().map(|task| task.iter().map(|segment| segment.estimated_bytes).sum()).max().unwrap_or(0)
+    }
+
     /// Returns non-empty batches with the schema [`get_arrow_schema`].
     pub fn read_batches(&self, partition: usize, table: &TableDescriptor) -> BoxStream<'static, Result<RecordBatch>> {
         let projection = &self.0.selection.projection;

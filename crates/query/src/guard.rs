@@ -1,0 +1,191 @@
+//! Keeps DataFusion's operators from holding a thread, or memory that the pool does not count.
+//!
+//! DataFusion yields only where it reads input, but a join can compute for hours on one batch. A statement is
+//! cancelled, and gives way to others, only where it yields.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::error::Result;
+use datafusion::execution::memory_pool::MemoryConsumer;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+use datafusion::scalar::ScalarValue;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+
+const YIELD_INTERVAL: Duration = Duration::from_millis(10);
+/// A join that takes longer than this for one slice gets smaller ones.
+const MAX_SLICE_DURATION: Duration = Duration::from_millis(100);
+const FIRST_SLICE_ROW_COUNT: usize = 32;
+
+/// By partition, the output rows whose memory is still reserved.
+type RowCounts = Arc<[AtomicUsize]>;
+
+#[derive(Clone, Debug)]
+enum Guard {
+    /// Yields between batches.
+    Yield,
+    /// Cuts the probe side of a join into slices, and yields between them. The join may reject all its candidates.
+    Slice,
+    /// Reserves memory for the input rows of a window operator, until `CountRows` has seen them in its output.
+    Reserve(RowCounts),
+    CountRows(RowCounts),
+    /// Copies strings out of shared buffers, which a sort would count in full for every batch that refers to them.
+    Compact,
+}
+
+pub fn add_guards(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
+    let wrap_plan = |input, guard| -> Arc<dyn ExecutionPlan> { Arc::new(GuardExec { input, guard }) };
+    let guard_node = |node: Arc<dyn ExecutionPlan>| {
+        let mut children: Vec<_> = node.children().into_iter().cloned().collect();
+        let needs_yield = children.is_empty() || node.name().contains("Join") || node.name() == "RecursiveQueryExec";
+        let mut output_guard = needs_yield.then_some(Guard::Yield);
+        let input_guards = match node.name() {
+            "HashJoinExec" | "NestedLoopJoinExec" => vec![(1, Guard::Slice)],
+            "SortMergeJoinExec" => vec![(0, Guard::Slice), (1, Guard::Slice)],
+            "SortExec" => vec![(0, Guard::Compact)],
+            "WindowAggExec" | "BoundedWindowAggExec" => {
+                let partition_count = node.properties().partitioning.partition_count();
+                let row_counts: RowCounts = (0..partition_count).map(|_| AtomicUsize::new(0)).collect();
+                output_guard = Some(Guard::CountRows(row_counts.clone()));
+                vec![(0, Guard::Compact), (0, Guard::Reserve(row_counts))]
+            }
+            _ => Vec::new(),
+        };
+        for (index, guard) in input_guards {
+            children[index] = wrap_plan(children[index].clone(), guard);
+        }
+        let node = replace_children_if_necessary(node, children)?;
+        Ok(Transformed::yes(output_guard.into_iter().fold(node, wrap_plan)))
+    };
+    Ok(plan.transform_up(guard_node)?.data)
+}
+
+fn yield_periodically(input: impl Stream<Item = Result<RecordBatch>>) -> impl Stream<Item = Result<RecordBatch>> {
+    stream::unfold((Box::pin(input), Instant::now()), async |(mut input, mut resumed_at)| {
+        if resumed_at.elapsed() > YIELD_INTERVAL {
+            tokio::task::yield_now().await;
+            resumed_at = Instant::now();
+        }
+        Some((input.next().await?, (input, resumed_at)))
+    })
+}
+
+struct Slicer {
+    input: SendableRecordBatchStream,
+    rest: RecordBatch,
+    row_count: usize,
+    returned_at: Instant,
+}
+
+impl Slicer {
+    async fn take_slice(mut self) -> Result<Option<(RecordBatch, Self)>> {
+        let is_slow = self.returned_at.elapsed() > MAX_SLICE_DURATION;
+        while self.rest.num_rows() == 0 {
+            let Some(batch) = self.input.try_next().await? else { return Ok(None) };
+            self.rest = batch;
+        }
+        if is_slow {
+            self.row_count = self.row_count.div_ceil(2);
+        } else if self.row_count < self.rest.num_rows() {
+            self.row_count *= 2;
+        }
+        let slice = self.rest.slice(0, self.row_count.min(self.rest.num_rows()));
+        self.rest = self.rest.slice(slice.num_rows(), self.rest.num_rows() - slice.num_rows());
+        self.returned_at = Instant::now();
+        Ok(Some((slice, self)))
+    }
+}
+
+fn compact_batch(batch: RecordBatch) -> Result<RecordBatch> {
+    let compact_array = |array: &ArrayRef| -> ArrayRef {
+        match array.data_type() {
+            DataType::Utf8View => Arc::new(array.as_string_view().gc()),
+            DataType::BinaryView => Arc::new(array.as_binary_view().gc()),
+            _ => array.clone(),
+        }
+    };
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    Ok(RecordBatch::try_new_with_options(
+        batch.schema(),
+        batch.columns().iter().map(compact_array).collect(),
+        &options,
+    )?)
+}
+
+#[derive(Debug)]
+struct GuardExec {
+    input: Arc<dyn ExecutionPlan>,
+    guard: Guard,
+}
+
+impl DisplayAs for GuardExec {
+    fn fmt_as(&self, _: DisplayFormatType, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "GuardExec: {:?}", self.guard)
+    }
+}
+
+impl ExecutionPlan for GuardExec {
+    fn name(&self) -> &str {
+        "GuardExec"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        self.input.properties()
+    }
+
+    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
+        vec![&self.input]
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn with_new_children(self: Arc<Self>, mut children: Vec<Arc<dyn ExecutionPlan>>) -> Result<Arc<dyn ExecutionPlan>> {
+        Ok(Arc::new(Self { input: children.swap_remove(0), guard: self.guard.clone() }))
+    }
+
+    fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        let input = self.input.execute(partition, context.clone())?;
+        let batches = match self.guard.clone() {
+            Guard::Yield => input.boxed(),
+            Guard::Slice => {
+                let rest = RecordBatch::new_empty(self.schema());
+                let slicer = Slicer { input, rest, row_count: FIRST_SLICE_ROW_COUNT, returned_at: Instant::now() };
+                stream::try_unfold(slicer, Slicer::take_slice).boxed()
+            }
+            Guard::Reserve(row_counts) => {
+                let reservation = MemoryConsumer::new("a window function").register(context.memory_pool());
+                let mut reserved_row_count = 0;
+                let reserve_batch = move |batch: Result<RecordBatch>| {
+                    let batch = batch?;
+                    let released_count = row_counts[partition].swap(0, Relaxed).min(reserved_row_count);
+                    reservation.shrink(reservation.size() / reserved_row_count.max(1) * released_count);
+                    reserved_row_count = reserved_row_count - released_count + batch.num_rows();
+                    // The operator concatenates the batches, and holds each result as a scalar.
+                    reservation
+                        .try_grow(2 * batch.get_array_memory_size() + batch.num_rows() * size_of::<ScalarValue>())?;
+                    Ok(batch)
+                };
+                input.map(reserve_batch).boxed()
+            }
+            Guard::CountRows(row_counts) => {
+                input.inspect_ok(move |batch| _ = row_counts[partition].fetch_add(batch.num_rows(), Relaxed)).boxed()
+            }
+            Guard::Compact => input.map(|batch| compact_batch(batch?)).boxed(),
+        };
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), yield_periodically(batches).fuse())))
+    }
+}

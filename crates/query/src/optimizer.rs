@@ -1,0 +1,75 @@
+//! Takes a bound plan to a running one, with only those of DataFusion's rewrites that leave expressions as they are.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::error::Result;
+use datafusion::execution::runtime_env::RuntimeEnv;
+use datafusion::execution::{SendableRecordBatchStream, SessionStateBuilder};
+use datafusion::logical_expr::{BinaryExpr, Case, Expr, LogicalPlan, Operator, binary_expr, lit};
+use datafusion::optimizer::*;
+use datafusion::physical_plan::execute_stream;
+use datafusion::prelude::SessionConfig;
+
+use crate::guard::add_guards;
+use crate::sql::is_fallible;
+
+fn list_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
+    vec![
+        Arc::new(extract_equijoin_predicate::ExtractEquijoinPredicate::new()),
+        Arc::new(eliminate_duplicated_expr::EliminateDuplicatedExpr::new()),
+        Arc::new(eliminate_cross_join::EliminateCrossJoin::new()),
+        Arc::new(eliminate_outer_join::EliminateOuterJoin::new()),
+        Arc::new(push_down_limit::PushDownLimit::new()),
+        Arc::new(push_down_filter::PushDownFilter::new()),
+        Arc::new(single_distinct_to_groupby::SingleDistinctToGroupBy::new()),
+        Arc::new(optimize_projections::OptimizeProjections::new()),
+    ]
+}
+
+pub async fn start_plan(
+    plan: &LogicalPlan,
+    mut config: SessionConfig,
+    environment: Arc<RuntimeEnv>,
+) -> Result<SendableRecordBatchStream> {
+    // The check compares nullability, which the binder does not track.
+    config.options_mut().execution.skip_physical_aggregate_schema_check = true;
+    // No scan uses these filters.
+    let config = config.set_bool("datafusion.optimizer.enable_dynamic_filter_pushdown", false);
+    let builder = SessionStateBuilder::new().with_config(config).with_runtime_env(environment);
+    let state = builder.with_analyzer_rules(Vec::new()).with_optimizer_rules(list_rules()).build();
+    let plan = state.optimize(plan)?.transform_up(short_circuit_node)?.data;
+    let physical_plan = state.query_planner().create_physical_plan(&plan, &state).await?;
+    execute_stream(add_guards(physical_plan)?, state.task_ctx())
+}
+
+fn short_circuit_node(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    match &mut plan {
+        LogicalPlan::Filter(filter) => short_circuit_condition(&mut filter.predicate),
+        LogicalPlan::Join(join) => join.filter.iter_mut().for_each(short_circuit_condition),
+        _ => {}
+    }
+    let visit_term = |mut term: Expr| {
+        if let Expr::Case(Case { expr: None, when_then_expr, .. }) = &mut term {
+            when_then_expr.iter_mut().for_each(|(condition, _)| short_circuit_condition(condition));
+        }
+        Ok(Transformed::yes(term))
+    };
+    plan.map_expressions(|expression| expression.transform_up(visit_term))
+}
+
+/// DataFusion evaluates both sides of AND and OR for a whole batch, so `n <> 0 AND total / n > 1` would fail. This
+/// rewrite keeps whether `condition` is true, and runs last because it hides the conjuncts from the optimizer.
+fn short_circuit_condition(condition: &mut Expr) {
+    let Expr::BinaryExpr(BinaryExpr { left, op: operator @ (Operator::And | Operator::Or), right }) = condition else {
+        return;
+    };
+    short_circuit_condition(left);
+    short_circuit_condition(right);
+    let [left, right] = [left, right].map(std::mem::take);
+    *condition = match *operator {
+        operator if !is_fallible(&right) => binary_expr(*left, operator, *right),
+        Operator::And => Expr::Case(Case::new(None, vec![(left, right)], Some(lit(false).into()))),
+        _ => Expr::Case(Case::new(None, vec![(left, lit(true).into())], Some(right))),
+    };
+}

@@ -1,0 +1,123 @@
+//! Binds PostgreSQL's parse tree to a DataFusion plan, by PostgreSQL's rules for names and types.
+//!
+//! DataFusion sees only relational operators, comparisons of equal types, `CASE`, and calls of `waterline_scalar`.
+//! Whatever the binder does not handle is refused. See `journal/query-binder.md`.
+//!
+//! Every column of the plan has a name that is unique in the statement.
+
+mod collation;
+mod expression;
+mod limits;
+mod plan;
+mod relation;
+pub mod results;
+mod scope;
+mod syntax;
+mod udf;
+mod value;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use datafusion::error::DataFusionError;
+use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
+use datafusion::scalar::ScalarValue;
+use pg_query::NodeEnum;
+use waterline_scalar::{Type, bail};
+
+use self::collation::Collations;
+use self::limits::Budget;
+use self::relation::{CommonTable, SharedPlans};
+use self::results::{ResultColumns, ResultFormat};
+use self::scope::Scope;
+pub use self::udf::is_fallible;
+use crate::catalog::Catalog;
+
+/// Lets `?` convert the errors of both libraries.
+pub struct BindError(pub DataFusionError);
+
+type Result<T> = std::result::Result<T, BindError>;
+
+impl From<DataFusionError> for BindError {
+    fn from(error: DataFusionError) -> Self {
+        Self(error)
+    }
+}
+
+impl From<waterline_scalar::Error> for BindError {
+    fn from(error: waterline_scalar::Error) -> Self {
+        Self(crate::status::wrap_error(error))
+    }
+}
+
+struct Binder<'a> {
+    catalog: &'a Catalog,
+    /// `None` while a prepared statement is described.
+    parameters: Option<&'a [ScalarValue]>,
+    /// Microseconds since 1970.
+    start_time: i64,
+    /// The enclosing SELECTs, outermost first.
+    scopes: Vec<Scope>,
+    /// The visible WITH queries, outermost first.
+    common_tables: Vec<CommonTable>,
+    shared_plans: SharedPlans,
+    collations: Collations,
+    /// The names of the types of the tables' columns.
+    type_names: HashMap<Type, Arc<str>>,
+    budget: Budget,
+}
+
+/// Takes at most a few seconds and `crate::THREAD_STACK_BYTES` of stack.
+pub fn bind_statement(
+    catalog: &Catalog,
+    sql: &str,
+    parameters: Option<&[ScalarValue]>,
+    format: ResultFormat,
+) -> Result<(LogicalPlan, ResultColumns)> {
+    let mut binder = Binder {
+        catalog,
+        parameters,
+        start_time: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64,
+        scopes: Vec::new(),
+        common_tables: Vec::new(),
+        shared_plans: SharedPlans::default(),
+        collations: Collations::new(catalog.find_uncollatable_type()),
+        type_names: HashMap::new(),
+        budget: Budget::default(),
+    };
+    let statement = syntax::parse_statement(sql)?;
+    let Some(NodeEnum::ExplainStmt(explain)) = &statement.node else { return binder.bind_result(&statement, format) };
+    let mut options = Vec::new();
+    for option in &explain.options {
+        match &option.node {
+            Some(NodeEnum::DefElem(option))
+                if option.arg.is_none() && matches!(&*option.defname, "analyze" | "verbose") =>
+            {
+                options.push(&*option.defname);
+            }
+            _ => bail!(Unsupported, "EXPLAIN options other than ANALYZE and VERBOSE"),
+        }
+    }
+    let (plan, _) = binder.bind_result(syntax::get_child(&explain.query), format)?;
+    let plan =
+        LogicalPlanBuilder::new(plan).explain(options.contains(&"verbose"), options.contains(&"analyze"))?.build()?;
+    let columns = plan.schema().fields().iter().map(|field| (field.name().clone(), Type::Text));
+    let columns = ResultColumns::new(columns.collect(), format);
+    Ok((plan, columns))
+}
+
+const MISSING_PARAMETER_MESSAGE: &str = "there is no parameter";
+
+pub fn is_missing_parameter(error: &DataFusionError) -> bool {
+    matches!(error, DataFusionError::External(source) if source.to_string().starts_with(MISSING_PARAMETER_MESSAGE))
+}
+
+impl Binder<'_> {
+    fn describe_type(&self, sql_type: Type) -> String {
+        match sql_type {
+            Type::Enum(_) | Type::Opaque(_) => self.type_names[&sql_type].to_string(),
+            _ => sql_type.to_string(),
+        }
+    }
+}

@@ -1,0 +1,284 @@
+//! GROUP BY. With several grouping sets, each row is repeated for each set, with NULL for the keys outside it.
+
+use datafusion::common::JoinType;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, lit};
+use pg_query::protobuf::{GroupingSetKind, SelectStmt};
+use pg_query::{Node, NodeEnum};
+use waterline_scalar::{Type, bail};
+
+use super::targets::Target;
+use crate::sql::expression::{find_extreme_function, resolve_unknown};
+use crate::sql::limits::check_count;
+use crate::sql::plan::{append_columns, build_index_table, build_single_row, create_column, define_column, join_plans};
+use crate::sql::scope::find_column;
+use crate::sql::syntax::{get_unqualified_name, list_row_fields};
+use crate::sql::value::{Value, build_case};
+use crate::sql::{Binder, Result};
+
+const MAX_SET_COUNT: usize = 256;
+
+/// The columns of an aggregation, each with its definition.
+#[derive(Default)]
+pub struct Aggregation {
+    keys: Vec<(Expr, Expr)>,
+    calls: Vec<(Expr, Expr)>,
+}
+
+fn find_or_add_column(columns: &mut Vec<(Expr, Expr)>, definition: Expr, label: &str) -> Expr {
+    let index = columns.iter().position(|column| column.1 == definition).unwrap_or_else(|| {
+        columns.push((create_column(label), definition));
+        columns.len() - 1
+    });
+    columns[index].0.clone()
+}
+
+impl Aggregation {
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty() && self.calls.is_empty()
+    }
+
+    pub fn add_key(&mut self, key: Expr) -> Expr {
+        find_or_add_column(&mut self.keys, key, "key")
+    }
+
+    pub fn add_call(&mut self, call: Expr) -> Expr {
+        find_or_add_column(&mut self.calls, call, "aggregate")
+    }
+
+    pub fn build_plan(self, input: LogicalPlan) -> Result<LogicalPlan> {
+        if self.is_empty() {
+            return Ok(build_single_row());
+        }
+        let input = append_columns(input, self.keys.iter().map(|(column, key)| define_column(column, key.clone())))?;
+        let has_keys = !self.keys.is_empty();
+        let keys = self.keys.into_iter().map(|key| key.0).collect();
+        let calls = self.calls.into_iter().map(|(column, call)| define_column(&column, call)).collect();
+        let plan = LogicalPlan::Aggregate(Aggregate::try_new(input.into(), keys, calls)?);
+        // DataFusion would push a constant filter below the aggregation, which has a row even without input.
+        Ok(if has_keys { plan } else { super::limit_plan(plan, 0, Some(1)) })
+    }
+}
+
+/// Indexes into `Grouping::values`.
+type GroupingSet = std::collections::BTreeSet<usize>;
+
+pub struct Grouping {
+    values: Vec<Value>,
+    /// Empty without a GROUP BY clause.
+    sets: Vec<GroupingSet>,
+    /// A table of the sets' indexes, and its column. Used only with several sets.
+    index_table: (LogicalPlan, Expr),
+    /// Tells the groups apart, before they are aggregated.
+    pub partition_keys: Vec<Expr>,
+}
+
+impl Grouping {
+    pub fn is_absent(&self) -> bool {
+        self.sets.is_empty()
+    }
+
+    pub fn has_several_sets(&self) -> bool {
+        self.sets.len() > 1
+    }
+
+    /// Returns whether there is a group even without rows.
+    pub fn has_empty_set(&self) -> bool {
+        self.is_absent() || self.sets.iter().any(GroupingSet::is_empty)
+    }
+
+    /// Returns the value at `index`, or NULL in the rows of the sets that lack it.
+    fn mask_value(&self, index: usize) -> Value {
+        let set_indexes: Vec<_> =
+            (0i32..).zip(&self.sets).filter(|set| set.1.contains(&index)).map(|set| lit(set.0)).collect();
+        let value = self.values[index].clone();
+        if set_indexes.len() == self.sets.len() {
+            value
+        } else {
+            value.keep_if(self.index_table.1.clone().in_list(set_indexes, false))
+        }
+    }
+}
+
+fn multiply_sets(left: &[GroupingSet], right: &[GroupingSet]) -> Result<Vec<GroupingSet>> {
+    check_count(left.len() * right.len(), MAX_SET_COUNT, "grouping sets")?;
+    Ok(left.iter().flat_map(|left| right.iter().map(move |right| left | right)).collect())
+}
+
+impl Binder<'_> {
+    pub(super) fn bind_group_clause(&mut self, select: &SelectStmt, targets: &mut [Target]) -> Result<Grouping> {
+        let mut values = Vec::new();
+        let mut sets = Vec::from_iter((!select.group_clause.is_empty()).then(GroupingSet::new));
+        for node in &select.group_clause {
+            sets = multiply_sets(&sets, &self.bind_grouping_sets(node, targets, &mut values)?)?;
+        }
+        if select.group_distinct {
+            sets.sort();
+            sets.dedup();
+        }
+        // The select list is matched with the keys after binding, when an implicit cast looks like an explicit one.
+        let count_keys = |expression: &Expr| values.iter().filter(|value| value.expression == *expression).count();
+        let is_ambiguous = |Value { expression, .. }: &Value| {
+            let mut columns = expression.column_refs().into_iter().cloned().map(Expr::Column);
+            count_keys(expression) > 1 || columns.all(|column| column != *expression && count_keys(&column) > 0)
+        };
+        if sets.len() > 1 && values.iter().any(is_ambiguous) {
+            bail!(Unsupported, "grouping sets with a constant key, or with a key that is computed from the others");
+        }
+        let mut grouping =
+            Grouping { index_table: build_index_table(0..sets.len())?, values, sets, partition_keys: Vec::new() };
+        for index in 0..grouping.values.len() {
+            grouping.partition_keys.push(self.build_equality_key(&grouping.mask_value(index))?);
+        }
+        grouping.partition_keys.extend(grouping.has_several_sets().then(|| grouping.index_table.1.clone()));
+        Ok(grouping)
+    }
+
+    fn bind_grouping_sets(
+        &mut self,
+        node: &Node,
+        targets: &mut [Target],
+        values: &mut Vec<Value>,
+    ) -> Result<Vec<GroupingSet>> {
+        let Some(NodeEnum::GroupingSet(clause)) = &node.node else {
+            let mut set = GroupingSet::new();
+            for node in list_row_fields(node) {
+                // Here an input column takes precedence over an output column of the same name.
+                let columns = &self.get_scope().namespace.columns;
+                let value = match get_unqualified_name(node).map_or(Ok(None), |name| find_column(columns, name))? {
+                    Some(value) => value.clone(),
+                    None => resolve_unknown(self.bind_target_reference(node, targets)?),
+                };
+                set.insert(values.iter().position(|other| *other == value).unwrap_or_else(|| {
+                    values.push(value);
+                    values.len() - 1
+                }));
+                check_count(values.len(), crate::sql::limits::MAX_LIST_LENGTH, "items in a clause")?;
+            }
+            return Ok(vec![set]);
+        };
+        let mut sets =
+            if clause.kind() == GroupingSetKind::GroupingSetSets { Vec::new() } else { vec![GroupingSet::new()] };
+        for node in &clause.content {
+            let mut item = self.descend_level(|binder| binder.bind_grouping_sets(node, targets, values))?;
+            match clause.kind() {
+                GroupingSetKind::GroupingSetRollup => item = multiply_sets(&sets[sets.len() - 1..], &item)?,
+                GroupingSetKind::GroupingSetCube => item = multiply_sets(&sets, &item)?,
+                _ => {}
+            }
+            sets.extend(item);
+            check_count(sets.len(), MAX_SET_COUNT, "grouping sets")?;
+        }
+        Ok(sets)
+    }
+
+    pub(in crate::sql) fn bind_grouping_function(&mut self, arguments: &[Node]) -> Result<Value> {
+        let arguments = self.bind_expressions(arguments)?;
+        let Some(grouping) = &self.get_scope().grouping else { bail!(Invalid, "GROUPING is not allowed here") };
+        let indexes: Option<Vec<_>> =
+            arguments.iter().map(|argument| grouping.values.iter().position(|value| value == argument)).collect();
+        let Some(indexes) = indexes.filter(|indexes| indexes.len() < 32) else {
+            bail!(Invalid, "the arguments of GROUPING must be at most 31 grouping expressions");
+        };
+        let compute_mask =
+            |set: &GroupingSet| lit(indexes.iter().fold(0, |mask, index| 2 * mask + i32::from(!set.contains(index))));
+        let branches = (0i32..)
+            .zip(&grouping.sets)
+            .skip(1)
+            .map(|(index, set)| (grouping.index_table.1.clone().eq(lit(index)), compute_mask(set)));
+        Ok(Value::new(build_case(branches.collect(), compute_mask(&grouping.sets[0])), Type::Int4))
+    }
+
+    pub(in crate::sql) fn pick_any_value(&mut self, aggregation: &mut Aggregation, value: &Value) -> Value {
+        let column =
+            aggregation.add_call(find_extreme_function("min", value.sql_type).call(vec![value.expression.clone()]));
+        self.collations.derive_value(column, &[value])
+    }
+
+    /// Returns the value of a group. Where equal values differ, such as 1.0 and 1.00, it is any one of them.
+    pub(super) fn group_by_value(&mut self, aggregation: &mut Aggregation, value: &Value) -> Result<Value> {
+        let key = self.build_equality_key(value)?;
+        let is_own_key = key == value.expression;
+        let column = aggregation.add_key(key);
+        Ok(if is_own_key {
+            self.collations.derive_value(column, &[value])
+        } else {
+            self.pick_any_value(aggregation, value)
+        })
+    }
+
+    /// Aggregates the scope's plan, for each outer row if the scope is a correlated subquery.
+    pub(super) fn apply_aggregation(&mut self, mut aggregation: Aggregation) -> Result<()> {
+        let scope = self.get_scope();
+        scope.ordering.clear();
+        scope.is_aggregated = true;
+        scope.partition_keys.iter_mut().for_each(|key| *key = aggregation.add_key(key.clone()));
+        self.update_plan(|plan| aggregation.build_plan(plan))
+    }
+
+    /// Aggregates the scope's plan, and makes `outputs` and the remaining deferred operators read the groups.
+    pub(super) fn apply_grouping<'e>(
+        &mut self,
+        grouping: &Grouping,
+        outputs: impl Iterator<Item = &'e mut Expr>,
+    ) -> Result<()> {
+        let mut aggregation = std::mem::take(&mut self.get_scope().aggregation);
+        let mut replacements = Vec::new();
+        for (index, value) in grouping.values.iter().enumerate() {
+            let grouped = self.group_by_value(&mut aggregation, &grouping.mask_value(index))?;
+            replacements
+                .extend(value.expression.any_column_refs().then(|| (value.expression.clone(), grouped.expression)));
+        }
+        let mut empty_sets = None;
+        if grouping.has_several_sets() {
+            let (table, set_index) = grouping.index_table.clone();
+            self.update_plan(|plan| join_plans(table, plan, JoinType::Inner, Vec::new()))?;
+            let mut grouped_index = aggregation.add_key(set_index.clone());
+            if grouping.has_empty_set() {
+                let (table, empty_index) =
+                    build_index_table((0..grouping.sets.len()).filter(|&index| grouping.sets[index].is_empty()))?;
+                empty_sets = Some((table, empty_index.clone().eq(grouped_index.clone())));
+                grouped_index = build_case(vec![(grouped_index.clone().is_null(), empty_index)], grouped_index);
+            }
+            replacements.push((set_index, grouped_index));
+        }
+        self.require_columns(aggregation.keys.iter().chain(&aggregation.calls).map(|column| &column.1), None)?;
+
+        // A table's primary key determines its other columns.
+        let is_always_grouped = |column: &Value| {
+            let index = grouping.values.iter().position(|value| value == column);
+            index.is_some_and(|index| grouping.sets.iter().all(|set| set.contains(&index)))
+        };
+        let ranges = self.get_scope().namespace.ranges.iter();
+        let determined_ranges =
+            ranges.filter(|range| !range.primary_key.is_empty() && range.primary_key.iter().all(is_always_grouped));
+        let determined_values: Vec<_> =
+            determined_ranges.flat_map(|range| &range.columns).map(|column| column.value.clone()).collect();
+        let mut deferred = std::mem::take(&mut self.get_scope().deferred);
+        let mut replace_term = |term: Expr| {
+            let replacement =
+                replacements.iter().find(|replacement| replacement.0 == term).map(|replacement| replacement.1.clone());
+            let replacement = replacement.or_else(|| {
+                let value = determined_values.iter().find(|value| value.expression == term)?;
+                Some(self.pick_any_value(&mut aggregation, value).expression)
+            });
+            Ok(replacement.map_or(Transformed::no(term), |replacement| {
+                Transformed::new(replacement, true, TreeNodeRecursion::Jump)
+            }))
+        };
+        let mut replace_terms = |expression: &mut Expr| -> Result<()> {
+            *expression = std::mem::take(expression).transform_down(&mut replace_term)?.data;
+            Ok(())
+        };
+        outputs.into_iter().try_for_each(&mut replace_terms)?;
+        deferred.iter_mut().flat_map(|deferred| deferred.get_expressions_mut()).try_for_each(replace_terms)?;
+        self.get_scope().deferred = deferred;
+        self.apply_aggregation(aggregation)?;
+        match empty_sets {
+            Some((table, condition)) => {
+                self.update_plan(|plan| join_plans(table, plan, JoinType::Full, vec![condition]))
+            }
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,300 @@
+//! Presents the functions and reducers of `waterline_scalar` to DataFusion.
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{ArrayRef, BooleanArray};
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::TreeNode;
+use datafusion::error::Result;
+use datafusion::logical_expr::function::AccumulatorArgs;
+use datafusion::logical_expr::{
+    Accumulator, AggregateUDF, AggregateUDFImpl, ColumnarValue, EmitTo, Expr, GroupsAccumulator, ScalarFunctionArgs,
+    ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+};
+use datafusion::scalar::ScalarValue;
+use waterline_scalar::{Call, Function, Reducer, Type, create_reducer, sql_error};
+
+use crate::status::wrap_error;
+
+/// The binder has checked the types.
+static SIGNATURE: LazyLock<Signature> = LazyLock::new(|| Signature::variadic_any(Volatility::Immutable));
+
+/// A sum of floats is computed anew for each frame, as in PostgreSQL.
+const MAX_FLOAT_FRAME_ROW_COUNT: usize = 1000;
+
+#[derive(Debug)]
+struct ScalarFunction {
+    function: &'static Function,
+    result_type: Type,
+}
+
+pub fn build_call(function: &'static Function, arguments: Vec<Expr>, result_type: Type) -> Expr {
+    ScalarUDF::from(ScalarFunction { function, result_type }).call(arguments)
+}
+
+/// Returns whether evaluating `expression` may raise an error.
+pub fn is_fallible(expression: &Expr) -> bool {
+    expression.exists(|term| Ok(matches!(term, Expr::ScalarFunction(_)))).expect("the visitor does not fail")
+}
+
+impl PartialEq for ScalarFunction {
+    fn eq(&self, other: &Self) -> bool {
+        std::ptr::eq(self.function, other.function) && self.result_type == other.result_type
+    }
+}
+
+impl Eq for ScalarFunction {}
+
+impl Hash for ScalarFunction {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        std::ptr::hash(self.function, state);
+    }
+}
+
+impl ScalarUDFImpl for ScalarFunction {
+    fn name(&self) -> &str {
+        self.function.names[0]
+    }
+
+    fn signature(&self) -> &Signature {
+        &SIGNATURE
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(self.result_type.to_arrow_type())
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let arguments = call.args.into_iter().map(|argument| argument.into_array(1)).collect::<Result<Vec<_>>>()?;
+        // Filter pushdown probes a predicate with an untyped NULL, and infers nothing from an error.
+        if arguments.iter().any(|argument| argument.data_type().is_null()) {
+            return datafusion::common::exec_err!("{} has an untyped argument", self.name());
+        }
+        let kernel = self.function.kernel.expect("resolution refuses an overload without a kernel");
+        let result =
+            kernel(&Call { arguments: &arguments, row_count: call.number_rows, result_type: self.result_type });
+        result.map(ColumnarValue::Array).map_err(wrap_error)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Reduction {
+    name: &'static str,
+    value_type: Type,
+}
+
+impl Reduction {
+    /// Returns `None` if DataFusion's own aggregate function of that name is exact for the type.
+    pub fn find_function(name: &'static str, value_type: Type) -> Option<Arc<AggregateUDF>> {
+        create_reducer(name, value_type).map(|_| Arc::new(Self { name, value_type }.into()))
+    }
+
+    fn create_state(self) -> ReducerState {
+        ReducerState {
+            reducer: create_reducer(self.name, self.value_type).expect("it was created before"),
+            group_count: 0,
+        }
+    }
+
+    fn reduce_arrays<'a>(self, arrays: impl IntoIterator<Item = &'a ArrayRef>) -> Result<ArrayRef> {
+        let mut state = self.create_state();
+        arrays.into_iter().try_for_each(|array| state.add_to_only_group(array))?;
+        state.get_only_result()
+    }
+}
+
+impl AggregateUDFImpl for Reduction {
+    /// Optimizer rules recognize DataFusion's own `sum`, `min` and `max` by name.
+    fn name(&self) -> &str {
+        match self.name {
+            "sum" => "exact_sum",
+            "min" => "exact_min",
+            _ => "exact_max",
+        }
+    }
+
+    fn signature(&self) -> &Signature {
+        &SIGNATURE
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(self.value_type.to_arrow_type())
+    }
+
+    fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        Ok(Box::new(self.create_state()))
+    }
+
+    fn groups_accumulator_supported(&self, _: AccumulatorArgs) -> bool {
+        true
+    }
+
+    fn create_groups_accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
+        Ok(Box::new(self.create_state()))
+    }
+
+    fn create_sliding_accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        let is_associative = self.name != "sum" || !self.value_type.is_float();
+        let newer_state = is_associative.then(|| self.create_state());
+        Ok(Box::new(SlidingFrame {
+            reduction: *self,
+            older_results: Vec::new(),
+            newer_values: VecDeque::new(),
+            newer_state,
+        }))
+    }
+}
+
+struct ReducerState {
+    reducer: Box<dyn Reducer>,
+    group_count: usize,
+}
+
+impl ReducerState {
+    fn add_to_only_group(&mut self, values: &ArrayRef) -> Result<()> {
+        self.reducer.add_values(values, &vec![0; values.len()], 1).map_err(wrap_error)
+    }
+
+    fn get_only_result(&self) -> Result<ArrayRef> {
+        self.reducer.get_results(1).map_err(wrap_error)
+    }
+}
+
+impl fmt::Debug for ReducerState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "ReducerState({} groups)", self.group_count)
+    }
+}
+
+impl Accumulator for ReducerState {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.add_to_only_group(&values[0])
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        self.add_to_only_group(&states[0])
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        ScalarValue::try_from_array(&self.get_only_result()?, 0)
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        Ok(vec![Accumulator::evaluate(self)?])
+    }
+
+    fn size(&self) -> usize {
+        self.reducer.count_bytes()
+    }
+}
+
+/// The binder turns FILTER into a NULL argument, so no method gets a filter.
+impl GroupsAccumulator for ReducerState {
+    fn update_batch(
+        &mut self,
+        values: &[ArrayRef],
+        group_indexes: &[usize],
+        filter: Option<&BooleanArray>,
+        group_count: usize,
+    ) -> Result<()> {
+        assert!(filter.is_none());
+        GroupsAccumulator::merge_batch(self, values, group_indexes, group_count)
+    }
+
+    fn merge_batch(&mut self, values: &[ArrayRef], group_indexes: &[usize], group_count: usize) -> Result<()> {
+        self.group_count = group_count;
+        self.reducer.add_values(&values[0], group_indexes, group_count).map_err(wrap_error)
+    }
+
+    fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {
+        let count = if let EmitTo::First(count) = emit_to { count } else { self.group_count };
+        let results = self.reducer.get_results(count).map_err(wrap_error);
+        self.reducer.remove_groups(count);
+        self.group_count -= count;
+        results
+    }
+
+    fn state(&mut self, emit_to: EmitTo) -> Result<Vec<ArrayRef>> {
+        Ok(vec![GroupsAccumulator::evaluate(self, emit_to)?])
+    }
+
+    fn convert_to_state(&self, values: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
+        assert!(filter.is_none());
+        Ok(values.to_vec())
+    }
+
+    fn size(&self) -> usize {
+        self.reducer.count_bytes()
+    }
+}
+
+/// A queue of two stacks, which needs no inverse operation: NaN and the display scale cannot be subtracted.
+#[derive(Debug)]
+struct SlidingFrame {
+    reduction: Reduction,
+    /// For each older value, oldest last, the result over it and the older values that follow it.
+    older_results: Vec<ArrayRef>,
+    newer_values: VecDeque<ArrayRef>,
+    /// The result over `newer_values`. `None` if the order of operations matters; there are then no older values.
+    newer_state: Option<ReducerState>,
+}
+
+impl Accumulator for SlidingFrame {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.newer_values.extend((0..values[0].len()).map(|index| values[0].slice(index, 1)));
+        self.newer_state.as_mut().map_or(Ok(()), |state| state.add_to_only_group(&values[0]))
+    }
+
+    fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        let Some(newer_state) = &mut self.newer_state else {
+            self.newer_values.drain(..values[0].len());
+            return Ok(());
+        };
+        for _ in 0..values[0].len() {
+            if self.older_results.is_empty() {
+                for value in self.newer_values.drain(..).rev() {
+                    self.older_results
+                        .push(self.reduction.reduce_arrays([&value].into_iter().chain(self.older_results.last()))?);
+                }
+                *newer_state = self.reduction.create_state();
+            }
+            self.older_results.pop();
+        }
+        Ok(())
+    }
+
+    fn supports_retract_batch(&self) -> bool {
+        true
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        let result = match &self.newer_state {
+            Some(state) => {
+                self.reduction.reduce_arrays(self.older_results.last().into_iter().chain([&state.get_only_result()?]))
+            }
+            None if self.newer_values.len() <= MAX_FLOAT_FRAME_ROW_COUNT => {
+                self.reduction.reduce_arrays(&self.newer_values)
+            }
+            None => Err(wrap_error(sql_error!(
+                LimitExceeded,
+                "a moving sum has more than {MAX_FLOAT_FRAME_ROW_COUNT} floats in its frame; cast them to numeric"
+            ))),
+        };
+        ScalarValue::try_from_array(&result?, 0)
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        unreachable!("a window function has no partial state")
+    }
+
+    fn merge_batch(&mut self, _: &[ArrayRef]) -> Result<()> {
+        unreachable!("a window function has no partial state")
+    }
+
+    fn size(&self) -> usize {
+        (self.older_results.len() + self.newer_values.len()) * size_of::<ArrayRef>()
+    }
+}

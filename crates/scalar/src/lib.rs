@@ -1,0 +1,26 @@
+//! PostgreSQL's scalar types and functions over Arrow arrays, for the query server.
+//!
+//! A function returns what PostgreSQL 18 returns in the time zone UTC and the collation `C.UTF-8`, or an error.
+
+pub mod calendar;
+pub mod datetime;
+mod datetime_template;
+mod error;
+mod float;
+mod functions;
+pub mod interval;
+mod json;
+mod kernel;
+mod number_template;
+pub mod numeric;
+mod pattern;
+mod reducers;
+mod text;
+mod time_zone;
+mod types;
+
+pub use error::{Error, ErrorKind, Result};
+pub use functions::{convert_to_wide_decimals, find_function, list_overloads};
+pub use kernel::{Call, Function};
+pub use reducers::{Reducer, create_reducer};
+pub use types::{Bounds, Category, MAX_DECIMAL_PRECISION, Type};

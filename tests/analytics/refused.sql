@@ -1,0 +1,26 @@
+-- TABLESAMPLE
+SELECT count(*) FROM shop TABLESAMPLE BERNOULLI (0);
+-- ordering values of type progress
+SELECT count(*) FROM plans WHERE progress >= 'shipped';
+-- comparing values of type integer[]
+SELECT DISTINCT tags FROM plans;
+-- ICU collation
+SELECT max(name) FROM (SELECT name || '' AS name FROM accounts);
+-- nondeterministic collation
+SELECT count(DISTINCT login) FROM accounts;
+-- the value "NaN" in column "reading"
+SELECT sum(reading) FROM gauges;
+-- the result value infinity
+SELECT ends FROM plans;
+-- the result value NaN
+SELECT 'NaN'::numeric;
+-- the function ln(numeric)
+SELECT ln(factor) FROM rates;
+-- the function nvl(integer, integer)
+SELECT nvl(shop, 0) FROM fines;
+-- the input syntax "01/02/2024"
+SELECT id FROM tickets WHERE opened > '01/02/2024';
+-- correlated subquery
+SELECT (SELECT sum(id) FROM fines) FROM shop;
+-- EXCLUDE
+SELECT sum(id) OVER (ROWS 1 PRECEDING EXCLUDE CURRENT ROW) FROM shop;
