@@ -4,6 +4,17 @@
 //! with its data, and every other node writes the same rows into its own catalog. OIDs are leased from the log, so
 //! they are equal on all nodes, and a relation's id in storage is its relfilenumber.
 //!
+//! | Module | Job |
+//! |---|---|
+//! | `statements` | Adapts or refuses each kind of statement |
+//! | `locks` | Extends PostgreSQL's locks to the cluster |
+//! | `publish` | Adds a transaction's catalog changes to its commit |
+//! | `peers` | The sessions on other nodes that hold those locks and apply those changes |
+//! | `apply` | Keeps the local catalog current |
+//! | `catalog` | Catalog rows, locally and in storage |
+//! | `past` | Reads below a schema change |
+//! | `statistics` | ANALYZE |
+//!
 //! Invariants:
 //! - A node applies history entries in order, each under the locks that its transaction held.
 //! - No statement reads at a position whose schema changes the node has not applied (`wait_for_schema`).
@@ -13,42 +24,16 @@
 //!
 //! The local catalog is disposable. After a crash or any doubt, the supervisor rebuilds it from storage.
 
-mod advisory;
 mod apply;
-mod build_checks;
-mod capture;
 pub mod catalog;
-mod concurrent_index;
-mod databases;
-mod dependencies;
-mod descriptors;
-mod exported_snapshot;
-mod fence;
-mod freshness;
-mod launcher;
-mod libpq;
-mod local_objects;
 pub mod locks;
-pub mod nodes;
-mod object_ids;
-mod partitions;
 pub mod past;
-mod peer_session;
 pub mod peers;
-mod progress;
 mod publish;
-mod refusals;
 mod release;
-mod sequence_rewrite;
 pub mod shared;
-mod sql_types;
 mod statements;
 mod statistics;
-mod statistics_purge;
-pub mod store;
-mod transaction_ids;
-mod type_changes;
-mod utility;
 
 use std::ffi::{c_char, c_int, c_void};
 use std::ptr::null_mut;
@@ -57,17 +42,23 @@ use std::sync::atomic::Ordering;
 use pgrx::{pg_guard, pg_sys};
 use waterline_types::Lsn;
 
-pub use self::dependencies::lock_stored_types;
-pub use self::fence::{fence_writers, get_wait_policy};
-pub use self::freshness::{
+pub use self::apply::freshness::{
     check_lease, check_statement_catalog, get_transaction_catalog_lsn, wait_for_catalog_lease, wait_for_lease_expiry,
 };
-pub use self::launcher::{describe_process, wait_for_latch};
+pub use self::apply::launcher::{describe_process, wait_for_latch};
+pub use self::apply::progress::wait_for_schema;
+use self::apply::{build_checks, freshness, launcher, progress};
+pub use self::catalog::store;
+pub use self::locks::dependencies::lock_stored_types;
+pub use self::locks::fence::{fence_writers, get_wait_policy};
+use self::locks::{advisory, dependencies, fence};
 pub use self::past::exists_at;
-pub use self::peer_session::serve_peer;
-pub use self::progress::wait_for_schema;
+use self::peers::peer_session;
+pub use self::peers::peer_session::serve_peer;
+use self::publish::local_objects;
 pub use self::publish::{prepare_commit, record_commit};
-pub use self::utility::{is_running_reindex, run_utility};
+use self::statements::{databases, refusals, sequence_rewrite};
+pub use self::statements::{is_running_reindex, run_utility};
 use crate::ffi::call_guarded;
 
 type AuthenticationHook = Option<unsafe extern "C-unwind" fn(*mut c_void, c_int)>;
@@ -87,14 +78,13 @@ pub unsafe fn initialize() {
     if !pg_sys::IsPostmasterEnvironment {
         return;
     }
-    utility::install_hooks();
+    statements::install_hooks();
     refusals::install_hooks();
-    transaction_ids::install_hooks();
     crate::codec::stable_text::install_hooks();
     advisory::install_hooks();
-    exported_snapshot::install_hooks();
+    crate::functions::install_hooks();
     launcher::register();
-    statistics_purge::register();
+    statistics::purge::register();
     freshness::register_process();
     pg_sys::RegisterXactCallback(Some(observe_transaction), null_mut());
     pg_sys::RegisterSubXactCallback(Some(observe_subtransaction), null_mut());
@@ -137,7 +127,7 @@ unsafe extern "C-unwind" fn observe_transaction(event: pg_sys::XactEvent::Type, 
     locks::end_transaction();
     dependencies::end_transaction();
     fence::clear_fenced_tables();
-    sequence_rewrite::forget_copied_sequences();
+    sequence_rewrite::clear_copied_sequences();
     local_objects::end_transaction(is_committed);
     databases::end_transaction(is_committed);
 }
@@ -151,7 +141,7 @@ unsafe extern "C-unwind" fn observe_subtransaction(
 ) {
     if event == pg_sys::SubXactEvent::SUBXACT_EVENT_ABORT_SUB {
         fence::clear_fenced_tables();
-        sequence_rewrite::forget_copied_sequences();
+        sequence_rewrite::clear_copied_sequences();
     }
 }
 

@@ -6,7 +6,9 @@ use std::ffi::c_void;
 
 use pgrx::{pg_guard, pg_sys};
 
-use super::{advisory, peers, progress, publish};
+use crate::ddl::apply::progress;
+use crate::ddl::locks::advisory;
+use crate::ddl::{peers, publish};
 use crate::local::BackendLocal;
 
 static IS_REGISTERED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));

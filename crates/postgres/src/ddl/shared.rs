@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, AtomicU32, AtomicU64, 
 use pgrx::{pg_guard, pg_sys};
 use waterline_types::Lsn;
 
-use super::freshness::{Freshness, TransactionStart};
-use super::object_ids::ObjectIdLease;
+use crate::ddl::apply::freshness::{Freshness, TransactionStart};
+use crate::ddl::catalog::object_ids::ObjectIdLease;
 use crate::ffi::call_guarded;
 use crate::local::BackendLocal;
 use crate::sequence::RangeCache;

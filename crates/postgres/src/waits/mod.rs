@@ -15,7 +15,8 @@ use waterline_client::gateway::block_on;
 use waterline_client::request::LockWaits;
 use waterline_client::sessions::FIRST_SESSION_NUMBER;
 
-use crate::ddl::{shared, store};
+use crate::ddl::shared;
+use crate::ddl::store;
 
 /// What PostgreSQL shows for a wait on a row.
 const LOCK_WAIT_EVENT: u32 = pg_sys::PG_WAIT_LOCK | pg_sys::LockTagType::LOCKTAG_TRANSACTION;

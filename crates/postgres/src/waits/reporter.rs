@@ -15,9 +15,10 @@ use waterline_types::Result;
 use super::local_waits::{LocalWait, iter_processes, list_local_waits};
 use super::{LOCK_WAIT_EVENT, get_wait_event, is_waiting_for_storage};
 use crate::ddl::peers::PEER_WAIT_EVENT;
+use crate::ddl::peers::nodes;
 use crate::ddl::shared::get_state;
 use crate::ddl::store::{Storage, try_run_separately};
-use crate::ddl::{self, nodes};
+use crate::ddl::{self};
 use crate::ffi::with_temporary_context;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);

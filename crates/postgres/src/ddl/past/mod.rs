@@ -15,7 +15,7 @@ use waterline_types::{Lsn, TableId};
 pub use self::queries::{PlannerSettings, check_copy, check_plan, restrict_relation};
 use self::rows::PastCatalog;
 use crate::ddl::catalog::{self, get_form, has_new_storage};
-use crate::ddl::dependencies::add_nested_types;
+use crate::ddl::locks::dependencies::add_nested_types;
 use crate::ffi::{get_attributes, with_temporary_context};
 use crate::{relation, settings};
 

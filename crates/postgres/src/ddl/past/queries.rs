@@ -10,8 +10,8 @@ use pgrx::pg_sys::{self, FormData_pg_attribute, FormData_pg_class, FormData_pg_n
 
 use super::rows::PastCatalog;
 use crate::ddl::catalog::{self, FIRST_USER_OID, OpenRelation, to_string};
-use crate::ddl::partitions::{InheritanceForm, iter_inheritors};
-use crate::ddl::statements::find_shared_relation;
+use crate::ddl::statements::adaptations::find_shared_relation;
+use crate::ddl::statements::partitions::{InheritanceForm, iter_inheritors};
 use crate::error::Report;
 use crate::ffi::{
     call_guarded, get_attributes, get_relation_name, iter_attribute_numbers, iter_pointers, with_temporary_context,
@@ -101,7 +101,7 @@ impl PastCatalog {
         for link in links.iter().filter(|link| old_tables.contains(&link.parent.to_u32())) {
             let is_partition = || pg_sys::get_rel_relispartition(link.child);
             if !tables.contains(&link.child.to_u32())
-                || is_partition() && ddl::partitions::get_parent(link.child) != link.parent
+                || is_partition() && ddl::statements::partitions::get_parent(link.child) != link.parent
                 || self.has_other_value(catalog::CLASS, link.child, pg_sys::Anum_pg_class_relpartbound)
             {
                 let class = self.find_form::<FormData_pg_class>(catalog::CLASS, link.child);
@@ -111,7 +111,9 @@ impl PastCatalog {
         }
         let is_default_partition = |&oid: &u32| {
             pg_sys::get_rel_relispartition(oid.into())
-                && ddl::partitions::get_default_partition(ddl::partitions::get_parent(oid.into())) == oid.into()
+                && ddl::statements::partitions::get_default_partition(ddl::statements::partitions::get_parent(
+                    oid.into(),
+                )) == oid.into()
         };
         // A default partition held the rows whose values now belong to a new one.
         if tables.len() > old_tables.len() && old_tables.iter().any(is_default_partition) {

@@ -9,8 +9,8 @@ use pgrx::pg_sys::{self, Oid};
 use waterline_client::gateway::block_on;
 use waterline_types::{KeyRange, Lsn};
 
+use crate::ddl::catalog::store::{self, CATALOG_ROWS, StoredRow};
 use crate::ddl::catalog::{Catalog, RowChange, get_form};
-use crate::ddl::store::{self, CATALOG_ROWS, StoredRow};
 use crate::ffi::get_varlena_bytes;
 use crate::local::BackendLocal;
 use crate::settings;

@@ -1,0 +1,318 @@
+//! The background process that keeps the local catalog current, and its workers.
+//!
+//! A process can open only one database, so the launcher starts a short-lived worker for each run of history entries
+//! of one database. Usually it finds nothing to do: the committing node has already applied its entry here.
+
+use std::ffi::{CStr, c_char};
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, Datum, Oid};
+use waterline_client::gateway::block_on;
+use waterline_types::{Lsn, Result, error};
+
+use super::{build_checks, progress, sql_types};
+use crate::ddl::catalog::object_ids;
+use crate::ddl::catalog::store::{self, HistoryEntry, try_run_separately};
+use crate::ddl::peers::nodes;
+use crate::ddl::shared::{get_state, request_rebuild};
+use crate::ddl::statements::databases::TEMPLATE0_OID;
+use crate::ddl::{apply, locks};
+
+/// The supervisor reads these two files in the data directory.
+const READY_FILE: &str = "waterline.ready";
+const PROBLEM_FILE: &str = "waterline.problem";
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const HEAD_POLL_INTERVAL: Duration = Duration::from_secs(5);
+const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Sessions that block a committed schema change for longer are terminated.
+const MAX_APPLY_DELAY: Duration = Duration::from_secs(3);
+const MAX_APPLY_ATTEMPTS: u32 = 10;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum TaskKind {
+    /// Loads all stored rows of the database.
+    Load,
+    ApplyHistory,
+    UpgradeDescriptors,
+}
+
+#[derive(Clone, Copy)]
+#[repr(C)]
+struct Task {
+    /// For a load, 0 stands for the shared catalogs.
+    database: u32,
+    kind: TaskKind,
+    lsn: Lsn,
+    /// The head at `lsn`.
+    version: u64,
+}
+
+pub fn describe_process(name: &CStr, function: &CStr) -> pg_sys::BackgroundWorker {
+    let copy_name = |target: &mut [c_char], name: &CStr| {
+        target.iter_mut().zip(name.to_bytes()).for_each(|(target, &byte)| *target = byte as c_char);
+    };
+    let mut process = pg_sys::BackgroundWorker {
+        bgw_flags: (pg_sys::BGWORKER_SHMEM_ACCESS | pg_sys::BGWORKER_BACKEND_DATABASE_CONNECTION) as i32,
+        bgw_start_time: pg_sys::BgWorkerStartTime::BgWorkerStart_RecoveryFinished,
+        bgw_restart_time: pg_sys::BGW_NEVER_RESTART,
+        ..Default::default()
+    };
+    copy_name(&mut process.bgw_name, name);
+    copy_name(&mut process.bgw_library_name, c"libwaterline");
+    copy_name(&mut process.bgw_function_name, function);
+    process
+}
+
+pub unsafe fn register() {
+    let mut launcher = describe_process(c"waterline catalog launcher", c"waterline_run_catalog_launcher");
+    launcher.bgw_restart_time = 1;
+    pg_sys::RegisterBackgroundWorker(&mut launcher);
+}
+
+pub unsafe fn wait_for_latch(timeout: Duration) {
+    let events = pg_sys::WL_LATCH_SET | pg_sys::WL_TIMEOUT | pg_sys::WL_EXIT_ON_PM_DEATH;
+    pg_sys::WaitLatch(pg_sys::MyLatch, events as i32, timeout.as_millis() as i64, pg_sys::PG_WAIT_EXTENSION);
+    pg_sys::ResetLatch(pg_sys::MyLatch);
+    pgrx::check_for_interrupts!();
+}
+
+struct Launcher {
+    last_builtin_oid: u32,
+    last_membership_check: Instant,
+    last_head_read: Instant,
+}
+
+#[pg_guard]
+#[unsafe(no_mangle)]
+pub unsafe extern "C-unwind" fn waterline_run_catalog_launcher(_argument: Datum) {
+    pg_sys::BackgroundWorkerUnblockSignals();
+    pg_sys::BackgroundWorkerInitializeConnectionByOid(Oid::INVALID, Oid::INVALID, 0);
+    get_state().launcher_latch.store(pg_sys::MyLatch, Ordering::SeqCst);
+    pg_sys::StartTransactionCommand();
+    let last_builtin_oid = pg_sys::get_role_oid(crate::ddl::peers::PEER_ROLE.as_ptr(), false).into();
+    pg_sys::AbortCurrentTransaction();
+    let mut launcher =
+        Launcher { last_builtin_oid, last_membership_check: Instant::now(), last_head_read: Instant::now() };
+    let mut last_result = None;
+    loop {
+        let result = launcher.synchronize();
+        if last_result.as_ref() != Some(&result) {
+            let written = match &result {
+                Ok(()) => std::fs::write(READY_FILE, "").map(|()| _ = std::fs::remove_file(PROBLEM_FILE)),
+                Err(error) => {
+                    pgrx::log!("the catalog cannot catch up: {error}");
+                    std::fs::write(PROBLEM_FILE, format!("the catalog cannot catch up: {error}"))
+                }
+            };
+            last_result = written.is_ok().then(|| result.clone());
+        }
+        if result.is_err() {
+            // Waiting backends set the latch, which must not turn retries into a busy loop.
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        wait_for_latch(POLL_INTERVAL);
+    }
+}
+
+impl Launcher {
+    unsafe fn synchronize(&mut self) -> Result<()> {
+        let state = get_state();
+        if !state.has_catalog.load(Ordering::SeqCst) {
+            self.load_catalog()?;
+        }
+        let position = try_run_separately(|storage| block_on(storage.fetch_read_position()))?;
+        let has_schema_changed = position.schema_lsn > state.freshness.get_synchronized_lsn();
+        // The change may be this node's removal, and DDL waits only for the leases of registered nodes.
+        let is_check_due = has_schema_changed || self.last_membership_check.elapsed() > MEMBERSHIP_CHECK_INTERVAL;
+        let membership_result = if is_check_due { self.check_membership() } else { Ok(()) };
+        if has_schema_changed {
+            apply_control_state()?;
+        }
+        // Entries with only statistics do not show in the schema position.
+        let may_lack_statistics = state.awaited_version.load(Ordering::SeqCst) > state.get_visible_version()
+            || self.last_head_read.elapsed() > HEAD_POLL_INTERVAL;
+        if has_schema_changed || may_lack_statistics {
+            self.last_head_read = Instant::now();
+            let version = try_run_separately(|storage| store::read_head(storage, position.lsn))?.version;
+            // Other processes apply entries too, so the applied version is read once for each iteration.
+            while let Some(applied_version) = Some(state.get_applied_version()).filter(|&applied| applied < version) {
+                self.apply_history(applied_version + 1, version, position.lsn)?;
+            }
+            while state.get_visible_version() < version {
+                wait_for_latch(Duration::from_millis(1));
+            }
+            state.advance(version, position.schema_lsn);
+            state.freshness.set_synchronized_lsn(position.schema_lsn);
+            state.mark_visible(version, position.schema_lsn);
+        }
+        membership_result
+    }
+
+    unsafe fn check_membership(&mut self) -> Result<()> {
+        self.last_membership_check = Instant::now();
+        nodes::terminate_orphaned_sessions()?;
+        nodes::register_node()
+    }
+
+    /// No node serves clients before this has succeeded on one, so the head stays at `version` until then.
+    unsafe fn upgrade_descriptors(&mut self, version: u64, lsn: Lsn) {
+        loop {
+            let result = sql_types::list_databases_to_upgrade().and_then(|databases| {
+                let build_task = |&database| Task { database, kind: TaskKind::UpgradeDescriptors, lsn, version };
+                databases.iter().map(build_task).try_for_each(|task| self.run_worker(task))?;
+                Ok(databases.is_empty())
+            });
+            match result {
+                Ok(true) => return,
+                Ok(false) => {}
+                Err(error) => pgrx::log!("cannot upgrade the table descriptors: {error}"),
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    unsafe fn load_catalog(&mut self) -> Result<()> {
+        try_run_separately(|storage| store::create_tables(storage, self.last_builtin_oid))?;
+        object_ids::renew_lease()?;
+        nodes::register_node()?;
+        let (lsn, head, databases) = try_run_separately(|storage| {
+            let lsn = block_on(storage.fetch_read_position())?.lsn;
+            Ok((lsn, store::read_head(storage, lsn)?, store::list_databases(storage, lsn)?))
+        })?;
+        if head.last_builtin_oid != self.last_builtin_oid {
+            return Err(error!(
+                Unsupported,
+                "the built-in objects of this PostgreSQL end at OID {}, and those of the cluster at {}; use the build \
+                 of PostgreSQL and ICU that the cluster was created with",
+                self.last_builtin_oid,
+                head.last_builtin_oid
+            ));
+        }
+        build_checks::check_collator_versions()?;
+        for database in databases {
+            get_state().applied_version.store(0, Ordering::SeqCst);
+            self.run_worker(Task { database, kind: TaskKind::Load, lsn, version: head.version })?;
+            if get_state().get_applied_version() != head.version {
+                // A retry at a later position would miss the rows that were deleted in between.
+                request_rebuild(&format!("the catalog of database {database} was not loaded"));
+                return Err(error!(Unavailable, "the catalog of database {database} was not loaded"));
+            }
+        }
+        get_state().advance(head.version, Lsn::ZERO);
+        self.upgrade_descriptors(head.version, lsn);
+        get_state().has_catalog.store(true, Ordering::SeqCst);
+        Ok(())
+    }
+
+    /// Applies at least the entry `next_version`. `version` is the head at `lsn`.
+    unsafe fn apply_history(&mut self, next_version: u64, version: u64, lsn: Lsn) -> Result<()> {
+        for _ in 0..MAX_APPLY_ATTEMPTS {
+            // Reading the entry again tells a failure of storage from one of the entry.
+            let Some(entry) = try_run_separately(|storage| store::read_entry(storage, next_version, lsn))? else {
+                break;
+            };
+            if get_state().get_applied_version() < next_version {
+                self.run_worker(Task { database: entry.database, kind: TaskKind::ApplyHistory, lsn, version })?;
+            }
+            if get_state().get_applied_version() >= next_version {
+                return Ok(());
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        let reason = format!("history entry {next_version} is no longer stored or cannot be applied");
+        request_rebuild(&reason);
+        Err(error!(Unavailable, "{reason}"))
+    }
+
+    unsafe fn run_worker(&mut self, task: Task) -> Result<()> {
+        let mut worker = describe_process(c"waterline catalog worker", c"waterline_run_catalog_worker");
+        worker.bgw_extra.as_mut_ptr().cast::<Task>().write_unaligned(task);
+        worker.bgw_notify_pid = pg_sys::MyProcPid;
+        let mut handle = std::ptr::null_mut();
+        if !pg_sys::RegisterDynamicBackgroundWorker(&mut worker, &mut handle) {
+            return Err(error!(Unavailable, "all background worker slots are in use"));
+        }
+        let (mut pid, mut last_progress) = (0, (get_state().get_applied_version(), Instant::now()));
+        while pg_sys::GetBackgroundWorkerPid(handle, &mut pid) != pg_sys::BgwHandleStatus::BGWH_STOPPED {
+            get_state().applier_pid.store(pid, Ordering::SeqCst);
+            wait_for_latch(POLL_INTERVAL);
+            if last_progress.0 != get_state().get_applied_version() {
+                last_progress = (get_state().get_applied_version(), Instant::now());
+            } else if last_progress.1.elapsed() > MAX_APPLY_DELAY && pid != 0 {
+                for blocking_pid in locks::get_blocking_pids(pid).into_iter().filter(|&blocking_pid| blocking_pid > 0) {
+                    pgrx::log!("terminating process {blocking_pid}, which blocks a committed schema change");
+                    libc::kill(blocking_pid, libc::SIGTERM);
+                }
+                last_progress.1 = Instant::now();
+            }
+        }
+        get_state().applier_pid.store(0, Ordering::SeqCst);
+        pg_sys::pfree(handle.cast());
+        Ok(())
+    }
+}
+
+/// Discards the sequence ranges that were reset, and records the last change that this node missed.
+unsafe fn apply_control_state() -> Result<()> {
+    let control = try_run_separately(store::fetch_current_control_state)?;
+    let state = get_state();
+    control.sequence_resets.iter().for_each(|(&id, &lsn)| state.sequence_ranges.discard_range(id, lsn));
+    let own_name = nodes::get_own_name();
+    let own_sessions = control.sessions.values().filter(|session| session.client_name == own_name);
+    let missed_lsn = own_sessions.map(|session| session.missed_change_lsn).max();
+    // A later position is that of a table lock, which does not affect reads.
+    state.freshness.record_missed_change(missed_lsn.unwrap_or(Lsn::MAX).min(control.schema_lsn));
+    Ok(())
+}
+
+#[pg_guard]
+#[unsafe(no_mangle)]
+pub unsafe extern "C-unwind" fn waterline_run_catalog_worker(_argument: Datum) {
+    let task = (*pg_sys::MyBgworkerEntry).bgw_extra.as_ptr().cast::<Task>().read_unaligned();
+    let database = if task.database == 0 { TEMPLATE0_OID } else { task.database };
+    start_worker_session(database);
+    if task.kind == TaskKind::UpgradeDescriptors {
+        return run_in_transaction(|| store::run_separately(|storage| sql_types::upgrade_descriptors(storage)));
+    }
+    if task.kind == TaskKind::Load {
+        return run_in_transaction(|| {
+            let rows = store::run_separately(|storage| store::scan_database(storage, task.database, task.lsn));
+            let changes = rows.into_iter().map(|(_, row)| row.change).collect();
+            apply::apply_changes(&HistoryEntry { changes, ..HistoryEntry::default() });
+            progress::advance_at_commit(task.version, Lsn::ZERO);
+        });
+    }
+    for version in get_state().get_applied_version() + 1..=task.version {
+        if !run_in_transaction(|| apply::apply_entry(version, task.lsn, version == task.version)) {
+            return;
+        }
+    }
+}
+
+/// Connects a background worker, and overrides the settings of `database` that could hinder or subvert it.
+pub unsafe fn start_worker_session(database: u32) {
+    pg_sys::BackgroundWorkerUnblockSignals();
+    pg_sys::BackgroundWorkerInitializeConnectionByOid(database.into(), Oid::INVALID, pg_sys::BGWORKER_BYPASS_ALLOWCONN);
+    let disabled_names =
+        [c"lock_timeout", c"statement_timeout", c"transaction_timeout", c"default_transaction_read_only"];
+    for (name, value) in disabled_names.map(|name| (name, c"0")).into_iter().chain([(c"search_path", c"pg_catalog")]) {
+        pg_sys::SetConfigOption(
+            name.as_ptr(),
+            value.as_ptr(),
+            pg_sys::GucContext::PGC_SUSET,
+            pg_sys::GucSource::PGC_S_OVERRIDE,
+        );
+    }
+}
+
+pub unsafe fn run_in_transaction<T>(operation: impl FnOnce() -> T) -> T {
+    pg_sys::SetCurrentStatementStartTimestamp();
+    pg_sys::StartTransactionCommand();
+    pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
+    let result = operation();
+    pg_sys::PopActiveSnapshot();
+    pg_sys::CommitTransactionCommand();
+    result
+}

@@ -1,0 +1,187 @@
+//! Advisory locks that exclude the sessions of all nodes.
+//!
+//! A session takes PostgreSQL's own lock, which counts repeated calls, follows savepoints and appears in `pg_locks`,
+//! and then the same lock in storage. It releases the second when it no longer holds the first. All its storage locks
+//! belong to one long transaction that never commits.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ffi::CStr;
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
+use waterline_client::gateway::block_on;
+use waterline_client::{LockMode, WaitPolicy};
+use waterline_types::{ErrorKind, Result, ShardId};
+
+use super::fence::{LockKind, get_wait_policy};
+use crate::builtin::{BuiltinFunction, get_builtin_oid, replace_function};
+use crate::ddl::catalog::store::{self, LOCKS, Storage};
+use crate::error::{OrRaise, Report, raise_error};
+use crate::ffi::call_guarded;
+use crate::local::BackendLocal;
+use crate::transaction;
+
+/// The OID and the C symbol of each function. The symbol says what the function does.
+const FUNCTIONS: [(u32, &CStr); 21] = [
+    (2880, c"pg_advisory_lock_int8"),
+    (2881, c"pg_advisory_lock_shared_int8"),
+    (2882, c"pg_try_advisory_lock_int8"),
+    (2883, c"pg_try_advisory_lock_shared_int8"),
+    (2884, c"pg_advisory_unlock_int8"),
+    (2885, c"pg_advisory_unlock_shared_int8"),
+    (2886, c"pg_advisory_lock_int4"),
+    (2887, c"pg_advisory_lock_shared_int4"),
+    (2888, c"pg_try_advisory_lock_int4"),
+    (2889, c"pg_try_advisory_lock_shared_int4"),
+    (2890, c"pg_advisory_unlock_int4"),
+    (2891, c"pg_advisory_unlock_shared_int4"),
+    (2892, c"pg_advisory_unlock_all"),
+    (3089, c"pg_advisory_xact_lock_int8"),
+    (3090, c"pg_advisory_xact_lock_shared_int8"),
+    (3091, c"pg_try_advisory_xact_lock_int8"),
+    (3092, c"pg_try_advisory_xact_lock_shared_int8"),
+    (3093, c"pg_advisory_xact_lock_int4"),
+    (3094, c"pg_advisory_xact_lock_shared_int4"),
+    (3095, c"pg_try_advisory_xact_lock_int4"),
+    (3096, c"pg_try_advisory_xact_lock_shared_int4"),
+];
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct AdvisoryLock {
+    /// As in PostgreSQL's lock tag: two halves of the key, and the number of arguments.
+    fields: (u32, u32, u16),
+    is_shared: bool,
+}
+
+struct Session {
+    storage: Storage,
+    /// The numbers of the requests that took each lock.
+    locks: BTreeMap<AdvisoryLock, RangeInclusive<u32>>,
+}
+
+static ORIGINALS: BackendLocal<RefCell<Vec<BuiltinFunction>>> = BackendLocal::new(RefCell::new(Vec::new()));
+static SESSION: BackendLocal<RefCell<Option<Session>>> = BackendLocal::new(RefCell::new(None));
+
+pub fn install_hooks() {
+    ORIGINALS.replace(FUNCTIONS.map(|(oid, name)| replace_function(oid, name, call_function).or_raise()).into());
+}
+
+impl AdvisoryLock {
+    unsafe fn to_tag(self) -> pg_sys::LOCKTAG {
+        pg_sys::LOCKTAG {
+            locktag_field1: pg_sys::MyDatabaseId.into(),
+            locktag_field2: self.fields.0,
+            locktag_field3: self.fields.1,
+            locktag_field4: self.fields.2,
+            locktag_type: pg_sys::LockTagType::LOCKTAG_ADVISORY as u8,
+            locktag_lockmethodid: pg_sys::USER_LOCKMETHOD as u8,
+        }
+    }
+
+    fn get_local_mode(self) -> i32 {
+        (if self.is_shared { pg_sys::ShareLock } else { pg_sys::ExclusiveLock }) as i32
+    }
+
+    /// The user's key is the first component, so that locks spread over the shards.
+    unsafe fn encode_key(self) -> Bytes {
+        let user_key = i64::from(self.fields.0) << 32 | i64::from(self.fields.1);
+        store::encode_key(&[
+            user_key,
+            LockKind::Advisory as i64,
+            pg_sys::MyDatabaseId.to_u32().into(),
+            self.fields.2.into(),
+        ])
+    }
+
+    unsafe fn acquire_in_storage(self, wait_policy: WaitPolicy) -> Result<()> {
+        let mut session = SESSION.borrow_mut();
+        let session = match &mut *session {
+            Some(session) => session,
+            None => session.insert(Session { storage: transaction::connect()?, locks: BTreeMap::new() }),
+        };
+        if session.locks.contains_key(&self) {
+            return Ok(());
+        }
+        let key = self.encode_key();
+        let mode = if self.is_shared { LockMode::Share } else { LockMode::Update };
+        let first_number = session.storage.get_request_number() + 1;
+        let result = block_on(session.storage.lock(LOCKS, &key, mode, wait_policy, false));
+        let request_numbers = first_number..=session.storage.get_request_number();
+        match result {
+            Ok(_) => _ = session.locks.insert(self, request_numbers),
+            Err(_) => block_on(session.storage.release_locks(request_numbers))?,
+        }
+        result.map(drop)
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn call_function(call: FunctionCallInfo) -> Datum {
+    let function_oid = get_builtin_oid((*(*call).flinfo).fn_oid);
+    let index = FUNCTIONS.iter().position(|&(oid, _)| oid == function_oid).expect("the function is an advisory one");
+    let (original, name) = (ORIGINALS.borrow()[index], FUNCTIONS[index].1.to_string_lossy());
+    // The waits of earlier inserts must precede this lock or its release.
+    transaction::check_inserts();
+    let result = call_guarded!(original(call));
+    let is_try = name.contains("_try_");
+    if name.contains("_unlock") {
+        release_unheld_locks();
+        return result;
+    } else if is_try && result.value() == 0 {
+        return result;
+    }
+    let fields = match (*call).args.as_slice((*call).nargs as usize) {
+        [key] => ((key.value.value() >> 32) as u32, key.value.value() as u32, 1),
+        keys => (keys[0].value.value() as u32, keys[1].value.value() as u32, 2),
+    };
+    let lock = AdvisoryLock { fields, is_shared: name.contains("_shared_") };
+    if let Err(error) = lock.acquire_in_storage(if is_try { WaitPolicy::NoWait } else { get_wait_policy() }) {
+        pg_sys::LockRelease(&lock.to_tag(), lock.get_local_mode(), !name.contains("_xact_"));
+        release_unheld_locks();
+        return if is_try && error.kind == ErrorKind::LockNotAvailable { false.into() } else { raise_error(error) };
+    }
+    // The next statement must see what the previous holder committed.
+    crate::snapshot::discard_position();
+    crate::ddl::release::register_callback();
+    result
+}
+
+/// Makes the commit of a transaction that wrote fail if a failover takes the session's locks before it.
+#[inline]
+pub unsafe fn require_held_locks() {
+    if let Some(Session { storage, locks }) = &mut *SESSION.borrow_mut()
+        && !locks.is_empty()
+        && transaction::with_active(|transaction| transaction.has_writes()) == Some(true)
+    {
+        let shards = locks.keys().map(|lock| ShardId::for_key(&lock.encode_key())).collect();
+        let proof = block_on(storage.get_lock_proof(shards)).unwrap_or_else(|error| {
+            pgrx::check_for_interrupts!();
+            Report::new("40001", format!("the session's advisory locks were lost: {error}"))
+                .with_hint("Release the advisory locks and take them again.")
+                .raise()
+        });
+        transaction::with(|transaction| block_on(transaction.require_locks(proof)));
+    }
+}
+
+/// Releases the storage locks whose local lock the session no longer holds.
+pub unsafe fn release_unheld_locks() {
+    let Ok(mut slot) = SESSION.try_borrow_mut() else { return };
+    let Some(Session { storage, locks }) = &mut *slot else { return };
+    let is_held = |lock: &AdvisoryLock| pg_sys::LockHeldByMe(&lock.to_tag(), lock.get_local_mode(), false);
+    // One request may have satisfied both modes of a key, so they are released together.
+    let is_needed =
+        |lock: &AdvisoryLock| is_held(lock) || is_held(&AdvisoryLock { is_shared: !lock.is_shared, ..*lock });
+    let released: Vec<_> = locks.extract_if(.., |lock, _| !is_needed(lock)).map(|(_, numbers)| numbers).collect();
+    let result = if locks.is_empty() {
+        block_on(storage.rollback())
+    } else {
+        released.into_iter().try_for_each(|numbers| block_on(storage.release_locks(numbers)))
+    };
+    if result.is_err() && locks.is_empty() {
+        *slot = None;
+    }
+}

@@ -1,0 +1,90 @@
+//! The weak locks that keep an object unchanged while an uncommitted definition depends on it.
+//!
+//! Other nodes take them too. Their DDL then waits before it looks for dependent objects, and finds the new one.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
+use pgrx::pg_sys::{self, Oid};
+
+use crate::ddl::catalog::{self, DependencyForm, FIRST_USER_OID, OpenRelation, get_form};
+use crate::ddl::locks::{self, HeldLock};
+use crate::ffi::get_attributes;
+use crate::local::BackendLocal;
+
+/// The catalogs and OIDs of the created or altered objects whose dependencies have not been read yet.
+static CHANGED_OBJECTS: BackendLocal<RefCell<Vec<(Oid, Oid)>>> = BackendLocal::new(RefCell::new(Vec::new()));
+/// DML takes weak locks on relations too, which stay on their node.
+static REFERENCED_RELATIONS: BackendLocal<RefCell<BTreeSet<u32>>> = BackendLocal::new(RefCell::new(BTreeSet::new()));
+
+pub fn record_changed_object(catalog: Oid, object: Oid) {
+    CHANGED_OBJECTS.borrow_mut().push((catalog, object));
+}
+
+pub fn end_transaction() {
+    CHANGED_OBJECTS.borrow_mut().clear();
+    REFERENCED_RELATIONS.borrow_mut().clear();
+}
+
+pub unsafe fn list_locks() -> Vec<HeldLock> {
+    let dependencies = OpenRelation::open(catalog::DEPEND.into(), pg_sys::AccessShareLock);
+    for (catalog_oid, object) in CHANGED_OBJECTS.take() {
+        if catalog_oid == pg_sys::RelationRelationId
+            && pg_sys::CheckRelationOidLockedByMe(object, pg_sys::AccessExclusiveLock as i32, false)
+            && let Some(relation) = OpenRelation::try_open(object, pg_sys::NoLock)
+        {
+            lock_stored_types(relation.0);
+        }
+        let keys = &mut [catalog::build_oid_key(1, catalog_oid), catalog::build_oid_key(2, object)];
+        for row in catalog::scan_catalog(&dependencies, catalog::DEPENDER_INDEX.into(), keys) {
+            let dependency = get_form::<DependencyForm>(row);
+            if dependency.refclassid == pg_sys::RelationRelationId {
+                REFERENCED_RELATIONS.borrow_mut().insert(dependency.refobjid.into());
+            }
+        }
+    }
+    let mut locks = locks::list_held_locks(pg_sys::AccessShareLock..=pg_sys::RowExclusiveLock);
+    locks.retain(|lock| lock.get_relation_oid().is_none_or(|oid| REFERENCED_RELATIONS.borrow().contains(&oid)));
+    locks.retain(|lock| lock.is_visible_to_peers());
+    locks
+}
+
+/// Adds `type_oid` and the types inside it, unless they are built in.
+pub unsafe fn add_nested_types(type_oid: Oid, types: &mut BTreeSet<u32>) {
+    if type_oid.to_u32() < FIRST_USER_OID || !types.insert(type_oid.into()) {
+        return;
+    }
+    let getters =
+        [pg_sys::get_element_type, pg_sys::getBaseType, pg_sys::get_range_subtype, pg_sys::get_multirange_range];
+    getters.into_iter().for_each(|get_inner_type| add_nested_types(get_inner_type(type_oid), types));
+    if pg_sys::get_typtype(type_oid) as u8 == pg_sys::TYPTYPE_COMPOSITE {
+        let columns = get_attributes(pg_sys::lookup_rowtype_tupdesc_copy(type_oid, -1));
+        columns.iter().for_each(|column| add_nested_types(column.atttypid, types));
+    }
+}
+
+/// A stored value has the attributes of a composite type and the label of an enum. DDL on those types looks for the
+/// tables that store them, so it must wait for a transaction whose table, column or index it cannot see yet.
+pub unsafe fn lock_stored_types(relation: pg_sys::Relation) {
+    if !crate::ddl::publish::capture::may_have_changes() {
+        return;
+    }
+    let mut types = BTreeSet::new();
+    let column_types: Vec<_> = get_attributes((*relation).rd_att).iter().map(|column| column.atttypid).collect();
+    column_types.into_iter().for_each(|oid| add_nested_types(oid, &mut types));
+    for oid in types.into_iter().map(Oid::from) {
+        // The caller caches its result beyond a subtransaction. After an error, the abort restores the owner.
+        let owner = (&raw mut pg_sys::CurrentResourceOwner).replace(pg_sys::TopTransactionResourceOwner);
+        let mode = pg_sys::AccessShareLock as i32;
+        match pg_sys::get_typtype(oid) as u8 {
+            pg_sys::TYPTYPE_ENUM => pg_sys::LockDatabaseObject(pg_sys::TypeRelationId, oid, 0, mode),
+            pg_sys::TYPTYPE_COMPOSITE => {
+                let relation = pg_sys::get_typ_typrelid(oid);
+                pg_sys::LockRelationOid(relation, mode);
+                REFERENCED_RELATIONS.borrow_mut().insert(relation.into());
+            }
+            _ => {}
+        }
+        pg_sys::CurrentResourceOwner = owner;
+    }
+}

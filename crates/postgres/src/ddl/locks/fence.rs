@@ -1,0 +1,115 @@
+//! Orders DDL against the writers and the DDL of other nodes.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use pgrx::pg_sys::{self, FormData_pg_class, Oid};
+use waterline_client::gateway::block_on;
+use waterline_client::{LockMode, WaitPolicy};
+use waterline_types::TableId;
+use waterline_types::record::CatalogChange;
+
+use crate::ddl::catalog::store::{self, LOCKS};
+use crate::ddl::catalog::{OpenRelation, get_form, has_new_storage};
+use crate::ddl::publish::capture;
+use crate::ddl::{locks, peers, statements};
+use crate::local::BackendLocal;
+use crate::relation::get_storage_id;
+use crate::{settings, snapshot, transaction};
+
+/// The first component of a key in `LOCKS`.
+pub enum LockKind {
+    Relation,
+    Statistics,
+    Advisory,
+}
+
+/// The tables whose writers the current transaction has excluded.
+static FENCED_TABLES: BackendLocal<RefCell<BTreeSet<TableId>>> = BackendLocal::new(RefCell::new(BTreeSet::new()));
+
+/// Must run when a transaction or subtransaction releases its locks.
+pub fn clear_fenced_tables() {
+    FENCED_TABLES.borrow_mut().clear();
+}
+
+pub fn get_wait_policy() -> WaitPolicy {
+    settings::get_lock_timeout().map_or(WaitPolicy::Block, WaitPolicy::Timeout)
+}
+
+unsafe fn lock_key(kind: LockKind, oid: Oid, wait_policy: WaitPolicy) {
+    let key = store::encode_key(&[kind as i64, oid.to_u32().into()]);
+    transaction::with(|storage| block_on(storage.lock(LOCKS, &key, LockMode::Update, wait_policy, false)));
+}
+
+/// Queues the statements of all nodes that take a self-conflicting lock on one relation, before any holds it locally.
+pub unsafe fn lock_relation(oid: Oid, wait_policy: WaitPolicy) {
+    lock_key(LockKind::Relation, oid, wait_policy);
+}
+
+/// Must run before `relation` is scanned. If the scan is part of DDL that excludes writers, excludes them on all
+/// nodes and returns true; the caller must then read at a new position.
+#[inline]
+pub unsafe fn fence_writers(relation: pg_sys::Relation) -> bool {
+    (statements::is_running_ddl() || statements::is_maintenance()) && fence_scanned_relation(relation)
+}
+
+#[cold]
+unsafe fn fence_scanned_relation(relation: pg_sys::Relation) -> bool {
+    let is_locked = |mode: u32| pg_sys::CheckRelationLockedByMe(relation, mode as i32, true);
+    let table = get_storage_id(relation);
+    if has_new_storage(relation) || !(*relation).rd_index.is_null() {
+        return false;
+    }
+    if is_locked(pg_sys::ShareLock) {
+        if !FENCED_TABLES.borrow().contains(&table) {
+            acquire_cluster_locks();
+        }
+        return true;
+    }
+    if statements::is_maintenance() && is_locked(pg_sys::ShareUpdateExclusiveLock) {
+        crate::ddl::statistics::begin_analysis(relation);
+    }
+    false
+}
+
+/// Extends the DDL locks that this backend holds to the whole cluster.
+pub unsafe fn acquire_cluster_locks() {
+    acquire_cluster_locks_within(settings::get_lock_timeout());
+}
+
+pub unsafe fn acquire_cluster_locks_within(timeout: Option<Duration>) {
+    let cluster_locks = locks::list_cluster_locks();
+    if peers::acquire_locks_within(&cluster_locks, timeout) {
+        snapshot::discard_position();
+    }
+    let writer_locks = cluster_locks.iter().filter(|lock| lock.excludes_writers());
+    let tables = writer_locks.filter_map(|lock| find_committed_storage(lock.get_relation_oid()?.into()));
+    let new_tables: BTreeSet<_> = tables.filter(|table| !FENCED_TABLES.borrow().contains(table)).collect();
+    if new_tables.is_empty() {
+        return;
+    }
+    // The lock stops the writers of a node that did not answer or joins later, and the precondition catches those that
+    // take no row lock. The other nodes have no writers left, and may still lock rows.
+    let locking_nodes = peers::list_locking_nodes();
+    transaction::with(|storage| {
+        block_on(storage.lock_tables(new_tables.iter().copied().collect(), locking_nodes))?;
+        let lsn = storage.get_newest_known_lsn();
+        new_tables.iter().for_each(|&table| storage.add_catalog_change(CatalogChange::RequireUnwritten(table, lsn)));
+        Ok(())
+    });
+    snapshot::discard_position();
+    FENCED_TABLES.borrow_mut().extend(new_tables);
+}
+
+/// Returns the storage in which other transactions write the table `oid`, even if this one has replaced or dropped it.
+unsafe fn find_committed_storage(oid: Oid) -> Option<TableId> {
+    let get_table_id = |class: &FormData_pg_class| {
+        let is_table = matches!(class.relkind as u8, pg_sys::RELKIND_RELATION | pg_sys::RELKIND_MATVIEW);
+        (is_table && class.relam != pg_sys::HEAP_TABLE_AM_OID).then(|| TableId(class.relfilenode.into()))
+    };
+    match OpenRelation::try_open(oid, pg_sys::NoLock) {
+        Some(relation) if !has_new_storage(relation.0) => get_table_id(relation.get_class()),
+        _ => get_table_id(get_form(capture::find_replaced_class_row(oid)?)),
+    }
+}

@@ -1,0 +1,189 @@
+//! The heavyweight locks of DDL, which other nodes take too.
+//!
+//! DML takes only local locks, as on a primary with hot standbys: the modes that DML uses conflict only with those of
+//! DDL, and DDL takes its locks on every node.
+
+pub mod advisory;
+pub mod dependencies;
+pub mod fence;
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use pgrx::pg_sys::{self, LockTagType};
+use serde::{Deserialize, Serialize};
+
+use crate::ddl::catalog::{FIRST_USER_OID, NAMESPACE};
+use crate::ddl::publish::local_objects::is_local_object;
+use crate::local::BackendLocal;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HeldLock {
+    tag_type: u8,
+    fields: (u32, u32, u32, u16),
+    pub mode: u32,
+    /// Acquiring it only waits for the transactions that hold a conflicting lock at that moment.
+    is_barrier: bool,
+}
+
+/// Held by the one local transaction that is committing or applying a history entry.
+pub const APPLY_LOCK: HeldLock = HeldLock::for_local_purpose(0, 0);
+
+/// The objects that the current transaction has created, which no other node can lock.
+static CREATED_OIDS: BackendLocal<RefCell<BTreeSet<u32>>> = BackendLocal::new(RefCell::new(BTreeSet::new()));
+
+static BARRIER_HOLDERS: BackendLocal<RefCell<BTreeMap<HeldLock, Vec<pg_sys::VirtualTransactionId>>>> =
+    BackendLocal::new(RefCell::new(BTreeMap::new()));
+
+pub fn record_created_object(oid: u32) {
+    CREATED_OIDS.borrow_mut().insert(oid);
+}
+
+pub fn is_created_object(oid: u32) -> bool {
+    CREATED_OIDS.borrow().contains(&oid)
+}
+
+pub fn end_transaction() {
+    CREATED_OIDS.borrow_mut().clear();
+    BARRIER_HOLDERS.borrow_mut().clear();
+}
+
+impl HeldLock {
+    /// Returns an exclusive lock that no PostgreSQL object uses.
+    pub const fn for_local_purpose(purpose: u32, id: u32) -> Self {
+        Self {
+            tag_type: LockTagType::LOCKTAG_USERLOCK as u8,
+            fields: (0, purpose, id, 0),
+            mode: pg_sys::ExclusiveLock,
+            is_barrier: false,
+        }
+    }
+
+    /// Returns a lock that waits for the current users of `table`, and blocks nobody.
+    pub unsafe fn for_barrier(table: pg_sys::Oid) -> Self {
+        let fields = (pg_sys::MyDatabaseId.into(), table.into(), 0, 0);
+        Self {
+            tag_type: LockTagType::LOCKTAG_RELATION as u8,
+            fields,
+            mode: pg_sys::AccessExclusiveLock,
+            is_barrier: true,
+        }
+    }
+
+    pub fn with_mode(self, mode: u32) -> Self {
+        Self { mode, ..self }
+    }
+
+    pub fn excludes_writers(&self) -> bool {
+        self.mode >= pg_sys::ShareLock && !self.is_barrier
+    }
+
+    pub fn get_relation_oid(&self) -> Option<u32> {
+        (u32::from(self.tag_type) == LockTagType::LOCKTAG_RELATION).then_some(self.fields.1)
+    }
+
+    pub fn to_tag(self) -> pg_sys::LOCKTAG {
+        pg_sys::LOCKTAG {
+            locktag_field1: self.fields.0,
+            locktag_field2: self.fields.1,
+            locktag_field3: self.fields.2,
+            locktag_field4: self.fields.3,
+            locktag_type: self.tag_type,
+            locktag_lockmethodid: pg_sys::DEFAULT_LOCKMETHOD as u8,
+        }
+    }
+
+    /// Takes the lock until the transaction ends.
+    pub unsafe fn acquire(self) {
+        if self.is_barrier {
+            return self.wait_for_holders();
+        }
+        pg_sys::LockAcquire(&self.to_tag(), self.mode as i32, false, false);
+    }
+
+    pub unsafe fn is_held(self) -> bool {
+        !self.is_barrier && pg_sys::LockHeldByMe(&self.to_tag(), self.mode as i32, false)
+    }
+
+    /// A repeated call waits for the same transactions, so newer ones cannot starve it.
+    unsafe fn wait_for_holders(self) {
+        let holders = BARRIER_HOLDERS.borrow().get(&self).cloned().unwrap_or_else(|| {
+            let mut holder_count = 0;
+            let holders = pg_sys::GetLockConflicts(&self.to_tag(), self.mode as i32, &mut holder_count);
+            std::slice::from_raw_parts(holders, holder_count as usize).to_vec()
+        });
+        BARRIER_HOLDERS.borrow_mut().insert(self, holders.clone());
+        holders.into_iter().for_each(|holder| _ = pg_sys::VirtualXactLock(holder, true));
+    }
+
+    pub unsafe fn release(self) {
+        pg_sys::LockRelease(&self.to_tag(), self.mode as i32, false);
+    }
+
+    pub unsafe fn is_visible_to_peers(&self) -> bool {
+        let oid = self.get_relation_oid().unwrap_or(self.fields.2);
+        let is_temporary_relation = || {
+            let namespace = pg_sys::get_rel_namespace(oid.into());
+            namespace.to_u32() == pg_sys::PG_TOAST_NAMESPACE || pg_sys::isAnyTempNamespace(namespace)
+        };
+        match self.get_relation_oid() {
+            _ if is_local_object(oid) || is_created_object(oid) => false,
+            Some(_) => oid >= FIRST_USER_OID && !is_temporary_relation(),
+            None => self.fields.1 != NAMESPACE || !pg_sys::isAnyTempNamespace(oid.into()),
+        }
+    }
+}
+
+pub unsafe fn list_ddl_locks() -> Vec<HeldLock> {
+    list_held_locks(pg_sys::ShareUpdateExclusiveLock..=pg_sys::AccessExclusiveLock)
+}
+
+/// Returns this backend's relation and object locks in `modes`, ordered by object and then by mode.
+pub unsafe fn list_held_locks(modes: RangeInclusive<u32>) -> Vec<HeldLock> {
+    let status = pg_sys::GetLockStatusData();
+    let mut locks = Vec::new();
+    for instance in std::slice::from_raw_parts((*status).locks, (*status).nelements as usize) {
+        let tag = instance.locktag;
+        let is_object = matches!(tag.locktag_type.into(), LockTagType::LOCKTAG_RELATION | LockTagType::LOCKTAG_OBJECT);
+        if instance.pid == pg_sys::MyProcPid && is_object {
+            let fields = (tag.locktag_field1, tag.locktag_field2, tag.locktag_field3, tag.locktag_field4);
+            let held_modes = modes.clone().filter(|mode| instance.holdMask & (1 << mode) != 0);
+            locks.extend(held_modes.map(|mode| HeldLock {
+                tag_type: tag.locktag_type,
+                fields,
+                mode,
+                is_barrier: false,
+            }));
+        }
+    }
+    pg_sys::pfree((*status).locks.cast());
+    pg_sys::pfree(status.cast());
+    locks.sort_unstable();
+    locks
+}
+
+/// Returns the locks that other nodes must hold for the current transaction.
+pub unsafe fn list_cluster_locks() -> Vec<HeldLock> {
+    let mut locks = list_ddl_locks();
+    locks.retain(|lock| lock.is_visible_to_peers());
+    locks
+}
+
+/// Returns the processes that hold or await a lock ahead of the waiting process `pid`.
+pub unsafe fn get_blocking_pids(pid: i32) -> Vec<i32> {
+    let array = pgrx::direct_function_call_as_datum(
+        // SAFETY: `direct_function_call_as_datum` passes a valid call descriptor.
+        |call| unsafe { pg_sys::pg_blocking_pids(call) },
+        &[Some(pid.into())],
+    );
+    let array = array.expect("pg_blocking_pids does not return null").cast_mut_ptr::<pg_sys::ArrayType>();
+    // The launcher has no database, so it cannot look up the element type as `with_array_elements` does.
+    let dimensions = array.add(1).cast::<i32>();
+    let pids = match (*array).ndim {
+        0 => Vec::new(),
+        _ => std::slice::from_raw_parts(dimensions.add(2), *dimensions as usize).to_vec(),
+    };
+    pg_sys::pfree(array.cast());
+    pids
+}

@@ -1,0 +1,406 @@
+//! Runs the cluster-wide part of DDL: a session on each other node takes the same locks, and applies the history entry
+//! before the client sees the commit.
+//!
+//! A node that does not answer is skipped. The commit then makes the log reject that node's open transactions, and the
+//! node catches up by itself (`freshness`).
+
+pub mod libpq;
+pub mod nodes;
+pub mod peer_session;
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::ffi::CStr;
+use std::time::{Duration, Instant};
+
+use pgrx::pg_sys;
+use serde::{Deserialize, Serialize};
+use waterline_types::record::CatalogChange;
+use waterline_types::{Lsn, SequenceId};
+
+use self::libpq::{Failure, PeerConnection};
+use self::nodes::Node;
+use crate::ddl::catalog::store::{self, HistoryEntry};
+use crate::ddl::catalog::to_string;
+use crate::ddl::locks::HeldLock;
+use crate::error::{OrRaise, Report};
+use crate::local::BackendLocal;
+use crate::settings;
+
+pub const PEER_ROLE: &CStr = c"pg_waterline_peer";
+/// Marks a backend that waits for another node.
+pub const PEER_WAIT_EVENT: u32 = pg_sys::WaitEventIPC::WAIT_EVENT_MESSAGE_QUEUE_RECEIVE;
+/// The supervisor writes these two files to the data directory.
+const PASSWORD_FILE: &str = "waterline.peer_password";
+const CA_CERTIFICATE_FILE: &str = "ca.crt";
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a prepared entry waits for a conflicting transaction, which may need the head of the history to commit.
+const CONFLICT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A lock request that waits longer leaves the queue and is sent again, which lets the requests behind it pass.
+const FIRST_LOCK_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_LOCK_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
+/// A transaction that has run for longer looks again, before it commits, for nodes that it has no session on.
+const MAX_REGISTRY_AGE: Duration = Duration::from_millis(500);
+/// Overrides what `ALTER DATABASE` and `ALTER ROLE ALL` have set.
+const SESSION_OPTIONS: &str = "-c idle_session_timeout=3s -c deadlock_timeout=200ms -c statement_timeout=0 \
+    -c lock_timeout=0 -c transaction_timeout=0 -c idle_in_transaction_session_timeout=0 -c event_triggers=off \
+    -c default_transaction_read_only=off -c default_transaction_isolation=read\\ committed -c log_statement=none \
+    -c log_min_messages=panic -c role=none -c client_connection_check_interval=200ms";
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum PeerRequest {
+    Begin {
+        node_name: String,
+        pid: i32,
+    },
+    Lock {
+        locks: Vec<HeldLock>,
+    },
+    /// Releases those of the locks that are held.
+    Unlock {
+        locks: Vec<HeldLock>,
+    },
+    /// Writes the entry `version` without committing it. `entry` is `None` if that could not be undone.
+    Prepare {
+        version: u64,
+        entry: Option<HistoryEntry>,
+    },
+    Apply {
+        version: u64,
+        lsn: Lsn,
+    },
+    /// Fails if the database has sessions, as DROP DATABASE does.
+    CheckDatabaseIsUnused {
+        database: u32,
+    },
+    DiscardSequenceRange {
+        sequence: SequenceId,
+        lsn: Lsn,
+    },
+}
+
+struct Peer {
+    node: Node,
+    connection: PeerConnection,
+}
+
+#[derive(Default)]
+struct Peers {
+    /// The sessions that have begun a transaction for the current one, or `None` before the first request.
+    active: Option<Vec<Peer>>,
+    idle: Vec<Peer>,
+    /// The other nodes, and when they were listed.
+    registry: Option<(Vec<Node>, Instant)>,
+    /// The locks that some node may hold.
+    requested_locks: BTreeSet<HeldLock>,
+    /// The locks that all active sessions hold.
+    granted_locks: BTreeSet<HeldLock>,
+}
+
+static PEERS: BackendLocal<RefCell<Peers>> = BackendLocal::new(RefCell::new(Peers {
+    active: None,
+    idle: Vec::new(),
+    registry: None,
+    requested_locks: BTreeSet::new(),
+    granted_locks: BTreeSet::new(),
+}));
+
+fn build_query(request: &PeerRequest) -> String {
+    let payload = postcard::to_stdvec(request).expect("a request is serializable");
+    let digits: String = payload.iter().map(|byte| format!("{byte:02x}")).collect();
+    format!("SELECT waterline.serve_peer(pg_catalog.decode('{digits}', 'hex'))")
+}
+
+unsafe fn connect(node: &Node) -> Result<PeerConnection, Failure> {
+    let (host, port) = node.address.rsplit_once(':').unwrap_or((&node.address, ""));
+    let password = std::fs::read_to_string(PASSWORD_FILE).unwrap_or_default();
+    let has_tls = std::fs::exists(CA_CERTIFICATE_FILE).unwrap_or(false);
+    let parameters = [
+        (c"host", host.trim_matches(['[', ']'])),
+        (c"port", port),
+        (c"dbname", &to_string(pg_sys::get_database_name(pg_sys::MyDatabaseId))),
+        (c"user", &PEER_ROLE.to_string_lossy()),
+        (c"password", &password),
+        (c"require_auth", "scram-sha-256"),
+        (c"sslmode", if has_tls { "verify-ca" } else { "disable" }),
+        (c"sslrootcert", CA_CERTIFICATE_FILE),
+        (c"sslcertmode", "disable"),
+        (c"gssencmode", "disable"),
+        (c"application_name", &nodes::get_own_name()),
+        (c"options", SESSION_OPTIONS),
+    ];
+    PeerConnection::connect(&parameters, Instant::now() + RESPONSE_TIMEOUT)
+}
+
+impl Peer {
+    unsafe fn begin(node: Node, idle_connection: Option<PeerConnection>) -> Option<Self> {
+        let request = PeerRequest::Begin { node_name: nodes::get_own_name(), pid: pg_sys::MyProcPid };
+        let query = format!("BEGIN; {}", build_query(&request));
+        let try_begin = |mut connection: PeerConnection| {
+            let deadline = Instant::now() + RESPONSE_TIMEOUT;
+            connection.finish_query(deadline)?;
+            connection.send_query(&query)?;
+            connection.finish_query(deadline).map(|()| connection)
+        };
+        let result = match idle_connection.map(try_begin) {
+            None | Some(Err(Failure::Disconnected(_) | Failure::Statement { .. })) => {
+                connect(&node).and_then(try_begin)
+            }
+            Some(result) => result,
+        };
+        result.inspect_err(|failure| report_skipped(&node, failure)).ok().map(|connection| Self { node, connection })
+    }
+
+    unsafe fn run_query(&mut self, query: &str, timeout: Duration) -> Result<(), Failure> {
+        self.connection.send_query(query)?;
+        self.connection.finish_query(Instant::now() + timeout)
+    }
+
+    unsafe fn attempt_locks(&mut self, locks: &[HeldLock], timeout: Duration) -> Result<(), Failure> {
+        let (request, timeout_ms) =
+            (build_query(&PeerRequest::Lock { locks: locks.to_vec() }), timeout.as_millis().max(1));
+        let query = format!("SAVEPOINT locks; SET LOCAL lock_timeout = {timeout_ms}; {request}; RELEASE locks");
+        let result = self.run_query(&query, timeout + RESPONSE_TIMEOUT);
+        if let Err(Failure::Statement { .. }) = result {
+            self.run_query("ROLLBACK TO locks; RELEASE locks", RESPONSE_TIMEOUT)?;
+        }
+        result
+    }
+
+    /// Returns `Failure::Statement` if the locks were refused, and any other failure if the node is lost.
+    unsafe fn acquire_locks(&mut self, locks: &[HeldLock], deadline: Option<Instant>) -> Result<(), Failure> {
+        let mut attempt_timeout = FIRST_LOCK_ATTEMPT_TIMEOUT;
+        // An interrupt during an attempt closes the session, with the locks that must outlast a subtransaction.
+        let holdoff_count = u32::from(pg_sys::IsSubTransaction());
+        loop {
+            let remaining =
+                deadline.map_or(Duration::MAX, |deadline| deadline.saturating_duration_since(Instant::now()));
+            pg_sys::InterruptHoldoffCount += holdoff_count;
+            let result = self.attempt_locks(locks, attempt_timeout.min(remaining));
+            pg_sys::InterruptHoldoffCount -= holdoff_count;
+            let is_timeout = matches!(&result, Err(Failure::Statement { sqlstate, .. }) if sqlstate == "55P03");
+            if !is_timeout || remaining <= attempt_timeout || crate::transaction::is_interrupted() {
+                return result;
+            }
+            attempt_timeout = (2 * attempt_timeout).min(MAX_LOCK_ATTEMPT_TIMEOUT);
+        }
+    }
+}
+
+unsafe fn report_skipped(node: &Node, failure: &Failure) {
+    let cause = match failure {
+        Failure::Interrupted => return,
+        Failure::Timeout => "no response",
+        Failure::Disconnected(message) | Failure::Statement { message, .. } => message,
+    };
+    let (error_level, message) = (pgrx::PgLogLevel::LOG_SERVER_ONLY, format!("skipping {}: {cause}", node.name));
+    pgrx::ereport!(error_level, pgrx::PgSqlErrorCode::ERRCODE_CONNECTION_FAILURE, message);
+    // If this fails, the next transaction tries again.
+    let _ = nodes::remove_if_fenced(&node.name);
+}
+
+unsafe fn read_registry() -> Vec<Node> {
+    let other_nodes = nodes::list_other_nodes().or_raise();
+    PEERS.borrow_mut().registry = Some((other_nodes.clone(), Instant::now()));
+    other_nodes
+}
+
+/// Takes the active sessions out of the backend's state, so that an error closes them.
+unsafe fn take_active_peers() -> Vec<Peer> {
+    if let Some(peers) = &mut PEERS.borrow_mut().active {
+        return std::mem::take(peers);
+    }
+    let other_nodes = read_registry();
+    PEERS.borrow_mut().active = Some(Vec::new());
+    let mut idle_peers = std::mem::take(&mut PEERS.borrow_mut().idle);
+    let begin_on_node = |node: Node| {
+        let index = idle_peers.iter().position(|peer| peer.node == node);
+        Peer::begin(node, index.map(|index| idle_peers.swap_remove(index).connection))
+    };
+    other_nodes.into_iter().filter_map(begin_on_node).collect()
+}
+
+pub fn is_granted(lock: &HeldLock) -> bool {
+    PEERS.borrow().granted_locks.contains(lock)
+}
+
+/// Returns the names of the nodes that hold the current transaction's locks, this one included.
+pub unsafe fn list_locking_nodes() -> Vec<String> {
+    PEERS.borrow().active.iter().flatten().map(|peer| peer.node.name.clone()).chain([nodes::get_own_name()]).collect()
+}
+
+/// Returns whether a registered node does not hold the current transaction's locks.
+pub unsafe fn has_skipped_node() -> bool {
+    let locking_nodes = list_locking_nodes();
+    PEERS.borrow().registry.iter().flat_map(|(nodes, _)| nodes).any(|node| !locking_nodes.contains(&node.name))
+}
+
+/// Returns the change that fails the open transactions of the nodes that take no part in the current one.
+pub unsafe fn build_invalidation() -> CatalogChange {
+    CatalogChange::InvalidateCatalogs { exempt_clients: list_locking_nodes() }
+}
+
+pub fn holds_writer_lock() -> bool {
+    PEERS.borrow().granted_locks.iter().any(HeldLock::excludes_writers)
+}
+
+/// Makes every reachable node hold `locks` until the transaction ends. Returns whether any of them was new.
+pub unsafe fn acquire_locks(locks: &[HeldLock]) -> bool {
+    acquire_locks_within(locks, settings::get_lock_timeout())
+}
+
+pub unsafe fn acquire_locks_within(locks: &[HeldLock], timeout: Option<Duration>) -> bool {
+    let locks: Vec<_> = locks.iter().copied().filter(|lock| !is_granted(lock)).collect();
+    if locks.is_empty() {
+        return false;
+    }
+    crate::ddl::release::register_callback();
+    PEERS.borrow_mut().requested_locks.extend(&locks);
+    let (mut peers, mut refusal) = (take_active_peers(), None);
+    let deadline = timeout.map(|timeout| Instant::now() + timeout);
+    peers.retain_mut(|peer| match refusal.is_none().then(|| peer.acquire_locks(&locks, deadline)) {
+        None | Some(Ok(())) => true,
+        Some(Err(Failure::Statement { sqlstate, message })) => {
+            let sqlstate = if sqlstate == "40P01" { "40P01" } else { "55P03" };
+            refusal =
+                Some(Report::new(sqlstate, message).with_detail(format!("The lock is held on {}.", peer.node.name)));
+            true
+        }
+        Some(Err(failure)) => {
+            report_skipped(&peer.node, &failure);
+            false
+        }
+    });
+    PEERS.borrow_mut().active = Some(peers);
+    pgrx::check_for_interrupts!();
+    if let Some(refusal) = refusal {
+        refusal.raise();
+    }
+    PEERS.borrow_mut().granted_locks.extend(locks);
+    true
+}
+
+/// Drops the sessions that fail. Returns the error of one that refused the request.
+unsafe fn run_on_all(peers: &mut Vec<Peer>, query: &str) -> Option<Report> {
+    let transfer_time = Duration::from_micros(query.len() as u64);
+    let (deadline, mut refusal) = (Instant::now() + CONFLICT_TIMEOUT + RESPONSE_TIMEOUT + transfer_time, None);
+    peers.retain_mut(|peer| peer.connection.send_query(query).is_ok());
+    peers.retain_mut(|peer| {
+        let Err(failure) = peer.connection.finish_query(deadline) else { return true };
+        let report = match &failure {
+            Failure::Statement { sqlstate, message } if sqlstate == "55006" => Report::new("55006", message),
+            Failure::Statement { sqlstate, .. } if sqlstate == "55P03" || sqlstate == "40P01" => {
+                Report::new("40001", "could not serialize access due to a concurrent schema change")
+            }
+            _ => {
+                report_skipped(&peer.node, &failure);
+                return false;
+            }
+        };
+        refusal = Some(report.with_detail(format!("The conflicting session is on {}.", peer.node.name)));
+        false
+    });
+    refusal
+}
+
+pub unsafe fn broadcast(request: &PeerRequest) {
+    let mut peers = take_active_peers();
+    let query = format!("SET LOCAL lock_timeout = {}; {}", CONFLICT_TIMEOUT.as_millis(), build_query(request));
+    let refusal = run_on_all(&mut peers, &query);
+    PEERS.borrow_mut().active = Some(peers);
+    if let Some(refusal) = refusal {
+        refusal.raise();
+    }
+}
+
+/// Opens the sessions, or drops those that have ended.
+pub unsafe fn refresh_sessions() {
+    add_late_nodes();
+    broadcast(&PeerRequest::Lock { locks: Vec::new() });
+    pgrx::check_for_interrupts!();
+}
+
+/// Includes each node that has started or returned since the transaction's first request, if no transaction there
+/// conflicts with the locks. The commit then fails none of that node's transactions.
+pub unsafe fn add_late_nodes() {
+    if PEERS.borrow().registry.as_ref().is_none_or(|(_, time)| time.elapsed() < MAX_REGISTRY_AGE) {
+        return;
+    }
+    broadcast(&PeerRequest::Lock { locks: Vec::new() });
+    let locking_nodes = list_locking_nodes();
+    let locks: Vec<_> = PEERS.borrow().granted_locks.iter().copied().collect();
+    for node in read_registry().into_iter().filter(|node| !locking_nodes.contains(&node.name)) {
+        if let Some(mut peer) = Peer::begin(node, None)
+            && peer.attempt_locks(&locks, Duration::ZERO).is_ok()
+        {
+            PEERS.borrow_mut().active.get_or_insert_default().push(peer);
+        }
+    }
+}
+
+/// Has the active sessions apply a committed change, and returns the names of the nodes that have it. Raises no error,
+/// as the storage commit is final. If `affects_results` is set, no other node can commit without the change afterwards.
+pub unsafe fn broadcast_committed_change(request: &PeerRequest, affects_results: bool) -> Vec<String> {
+    let ends_transaction = matches!(request, PeerRequest::Apply { .. });
+    let mut peers = take_active_peers();
+    let exempt_count = peers.len();
+    pg_sys::InterruptHoldoffCount += 1;
+    run_on_all(&mut peers, &(build_query(request) + if ends_transaction { "; COMMIT" } else { "" }));
+    let has_lost_peer = peers.len() < exempt_count;
+    PEERS.borrow_mut().active = Some(peers);
+    if affects_results && has_lost_peer {
+        commit_invalidation();
+    }
+    pg_sys::InterruptHoldoffCount -= 1;
+    let current_nodes = list_locking_nodes();
+    if ends_transaction {
+        let mut state = PEERS.borrow_mut();
+        state.idle = state.active.take().unwrap_or_default();
+    }
+    current_nodes
+}
+
+/// Covers a node that the change's own commit exempted, but that has not confirmed the change.
+unsafe fn commit_invalidation() {
+    let changes = [build_invalidation(), CatalogChange::Touch];
+    let result = store::try_run_separately(|storage| {
+        changes.into_iter().for_each(|change| storage.add_catalog_change(change));
+        store::commit(storage)
+    });
+    if let Err(error) = result {
+        // An ERROR would report a rollback, and success would claim that the change is in force.
+        let message = format!("the change is committed, but may not be in force on every compute node yet: {error}");
+        pgrx::ereport!(FATAL, pgrx::PgSqlErrorCode::ERRCODE_TRANSACTION_RESOLUTION_UNKNOWN, message);
+    }
+}
+
+/// Releases on the other nodes what an aborted subtransaction has released here.
+pub unsafe fn release_unheld_locks() {
+    if !pg_sys::proc_exit_inprogress
+        && let Ok(mut state) = PEERS.try_borrow_mut()
+    {
+        let locks: Vec<_> = state.requested_locks.extract_if(.., |lock| !lock.is_held()).collect();
+        state.granted_locks.retain(|lock| !locks.contains(lock));
+        if let Some(peers) = state.active.as_mut().filter(|_| !locks.is_empty()) {
+            // The current owner accepts no more resources, and a wait needs one for a moment.
+            let owner = (&raw mut pg_sys::CurrentResourceOwner).replace(pg_sys::TopTransactionResourceOwner);
+            run_on_all(peers, &build_query(&PeerRequest::Unlock { locks }));
+            pg_sys::CurrentResourceOwner = owner;
+        }
+    }
+}
+
+/// Releases the locks on other nodes.
+pub unsafe fn end_transaction() {
+    let Ok(mut state) = PEERS.try_borrow_mut() else { return };
+    state.registry = None;
+    state.requested_locks.clear();
+    state.granted_locks.clear();
+    if let Some(mut peers) = state.active.take() {
+        let deadline = Instant::now() + RESPONSE_TIMEOUT;
+        peers.retain_mut(|peer| peer.connection.send_query("ROLLBACK").is_ok());
+        // A backend that is exiting has no latch to wait on, and closing the connections has the same effect.
+        peers.retain_mut(|peer| !pg_sys::proc_exit_inprogress && peer.connection.finish_query(deadline).is_ok());
+        state.idle = peers;
+    }
+}

@@ -1,0 +1,126 @@
+//! The registry of compute nodes. A node adds itself, and any node removes one whose session the log has fenced.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use pgrx::pg_sys;
+use serde::{Deserialize, Serialize};
+use waterline_client::gateway::block_on;
+use waterline_client::{LockMode, WaitPolicy};
+use waterline_types::record::CatalogChange;
+use waterline_types::{KeyBuilder, KeyRange, Result, SortOrder};
+
+use crate::ddl::catalog::store::{self, NODES, Storage, try_run_separately};
+use crate::ddl::shared::{get_setting, get_state};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    pub name: String,
+    /// The `host:port` of its PostgreSQL.
+    pub address: String,
+}
+
+pub unsafe fn get_own_name() -> String {
+    get_setting(c"cluster_name")
+}
+
+fn get_node_key(name: &str) -> Bytes {
+    KeyBuilder::new().push_int(0, SortOrder::ASCENDING).push_bytes(name.as_bytes(), SortOrder::ASCENDING).to_bytes()
+}
+
+fn write_node(storage: &mut Storage, name: &str, node: Option<&Node>) -> Result<()> {
+    let key = get_node_key(name);
+    block_on(storage.lock(NODES, &key, LockMode::Update, WaitPolicy::Block, false))?;
+    match node {
+        Some(node) => store::put_value(storage, NODES, key, node)?,
+        None => {
+            // Table locks no longer reach the node. Its next session inherits this change as missed.
+            storage.add_catalog_change(CatalogChange::Touch);
+            store::delete_value(storage, NODES, key)?;
+        }
+    }
+    store::commit(storage).map(drop)
+}
+
+pub unsafe fn register_node() -> Result<()> {
+    let node = Node { name: get_own_name(), address: get_setting(c"waterline.node_address") };
+    try_run_separately(|storage| {
+        let lsn = block_on(storage.fetch_read_position())?.lsn;
+        if store::get_value(storage, NODES, &get_node_key(&node.name), lsn)?.as_ref() != Some(&node) {
+            write_node(storage, &node.name, Some(&node))?;
+        }
+        Ok(())
+    })
+}
+
+pub unsafe fn list_other_nodes() -> Result<Vec<Node>> {
+    let own_name = get_own_name();
+    try_run_separately(|storage| {
+        let lsn = block_on(storage.fetch_read_position())?.lsn;
+        let range = KeyRange::for_prefix(&store::encode_key(&[0]));
+        let nodes = store::scan_values::<Node>(storage, NODES, range, lsn, None)?.into_iter().map(|(_, node)| node);
+        Ok(nodes.filter(|node| node.name != own_name).collect())
+    })
+}
+
+fn list_live_names(storage: &mut Storage) -> Result<Vec<String>> {
+    Ok(block_on(storage.fetch_control_state())?.sessions.into_values().map(|session| session.client_name).collect())
+}
+
+/// Removes the node if it has no session. Returns whether it did.
+pub unsafe fn remove_if_fenced(name: &str) -> Result<bool> {
+    try_run_separately(|storage| {
+        let is_fenced = !list_live_names(storage)?.iter().any(|live_name| live_name == name);
+        if is_fenced {
+            write_node(storage, name, None)?;
+        }
+        Ok(is_fenced)
+    })
+}
+
+pub fn hash_name(name: &str) -> u32 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(name) as u32
+}
+
+/// Records that the current transaction holds locks for the process `client_pid` of the node `name`.
+pub unsafe fn begin_peer_transaction(name: &str, client_pid: i32) {
+    let try_claim = |pid: &std::sync::atomic::AtomicI32| {
+        pid.compare_exchange(0, pg_sys::MyProcPid, Ordering::SeqCst, Ordering::SeqCst).is_ok()
+    };
+    if let Some(entry) = get_state().peer_transactions.iter().find(|entry| try_claim(&entry.pid)) {
+        entry.client_pid.store(client_pid, Ordering::SeqCst);
+        entry.node_name_hash.store(hash_name(name), Ordering::SeqCst);
+    }
+}
+
+pub unsafe fn end_peer_transaction() {
+    for entry in
+        get_state().peer_transactions.iter().filter(|entry| entry.pid.load(Ordering::SeqCst) == pg_sys::MyProcPid)
+    {
+        entry.node_name_hash.store(0, Ordering::SeqCst);
+        entry.pid.store(0, Ordering::SeqCst);
+    }
+}
+
+/// Ends the local sessions that hold locks for a fenced node. A paused or cut-off node does not close them.
+pub unsafe fn terminate_orphaned_sessions() -> Result<()> {
+    let list_transactions = || {
+        let entries = get_state().peer_transactions.iter();
+        let pairs =
+            entries.map(|entry| (entry.pid.load(Ordering::SeqCst), entry.node_name_hash.load(Ordering::SeqCst)));
+        pairs.filter(|&(pid, hash)| pid != 0 && hash != 0).collect::<Vec<_>>()
+    };
+    let transactions = list_transactions();
+    if transactions.is_empty() {
+        return Ok(());
+    }
+    let live_hashes: Vec<_> = try_run_separately(list_live_names)?.iter().map(|name| hash_name(name)).collect();
+    for (pid, hash) in list_transactions() {
+        if transactions.contains(&(pid, hash)) && !live_hashes.contains(&hash) {
+            pgrx::log!("terminating process {pid}, which holds locks for a fenced compute node");
+            libc::kill(pid, libc::SIGTERM);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,68 @@
+//! Serves the requests that `peers` sends from other nodes.
+
+use std::cell::Cell;
+
+use pgrx::pg_sys::{self, Datum};
+use waterline_client::gateway::block_on;
+
+use super::nodes;
+use crate::ddl::apply;
+use crate::ddl::apply::progress;
+use crate::ddl::catalog::store;
+use crate::ddl::locks::APPLY_LOCK;
+use crate::ddl::peers::PeerRequest;
+use crate::ddl::shared::get_state;
+use crate::error::OrRaise;
+use crate::ffi::get_varlena_bytes;
+use crate::local::BackendLocal;
+use crate::sessions::databases;
+
+/// Whether the current transaction serves another node.
+static IS_SERVING: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+static IS_ENTRY_WRITTEN: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+
+pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
+    let payload = get_varlena_bytes((*call).args.as_slice(1)[0].value);
+    match postcard::from_bytes(payload).map_err(Into::into).or_raise() {
+        PeerRequest::Begin { node_name, pid } => {
+            nodes::begin_peer_transaction(&node_name, pid);
+            IS_SERVING.set(true);
+        }
+        PeerRequest::Lock { locks } => locks.into_iter().for_each(|lock| lock.acquire()),
+        PeerRequest::Unlock { locks } => {
+            let portal_owner = (&raw mut pg_sys::CurrentResourceOwner).replace(pg_sys::TopTransactionResourceOwner);
+            for lock in locks {
+                while lock.is_held() {
+                    lock.release();
+                }
+            }
+            pg_sys::CurrentResourceOwner = portal_owner;
+        }
+        PeerRequest::Prepare { version, entry } => {
+            progress::wait_for_version(version - 1);
+            APPLY_LOCK.acquire();
+            entry.iter().for_each(|entry| apply::apply_changes(entry));
+            IS_ENTRY_WRITTEN.set(entry.is_some());
+        }
+        PeerRequest::Apply { version, lsn } => {
+            // A new table or index was filled without row locks. Once the gateway has seen the schema position, its lock
+            // requests wait until their owner has those rows.
+            store::run_separately(|storage| block_on(storage.fetch_read_position()));
+            if IS_ENTRY_WRITTEN.get() {
+                progress::advance_at_commit(version, lsn);
+            } else {
+                apply::apply_entry(version, lsn, true);
+            }
+        }
+        PeerRequest::CheckDatabaseIsUnused { database } => databases::check_is_unused(database.into(), "database"),
+        PeerRequest::DiscardSequenceRange { sequence, lsn } => get_state().sequence_ranges.discard_range(sequence, lsn),
+    }
+    Datum::null()
+}
+
+pub unsafe fn end_transaction() {
+    if IS_SERVING.take() {
+        IS_ENTRY_WRITTEN.set(false);
+        nodes::end_peer_transaction();
+    }
+}

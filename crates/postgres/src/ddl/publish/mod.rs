@@ -1,0 +1,219 @@
+//! Adds a transaction's catalog changes to its storage commit.
+//!
+//! The transaction locks the head of the history and waits until this node has applied all earlier entries. An entry
+//! that conflicts with it blocks on its locks or rows, which fails it with 40001. So the local PostgreSQL validates
+//! concurrent DDL of different nodes as it validates that of its own sessions.
+
+pub mod capture;
+pub mod descriptors;
+pub mod local_objects;
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use pgrx::pg_sys;
+use waterline_client::gateway::block_on;
+use waterline_types::record::CatalogChange;
+use waterline_types::{Lsn, error};
+
+use self::capture::{CapturedCatalog, RowState};
+use crate::ddl::apply::{freshness, progress};
+use crate::ddl::catalog::object_ids;
+use crate::ddl::catalog::store::{self, CATALOG_ROWS, HistoryEntry, StoredRow};
+use crate::ddl::catalog::{self, Catalog, FIRST_USER_OID, RowChange, get_form};
+use crate::ddl::locks::dependencies;
+use crate::ddl::locks::{self, APPLY_LOCK, HeldLock};
+use crate::ddl::peers::{self, PeerRequest};
+use crate::ddl::statements::{concurrent_index, databases, refusals};
+use crate::ddl::statistics;
+use crate::ffi::with_temporary_context;
+use crate::local::BackendLocal;
+use crate::transaction;
+
+/// The history entry that the current transaction appends, and whether it has only statistics.
+static PENDING_VERSION: BackendLocal<Cell<Option<(u64, bool)>>> = BackendLocal::new(Cell::new(None));
+/// The nodes that have confirmed the entry that the current transaction has committed.
+static CURRENT_NODES: BackendLocal<RefCell<Option<Vec<String>>>> = BackendLocal::new(RefCell::new(None));
+
+struct KeyedChange {
+    database: u32,
+    change: RowChange,
+    /// A new node has the row, so its deletion must be stored.
+    is_builtin: bool,
+}
+
+type ChangesByKey = BTreeMap<Bytes, KeyedChange>;
+
+/// Must run at the pre-commit event of every transaction, before its storage commit.
+#[inline]
+pub unsafe fn prepare_commit() {
+    if capture::may_have_changes() && pg_sys::IsUnderPostmaster && !progress::is_advancing() {
+        // Reading TOAST values requires an active snapshot.
+        pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
+        with_temporary_context(|| publish_changes());
+        pg_sys::PopActiveSnapshot();
+    }
+    if PENDING_VERSION.get().is_none() && peers::holds_writer_lock() {
+        publish_locks();
+    }
+    crate::ddl::locks::advisory::require_held_locks();
+}
+
+/// Must run once the storage commit has succeeded.
+#[inline]
+pub fn record_commit(lsn: Lsn) {
+    if let Some((version, has_only_statistics)) = PENDING_VERSION.take() {
+        let lsn = if has_only_statistics { Lsn::ZERO } else { lsn };
+        progress::advance_at_commit(version, lsn);
+        let request = PeerRequest::Apply { version, lsn };
+        // SAFETY: the backend is in its pre-commit callback.
+        let current_nodes = unsafe { peers::broadcast_committed_change(&request, !has_only_statistics) };
+        CURRENT_NODES.replace((!has_only_statistics).then_some(current_nodes));
+    }
+}
+
+/// Runs once the local commit has released its locks, so that it delays only this client.
+pub unsafe fn finish_commit() {
+    if !pg_sys::IsTransactionState()
+        && let Some(current_nodes) = CURRENT_NODES.take()
+    {
+        freshness::wait_for_lease_expiry(&current_nodes);
+    }
+}
+
+pub fn end_transaction() {
+    PENDING_VERSION.set(None);
+}
+
+/// A writer on a node without the locks waits in storage, but with a snapshot from before the wait, so it must fail.
+#[cold]
+unsafe fn publish_locks() {
+    peers::refresh_sessions();
+    add_catalog_change(peers::build_invalidation());
+    if peers::has_skipped_node() {
+        // The node may have no session now. Its next one inherits this change as missed.
+        add_catalog_change(CatalogChange::Touch);
+    }
+}
+
+fn add_catalog_change(change: CatalogChange) {
+    transaction::with(|storage| {
+        storage.add_catalog_change(change);
+        Ok(())
+    });
+}
+
+#[cold]
+unsafe fn publish_changes() {
+    let mut captured = capture::capture_rows();
+    object_ids::check_leased(&list_new_oids(&captured));
+    descriptors::discard_temporary_storage(&captured);
+    local_objects::remove_local_rows(&mut captured);
+    if captured.is_empty() {
+        return;
+    }
+    captured.iter().for_each(|each| refusals::check_catalog(each.catalog.oid));
+    let mut changes = encode_changes(&captured);
+    concurrent_index::observe_index_changes(&captured);
+    let ddl_locks = locks::list_ddl_locks();
+    // A weaker lock that no statement has requested from the other nodes is ANALYZE's, which has a lock in storage. Other
+    // nodes apply its rows under a mode that excludes their DDL, but not their ANALYZE, which waits for that lock.
+    let (mut cluster_locks, weak_locks): (Vec<_>, Vec<_>) =
+        locks::list_cluster_locks().into_iter().partition(|lock| lock.excludes_writers() || peers::is_granted(lock));
+    let invalidated_relations = capture::get_invalidated_relations();
+    let writer_locks = ddl_locks.iter().filter(|lock| lock.excludes_writers());
+    let altered_relations = writer_locks.filter_map(HeldLock::get_relation_oid);
+    let altered_relations = altered_relations.filter(|oid| invalidated_relations.binary_search(oid).is_ok()).collect();
+    let has_only_statistics =
+        cluster_locks.is_empty() && statistics::are_statistics(captured.iter().map(|each| each.catalog.oid));
+    cluster_locks.extend(dependencies::list_locks());
+    peers::acquire_locks(&cluster_locks);
+    peers::add_late_nodes();
+    cluster_locks.extend(weak_locks.into_iter().map(|lock| lock.with_mode(pg_sys::RowExclusiveLock)));
+
+    let head = transaction::with(|storage| {
+        store::lock_head(storage)?.ok_or_else(|| error!(Corrupt, "the catalog has no head"))
+    });
+    progress::wait_for_version(head.version);
+    APPLY_LOCK.acquire();
+    add_updates_in_place(&ddl_locks, &mut changes);
+    let storage_changes = descriptors::derive_changes(&captured, altered_relations);
+    let template_name = captured.iter().find(|each| each.catalog.oid == catalog::DATABASE).and_then(|databases| {
+        let position = store::run_separately(|storage| block_on(storage.fetch_read_position()));
+        databases::publish_changes(databases, position.lsn)
+    });
+    let entry = HistoryEntry {
+        database: pg_sys::MyDatabaseId.into(),
+        locks: cluster_locks,
+        invalidated_relations,
+        changes: changes.values().map(|keyed| keyed.change.clone()).collect(),
+        template_name,
+    };
+    transaction::with(|storage| {
+        let touch = (!has_only_statistics).then_some(CatalogChange::Touch);
+        storage_changes.into_iter().chain(touch).for_each(|change| storage.add_catalog_change(change));
+        for (key, KeyedChange { database, change, is_builtin }) in changes {
+            if change.is_deleted && !is_builtin {
+                store::delete_value(storage, CATALOG_ROWS, key)?;
+            } else {
+                store::put_value(storage, CATALOG_ROWS, key, &StoredRow { database, change })?;
+            }
+        }
+        store::append_entry(storage, head, &entry)
+    });
+    let is_reversible = entry.changes.iter().all(|change| change.catalog != catalog::DATABASE);
+    peers::broadcast(&PeerRequest::Prepare { version: head.version + 1, entry: is_reversible.then_some(entry) });
+    // A cancellation skips the nodes that had not answered, where a transaction may conflict with the entry.
+    pgrx::check_for_interrupts!();
+    if !has_only_statistics {
+        add_catalog_change(peers::build_invalidation());
+    }
+    PENDING_VERSION.set(Some((head.version + 1, has_only_statistics)));
+}
+
+/// Returns the OIDs and relfilenumbers that the transaction assigned.
+unsafe fn list_new_oids(captured: &[CapturedCatalog]) -> Vec<u32> {
+    let (mut new_oids, mut old_oids) = (BTreeSet::new(), BTreeSet::new());
+    for CapturedCatalog { catalog, rows } in captured.iter().filter(|each| each.catalog.has_oid_column()) {
+        for row in rows {
+            let oids = if row.state == RowState::Deleted { &mut old_oids } else { &mut new_oids };
+            oids.insert(catalog.get_object_oid(row.tuple));
+            if catalog.oid == catalog::CLASS {
+                oids.insert(get_form::<pg_sys::FormData_pg_class>(row.tuple).relfilenode.into());
+            }
+        }
+    }
+    new_oids.difference(&old_oids).copied().collect()
+}
+
+unsafe fn encode_change(catalog: &Catalog, tuple: pg_sys::HeapTuple, is_deleted: bool) -> (Bytes, KeyedChange) {
+    let change = catalog.encode_change(tuple, is_deleted);
+    let is_builtin = catalog.get_object_oid(tuple) < FIRST_USER_OID;
+    (catalog.encode_key(tuple), KeyedChange { database: catalog.get_database(), change, is_builtin })
+}
+
+unsafe fn encode_changes(captured: &[CapturedCatalog]) -> ChangesByKey {
+    let mut changes = BTreeMap::new();
+    for state in [RowState::Deleted, RowState::Inserted] {
+        for CapturedCatalog { catalog, rows } in captured {
+            let rows = rows.iter().filter(|row| row.state == state);
+            changes.extend(rows.map(|row| encode_change(catalog, row.tuple, state == RowState::Deleted)));
+        }
+    }
+    changes
+}
+
+/// Adds the `pg_class` rows of the locked relations. CREATE INDEX and ANALYZE overwrite those in place, which leaves
+/// no transaction id.
+unsafe fn add_updates_in_place(ddl_locks: &[HeldLock], changes: &mut ChangesByKey) {
+    let catalog = Catalog::open(catalog::CLASS, pg_sys::AccessShareLock);
+    for oid in ddl_locks.iter().filter_map(HeldLock::get_relation_oid).filter(|&oid| oid >= FIRST_USER_OID) {
+        if let Some(tuple) = catalog::find_cached_row(pg_sys::SysCacheIdentifier::RELOID, oid.into())
+            && local_objects::is_permanent_user_relation(tuple)
+        {
+            let (key, change) = encode_change(&catalog, tuple, false);
+            changes.entry(key).or_insert(change);
+        }
+    }
+}

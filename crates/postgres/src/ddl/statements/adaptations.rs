@@ -1,0 +1,196 @@
+//! Adapts utility statements to shared storage, before and after PostgreSQL runs them.
+
+use std::ffi::CStr;
+use std::ptr::null_mut;
+use std::time::Duration;
+
+use pgrx::pg_sys::{self, AlterTableType, Node, NodeTag, Oid, RangeVar};
+use waterline_client::WaitPolicy;
+
+use super::sequence_rewrite::{prepare_sequence_rewrite, require_copied_states};
+use super::type_changes::{check_reshaped_relations, force_rewrite, rewrite_renamed_labels};
+use super::{databases, partitions};
+use crate::ddl::catalog::{FIRST_USER_OID, OpenRelation, to_string};
+use crate::ddl::locks::{dependencies, fence};
+use crate::ddl::publish::capture;
+use crate::ddl::{locks, peers};
+use crate::ffi::{iter_oids, iter_pointers};
+use crate::sessions;
+
+/// The name that the bootstrap script gives to PostgreSQL's own heap.
+const LOCAL_ACCESS_METHOD: &CStr = c"local_heap";
+
+/// May modify `statement`.
+pub unsafe fn prepare_statement(statement: *mut Node) {
+    match (*statement).type_ {
+        NodeTag::T_CreateStmt => {
+            let create = &mut *statement.cast::<pg_sys::CreateStmt>();
+            route_temporary_table(create.relation, &mut create.accessMethod);
+        }
+        NodeTag::T_CreateTableAsStmt => {
+            let into = &mut *(*statement.cast::<pg_sys::CreateTableAsStmt>()).into;
+            route_temporary_table(into.rel, &mut into.accessMethod);
+        }
+        NodeTag::T_ExplainStmt => {
+            let query = (*statement.cast::<pg_sys::ExplainStmt>()).query.cast::<pg_sys::Query>();
+            if !(*query).utilityStmt.is_null() {
+                prepare_statement((*query).utilityStmt);
+            }
+        }
+        NodeTag::T_IndexStmt => {
+            let index = &*statement.cast::<pg_sys::IndexStmt>();
+            queue_for_relation(index.relation, fence::get_wait_policy());
+        }
+        NodeTag::T_AlterTableStmt => prepare_alter_table(&*statement.cast()),
+        NodeTag::T_AlterSeqStmt => prepare_alter_sequence(&*statement.cast()),
+
+        NodeTag::T_TruncateStmt => iter_pointers((*statement.cast::<pg_sys::TruncateStmt>()).relations)
+            .for_each(|name| queue_for_relation(name, fence::get_wait_policy())),
+        NodeTag::T_LockStmt => {
+            let lock = &*statement.cast::<pg_sys::LockStmt>();
+            let wait_policy = if lock.nowait { WaitPolicy::NoWait } else { fence::get_wait_policy() };
+            if lock.mode as u32 >= pg_sys::ShareUpdateExclusiveLock && lock.mode as u32 != pg_sys::ShareLock {
+                iter_pointers(lock.relations).for_each(|name| queue_for_relation(name, wait_policy));
+            }
+        }
+        NodeTag::T_DropdbStmt => {
+            let drop = &*statement.cast::<pg_sys::DropdbStmt>();
+            let is_forced = find_option(drop.options, c"force").is_some();
+            sessions::databases::prepare_drop(is_forced);
+            if !is_forced {
+                check_database_is_unused(drop.dbname);
+            }
+        }
+        NodeTag::T_RenameStmt => {
+            let rename = &*statement.cast::<pg_sys::RenameStmt>();
+            match rename.renameType {
+                pg_sys::ObjectType::OBJECT_DATABASE => {
+                    check_database_is_unused(rename.subname);
+                    sessions::databases::prepare_rename(rename.subname, rename.newname);
+                }
+                _ if !rename.relation.is_null() => queue_for_relation(rename.relation, fence::get_wait_policy()),
+                _ => {}
+            }
+        }
+        NodeTag::T_CreatedbStmt => {
+            let create = &*statement.cast::<pg_sys::CreatedbStmt>();
+            let template = find_option(create.options, c"template").filter(|&option| !(*option).arg.is_null());
+            let template_name = template.map_or(c"template1".as_ptr(), |option| pg_sys::defGetString(option));
+            databases::record_template(to_string(template_name));
+            sessions::databases::prepare_copy(template_name, create.dbname);
+        }
+        _ => {}
+    }
+}
+
+/// Runs after the statement, which `prepare_statement` has seen.
+pub unsafe fn finish_statement(statement: *mut Node) {
+    require_copied_states();
+    if (*statement).type_ == NodeTag::T_AlterEnumStmt {
+        rewrite_renamed_labels(&*statement.cast());
+    } else if (*statement).type_ == NodeTag::T_AlterTableStmt {
+        partitions::wait_for_users_of_parent(&*statement.cast());
+    }
+    match (*statement).type_ {
+        NodeTag::T_LockStmt if (*statement.cast::<pg_sys::LockStmt>()).nowait => {
+            fence::acquire_cluster_locks_within(Some(Duration::ZERO))
+        }
+        _ => fence::acquire_cluster_locks(),
+    }
+    // DDL on temporary objects involves no other node. If it turns out to be permanent, its commit takes these locks.
+    if capture::may_have_changes() && pg_sys::MyXactFlags as u32 & pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE == 0 {
+        peers::acquire_locks(&dependencies::list_locks());
+    }
+    check_reshaped_relations();
+    match (*statement).type_ {
+        NodeTag::T_AlterTableStmt => {
+            rebuild_promoted_index(&*statement.cast());
+            partitions::rewrite_attached_tables(&*statement.cast());
+        }
+        NodeTag::T_DropdbStmt => databases::record_drop(),
+        _ => {}
+    }
+}
+
+pub unsafe fn find_option(options: *mut pg_sys::List, name: &CStr) -> Option<*mut pg_sys::DefElem> {
+    iter_pointers::<pg_sys::DefElem>(options).find(|&option| CStr::from_ptr((*option).defname) == name)
+}
+
+unsafe fn check_database_is_unused(name: *const std::ffi::c_char) {
+    let database = pg_sys::get_database_oid(name, true);
+    if database != Oid::INVALID && database != pg_sys::MyDatabaseId {
+        peers::broadcast(&peers::PeerRequest::CheckDatabaseIsUnused { database: database.into() });
+    }
+}
+
+unsafe fn route_temporary_table(name: *mut RangeVar, access_method: &mut *mut std::ffi::c_char) {
+    let is_temporary = (*name).relpersistence as u8 == pg_sys::RELPERSISTENCE_TEMP
+        || pg_sys::isTempNamespace(pg_sys::RangeVarGetCreationNamespace(name));
+    if is_temporary && (access_method.is_null() || CStr::from_ptr(*access_method) == c"heap") {
+        *access_method = LOCAL_ACCESS_METHOD.as_ptr().cast_mut();
+    }
+}
+
+/// Returns the permanent user relation `name`, without locking it.
+pub unsafe fn find_shared_relation(name: *const RangeVar) -> Option<Oid> {
+    let flags = pg_sys::RVROption::RVR_MISSING_OK;
+    let oid = pg_sys::RangeVarGetRelidExtended(name, pg_sys::NoLock as i32, flags, None, null_mut());
+    (oid.to_u32() >= FIRST_USER_OID && !pg_sys::isAnyTempNamespace(pg_sys::get_rel_namespace(oid))).then_some(oid)
+}
+
+unsafe fn queue_for_relation(name: *mut RangeVar, wait_policy: WaitPolicy) {
+    if let Some(oid) = find_shared_relation(name).filter(|&oid| !locks::is_created_object(oid.into())) {
+        fence::lock_relation(oid, wait_policy);
+    }
+}
+
+unsafe fn prepare_alter_table(statement: &pg_sys::AlterTableStmt) {
+    if find_shared_relation(statement.relation).is_none() {
+        return;
+    }
+    queue_for_relation(statement.relation, fence::get_wait_policy());
+    let lock_mode = pg_sys::AlterTableGetLockLevel(statement.cmds);
+    let oid = pg_sys::AlterTableLookupRelation(std::ptr::from_ref(statement).cast_mut(), lock_mode);
+    if oid == Oid::INVALID {
+        return;
+    }
+    fence::acquire_cluster_locks();
+    for command in iter_pointers::<pg_sys::AlterTableCmd>(statement.cmds) {
+        match (*command).subtype {
+            AlterTableType::AT_AlterColumnType => force_rewrite(oid, &*command),
+            AlterTableType::AT_SetLogged | AlterTableType::AT_SetUnLogged => {
+                for sequence in iter_oids(pg_sys::getOwnedSequences(oid)).chain([oid]) {
+                    prepare_sequence_rewrite(sequence);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// A table is keyed by its primary key, and only a build of that index moves the rows.
+unsafe fn rebuild_promoted_index(statement: &pg_sys::AlterTableStmt) {
+    let promotes_index = iter_pointers::<pg_sys::AlterTableCmd>(statement.cmds).any(|command| {
+        let constraint = (*command).def.cast::<pg_sys::Constraint>();
+        (*command).subtype == AlterTableType::AT_AddConstraint
+            && (*constraint).contype == pg_sys::ConstrType::CONSTR_PRIMARY
+            && !(*constraint).indexname.is_null()
+    });
+    if promotes_index && let Some(table_oid) = find_shared_relation(statement.relation) {
+        pg_sys::CommandCounterIncrement();
+        let table = OpenRelation::open(table_oid, pg_sys::NoLock);
+        let (index, persistence) =
+            (pg_sys::RelationGetPrimaryKeyIndex(table.0, true), table.get_class().relpersistence);
+        drop(table);
+        pg_sys::reindex_index(std::ptr::null(), index, false, persistence, &pg_sys::ReindexParams::default());
+    }
+}
+
+unsafe fn prepare_alter_sequence(statement: &pg_sys::AlterSeqStmt) {
+    if let Some(oid) = find_shared_relation(statement.sequence)
+        && pg_sys::object_ownercheck(pg_sys::RelationRelationId, oid, pg_sys::GetUserId())
+    {
+        queue_for_relation(statement.sequence, fence::get_wait_policy());
+        prepare_sequence_rewrite(oid);
+    }
+}

@@ -1,0 +1,144 @@
+//! The cluster-wide steps of CREATE INDEX, REINDEX and DROP INDEX with CONCURRENTLY. PostgreSQL runs their phases, each
+//! in a transaction of its own, and `index::backfill` fills a new index.
+
+use std::cell::RefCell;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
+use pgrx::pg_sys::panic::CaughtError;
+use pgrx::pg_sys::{self, FormData_pg_index, Node, NodeTag, Oid};
+
+use super::adaptations::{find_option, find_shared_relation};
+use super::partitions::list_partitions;
+use crate::ddl::catalog::{self, FIRST_USER_OID, OpenRelation, get_form, scan_catalog};
+use crate::ddl::locks::HeldLock;
+use crate::ddl::peers;
+use crate::ddl::publish::capture::{CapturedCatalog, RowState};
+
+use crate::local::BackendLocal;
+
+/// The indexes that the running statement has made ready for writers.
+static READY_INDEXES: BackendLocal<RefCell<Vec<Oid>>> = BackendLocal::new(RefCell::new(Vec::new()));
+
+pub unsafe fn is_concurrent_build(statement: *mut Node) -> bool {
+    match (*statement).type_ {
+        NodeTag::T_IndexStmt => (*statement.cast::<pg_sys::IndexStmt>()).concurrent,
+        NodeTag::T_ReindexStmt => find_option((*statement.cast::<pg_sys::ReindexStmt>()).params, c"concurrently")
+            .is_some_and(|option| pg_sys::defGetBoolean(option)),
+        _ => false,
+    }
+}
+
+pub unsafe fn run_build(
+    plan: *mut pg_sys::PlannedStmt,
+    is_top_level: bool,
+    run_statement: impl Fn(*mut pg_sys::PlannedStmt),
+) {
+    let Some(plans) = split_reindex(plan) else { return run_with_cleanup(|| run_statement(plan)) };
+    pg_sys::PreventInTransactionBlock(is_top_level, c"REINDEX CONCURRENTLY".as_ptr());
+    for plan in plans {
+        // Each statement commits, so it must start in a lasting context, and pops the snapshot that it starts with.
+        pg_sys::MemoryContextSwitchTo(pg_sys::PortalContext);
+        if !pg_sys::ActiveSnapshotSet() {
+            pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
+        }
+        run_with_cleanup(|| run_statement(plan));
+    }
+}
+
+/// A heap's build meets duplicates and failing expressions before writers maintain the index. The backfill meets them
+/// later, so after an error the index is withdrawn from writers, who would fail on the same rows.
+unsafe fn run_with_cleanup(run_statement: impl FnOnce()) {
+    READY_INDEXES.take();
+    let Err(panic) = catch_unwind(AssertUnwindSafe(run_statement)) else { return };
+    let indexes = READY_INDEXES.take();
+    if indexes.is_empty() || !matches!(panic.downcast_ref(), Some(CaughtError::PostgresError(_))) {
+        resume_unwind(panic);
+    }
+    pg_sys::MemoryContextSwitchTo(pg_sys::PortalContext);
+    let error = pg_sys::CopyErrorData();
+    pg_sys::FlushErrorState();
+
+    pg_sys::AbortCurrentTransaction();
+    pg_sys::StartTransactionCommand();
+    pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
+    indexes.into_iter().for_each(|index| clear_ready_flag(index));
+    pg_sys::PopActiveSnapshot();
+    pg_sys::CommitTransactionCommand();
+    pg_sys::StartTransactionCommand();
+    pg_sys::ReThrowError(error);
+}
+
+/// Returns the statements that stand for a concurrent REINDEX: one for each index but the primary keys, which are the
+/// tables themselves. Returns `None` if there is no such key.
+unsafe fn split_reindex(plan: *mut pg_sys::PlannedStmt) -> Option<Vec<*mut pg_sys::PlannedStmt>> {
+    use pg_sys::ReindexObjectType::*;
+    let statement = pgrx::is_a((*plan).utilityStmt, NodeTag::T_ReindexStmt)
+        .then(|| &*(*plan).utilityStmt.cast::<pg_sys::ReindexStmt>())?;
+    let is_selected: Box<dyn Fn(&FormData_pg_index) -> bool> = match statement.kind {
+        REINDEX_OBJECT_INDEX => {
+            let indexes = list_partitions(find_shared_relation(statement.relation)?);
+            Box::new(move |index| indexes.contains(&index.indexrelid))
+        }
+        REINDEX_OBJECT_TABLE => {
+            let tables = list_partitions(find_shared_relation(statement.relation)?);
+            Box::new(move |index| index.indisvalid && tables.contains(&index.indrelid))
+        }
+        REINDEX_OBJECT_SCHEMA => {
+            let namespace = pg_sys::get_namespace_oid(statement.name, false);
+            Box::new(move |index| index.indisvalid && pg_sys::get_rel_namespace(index.indrelid) == namespace)
+        }
+        REINDEX_OBJECT_DATABASE
+            if statement.name.is_null() || pg_sys::get_database_oid(statement.name, true) == pg_sys::MyDatabaseId =>
+        {
+            Box::new(|index| index.indisvalid)
+        }
+        _ => return None,
+    };
+    let is_stored = |index: &FormData_pg_index| {
+        index.indrelid.to_u32() >= FIRST_USER_OID
+            && pg_sys::get_rel_relkind(index.indexrelid) as u8 == pg_sys::RELKIND_INDEX
+            && pg_sys::get_rel_persistence(index.indexrelid) as u8 != pg_sys::RELPERSISTENCE_TEMP
+    };
+    let rows = scan_catalog(&OpenRelation::open(catalog::INDEX.into(), pg_sys::AccessShareLock), Oid::INVALID, &mut []);
+    let indexes = rows.into_iter().map(|row| &*get_form(row)).filter(|index| is_selected(index) && is_stored(index));
+    let (keys, indexes): (Vec<&FormData_pg_index>, Vec<_>) =
+        indexes.partition(|index| index.indisprimary && index.indimmediate);
+    let build_plan = |index: &FormData_pg_index| {
+        let copy = pg_sys::copyObjectImpl(plan.cast()).cast::<pg_sys::PlannedStmt>();
+        let statement = &mut *(*copy).utilityStmt.cast::<pg_sys::ReindexStmt>();
+        let namespace = pg_sys::get_namespace_name(pg_sys::get_rel_namespace(index.indexrelid));
+        statement.relation = pg_sys::makeRangeVar(namespace, pg_sys::get_rel_name(index.indexrelid), -1);
+        statement.kind = REINDEX_OBJECT_INDEX;
+        copy
+    };
+    (!keys.is_empty()).then(|| indexes.into_iter().map(build_plan).collect())
+}
+
+unsafe fn clear_ready_flag(oid: Oid) {
+    let table = pg_sys::IndexGetRelation(oid, true);
+    let Some(table) = OpenRelation::try_open(table, pg_sys::ShareUpdateExclusiveLock) else { return };
+    let (cache, zero) = (pg_sys::SysCacheIdentifier::INDEXRELID as i32, pg_sys::Datum::null());
+    let tuple = pg_sys::SearchSysCacheCopy(cache, oid.into(), zero, zero, zero);
+    if !tuple.is_null() && !get_form::<FormData_pg_index>(tuple).indisvalid {
+        get_form::<FormData_pg_index>(tuple).indisready = false;
+        let indexes = OpenRelation::open(catalog::INDEX.into(), pg_sys::RowExclusiveLock);
+        pg_sys::CatalogTupleUpdate(indexes.0, &raw mut (*tuple).t_self, tuple);
+        pg_sys::CacheInvalidateRelcache(table.0);
+    }
+}
+
+/// Must run before `captured` is published. Where PostgreSQL has waited for the local transactions that may still use
+/// an index, before it stops maintaining it and before it drops it, waits for those of the other nodes.
+pub unsafe fn observe_index_changes(captured: &[CapturedCatalog]) {
+    let rows = || captured.iter().filter(|each| each.catalog.oid == catalog::INDEX).flat_map(|each| &each.rows);
+    let mut barriers = Vec::new();
+    for row in rows().filter(|row| row.state != RowState::Transient) {
+        let index = get_form::<FormData_pg_index>(row.tuple);
+        if !index.indislive {
+            barriers.push(HeldLock::for_barrier(index.indrelid));
+        } else if row.state == RowState::Inserted && index.indisready && !index.indisvalid {
+            READY_INDEXES.borrow_mut().push(index.indexrelid);
+        }
+    }
+    peers::acquire_locks(&barriers);
+}

@@ -1,0 +1,166 @@
+//! CREATE, DROP and RENAME of databases, which change more than catalog rows.
+
+use std::cell::{Cell, RefCell};
+use std::ffi::{CStr, CString};
+
+use pgrx::pg_sys::{self, FormData_pg_class, FormData_pg_database, Oid};
+use waterline_client::gateway::block_on;
+use waterline_types::key::skip_components;
+use waterline_types::record::CatalogChange;
+use waterline_types::{Lsn, TableDescriptor};
+
+use crate::ddl::catalog::store::{self, CATALOG_ROWS, StoredRow};
+use crate::ddl::catalog::{self, Catalog, RowChange, get_form, to_string};
+use crate::ddl::publish::capture::{CapturedCatalog, RowState};
+use crate::ddl::publish::descriptors::{get_drop_change, has_storage_id};
+use crate::ddl::shared::request_rebuild;
+use crate::error::raise_unsupported;
+use crate::local::BackendLocal;
+use crate::{sessions, transaction};
+
+const BOOTSTRAP_SUPERUSER: u32 = 10;
+pub const TEMPLATE0_OID: u32 = 4;
+
+/// The template of the database that the current transaction creates.
+static TEMPLATE_NAME: BackendLocal<RefCell<Option<String>>> = BackendLocal::new(RefCell::new(None));
+/// The current transaction has removed the files of a database.
+static HAS_DROPPED_DATABASE: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+
+pub fn record_template(name: String) {
+    TEMPLATE_NAME.replace(Some(name));
+}
+
+pub fn record_drop() {
+    HAS_DROPPED_DATABASE.set(true);
+}
+
+pub unsafe fn end_transaction(is_committed: bool) {
+    if HAS_DROPPED_DATABASE.replace(false) && !is_committed {
+        request_rebuild("DROP DATABASE failed after it removed local files");
+    }
+}
+
+/// Adds the storage changes for the captured rows of `pg_database`, reading the stored catalog at `lsn`. Returns the
+/// template of the created database, if any.
+pub unsafe fn publish_changes(captured: &CapturedCatalog, lsn: Lsn) -> Option<String> {
+    let get_databases = |state| {
+        let rows = captured.rows.iter().filter(move |row| row.state == state);
+        rows.map(|row| (&*get_form::<FormData_pg_database>(row.tuple), row.tuple))
+    };
+    for (old, _) in get_databases(RowState::Deleted) {
+        match get_databases(RowState::Inserted).find(|(new, _)| new.oid == old.oid) {
+            None => publish_drop(old.oid.into(), lsn),
+            Some((new, _)) => {
+                publish_rename(&to_string(old.datname.data.as_ptr()), &to_string(new.datname.data.as_ptr()))
+            }
+        }
+    }
+    let is_created = |oid| !get_databases(RowState::Deleted).any(|(old, _)| old.oid == oid);
+    let (created, tuple) = get_databases(RowState::Inserted).find(|(new, _)| is_created(new.oid))?;
+    check_locale(&captured.catalog, created, tuple);
+    let template_name = TEMPLATE_NAME.take()?;
+    let template = pg_sys::get_database_oid(CString::new(template_name.as_str()).ok()?.as_ptr(), false);
+    publish_copy(template.into(), created.oid.into(), lsn);
+    Some(template_name)
+}
+
+unsafe fn check_locale(catalog: &Catalog, database: &FormData_pg_database, tuple: pg_sys::HeapTuple) {
+    let collation = catalog.get_value(tuple, pg_sys::Anum_pg_database_datcollate as usize - 1);
+    let is_same_on_all_nodes = match database.datlocprovider as u8 {
+        pg_sys::COLLPROVIDER_BUILTIN | pg_sys::COLLPROVIDER_ICU => true,
+        pg_sys::COLLPROVIDER_LIBC => {
+            collation.is_some_and(|name| matches!(crate::ffi::get_varlena_bytes(name), b"C" | b"POSIX"))
+        }
+        _ => false,
+    };
+    if database.encoding != pg_sys::pg_enc::PG_UTF8 as i32 || !is_same_on_all_nodes {
+        raise_unsupported(
+            "a database with an encoding other than UTF8 or with a collation of the operating system",
+            "Omit these options, or use TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'en-US'.",
+        );
+    }
+}
+
+unsafe fn get_relation<'a>(row: &StoredRow) -> Option<&'a FormData_pg_class> {
+    (row.change.catalog == catalog::CLASS && !row.change.is_deleted).then(|| &*get_form(row.change.to_tuple()))
+}
+
+unsafe fn publish_drop(database: u32, lsn: Lsn) {
+    let rows = store::run_separately(|storage| store::scan_database(storage, database, lsn));
+    let drops: Vec<_> = rows.iter().filter_map(|(_, row)| get_drop_change(get_relation(row)?)).collect();
+    transaction::with(|storage| {
+        drops.into_iter().for_each(|change| storage.add_catalog_change(change));
+        rows.into_iter().try_for_each(|(key, _)| store::delete_value(storage, CATALOG_ROWS, key))
+    });
+}
+
+unsafe fn publish_rename(old_name: &str, new_name: &str) {
+    if old_name == new_name {
+        return;
+    }
+    transaction::with(|storage| {
+        for table in block_on(storage.fetch_control_state())?.tables.values().filter(|table| table.database == old_name)
+        {
+            let renamed = TableDescriptor { database: new_name.to_owned(), ..(**table).clone() };
+            storage.add_catalog_change(CatalogChange::PutTable(renamed));
+        }
+        Ok(())
+    });
+}
+
+unsafe fn publish_copy(template: u32, database: u32, lsn: Lsn) {
+    let rows = store::run_separately(|storage| store::scan_database(storage, template, lsn));
+    if rows.iter().any(|(_, row)| get_relation(row).is_some_and(has_storage_id)) {
+        raise_unsupported("a template database with tables or sequences", "Copy the database with pg_dump.");
+    }
+    let prefix = store::encode_key(&[database.into()]);
+    transaction::with(|storage| {
+        rows.into_iter().try_for_each(|(key, row)| {
+            let key = [&prefix, skip_components(&key, 1).expect("the key starts with the database")].concat();
+            store::put_value(storage, CATALOG_ROWS, key.into(), &StoredRow { database, ..row })
+        })
+    });
+}
+
+/// Creates or removes the local files of the database in `change`. The caller then writes its row.
+pub unsafe fn apply_change(change: &RowChange, template_name: Option<&str>) {
+    let catalog = Catalog::open(catalog::DATABASE, pg_sys::RowExclusiveLock);
+    let tuple = change.to_tuple();
+    match catalog.find_rows(tuple).first() {
+        Some(&old_tuple) if change.is_deleted => {
+            let database = get_form::<FormData_pg_database>(old_tuple);
+            if std::mem::take(&mut database.datistemplate) {
+                pg_sys::CatalogTupleUpdate(catalog.relation.0, &raw mut (*old_tuple).t_self, old_tuple);
+                pg_sys::CommandCounterIncrement();
+            }
+            sessions::databases::prepare_drop(true);
+            pg_sys::dropdb(database.datname.data.as_ptr(), true, true);
+            record_drop();
+        }
+        None if !change.is_deleted => create_database(catalog.get_object_oid(tuple), template_name),
+        _ => return,
+    }
+    pg_sys::CommandCounterIncrement();
+}
+
+unsafe fn create_database(oid: u32, template_name: Option<&str>) {
+    let copy_string = |text: &str| pg_sys::pstrdup(CString::new(text).expect("names have no zero byte").as_ptr());
+    let template = template_name.map_or_else(|| pg_sys::get_database_name(TEMPLATE0_OID.into()), copy_string);
+    let owner = pg_sys::GetUserNameFromId(Oid::from(BOOTSTRAP_SUPERUSER), false);
+    let options: [(&CStr, *mut pg_sys::Node); 3] = [
+        (c"oid", pg_sys::makeFloat(copy_string(&oid.to_string())).cast()),
+        (c"template", pg_sys::makeString(template).cast()),
+        (c"owner", pg_sys::makeString(owner).cast()),
+    ];
+    let mut statement = pg_sys::CreatedbStmt { type_: pg_sys::NodeTag::T_CreatedbStmt, ..Default::default() };
+    // The final name may still belong to a database that the same batch of changes renames.
+    statement.dbname = copy_string(&format!("waterline_new_{oid}"));
+    for (name, value) in options {
+        statement.options =
+            pg_sys::lappend(statement.options, pg_sys::makeDefElem(name.as_ptr().cast_mut(), value, -1).cast());
+    }
+    let template_oid = pg_sys::get_database_oid(template, false);
+    pg_sys::LockSharedObject(pg_sys::DatabaseRelationId, template_oid, 0, pg_sys::ShareLock as pg_sys::LOCKMODE);
+    sessions::databases::terminate_idle_backends(template_oid);
+    pg_sys::createdb(pg_sys::make_parsestate(std::ptr::null_mut()), &statement);
+}

@@ -1,0 +1,172 @@
+//! What runs around utility statements.
+
+pub mod adaptations;
+pub mod concurrent_index;
+pub mod databases;
+pub mod partitions;
+pub mod refusals;
+pub mod sequence_rewrite;
+pub mod type_changes;
+
+use std::cell::Cell;
+use std::ffi::{c_int, c_void};
+
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, NodeTag, Oid};
+
+use crate::ddl::catalog::object_ids;
+use crate::ddl::locks::dependencies;
+use crate::ddl::{locks, past};
+use crate::error::OrRaise;
+use crate::ffi::call_guarded;
+use crate::local::BackendLocal;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum StatementKind {
+    /// Runs queries or changes session state. Nested DDL passes through the hook again.
+    Other,
+    Definition,
+    /// VACUUM or ANALYZE.
+    Maintenance,
+}
+
+/// The kind of the outermost running statement that is not `Other`.
+static RUNNING_KIND: BackendLocal<Cell<StatementKind>> = BackendLocal::new(Cell::new(StatementKind::Other));
+/// The innermost such statement is REINDEX.
+static IS_REINDEX: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+static mut NEXT_ACCESS_HOOK: pg_sys::object_access_hook_type = None;
+
+pub unsafe fn install_hooks() {
+    NEXT_ACCESS_HOOK = pg_sys::object_access_hook;
+    pg_sys::object_access_hook = Some(observe_object_access);
+}
+
+#[inline]
+pub fn is_running_ddl() -> bool {
+    RUNNING_KIND.get() == StatementKind::Definition
+}
+
+#[inline]
+pub unsafe fn is_maintenance() -> bool {
+    RUNNING_KIND.get() == StatementKind::Maintenance || pg_sys::MyBackendType == pg_sys::BackendType::B_AUTOVAC_WORKER
+}
+
+pub fn is_running_reindex() -> bool {
+    IS_REINDEX.get()
+}
+
+fn classify_statement(tag: NodeTag) -> StatementKind {
+    use NodeTag::*;
+    match tag {
+        T_TransactionStmt | T_VariableSetStmt | T_VariableShowStmt | T_PrepareStmt | T_ExecuteStmt
+        | T_DeallocateStmt | T_DeclareCursorStmt | T_FetchStmt | T_ClosePortalStmt | T_CopyStmt | T_DoStmt
+        | T_CallStmt | T_ConstraintsSetStmt | T_DiscardStmt | T_UnlistenStmt | T_CheckPointStmt | T_LoadStmt => {
+            StatementKind::Other
+        }
+        T_VacuumStmt => StatementKind::Maintenance,
+        _ => StatementKind::Definition,
+    }
+}
+
+/// Restores `RUNNING_KIND` and `IS_REINDEX`.
+struct RunningStatement(StatementKind, bool);
+
+impl Drop for RunningStatement {
+    fn drop(&mut self) {
+        RUNNING_KIND.set(self.0);
+        IS_REINDEX.set(self.1);
+        if std::thread::panicking() {
+            type_changes::clear_reshaped_relations();
+        }
+    }
+}
+
+/// Runs `plan` through `run_statement`, which takes a plan and whether it must leave that unchanged.
+pub unsafe fn run_utility(
+    plan: *mut pg_sys::PlannedStmt,
+    is_read_only_tree: bool,
+    context: pg_sys::ProcessUtilityContext::Type,
+    run_statement: impl Fn(*mut pg_sys::PlannedStmt, bool),
+) {
+    // The bootstrap script runs in single-user mode, and its objects are not replicated.
+    if !pg_sys::IsPostmasterEnvironment {
+        return run_statement(plan, is_read_only_tree);
+    }
+    let tag = (*(*plan).utilityStmt).type_;
+    if tag == NodeTag::T_VariableSetStmt
+        && let Some((local_plan, lsn)) = crate::functions::exported_snapshot::split_import(plan)
+    {
+        run_statement(local_plan, false);
+        // The indexes and the storage that a plan reads depend on the position.
+        pg_sys::ResetPlanCache();
+        return crate::snapshot::import_position(lsn);
+    }
+    if tag == NodeTag::T_CopyStmt {
+        past::check_copy(&*(*plan).utilityStmt.cast());
+    }
+    let kind = classify_statement(tag);
+    if kind == StatementKind::Other {
+        run_statement(plan, is_read_only_tree);
+        if tag == NodeTag::T_DiscardStmt {
+            discard_session_state(&*(*plan).utilityStmt.cast());
+        }
+        return;
+    }
+    refusals::check_statement((*plan).utilityStmt);
+    // An index build would start parallel workers before the table access method can refuse it.
+    pg_sys::max_parallel_maintenance_workers = 0;
+    object_ids::renew_lease().or_raise();
+    // PostgreSQL modifies the tree that it runs, and `finish_statement` needs the original.
+    let plan = pg_sys::copyObjectImpl(plan.cast()).cast::<pg_sys::PlannedStmt>();
+    adaptations::prepare_statement((*plan).utilityStmt);
+    let running_statement = RunningStatement(RUNNING_KIND.get(), IS_REINDEX.replace(tag == NodeTag::T_ReindexStmt));
+    if running_statement.0 == StatementKind::Other {
+        RUNNING_KIND.set(kind);
+    }
+    if concurrent_index::is_concurrent_build((*plan).utilityStmt) {
+        let is_top_level = context == pg_sys::ProcessUtilityContext::PROCESS_UTILITY_TOPLEVEL;
+        concurrent_index::run_build(plan, is_top_level, |plan| run_statement(plan, true));
+    } else {
+        run_statement(plan, true);
+    }
+    if kind == StatementKind::Definition && context != pg_sys::ProcessUtilityContext::PROCESS_UTILITY_SUBCOMMAND {
+        adaptations::finish_statement((*plan).utilityStmt);
+    }
+}
+
+unsafe fn discard_session_state(statement: &pg_sys::DiscardStmt) {
+    if matches!(statement.target, pg_sys::DiscardMode::DISCARD_ALL | pg_sys::DiscardMode::DISCARD_SEQUENCES) {
+        crate::sequence::discard_session_values();
+    }
+    if statement.target == pg_sys::DiscardMode::DISCARD_ALL {
+        crate::ddl::locks::advisory::release_unheld_locks();
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn observe_object_access(
+    access: pg_sys::ObjectAccessType::Type,
+    catalog: Oid,
+    object: Oid,
+    column: c_int,
+    argument: *mut c_void,
+) {
+    use pg_sys::ObjectAccessType::{OAT_DROP, OAT_POST_ALTER, OAT_POST_CREATE};
+    if matches!(access, OAT_POST_CREATE | OAT_POST_ALTER) {
+        dependencies::record_changed_object(catalog, object);
+    }
+    match access {
+        OAT_POST_CREATE if column == 0 => {
+            refusals::check_catalog(catalog.into());
+            locks::record_created_object(object.into());
+            object_ids::renew_lease().or_raise();
+        }
+        OAT_POST_CREATE | OAT_DROP if catalog == pg_sys::RelationRelationId && column > 0 && is_running_ddl() => {
+            type_changes::record_reshaped_relation(object);
+        }
+        _ => {}
+    }
+    if let Some(next_hook) = NEXT_ACCESS_HOOK {
+        call_guarded!(next_hook(access, catalog, object, column, argument));
+    }
+}

@@ -1,0 +1,207 @@
+//! Type changes that keep a heap's datums valid, but not the stored form of values.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::ptr::null_mut;
+
+use pgrx::pg_sys::{self, NodeTag, Oid};
+
+use waterline_types::ColumnType;
+
+use crate::codec::ValueCodec;
+use crate::codec::stable_text::{RenamedLabel, with_renamed_label};
+use crate::ddl::catalog::{self, DependencyForm, OpenRelation, get_form, scan_catalog, to_string};
+use crate::error::raise_unsupported;
+use crate::ffi::{allocate_zeroed, call_guarded, get_attributes, iter_oids};
+use crate::local::BackendLocal;
+use crate::relation::is_stored;
+
+const DEPEND_REFERENCE_INDEX: u32 = 2674;
+const REFERENCED_CATALOG_COLUMN: i16 = 4;
+const REFERENCED_OBJECT_COLUMN: i16 = 5;
+
+/// The relations to which the running statement has added a column, or from which it has dropped one.
+static RESHAPED_RELATIONS: BackendLocal<RefCell<Vec<Oid>>> = BackendLocal::new(RefCell::new(Vec::new()));
+
+unsafe extern "C-unwind" {
+    /// Closes `table`. `options` is a `ClusterParams`.
+    fn cluster_rel(table: pg_sys::Relation, index: Oid, options: *mut u32);
+    fn has_subclass(table: Oid) -> bool;
+}
+
+unsafe fn list_dependents(type_oid: Oid) -> Vec<DependencyForm> {
+    let dependencies = OpenRelation::open(catalog::DEPEND.into(), pg_sys::AccessShareLock);
+    let columns = [(REFERENCED_CATALOG_COLUMN, pg_sys::TypeRelationId), (REFERENCED_OBJECT_COLUMN, type_oid)];
+    let mut keys = columns.map(|(column, oid)| catalog::build_oid_key(column, oid));
+    let tuples = scan_catalog(&dependencies, DEPEND_REFERENCE_INDEX.into(), &mut keys);
+    tuples.into_iter().map(|tuple| *get_form::<DependencyForm>(tuple)).collect()
+}
+
+/// Adds the stored tables with values of `type_oid`, directly or inside another type.
+unsafe fn add_dependent_tables(type_oid: Oid, tables: &mut BTreeSet<u32>) {
+    for dependency in list_dependents(type_oid) {
+        if dependency.classid == pg_sys::TypeRelationId {
+            add_dependent_tables(dependency.objid, tables);
+        } else if dependency.classid == pg_sys::RelationRelationId && dependency.objsubid > 0 {
+            let Some(relation) = OpenRelation::try_open(dependency.objid, pg_sys::AccessShareLock) else { continue };
+            if !(*relation.0).rd_index.is_null() {
+                continue;
+            }
+            tables.extend(is_stored(relation.0).then_some(dependency.objid.to_u32()));
+            add_dependent_tables(relation.get_class().reltype, tables);
+        }
+    }
+}
+
+unsafe fn list_dependent_tables(type_oid: Oid) -> BTreeSet<u32> {
+    let mut tables = BTreeSet::new();
+    add_dependent_tables(type_oid, &mut tables);
+    tables
+}
+
+/// Returns a stored table with an index on an expression of `relation`'s row type.
+unsafe fn find_table_with_row_key(relation: &OpenRelation) -> Option<Oid> {
+    let row_type = relation.get_class().reltype;
+    // A whole-row reference records no dependency on its type.
+    let own_indexes = iter_oids(pg_sys::RelationGetIndexList(relation.0));
+    let dependents =
+        list_dependents(row_type).into_iter().filter(|object| object.classid == pg_sys::RelationRelationId);
+    let oids = own_indexes.chain(dependents.map(|object| object.objid));
+    oids.filter(|&oid| pg_sys::get_rel_relkind(oid) as u8 == pg_sys::RELKIND_INDEX).find_map(|oid| {
+        let index = OpenRelation::try_open(oid, pg_sys::AccessShareLock)?;
+        let mut key_types = get_attributes((*index.0).rd_att).iter().map(|column| column.atttypid);
+        key_types.find(|&key_type| key_type == row_type || pg_sys::get_element_type(key_type) == row_type)?;
+        let table = OpenRelation::try_open((*(*index.0).rd_index).indrelid, pg_sys::AccessShareLock)?;
+        is_stored(table.0).then_some((*table.0).rd_id)
+    })
+}
+
+pub fn record_reshaped_relation(oid: Oid) {
+    RESHAPED_RELATIONS.borrow_mut().push(oid);
+}
+
+pub fn clear_reshaped_relations() {
+    RESHAPED_RELATIONS.borrow_mut().clear();
+}
+
+/// Must run when the statement has ended, because CASCADE may drop a column and then the tables that store its row type.
+pub unsafe fn check_reshaped_relations() {
+    for oid in RESHAPED_RELATIONS.take() {
+        let Some(relation) = OpenRelation::try_open(oid, pg_sys::NoLock) else { continue };
+        if relation.get_class().reltype != Oid::INVALID {
+            check_row_type_is_unused(&relation);
+        }
+        if crate::ddl::apply::sql_types::has_dropped_key_column(&relation) {
+            drop(relation);
+            rewrite_table(oid);
+        }
+    }
+}
+
+/// A stored value or key of a composite type has one field per attribute.
+unsafe fn check_row_type_is_unused(relation: &OpenRelation) {
+    let row_type = relation.get_class().reltype;
+    let storing_table = list_dependent_tables(row_type).pop_first().map(Oid::from);
+    if let Some(table) = storing_table.or_else(|| find_table_with_row_key(relation)) {
+        let [type_name, table_name] =
+            [pg_sys::format_type_be(row_type), pg_sys::get_rel_name(table)].map(|name| to_string(name));
+        raise_unsupported(
+            format_args!(
+                "adding or dropping an attribute of {type_name} while table \"{table_name}\" stores that type"
+            ),
+            "Change the column to jsonb or text, or drop the index, and restore it afterwards.",
+        );
+    }
+}
+
+/// A stored enum value is its label, so the tables are rewritten after PostgreSQL has renamed it.
+pub unsafe fn rewrite_renamed_labels(statement: &pg_sys::AlterEnumStmt) {
+    if statement.oldVal.is_null() {
+        return;
+    }
+    let enum_type = pg_sys::typenameTypeId(null_mut(), pg_sys::makeTypeNameFromNameList(statement.typeName));
+    pg_sys::LockDatabaseObject(pg_sys::TypeRelationId, enum_type, 0, pg_sys::AccessExclusiveLock as i32);
+    crate::ddl::locks::fence::acquire_cluster_locks();
+    let label = RenamedLabel { enum_type, old_label: statement.oldVal, new_label: statement.newVal };
+    with_renamed_label(label, || {
+        list_dependent_tables(enum_type).into_iter().for_each(|oid| rewrite_table(oid.into()))
+    });
+}
+
+/// Copies the rows to new storage, as VACUUM FULL does.
+pub unsafe fn rewrite_table(oid: Oid) {
+    pg_sys::CommandCounterIncrement();
+    let table = pg_sys::table_open(oid, pg_sys::AccessExclusiveLock as i32);
+    call_guarded!(cluster_rel(table, Oid::INVALID, &mut 0));
+}
+
+/// Returns whether the stored values of the old type and modifier are also those of the new ones.
+unsafe fn has_same_stored_form(old: (Oid, i32), new: (Oid, i32)) -> bool {
+    let [old_base, new_base] = [old, new].map(|(oid, _)| pg_sys::getBaseType(oid));
+    let is_text = |oid| matches!(oid, pg_sys::TEXTOID | pg_sys::VARCHAROID);
+    let column_types = [old, new].map(|(oid, modifier)| ValueCodec::for_type(oid, modifier).get_column_type());
+    (old_base == new_base || is_text(old_base) && is_text(new_base))
+        && match column_types {
+            // Iceberg lets a precision grow, and PostgreSQL rewrites the table if it shrinks.
+            [ColumnType::Decimal { scale, .. }, ColumnType::Decimal { scale: new_scale, .. }] => scale == new_scale,
+            [old_type, new_type] => old_type == new_type,
+        }
+}
+
+/// PostgreSQL skips the rewrite between binary-compatible types, such as `numeric(10,2)` and `numeric`, whose stored
+/// forms differ. Wrapping the conversion in COALESCE hides that compatibility.
+pub unsafe fn force_rewrite(table: Oid, command: &pg_sys::AlterTableCmd) {
+    let (column_number, definition) =
+        (pg_sys::get_attnum(table, command.name), &mut *command.def.cast::<pg_sys::ColumnDef>());
+    let (mut old_type, mut old_modifier, mut collation) = (Oid::INVALID, 0, Oid::INVALID);
+    let (mut new_type, mut new_modifier) = (Oid::INVALID, 0);
+    let kind = pg_sys::get_rel_relkind(table) as u8;
+    let reaches_other_tables = match kind {
+        pg_sys::RELKIND_COMPOSITE_TYPE => command.behavior == pg_sys::DropBehavior::DROP_CASCADE,
+        pg_sys::RELKIND_FOREIGN_TABLE => call_guarded!(has_subclass(table)),
+        _ => false,
+    };
+    let is_table = reaches_other_tables || matches!(kind, pg_sys::RELKIND_RELATION | pg_sys::RELKIND_PARTITIONED_TABLE);
+    if column_number <= 0
+        || !is_table
+        || pg_sys::LookupTypeNameOid(null_mut(), definition.typeName, true) == Oid::INVALID
+    {
+        return;
+    }
+    pg_sys::get_atttypetypmodcoll(table, column_number, &mut old_type, &mut old_modifier, &mut collation);
+    pg_sys::typenameTypeIdAndMod(null_mut(), definition.typeName, &mut new_type, &mut new_modifier);
+    let mut conversion = definition.raw_default;
+    if has_same_stored_form((old_type, old_modifier), (new_type, new_modifier))
+        || (!conversion.is_null() && (*conversion).type_ == NodeTag::T_A_Const)
+    {
+        return;
+    }
+    if conversion.is_null() {
+        let generation = pg_sys::get_attgenerated(table, column_number) as u8;
+        if !may_skip_rewrite(old_type, new_type) || generation == pg_sys::ATTRIBUTE_GENERATED_VIRTUAL {
+            return;
+        } else if reaches_other_tables || generation == pg_sys::ATTRIBUTE_GENERATED_STORED {
+            // These columns accept no USING clause.
+            raise_unsupported(
+                "this type change of a generated column, a typed table or an inherited foreign table",
+                "Drop the column and add it again.",
+            );
+        }
+        let column = allocate_zeroed::<pg_sys::ColumnRef>();
+        let fields = pg_sys::lappend(null_mut(), pg_sys::makeString(command.name).cast());
+        *column = pg_sys::ColumnRef { type_: NodeTag::T_ColumnRef, fields, location: -1 };
+        conversion = column.cast();
+    }
+    let coalesce = allocate_zeroed::<pg_sys::CoalesceExpr>();
+    (*coalesce).xpr.type_ = NodeTag::T_CoalesceExpr;
+    ((*coalesce).args, (*coalesce).location) = (pg_sys::lappend(null_mut(), conversion.cast()), -1);
+    definition.raw_default = coalesce.cast();
+}
+
+/// Returns whether PostgreSQL may find that the assignment cast between the types changes no datum.
+unsafe fn may_skip_rewrite(old_type: Oid, new_type: Oid) -> bool {
+    let (context, mut function) = (pg_sys::CoercionContext::COERCION_ASSIGNMENT, Oid::INVALID);
+    let path = pg_sys::find_coercion_pathway(new_type, old_type, context, &mut function);
+    path == pg_sys::CoercionPathType::COERCION_PATH_RELABELTYPE
+        || matches!(function.to_u32(), pg_sys::F_TIMESTAMPTZ_TIMESTAMP | pg_sys::F_TIMESTAMP_TIMESTAMPTZ)
+}

@@ -1,0 +1,91 @@
+//! Shares the work of ANALYZE between nodes.
+//!
+//! Statistics change no query's result, so their history entries do not advance the schema position: no backend waits
+//! for them, and no speculation fails because of them.
+
+pub mod purge;
+
+use pgrx::pg_sys::{self, Relation};
+use waterline_client::gateway::block_on;
+use waterline_client::{LockMode, WaitPolicy};
+use waterline_types::ErrorKind;
+
+use crate::ddl::apply::progress;
+use crate::ddl::catalog::store::{self, HistoryEntry, LOCKS};
+use crate::ddl::catalog::{self, OpenRelation};
+use crate::ddl::locks::HeldLock;
+use crate::ddl::locks::fence::{LockKind, get_wait_policy};
+use crate::error::Report;
+use crate::relation::is_stored;
+use crate::transaction;
+
+const EXTENDED_STATISTIC_DATA: u32 = 3429;
+/// Autovacuum leaves a table alone for this long after any node has analyzed it, unless it has doubled. Each ANALYZE
+/// makes all sessions of all nodes plan again, which stalls a busy node for about 100 ms.
+const MIN_ANALYZE_INTERVAL_US: i64 = 600_000_000;
+
+/// Returns whether changes to `catalogs`, under no lock that other nodes hold too, are those of ANALYZE.
+pub fn are_statistics(mut catalogs: impl Iterator<Item = u32>) -> bool {
+    catalogs.all(|oid| matches!(oid, catalog::STATISTIC | EXTENDED_STATISTIC_DATA))
+}
+
+/// Two nodes that analyze one table would update the same rows of `pg_statistic`. Autovacuum gives way.
+pub unsafe fn begin_analysis(table: Relation) {
+    let is_automatic = pg_sys::MyBackendType == pg_sys::BackendType::B_AUTOVAC_WORKER;
+    if is_automatic && has_recent_statistics(table) {
+        skip_automatic_analysis();
+    }
+    let key = store::encode_key(&[LockKind::Statistics as i64, (*table).rd_id.to_u32().into()]);
+    let wait_policy = if is_automatic { WaitPolicy::NoWait } else { get_wait_policy() };
+    match transaction::try_with(|storage| block_on(storage.lock(LOCKS, &key, LockMode::Update, wait_policy, false))) {
+        Ok(_) => {}
+        Err(error) if is_automatic && error.kind == ErrorKind::LockNotAvailable => skip_automatic_analysis(),
+        Err(error) => transaction::raise_storage_error(error),
+    }
+    let head = store::run_separately(|storage| {
+        let lsn = block_on(storage.fetch_read_position())?.lsn;
+        store::read_head(storage, lsn)
+    });
+    progress::wait_for_version(head.version);
+}
+
+unsafe fn has_recent_statistics(table: Relation) -> bool {
+    pg_sys::pgstat_fetch_stat_tabentry((*table).rd_id).as_ref().is_some_and(|counts| {
+        pg_sys::GetCurrentTimestamp() - counts.last_analyze_time.max(counts.last_autoanalyze_time)
+            < MIN_ANALYZE_INTERVAL_US
+            && counts.live_tuples as f32 <= 2.0 * (*(*table).rd_rel).reltuples
+    })
+}
+
+/// Only an error makes autovacuum go on to its next table. This one is routine, so it is not logged.
+unsafe fn skip_automatic_analysis() -> ! {
+    struct LogLevel(i32);
+    impl Drop for LogLevel {
+        fn drop(&mut self) {
+            // SAFETY: this is the setting's previous value.
+            unsafe { pg_sys::log_min_messages = self.0 };
+        }
+    }
+    let _level = LogLevel((&raw mut pg_sys::log_min_messages).replace(pg_sys::FATAL as i32));
+    Report::new("55P03", "the table has recent statistics, or another node is computing them").raise()
+}
+
+/// Restarts this node's count of changed rows for the tables whose statistics `entry` has.
+pub unsafe fn record_applied_statistics(entry: &HistoryEntry) {
+    if !entry.changes.iter().any(|change| change.catalog == catalog::STATISTIC && !change.is_deleted) {
+        return;
+    }
+    let oids =
+        entry.locks.iter().filter(|lock| lock.mode == pg_sys::RowExclusiveLock).filter_map(HeldLock::get_relation_oid);
+    for table in oids.filter_map(|oid| OpenRelation::try_open(oid.into(), pg_sys::NoLock)) {
+        if (*table.0).rd_index.is_null() && is_stored(table.0) {
+            pg_sys::pgstat_report_analyze(
+                table.0,
+                table.get_class().reltuples.max(0.0) as i64,
+                0,
+                true,
+                pg_sys::GetCurrentTimestamp(),
+            );
+        }
+    }
+}

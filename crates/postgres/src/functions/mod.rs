@@ -1,0 +1,32 @@
+//! The SQL functions in the `waterline` schema, and replacements of built-in ones.
+
+pub mod exported_snapshot;
+pub mod transaction_ids;
+
+use pgrx::pg_sys::{Datum, FunctionCallInfo};
+
+use crate::{ddl, snapshot, table};
+
+/// Exports `$name` as a version-1 function, with the record `$info_name` that PostgreSQL looks for.
+macro_rules! export_function {
+    ($name:ident, $info_name:ident, $body:expr) => {
+        #[unsafe(no_mangle)]
+        pub extern "C" fn $info_name() -> &'static pgrx::pg_sys::Pg_finfo_record {
+            &pgrx::pg_sys::Pg_finfo_record { api_version: 1 }
+        }
+
+        #[unsafe(no_mangle)]
+        pub unsafe extern "C-unwind" fn $name(call: FunctionCallInfo) -> Datum {
+            pgrx::pgrx_extern_c_guard(|| $body(call))
+        }
+    };
+}
+
+export_function!(waterline_table_handler, pg_finfo_waterline_table_handler, |_| table::get_routine().into());
+export_function!(waterline_current_lsn, pg_finfo_waterline_current_lsn, |_| snapshot::fetch_newest_lsn().0.into());
+export_function!(waterline_serve_peer, pg_finfo_waterline_serve_peer, ddl::serve_peer);
+
+pub fn install_hooks() {
+    exported_snapshot::install_hooks();
+    transaction_ids::install_hooks();
+}
