@@ -3,9 +3,11 @@
 import itertools
 import os
 import shutil
+import subprocess
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import psycopg
@@ -124,6 +126,47 @@ def test_a_damaged_node_cannot_elect_a_leader_that_lacks_commits(start_cluster, 
     rebuild_from_log(cluster)
     writer.insert_items(10)
     writer.check_rows()
+
+
+def test_a_commit_whose_sync_failed_is_on_disk_when_it_is_acknowledged(start_cluster, tmp_path):
+    """The log is on a sparse image. While the tmpfs under that is full, the kernel's write-back fails."""
+    cluster = start_cluster({"log.disk_budget": "16MiB"}, log_nodes=1, **SMALL_CLUSTER)
+    cluster.stop()
+    directory = cluster.directory / "log-0"
+    image = tmp_path / "device" / "image"
+    image.parent.mkdir()
+    with ExitStack() as stack:
+        if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=40m", "tmpfs", image.parent]).returncode != 0:
+            pytest.skip("mounting a tmpfs is not permitted")
+        stack.callback(subprocess.run, ["umount", "--lazy", image.parent], check=True)
+        subprocess.run(["mkfs.ext4", "-q", "-b4096", "-O^has_journal", "-d", directory, image, "32m"], check=True)
+        mount_command = ["mount", "-o", "loop,errors=continue", image, directory]
+        if subprocess.run(mount_command).returncode != 0:
+            pytest.skip("mounting an image is not permitted")
+        stack.callback(subprocess.run, ["umount", directory], check=True)
+        stack.callback(cluster.stop)
+        cluster.start()
+        cluster.kill_node("transcoder-0")
+        writer = Writer(cluster, body_size=30_000)
+        writer.insert_items(1)
+        cluster.pause_node("log-0")
+        subprocess.run(["sync", "--file-system", directory], check=True)
+        subprocess.run(["fallocate", "--dig-holes", image], check=True)
+        filler = image.with_name("filler")
+        filler.write_bytes(bytes(shutil.disk_usage(image.parent).free))
+        with ThreadPoolExecutor() as executor:
+            insert = executor.submit(writer.insert_items, 1)
+            cluster.resume_node("log-0")
+            wait_until(lambda: "recovering from the data directory" in cluster.read_log("log-0"), "the failed sync")
+            filler.unlink()
+            insert.result()
+        cluster.kill_node("log-0")
+        # As a power failure would, this discards the page cache.
+        subprocess.run(["umount", directory], check=True)
+        subprocess.run(mount_command, check=True)
+        cluster.restart_node("log-0")
+        rebuild_from_log(cluster)
+        writer.check_rows()
 
 
 def get_followers(cluster: Cluster) -> list[str]:

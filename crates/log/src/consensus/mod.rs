@@ -80,6 +80,8 @@ pub enum DiskWrite {
     InstallCheckpoint(Checkpoint),
     /// Drops the entries that the checkpoint covers.
     Truncate(Checkpoint),
+    /// Lets a later truncation delete every current entry, and erases the truncated entries that reused files hold.
+    EndSegment,
 }
 
 #[derive(Debug, Default)]
@@ -273,6 +275,10 @@ impl Consensus {
             self.push_write(DiskWrite::Truncate(checkpoint.clone()), PendingWrite::default());
         }
         is_newer
+    }
+
+    pub fn end_segment(&mut self) {
+        self.push_write(DiskWrite::EndSegment, PendingWrite::default());
     }
 
     pub fn set_disk_full(&mut self, is_disk_full: bool) {

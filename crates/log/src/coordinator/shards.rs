@@ -10,6 +10,7 @@ use waterline_types::{NodeName, ProcessId, Record, ShardId, ShardSet};
 use super::placement::place_shards;
 use super::{Coordinator, NodeRecord, PageServerSite};
 use crate::consensus::TICK_MS;
+use crate::node::EXPIRY_PERIOD_TICKS;
 
 /// The silence after which a page server's shards are copied elsewhere. A restart takes less.
 const REPLACEMENT_TICKS: u64 = 30_000 / TICK_MS;
@@ -43,11 +44,15 @@ impl Coordinator {
     }
 
     /// Addresses are never withdrawn, since a removed server keeps its shards until they have moved.
+    ///
+    /// The record is repeated once per expiry period. It causes a fold, without which an idle log cannot be truncated.
     pub(super) fn publish_addresses(&self, layout: &Layout) -> Option<Record> {
         let servers = self.options.page_servers.iter();
         let mut changes =
             servers.filter(|server| layout.addresses.get(&server.name) != Some(&server.address)).peekable();
-        changes.peek()?;
+        if changes.peek().is_none() && !self.tick_count.is_multiple_of(EXPIRY_PERIOD_TICKS) {
+            return None;
+        }
         let mut addresses = layout.addresses.clone();
         addresses.extend(changes.map(|server| (server.name.clone(), server.address.clone())));
         Some(Record::SetAddresses(addresses))

@@ -24,6 +24,7 @@ use self::admission::limit_open_intents;
 pub use self::budget::DiskBudget;
 use self::dependents::{Dependents, Submission};
 use self::read_index::ReadIndex;
+pub(crate) use self::retention::EXPIRY_PERIOD_TICKS;
 use self::retention::Retention;
 pub use self::sequencer::Attempt;
 use self::sequencer::Sequencer;
@@ -122,6 +123,7 @@ pub struct LogNode<S, R> {
     held_work: LeaderWork,
     max_inline_batch_bytes: usize,
     retention: Retention,
+    tick_count: u64,
     disk_budget: DiskBudget,
     coordinator_options: CoordinatorOptions,
     output: NodeOutput<S, R>,
@@ -136,6 +138,7 @@ impl<S, R> LogNode<S, R> {
             held_work: LeaderWork::default(),
             max_inline_batch_bytes: options.max_inline_batch_bytes,
             retention: Retention::new(options.disk_budget, Lsn::ZERO),
+            tick_count: 0,
             disk_budget: options.disk_budget,
             coordinator_options: options.coordinator,
             output: NodeOutput::default(),
@@ -162,6 +165,15 @@ impl<S, R> LogNode<S, R> {
     /// `reader_lsn` is the position of the slowest recent reader of this node's feed.
     pub fn tick(&mut self, reader_lsn: Lsn) {
         self.consensus.tick();
+        self.tick_count += 1;
+        if self.tick_count.is_multiple_of(EXPIRY_PERIOD_TICKS) {
+            self.retention.expire_candidates();
+            self.consensus.end_segment();
+            // With unapplied entries, the membership may be ahead of the state.
+            if !self.has_backlog() {
+                self.add_truncation_candidate();
+            }
+        }
         if let Some(checkpoint) = self.retention.advance_base(self.state.watermark.restart_lsn, reader_lsn)
             && self.consensus.truncate_log(&checkpoint)
         {
@@ -373,12 +385,16 @@ impl<S, R> LogNode<S, R> {
             Some(Committed::Entries(entries)) => {
                 entries.into_iter().try_for_each(|entry| self.apply_entry(entry))?;
                 if self.retention.needs_candidate() {
-                    let checkpoint = self.consensus.build_checkpoint(append_encoded(&self.state, Vec::new()).into());
-                    self.retention.add_candidate(checkpoint, self.state.lsn);
+                    self.add_truncation_candidate();
                 }
             }
         }
         Ok(())
+    }
+
+    fn add_truncation_candidate(&mut self) {
+        let checkpoint = self.consensus.build_checkpoint(append_encoded(&self.state, Vec::new()).into());
+        self.retention.add_candidate(checkpoint, self.state.lsn);
     }
 
     fn apply_entry(&mut self, entry: Entry) -> Result<()> {

@@ -132,6 +132,11 @@ impl LogWriter {
                     let is_reached = |segment: &Segment| segment.header.previous.index <= checkpoint.index;
                     self.remove_segments(|segments| 0..segments.partition_point(is_reached).saturating_sub(1))?;
                 }
+                DiskWrite::EndSegment => {
+                    self.active = None;
+                    self.catalog.segments.read().last().map_or(Ok(()), release_unused_space)?;
+                    self.spares.delete_spares()?;
+                }
             }
         }
         self.sync_buffer()
@@ -141,8 +146,8 @@ impl LogWriter {
         for entry in entries {
             let frame_end = |active: &ActiveSegment| active.end.offset + get_frame_size(entry);
             // An entry larger than a segment extends an empty one.
-            let has_room = |active| frame_end(active) <= self.segment_bytes || active.end.offset == HEADER_BYTES;
-            if !self.active.as_ref().is_some_and(|active| active.end.index == entry.index && has_room(active)) {
+            let has_capacity = |active| frame_end(active) <= self.segment_bytes || active.end.offset == HEADER_BYTES;
+            if !self.active.as_ref().is_some_and(|active| active.end.index == entry.index && has_capacity(active)) {
                 self.start_segment(previous)?;
             }
             let active = self.active.as_mut().expect("a segment was started");

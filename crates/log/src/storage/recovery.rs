@@ -5,11 +5,13 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use super::SEGMENT_EXTENSION;
 use super::catalog::Segment;
 use super::segment::{FrameReader, SegmentHeader};
+use super::spare::PAGE_BYTES;
 use crate::consensus::{EntryId, RecoveredLog};
 
 pub(super) struct RecoveredSegments {
@@ -19,6 +21,21 @@ pub(super) struct RecoveredSegments {
     /// Whether intact segments were dropped because the log before them is damaged.
     pub has_gap: bool,
     pub last_sequence: u64,
+}
+
+/// Makes the content that reads of `file` return durable.
+///
+/// A sync alone would not: after a failed write-back Linux marks the pages clean and keeps them in its cache, so a
+/// later process reads them and syncs without an error. Writing them again makes them dirty.
+pub(super) fn rewrite_file(file: &File) -> io::Result<()> {
+    let mut page = [0; PAGE_BYTES];
+    let file_bytes = file.metadata()?.len();
+    for offset in (0..file_bytes).step_by(PAGE_BYTES) {
+        let page = &mut page[..PAGE_BYTES.min((file_bytes - offset) as usize)];
+        file.read_exact_at(page, offset)?;
+        file.write_all_at(page, offset)?;
+    }
+    file.sync_data()
 }
 
 /// Reads the segments that continue `log.checkpoint`, and fills in the rest of `log`.
@@ -73,6 +90,10 @@ fn list_segments(directory: &Path, checkpoint_index: u64) -> io::Result<Recovere
     }
     candidates.sort_by_key(|segment| segment.header.sequence);
     let last_sequence = candidates.last().map_or(0, |segment| segment.header.sequence);
+    // A segment is created only after all earlier ones were synced.
+    if let Some(last) = candidates.last() {
+        rewrite_file(&OpenOptions::new().read(true).write(true).open(&last.path)?)?;
+    }
     let mut segments: Vec<Segment> = Vec::new();
     for candidate in candidates {
         let previous_index = candidate.header.previous.index;
@@ -85,7 +106,7 @@ fn list_segments(directory: &Path, checkpoint_index: u64) -> io::Result<Recovere
 
 /// Calls `visit` with the id and commit index of each intact entry up to `max_index`.
 fn scan_segment(segment: &mut Segment, max_index: u64, mut visit: impl FnMut(EntryId, u64)) -> io::Result<()> {
-    let file = OpenOptions::new().read(true).write(true).open(&segment.path)?;
+    let file = File::open(&segment.path)?;
     let mut reader = FrameReader::new(&file, segment.header, segment.end, file.metadata()?.len());
     while reader.position.index <= max_index
         && let Some(frame) = reader.read_frame()?
@@ -93,6 +114,5 @@ fn scan_segment(segment: &mut Segment, max_index: u64, mut visit: impl FnMut(Ent
         segment.extend_to(reader.position);
         visit(EntryId { index: frame.entry.index, term: frame.entry.term }, frame.commit_index);
     }
-    // The last process may have ended between a write and its sync, and this one will acknowledge these entries.
-    file.sync_data()
+    Ok(())
 }

@@ -14,7 +14,7 @@ use parking_lot::{Condvar, Mutex};
 const SPARE_EXTENSION: &str = "spare";
 const ZERO_CHUNK_BYTES: u64 = 1 << 20;
 /// A larger write creates a larger page-cache folio, all of which Linux counts as written at every later sync.
-const PAGE_BYTES: usize = 4096;
+pub(super) const PAGE_BYTES: usize = 4096;
 const RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_millis(500);
 
 #[derive(Default)]
@@ -82,6 +82,14 @@ impl SparePool {
         fs::rename(path, &spare_path)?;
         state.paths.push(spare_path);
         state.allocation_error = None;
+        Ok(())
+    }
+
+    /// Deletes the spares, which may hold the entries of their earlier use. The allocator then zeroes a new one.
+    pub(super) fn delete_spares(&self) -> io::Result<()> {
+        let paths = std::mem::take(&mut self.state.lock().paths);
+        paths.iter().try_for_each(fs::remove_file)?;
+        self.changed.notify_all();
         Ok(())
     }
 

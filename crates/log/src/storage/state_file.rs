@@ -1,6 +1,6 @@
 //! A small value that is replaced in place.
 //!
-//! Two files take turns, so a torn write leaves the previous value and an update normally needs no free space.
+//! Two files alternate, so a torn write leaves the previous value and an update normally needs no free space.
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Read};
@@ -11,6 +11,7 @@ use bytes::{Buf, BufMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::recovery::rewrite_file;
 use super::segment::{FORMAT_VERSION, check_format_version};
 use crate::entry::append_encoded;
 
@@ -30,10 +31,9 @@ impl StateFile {
         options.read(true).write(true).create(true);
         let open_file = |slot: usize| options.open(directory.join(format!("{name}.{slot}")));
         let files = [open_file(0)?, open_file(1)?];
+        files.iter().try_for_each(rewrite_file)?;
         let versions = [read_version(&files[0])?, read_version(&files[1])?];
         let (generation, value) = versions.into_iter().flatten().max_by_key(|(generation, _)| *generation).unzip();
-        // The last process may have ended between a write and its sync.
-        files.iter().try_for_each(File::sync_data)?;
         Ok((Self { files, generation: generation.unwrap_or(0) }, value))
     }
 

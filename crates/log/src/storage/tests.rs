@@ -79,6 +79,7 @@ impl Fixture {
                 self.entries.clear();
                 self.perform_write(DiskWrite::InstallCheckpoint(self.checkpoint.clone()));
             }
+            Operation::EndSegment => self.perform_write(DiskWrite::EndSegment),
             Operation::Reopen => {
                 let recovered = self.reopen_log();
                 assert_eq!((&recovered.checkpoint, recovered.last_index), (&self.checkpoint, self.get_last_id().index));
@@ -93,6 +94,7 @@ enum Operation {
     ReplaceSuffix(usize),
     Truncate(usize),
     InstallCheckpoint(u64),
+    EndSegment,
     Reopen,
 }
 
@@ -102,6 +104,7 @@ fn generate_operations() -> impl Strategy<Value = Vec<Operation>> {
         2 => (1..12usize).prop_map(Operation::ReplaceSuffix),
         2 => (1..20usize).prop_map(Operation::Truncate),
         1 => (1..20u64).prop_map(Operation::InstallCheckpoint),
+        1 => Just(Operation::EndSegment),
         2 => Just(Operation::Reopen),
     ];
     prop::collection::vec(operation, 1..25)
@@ -187,6 +190,22 @@ fn the_only_copy_of_a_damaged_log_is_not_cut_short() {
     let error = LogWriter::open(fixture.directory.path(), options).err().unwrap();
     assert!(error.to_string().contains("damaged after entry 1"), "{error}");
     assert_eq!(list_files(fixture.directory.path(), SEGMENT_EXTENSION).len(), 4);
+}
+
+#[test]
+fn truncated_entries_leave_every_file() {
+    let mut fixture = Fixture::new();
+    fixture.append_entries(&[300; 10]);
+    fixture.perform_write(DiskWrite::EndSegment);
+    fixture.append_entries(&[10]);
+    fixture.perform_operation(&Operation::Truncate(10));
+    fixture.perform_write(DiskWrite::EndSegment);
+    fixture.writer = None;
+    let is_old_payload = |bytes: &[u8]| bytes[0] != 0 && bytes.iter().all(|&byte| byte == bytes[0]);
+    for entry in fs::read_dir(fixture.directory.path()).unwrap() {
+        let path = entry.unwrap().path();
+        assert!(!fs::read(&path).unwrap().windows(20).any(is_old_payload), "{}", path.display());
+    }
 }
 
 #[test]
