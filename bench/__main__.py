@@ -16,6 +16,9 @@ from bench.rust_client import run_rust_client
 from harness import Cluster, workload
 from harness.command import run_main
 
+# 24 sessions, whose clients far outnumber the 1,000 customers.
+OVERLOAD_DEFAULTS = {"driver": "rust", "threads": 24, "clients": 7680, "orders": 10_000, "page_servers": 4}
+
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
@@ -26,8 +29,10 @@ def parse_arguments() -> argparse.Namespace:
     runs.add_argument("--driver", choices=["pgbench", "rust"], default="pgbench", help="rust bypasses PostgreSQL")
     runs.add_argument("--threads", type=int, help="threads of the rust driver; one per 128 clients if absent")
     runs.add_argument("--backlog", action="store_true", help="rust: pause folding, and time it after the run")
-    runs.add_argument("--kill", metavar="NODE", help="rust: kill a node, or log-leader, halfway through the run")
-    runs.add_argument("--pause", metavar="NODE", help="rust: pause a node, or log-leader, for the second half")
+    runs.add_argument(
+        "--kill", metavar="NODE", help="rust: kill a node, log-leader or log-follower for the middle third"
+    )
+    runs.add_argument("--pause", metavar="NODE", help="rust: as --kill, but pause it")
     runs.add_argument("--history", choices=["warm", "cold"], default="warm", help="cold evicts it before each run")
     runs.add_argument("--warmup", type=int, default=5, help="seconds of load at the start of each run")
     runs.add_argument("--runs", type=int, default=1, help="the last line has their medians")
@@ -43,6 +48,9 @@ def parse_arguments() -> argparse.Namespace:
     temporary.add_argument("--set", action="append", default=[], help="as for `waterline local start`")
     parser.add_argument("--peer", action="store_true", help="alternate with runs on workload/postgres-cdc.sh's servers")
     parser.add_argument("--plot", type=Path, metavar="FILE", help="write a PNG or SVG of rate, latency and lag")
+    parser.add_argument("--overload", action="store_true", help=f"change the defaults to {OVERLOAD_DEFAULTS}")
+    if parser.parse_args().overload:
+        parser.set_defaults(**OVERLOAD_DEFAULTS)
     arguments = parser.parse_args()
     if arguments.driver == "rust" and (arguments.peer or arguments.plot or arguments.analysts or arguments.runs > 1):
         parser.error("--peer, --plot, --analysts and --runs need --driver pgbench")

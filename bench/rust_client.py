@@ -1,9 +1,9 @@
 """One run of `bench/client`, which drives the storage layer without PostgreSQL."""
 
 import argparse
-import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 from bench.measurement import add_client_usage, format_usage, get_cluster_usage, subtract_usage
@@ -20,19 +20,29 @@ def parse_fields(line: str) -> dict[str, str]:
 
 @contextmanager
 def inject_fault(arguments: argparse.Namespace, cluster: Cluster) -> Iterator[None]:
-    """Kills or pauses a node halfway through the run, and brings it back afterwards."""
-    if not (target := arguments.kill or arguments.pause):
-        yield
-        return
-    node_name = str(cluster.get_leader()) if target == "log-leader" else target
-    stop_node = cluster.kill_node if arguments.kill else cluster.pause_node
-    timer = threading.Timer(arguments.warmup + arguments.duration / 2, stop_node, [node_name])
-    timer.start()
-    try:
-        yield
-    finally:
-        timer.join()
+    """Kills or pauses a node for the second third of the run."""
+
+    def interrupt_node(target: str) -> None:
+        time.sleep(arguments.warmup + arguments.duration / 3)
+        node_name = target
+        if target in ("log-leader", "log-follower"):
+            leader = cluster.get_leader()
+            names = cluster.get_node_names("log")
+            node_name = next(name for name in names if (name == leader) == (target == "log-leader"))
+        cluster.kill_node(node_name) if arguments.kill else cluster.pause_node(node_name)
+        time.sleep(arguments.duration / 3)
         cluster.restart_node(node_name) if arguments.kill else cluster.resume_node(node_name)
+
+    with ThreadPoolExecutor() as executor:
+        results = executor.map(interrupt_node, filter(None, [arguments.kill or arguments.pause]))
+        yield
+        list(results)
+
+
+def count_owner_changes(cluster: Cluster) -> float:
+    return sum(
+        cluster.get_metrics(name).get("waterline_log_owner_changes_total", 0) for name in cluster.get_node_names("log")
+    )
 
 
 def drain_backlog(cluster: Cluster, transaction_count: int) -> str:
@@ -48,6 +58,7 @@ def run_rust_client(arguments: argparse.Namespace, cluster: Cluster) -> str:
     cluster.tier(evict=arguments.history == "cold")
     thread_count = arguments.threads or max(1, arguments.clients // CLIENTS_PER_THREAD)
     old_counts, old_usage = workload.count_rows(cluster), add_client_usage(get_cluster_usage(cluster))
+    old_change_count = count_owner_changes(cluster)
     if arguments.backlog:
         cluster.pause_node(*cluster.get_node_names("transcoder"))
     with inject_fault(arguments, cluster):
@@ -66,6 +77,7 @@ def run_rust_client(arguments: argparse.Namespace, cluster: Cluster) -> str:
     # A restart resets a node's counters.
     if not arguments.kill:
         usage = subtract_usage(add_client_usage(get_cluster_usage(cluster)), old_usage)
+        details.append(f"moved_shards={count_owner_changes(cluster) - old_change_count:.0f}")
         details.append(format_usage(usage, transaction_count))
     print(*details, sep="\n", flush=True)
     workload.check_row_growth(cluster, old_counts, acknowledged_counts)

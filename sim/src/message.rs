@@ -104,6 +104,7 @@ impl Host {
             untiered_bytes: 0,
             disk_budget_bytes: 0,
             problem: None,
+            blocking_sessions: Vec::new(),
         };
         self.call_log(|_| Request::NodeHeartbeat(heartbeat.clone())).await.expect("a heartbeat is never rejected");
         self.sleep_ms(200).await;

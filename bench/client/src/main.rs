@@ -2,10 +2,14 @@
 //! `workload/invariants.sql` holds during and after a run.
 
 mod mix;
+mod timeline;
 mod transactions;
+mod wait_reporter;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use clap::Parser;
@@ -18,7 +22,9 @@ use waterline_protocol::ClusterConfig;
 use waterline_types::ErrorKind;
 
 use crate::mix::{Kind, Mix, SimulatedClient};
+use crate::timeline::Timeline;
 use crate::transactions::{FreeIds, OrderSystem, Tables};
+use crate::wait_reporter::{TransactionAge, report_waits};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -45,7 +51,7 @@ struct Options {
     /// Transactions per second, with Poisson arrivals. Latency is then measured from the scheduled start.
     #[arg(long)]
     rate: Option<f64>,
-    #[arg(long, default_value_t = 30)]
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..))]
     seconds: u64,
     #[arg(long, default_value_t = 3)]
     warmup_seconds: u64,
@@ -61,7 +67,8 @@ struct Measurements {
     latencies_us: BTreeMap<Kind, Histogram<u64>>,
     /// Includes the warm-up.
     acknowledged_counts: BTreeMap<Kind, u64>,
-    failure_count: u64,
+    /// By SQLSTATE.
+    failure_counts: BTreeMap<&'static str, u64>,
     rerun_count: u64,
 }
 
@@ -77,12 +84,20 @@ impl Measurements {
         for (kind, count) in other.acknowledged_counts {
             *self.acknowledged_counts.entry(kind).or_default() += count;
         }
-        self.failure_count += other.failure_count;
+        for (sqlstate, count) in other.failure_counts {
+            *self.failure_counts.entry(sqlstate).or_default() += count;
+        }
         self.rerun_count += other.rerun_count;
     }
 }
 
-async fn run_client(mut client: SimulatedClient, options: Options, start: Instant) -> anyhow::Result<Measurements> {
+async fn run_client(
+    mut client: SimulatedClient,
+    options: Options,
+    start: Instant,
+    timeline: Arc<Timeline>,
+    age: TransactionAge,
+) -> anyhow::Result<Measurements> {
     let measurement_start = start + Duration::from_secs(options.warmup_seconds);
     let end = measurement_start + Duration::from_secs(options.seconds);
     let mean_interval = options.rate.map(|rate| (options.threads * options.concurrency) as f64 / rate);
@@ -94,18 +109,21 @@ async fn run_client(mut client: SimulatedClient, options: Options, start: Instan
             tokio::time::sleep_until(scheduled_start.min(end)).await;
         }
         let kind = client.choose_kind();
+        age.store(1, Ordering::Relaxed);
         let result = client.run_transaction(kind).await;
+        age.store(0, Ordering::Relaxed);
         let now = Instant::now();
         *measurements.acknowledged_counts.entry(kind).or_default() += u64::from(result.is_ok());
         match result {
             Ok(()) if (measurement_start..end).contains(&now) => {
                 let latency_us = now.saturating_duration_since(scheduled_start).as_micros() as u64;
                 measurements.latencies_us.entry(kind).or_insert_with(create_histogram).record(latency_us)?;
+                timeline.count_commit(now - measurement_start);
             }
             Ok(()) => {}
-            // A failover may abort the transactions that are in progress.
-            Err(error) if error.kind == ErrorKind::SerializationFailure => {
-                measurements.failure_count += 1;
+            // A failover or a full queue aborts transactions, and so does an outage of the object store.
+            Err(error) if error.kind.get_sqlstate() == "40001" || error.kind == ErrorKind::ObjectStore => {
+                *measurements.failure_counts.entry(error.kind.get_sqlstate()).or_default() += 1;
                 client.system.transaction.rollback().await?;
             }
             Err(error) => return Err(error.into()),
@@ -120,19 +138,28 @@ async fn run_client(mut client: SimulatedClient, options: Options, start: Instan
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn run_thread(options: &Options, thread_index: u64, start: Instant) -> anyhow::Result<Measurements> {
+async fn run_thread(
+    options: &Options,
+    thread_index: u64,
+    start: Instant,
+    timeline: &Arc<Timeline>,
+) -> anyhow::Result<Measurements> {
     let config = ClusterConfig::load(&options.config)?;
     let client = Client::connect_with_row_cache(&config, "client-bench", CACHE_BYTES, CACHE_BYTES).await?;
     let tables = Tables::find_in(&client.fetch_control_state().await?)?;
     let mut tasks = JoinSet::new();
     let free_ids = FreeIds::default();
-    for index in 0..options.concurrency {
+    let ages: Vec<TransactionAge> = (0..options.concurrency).map(|_| Arc::default()).collect();
+    tokio::spawn(report_waits(client.clone(), thread_index as u32 + 1, ages.clone()));
+    for (index, age) in (0..).zip(ages) {
         let system = OrderSystem::new(client.open_transaction(), tables, free_ids.clone(), !options.no_increments);
         let seed = options.seed << 32 | (thread_index * options.concurrency + index);
         tasks.spawn(run_client(
             SimulatedClient::new(system, options.mix, options.orders, seed),
             options.clone(),
             start,
+            timeline.clone(),
+            age,
         ));
     }
     let mut total = Measurements::default();
@@ -145,9 +172,11 @@ async fn run_thread(options: &Options, thread_index: u64, start: Instant) -> any
 fn main() -> anyhow::Result<()> {
     let (options, start) = (&Options::parse(), Instant::now());
     let mut total = Measurements::default();
+    let timeline = &Arc::new(Timeline::new(options.seconds));
     std::thread::scope(|scope| {
-        let threads: Vec<_> =
-            (0..options.threads).map(|index| scope.spawn(move || run_thread(options, index, start))).collect();
+        let threads: Vec<_> = (0..options.threads)
+            .map(|index| scope.spawn(move || run_thread(options, index, start, timeline)))
+            .collect();
         threads.into_iter().try_for_each(|thread| {
             thread.join().expect("a client thread panicked").map(|measurements| total.merge_from(measurements))
         })
@@ -163,7 +192,8 @@ fn main() -> anyhow::Result<()> {
         );
         all_latencies += latencies;
     }
-    println!("serialization_failures={} speculation_reruns={}", total.failure_count, total.rerun_count);
+    println!("{}", timeline.format_summary());
+    println!("failures={:?} speculation_reruns={}", total.failure_counts, total.rerun_count);
     let counts = total.acknowledged_counts.iter().map(|(kind, count)| format!("{}={count}", kind.get_script_name()));
     println!("{}", counts.collect::<Vec<_>>().join(" "));
     println!("tps={} p99_ms={:.2}", all_latencies.len() / options.seconds, get_milliseconds(&all_latencies, 0.99));

@@ -22,12 +22,10 @@ pub const TABLES_PREFIX: &str = "tables";
 pub const ICEBERG_PREFIX: &str = "iceberg";
 /// The key prefix of the files of system tables, which hold password hashes. Analytics keys must not read it.
 pub const SYSTEM_TABLES_PREFIX: &str = "tables/system";
-/// PostgreSQL's `FirstNormalObjectId`.
-pub const FIRST_USER_TABLE: TableId = TableId(16_384);
 
 /// Returns the key prefix of the files of `table`, with a trailing slash.
 pub fn get_table_prefix(table: TableId) -> String {
-    format!("{}/{table}/", if table < FIRST_USER_TABLE { SYSTEM_TABLES_PREFIX } else { TABLES_PREFIX })
+    format!("{}/{table}/", if table < TableId::FIRST_USER { SYSTEM_TABLES_PREFIX } else { TABLES_PREFIX })
 }
 
 /// Unique among all files ever written. The paths of one table's data files sort in the order of their ids.

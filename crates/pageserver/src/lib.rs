@@ -3,6 +3,8 @@
 mod background;
 mod budget;
 mod cold;
+mod deferred_requests;
+mod load;
 pub mod locks;
 mod node;
 mod reads;

@@ -9,6 +9,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
 use waterline_columnar::{ColumnStore, open_object_store};
 use waterline_protocol::log::{FeedFilter, GetLayout, GetLogStatus, HEARTBEAT_INTERVAL, NodeHeartbeat, ReadPosition};
+use waterline_protocol::log_client::BackupHeartbeat;
 use waterline_protocol::page::PageRequest;
 use waterline_protocol::priority::raise_thread_priority;
 use waterline_protocol::transport::{Listener, Peer, Transport};
@@ -19,6 +20,7 @@ use waterline_types::{ErrorKind, Lsn, Result, ShardSet, error};
 use crate::background;
 use crate::budget::Budget;
 use crate::cold::ColdReader;
+use crate::load::monitor_load;
 use crate::locks::LockTable;
 use crate::replay::{Replayer, get_assigned_shards};
 use crate::server::{Server, reject_request};
@@ -41,8 +43,8 @@ fn build_runtime(thread_name: &str, thread_count: usize, prepare_thread: fn()) -
 
 /// Runs the page server until it fails.
 ///
-/// Requests and replay have a runtime of their own, with few threads: they cost microseconds each, which is
-/// less than waking another thread. Everything that can take longer runs on the background runtime.
+/// Requests have a runtime of their own, with few threads: they cost microseconds each, which is less than waking another
+/// thread. Replay has one thread, so that no load of requests delays it. Everything else runs on the background runtime.
 pub fn run(mut context: NodeContext) -> anyhow::Result<()> {
     let max_thread_count = (context.node.memory_budget.as_u64() / MEMORY_PER_BACKGROUND_THREAD_BYTES) as usize;
     let core_count = std::thread::available_parallelism()?.get();
@@ -51,7 +53,12 @@ pub fn run(mut context: NodeContext) -> anyhow::Result<()> {
     loop {
         let background_runtime = build_runtime("background", background_thread_count, || ())?;
         let request_runtime = build_runtime("requests", request_thread_count, raise_thread_priority)?;
-        match background_runtime.block_on(serve_node(context.clone(), request_runtime.handle())) {
+        let replay_runtime = build_runtime("replay", 1, raise_thread_priority)?;
+        match background_runtime.block_on(serve_node(
+            context.clone(),
+            request_runtime.handle(),
+            replay_runtime.handle(),
+        )) {
             Err(error) if error.kind == ErrorKind::LogTruncated => {
                 tracing::warn!(%error, "restarting from the manifest");
                 // The locks are lost, so the epochs that name this incarnation must end.
@@ -89,7 +96,7 @@ pub struct Node {
     pub warm_shards: Mutex<ShardSet>,
 }
 
-async fn serve_node(context: NodeContext, request_runtime: &Handle) -> Result<()> {
+async fn serve_node(context: NodeContext, request_runtime: &Handle, replay_runtime: &Handle) -> Result<()> {
     let transport = Transport::new(&context.config)?;
     let log = {
         let _guard = request_runtime.enter();
@@ -110,11 +117,12 @@ async fn serve_node(context: NodeContext, request_runtime: &Handle) -> Result<()
     tasks.spawn_on(Arc::clone(&node).serve_requests(), request_runtime);
     tasks.spawn_on(Arc::clone(&node).send_heartbeats(), request_runtime);
     let (server, replayer) = tokio::select! {
-        started = node.start_server() => started?,
+        started = node.start_server(request_runtime) => started?,
         Some(Ok(Err(error))) = tasks.join_next() => return Err(error),
     };
     background::spawn_tasks(&mut tasks, &node, &server);
-    tasks.spawn_on(node.follow_log(server, replayer), request_runtime);
+    tasks.spawn_on(monitor_load(Arc::clone(&node), Arc::clone(&server), replay_runtime.clone()), request_runtime);
+    tasks.spawn_on(node.follow_log(server, replayer), replay_runtime);
     // No task ends unless it fails. Serving without one of them could give wrong answers, so all end with it.
     let result = tasks.join_next().await.expect("tasks were spawned");
     result.unwrap_or_else(|cause| Err(error!(Internal, "a page-server task failed: {cause}")))
@@ -146,7 +154,7 @@ impl Node {
         Ok(())
     }
 
-    async fn start_server(&self) -> Result<(Arc<Server>, Replayer)> {
+    async fn start_server(&self, request_runtime: &Handle) -> Result<(Arc<Server>, Replayer)> {
         let (store, saved_store) = Store::open(self.budget.store.clone())?;
         let object_store = open_object_store(&self.context.config.object_store)?;
         let column_store = ColumnStore::new(object_store, self.budget.column_cache_bytes);
@@ -163,7 +171,7 @@ impl Node {
         tracing::info!(watermark = %manifest.watermark, "starting from manifest {}", manifest.number);
         let cold = ColdReader::new(column_store, self.budget.max_cold_read_count).await?;
         let locks = LockTable::new(self.budget.locks);
-        let server = Arc::new(Server::new(store, cold, locks, manifest.watermark, timeline));
+        let server = Arc::new(Server::new(store, cold, locks, request_runtime.clone(), manifest.watermark, timeline));
         *server.saved_store.lock() = saved_store.map(Arc::new);
         let control = waterline_types::ControlState::clone(&manifest.control);
         let replayer = Replayer::new(Arc::clone(&server), self.context.process.clone(), control, &layout);
@@ -230,9 +238,11 @@ impl Node {
     }
 
     async fn send_heartbeats(self: Arc<Self>) -> Result<()> {
+        let backup_heartbeat = BackupHeartbeat::spawn_thread(&self.log)?;
         loop {
             let heartbeat = self.build_heartbeat();
-            if let Ok(position) = self.log.call_leader_with_timeout(&heartbeat, HEARTBEAT_INTERVAL).await {
+            backup_heartbeat.record_heartbeat(heartbeat.clone());
+            if let Ok(position) = self.log.call_leader_with_timeout(&heartbeat, 2 * HEARTBEAT_INTERVAL).await {
                 self.log_position.send_replace(position);
             }
             let is_starting = heartbeat.ready_shards.is_empty();
@@ -254,6 +264,7 @@ impl Node {
             role: Role::Pageserver,
             applied_lsn: Lsn::ZERO,
             ready_shards: ShardSet::EMPTY,
+            blocking_sessions: Vec::new(),
             untiered_bytes: 0,
             disk_budget_bytes: self.budget.store.disk_budget_bytes,
             problem,
@@ -261,6 +272,7 @@ impl Node {
         let Some(server) = self.server.get() else { return heartbeat };
         let usage = server.store.get_usage(server.get_evictable_lsn());
         heartbeat.applied_lsn = server.get_applied_lsn();
+        heartbeat.blocking_sessions = server.update_locks(|locks| locks.list_blocking_sessions());
         heartbeat.untiered_bytes = usage.untiered_bytes;
         if is_flush_failing {
             // Memory is then the only space left, so its use is scaled to the disk budget.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -13,24 +13,17 @@ use waterline_protocol::transport::Responder;
 use waterline_types::{Error, Lsn, Result, RowVersion, error};
 
 use crate::cold::ColdReader;
+use crate::deferred_requests::DeferredRequests;
 use crate::locks::{Completion, Grant, LockTable, Predecessor};
 use crate::reads::{PointRead, ReadLimit, check_ranges_unchanged, trace_versions};
 use crate::store::{SavedStore, Store};
 use crate::usage::UsageTracker;
 use crate::waits::WaitReports;
 
-/// How long a request waits for replay to reach its position before it fails with `Unavailable`.
-const REPLAY_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 const EVICT_WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 pub type Locks = LockTable<Responder<LockReply>>;
-
-struct DeferredRequest {
-    lsn: Lsn,
-    deadline: Instant,
-    request: PageRequest,
-}
 
 pub struct Server {
     pub store: Store,
@@ -45,18 +38,28 @@ pub struct Server {
     pub cold_read_limit: ReadLimit,
     pub usage: UsageTracker,
     pub background_runtime: Handle,
+    pub request_runtime: Handle,
     pub wait_reports: Mutex<WaitReports>,
     locks: Mutex<Locks>,
     /// Raised while `locks` is held, after the rows are in the store and before their locks are released.
     applied_lsn: AtomicU64,
     /// Whether replay has reached the end of the log since the process started.
     pub is_caught_up: AtomicBool,
-    deferred_requests: Mutex<Vec<DeferredRequest>>,
+    /// Lock requests wait until this position is applied.
+    pub min_lock_lsn: AtomicU64,
+    deferred_requests: Mutex<DeferredRequests>,
 }
 
 impl Server {
     /// Must be called on the background runtime.
-    pub fn new(store: Store, cold: ColdReader, locks: Locks, applied_lsn: Lsn, timeline: u64) -> Self {
+    pub fn new(
+        store: Store,
+        cold: ColdReader,
+        locks: Locks,
+        request_runtime: Handle,
+        applied_lsn: Lsn,
+        timeline: u64,
+    ) -> Self {
         Self {
             store,
             saved_store: Mutex::default(),
@@ -66,11 +69,13 @@ impl Server {
             disk_read_limit: ReadLimit::default(),
             cold_read_limit: ReadLimit::default(),
             background_runtime: Handle::current(),
+            request_runtime,
             usage: UsageTracker::new(),
             wait_reports: Mutex::default(),
             locks: Mutex::new(locks),
             applied_lsn: applied_lsn.0.into(),
             is_caught_up: false.into(),
+            min_lock_lsn: 0.into(),
             deferred_requests: Mutex::default(),
         }
     }
@@ -96,39 +101,44 @@ impl Server {
 
     /// Publishes that the store holds the log through `lsn`, together with the lock releases up to there.
     pub fn publish_applied_lsn(self: &Arc<Self>, lsn: Lsn, release_locks: impl FnOnce(&mut Locks)) {
-        self.update_locks(|locks| {
+        let completions = {
+            let mut locks = self.locks.lock();
             self.applied_lsn.fetch_max(lsn.0, Ordering::SeqCst);
-            release_locks(locks);
-        });
-        let ready: Vec<_> = self.deferred_requests.lock().extract_if(.., |deferred| deferred.lsn <= lsn).collect();
-        if !ready.is_empty() {
+            release_locks(&mut locks);
+            locks.take_completions()
+        };
+        let requests = self.deferred_requests.lock().take_ready_requests(lsn);
+        if !completions.is_empty() || !requests.is_empty() {
+            // Replay does not read rows for requests.
             let server = Arc::clone(self);
-            tokio::spawn(
-                async move { ready.into_iter().for_each(|deferred| server.execute_request(deferred.request)) },
-            );
+            self.request_runtime.spawn(async move {
+                completions.into_iter().for_each(|completion| server.complete_lock(completion));
+                requests.into_iter().for_each(|request| server.execute_request(request));
+            });
         }
     }
 
     pub fn expire_deferred_requests(&self) {
-        let (now, applied_lsn) = (Instant::now(), self.get_applied_lsn());
-        let expired: Vec<_> =
-            self.deferred_requests.lock().extract_if(.., |deferred| deferred.deadline <= now).collect();
-        for DeferredRequest { lsn, request, .. } in expired {
+        let applied_lsn = self.get_applied_lsn();
+        let expired = self.deferred_requests.lock().take_expired_requests();
+        for (lsn, request) in expired {
             reject_request(request, error!(Unavailable, "the page server has applied LSN {applied_lsn}, not {lsn}"));
         }
     }
 
     /// Does not block: a request that needs replay, a long scan or the object store is answered later.
     pub fn handle_request(self: &Arc<Self>, request: PageRequest) {
-        let lsn = get_required_lsn(&request);
+        let mut lsn = get_required_lsn(&request);
+        if matches!(request, PageRequest::Lock(..)) {
+            lsn = lsn.max(Lsn(self.min_lock_lsn.load(Ordering::Relaxed)));
+        }
         if lsn > self.get_applied_lsn() {
-            if !self.is_caught_up.load(Ordering::Relaxed) {
+            let mut deferred_requests = self.deferred_requests.lock();
+            if !self.is_caught_up.load(Ordering::Relaxed) || deferred_requests.is_full() {
                 return reject_request(request, error!(Unavailable, "the page server is catching up to LSN {lsn}"));
             }
-            let deadline = Instant::now() + REPLAY_WAIT_TIMEOUT;
-            let mut deferred_requests = self.deferred_requests.lock();
             if lsn > self.get_applied_lsn() {
-                return deferred_requests.push(DeferredRequest { lsn, deadline, request });
+                return deferred_requests.insert_request(lsn, request);
             }
         }
         self.execute_request(request);

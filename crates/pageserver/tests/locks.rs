@@ -20,7 +20,7 @@ use waterline_types::{
 };
 
 const SESSION: SessionId = SessionId(1);
-const TABLE: TableId = TableId(100);
+const TABLE: TableId = TableId::FIRST_USER;
 const MODES: [LockMode; 4] = [KeyShare, Share, NoKeyUpdate, Update];
 const GRANTED: Option<Outcome> = Some(Ok(()));
 
@@ -478,6 +478,7 @@ fn request_beyond_the_waiter_limit_is_refused_and_can_be_repeated() {
     let mut owner = build_convoy(0, MAX_ROW_WAITER_COUNT as u32);
     let expected_row = HotRow { table: TABLE, key: build_key(5), waiter_count: MAX_ROW_WAITER_COUNT };
     assert_eq!(owner.0.find_hot_row(), Some(expected_row));
+    assert_eq!(owner.0.list_blocking_sessions(), [SESSION]);
     assert_eq!(owner.lock_row(1, 1, 5, Update), Some(Err(ErrorKind::Overloaded)));
     assert_eq!(owner.lock_row(1, 2, 6, Update), GRANTED);
     owner.commit_transaction(100);

@@ -7,7 +7,7 @@ use waterline_types::{Lsn, Result, error};
 use crate::LogClient;
 use crate::changed_keys::FollowChanges;
 use crate::log::PositionWithChanges;
-use crate::log_client::{RETRY_INTERVAL, SURVEY_INTERVAL};
+use crate::log_client::{RETRY_INTERVAL, STATUS_POLL_INTERVAL};
 use crate::transport::ReplyStream;
 
 pub struct ChangeFeed {
@@ -31,7 +31,7 @@ impl ChangeFeed {
                 return reply;
             }
             if !was_subscribed {
-                self.client.directory.survey_nodes();
+                self.client.directory.poll_statuses();
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }
         }
@@ -49,7 +49,7 @@ impl ChangeFeed {
         };
         // The client's other requests detect a silent leader.
         while directory.get_leader_index() == node_index {
-            if let Ok(reply) = tokio::time::timeout(SURVEY_INTERVAL, replies.receive_reply()).await {
+            if let Ok(reply) = tokio::time::timeout(STATUS_POLL_INTERVAL, replies.receive_reply()).await {
                 return reply.inspect(|_| self.subscription = Some((node_index, replies)));
             }
         }

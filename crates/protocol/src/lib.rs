@@ -15,6 +15,7 @@ pub mod priority;
 pub mod rate;
 pub mod singleton;
 pub mod transport;
+pub mod utilization;
 
 pub use change_feed::ChangeFeed;
 pub use config::{ClusterConfig, NodeConfig, Role};

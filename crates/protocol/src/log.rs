@@ -130,7 +130,7 @@ pub struct GetLayout;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetControlState;
 
-pub const HEARTBEAT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(200);
+pub const HEARTBEAT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
 
 /// Keeps a session open, or fails with `SessionFenced`. The reply is committed but is not a read index.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -150,10 +150,14 @@ pub struct NodeHeartbeat {
     pub disk_budget_bytes: u64,
     /// Why the node makes no progress. It is named as the cause when writes are refused.
     pub problem: Option<String>,
+    /// The sessions that hold a row of a user table for which a transaction waits.
+    pub blocking_sessions: Vec<SessionId>,
 }
 
 /// The longest time for which a node answers one `Fetch`.
 pub const MAX_FETCH_WAIT: std::time::Duration = std::time::Duration::from_millis(500);
+/// A `Fetch` ends after this long without a record, so its reader can tell an idle log from an unresponsive node.
+pub const MAX_FETCH_IDLE_TIME: std::time::Duration = std::time::Duration::from_millis(100);
 
 /// Any node streams the committed records above `after`, as they commit, for [`MAX_FETCH_WAIT`] or `max_bytes`.
 ///

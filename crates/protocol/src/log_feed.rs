@@ -1,5 +1,6 @@
 //! Reads the committed log in order, from a follower if one answers.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,11 +9,12 @@ use waterline_types::{Lsn, Result, error};
 
 use crate::LogClient;
 use crate::batch::decode_batch;
-use crate::log::{FeedFilter, Fetch, FetchReply, MAX_FETCH_WAIT, RecordBatch};
+use crate::log::{FeedFilter, Fetch, FetchReply, LogRequest, MAX_FETCH_IDLE_TIME, RecordBatch};
 use crate::log_client::{MAX_CONNECTION_TIMEOUT, RETRY_INTERVAL};
-use crate::transport::{ReplyStream, is_loopback_address};
+use crate::transport::{Peer, ReplyStream, is_loopback_address};
 
-const FETCH_TIMEOUT: Duration = MAX_FETCH_WAIT.saturating_add(Duration::from_millis(500));
+/// No lock is released while a page server waits for an unresponsive node, and trying the next one costs little.
+const FETCH_TIMEOUT: Duration = MAX_FETCH_IDLE_TIME.saturating_add(Duration::from_millis(200));
 /// The log node waits for the next request after this much, which bounds what a stalled reader buffers.
 const MAX_FETCH_BYTES: u32 = 8 * 1024 * 1024;
 /// Replies that have already arrived join a batch until it has this many plain bytes.
@@ -22,6 +24,8 @@ const FOLLOWER_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 pub struct LogFeed {
     client: Arc<LogClient>,
     request: Fetch,
+    /// By node index. The feed has its own connections, so that the reader's thread receives the records.
+    peers: BTreeMap<usize, Peer<LogRequest>>,
     /// Selects the follower that is tried first.
     reader_index: usize,
     /// `None` until the first request.
@@ -36,7 +40,15 @@ impl LogFeed {
     pub fn new(client: Arc<LogClient>, after: Lsn, filter: FeedFilter) -> Self {
         let reader_index = rand::random::<u8>().into();
         let request = Fetch { after, filter, max_bytes: MAX_FETCH_BYTES, pause_ms: 0 };
-        Self { client, request, reader_index, node_index: None, replies: None, follower_retry_time: Instant::now() }
+        Self {
+            client,
+            request,
+            peers: BTreeMap::new(),
+            reader_index,
+            node_index: None,
+            replies: None,
+            follower_retry_time: Instant::now(),
+        }
     }
 
     /// For a reader that can wait: records are collected for up to `pause_ms` instead of being sent as they commit.
@@ -53,13 +65,14 @@ impl LogFeed {
         self
     }
 
-    /// Returns every node's index in the order in which to try them: the current node, the followers, the leader.
+    /// Returns the responsive nodes in the order in which to try them: the current node, the followers, the leader.
     fn list_candidates(&self) -> Vec<usize> {
         let directory = &self.client.directory;
         let (leader_index, node_count) = (directory.get_leader_index(), directory.iter_nodes().count());
         let mut indexes: Vec<usize> = (0..node_count).filter(|&index| index != leader_index).collect();
         indexes.rotate_left(self.reader_index % (node_count - 1).max(1));
         indexes.push(leader_index);
+        indexes.retain(|&index| Some(index) == self.node_index || !directory.get_node(index).is_unresponsive());
         let leaves_leader = self.replies.is_none() && Instant::now() >= self.follower_retry_time;
         let current_index = self.node_index.filter(|&index| index != leader_index || !leaves_leader);
         indexes.sort_by_key(|&index| Some(index) != current_index);
@@ -82,28 +95,31 @@ impl LogFeed {
         let directory = self.client.directory.clone();
         let mut timeout = FETCH_TIMEOUT;
         loop {
-            let (mut final_error, round_start) = (None, Instant::now());
+            let mut final_error = None;
             for node_index in self.list_candidates() {
                 self.node_index = Some(node_index);
                 match tokio::time::timeout(timeout, self.receive_batch(node_index)).await {
                     Ok(Ok(batch)) => return Ok(batch),
                     Ok(Err(error)) if !error.is_retryable() => final_error = Some(error),
-                    _ => {}
+                    Ok(Err(_)) => {}
+                    Err(_) => {
+                        self.peers.remove(&node_index);
+                        // The next batch may be too large for the timeout.
+                        timeout = (2 * timeout).min(MAX_CONNECTION_TIMEOUT);
+                    }
                 }
                 self.node_index = None;
                 self.follower_retry_time = Instant::now() + FOLLOWER_RETRY_INTERVAL;
-                directory.survey_nodes();
+                directory.poll_statuses();
             }
             final_error.map_or(Ok(()), Err)?;
-            // The next batch may be too large for the timeout.
-            timeout = timeout.max(round_start.elapsed() * 5 / 4).min(MAX_CONNECTION_TIMEOUT);
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
     }
 
     /// After an error or a cancellation, the next call sends a new request.
     async fn receive_batch(&mut self, node_index: usize) -> Result<RecordBatch> {
-        let peer = &self.client.directory.get_node(node_index).peer;
+        let peer = self.peers.entry(node_index).or_insert_with(|| self.client.directory.create_peer(node_index));
         let mut replies = match self.replies.take() {
             Some(replies) => replies,
             // Filtering saves bytes at the cost of the log node's CPU, which is a loss on one machine.

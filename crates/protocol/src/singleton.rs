@@ -45,6 +45,7 @@ pub async fn send_heartbeats(
             untiered_bytes: 0,
             disk_budget_bytes: context.node.disk_budget.as_u64(),
             problem: context.status.lock().problem.clone(),
+            blocking_sessions: Vec::new(),
         };
         if let Ok(position) = log.call_leader_with_timeout(&heartbeat, HEARTBEAT_TIMEOUT).await {
             if position.layout_lsn > layout_lsn

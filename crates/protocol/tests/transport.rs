@@ -1,5 +1,6 @@
 //! The RPC transport on real loopback sockets.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -147,5 +148,22 @@ async fn an_oversized_frame_or_another_version_closes_the_connection() {
         socket.read_to_end(&mut output).await.unwrap();
         assert_eq!(output.is_empty(), expected_text.is_empty());
         assert!(String::from_utf8_lossy(&output).contains(expected_text));
+    }
+}
+
+#[tokio::test]
+async fn requests_are_not_read_while_many_replies_are_queued() {
+    static HANDLED_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let listener = Listener::bind(&create_transport("secret"), "127.0.0.1:0").await.unwrap();
+    let peer = Peer::<TestRequest>::new(&create_transport("secret"), &listener.get_address().unwrap().to_string());
+    tokio::spawn(listener.serve(|request| {
+        let TestRequest::Echo(echo, responder) = request else { return };
+        HANDLED_COUNT.fetch_add(1, Ordering::Relaxed);
+        responder.send(Ok(echo.text.repeat(1 << 20)));
+    }));
+    let calls: Vec<_> = (0..100).map(|_| peer.call(&build_echo("a", 0))).collect();
+    for (index, call) in calls.into_iter().enumerate() {
+        assert_eq!(call.await.unwrap().len(), 1 << 20);
+        assert!(HANDLED_COUNT.load(Ordering::Relaxed) < index + 60);
     }
 }

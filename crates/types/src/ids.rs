@@ -81,3 +81,8 @@ pub struct ProcessId {
     /// Drawn at random when the process starts.
     pub incarnation: u64,
 }
+
+impl TableId {
+    /// PostgreSQL's `FirstNormalObjectId`. Lower ids are those of system tables.
+    pub const FIRST_USER: TableId = TableId(16_384);
+}

@@ -97,6 +97,20 @@ impl KeyBuilder {
     }
 }
 
+/// Formats a key for operators. Only integers are shown, since other values may be personal data.
+pub fn describe_key(mut key: &[u8]) -> String {
+    let mut descriptions = Vec::new();
+    while let Some((component, rest)) = split_first_component(key) {
+        let mask = if component[0] >= 0x80 { 0xff } else { 0 };
+        let tag = component[0] ^ mask;
+        let is_negative = i64::from(tag < TAG_ZERO);
+        let bits = component[1..].iter().fold(-is_negative, |bits, byte| bits << 8 | i64::from(byte ^ mask));
+        descriptions.push(if tag.abs_diff(TAG_ZERO) <= 8 { (bits + is_negative).to_string() } else { "?".into() });
+        key = rest;
+    }
+    descriptions.join(", ")
+}
+
 /// Splits `key` after its first component. Returns `None` if it does not start with a whole component.
 #[inline]
 pub fn split_first_component(key: &[u8]) -> Option<(&[u8], &[u8])> {

@@ -52,7 +52,7 @@ function computeCommitRate(previous, current) {
 }
 
 function showStatus(status, commitRate) {
-  showProblems(status.problems);
+  showProblems([...status.problems, ...status.bottlenecks]);
   showValue("commit-rate", commitRate, formatInteger);
   showValue("commit-latency", status.commit_latency_seconds, ({ p50, p99 }) =>
     `${(p50 * 1000).toFixed(1)} / ${(p99 * 1000).toFixed(1)} ms`);

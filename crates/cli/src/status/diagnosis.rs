@@ -33,6 +33,10 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
     problems
 }
 
+pub(super) fn describe_bottleneck(node: &NodeSummary) -> Option<String> {
+    node.status.bottleneck.as_ref().map(|cause| format!("{} limits the rate: {cause}.", node.name))
+}
+
 fn describe_certificate_expiry(status: &ClusterStatus) -> Option<String> {
     let expiry_times =
         status.nodes.iter().filter_map(|node| Some((*node.metrics.get(CERTIFICATE_EXPIRY_METRIC)? as i64, &node.name)));

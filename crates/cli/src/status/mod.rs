@@ -50,6 +50,8 @@ pub struct ClusterStatus {
     tier_bytes: TierBytes,
     /// What is wrong and what to do, most severe first.
     problems: Vec<String>,
+    /// What limits the rate of a cluster that works.
+    bottlenecks: Vec<String>,
     nodes: Vec<NodeSummary>,
 }
 
@@ -150,6 +152,7 @@ pub async fn collect_status(config: &ClusterConfig, local_cluster: Option<&Local
             column_files: get_leader_metric(Role::Metadata, "waterline_manifest_data_bytes").map(|bytes| bytes as u64),
         },
         problems: Vec::new(),
+        bottlenecks: nodes.iter().filter_map(diagnosis::describe_bottleneck).collect(),
         nodes,
     };
     status.problems = diagnosis::list_problems(&status, &config.settings);

@@ -19,8 +19,8 @@ pub fn format_status(status: &ClusterStatus) -> String {
             if node.disk_used_bytes > 0 { ByteSize(node.disk_used_bytes).to_string() } else { String::new() },
         ]
     });
-    let summary =
-        if status.problems.is_empty() { "The cluster is healthy.".into() } else { status.problems.join("\n") };
+    let findings = [&status.problems[..], &status.bottlenecks].concat();
+    let summary = if findings.is_empty() { "The cluster is healthy.".into() } else { findings.join("\n") };
     format!(
         "{summary}\n\nLast commit at LSN {}, watermark at LSN {}, analytics lag {}\n\n{}\n",
         format_optional(status.commit_lsn),

@@ -179,7 +179,8 @@ impl Router {
         server
     }
 
-    fn group_shards(&self, shards: ShardSet, target: Target, attempt: u32) -> Groups {
+    /// Also returns the position of the layout that was used.
+    fn group_shards(&self, shards: ShardSet, target: Target, attempt: u32) -> (Lsn, Groups) {
         let routes = self.routes.read();
         let mut groups = Groups::new();
         for shard in shards.iter() {
@@ -191,7 +192,7 @@ impl Router {
                 None => groups.push((server.cloned(), ShardSet::from_iter([shard]))),
             }
         }
-        groups
+        (routes.layout_lsn, groups)
     }
 
     /// Sends `build_request(group)` to the server of each group of `shards`, in parallel, and passes each reply to
@@ -206,7 +207,7 @@ impl Router {
         let (mut attempt, mut first_failure) = (0, None);
         loop {
             let attempt_start = first_failure.map(|_| Instant::now());
-            let groups = self.group_shards(shards, target, attempt);
+            let (layout_lsn, groups) = self.group_shards(shards, target, attempt);
             let calls = groups.iter().map(|(server, group)| {
                 let request = build_request(group);
                 async move {
@@ -236,7 +237,8 @@ impl Router {
                 return Err(error!(Unavailable, "no page server answered within {:?}: {error}", self.retry_timeout));
             }
             tokio::time::sleep((RETRY_INTERVAL * attempt).min(MAX_RETRY_INTERVAL)).await;
-            attempt += 1;
+            // After a failover the new owner is first, and the second replica is the one that failed.
+            attempt = if self.routes.read().layout_lsn == layout_lsn { attempt + 1 } else { 0 };
         }
     }
 }

@@ -6,12 +6,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use waterline_protocol::LogClient;
 use waterline_protocol::log::{HEARTBEAT_INTERVAL, SessionHeartbeat};
+use waterline_protocol::log_client::BackupHeartbeat;
 use waterline_types::{ErrorKind, Record, Result, SessionId, TransactionId};
 
 use super::Router;
 
 pub(crate) struct Session {
     log: Arc<LogClient>,
+    backup_heartbeat: BackupHeartbeat<SessionHeartbeat>,
     name: String,
     id: AtomicU64,
     slots: Mutex<SlotPool>,
@@ -39,7 +41,8 @@ pub(crate) struct Slot {
 
 impl Session {
     pub async fn open(log: Arc<LogClient>, name: &str) -> Result<Self> {
-        let session = Self { log, name: name.into(), id: AtomicU64::new(0), slots: Mutex::default() };
+        let backup_heartbeat = BackupHeartbeat::spawn_thread(&log)?;
+        let session = Self { log, backup_heartbeat, name: name.into(), id: AtomicU64::new(0), slots: Mutex::default() };
         session.register().await?;
         Ok(session)
     }
@@ -92,7 +95,9 @@ impl Session {
     /// Keeps the session open, and opens a new one after a fence. Transactions of the old session then fail.
     pub async fn send_heartbeats(self: Arc<Self>, router: Arc<Router>) {
         loop {
-            let result = match self.log.call_leader(&SessionHeartbeat(self.get_id())).await {
+            let heartbeat = SessionHeartbeat(self.get_id());
+            self.backup_heartbeat.record_heartbeat(heartbeat);
+            let result = match self.log.call_leader(&heartbeat).await {
                 Ok(position) => router.advance_to(&position).await,
                 Err(error) if error.kind == ErrorKind::SessionFenced => {
                     tracing::warn!(%error, "opening a new session");

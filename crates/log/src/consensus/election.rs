@@ -14,6 +14,8 @@ use crate::entry::Incarnation;
 
 /// The timeout while no leader is believed to be alive. A pre-vote disturbs nothing, so it can be short.
 const LEADERLESS_TICKS: std::ops::Range<usize> = 1..7;
+/// A first campaign that takes this much longer is presumed to have split the vote. Later ones get the full timeout.
+const SPLIT_VOTE_TICKS: usize = 6;
 
 /// The votes granted in one campaign.
 #[derive(Debug, Default)]
@@ -47,7 +49,12 @@ impl Consensus {
         let is_leaderless = self.raft.leader_id == raft::INVALID_ID
             && (self.is_leader_presumed_dead || self.raft.state == StateRole::PreCandidate);
         let (leaderless_ticks, election_ticks) = self.election_timeouts;
-        let timeout_ticks = if is_leaderless { leaderless_ticks } else { election_ticks };
+        let is_candidate = self.raft.state == StateRole::Candidate;
+        let timeout_ticks = match is_leaderless {
+            true => leaderless_ticks,
+            false if is_candidate && !self.has_failed_campaign => SPLIT_VOTE_TICKS + leaderless_ticks,
+            false => election_ticks,
+        };
         if self.raft.election_elapsed < timeout_ticks {
             return;
         }
@@ -55,6 +62,7 @@ impl Consensus {
         self.raft.leader_id = raft::INVALID_ID;
         if self.can_campaign() {
             self.raft.election_elapsed = 0;
+            self.has_failed_campaign |= is_candidate;
             self.ballot = Ballot::default();
             self.draw_election_timeouts();
             self.step_raft(Message { msg_type: MessageType::MsgHup, ..Default::default() });

@@ -44,9 +44,13 @@ use crate::entry::{Checkpoint, Entry, Incarnation, Membership, Payload};
 pub const TICK_MS: u64 = 20;
 const HEARTBEAT_TICKS: usize = 3;
 /// A follower campaigns after 1 to 1.5 times this silence, and a leader steps down after as long without a quorum.
-pub const ELECTION_TICKS: usize = 40;
+pub const ELECTION_TICKS: usize = 24;
 const MAX_APPEND_BYTES: u64 = 1 << 20;
 const MAX_INFLIGHT_APPENDS: usize = 64;
+/// A follower that lacks this many committed entries is catching up.
+const CATCH_UP_ENTRY_COUNT: u64 = 256;
+/// Its appends are full. More of them would queue on the leader's link ahead of the other follower's.
+const MAX_INFLIGHT_CATCH_UP_APPENDS: usize = 4;
 /// A node accepts no more entries while this much is waiting for its disk.
 const MAX_UNSYNCED_BYTES: usize = 64 << 20;
 
@@ -133,6 +137,8 @@ pub struct Consensus {
     /// The current timeouts in ticks: without a live leader, and with one.
     election_timeouts: (usize, usize),
     is_leader_presumed_dead: bool,
+    /// Whether a campaign of this node has timed out since it last knew a leader.
+    has_failed_campaign: bool,
     /// A leadership transfer that waits until this node can campaign.
     deferred_timeout: Option<Message>,
     /// The last read round that this node started.
@@ -181,6 +187,7 @@ impl Consensus {
             random: SmallRng::seed_from_u64(options.incarnation),
             election_timeouts: (0, 0),
             is_leader_presumed_dead: true,
+            has_failed_campaign: false,
             deferred_timeout: None,
             read_round: 0,
             written_hard_state: hard_state,
@@ -199,9 +206,11 @@ impl Consensus {
     pub fn tick(&mut self) {
         self.raft.mut_store().reset_disk_read_budget();
         self.peers.iter_mut().for_each(|peer| peer.silent_ticks = peer.silent_ticks.saturating_add(1));
+        self.has_failed_campaign &= self.raft.leader_id == raft::INVALID_ID;
         if !self.is_leader() {
             return self.tick_election();
         }
+        self.limit_inflight_appends();
         self.raft.tick();
         self.collect_raft_output();
         self.propose_confirmations();
@@ -211,6 +220,14 @@ impl Consensus {
         }
         if self.is_leader() && self.get_confirmed_read_round() < self.read_round {
             self.broadcast_read_probe();
+        }
+    }
+
+    fn limit_inflight_appends(&mut self) {
+        let committed_index = self.raft.raft_log.committed;
+        for (_, progress) in self.raft.mut_prs().iter_mut() {
+            let is_catching_up = progress.matched + CATCH_UP_ENTRY_COUNT < committed_index;
+            progress.ins.set_cap(if is_catching_up { MAX_INFLIGHT_CATCH_UP_APPENDS } else { MAX_INFLIGHT_APPENDS });
         }
     }
 

@@ -22,12 +22,18 @@ use self::replay_lag::ReplayState;
 use crate::consensus::TICK_MS;
 use crate::node::DiskUsage;
 
-/// The silence after which a node is replaced. One whose port refuses connections is replaced at once.
+/// The time without a heartbeat after which a node is replaced. One whose port refuses connections is replaced at once.
 const NODE_TIMEOUT_TICKS: u64 = 1800 / TICK_MS;
-/// The silence after which a node's port is probed.
-const SUSPICION_TICKS: u64 = HEARTBEAT_INTERVAL.as_millis() as u64 * 5 / 4 / TICK_MS;
+/// A page server loses its locks sooner, if the heartbeats of the other replica have kept arriving.
+const OWNER_TIMEOUT_TICKS: u64 = 600 / TICK_MS;
+/// The time without a heartbeat after which a node's port is probed.
+const SUSPICION_TICKS: u64 = HEARTBEAT_INTERVAL.as_millis() as u64 * 2 / TICK_MS;
+/// A longer gap between two heartbeats is not explained by a slow packet.
+const MAX_HEARTBEAT_GAP_TICKS: u64 = 300 / TICK_MS;
+/// A session for whose row locks others wait gets this fraction of the session timeout.
+const BLOCKING_SESSION_TIMEOUT_DIVISOR: u64 = 5;
 /// The time that others get to find a new leader.
-const DISCOVERY_TICKS: u64 = 1000 / TICK_MS;
+const DISCOVERY_TICKS: u64 = 300 / TICK_MS;
 /// How long a process that timed out or stalled must work again before it gets its shards back.
 const PROBATION_TICKS: u64 = 10_000 / TICK_MS;
 /// How long a hand-over keeps duties from a process that does not restart after all.
@@ -46,6 +52,8 @@ pub struct CoordinatorOptions {
 struct NodeRecord {
     heartbeat: NodeHeartbeat,
     heard_tick: u64,
+    /// Since this tick no gap between heartbeats has exceeded [`MAX_HEARTBEAT_GAP_TICKS`].
+    contact_start_tick: u64,
     is_refusing_connections: bool,
     replay: ReplayState,
     /// Until this tick the process takes duties only from dead ones.
@@ -94,16 +102,18 @@ impl Coordinator {
         let replay =
             if is_serving { self.assess_replay(heartbeat.applied_lsn, previous) } else { ReplayState::default() };
         let (probation_end_tick, hand_over_end_tick) = match previous {
-            Some(record) if self.is_alive(&name) && !replay.is_stalled => {
+            Some(record) if self.is_responsive(&name) && !replay.is_stalled => {
                 (record.probation_end_tick, record.hand_over_end_tick)
             }
             Some(record) => (self.tick_count + PROBATION_TICKS, record.hand_over_end_tick),
             None => (0, 0),
         };
         let heard_tick = self.tick_count;
+        let continued = previous.filter(|record| heard_tick - record.heard_tick <= MAX_HEARTBEAT_GAP_TICKS);
         let record = NodeRecord {
             heartbeat,
             heard_tick,
+            contact_start_tick: continued.map_or(heard_tick, |record| record.contact_start_tick),
             is_refusing_connections: false,
             replay,
             probation_end_tick,
@@ -153,7 +163,11 @@ impl Coordinator {
         let mut records = Vec::new();
         for (&session, details) in &state.sessions {
             let heard_tick = *self.session_heard_ticks.entry(session).or_insert(self.tick_count + DISCOVERY_TICKS);
-            if self.tick_count.saturating_sub(heard_tick) * TICK_MS > self.options.session_timeout_ms {
+            let is_blocked = |record: &NodeRecord| {
+                record.heartbeat.blocking_sessions.contains(&session) && self.has_stable_contact(record)
+            };
+            let divisor = if self.nodes.values().any(is_blocked) { BLOCKING_SESSION_TIMEOUT_DIVISOR } else { 1 };
+            if self.tick_count.saturating_sub(heard_tick) * TICK_MS > self.options.session_timeout_ms / divisor {
                 tracing::info!(%session, client = details.client_name, "fencing a silent session");
                 records.push(Record::FenceSession(session));
             }
@@ -219,6 +233,16 @@ impl Coordinator {
     fn is_alive(&self, node: &NodeName) -> bool {
         self.get_silent_ticks(node) <= NODE_TIMEOUT_TICKS
             && self.nodes.get(node).is_none_or(|record| !record.is_refusing_connections)
+    }
+
+    fn is_responsive(&self, node: &NodeName) -> bool {
+        self.is_alive(node) && self.get_silent_ticks(node) <= OWNER_TIMEOUT_TICKS
+    }
+
+    /// Shows that the heartbeats that another process has missed were not lost to a fault of the leader's own network.
+    fn has_stable_contact(&self, record: &NodeRecord) -> bool {
+        self.tick_count - record.heard_tick <= MAX_HEARTBEAT_GAP_TICKS
+            && record.heard_tick - record.contact_start_tick >= MAX_HEARTBEAT_GAP_TICKS
     }
 
     fn is_handing_over(&self, record: &NodeRecord) -> bool {

@@ -36,6 +36,9 @@ impl Coordinator {
         }
         let mut records = Vec::new();
         if !assignments.is_empty() {
+            let is_move = |new: &&ShardAssignment| new.owner != layout.shards[new.shard.to_index()].owner;
+            metrics::counter!("waterline_log_owner_changes_total")
+                .increment(assignments.iter().filter(is_move).count() as u64);
             tracing::info!(shard_count = assignments.len(), "reassigning shards");
             records.push(Record::AssignShards(assignments));
         }
@@ -101,13 +104,16 @@ impl Coordinator {
     ) -> Option<&'a ProcessId> {
         let get_candidate = |node: &NodeName| {
             let record = self.get_ready_record(node, shard).filter(|_| placement.replicas.contains(node));
-            record.filter(|record| !self.is_handing_over(record))
+            record.filter(|record| self.is_responsive(node) && !self.is_handing_over(record))
         };
         let can_keep_shard = |owner: &&ProcessId| self.can_keep_duty(owner) && self.is_owner_working(shard, placement);
-        let is_proven = |record: &&NodeRecord| record.probation_end_tick <= self.tick_count;
+        let is_proven = |record: &&NodeRecord| record.probation_end_tick <= self.tick_count && !record.replay.is_slow;
         let candidates = placement.replicas.iter().filter_map(get_candidate);
         let successor = match placement.owner.as_ref() {
             Some(owner) if can_keep_shard(&owner) => get_candidate(preferred).filter(is_proven),
+            Some(owner) if self.can_keep_duty(owner) && !self.is_responsive(&owner.node) => {
+                { candidates }.find(|record| self.has_stable_contact(record) && !record.replay.is_stalled)
+            }
             // Replicas often stall for one reason, and the first to recover must not take every shard.
             Some(owner) if self.is_stalled(owner) && self.can_keep_duty(owner) => { candidates }.find(is_proven),
             _ => candidates.min_by_key(|record| record.replay.is_stalled),
@@ -121,7 +127,7 @@ impl Coordinator {
             let is_ready = |NodeRecord { heartbeat, replay, .. }: &NodeRecord| {
                 heartbeat.process == *owner && heartbeat.ready_shards.contains(shard) && !replay.is_stalled
             };
-            self.is_alive(&owner.node) && self.nodes.get(&owner.node).is_none_or(is_ready)
+            self.is_responsive(&owner.node) && self.nodes.get(&owner.node).is_none_or(is_ready)
         })
     }
 

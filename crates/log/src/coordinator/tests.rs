@@ -25,6 +25,7 @@ struct Fixture {
     has_locks: bool,
     /// The positions of the page servers that have not applied the whole log.
     applied_lsns: BTreeMap<NodeName, Lsn>,
+    blocking_sessions: Vec<SessionId>,
 }
 
 impl Fixture {
@@ -43,8 +44,9 @@ impl Fixture {
             warming_up: BTreeSet::new(),
             has_locks: false,
             applied_lsns: BTreeMap::new(),
+            blocking_sessions: Vec::new(),
         };
-        fixture.advance_ms(200);
+        fixture.advance_ms(400);
         fixture
     }
 
@@ -66,6 +68,7 @@ impl Fixture {
                     untiered_bytes: 0,
                     disk_budget_bytes: 0,
                     problem: None,
+                    blocking_sessions: self.blocking_sessions.clone(),
                 });
             }
             self.coordinator.record_committed_lsn(self.state.lsn);
@@ -111,9 +114,9 @@ fn replicas_are_balanced_and_in_different_zones() {
 fn a_short_silence_moves_nothing_and_a_long_one_moves_the_locks() {
     let mut fixture = Fixture::new(2);
     let (layout_lsn, process) = (fixture.state.layout.lsn, fixture.running.remove("pageserver-0").unwrap());
-    fixture.advance_ms(1500);
+    fixture.advance_ms(560);
     assert_eq!((fixture.state.layout.lsn, fixture.count_owned_shards("pageserver-0")), (layout_lsn, 128));
-    fixture.advance_ms(400);
+    fixture.advance_ms(60);
     assert_eq!(fixture.count_owned_shards("pageserver-1"), 256);
     // The same process may be overloaded, so it gets its shards back only after a while.
     fixture.running.insert("pageserver-0".into(), process);
@@ -129,7 +132,6 @@ fn a_stalled_owner_loses_its_locks_until_it_has_caught_up() {
     fixture.stall_replay("pageserver-0");
     fixture.advance_ms(1900);
     assert_eq!(fixture.count_owned_shards("pageserver-0"), 128);
-    assert_eq!(fixture.coordinator.find_slow_owner(&fixture.state.layout), None);
     fixture.advance_ms(200);
     assert_eq!(fixture.count_owned_shards("pageserver-0"), 0);
     fixture.advance_ms(20_000);
@@ -154,16 +156,47 @@ fn replicas_that_stall_together_keep_their_locks() {
 }
 
 #[test]
-fn a_slow_owner_delays_writes() {
+fn a_lagging_owner_keeps_its_locks_while_it_advances() {
     let mut fixture = Fixture::new(2);
     fixture.stall_replay("pageserver-0");
-    fixture.advance_ms(600);
-    fixture.applied_lsns.values_mut().for_each(|lsn| *lsn = lsn.next());
-    fixture.advance_ms(TICK_MS);
-    assert_eq!(fixture.coordinator.find_slow_owner(&fixture.state.layout), Some(&"pageserver-0".into()));
-    fixture.applied_lsns.clear();
-    fixture.advance_ms(TICK_MS);
-    assert_eq!(fixture.coordinator.find_slow_owner(&fixture.state.layout), None);
+    for second in 1..=32 {
+        fixture.advance_ms(1000);
+        fixture.applied_lsns.values_mut().for_each(|lsn| *lsn = lsn.next());
+        assert_eq!(fixture.count_owned_shards("pageserver-0"), if second <= 30 { 128 } else { 0 }, "{second} s");
+    }
+}
+
+#[test]
+fn an_outage_of_the_leaders_network_moves_nothing() {
+    let mut fixture = Fixture::new(2);
+    let layout_lsn = fixture.state.layout.lsn;
+    let servers = fixture.running.clone();
+    for name in servers.keys() {
+        fixture.running.remove(name);
+        fixture.advance_ms(100);
+    }
+    fixture.advance_ms(1000);
+    for (name, process) in servers {
+        fixture.running.insert(name, process);
+        fixture.advance_ms(200);
+    }
+    fixture.advance_ms(15_000);
+    assert_eq!(fixture.state.layout.lsn, layout_lsn);
+}
+
+#[test]
+fn a_session_that_blocks_others_is_fenced_sooner() {
+    let mut fixture = Fixture::new(1);
+    let [blocking_session, other_session] = [(); 2].map(|()| {
+        fixture.state.apply(fixture.state.lsn.next(), &Record::OpenSession { client_name: String::new() });
+        fixture.coordinator.renew_session(SessionId(fixture.state.lsn.0));
+        SessionId(fixture.state.lsn.0)
+    });
+    fixture.blocking_sessions.push(blocking_session);
+    fixture.advance_ms(560);
+    assert_eq!(fixture.state.sessions.len(), 2);
+    fixture.advance_ms(100);
+    assert_eq!(fixture.state.sessions.keys().collect::<Vec<_>>(), [&other_session]);
 }
 
 #[test]

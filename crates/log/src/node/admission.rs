@@ -93,11 +93,6 @@ impl Admission {
         };
     }
 
-    /// Delays all writes until the next update.
-    pub fn delay_all(&mut self, cause: String) {
-        (self.allowance_bytes, self.is_slowed, self.cause) = (self.allowance_bytes.min(0), true, cause);
-    }
-
     /// Refuses all writes until the next update.
     pub fn refuse_all(&mut self, cause: String) {
         (self.room_bytes, self.is_slowed, self.cause) = (0, true, cause);

@@ -366,9 +366,6 @@ impl<S, R> LogNode<S, R> {
             limit_bytes: self.disk_budget.get_max_log_bytes(),
         });
         sequencer.admission.update(&disks, &coordinator.describe_tiering_delay(&sequencer.state));
-        if let Some(node) = coordinator.find_slow_owner(&sequencer.state.layout) {
-            sequencer.admission.delay_all(format!("{node} replays the log more slowly than it is written"));
-        }
         if let Some(node) = self.consensus.find_blocking_full_disk() {
             sequencer.admission.refuse_all(format!("the file system of {node} has no space for the log"));
         }

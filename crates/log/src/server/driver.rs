@@ -3,11 +3,12 @@
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
+use tokio::sync::mpsc::{Receiver, UnboundedReceiver, UnboundedSender};
 use tokio::time::MissedTickBehavior;
 
 use waterline_protocol::log::{LeaderPosition, LogRequest, LogStatus, ReadPosition, Receipt};
 use waterline_protocol::transport::{ReplyBatch, Responder};
+use waterline_protocol::utilization::UtilizationMeter;
 use waterline_protocol::{NodeContext, Role};
 use waterline_types::control::Layout;
 use waterline_types::{ControlState, Lsn, Record, Result};
@@ -22,7 +23,7 @@ use crate::consensus::{DiskWrite, TICK_MS};
 use crate::node::{Attempt, CommittedBatch, FeedEvent, LogNode};
 use crate::storage::SparePool;
 
-const MAX_EVENTS_PER_STEP: usize = 4096;
+const MAX_REQUESTS_PER_STEP: usize = 4096;
 /// A reader holds back truncation for between one and two of these periods after its last request.
 const READER_PERIOD_TICKS: u64 = 3000 / TICK_MS;
 
@@ -83,31 +84,39 @@ pub(super) struct Driver {
     pub tick_count: u64,
     pub metrics: CommitMetrics,
     pub pacer: Pacer,
+    pub utilization: UtilizationMeter,
     /// These wait only until the node has applied what the current events commit.
     pub unconfirmed_reads: Vec<Read>,
 }
 
 impl Driver {
     /// Returns only on an error.
-    pub async fn run(&mut self, mut receiver: UnboundedReceiver<Event>) -> Result<()> {
+    pub async fn run(
+        &mut self,
+        mut events: UnboundedReceiver<Event>,
+        mut receiver: Receiver<LogRequest>,
+    ) -> Result<()> {
         let mut timer = tokio::time::interval(Duration::from_millis(TICK_MS));
         // Time in which this process did not run is not counted against the others.
         timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let mut events = Vec::new();
+        let mut requests = Vec::new();
         loop {
             self.pace_work();
             self.process_output()?;
             tokio::select! {
                 biased;
                 _ = timer.tick() => self.tick()?,
-                _ = receiver.recv_many(&mut events, MAX_EVENTS_PER_STEP) => {}
+                Some(event) = events.recv() => self.handle_event(event)?,
+                _ = receiver.recv_many(&mut requests, MAX_REQUESTS_PER_STEP) => {}
                 () = tokio::task::yield_now(), if self.node.has_backlog() => {}
             }
             let now = Instant::now();
+            let remaining_count = MAX_REQUESTS_PER_STEP - requests.len();
+            requests.extend(std::iter::from_fn(|| receiver.try_recv().ok()).take(remaining_count));
             let is_submission =
-                |event: &&Event| matches!(event, Event::Request(LogRequest::Submit(..) | LogRequest::SubmitOnce(..)));
-            self.pacer.count_submissions(events.iter().filter(is_submission).count() as u64, now);
-            events.drain(..).try_for_each(|event| self.handle_event(event, now))?;
+                |request: &&LogRequest| matches!(request, LogRequest::Submit(..) | LogRequest::SubmitOnce(..));
+            self.pacer.count_submissions(requests.iter().filter(is_submission).count() as u64, now);
+            requests.drain(..).try_for_each(|request| self.handle_request(request, now))?;
         }
     }
 
@@ -124,9 +133,8 @@ impl Driver {
         }
     }
 
-    fn handle_event(&mut self, event: Event, now: Instant) -> Result<()> {
+    fn handle_event(&mut self, event: Event) -> Result<()> {
         match event {
-            Event::Request(request) => self.handle_request(request, now)?,
             Event::WritesSynced(write_count) => self.node.confirm_writes(write_count?),
             Event::Reconfigure(config) => {
                 self.node.set_coordinator_options(build_coordinator_options(&config));
@@ -236,7 +244,7 @@ impl Driver {
         Ok(())
     }
 
-    fn publish_status(&self, allocation_error: Option<String>) {
+    fn publish_status(&mut self, allocation_error: Option<String>) {
         let consensus = self.node.get_consensus();
         let has_leader = consensus.get_leader().is_some();
         self.feed.set_availability(consensus.is_confirmed(), has_leader);
@@ -245,6 +253,7 @@ impl Driver {
         status.is_ready = consensus.is_confirmed() && has_leader;
         status.is_leader = consensus.is_established_leader();
         status.problem = disk_problem.or_else(|| self.node.describe_problem());
+        status.bottleneck = self.utilization.describe_saturation().map(|cause| cause + ". Raise settings.log_threads");
         status.disk_used_bytes = self.node.get_log_bytes();
         metrics::gauge!("waterline_log_committed_lsn").set(self.node.get_state().lsn.0 as f64);
         metrics::gauge!("waterline_log_term").set(consensus.get_term() as f64);

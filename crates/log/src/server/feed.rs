@@ -3,13 +3,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use waterline_protocol::batch::BatchHeader;
-use waterline_protocol::log::{Fetch, FetchReply, MAX_FETCH_WAIT};
+use waterline_protocol::log::{Fetch, FetchReply, MAX_FETCH_IDLE_TIME, MAX_FETCH_WAIT};
 use waterline_protocol::transport::Responder;
 use waterline_types::{Error, ErrorKind, Lsn, Result, error};
 
@@ -114,15 +114,11 @@ impl Feed {
 
     /// Answers `request` with one reply for each advance of the log.
     pub async fn stream_batches(self: Arc<Self>, mut request: Fetch, responder: Responder<FetchReply>) {
-        let mut expiry = std::pin::pin!(tokio::time::sleep(MAX_FETCH_WAIT));
+        let start_time = Instant::now();
         let mut byte_count = 0;
         let last_reply = loop {
             self.reader_lsn.fetch_min(request.after.0, Ordering::Relaxed);
-            tokio::select! {
-                biased;
-                () = self.wait_for_records(request.after) => {}
-                () = &mut expiry => {}
-            }
+            _ = tokio::time::timeout(MAX_FETCH_IDLE_TIME, self.wait_for_records(request.after)).await;
             let (batches, committed_lsn) = match self.find_batches(request.after).await {
                 Ok(found) => found,
                 Err(error) => break Err(error),
@@ -130,7 +126,9 @@ impl Feed {
             let through_lsn = batches.last().map_or(request.after, |batch| batch.header.get_through_lsn());
             let reply = filter_batches(&request, batches).map(|batches| {
                 byte_count += batches.iter().map(Bytes::len).sum::<usize>();
-                let is_last = batches.is_empty() || byte_count >= request.max_bytes as usize || expiry.is_elapsed();
+                let is_last = batches.is_empty()
+                    || byte_count >= request.max_bytes as usize
+                    || start_time.elapsed() >= MAX_FETCH_WAIT;
                 FetchReply { batches, committed_lsn, is_last }
             });
             match reply {

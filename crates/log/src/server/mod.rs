@@ -22,6 +22,7 @@ use waterline_protocol::log::LogRequest;
 use waterline_protocol::node::NodeStatus;
 use waterline_protocol::priority::raise_thread_priority;
 use waterline_protocol::transport::{Listener, Transport};
+use waterline_protocol::utilization::UtilizationMeter;
 use waterline_protocol::{ClusterConfig, NodeConfig, NodeContext};
 use waterline_types::{ControlState, Error, ErrorKind, Lsn, NodeName, Result};
 
@@ -39,11 +40,12 @@ use crate::storage::LogWriter;
 
 /// Filtering costs about a microsecond for each commit and reader, so it must not delay acknowledgements.
 const FILTER_THREAD_COUNT: usize = 4;
+/// Further requests are answered with `Unavailable`, and their senders repeat them.
+const MAX_QUEUED_REQUEST_COUNT: usize = 65_536;
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 
-#[allow(clippy::large_enum_variant, reason = "boxing would allocate for every commit")]
+/// Each event ends work that the driver has started, or comes from a timer, so their queue needs no limit.
 enum Event {
-    Request(LogRequest),
     WritesSynced(Result<usize>),
     DeadNode(NodeName),
     /// Work that the pacer held back is due.
@@ -113,6 +115,7 @@ async fn serve_incarnation(context: &NodeContext, transport: &Transport, filter_
         Listener::bind(transport, context.node.get_listen_address()).await.map_err(|error| anyhow!(error.message))?;
 
     let (event_sender, event_receiver) = unbounded_channel();
+    let (request_sender, request_receiver) = tokio::sync::mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
     let (disk_sender, disk_receiver) = mpsc::channel();
     let feed = Arc::new(Feed::new(writer.get_catalog(), options.consensus.cache_bytes));
     let mut driver = Driver {
@@ -128,23 +131,23 @@ async fn serve_incarnation(context: &NodeContext, transport: &Transport, filter_
         tick_count: 0,
         metrics: CommitMetrics::register(),
         pacer: Pacer::new(Instant::now()),
+        utilization: UtilizationMeter::new("log threads", &Handle::current()),
         unconfirmed_reads: Vec::new(),
     };
     tokio::spawn(watch_config_file(context.clone(), event_sender.clone()));
-    let disk_events = event_sender.clone();
     let disk_thread = std::thread::Builder::new()
         .name("log-disk".into())
-        .spawn(move || perform_writes(writer, &disk_receiver, &disk_events))?;
+        .spawn(move || perform_writes(writer, &disk_receiver, &event_sender))?;
     let handle_request = move |request| match request {
         LogRequest::Fetch(fetch, responder) => {
             let runtime = if get_filtered_shards(&fetch).is_some() { &filter_runtime } else { &Handle::current() };
             runtime.spawn(feed.clone().stream_batches(fetch, responder));
         }
-        // If the driver has ended, dropping the request replies `Unavailable`.
-        request => drop(event_sender.send(Event::Request(request))),
+        // Dropping a request replies `Unavailable`.
+        request => drop(request_sender.try_send(request)),
     };
     let result = tokio::select! {
-        result = driver.run(event_receiver) => result,
+        result = driver.run(event_receiver, request_receiver) => result,
         () = listener.serve(handle_request) => Ok(()),
     };
     drop(driver);

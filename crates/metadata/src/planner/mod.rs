@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use waterline_columnar::manifest::Manifest;
 use waterline_columnar::manifest::rpc::{CompactionJob, CompactionKind};
-use waterline_columnar::{FIRST_USER_TABLE, FileId, FileInfo, compute_root_digest};
+use waterline_columnar::{FileId, FileInfo, compute_root_digest};
 use waterline_protocol::config::Settings;
 use waterline_types::schema::MOVED_ROWS;
 use waterline_types::{Lsn, TableId};
@@ -96,7 +96,7 @@ impl Policy {
             data::plan_data_merges(&mut plan, files, self.target_file_bytes, now_unix_ms);
             deletes::plan_delete_merges(&mut plan, files);
             // System tables are small, and their planner statistics are replaced only after a delay of their own.
-            let delay = if *id < FIRST_USER_TABLE { purge_delay.min(self.min_purge_delay) } else { purge_delay };
+            let delay = if *id < TableId::FIRST_USER { purge_delay.min(self.min_purge_delay) } else { purge_delay };
             purge::plan_purges(&mut plan, self, table, files, now_unix_ms.saturating_sub(delay.as_millis() as u64));
         }
         plan.jobs

@@ -245,6 +245,17 @@ impl<T> LockTable<T> {
         Some(HotRow { table: target.table, key: target.key.clone(), waiter_count: queue.get_waiter_count() })
     }
 
+    /// Returns the sessions that hold a row for which a request waits. System tables are left out, since their locks
+    /// can outlast transactions.
+    pub fn list_blocking_sessions(&self) -> Vec<SessionId> {
+        let rows = self.row_queues.values().map(|queue| self.get_waiter(queue.get_first_waiter()).get_row());
+        let mut sessions = BTreeSet::new();
+        for row in rows.filter(|row| row.table >= TableId::FIRST_USER) {
+            sessions.extend(self.iter_blockers(&row).map(|holder| holder.session));
+        }
+        sessions.into_iter().collect()
+    }
+
     pub fn list_owned_epochs(&self) -> ShardEpochs {
         ShardId::iter_all().zip(&self.epochs).filter_map(|(shard, &epoch)| Some((shard, epoch?))).collect()
     }

@@ -3,6 +3,7 @@
 //! A request to a slow leader is not resent. While it waits, the client asks every node who leads, and resends only
 //! if that has changed or the connection has failed. So overload causes no duplicates and failover needs no timeout.
 
+mod backup_heartbeat;
 mod read_position;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
@@ -13,12 +14,13 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use waterline_types::{ErrorKind, NodeName, Record, Result, error};
 
+pub use self::backup_heartbeat::BackupHeartbeat;
 use crate::log::{GetLogStatus, LogRequest, LogStatus, Receipt, Submit, SubmitOnce};
 use crate::transport::{Call, Peer, Transport};
 use crate::{ClusterConfig, Role};
 
 /// How often a client with a waiting request asks who leads.
-pub(crate) const SURVEY_INTERVAL: Duration = Duration::from_millis(60);
+pub(crate) const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(60);
 const MIN_CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) const MAX_CONNECTION_TIMEOUT: Duration = Duration::from_secs(12);
 /// The delay after every node has refused once.
@@ -52,10 +54,16 @@ impl ConnectionTimeout {
 pub(crate) struct LogNode {
     name: NodeName,
     pub peer: Peer<LogRequest>,
-    /// When the next survey may start, or `None` while one is in progress.
-    next_survey: Mutex<Option<(Instant, ConnectionTimeout)>>,
+    /// When the last status request started or ended. The timeout is absent while one is in progress.
+    status_poll: Mutex<(Instant, Option<ConnectionTimeout>)>,
     /// Nodes are asked to confirm read positions in the order of this number.
     confirmation_rank: AtomicU64,
+}
+
+impl LogNode {
+    pub fn is_unresponsive(&self) -> bool {
+        matches!(*self.status_poll.lock(), (start_time, None) if start_time.elapsed() > 2 * STATUS_POLL_INTERVAL)
+    }
 }
 
 pub struct LogClient {
@@ -71,7 +79,7 @@ pub(crate) struct Directory {
     /// Filled from the front and never emptied, so calls take no lock.
     nodes: [OnceLock<LogNode>; MAX_NODE_COUNT],
     leader_index: AtomicUsize,
-    /// The highest term in which a survey found a leader.
+    /// The highest term in which a node reported a leader.
     leader_term: Mutex<u64>,
 }
 
@@ -84,6 +92,11 @@ impl Directory {
         self.nodes[index].get().expect("the index is that of a known node")
     }
 
+    /// Returns a further connection to a node, which the current runtime drives.
+    pub fn create_peer(&self, index: usize) -> Peer<LogRequest> {
+        Peer::new(&self.transport, self.get_node(index).peer.get_address())
+    }
+
     pub fn get_leader_index(&self) -> usize {
         self.leader_index.load(Ordering::Relaxed)
     }
@@ -93,28 +106,30 @@ impl Directory {
         let create_node = || LogNode {
             name: name.clone(),
             peer: Peer::new(&self.transport, address),
-            next_survey: Mutex::new(Some((Instant::now(), ConnectionTimeout::default()))),
+            status_poll: Mutex::new((Instant::now(), Some(ConnectionTimeout::default()))),
             confirmation_rank: AtomicU64::new(0),
         };
         self.nodes.iter().find(|slot| slot.get_or_init(create_node).name == *name);
     }
 
     /// Asks each node for its status in the background, unless it was just asked.
-    pub fn survey_nodes(self: &Arc<Self>) {
+    pub fn poll_statuses(self: &Arc<Self>) {
         let now = Instant::now();
         for (index, node) in self.iter_nodes().enumerate() {
-            if let Some((_, timeout)) = node.next_survey.lock().take_if(|(start, _)| *start <= now) {
-                tokio::spawn(self.clone().survey_node(index, timeout));
+            let (poll_time, timeout) = &mut *node.status_poll.lock();
+            if let Some(timeout) = timeout.take_if(|_| now >= *poll_time + STATUS_POLL_INTERVAL / 2) {
+                *poll_time = now;
+                tokio::spawn(self.clone().poll_status(index, timeout));
             }
         }
     }
 
-    async fn survey_node(self: Arc<Self>, index: usize, mut timeout: ConnectionTimeout) {
+    async fn poll_status(self: Arc<Self>, index: usize, mut timeout: ConnectionTimeout) {
         let node = self.get_node(index);
         if let Some(status) = timeout.request_status(&node.peer).await {
             self.observe_status(&status);
         }
-        *node.next_survey.lock() = Some((Instant::now() + SURVEY_INTERVAL / 2, timeout));
+        *node.status_poll.lock() = (Instant::now(), Some(timeout));
     }
 
     fn observe_status(&self, status: &LogStatus) {
@@ -186,7 +201,7 @@ impl LogClient {
             if causes.iter().all(|cause| cause.kind == ErrorKind::Unauthorized) {
                 return Err(causes.swap_remove(0));
             }
-            directory.survey_nodes();
+            directory.poll_statuses();
             if Instant::now() >= deadline {
                 let causes: Vec<_> = causes.into_iter().map(|cause| cause.message).collect();
                 return Err(error!(Unavailable, "no log leader answered within {timeout:.1?}: {}", causes.join("; ")));
@@ -200,10 +215,10 @@ impl LogClient {
         let node = self.directory.get_node(index);
         let mut reply = std::pin::pin!(node.peer.call(request));
         loop {
-            if let Ok(result) = tokio::time::timeout(SURVEY_INTERVAL, &mut reply).await {
+            if let Ok(result) = tokio::time::timeout(STATUS_POLL_INTERVAL, &mut reply).await {
                 return result;
             }
-            self.directory.survey_nodes();
+            self.directory.poll_statuses();
             if self.directory.get_leader_index() != index || Instant::now() >= deadline {
                 return Err(error!(Unavailable, "{} did not reply", node.name));
             }

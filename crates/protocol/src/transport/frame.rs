@@ -133,6 +133,7 @@ pub(super) struct OutputQueue {
     has_frames: Notify,
     /// Ends the writer's wait for more frames.
     is_urgent: Notify,
+    is_drained: Notify,
 }
 
 #[derive(Default)]
@@ -175,6 +176,12 @@ impl OutputQueue {
         self.frames.lock().bytes.len()
     }
 
+    pub async fn wait_for_capacity(&self, max_bytes: usize) {
+        while self.get_byte_count() > max_bytes {
+            self.is_drained.notified().await;
+        }
+    }
+
     /// Writes queued frames until the stream fails. With `is_batching`, a busy connection writes once per millisecond,
     /// and compresses what it writes.
     pub async fn run_writer(&self, mut stream: impl AsyncWrite + Unpin, is_batching: bool) -> Result<()> {
@@ -193,6 +200,7 @@ impl OutputQueue {
                 tokio::task::yield_now().await;
             }
             std::mem::swap(&mut batch, &mut self.frames.lock());
+            self.is_drained.notify_one();
             if is_busy && COMPRESSED_BATCH_SIZES.contains(&batch.bytes.len()) {
                 metrics::counter!("waterline_transport_compressed_writes_total").increment(1);
                 stream.write_all(&compress_batch(&batch.bytes, &dictionary)?).await?;

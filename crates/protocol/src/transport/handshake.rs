@@ -16,7 +16,7 @@ use super::frame::{FrameReader, encode_frame};
 use crate::ClusterConfig;
 use crate::config::{RequestBatching, Secret, TlsConfig};
 
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
 const MAGIC: [u8; 4] = *b"WTRL";
 const MAX_HANDSHAKE_BYTES: usize = 4096;
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -81,6 +81,10 @@ impl Transport {
             return Err(error!(InvalidInput, "{address} is not a loopback address, so it requires the [tls] section"));
         }
         Ok(())
+    }
+
+    pub(crate) fn is_simulated(&self) -> bool {
+        self.connector.is_some()
     }
 
     pub(super) async fn connect(&self, address: &str, service: &str) -> Result<(Box<dyn Stream>, FrameReader)> {

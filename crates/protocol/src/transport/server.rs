@@ -18,6 +18,8 @@ use super::{Service, Transport};
 /// The request id of a message that expects no reply.
 pub(super) const ONE_WAY_ID: u64 = 0;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// No request is read while more than this waits for a caller that does not read its replies.
+const MAX_QUEUED_REPLY_BYTES: usize = 8 << 20;
 
 pub struct UntypedResponder {
     output: Weak<OutputQueue>,
@@ -157,6 +159,7 @@ async fn serve_frames<S: Service>(
     let output = Arc::new(OutputQueue::default());
     let read_requests = async {
         loop {
+            output.wait_for_capacity(MAX_QUEUED_REPLY_BYTES).await;
             let frame = reader.read_frame(&mut input, MAX_FRAME_BYTES).await?;
             let ((request_id, name_hash), payload) = postcard::take_from_bytes(&frame)?;
             let responder = UntypedResponder { output: Arc::downgrade(&output), request_id };
