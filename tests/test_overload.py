@@ -1,6 +1,7 @@
 """What clients and operators see when a queue grows."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import psycopg
 import pytest
@@ -33,3 +34,21 @@ def test_hot_row_is_named_and_its_queue_is_bounded(start_cluster, account_id):
     list(results)
     assert cluster.query("SELECT sum(balance) FROM accounts") == [(MAX_ROW_WAITERS + 2,)]
     wait_until(lambda: cluster.get_status()["bottlenecks"] == [], "the end of the report")
+
+
+def test_status_names_cold_reads_and_an_idle_outage_of_the_object_store(start_cluster):
+    cluster = start_cluster({"settings.max_resident_table_rows": 0}, computes=1, page_servers=1)
+    cluster.query("CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items SELECT generate_series(0, 999)")
+    cluster.tier(evict=True)
+    with ExitStack() as stack, ThreadPoolExecutor(40) as executor:
+        connections = [stack.enter_context(cluster.connect_postgres()) for _ in range(40)]
+        cluster.set_object_store_faults({"latency": {"base_ms": 1500}})
+        query = "SELECT id FROM items WHERE id = %s"
+        rows = executor.map(lambda item_id: connections[item_id].execute(query, [item_id]).fetchone(), range(40))
+        wait_until(lambda: "reads wait for the object store" in cluster.run_command("status"), "the cold reads")
+        cluster.set_object_store_faults({})
+        assert list(rows) == [(item_id,) for item_id in range(40)]
+    cluster.set_object_store_faults({"rules": [{"action": "fail"}]})
+    wait_until(lambda: "The object store does not serve" in cluster.run_command("status"), "the outage")
+    cluster.set_object_store_faults({})
+    cluster.run_command("status", "--wait=60")

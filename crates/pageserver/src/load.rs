@@ -18,8 +18,9 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A lock request waits until replay has reached the log's position of this many samples ago. That slows new work
 /// to the rate of replay, and never delays a commit.
 const MAX_LAG_SAMPLE_COUNT: usize = 5;
-/// A shorter queue is not reported.
+/// Shorter queues are not reported.
 const HOT_ROW_WAITER_COUNT: usize = 16;
+const COLD_READ_COUNT: usize = 32;
 
 pub async fn monitor_load(node: Arc<Node>, server: Arc<Server>, replay_runtime: Handle) -> Result<()> {
     let mut log_lsns = VecDeque::from([Lsn::ZERO; MAX_LAG_SAMPLE_COUNT]);
@@ -38,7 +39,12 @@ pub async fn monitor_load(node: Arc<Node>, server: Arc<Server>, replay_runtime: 
         let hot_row = server.update_locks(|locks| locks.find_hot_row());
         let hot_row = hot_row.filter(|row| row.waiter_count >= HOT_ROW_WAITER_COUNT);
         let overload = saturation.or(lag).map(|cause| format!("{cause}. Add page servers"));
-        node.context.status.lock().bottleneck = overload.or_else(|| hot_row.map(|row| describe_hot_row(&server, &row)));
+        let cold_read_count = server.cold_read_limit.get_pending_count();
+        let cold_reads = (cold_read_count >= COLD_READ_COUNT).then(|| {
+            format!("{cold_read_count} reads wait for the object store. Raise disk_budget, or set resident_tables")
+        });
+        node.context.status.lock().bottleneck =
+            overload.or(cold_reads).or_else(|| hot_row.map(|row| describe_hot_row(&server, &row)));
         tokio::time::sleep(SAMPLE_INTERVAL).await;
     }
 }

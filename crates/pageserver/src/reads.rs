@@ -35,6 +35,10 @@ impl Default for ReadLimit {
 }
 
 impl ReadLimit {
+    pub fn get_pending_count(&self) -> usize {
+        MAX_PENDING_READ_COUNT - self.0.available_permits()
+    }
+
     fn acquire_permit(&self, source: &str) -> Result<OwnedSemaphorePermit> {
         let permit = Arc::clone(&self.0).try_acquire_owned();
         permit

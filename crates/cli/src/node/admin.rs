@@ -18,7 +18,7 @@ use waterline_protocol::transport::{AcceptedStream, StreamListener};
 
 use crate::deploy::certificates::NodeCertificate;
 use crate::process::Process;
-use crate::status::{CERTIFICATE_EXPIRY_METRIC, ClusterStatus, NodeReport, collect_status};
+use crate::status::{CERTIFICATE_EXPIRY_METRIC, ClusterStatus, DISK_BUDGET_METRIC, NodeReport, collect_status};
 
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; style-src 'unsafe-inline'; img-src data:";
 /// Histograms buffer their samples until the recorder's upkeep.
@@ -127,7 +127,7 @@ async fn render_metrics(State(state): State<AdminState>) -> String {
         gauge!("waterline_analytics_lag_seconds").set(lag_seconds);
     }
     gauge!("waterline_node_disk_used_bytes").set(status.disk_used_bytes as f64);
-    gauge!("waterline_node_disk_budget_bytes").set(node.disk_budget.as_u64() as f64);
+    gauge!(DISK_BUDGET_METRIC).set(node.disk_budget.as_u64() as f64);
     gauge!("waterline_node_memory_budget_bytes").set(node.memory_budget.as_u64() as f64);
     if let Ok(resource_use) = Process::from_pid(std::process::id()).and_then(|process| process.measure_tree()) {
         gauge!("process_cpu_seconds_total").set(resource_use.cpu_seconds);

@@ -3,6 +3,7 @@
 mod admin;
 mod logging;
 mod memory;
+mod object_store_probe;
 mod shutdown;
 
 use std::sync::Arc;
@@ -66,6 +67,10 @@ fn start_admin_thread(context: &NodeContext) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         shutdown::install_handlers(context.clone())?;
+        if context.node.role == Role::Metadata {
+            let store = waterline_columnar::open_object_store(&context.config.object_store)?;
+            tokio::spawn(object_store_probe::probe_object_store(store));
+        }
         admin::spawn_listener(context).await
     })?;
     std::thread::Builder::new().name("admin".into()).spawn(move || runtime.block_on(std::future::pending::<()>()))?;

@@ -29,9 +29,12 @@ function showProblems(problems) {
   list.replaceChildren(...lines.map((line) => createElement("li", { textContent: line })));
 }
 
-function createNodeRow(node) {
+function createNodeRow(node, problems) {
   const { disk_used_bytes: usedBytes, disk_budget_bytes: budgetBytes } = node;
-  const meter = createElement("meter", { max: budgetBytes, high: 0.8 * budgetBytes, value: usedBytes });
+  // Cached rows fill a healthy page server, so the color shows whether the log meters writes by this disk.
+  const limitsWrites = problems.some((text) => text.includes(`disk budget of ${node.name}:`));
+  const thresholds = limitsWrites ? { low: 1, high: 1, optimum: 0 } : {};
+  const meter = createElement("meter", { max: budgetBytes, value: usedBytes, ...thresholds });
   const diskUse = usedBytes ? [meter, `${formatBytes(usedBytes)} of ${formatBytes(budgetBytes)}`] : [];
   return createElement(
     "tr",
@@ -62,7 +65,7 @@ function showStatus(status, commitRate) {
   showValue("log-bytes", status.tier_bytes.log, formatBytes);
   showValue("page-bytes", status.tier_bytes.row_pages, formatBytes);
   showValue("column-bytes", status.tier_bytes.column_files, formatBytes);
-  document.getElementById("nodes").replaceChildren(...status.nodes.map(createNodeRow));
+  document.getElementById("nodes").replaceChildren(...status.nodes.map((node) => createNodeRow(node, status.problems)));
 }
 
 async function pollStatus(previousSample) {

@@ -5,7 +5,7 @@ use time::OffsetDateTime;
 use waterline_protocol::Role;
 use waterline_protocol::config::Settings;
 
-use super::{CERTIFICATE_EXPIRY_METRIC, ClusterStatus, NodeState, NodeSummary};
+use super::{CERTIFICATE_EXPIRY_METRIC, ClusterStatus, NodeState, NodeSummary, OBJECT_STORE_REACHABLE_METRIC};
 
 /// For log nodes only, since page servers fill their budgets with cached rows.
 const DISK_WARNING_PERCENT: u64 = 50;
@@ -20,6 +20,13 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
         if !status.nodes.iter().any(|node| node.role == role && node.is_running()) {
             problems.extend(describe_outage(role).map(|effect| format!("No {role} node is running, so {effect}.")));
         }
+    }
+    if let Some(node) = status.nodes.iter().find(|node| node.metrics.get(OBJECT_STORE_REACHABLE_METRIC) == Some(&0.0)) {
+        problems.push(format!(
+            "The object store does not serve {}, so cold reads fail and tiering is paused. Check the service, the \
+             network and the credentials.",
+            node.name
+        ));
     }
     let limit_seconds = settings.max_staleness_seconds;
     if let Some(lag_seconds) = status.analytics_lag_seconds.filter(|&lag| lag > limit_seconds as f64 / 2.0) {
@@ -77,7 +84,8 @@ fn describe_outage(role: Role) -> Option<&'static str> {
 
 fn describe_node_problem(node: &NodeSummary) -> Option<String> {
     let name = &node.name;
-    let is_disk_low = node.disk_used_bytes / DISK_WARNING_PERCENT > node.disk_budget_bytes / 100;
+    let disk_used_bytes = node.disk_used_bytes.unwrap_or(0);
+    let is_disk_low = disk_used_bytes / DISK_WARNING_PERCENT > node.disk_budget_bytes / 100;
     Some(match (node.state, &node.problem) {
         (_, Some(problem)) => format!("{name}: {problem}"),
         (NodeState::Stopped, _) => format!("{name} is stopped. Start it with `waterline local restart`."),
@@ -89,7 +97,7 @@ fn describe_node_problem(node: &NodeSummary) -> Option<String> {
         (NodeState::Starting, _) => format!("{name} is catching up and serves no requests yet."),
         (NodeState::Running, _) if is_disk_low && node.role == Role::Log => format!(
             "{name} uses {} of its {} disk budget. Check that tiering keeps up, or raise disk_budget.",
-            ByteSize(node.disk_used_bytes),
+            ByteSize(disk_used_bytes),
             ByteSize(node.disk_budget_bytes)
         ),
         (NodeState::Running, _) => return None,

@@ -24,6 +24,8 @@ use crate::local::LocalCluster;
 use crate::target::Target;
 
 pub const CERTIFICATE_EXPIRY_METRIC: &str = "waterline_certificate_expiry_timestamp_seconds";
+pub const DISK_BUDGET_METRIC: &str = "waterline_node_disk_budget_bytes";
+pub const OBJECT_STORE_REACHABLE_METRIC: &str = "waterline_object_store_reachable";
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Args)]
@@ -61,10 +63,11 @@ struct Percentiles {
     p99: f64,
 }
 
+/// A total is `None` while one of its nodes does not answer.
 #[derive(Serialize)]
 struct TierBytes {
-    log: u64,
-    row_pages: u64,
+    log: Option<u64>,
+    row_pages: Option<u64>,
     column_files: Option<u64>,
 }
 
@@ -77,7 +80,8 @@ struct NodeSummary {
     leader: bool,
     address: String,
     problem: Option<String>,
-    disk_used_bytes: u64,
+    disk_used_bytes: Option<u64>,
+    /// That of the running process, which may differ from the configuration file's.
     disk_budget_bytes: u64,
     #[serde(skip)]
     connection_error: Option<String>,
@@ -184,6 +188,7 @@ async fn summarize_node(node: &NodeConfig, client: &StatusClient, local_cluster:
         },
     };
     let pid = process.map(|process| process.pid as u32).or(report.as_ref().map(|report| report.pid));
+    let disk_used_bytes = report.as_ref().map(|report| report.status.disk_used_bytes);
     let (status, metrics) = report.map(|report| (report.status, report.metrics)).unwrap_or_default();
     NodeSummary {
         name: node.name.clone(),
@@ -193,8 +198,8 @@ async fn summarize_node(node: &NodeConfig, client: &StatusClient, local_cluster:
         leader: status.is_leader,
         address: node.address.clone(),
         problem: status.problem.clone(),
-        disk_used_bytes: status.disk_used_bytes,
-        disk_budget_bytes: node.disk_budget.as_u64(),
+        disk_used_bytes,
+        disk_budget_bytes: metrics.get(DISK_BUDGET_METRIC).map_or(node.disk_budget.as_u64(), |&bytes| bytes as u64),
         connection_error,
         status,
         metrics,

@@ -16,7 +16,10 @@ pub fn format_status(status: &ClusterStatus) -> String {
             format!("{:?}{}", node.state, if node.leader { ", leader" } else { "" }).to_lowercase(),
             node.pid.map(|pid| pid.to_string()).unwrap_or_default(),
             node.address.clone(),
-            if node.disk_used_bytes > 0 { ByteSize(node.disk_used_bytes).to_string() } else { String::new() },
+            node.disk_used_bytes
+                .filter(|&bytes| bytes > 0)
+                .map(|bytes| ByteSize(bytes).to_string())
+                .unwrap_or_default(),
         ]
     });
     let findings = [&status.problems[..], &status.bottlenecks].concat();
