@@ -24,6 +24,19 @@ def test_single_faults_on_the_commit_path_keep_the_promises(start_cluster, role,
     run_and_check(start_cluster, 3, Schedule(seed=1, roles=[role], kinds=KIND_GROUPS[kinds]))
 
 
+def test_page_server_faults_during_evictions_keep_the_promises(start_cluster):
+    """The disks are so small that layers are merged and evicted while others are recovered and copied."""
+    settings = {"pageserver.disk_budget": "32MiB", "settings.resident_tables": ["accounts", "transfers"]}
+    cluster = start_cluster(CLUSTER_SETTINGS | settings, **CLUSTER_OPTIONS)
+    schedule = Schedule(seed=4, roles=["pageserver"], kinds=["kill", *DISK_LOSSES, "kill"])
+    print(summarize_history(run_schedule(cluster, schedule)))
+    names = cluster.get_node_names("pageserver")
+    logs = "".join(map(cluster.read_log, names))
+    assert "recovered the saved layers" in logs
+    assert "copied the rows of another replica" in logs
+    assert any(cluster.get_metrics(name).get("waterline_pageserver_evicted_layers_total") for name in names)
+
+
 @pytest.mark.parametrize("role", ["transcoder", "metadata", "compactor", "query", "object-store"])
 def test_single_faults_of_other_roles_keep_the_promises(start_cluster, is_full_size, role):
     kinds = KINDS if is_full_size else ["kill", "pause", "cut-inbound"]

@@ -3,6 +3,7 @@
 import pytest
 
 from harness import Cluster, wait_until
+from harness.workload import load_history
 
 DEQUEUE = "DELETE FROM jobs WHERE id = (SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id"
 DEQUEUE_COUNT = 200
@@ -84,3 +85,35 @@ def test_scan_is_exact_when_a_table_is_resident_on_only_one_server(start_cluster
     assert cluster.query("SELECT id FROM items ORDER BY id LIMIT 40") == [(id,) for id in range(501, 541)]
     assert cluster.query("SELECT count(*) FROM items") == [(79_500,)]
     cluster.resume_node("transcoder-0")
+
+
+@pytest.mark.parametrize("sort_column", ["placed_at", "order_id"])
+def test_lines_of_the_newest_orders_are_read_in_one_batch(start_cluster, sort_column):
+    cluster = start_cluster({"settings.max_resident_table_rows": 0}, computes=1)
+    load_history(cluster, 20_000)
+    cluster.tier(evict=True)
+    [(customer_id,)] = cluster.query("SELECT customer_id FROM orders GROUP BY 1 HAVING count(*) = 25 LIMIT 1")
+    newest_ids = f"SELECT order_id FROM orders WHERE customer_id = {customer_id} ORDER BY {sort_column} DESC LIMIT 10"
+    query = f"SELECT order_id, line_number FROM ({newest_ids}) AS newest JOIN order_lines USING (order_id)"
+    batch_metric = 'waterline_client_fast_paths_total{path="range_batch"}'
+    old_batch_count = cluster.get_metrics("compute-0").get(batch_metric, 0)
+    rows = cluster.query(query)
+    assert cluster.get_metrics("compute-0").get(batch_metric, 0) == old_batch_count + 1
+    assert sorted(rows) == sorted(cluster.query(query, "duckdb"))
+
+
+def test_wide_rows_are_read_and_locked_in_bounded_replies(start_cluster, is_full_size):
+    cluster = start_cluster(computes=1, page_servers=2)
+    row_count, row_bytes = (100, 10_000_000) if is_full_size else (24, 3_000_000)
+    cluster.query("CREATE TABLE documents (id integer PRIMARY KEY, kind integer, body text)")
+    cluster.query("CREATE INDEX ON documents (kind)")
+    for row_id in range(row_count):
+        cluster.query(f"INSERT INTO documents VALUES ({row_id}, 1, repeat('x', {row_bytes + row_id}))")
+    expected_rows = [(row_id, row_bytes + row_id) for row_id in range(row_count)]
+    ids = f"id = ANY (ARRAY{list(range(row_count))})"
+    with cluster.connect_postgres() as connection:
+        connection.execute("SET enable_seqscan = off")
+        for condition in ("kind = 1", ids, f"{ids} FOR UPDATE"):
+            rows = connection.execute(f"SELECT id, octet_length(body) FROM documents WHERE {condition}").fetchall()
+            assert sorted(rows) == expected_rows
+    assert sum(get_metric(cluster, "divided_reads_total")) > 0

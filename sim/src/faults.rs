@@ -25,6 +25,8 @@ pub struct Cluster {
     log_settings: LogSettings,
     files: Rc<TargetStore>,
     disks: BTreeMap<NodeName, Arc<Disk>>,
+    /// Has a directory of layer files for each page server.
+    layer_directory: Rc<tempfile::TempDir>,
     log_processes: BTreeMap<NodeName, Rc<RefCell<LogProcess>>>,
     damaged_nodes: BTreeSet<NodeName>,
     /// The log nodes beyond the initial members, which the operator adds and removes.
@@ -39,6 +41,7 @@ impl Cluster {
             operator: world.boot_machine(&"operator".into()).0,
             files: tiering::create_file_store(),
             disks: log_names.iter().map(|name| (name.clone(), Arc::default())).collect(),
+            layer_directory: Rc::new(tempfile::tempdir().expect("the temporary directory is writable")),
             log_processes: BTreeMap::new(),
             damaged_nodes: BTreeSet::new(),
             optional_members: log_names[log_settings.initial_members.len()..].to_vec(),
@@ -62,7 +65,7 @@ impl Cluster {
                     }
                     self.log_processes.insert(name, process);
                 }
-                Some("pageserver") => page_server::start_page_server(host, inbox),
+                Some("pageserver") => page_server::start_page_server(host, inbox, self.layer_directory.clone()),
                 Some("tiering") => tiering::start_tiering(host, self.files.clone()),
                 Some("store") => tiering::start_object_store(host, inbox, &self.files),
                 _ => client::start_client(host),

@@ -14,6 +14,7 @@ fn quick_seeds_keep_every_promise() {
         "folds",
         "truncations",
         "damaged disks",
+        "recovered row stores",
         "fenced sessions",
         "refused writes",
         "commits after a hand-over",

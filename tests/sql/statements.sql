@@ -130,3 +130,24 @@ SELECT count(ctid) FROM unkeyed_labels WHERE label = 'new';
 SELECT array_agg(label ORDER BY ctid) FROM unkeyed_labels;
 DELETE FROM unkeyed_labels WHERE ctid NOT IN (SELECT max(ctid) FROM unkeyed_labels GROUP BY owner) RETURNING label;
 COMMIT;
+
+-- Nested loops whose probes are predicted from a sort: bounded, unbounded, of one column, on disk and rescanned.
+CREATE TABLE sorted_parents (id int PRIMARY KEY, name text, rank int);
+CREATE TABLE sorted_children (name text, number int, PRIMARY KEY (name, number));
+INSERT INTO sorted_parents SELECT n, nullif('name ' || n % 700, 'name 5'), n * 37 % 3001 FROM generate_series(1, 3000) AS n;
+INSERT INTO sorted_children SELECT 'name ' || n / 3, n FROM generate_series(1, 2000) AS n;
+ANALYZE sorted_parents, sorted_children;
+SET enable_hashjoin = off;
+SET enable_mergejoin = off;
+SET enable_memoize = off;
+SELECT count(*), sum(id * number) FROM (SELECT * FROM sorted_parents ORDER BY rank LIMIT 100) AS top JOIN sorted_children USING (name);
+SELECT count(*), sum(id * number) FROM (SELECT * FROM sorted_parents ORDER BY rank LIMIT 3 OFFSET 30) AS top JOIN sorted_children USING (name);
+SELECT count(*), sum(number) FROM (SELECT name FROM sorted_parents ORDER BY name DESC LIMIT 40) AS top LEFT JOIN sorted_children USING (name);
+SELECT count(*), sum(id * number) FROM (SELECT * FROM sorted_parents ORDER BY rank OFFSET 0) AS top JOIN sorted_children USING (name);
+SELECT n, (SELECT sum(number) FROM (SELECT * FROM sorted_parents WHERE id <= 2 * n ORDER BY rank LIMIT 5) AS top JOIN sorted_children USING (name)) FROM generate_series(0, 4) AS n;
+SET work_mem = '64kB';
+SELECT count(*), sum(id * number) FROM (SELECT * FROM sorted_parents ORDER BY rank OFFSET 0) AS top JOIN sorted_children USING (name);
+RESET work_mem;
+RESET enable_hashjoin;
+RESET enable_mergejoin;
+RESET enable_memoize;

@@ -26,8 +26,6 @@ pub struct Budget {
     pub column_cache_bytes: u64,
     /// The limit on concurrent cold reads that return rows.
     pub max_cold_read_count: usize,
-    /// The disk space for tables that stay resident.
-    pub resident_bytes: u64,
 }
 
 impl Budget {
@@ -53,7 +51,6 @@ impl Budget {
             max_unflushed_bytes: MAX_FROZEN_TABLE_COUNT * memory_table_bytes,
             column_cache_bytes: memory_bytes / 8,
             max_cold_read_count: (memory_bytes / 8 / COLD_READ_BYTES).max(MIN_COLD_READ_COUNT) as usize,
-            resident_bytes: disk_bytes / 4,
         }
     }
 }

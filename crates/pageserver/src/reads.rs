@@ -7,7 +7,9 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use waterline_protocol::change_batch::{Change, ChangeBatchBuilder};
-use waterline_protocol::page::{Changes, GetChanges, SERIALIZATION_MESSAGE, TraceVersions, ValidateReads};
+use waterline_protocol::page::{
+    Changes, GetChanges, MAX_REPLY_ROW_BYTES, SERIALIZATION_MESSAGE, TraceVersions, ValidateReads,
+};
 use waterline_protocol::transport::Responder;
 use waterline_types::{Direction, Error, ErrorKind, Lsn, Result, RowVersion, TableId, error};
 
@@ -19,6 +21,7 @@ use crate::store::{DiskAccess, Entry, KeyRead, Lookup, RowCacheWriter, ScanBound
 const MAX_CHANGES_BYTES: usize = 4 * 1024 * 1024;
 /// A larger request is executed on another thread, so that it does not delay its connection's other requests.
 const MAX_INLINE_KEY_COUNT: usize = 256;
+const MAX_INLINE_ROW_BYTES: usize = 1024 * 1024;
 const MAX_INLINE_CHANGE_COUNT: u32 = 1024;
 /// The limit on requests that wait for the local disk, and separately on those that wait for the column files.
 const MAX_PENDING_READ_COUNT: usize = 32 * 1024;
@@ -107,7 +110,9 @@ impl Server {
         lsn: Lsn,
         disk_access: DiskAccess,
     ) -> Result<(Versions, Vec<PendingRead>)> {
-        let mut versions = Vec::with_capacity(reads.len());
+        let key_count = reads.len();
+        let mut row_bytes = 0;
+        let mut versions = Vec::with_capacity(key_count);
         let mut pending_reads = BTreeMap::<(TableId, bool), PendingRead>::new();
         for PointRead { table, key, returns_row } in reads {
             versions.push(match view.read_row(&KeyRead { table, key, lsn, disk_access })? {
@@ -123,6 +128,11 @@ impl Server {
                     None
                 }
             });
+            row_bytes += count_row_bytes(&versions[versions.len() - 1..]);
+            if disk_access == DiskAccess::NonBlocking && row_bytes > MAX_INLINE_ROW_BYTES {
+                return Err(error!(Unavailable, "the reply would copy {row_bytes} bytes"));
+            }
+            check_reply_size(key_count, row_bytes)?;
         }
         Ok((versions, pending_reads.into_values().collect()))
     }
@@ -167,6 +177,7 @@ impl Server {
                 versions[index] = version;
             }
         }
+        check_reply_size(versions.len(), count_row_bytes(&versions))?;
         Ok(versions)
     }
 
@@ -229,6 +240,18 @@ impl Server {
         }
         Ok(Changes { base_lsn, changes: changes.finish(), is_complete, lacks_deletions })
     }
+}
+
+fn count_row_bytes(versions: &[Option<RowVersion>]) -> usize {
+    versions.iter().flatten().map(|version| version.row.len()).sum()
+}
+
+fn check_reply_size(key_count: usize, row_bytes: usize) -> Result<()> {
+    if key_count > 1 && row_bytes > MAX_REPLY_ROW_BYTES {
+        metrics::counter!("waterline_pageserver_divided_reads_total").increment(1);
+        return Err(error!(LimitExceeded, "the rows of {key_count} keys exceed {MAX_REPLY_ROW_BYTES} bytes"));
+    }
+    Ok(())
 }
 
 /// Stops at the first version that is not in memory.

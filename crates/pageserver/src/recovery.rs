@@ -3,7 +3,6 @@
 //!
 //! Replay starts at the newest watermark and does not wait for any of this, so every failure here costs only cold reads.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,12 +14,12 @@ use waterline_protocol::LogFeed;
 use waterline_protocol::log::FeedFilter;
 use waterline_protocol::page::PageRequest;
 use waterline_protocol::transport::Peer;
-use waterline_types::{Lsn, Record, Result, ShardSet, TransactionId, error};
+use waterline_types::{Lsn, Result, ShardSet, error};
 
 use crate::node::Node;
 use crate::replica_copy::{ReplicaCopy, find_replicas};
 use crate::server::Server;
-use crate::store::{LayerWriter, Lineage, ReplayPosition, SavedStore};
+use crate::store::{Lineage, RecordApplier, ReplayPosition, SavedStore};
 
 /// The feed retries without limit while no log node has the records.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
@@ -68,8 +67,9 @@ pub async fn recover_rows(
     let copies = find_replicas(server, peers, shards.subtract(&recovered_shards)).await;
     finish_shards(copies.iter().fold(shards, |shards, copy| shards.subtract(&copy.summary.shards)));
     let copy_rows = async |copy: &ReplicaCopy<'_>| {
-        if let Err(error) = copy.copy_all_rows().await {
-            tracing::warn!(%error, "cannot copy all rows of another replica");
+        match copy.copy_all_rows().await {
+            Ok(()) => tracing::info!(shard_count = copy.summary.shards.len(), "copied the rows of another replica"),
+            Err(error) => tracing::warn!(%error, "cannot copy all rows of another replica"),
         }
         finish_shards(copy.summary.shards);
     };
@@ -125,46 +125,16 @@ async fn replay_missing_commits(node: &Node, saved: &SavedStore, shards: ShardSe
         Ok(())
     };
     let mut feed = LogFeed::new(Arc::clone(&node.log), position.restart_lsn, FeedFilter::Shards(shards));
-    let mut intents = BTreeMap::new();
+    let mut applier = RecordApplier::new(*position, shards);
     while feed.get_position().max(position.lsn) < end_lsn {
         let batch = tokio::time::timeout(FETCH_TIMEOUT, feed.read_batch()).await;
         let batch = batch.map_err(|_| error!(Unavailable, "no log node answered within {FETCH_TIMEOUT:?}"))??;
         block_in_place(|| {
             let mut records = batch.records.iter().take_while(|(lsn, _)| *lsn <= end_lsn);
-            records.try_for_each(|(lsn, record)| apply_record(saved, &mut intents, shards, *lsn, record))?;
+            records.try_for_each(|(lsn, record)| applier.apply_record(store, *lsn, record))?;
             flush_memory_tables()
         })?;
     }
     store.freeze_memory_table();
     block_in_place(flush_memory_tables)
-}
-
-/// `intents` has each undecided transaction's writer and its number of intent records.
-fn apply_record(
-    SavedStore { store, position, .. }: &SavedStore,
-    intents: &mut BTreeMap<TransactionId, (LayerWriter, u32)>,
-    shards: ShardSet,
-    lsn: Lsn,
-    record: &Record,
-) -> Result<()> {
-    match record {
-        Record::Intent(intent) => {
-            if intent.index == 0 {
-                intents.insert(intent.transaction, (store.create_layer_writer()?, 0));
-            }
-            if let Some((writer, intent_count)) = intents.get_mut(&intent.transaction) {
-                writer.push_intent(&intent.writes, &shards)?;
-                *intent_count += 1;
-            }
-        }
-        Record::Commit(commit) => match intents.remove(&commit.transaction) {
-            _ if lsn <= position.lsn => {}
-            _ if commit.intent_count == 0 => store.apply_commits(&[(lsn, &commit.writes)], &shards),
-            Some((writer, count)) if count == commit.intent_count => store.commit_intents(writer, lsn, shards)?,
-            _ => return Err(error!(Internal, "the commit at LSN {lsn} has intents below {}", position.restart_lsn)),
-        },
-        Record::Abort { transaction, .. } => drop(intents.remove(transaction)),
-        _ => {}
-    }
-    Ok(())
 }

@@ -16,7 +16,7 @@ use waterline_types::{
 };
 
 use crate::server::{Locks, Server};
-use crate::store::{LayerWriter, ReplayPosition};
+use crate::store::{ReplayPosition, SplitWriter};
 
 /// Rows are published in steps of about this size, which bounds how long replay blocks reads.
 const STEP_BYTES: usize = 16 * 1024;
@@ -25,7 +25,7 @@ const WATERMARK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The intents of an undecided transaction.
 struct PendingIntents {
     /// An error if the file could not be written.
-    writer: waterline_types::Result<LayerWriter>,
+    writer: waterline_types::Result<SplitWriter>,
     /// The shards that have been fetched since the first intent.
     shards: ShardSet,
 }
@@ -57,7 +57,7 @@ impl Replayer {
     pub fn new(server: Arc<Server>, process: ProcessId, control: ControlState, layout: &Layout) -> Self {
         let layout = if layout.lsn > control.layout.lsn { layout } else { &control.layout };
         let shards = get_assigned_shards(layout, &process);
-        server.store.set_replay_position(ReplayPosition { lsn: control.lsn, restart_lsn: control.get_restart_lsn() });
+        server.store.set_replay_position(ReplayPosition::from_control(&control, control.lsn));
         server.store.freeze_memory_table();
         server.store.serve_shards(&shards, control.lsn);
         server.update_locks(|locks| control.sessions.keys().for_each(|&session| locks.open_session(session)));
@@ -107,8 +107,7 @@ impl Replayer {
             self.server.publish_applied_lsn(batch.through_lsn, |_| {});
         }
         let lsn = batch.through_lsn.max(self.control.lsn);
-        let restart_lsn = if self.control.open_intents.is_empty() { lsn } else { self.control.get_restart_lsn() };
-        self.server.store.set_replay_position(ReplayPosition { lsn, restart_lsn });
+        self.server.store.set_replay_position(ReplayPosition::from_control(&self.control, lsn));
         if self.replayed_shards != self.fetched_shards {
             self.start_new_shards(batch.through_lsn);
         }
@@ -166,7 +165,7 @@ impl Replayer {
 
     fn write_intent(&mut self, intent: &Intent) {
         let pending = self.intents.entry(intent.transaction).or_insert_with(|| PendingIntents {
-            writer: self.server.store.create_layer_writer(),
+            writer: self.server.store.create_split_writer(),
             shards: self.fetched_shards,
         });
         let Ok(writer) = &mut pending.writer else { return };

@@ -1,5 +1,5 @@
 //! Copies the rows below the horizon from another replica: first its cached rows, then one LSN interval after another,
-//! newest first. Each interval becomes a layer and lowers the horizon, so an interrupted copy keeps what it has.
+//! newest first. Each interval is linked by itself and lowers the horizon, so an interrupted copy keeps what it has.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
@@ -14,7 +14,7 @@ use waterline_protocol::transport::Peer;
 use waterline_types::{KeyRange, Lsn, Result, ShardSet, error};
 
 use crate::server::Server;
-use crate::store::{CopiedVersions, Entry, LayerWriter, ScanBounds};
+use crate::store::{CopiedVersions, Entry, ScanBounds, SplitWriter};
 
 const SUMMARY_TIMEOUT: Duration = Duration::from_secs(1);
 /// A request may have to pass over many versions of other shards.
@@ -89,7 +89,7 @@ impl ReplicaCopy<'_> {
         let shards = self.summary.shards;
         let linked_lsn = base_lsn.map_or(self.start_horizon, |_| lsn);
         let mut copied = CopiedVersions { shards, base_lsn, lsn: linked_lsn, limits: Default::default() };
-        let mut writer = store.create_layer_writer()?;
+        let mut writer = store.create_split_writer()?;
         for &table in &self.summary.tables {
             let mut request = CopyVersions {
                 timeline: *timeline,
@@ -109,20 +109,16 @@ impl ReplicaCopy<'_> {
                         .iter()
                         .try_for_each(|Change { key, lsn, row }| writer.push_entry(table, Entry { key, lsn, row }))
                 })?;
-                // Cached rows depend on no other version, so they can be divided among layers.
-                if base_lsn.is_none() && writer.get_byte_count() >= store.get_max_layer_bytes() / 2 {
-                    self.link_layer(std::mem::replace(&mut writer, store.create_layer_writer()?), copied).await?;
-                }
                 match page.versions.get_last().filter(|_| !page.is_complete) {
                     Some(last) => request.after = Some((Bytes::copy_from_slice(last.key), last.lsn)),
                     None => break,
                 }
             }
         }
-        self.link_layer(writer, copied).await
+        self.link_layers(writer, copied).await
     }
 
-    async fn link_layer(&self, writer: LayerWriter, copied: CopiedVersions) -> Result<()> {
+    async fn link_layers(&self, writer: SplitWriter, copied: CopiedVersions) -> Result<()> {
         let history_lsn = copied.limits.history_lsn;
         let wait = async {
             while self.server.get_evictable_lsn() < history_lsn {
@@ -133,7 +129,7 @@ impl ReplicaCopy<'_> {
         result
             .map_err(|_| error!(Unavailable, "LSN {history_lsn} was not applied and tiered within {PAGE_TIMEOUT:?}"))?;
         metrics::counter!("waterline_pageserver_copied_bytes_total").increment(writer.get_byte_count());
-        block_in_place(|| self.server.store.link_copied_layer(writer, copied))
+        block_in_place(|| self.server.store.link_copied_layers(writer, copied))
     }
 }
 

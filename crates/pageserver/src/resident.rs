@@ -138,7 +138,7 @@ impl Residency {
             format!(
                 "resident_tables: {} cannot be kept resident in {} bytes, a quarter of disk_budget",
                 oversized_names.join(", "),
-                self.node.budget.resident_bytes
+                self.server.store.get_max_resident_bytes()
             )
         };
         self.node.problems.lock().residency = (!oversized_names.is_empty()).then(describe_fault);
@@ -154,7 +154,7 @@ impl Residency {
         let mut tables: Vec<_> = view.list_resident_tables().into_iter().collect();
         tables.sort_by_key(|(table, byte_count)| (!self.declared_tables.contains_key(table), *byte_count));
         let shard_count = view.get_served_shards().len().max(1) as u64;
-        let mut free_bytes = self.node.budget.resident_bytes;
+        let mut free_bytes = self.server.store.get_max_resident_bytes();
         for (table, byte_count) in tables {
             if byte_count <= free_bytes {
                 free_bytes -= byte_count;
@@ -168,14 +168,23 @@ impl Residency {
     /// Returns false if the table does not fit the budget. A declared table may use the space of the others.
     async fn make_table_local(&mut self, table: TableId, shards: ShardSet) -> Result<bool> {
         let view = self.server.store.get_view();
-        if view.get_horizon(&shards)? == Lsn::ZERO || view.get_resident_lsn(table, &shards).is_some() {
+        let is_declared = self.declared_tables.contains_key(&table);
+        if shards.is_empty() || view.get_resident_lsn(table, &shards).is_some() {
             return Ok(true);
         }
-        let is_declared = self.declared_tables.contains_key(&table);
+        if !is_declared && view.get_horizon(&shards)? == Lsn::ZERO {
+            return Ok(true);
+        }
+        if view.get_min_base_lsn(&shards)? == Lsn::ZERO {
+            // The table is empty at LSN 0. The first eviction then builds its copy from the layers, so no read is cold.
+            let store = &self.server.store;
+            store.add_resident_table(table, store.create_layer_writer()?, Lsn::ZERO, shards)?;
+            return Ok(true);
+        }
         let mut other_tables = view.list_resident_tables();
         drop(view);
         other_tables.retain(|other, _| *other != table && (!is_declared || self.declared_tables.contains_key(other)));
-        let max_bytes = self.node.budget.resident_bytes.saturating_sub(other_tables.values().sum());
+        let max_bytes = self.server.store.get_max_resident_bytes().saturating_sub(other_tables.values().sum());
         let files = self.server.cold.column_store.view_at(self.server.get_evictable_lsn()).await?;
         let data_bytes = files.get_table_files(table).map_or(0, |files| files.get_data_bytes());
         let shard_count = shards.len() as u64;

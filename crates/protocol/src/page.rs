@@ -35,6 +35,9 @@ define_service! {
 
 pub type ShardEpochs = SmallVec<[(ShardId, Epoch); 4]>;
 
+/// A [`Read`] or [`Lock`] of several keys whose rows exceed this size fails with `LimitExceeded`. The client divides it.
+pub const MAX_REPLY_ROW_BYTES: usize = 16 * 1024 * 1024;
+
 /// Returns each key's live version at `lsn`, from either tier. May fail with `BelowHorizon` if `lsn` is below the
 /// eviction horizon.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use tempfile::TempDir;
 use waterline_pageserver::get_required_lsn;
 use waterline_pageserver::locks::{Completion, LockLimits, LockTable};
 use waterline_protocol::Role;
@@ -12,6 +13,7 @@ use waterline_protocol::page::{LockReply, LockTarget, PageRequest};
 use waterline_protocol::transport::Responder;
 use waterline_types::{ControlState, Lsn, ProcessId, Record, RowVersion, SessionId, ShardId};
 
+use super::row_store::RowStore;
 use crate::message::Request;
 use crate::model::{Account, Accounts, Replica};
 use crate::world::{Host, Inbox};
@@ -23,9 +25,11 @@ struct PageServer {
     locks: LockTable<Responder<LockReply>>,
     /// These wait for replay, until the next heartbeat at most.
     deferred_requests: Vec<PageRequest>,
+    /// `None` until a manifest is loaded, and in a run with a planted fault.
+    row_store: Option<RowStore>,
 }
 
-pub fn start_page_server(host: Host, mut inbox: Inbox) {
+pub fn start_page_server(host: Host, mut inbox: Inbox, layer_directory: Rc<TempDir>) {
     let server = Rc::new(RefCell::new(PageServer::new(&host, ControlState::default(), Accounts::new())));
     let (heartbeat_host, heartbeat_server) = (host.clone(), server.clone());
     host.spawn_task(async move {
@@ -38,7 +42,7 @@ pub fn start_page_server(host: Host, mut inbox: Inbox) {
             heartbeat_server.borrow_mut().deferred_requests.clear();
         }
     });
-    host.spawn_task(replay_log(host.clone(), server.clone()));
+    host.spawn_task(replay_log(host.clone(), server.clone(), layer_directory));
     host.clone().spawn_task(async move {
         while let Some((request, responder)) = inbox.next().await {
             let Request::Connect(stream) = request else { unreachable!("only clients call a page server") };
@@ -49,10 +53,16 @@ pub fn start_page_server(host: Host, mut inbox: Inbox) {
 }
 
 /// Starts from the manifest, and again whenever the log was truncated.
-async fn replay_log(host: Host, server: Rc<RefCell<PageServer>>) {
+async fn replay_log(host: Host, server: Rc<RefCell<PageServer>>, layer_directory: Rc<TempDir>) {
     loop {
         let (manifest, accounts) = host.load_manifest().await;
         server.replace(PageServer::new(&host, ControlState::clone(&manifest.control), accounts));
+        // Its file I/O would double the time of the search for a planted fault.
+        if host.world.planted_fault.is_none() {
+            let directory = layer_directory.path().join(&*host.name);
+            let row_store = RowStore::open(&directory, &manifest.control, &mut host.world.model.borrow_mut());
+            server.borrow_mut().row_store = Some(row_store.expect("the saved layers can be recovered"));
+        }
         let mut after = manifest.get_restart_lsn();
         while let Some(records) = host.fetch_records(after).await {
             for (lsn, record) in records {
@@ -77,12 +87,16 @@ impl PageServer {
             process: host.draw_process_id(),
             replica: Replica::new(control, accounts),
             locks,
+            row_store: None,
         }
     }
 
     fn apply_record(&mut self, lsn: Lsn, record: &Record) {
         let is_tiered = lsn <= self.replica.control.lsn;
         self.replica.apply_record(lsn, record);
+        if let Some(row_store) = &mut self.row_store {
+            row_store.apply_record(lsn, record, &self.replica.control).expect("the row store applies every record");
+        }
         match record {
             _ if is_tiered => {}
             Record::Commit(commit) => self.locks.apply_outcome(commit.transaction),
@@ -109,6 +123,9 @@ impl PageServer {
             // The model has checked that its history equals the log that this server applied.
             PageRequest::Read(read, responder) => {
                 let model = self.host.world.model.borrow();
+                read.keys
+                    .iter()
+                    .for_each(|key| self.check_stored_row(key, read.lsn, model.get_account_at(key, read.lsn)));
                 let accounts = read.keys.iter().map(|key| model.get_account_at(key, read.lsn));
                 responder
                     .send(Ok(accounts.map(|account| account.map(|account| build_version(account, true))).collect()));
@@ -128,11 +145,20 @@ impl PageServer {
         self.answer_waiters();
     }
 
+    fn check_stored_row(&self, key: &Bytes, lsn: Lsn, expected: Option<&Account>) {
+        if let Some(row_store) = &self.row_store {
+            row_store.check_row(key, lsn, expected);
+        }
+    }
+
     fn answer_waiters(&mut self) {
         self.locks.take_completions().into_iter().for_each(|completion| self.answer_request(completion));
     }
 
     fn answer_request(&self, Completion { token, request, result }: Completion<Responder<LockReply>>) {
+        for LockTarget { key, .. } in &request.targets {
+            self.check_stored_row(key, self.replica.control.lsn, self.replica.accounts.get(key));
+        }
         let read_target =
             |target: &LockTarget| Some(build_version(self.replica.accounts.get(&target.key)?, target.returns_row));
         token.send(result.map(|grant| LockReply {

@@ -81,6 +81,31 @@ impl<'a> LockCall<'a> {
     }
 
     async fn send_requests(&self, targets: &[LockTarget], wait_policy: WaitPolicy) -> Result<Grant> {
+        match self.call_owners(targets, wait_policy).await {
+            Err(error) if error.kind == ErrorKind::LimitExceeded && targets.len() > 1 => {
+                Box::pin(self.lock_wide_rows(targets, wait_policy)).await
+            }
+            result => result,
+        }
+    }
+
+    /// Takes the locks without the rows, which do not fit one reply, and then requests each half again for its rows.
+    async fn lock_wide_rows(&self, targets: &[LockTarget], wait_policy: WaitPolicy) -> Result<Grant> {
+        let call = LockCall { accepts_hand_over: false, ..*self };
+        let keys: Vec<_> = targets.iter().map(|target| LockTarget { returns_row: false, ..target.clone() }).collect();
+        // Its epochs are the oldest, so a later change of owner fails the transaction.
+        let mut merged = call.call_owners(&keys, wait_policy).await?;
+        merged.versions.clear();
+        for half in targets.chunks(targets.len().div_ceil(2)) {
+            let grant = call.send_requests(half, wait_policy).await?;
+            merged.applied_lsn = merged.applied_lsn.max(grant.applied_lsn);
+            merged.versions.extend(grant.versions);
+            merged.reservations.extend(grant.reservations);
+        }
+        Ok(merged)
+    }
+
+    async fn call_owners(&self, targets: &[LockTarget], wait_policy: WaitPolicy) -> Result<Grant> {
         let router = &*self.client.0.router;
         let mut merged = Grant { versions: vec![None; targets.len()], min_applied_lsn: Lsn::MAX, ..Grant::default() };
         if targets.is_empty() {

@@ -45,6 +45,13 @@ impl Client {
                 self.get_column_store().advance_to(lsn).await?;
                 self.get_column_store().view_at(lsn).await?.get_rows(table, keys).await
             }
+            Err(error) if error.kind == ErrorKind::LimitExceeded && keys.len() > 1 => {
+                versions.clear();
+                for half in keys.chunks(keys.len().div_ceil(2)) {
+                    versions.extend(Box::pin(self.fetch_rows(table, half, lsn)).await?);
+                }
+                Ok(versions)
+            }
             result => result.map(|()| versions),
         }
     }

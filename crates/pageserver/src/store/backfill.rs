@@ -11,7 +11,7 @@ use waterline_types::{Lsn, Result, ShardId, ShardSet, error};
 
 use super::stacked_layer::StackedLayer;
 use super::view::ResidentTable;
-use super::{Entry, KeyHash, KeyRead, LayerWriter, ScanBounds, Store, View};
+use super::{Entry, KeyHash, KeyRead, ScanBounds, SplitWriter, Store, View};
 
 /// What a layer that was copied from a replica holds.
 #[derive(Clone, Copy, Debug)]
@@ -42,9 +42,8 @@ impl Store {
                 layer.visibility.shards = layer.visibility.shards.intersect(&shards);
                 layer
             };
-            for layer in older_view.layers.iter().map(restrict_layer) {
-                view.link_older_layer(view.layers.len(), layer);
-            }
+            view.insert_layers(view.layers.len(), older_view.layers.iter().map(restrict_layer));
+            view.backfill_count += 1;
             for (&table, resident) in older_view.resident_tables.iter().filter(|(_, old)| old.lsn >= view.purged_lsn) {
                 let layer = restrict_layer(&resident.layer);
                 view.resident_tables.entry(table).or_insert(ResidentTable { layer, lsn: resident.lsn });
@@ -55,12 +54,10 @@ impl Store {
         })
     }
 
-    /// Links the layer of `writer`. Fails if an eviction, a purge or a change of shards has made it unusable.
-    pub fn link_copied_layer(&self, writer: LayerWriter, versions: CopiedVersions) -> Result<()> {
+    /// Links the layers of `writer`. Fails if an eviction, a purge or a change of shards has made them unusable.
+    pub fn link_copied_layers(&self, writer: SplitWriter, versions: CopiedVersions) -> Result<()> {
         let CopiedVersions { shards, base_lsn, lsn, limits } = versions;
-        let mut layer = writer.finish_layer(Lsn::ZERO)?;
-        // Evicting the layer must restore the horizon, even if the replica had purged its last versions.
-        layer.descriptor.max_lsn = base_lsn.map_or(layer.descriptor.max_lsn, |_| lsn);
+        let layers = writer.finish_layers(Lsn::ZERO)?;
         self.update_view(|view| {
             let horizon = view.get_horizon(&shards)?.max(view.locally_purged_lsn);
             if horizon > lsn {
@@ -72,16 +69,15 @@ impl Store {
                 !other.visibility.shards.intersect(&shards).is_empty() || other.get_max_lsn() > lsn
             };
             let index = view.layers.iter().rposition(is_newer).map_or(0, |index| index + 1);
-            if !layer.tables.is_empty() {
-                view.link_older_layer(index, StackedLayer::from_file(layer, shards));
-            }
+            view.insert_layers(index, layers.into_iter().map(|layer| StackedLayer::from_file(layer, shards)));
+            view.backfill_count += 1;
             shards.iter().for_each(|shard| view.lower_horizon(shard, base_lsn.unwrap_or(Lsn::MAX)));
             Ok(())
         })
     }
 
-    /// Fails if linking the layer of `writer` would cause an eviction.
-    pub fn check_backfill_space(&self, writer: &LayerWriter) -> Result<()> {
+    /// Fails if linking the layers of `writer` would cause an eviction.
+    pub fn check_backfill_space(&self, writer: &SplitWriter) -> Result<()> {
         let eviction_bytes = self.options.eviction_bytes;
         if self.get_usage(Lsn::MAX).linked_bytes + writer.get_byte_count() > eviction_bytes {
             return Err(error!(DiskFull, "the layers have reached the eviction threshold of {eviction_bytes} bytes"));
@@ -103,15 +99,6 @@ impl View {
 
     fn select_linkable_shards(&self, shards: ShardSet, lsn: Lsn) -> ShardSet {
         shards.iter().filter(|shard| self.horizons[shard.to_index()].max(self.purged_lsn) <= lsn).collect()
-    }
-
-    fn link_older_layer(&mut self, index: usize, layer: StackedLayer) {
-        if layer.visibility.shards.is_empty() {
-            return;
-        }
-        layer.list_tables().into_iter().for_each(|table| self.deleted_ranges.clear_table(table));
-        self.layers.insert(index, layer);
-        self.backfill_count += 1;
     }
 
     fn lower_horizon(&mut self, shard: ShardId, lsn: Lsn) {

@@ -92,12 +92,27 @@ impl Cursor {
 
 /// Cursors sorted so that the last one has the next version. Layers often supply long runs of keys, which makes
 /// insertion from the end cheaper than a heap.
-struct CursorQueue {
+struct CursorQueue<'a, F> {
     cursors: Vec<Cursor>,
+    /// In the same order, by their first keys.
+    unopened_sources: Vec<(&'a [u8], F)>,
     direction: Direction,
 }
 
-impl CursorQueue {
+impl<F: FnOnce() -> Result<Option<Cursor>>> CursorQueue<'_, F> {
+    #[inline]
+    fn open_reached_sources(&mut self) -> Result<()> {
+        while let Some((_, open_cursor)) = self.unopened_sources.pop_if(|(first_key, _)| {
+            self.cursors.last().is_none_or(|next| self.direction.compare_keys(first_key, next.get_entry().key).is_le())
+        }) {
+            if let Some(cursor) = open_cursor()? {
+                self.cursors.push(cursor);
+                self.restore_order();
+            }
+        }
+        Ok(())
+    }
+
     fn restore_order(&mut self) {
         for index in (1..self.cursors.len()).rev() {
             let (entry, other) = (self.cursors[index].get_entry(), self.cursors[index - 1].get_entry());
@@ -114,22 +129,22 @@ impl CursorQueue {
         } else {
             self.cursors.pop();
         }
-        Ok(())
+        self.open_reached_sources()
     }
 }
 
 /// Calls `visit` with each version that `bounds` selects, in scan order, until it breaks. A version that several
 /// layers hold is visited once.
+///
+/// A source is its first key in scan order and a function that opens it, which is called only if the scan reaches that key.
 pub fn merge_cursors(
-    cursors: Vec<Cursor>,
+    mut sources: Vec<(&[u8], impl FnOnce() -> Result<Option<Cursor>>)>,
     bounds: &ScanBounds,
     mut visit: impl FnMut(Entry<'_>) -> Result<ControlFlow<()>>,
 ) -> Result<ControlFlow<()>> {
-    let mut queue = CursorQueue { cursors: Vec::with_capacity(cursors.len()), direction: bounds.direction };
-    for cursor in cursors {
-        queue.cursors.push(cursor);
-        queue.restore_order();
-    }
+    sources.sort_unstable_by(|(left, _), (right, _)| bounds.direction.compare_keys(right, left));
+    let mut queue = CursorQueue { cursors: Vec::new(), unopened_sources: sources, direction: bounds.direction };
+    queue.open_reached_sources()?;
     let Some(cursor) = queue.cursors.last() else { return Ok(ControlFlow::Continue(())) };
     // A version is visited once its successor is known, because a backward scan meets a key's newest version last.
     let (mut pending_page, mut pending_index) = (Arc::clone(&cursor.page), cursor.entry_index);

@@ -25,8 +25,6 @@ const MEMORY_INDEX_PERCENT: u64 = 80;
 const LARGE_LAYER_INDEX_PERCENT: u64 = 60;
 /// A layer is large once its blocks in memory take this share of the index budget.
 const LARGE_LAYER_PERCENT: u64 = 3;
-/// Decoding a larger page, which has a wide row, would delay the other requests of the thread.
-const MAX_NON_BLOCKING_READ_BYTES: usize = 256 * 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskAccess {
@@ -206,8 +204,7 @@ impl LayerFile {
             self.file
                 .read_exact_at(&mut bytes, offset)
                 .map_err(|error| describe_io_error(error, "read", &self.path))?;
-        } else if length > MAX_NON_BLOCKING_READ_BYTES
-            || preadv2(&self.file, &mut [IoSliceMut::new(&mut bytes)], offset, ReadWriteFlags::NOWAIT) != Ok(length)
+        } else if preadv2(&self.file, &mut [IoSliceMut::new(&mut bytes)], offset, ReadWriteFlags::NOWAIT) != Ok(length)
         {
             // A real error occurs again in the blocking read that follows.
             return Err(Error::new(ErrorKind::Unavailable, "the read would block"));

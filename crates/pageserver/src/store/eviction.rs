@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use waterline_types::{Lsn, Result, ShardSet, TableId};
+use waterline_types::{Lsn, Result, ShardSet, TableId, error};
 
 use super::stacked_layer::StackedLayer;
 use super::view::{ResidentTable, View};
@@ -95,6 +95,11 @@ impl Store {
         true
     }
 
+    /// Returns the disk space for all resident tables.
+    pub fn get_max_resident_bytes(&self) -> u64 {
+        self.disk.budget_bytes / 4
+    }
+
     /// Moves the resident tables that are below `min_lsn` up to `lsn`, so that they no longer need the layers below.
     pub(super) fn refresh_resident_tables(&self, view: &View, min_lsn: Lsn, lsn: Lsn) {
         for (&table, resident) in view.resident_tables.iter().filter(|(_, table)| table.lsn < min_lsn) {
@@ -121,8 +126,12 @@ impl Store {
         if view.scan_stack(&changes, false, |_| Ok(ControlFlow::Break(())))?.is_continue() {
             return Ok(resident.layer.clone());
         }
+        let max_bytes = self.get_max_resident_bytes();
         let mut writer = self.create_layer_writer()?;
         let _ = view.scan_stack(&bounds, true, |entry| {
+            if writer.get_byte_count() > max_bytes {
+                return Err(error!(DiskFull, "its copy exceeds {max_bytes} bytes"));
+            }
             entry.row.map_or(Ok(()), |_| writer.push_entry(table, entry)).map(ControlFlow::Continue)
         })?;
         Ok(StackedLayer::from_file(writer.finish_layer(Lsn::ZERO)?, bounds.shards))

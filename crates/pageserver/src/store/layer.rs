@@ -19,6 +19,8 @@ use super::{KeyRead, Probe, Version};
 
 /// The magic number and the format version.
 pub const FILE_HEADER: &[u8] = b"WLLAYER\x02";
+/// Decoding a larger page, which has a wide row, would delay the other requests of the thread.
+const MAX_NON_BLOCKING_PAGE_BYTES: u32 = 256 * 1024;
 
 /// What a checkpoint records of a layer file.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -123,6 +125,9 @@ impl Layer {
     }
 
     fn get_page(&self, handle: &PageHandle, should_cache: bool, access: DiskAccess) -> Result<Arc<Page>> {
+        if access == DiskAccess::NonBlocking && handle.uncompressed_length > MAX_NON_BLOCKING_PAGE_BYTES {
+            return Err(error!(Unavailable, "the read would decode a page of {} bytes", handle.uncompressed_length));
+        }
         let decode = |stored: &[u8]| {
             let bytes = lz4_flex::block::decompress(stored, handle.uncompressed_length as usize).map_err(|error| {
                 let (path, offset) = (self.file.path.display(), handle.extent.offset);

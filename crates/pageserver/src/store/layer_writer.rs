@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use waterline_types::{Lsn, Result, ShardSet, TableId, WriteBatch, error};
+use waterline_types::{Lsn, Result, TableId, error};
 
 use super::disk::{Disk, LayerFile, PAGE_BYTES};
 use super::filter::{Filter, KeyHash};
@@ -64,6 +64,10 @@ impl LayerWriter {
             self.table = Some(table);
             self.index.min_key = entry.key.to_vec();
         }
+        // A wide row gets a page of its own, so that reads of its neighbours do not decode it.
+        if entry.row.is_some_and(|row| row.len() >= PAGE_BYTES) && !self.page_bytes.is_empty() {
+            self.finish_page()?;
+        }
         if key_order.is_lt() || self.key_hashes.is_empty() {
             self.key_hashes.push(KeyHash::new(table, entry.key));
             self.last_key.clear();
@@ -82,12 +86,8 @@ impl LayerWriter {
         Ok(())
     }
 
-    /// Adds the writes in `shards` of an intent record, with LSN 0.
-    pub fn push_intent(&mut self, writes: &WriteBatch, shards: &ShardSet) -> Result<()> {
-        let mut writes = writes.iter().filter(|write| shards.contains(write.shard));
-        writes.try_for_each(|write| {
-            self.push_entry(write.table, Entry { key: write.key, lsn: Lsn::ZERO, row: write.row })
-        })
+    pub(super) fn ends_before(&self, table: TableId, key: &[u8]) -> bool {
+        (self.table, &self.last_key[..]) < (Some(table), key)
     }
 
     pub fn get_byte_count(&self) -> u64 {

@@ -22,7 +22,9 @@ mod maintenance;
 mod memory_scan;
 mod memory_table;
 mod page;
+mod record_applier;
 mod row_scan;
+mod split_writer;
 mod stacked_layer;
 mod view;
 
@@ -32,7 +34,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use waterline_types::{Lsn, Result, ShardSet, TableId, WriteBatch};
+use waterline_types::{ControlState, Lsn, Result, ShardSet, TableId, WriteBatch};
 
 pub use self::backfill::CopiedVersions;
 use self::checkpoint::CheckpointState;
@@ -47,7 +49,9 @@ pub use self::layer_writer::LayerWriter;
 pub use self::maintenance::HistoryLimit;
 use self::memory_table::MemoryTable;
 pub use self::page::Entry;
+pub use self::record_applier::RecordApplier;
 pub use self::row_scan::RowScanResult;
+pub use self::split_writer::SplitWriter;
 use self::stacked_layer::{Source, StackedLayer};
 use self::view::ResidentTable;
 pub use self::view::{Lookup, RowCacheWriter, View};
@@ -79,6 +83,13 @@ pub struct ReplayPosition {
     pub lsn: Lsn,
     /// At most `lsn`, and below the intents of every transaction that is undecided at `lsn`.
     pub restart_lsn: Lsn,
+}
+
+impl ReplayPosition {
+    /// `control` is the state at `lsn`, although a filtered feed may have left its own position lower.
+    pub fn from_control(control: &ControlState, lsn: Lsn) -> Self {
+        Self { lsn, restart_lsn: if control.open_intents.is_empty() { lsn } else { control.get_restart_lsn() } }
+    }
 }
 
 /// A version of a key. `row` is `None` for a deletion.
@@ -159,12 +170,11 @@ impl Store {
 
     /// Links the intents of a transaction, which were written with LSN 0, at the LSN of its commit.
     /// Only the versions in `shards` become visible.
-    pub fn commit_intents(&self, writer: LayerWriter, commit_lsn: Lsn, shards: ShardSet) -> Result<()> {
-        let layer = StackedLayer::from_file(writer.finish_layer(commit_lsn)?, shards);
+    pub fn commit_intents(&self, writer: SplitWriter, commit_lsn: Lsn, shards: ShardSet) -> Result<()> {
+        let layers = writer.finish_layers(commit_lsn)?;
         self.update_view(|view| {
             self.freeze_active(view);
-            layer.list_tables().into_iter().for_each(|table| view.deleted_ranges.clear_table(table));
-            view.layers.insert(0, layer);
+            view.insert_layers(0, layers.into_iter().map(|layer| StackedLayer::from_file(layer, shards)));
         });
         Ok(())
     }

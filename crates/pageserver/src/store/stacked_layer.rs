@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
-use waterline_types::{Lsn, Result, ShardSet, TableId};
+use waterline_types::{Direction, Lsn, Result, ShardSet, TableId};
 
 use super::cursor::{Cursor, ScanBounds, merge_cursors};
 use super::filter::KeyHash;
@@ -128,6 +128,12 @@ pub fn scan_layers<'a>(
     bounds: &ScanBounds,
     visit: impl FnMut(Entry<'_>) -> Result<ControlFlow<()>>,
 ) -> Result<ControlFlow<()>> {
-    let cursors = layers.into_iter().filter_map(|layer| layer.open_cursor(bounds).transpose());
-    merge_cursors(cursors.collect::<Result<_>>()?, bounds, visit)
+    let describe_layer = |layer: &'a StackedLayer| {
+        let [min_key, max_key] = match &layer.source {
+            Source::Memory(_) => [&bounds.range.start[..], &bounds.range.end[..]],
+            Source::File(file) => file.tables.get(&bounds.table)?.get_key_bounds(),
+        };
+        Some((if bounds.direction == Direction::Forward { min_key } else { max_key }, || layer.open_cursor(bounds)))
+    };
+    merge_cursors(layers.into_iter().filter_map(describe_layer).collect(), bounds, visit)
 }

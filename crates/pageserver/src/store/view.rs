@@ -96,6 +96,15 @@ impl View {
         self.resident_tables.retain(|_, table| table.lsn >= lsn);
     }
 
+    /// Inserts layers whose versions did not pass through the memory table.
+    pub(super) fn insert_layers(&mut self, index: usize, layers: impl Iterator<Item = StackedLayer>) {
+        let has_versions =
+            |layer: &StackedLayer| !layer.visibility.shards.is_empty() && !layer.list_tables().is_empty();
+        let layers: Vec<_> = layers.filter(has_versions).collect();
+        layers.iter().flat_map(StackedLayer::list_tables).for_each(|table| self.deleted_ranges.clear_table(table));
+        self.layers.splice(index..index, layers);
+    }
+
     /// Returns the layers and the copies of resident tables.
     pub(super) fn iter_all_layers(&self) -> impl Iterator<Item = &StackedLayer> {
         self.layers.iter().chain(self.resident_tables.values().map(|table| &table.layer))

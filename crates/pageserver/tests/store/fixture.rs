@@ -87,7 +87,7 @@ impl Fixture {
     pub fn commit_rows(&mut self, rows: BTreeMap<TableKey, Option<Bytes>>, uses_intents: bool) {
         self.lsn = self.lsn.next();
         if uses_intents {
-            let mut writer = self.store.create_layer_writer().unwrap();
+            let mut writer = self.store.create_split_writer().unwrap();
             for ((table, key), row) in &rows {
                 writer.push_entry(*table, Entry { key, lsn: Lsn::ZERO, row: row.as_deref() }).unwrap();
             }
@@ -266,7 +266,7 @@ impl Fixture {
         let horizon = source.get_horizon(&ShardSet::ALL).unwrap();
         let middle_lsn = Lsn(self.random.random_range(horizon.0..=self.watermark.0));
         for (base_lsn, lsn) in [(None, horizon), (Some(middle_lsn), self.watermark), (Some(horizon), middle_lsn)] {
-            let mut writer = self.store.create_layer_writer().unwrap();
+            let mut writer = self.store.create_split_writer().unwrap();
             for table in source.summarize_layers(ShardSet::ALL, self.watermark).tables {
                 let all_keys = ScanBounds::for_table(table, ShardSet::ALL, lsn, base_lsn.unwrap_or(lsn));
                 let push_entry = |entry: Entry<'_>| {
@@ -281,7 +281,7 @@ impl Fixture {
             }
             let lsn = base_lsn.map_or(self.watermark, |_| lsn);
             let versions = CopiedVersions { shards: ShardSet::ALL, base_lsn, lsn, limits: source.get_limits() };
-            self.store.link_copied_layer(writer, versions).unwrap();
+            self.store.link_copied_layers(writer, versions).unwrap();
             (0..20).for_each(|_| self.check_point_read());
         }
         assert_eq!(self.store.get_view().get_max_horizon(), horizon);

@@ -15,10 +15,11 @@ const TABLE: TableId = TableId(0);
 
 /// Writes rows of 128 bytes that do not compress.
 fn write_rows(fixture: &mut Fixture, ids: Range<i64>) {
+    let uses_intents = ids.end - ids.start > 1000;
     let seed = fixture.lsn.0;
     let hash_word = |id: i64, index: u64| xxhash_rust::xxh3::xxh3_64_with_seed(&id.to_le_bytes(), 16 * seed + index);
     let build_row = |id| (0..16).flat_map(|index| hash_word(id, index).to_le_bytes()).collect();
-    fixture.commit_rows(ids.map(|id| ((TABLE, build_key(id)), Some(build_row(id)))).collect(), false);
+    fixture.commit_rows(ids.map(|id| ((TABLE, build_key(id)), Some(build_row(id)))).collect(), uses_intents);
     fixture.watermark = fixture.lsn;
 }
 
@@ -76,7 +77,7 @@ fn rows_stay_local_when_their_index_exceeds_its_memory() {
     const ROW_COUNT: i64 = 400_000;
     let fixture = Fixture::with_index_budget(5, 1 << 30, 600 * 1024);
     let (store, table) = (&fixture.store, TableId(1));
-    let mut writer = store.create_layer_writer().unwrap();
+    let mut writer = store.create_split_writer().unwrap();
     for id in 0..ROW_COUNT {
         writer.push_entry(table, Entry { key: &build_key(2 * id), lsn: Lsn::ZERO, row: Some(&[1; 50]) }).unwrap();
     }
@@ -182,6 +183,36 @@ fn eviction_drops_only_the_excess_while_readers_hold_the_evicted_files() {
     assert!(eviction_count >= 20, "{eviction_count} evictions");
     assert_eq!(count_local_rows(&fixture, 0..HOT_ROW_COUNT), HOT_ROW_COUNT as usize);
     assert_eq!(count_local_rows(&fixture, HOT_ROW_COUNT..2 * HOT_ROW_COUNT), 0);
+}
+
+#[test]
+fn large_transaction_is_evicted_in_parts() {
+    const BUDGET_BYTES: u64 = 4 << 20;
+    let mut fixture = Fixture::new(11, BUDGET_BYTES);
+    write_rows(&mut fixture, 0..22_000);
+    fixture.flush_and_evict();
+    assert!(get_linked_bytes(&fixture) > fixture.options.eviction_bytes - BUDGET_BYTES / 15);
+    assert_eq!(count_local_rows(&fixture, 0..1000), 0);
+    assert_eq!(count_local_rows(&fixture, 6000..22_000), 16_000);
+}
+
+#[test]
+fn ordered_limit_reads_only_the_layers_that_it_reaches() {
+    let mut fixture = Fixture::new(12, 1 << 30);
+    for step in 0..40 {
+        write_rows(&mut fixture, 100 * step..100 * (step + 1));
+        flush_all_rows(&mut fixture);
+    }
+    for (direction, expected_id) in [(Direction::Forward, 0), (Direction::Backward, 3999)] {
+        let bounds = ScanBounds { direction, ..ScanBounds::for_table(TABLE, ShardSet::ALL, fixture.lsn, fixture.lsn) };
+        let result = fixture.store.get_view().scan_versions(&bounds, |entry| {
+            assert_eq!(entry.key, build_key(expected_id));
+            Ok(ControlFlow::Break(()))
+        });
+        assert!(result.unwrap().is_break());
+    }
+    // The first page that a scan reads from a layer is cached, and takes about 9 KiB.
+    assert!(fixture.store.get_usage(Lsn::MAX).page_cache_bytes < 20 * 1024);
 }
 
 #[test]

@@ -18,11 +18,16 @@ pub struct KeyProjection(Vec<(usize, KeyCodec, SortOrder)>);
 impl KeyProjection {
     /// Returns `None` unless the columns of `source` at `positions` have the types of the leading columns of `index`,
     /// which belongs to `target`. Integers of all widths have one encoding.
-    pub unsafe fn new(source: Relation, positions: &[usize], target: Relation, index: &IndexLayout) -> Option<Self> {
-        let get_type = |table: Relation, position: usize| ffi::get_attributes((*table).rd_att)[position].atttypid;
+    pub unsafe fn new(
+        source: pg_sys::TupleDesc,
+        positions: &[usize],
+        target: Relation,
+        index: &IndexLayout,
+    ) -> Option<Self> {
+        let get_type = |descriptor, position: usize| ffi::get_attributes(descriptor)[position].atttypid;
         let columns = positions.iter().enumerate().map(|(column_index, &position)| {
             let column = index.columns.get(column_index)?;
-            let codec = match (get_type(source, position), get_type(target, column.position?)) {
+            let codec = match (get_type(source, position), get_type((*target).rd_att, column.position?)) {
                 (source_type, target_type) if source_type == target_type => column.codec.clone(),
                 (pg_sys::INT4OID, pg_sys::INT8OID) => KeyCodec::Int32,
                 (pg_sys::INT8OID, pg_sys::INT4OID) => KeyCodec::Int64,
@@ -52,9 +57,19 @@ impl KeyProjection {
         buffer: &mut KeyBuilder,
     ) -> Option<Bytes> {
         slot::store_row(slot, codec, row, handle::get_placeholder(0));
+        let datums = Datums::from_slot(slot);
+        self.encode_key(|position| datums.get(position), buffer)
+    }
+
+    /// `get_value` returns the source's column at a position, or `None` if it is null.
+    pub unsafe fn encode_key(
+        &self,
+        get_value: impl Fn(usize) -> Option<pg_sys::Datum>,
+        buffer: &mut KeyBuilder,
+    ) -> Option<Bytes> {
         buffer.clear();
         for (position, codec, order) in &self.0 {
-            codec.encode(Some(Datums::from_slot(slot).get(*position)?), *order, buffer);
+            codec.encode(Some(get_value(*position)?), *order, buffer);
         }
         Some(buffer.to_bytes())
     }

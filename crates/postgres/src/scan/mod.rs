@@ -6,6 +6,7 @@ mod input_lookahead;
 mod lookahead;
 mod probes;
 mod reader;
+mod sorted_rows;
 mod state;
 
 use std::rc::Rc;

@@ -1,6 +1,6 @@
 //! Reads the inner rows of a nested loop for many outer rows at once, instead of waiting for each probe.
 //!
-//! The keys of later probes are predicted from the rows that the outer scan has buffered. Nothing is evaluated ahead of
+//! The keys of later probes are predicted from the rows that the outer scan or sort has buffered. Nothing is evaluated ahead of
 //! the executor, and a probe is answered only by a read of exactly its own key, so a wrong prediction costs only time.
 
 use std::rc::Rc;
@@ -13,7 +13,7 @@ use waterline_types::key::skip_components;
 use waterline_types::{KeyBuilder, KeyRange};
 
 use super::reader::FetchedRow;
-use super::{KeySet, RowReader};
+use super::{KeySet, RowReader, sorted_rows};
 use crate::codec::RowCodec;
 use crate::index::{IndexLayout, KeyProjection};
 use crate::{ffi, index, relation, slot, table};
@@ -37,7 +37,8 @@ pub enum Probes {
 
 pub struct PredictedProbes {
     outer_node: *mut pg_sys::ScanState,
-    outer_codec: Rc<RowCodec>,
+    /// `None` if the outer node is a sort.
+    outer_codec: Option<Rc<RowCodec>>,
     projection: KeyProjection,
     /// By key prefix: all its rows, and whether a probe has asked for them.
     results: HashMap<Bytes, (Vec<FetchedRow>, bool)>,
@@ -45,12 +46,12 @@ pub struct PredictedProbes {
     probe_count: usize,
 }
 
-/// Follows an output column of `node` down the outer sides of joins to the scan that reads it.
+/// Follows an output column of `node` down the outer sides of joins to the scan or sort that returns it.
 unsafe fn trace_column(node: *mut PlanState, number: i16) -> Option<(*mut pg_sys::ScanState, *mut Var)> {
     let entry = ffi::iter_pointers::<pg_sys::TargetEntry>((*(*node).plan).targetlist).nth(number as usize - 1)?;
     let column = cast_node::<Var>((*entry).expr.cast(), NodeTag::T_Var).filter(|&column| (*column).varattno > 0)?;
     match (*node).type_ {
-        NodeTag::T_SeqScanState | NodeTag::T_IndexScanState => Some((node.cast(), column)),
+        NodeTag::T_SeqScanState | NodeTag::T_IndexScanState | NodeTag::T_SortState => Some((node.cast(), column)),
         NodeTag::T_SubqueryScanState => {
             trace_column((*node.cast::<pg_sys::SubqueryScanState>()).subplan, (*column).varattno)
         }
@@ -91,10 +92,12 @@ impl PredictedProbes {
             (*outer_node.get_or_insert(node) == node).then_some(())?;
             positions.push((*column).varattno as usize - 1);
         }
-        let outer_node = outer_node.filter(|&node| relation::is_stored((*node).ss_currentRelation))?;
-        let outer_table = (*outer_node).ss_currentRelation;
-        let projection = KeyProjection::new(outer_table, &positions, (*inner).ss_currentRelation, index)?;
-        let outer_codec = projection.get_row_codec(outer_table);
+        let outer_node = outer_node?;
+        let outer_table = ((*outer_node).ps.type_ != NodeTag::T_SortState).then_some((*outer_node).ss_currentRelation);
+        outer_table.is_none_or(|table| relation::is_stored(table)).then_some(())?;
+        let descriptor = outer_table.map_or((*outer_node).ps.ps_ResultTupleDesc, |table| (*table).rd_att);
+        let projection = KeyProjection::new(descriptor, &positions, (*inner).ss_currentRelation, index)?;
+        let outer_codec = outer_table.map(|table| projection.get_row_codec(table));
         Some(Self { outer_node, outer_codec, projection, results: HashMap::default(), snapshot: None, probe_count: 0 })
     }
 
@@ -107,16 +110,23 @@ impl PredictedProbes {
             count if 4 * used_count >= self.results.len() => (2 * count).min(MAX_PROBE_COUNT),
             count => (count / 2).max(MIN_PROBE_COUNT),
         };
-        let outer_scan = match (*self.outer_node).ps.type_ {
-            NodeTag::T_SeqScanState => table::get_slot_scan((*self.outer_node).ss_currentScanDesc),
-            _ => index::get_slot_scan((*self.outer_node.cast::<pg_sys::IndexScanState>()).iss_ScanDesc),
-        };
-        let (mut prefixes, mut key) = (vec![prefix.clone()], KeyBuilder::new());
-        if let Some(pass) = outer_scan.and_then(|scan| scan.pass.as_ref()) {
-            slot::with_slot((*self.outer_node).ss_currentRelation, |slot| {
-                pass.reader.visit_buffered_rows(self.probe_count, |row| {
-                    prefixes.extend(self.projection.build_key(slot, &self.outer_codec, row, &mut key));
+        let mut prefixes = vec![prefix.clone()];
+        let mut key = KeyBuilder::new();
+        if let Some(codec) = &self.outer_codec {
+            let outer_scan = match (*self.outer_node).ps.type_ {
+                NodeTag::T_SeqScanState => table::get_slot_scan((*self.outer_node).ss_currentScanDesc),
+                _ => index::get_slot_scan((*self.outer_node.cast::<pg_sys::IndexScanState>()).iss_ScanDesc),
+            };
+            if let Some(pass) = outer_scan.and_then(|scan| scan.pass.as_ref()) {
+                slot::with_slot((*self.outer_node).ss_currentRelation, |slot| {
+                    pass.reader.visit_buffered_rows(self.probe_count, |row| {
+                        prefixes.extend(self.projection.build_key(slot, codec, row, &mut key));
+                    });
                 });
+            }
+        } else {
+            sorted_rows::visit_next_rows(&*self.outer_node.cast(), self.probe_count, |get_value| {
+                prefixes.extend(self.projection.encode_key(get_value, &mut key));
             });
         }
         prefixes.sort_unstable();

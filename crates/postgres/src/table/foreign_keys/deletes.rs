@@ -105,7 +105,11 @@ unsafe fn find_child_index(trigger: &TriggerData) -> Option<(TableId, Rc<IndexLa
         let columns = index.columns.get(..pairs.len()).filter(|_| is_range && index.is_complete)?;
         let sources = columns.iter().map(|column| Some(pairs.iter().find(|pair| Some(pair.0) == column.position)?.1));
         let sources: Vec<_> = sources.collect::<Option<_>>()?;
-        Some((layout.id, index.clone(), KeyProjection::new(trigger.tg_relation, &sources, child.as_ptr(), index)?))
+        Some((
+            layout.id,
+            index.clone(),
+            KeyProjection::new((*trigger.tg_relation).rd_att, &sources, child.as_ptr(), index)?,
+        ))
     })
 }
 

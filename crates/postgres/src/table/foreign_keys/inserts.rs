@@ -140,7 +140,7 @@ impl Reference {
         let pairs = read_column_pairs(definition.tgconstraint);
         let find_position = |column: &KeyColumn| Some(pairs.iter().find(|pair| Some(pair.1) == column.position)?.0);
         let positions: Vec<_> = primary_key.columns.iter().map(find_position).collect::<Option<_>>()?;
-        let projection = KeyProjection::new(trigger.tg_relation, &positions, parent.as_ptr(), primary_key)?;
+        let projection = KeyProjection::new((*trigger.tg_relation).rd_att, &positions, parent.as_ptr(), primary_key)?;
         Some(Self { parent_table: layout.id, projection })
     }
 
