@@ -17,6 +17,7 @@ pub(crate) enum FastPath {
     Intent,
     LockBatch,
     ParallelScan,
+    Prefetch,
     RangeBatch,
     ReadWithPosition,
     ReservationRevocation,
@@ -25,7 +26,7 @@ pub(crate) enum FastPath {
 }
 
 /// In the order of the variants.
-const LABELS: [&str; 14] = [
+const LABELS: [&str; 15] = [
     "background_checks",
     "background_locks",
     "cached_read_commit",
@@ -35,6 +36,7 @@ const LABELS: [&str; 14] = [
     "intent",
     "lock_batch",
     "parallel_scan",
+    "prefetch",
     "range_batch",
     "read_with_position",
     "reservation_revocation",

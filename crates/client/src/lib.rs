@@ -19,10 +19,19 @@ pub use channel::Channel;
 pub use cluster::{Client, SnapshotGuard};
 pub use request::{Storage, WaitPolicy};
 pub use row_batch::{CommandId, Origin, Row, RowBatch, RowRef};
-pub use row_cache::RowCache;
+pub use row_cache::{CachedRowState, RowCache};
 pub use transaction::{
     MAX_PENDING_CHECK_COUNT, PrefetchedRange, Savepoint, Scan, ScanOptions, Snapshot, Transaction, Violation,
 };
 pub use waterline_columnar::{ColumnRange, Scalar};
 pub use waterline_protocol::log::ReadPosition;
 pub use waterline_protocol::page::{LockMode, Participant, SERIALIZATION_MESSAGE, TraceVersions, WaitEdge};
+
+/// Returns the primary message and the detail for a PostgreSQL client. Clients match two messages, so their causes are
+/// details.
+pub fn split_error_message(error: &waterline_types::Error) -> (&str, Option<&str>) {
+    match error.message.split_once(": ") {
+        Some((message @ ("deadlock detected" | SERIALIZATION_MESSAGE), cause)) => (message, Some(cause)),
+        _ => (&error.message, None),
+    }
+}

@@ -1,7 +1,13 @@
 //! The compute node: a supervised stock PostgreSQL with the Waterline extension, and the gateway of its backends.
 
+mod admission;
 pub mod frontend;
+mod pool;
 mod postgres;
+mod prefetch;
+mod row_queues;
+mod scheduler;
+mod session;
 
 use std::os::unix::net::UnixListener;
 use std::sync::Arc;
@@ -57,7 +63,8 @@ fn start_gateway(
     listener: UnixListener,
 ) -> anyhow::Result<oneshot::Receiver<waterline_types::Result<()>>> {
     let (context, (sender, receiver)) = (context.clone(), oneshot::channel());
-    let on_connect = move |client| frontend.serve_sessions(client, frontend::serve_dedicated_session);
+    let scheduler_context = context.clone();
+    let on_connect = move |gateway| scheduler::Scheduler::start(&scheduler_context, frontend, gateway);
     std::thread::Builder::new()
         .name("gateway".into())
         .spawn(move || sender.send(waterline_client::gateway::run(&context, listener, on_connect)))?;

@@ -80,13 +80,8 @@ pub fn raise_error(error: Error) -> ! {
         // PostgreSQL knows whether the cause was a cancel request, a timeout or a shutdown.
         pgrx::check_for_interrupts!();
     }
-    // Clients match these two messages, so the cause goes in the detail.
-    match error.message.split_once(": ") {
-        Some((message @ ("deadlock detected" | waterline_client::SERIALIZATION_MESSAGE), cause)) => {
-            Report::new(error.kind.get_sqlstate(), message).with_detail(cause).raise()
-        }
-        _ => Report::new(error.kind.get_sqlstate(), &error.message).raise(),
-    }
+    let (message, detail) = waterline_client::split_error_message(&error);
+    Report { detail: detail.map(to_c_string), ..Report::new(error.kind.get_sqlstate(), message) }.raise()
 }
 
 /// Raises 0A000 with the message "`feature` is not supported by Waterline".

@@ -20,6 +20,7 @@ mod local;
 mod lock_releases;
 mod parallel;
 mod planner;
+mod pool;
 mod relation;
 mod scan;
 mod sequence;
@@ -58,5 +59,6 @@ pub unsafe extern "C-unwind" fn _PG_init() {
     ddl::initialize();
     sequence::initialize();
     waits::initialize();
+    pool::install_hooks();
     sessions::initialize();
 }

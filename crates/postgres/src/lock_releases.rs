@@ -9,6 +9,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use pgrx::pg_sys;
+use waterline_client::gateway::get_monotonic_ns;
 
 static RELEASE_TIME_NS: OnceLock<&AtomicU64> = OnceLock::new();
 
@@ -25,25 +26,19 @@ fn get_shared_time() -> &'static AtomicU64 {
     RELEASE_TIME_NS.get().expect("the postmaster has mapped the release time")
 }
 
-/// Returns `CLOCK_MONOTONIC` in nanoseconds, which all processes of a machine share.
-#[inline]
-pub fn get_monotonic_ns() -> u64 {
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: `time` is writable.
-    unsafe { libc::clock_gettime(libc::CLOCK_MONOTONIC, &mut time) };
-    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
-}
-
 #[inline]
 pub fn get_last_release_ns() -> u64 {
     get_shared_time().load(Ordering::SeqCst)
 }
 
-/// A weak table lock enters `myProcLocks` only if a conflicting one is requested, so most transactions have no entry.
-unsafe extern "C-unwind" fn handle_transaction_event(event: pg_sys::XactEvent::Type, _argument: *mut c_void) {
+/// Returns false if the transaction has only weak table locks, for which no conflicting one has been requested.
+pub unsafe fn may_block_others() -> bool {
     let has_locks = |list: &pg_sys::dlist_head| !list.head.next.is_null() && !std::ptr::eq(list.head.next, &list.head);
-    if matches!(event, pg_sys::XactEvent::XACT_EVENT_COMMIT | pg_sys::XactEvent::XACT_EVENT_ABORT)
-        && (*pg_sys::MyProc).myProcLocks.iter().any(has_locks)
+    (*pg_sys::MyProc).myProcLocks.iter().any(has_locks)
+}
+
+unsafe extern "C-unwind" fn handle_transaction_event(event: pg_sys::XactEvent::Type, _argument: *mut c_void) {
+    if matches!(event, pg_sys::XactEvent::XACT_EVENT_COMMIT | pg_sys::XactEvent::XACT_EVENT_ABORT) && may_block_others()
     {
         get_shared_time().fetch_max(get_monotonic_ns(), Ordering::SeqCst);
     }

@@ -13,6 +13,8 @@ use crate::local::BackendLocal;
 static GATEWAY_SOCKET: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(Some(c"gateway.sock"));
 static TRANSACTION_MEMORY_KIB: GucSetting<i32> = GucSetting::<i32>::new(64 * 1024);
 static ANALYZE_ROW_LIMIT: GucSetting<i32> = GucSetting::<i32>::new(1_000_000);
+static IS_POOLED: GucSetting<bool> = GucSetting::<bool>::new(false);
+static IS_DEFERRED_COMMIT_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static IS_SPECULATION_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static ARE_INCREMENTS_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static IS_EXECUTOR_REUSE_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
@@ -45,6 +47,22 @@ pub unsafe fn define_settings() {
         &ANALYZE_ROW_LIMIT,
         1000,
         i32::MAX,
+        GucContext::Userset,
+        GucFlags::default(),
+    );
+    GucRegistry::define_bool_guc(
+        c"waterline.is_pooled",
+        c"The gateway has started this backend for its pool.",
+        c"",
+        &IS_POOLED,
+        GucContext::Backend,
+        GucFlags::NO_SHOW_ALL,
+    );
+    GucRegistry::define_bool_guc(
+        c"waterline.enable_deferred_commit",
+        c"Leaves a commit to the gateway, so that the backend can serve another session meanwhile.",
+        c"The client is answered once the commit is durable.",
+        &IS_DEFERRED_COMMIT_ENABLED,
         GucContext::Userset,
         GucFlags::default(),
     );
@@ -121,6 +139,18 @@ pub fn get_read_lsn() -> Option<Lsn> {
 
 pub fn are_increments_enabled() -> bool {
     ARE_INCREMENTS_ENABLED.get()
+}
+
+pub fn is_pooled() -> bool {
+    IS_POOLED.get()
+}
+
+pub fn is_speculation_enabled() -> bool {
+    IS_SPECULATION_ENABLED.get()
+}
+
+pub fn is_deferred_commit_enabled() -> bool {
+    IS_DEFERRED_COMMIT_ENABLED.get()
 }
 
 pub fn is_executor_reuse_enabled() -> bool {

@@ -8,7 +8,8 @@ use std::cell::RefCell;
 
 use bytes::Bytes;
 use pgrx::pg_sys;
-use waterline_client::gateway::block_on;
+use waterline_client::gateway::dispatch::PrefetchedPosition;
+use waterline_client::gateway::{block_on, get_monotonic_ns};
 use waterline_client::request::FirstRead;
 use waterline_client::{ReadPosition, Snapshot};
 use waterline_types::{ColumnMask, Lsn, Result, TableId};
@@ -34,16 +35,18 @@ struct PositionRequest {
     /// Identifies the client message. `None` if the gateway asked, for all the messages that it passed on together.
     message_start: Option<pg_sys::TimestampTz>,
     time_ns: u64,
+    first_use_ns: u64,
 }
 
 impl PositionRequest {
     unsafe fn new() -> Self {
         let message_start = Some(pg_sys::GetCurrentStatementStartTimestamp());
-        Self { message_start, time_ns: lock_releases::get_monotonic_ns() }
+        let time_ns = get_monotonic_ns();
+        Self { message_start, time_ns, first_use_ns: time_ns }
     }
 
     fn is_recent(&self) -> bool {
-        lock_releases::get_monotonic_ns() < self.time_ns + POSITION_REUSE_NS
+        get_monotonic_ns() < self.first_use_ns + POSITION_REUSE_NS
     }
 }
 
@@ -55,6 +58,7 @@ struct Positions {
     transaction_lsn: Option<Lsn>,
     leased_history_lsn: Option<Lsn>,
     last_request: Option<PositionRequest>,
+    prefetched: Option<PrefetchedPosition>,
     is_latest_marked: bool,
 }
 
@@ -64,6 +68,7 @@ static POSITIONS: BackendLocal<RefCell<Positions>> = BackendLocal::new(RefCell::
     transaction_lsn: None,
     leased_history_lsn: None,
     last_request: None,
+    prefetched: None,
     is_latest_marked: false,
 }));
 
@@ -74,20 +79,29 @@ pub fn end_transaction() {
     positions.transaction_lsn = None;
     positions.leased_history_lsn = None;
     positions.last_request = None;
+    positions.prefetched = None;
 }
 
 /// Makes the next snapshot ask the log for its position, as is needed after waiting for a table or advisory lock.
 pub fn discard_position() {
-    POSITIONS.borrow_mut().last_request = None;
+    set_prefetched_position(None);
 }
 
-/// Uses a position that the gateway requested at the monotonic time `request_time_ns`, after the client's messages had
-/// arrived. `discard_position` or this function must be called before the transaction's next messages.
-#[allow(dead_code)]
-pub unsafe fn accept_message_position(position: ReadPosition, request_time_ns: u64) {
+/// Must run before each batch.
+pub fn set_prefetched_position(position: Option<PrefetchedPosition>) {
+    let mut positions = POSITIONS.borrow_mut();
+    positions.last_request = None;
+    positions.prefetched = position;
+}
+
+unsafe fn accept_prefetched_position() {
+    let Some(PrefetchedPosition { position, request_time_ns }) = POSITIONS.borrow_mut().prefetched.take() else {
+        return;
+    };
     transaction::with(|transaction| Ok(transaction.observe_position(position)));
     ddl::wait_for_schema(position.schema_lsn);
-    POSITIONS.borrow_mut().last_request = Some(PositionRequest { message_start: None, time_ns: request_time_ns });
+    let request = PositionRequest { message_start: None, time_ns: request_time_ns, first_use_ns: get_monotonic_ns() };
+    POSITIONS.borrow_mut().last_request = Some(request);
 }
 
 pub unsafe fn uses_transaction_snapshot() -> bool {
@@ -113,6 +127,7 @@ unsafe fn has_recent_position() -> bool {
         let mut positions = POSITIONS.borrow_mut();
         return positions.last_request.get_or_insert_with(|| PositionRequest::new()).is_recent();
     }
+    accept_prefetched_position();
     let last_request = POSITIONS.borrow().last_request;
     last_request.is_some_and(|request| {
         request.message_start.is_none_or(|start| start == pg_sys::GetCurrentStatementStartTimestamp())

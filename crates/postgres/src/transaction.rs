@@ -9,11 +9,11 @@ use std::ffi::c_void;
 use pgrx::{pg_guard, pg_sys};
 use waterline_client::gateway::{Connection, block_on};
 use waterline_client::{Savepoint, Transaction};
-use waterline_types::{Error, ErrorKind, Result};
+use waterline_types::{Error, ErrorKind, Lsn, Result};
 
-use crate::error::{Report, raise_error, raise_unsupported};
+use crate::error::{OrRaise, Report, raise_error, raise_unsupported};
 use crate::local::BackendLocal;
-use crate::{ddl, handle, index, scan, settings, snapshot, table};
+use crate::{ddl, handle, index, lock_releases, pool, scan, settings, snapshot, speculation, table};
 
 /// Relative to the data directory, which is a backend's working directory.
 pub const SPILL_DIRECTORY: &str = "base";
@@ -26,6 +26,8 @@ struct Session {
     is_active: bool,
     /// The connection may be closed, so it is replaced after the transaction.
     has_connection_error: bool,
+    /// The connection also carries the client's messages, so it is never replaced.
+    is_pooled: bool,
     /// The state at the start of each subtransaction that has used storage, with its nesting level.
     savepoints: Vec<(i32, Savepoint)>,
 }
@@ -51,6 +53,11 @@ pub fn is_interrupted() -> bool {
     }
 }
 
+pub fn is_terminating() -> bool {
+    // SAFETY: a signal handler sets the flag, so it is read as volatile.
+    unsafe { (&raw const pg_sys::ProcDiePending).read_volatile() != 0 || pg_sys::proc_exit_inprogress }
+}
+
 /// Opens a connection to the node's gateway.
 pub fn connect() -> Result<StorageTransaction> {
     let connection = Connection::connect(&settings::get_gateway_socket(), is_interrupted)?;
@@ -60,7 +67,13 @@ pub fn connect() -> Result<StorageTransaction> {
 impl Session {
     fn connect() -> Result<Self> {
         let transaction = connect()?;
-        Ok(Self { transaction, is_active: false, has_connection_error: false, savepoints: Vec::new() })
+        Ok(Self {
+            transaction,
+            is_active: false,
+            has_connection_error: false,
+            is_pooled: false,
+            savepoints: Vec::new(),
+        })
     }
 
     fn get_savepoint_level(&self) -> i32 {
@@ -96,17 +109,42 @@ impl Session {
     }
 }
 
+#[inline]
+fn with_session<T>(function: impl FnOnce(&mut Session) -> Result<T>) -> Result<T> {
+    match &mut *SESSION.borrow_mut() {
+        Some(session) => function(session),
+        absent => function(absent.insert(Session::connect()?)),
+    }
+}
+
 /// Runs `function` on the storage transaction. `function` must not call PostgreSQL.
 #[inline]
 pub fn try_with<T>(function: impl FnOnce(&mut StorageTransaction) -> Result<T>) -> Result<T> {
-    let mut session = SESSION.borrow_mut();
-    let session = match &mut *session {
-        Some(session) => session,
-        None => session.insert(Session::connect()?),
-    };
-    session.begin_use().and_then(|()| function(&mut session.transaction)).inspect_err(|error| {
-        session.has_connection_error |= matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown);
+    speculation::check_not_discarded();
+    with_session(|session| {
+        session.begin_use().and_then(|()| function(&mut session.transaction)).inspect_err(|error| {
+            session.has_connection_error |= matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown);
+        })
     })
+}
+
+/// Runs `function` on the connection of a pooled backend, without beginning the storage transaction.
+pub fn with_connection<T>(function: impl FnOnce(&mut Connection) -> Result<T>) -> Result<T> {
+    with_session(|session| {
+        session.is_pooled = true;
+        function(session.transaction.get_storage_mut())
+    })
+}
+
+/// Makes later requests reflect the commit at `lsn`.
+pub fn observe_lsn(lsn: Lsn) {
+    SESSION.borrow_mut().iter_mut().for_each(|session| session.transaction.observe_lsn(lsn));
+}
+
+/// Must follow the grant of a PostgreSQL lock that excludes writers. See `waterline_client::gateway::DeferredCommitGuard`.
+pub fn wait_for_deferred_commits() {
+    with_session(|session| session.transaction.get_storage_mut().wait_for_deferred_commits()).or_raise();
+    snapshot::discard_position();
 }
 
 /// Like `try_with`, but raises an error as PostgreSQL would report it.
@@ -142,22 +180,38 @@ pub fn is_in_subtransaction() -> bool {
     NESTING_LEVEL.get() > TOP_NESTING_LEVEL
 }
 
-fn commit() {
-    if with_active(|_| ()).is_some() {
-        let schema_lsn = ddl::get_schema_lsn();
-        let commit_lsn = with(|transaction| {
-            // SAFETY: only the backend's own thread changes the setting.
-            if unsafe { pg_sys::XactIsoLevel } == pg_sys::XACT_SERIALIZABLE as i32 {
-                // COPY can write without a snapshot, and must still be ordered against other commits' reads.
-                transaction.set_serializable(transaction.get_newest_known_lsn());
-            }
-            block_on(transaction.commit(schema_lsn))
-        });
-        SESSION.borrow_mut().iter_mut().for_each(|session| session.is_active = false);
-        if let Some(lsn) = commit_lsn {
-            ddl::record_commit(lsn);
-        }
+/// A transaction with a strong lock, an advisory lock or a transaction id has local effects that must follow its outcome.
+unsafe fn can_defer_commit() -> bool {
+    pool::is_commit_deferrable()
+        && settings::is_deferred_commit_enabled()
+        && !lock_releases::may_block_others()
+        // Only the backend can describe a duplicate key.
+        && with_active(|transaction| transaction.can_defer_checks() || !transaction.has_pending_checks()) == Some(true)
+}
+
+unsafe fn commit() {
+    if with_active(|_| ()).is_none() {
+        return speculation::validate();
     }
+    let schema_lsn = ddl::get_schema_lsn();
+    if pg_sys::XactIsoLevel == pg_sys::XACT_SERIALIZABLE as i32 {
+        // COPY can write without a snapshot, and must still be ordered against other commits' reads.
+        with_active(|transaction| transaction.set_serializable(transaction.get_newest_known_lsn()));
+    }
+    let mut commit_lsn = None;
+    if can_defer_commit() {
+        speculation::defer_commit(|| {
+            with(|transaction| {
+                let request = block_on(transaction.take_commit_request(schema_lsn))?;
+                Ok(request.inspect(|_| transaction.get_storage_mut().record_deferred_commit()))
+            })
+        });
+    } else {
+        speculation::validate();
+        commit_lsn = with(|transaction| block_on(transaction.commit(schema_lsn)));
+    }
+    SESSION.borrow_mut().iter_mut().for_each(|session| session.is_active = false);
+    commit_lsn.into_iter().for_each(ddl::record_commit);
 }
 
 unsafe fn end_transaction() {
@@ -176,7 +230,7 @@ fn roll_back() {
     let Some(session) = &mut *current else { return };
     session.savepoints.clear();
     let has_failed = std::mem::take(&mut session.is_active) && block_on(session.transaction.rollback()).is_err();
-    if has_failed || session.has_connection_error {
+    if (has_failed || session.has_connection_error) && !session.is_pooled {
         *current = None;
     }
 }
@@ -192,12 +246,19 @@ unsafe extern "C-unwind" fn handle_transaction_event(event: pg_sys::XactEvent::T
             if pg_sys::MyXactFlags & temporary_flag != 0 {
                 pg_sys::PreCommit_on_commit_actions();
             }
+            if lock_releases::may_block_others() {
+                speculation::validate();
+            }
             ddl::prepare_commit();
             pg_sys::MyXactFlags &= !temporary_flag;
             commit();
         }
         XACT_EVENT_PRE_PREPARE => raise_unsupported("PREPARE TRANSACTION", "Use COMMIT."),
-        XACT_EVENT_COMMIT | XACT_EVENT_ABORT => end_transaction(),
+        XACT_EVENT_COMMIT => end_transaction(),
+        XACT_EVENT_ABORT => {
+            speculation::abort_transaction();
+            end_transaction();
+        }
         _ => {}
     }
 }

@@ -167,6 +167,23 @@ impl Channel {
         Ok(Reply::Receipt(receipt))
     }
 
+    /// Executes the result of `Transaction::take_commit_request`, and rolls back if it fails. Returns the commit's LSN,
+    /// or zero. `cancellation` has no effect once the commit is submitted.
+    pub async fn run_deferred_commit(&mut self, request: CommitRequest, cancellation: impl Future) -> Result<Lsn> {
+        let prepared = tokio::select! {
+            biased;
+            prepared = self.prepare_commit(request) => prepared,
+            _ = cancellation => Err(error!(Canceled, "the commit was canceled")),
+        };
+        let error = match async { self.submit_commit(prepared?).await }.await {
+            Ok(Reply::Receipt(receipt)) => return Ok(receipt.lsn),
+            Ok(Reply::Done) => return Ok(Lsn::ZERO),
+            Ok(_) => error!(SerializationFailure, "a key that the speculation inserted exists"),
+            Err(error) => error,
+        };
+        Box::pin(self.rollback()).await.and(Err(error))
+    }
+
     /// The log has the transaction's outcome, which releases its locks.
     fn end_decided_transaction(&mut self) {
         if let Some(transaction) = self.open_transaction.take() {
@@ -189,7 +206,7 @@ impl Channel {
         if !transaction.is_submitted {
             transaction.release_claims(&self.client);
         }
-        self.client.0.session.detach_slot(&transaction.slot);
+        self.client.0.session.set_slot_process(&transaction.slot, 0);
         Some(self.client.0.runtime.spawn(abort_transaction(self.client.clone(), transaction)))
     }
 }

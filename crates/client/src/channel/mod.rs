@@ -32,7 +32,7 @@ static REQUEST_COUNTER: LazyLock<Counter> = LazyLock::new(|| metrics::counter!("
 pub struct Channel {
     client: Client,
     /// The process that the gateway serves through this channel, or 0.
-    pub(crate) pid: i32,
+    pid: i32,
     snapshot_guard: SnapshotGuard,
     history_guards: Vec<SnapshotGuard>,
     cursors: Cursors,
@@ -75,6 +75,19 @@ impl Channel {
             cursors: Cursors::new(scan_runtime),
             open_transaction: None,
         }
+    }
+
+    /// Names the process, or the session without one, that runs the channel's transactions, for deadlock detection.
+    pub fn set_process(&mut self, pid: i32) {
+        if std::mem::replace(&mut self.pid, pid) != pid
+            && let Some(transaction) = &self.open_transaction
+        {
+            self.client.0.session.set_slot_process(&transaction.slot, pid);
+        }
+    }
+
+    pub(crate) fn hold_snapshot(&self, lsn: waterline_types::Lsn) {
+        self.snapshot_guard.hold(lsn);
     }
 
     fn get_or_begin_transaction(&mut self) -> (&Client, &mut OpenTransaction) {

@@ -73,10 +73,10 @@ impl Session {
         pool.free_slots.push(slot);
     }
 
-    /// The slot's transaction ends without its process, so a wait of that process for it is no deadlock.
-    pub fn detach_slot(&self, slot: &Slot) {
+    /// Once the slot's transaction has left a process, a wait of that process for it is no deadlock.
+    pub fn set_slot_process(&self, slot: &Slot, pid: i32) {
         if let Some(user) = &mut self.slots.lock().users[slot.index as usize] {
-            user.pid = 0;
+            user.pid = pid;
         }
     }
 

@@ -9,8 +9,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recv, recvmsg};
+use serde::de::DeserializeOwned;
 use waterline_types::{Error, ErrorKind, Result, error};
 
+use super::dispatch::{BackendEvent, Instruction};
 use super::doorbell::Doorbell;
 use super::mailbox::Mailbox;
 use super::{Message, SHARED_FILE_COUNT, encode_frame, get_payload};
@@ -106,6 +108,10 @@ impl Connection {
     }
 
     fn send_message(&mut self, message: &Message) -> Result<()> {
+        self.send_message_unless(message, || false)
+    }
+
+    fn send_message_unless(&mut self, message: &Message, should_give_up: fn() -> bool) -> Result<()> {
         if self.is_closed {
             return Err(error!(Unavailable, "connection closed"));
         }
@@ -116,6 +122,9 @@ impl Connection {
                 self.doorbell.ring(self.client_index)?;
             } else if !requests.wait_until_writable(INTERRUPT_POLL_INTERVAL) {
                 self.check_gateway_alive()?;
+                if should_give_up() {
+                    return Err(error!(Canceled, "the message was not sent"));
+                }
             }
         }
         self.output.clear();
@@ -123,32 +132,76 @@ impl Connection {
         Ok(())
     }
 
-    fn receive_reply(&mut self, is_slow: &mut bool) -> Result<Result<Reply>> {
-        let mut is_canceled = false;
+    /// Calls `should_wait` after each signal and each `INTERRUPT_POLL_INTERVAL`, and returns `None` if it says false.
+    fn receive_message<T: DeserializeOwned>(
+        &mut self,
+        mut should_wait: impl FnMut(&mut Self) -> Result<bool>,
+    ) -> Result<Option<T>> {
         loop {
             if let Some(payload) = get_payload(&self.input) {
-                let reply = postcard::from_bytes(payload)?;
+                let message = postcard::from_bytes(payload)?;
                 self.input.clear();
                 self.input.shrink_to(MAX_RETAINED_BYTES);
-                return Ok(reply);
+                return Ok(Some(message));
             }
             let replies = self.mailbox.get_replies();
             match replies.try_read(&mut self.input) {
                 Some(true) => self.doorbell.ring(self.client_index)?,
                 Some(false) => {}
                 None if replies.wait_until_readable(INTERRUPT_POLL_INTERVAL) => {}
-                None => {
-                    self.check_gateway_alive()?;
-                    if !std::mem::replace(is_slow, true) {
-                        (self.set_slow)(true);
-                    }
-                    if !is_canceled && (self.is_interrupted)() {
-                        is_canceled = true;
-                        self.send_message(&Message::Cancel)?;
-                    }
-                }
+                None if should_wait(self)? => self.check_gateway_alive()?,
+                None => return Ok(None),
             }
         }
+    }
+
+    fn receive_reply<T: DeserializeOwned>(&mut self) -> Result<T> {
+        let (mut is_slow, mut is_canceled) = (false, false);
+        let reply = self.receive_message(|connection| {
+            if !std::mem::replace(&mut is_slow, true) {
+                (connection.set_slow)(true);
+            }
+            if !is_canceled && (connection.is_interrupted)() {
+                is_canceled = true;
+                connection.send_message(&Message::Cancel)?;
+            }
+            Ok(true)
+        });
+        if is_slow {
+            (self.set_slow)(false);
+        }
+        Ok(reply?.expect("the wait was not abandoned"))
+    }
+
+    /// Gives up if the gateway does not read and `is_terminating` returns true.
+    pub fn send_event(&mut self, event: BackendEvent, is_terminating: fn() -> bool) -> Result<()> {
+        let result = self.send_message_unless(&Message::Backend(event), is_terminating);
+        result.map_err(|cause| self.close_after_error(&cause, ErrorKind::Unavailable))
+    }
+
+    pub fn receive_event_reply<T: DeserializeOwned>(&mut self) -> Result<T> {
+        self.receive_reply()
+    }
+
+    /// Returns `None` after a signal or a short time. The backend must then wait on its socket.
+    pub fn receive_instruction(&mut self, has_signal: bool) -> Result<Option<Instruction>> {
+        if has_signal && self.mailbox.try_park_backend() {
+            return Ok(None);
+        }
+        let instruction = self.receive_message(|connection| Ok(!connection.mailbox.try_park_backend()))?;
+        Ok(instruction.inspect(|_| self.mailbox.release_claim()))
+    }
+
+    /// Must run before the backend releases the table locks of a transaction whose commit it leaves to the gateway.
+    pub fn record_deferred_commit(&mut self) {
+        self.has_reads = false;
+        self.mailbox.get_deferred_commit_count().fetch_add(1, std::sync::atomic::Ordering::SeqCst);
+    }
+
+    /// Waits for the outcome of each commit that a backend of this node has deferred so far.
+    pub fn wait_for_deferred_commits(&mut self) -> Result<()> {
+        let reply = self.send_message(&Message::WaitForDeferredCommits).and_then(|()| self.receive_reply());
+        reply.map_err(|cause| self.close_after_error(&cause, ErrorKind::Unavailable))?
     }
 
     fn close_after_error(&mut self, cause: &Error, kind: ErrorKind) -> Error {
@@ -165,12 +218,7 @@ impl Storage for Connection {
         self.send_message(&Message::Execute(request))
             .map_err(|cause| self.close_after_error(&cause, ErrorKind::Unavailable))?;
         let kind = if is_commit { ErrorKind::OutcomeUnknown } else { ErrorKind::Unavailable };
-        let mut is_slow = false;
-        let reply = self.receive_reply(&mut is_slow);
-        if is_slow {
-            (self.set_slow)(false);
-        }
-        reply.map_err(|cause| self.close_after_error(&cause, kind))?
+        self.receive_reply().map_err(|cause| self.close_after_error(&cause, kind))?
     }
 
     fn get_row_cache(&self) -> Option<&RowCache> {

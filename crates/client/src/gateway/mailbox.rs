@@ -11,13 +11,26 @@ use waterline_types::Result;
 
 use crate::shared_memory::{SharedMemory, WORD_BYTES, append_words, iter_padded_words};
 
-/// The two directions follow this word.
 const END_OF_READS_INDEX: usize = 0;
+/// An `IdleState`.
+const IDLE_STATE_INDEX: usize = 1;
+const DEFERRED_COMMIT_COUNT_INDEX: usize = 2;
+/// The two directions follow the header.
+const HEADER_WORDS: usize = 8;
 /// A state word, then the chunk.
 const DIRECTION_WORDS: usize = 32 * 1024;
 const MAX_CHUNK_BYTES: usize = (DIRECTION_WORDS - 1) * WORD_BYTES;
 /// The state is the length of the unread chunk, or 0. This bit means that the writer waits for it to be read.
 const WRITER_WAITS: u32 = 1 << 31;
+
+/// Where a pooled backend waits for its next instruction.
+#[repr(u64)]
+enum IdleState {
+    OnMailbox,
+    OnSocket,
+    /// An instruction is on its way, so the backend must not leave the mailbox.
+    Claimed,
+}
 
 pub(super) struct Mailbox(SharedMemory);
 
@@ -30,7 +43,7 @@ pub(super) struct Direction<'a> {
 
 impl Mailbox {
     pub fn create_file() -> Result<File> {
-        SharedMemory::create_file("waterline-mailbox", 1 + 2 * DIRECTION_WORDS)
+        SharedMemory::create_file("waterline-mailbox", HEADER_WORDS + 2 * DIRECTION_WORDS)
     }
 
     pub fn map_file(file: &File) -> Result<Self> {
@@ -38,11 +51,11 @@ impl Mailbox {
     }
 
     pub fn get_requests(&self) -> Direction<'_> {
-        Direction::new(&self.0.get_words()[1..=DIRECTION_WORDS])
+        Direction::new(&self.0.get_words()[HEADER_WORDS..][..DIRECTION_WORDS])
     }
 
     pub fn get_replies(&self) -> Direction<'_> {
-        Direction::new(&self.0.get_words()[1 + DIRECTION_WORDS..])
+        Direction::new(&self.0.get_words()[HEADER_WORDS + DIRECTION_WORDS..])
     }
 
     /// The client must have no request open. The gateway sees the signal before it executes the next one.
@@ -53,6 +66,27 @@ impl Mailbox {
     pub fn take_end_of_reads(&self) -> bool {
         let signal = &self.0.get_words()[END_OF_READS_INDEX];
         signal.load(Ordering::SeqCst) != 0 && signal.swap(0, Ordering::SeqCst) != 0
+    }
+
+    /// Returns whether the backend waits on its socket.
+    pub fn claim_backend(&self) -> bool {
+        self.0.get_words()[IDLE_STATE_INDEX].swap(IdleState::Claimed as u64, Ordering::SeqCst)
+            == IdleState::OnSocket as u64
+    }
+
+    /// Returns false if the backend is claimed.
+    pub fn try_park_backend(&self) -> bool {
+        let park = |state| (state != IdleState::Claimed as u64).then_some(IdleState::OnSocket as u64);
+        self.0.get_words()[IDLE_STATE_INDEX].fetch_update(Ordering::SeqCst, Ordering::SeqCst, park).is_ok()
+    }
+
+    /// Must follow the receipt of an instruction.
+    pub fn release_claim(&self) {
+        self.0.get_words()[IDLE_STATE_INDEX].store(IdleState::OnMailbox as u64, Ordering::Release);
+    }
+
+    pub fn get_deferred_commit_count(&self) -> &AtomicU64 {
+        &self.0.get_words()[DEFERRED_COMMIT_COUNT_INDEX]
     }
 }
 

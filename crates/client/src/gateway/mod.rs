@@ -6,17 +6,24 @@
 //! Frames travel through shared memory. A Unix socket controls access by its permissions, carries the descriptors of
 //! that memory, and shows each side when the other has ended.
 
+mod backend_link;
 mod connection;
+mod deferred_commits;
+pub mod dispatch;
 mod doorbell;
 mod mailbox;
+mod prefetch;
 mod server;
 mod stream;
 
 use serde::{Deserialize, Serialize};
 use waterline_types::Result;
 
+pub use self::backend_link::{BackendLink, BackendMessage};
 pub use self::connection::{Connection, block_on};
-pub use self::server::run;
+pub use self::deferred_commits::DeferredCommitGuard;
+pub use self::prefetch::get_monotonic_ns;
+pub use self::server::{Gateway, run};
 use crate::request::Request;
 
 const HEADER_BYTES: usize = size_of::<u32>();
@@ -32,6 +39,8 @@ enum Message {
     Cancel,
     /// Is not sent as a frame, so that it need not wake the gateway: see `Mailbox::signal_end_of_reads`.
     EndReads,
+    WaitForDeferredCommits,
+    Backend(dispatch::BackendEvent),
 }
 
 fn encode_frame(output: &mut Vec<u8>, payload: &impl Serialize) -> Result<()> {

@@ -1,32 +1,70 @@
 //! The serving side of the gateway: one task and one [`Channel`] per connection.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use tokio::net::UnixListener;
 use tokio::runtime::{Builder, Handle};
+use tokio::sync::watch;
 use waterline_protocol::NodeContext;
 use waterline_protocol::priority::raise_thread_priority;
 use waterline_types::{Result, error};
 
-use super::Message;
+use super::deferred_commits::DeferredCommits;
+use super::dispatch::{BackendEvent, BackendProfile};
 use super::stream::{Dispatcher, MessageStream};
+use super::{BackendLink, Message};
 use crate::request::{Reply, Request};
 use crate::{Channel, Client, Storage};
 
-const CORES_PER_REQUEST_THREAD: usize = 8;
+const CORES_PER_REQUEST_THREAD: usize = 4;
 /// The row cache and the caches of column files each get this share of the node's memory budget.
 const CACHE_DIVISOR: u64 = 4;
 const ACCEPT_RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
+const BACKEND_START_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
+
+pub struct Gateway {
+    pub client: Client,
+    scan_runtime: Handle,
+    dispatcher: Arc<Dispatcher>,
+    pub(super) deferred_commits: DeferredCommits,
+    /// By pid, the pooled backends that nobody has accepted yet.
+    started_backends: watch::Sender<HashMap<i32, (BackendLink, BackendProfile)>>,
+}
+
+impl Gateway {
+    pub fn open_channel(&self) -> Channel {
+        Channel::new(self.client.clone(), self.scan_runtime.clone())
+    }
+
+    /// Waits for the connection of the pooled backend `pid`, which has just logged in.
+    pub async fn accept_backend(&self, pid: i32) -> Result<(BackendLink, BackendProfile)> {
+        let mut backends = self.started_backends.subscribe();
+        drop(
+            tokio::time::timeout(BACKEND_START_TIMEOUT, backends.wait_for(|backends| backends.contains_key(&pid)))
+                .await,
+        );
+        self.take_started_backend(pid)
+            .ok_or_else(|| error!(Unavailable, "backend {pid} did not connect within {BACKEND_START_TIMEOUT:?}"))
+    }
+
+    fn take_started_backend(&self, pid: i32) -> Option<(BackendLink, BackendProfile)> {
+        let mut backend = None;
+        self.started_backends.send_modify(|backends| backend = backends.remove(&pid));
+        backend
+    }
+}
 
 /// Serves `listener` on its own threads, in whose runtime it calls `on_connect`. Returns only
 /// if the configuration is invalid.
 pub fn run(
     context: &NodeContext,
     listener: std::os::unix::net::UnixListener,
-    on_connect: impl FnOnce(Client),
+    on_connect: impl FnOnce(Arc<Gateway>),
 ) -> Result<()> {
     let core_count = std::thread::available_parallelism()?.get();
-    let thread_count = core_count.div_ceil(CORES_PER_REQUEST_THREAD);
+    let thread_count =
+        context.config.settings.gateway_threads.map_or(core_count.div_ceil(CORES_PER_REQUEST_THREAD), usize::from);
     let runtime = Builder::new_multi_thread()
         .worker_threads(thread_count)
         .thread_name("gateway")
@@ -37,9 +75,16 @@ pub fn run(
     listener.set_nonblocking(true)?;
     runtime.block_on(async {
         let client = connect_client(context).await?;
-        on_connect(client.clone());
         let (listener, dispatcher) = (UnixListener::from_std(listener)?, Arc::new(Dispatcher::new()?));
         let mut dispatch_task = tokio::spawn(dispatcher.clone().dispatch_rings());
+        let gateway = Arc::new(Gateway {
+            client: client.clone(),
+            scan_runtime: scan_runtime.handle().clone(),
+            dispatcher: dispatcher.clone(),
+            deferred_commits: DeferredCommits::default(),
+            started_backends: watch::Sender::default(),
+        });
+        on_connect(gateway.clone());
         let row_cache_file = &client.0.row_cache.as_ref().expect("the gateway has a row cache").file;
         loop {
             let accepted = tokio::select! {
@@ -50,7 +95,7 @@ pub fn run(
             };
             match accepted.map(|(socket, _)| MessageStream::open(&dispatcher, socket, row_cache_file)) {
                 Ok(Ok(stream)) => {
-                    tokio::spawn(serve_connection(client.clone(), scan_runtime.handle().clone(), stream));
+                    tokio::spawn(serve_connection(gateway.clone(), stream));
                 }
                 // Usually the client has given up. A delay here would make the next one give up too.
                 Ok(Err(error)) => tracing::warn!(%error, "cannot set up a gateway connection"),
@@ -75,20 +120,51 @@ async fn connect_client(context: &NodeContext) -> Result<Client> {
     }
 }
 
-async fn serve_connection(client: Client, scan_runtime: Handle, mut stream: MessageStream) -> Result<()> {
-    let mut channel = Channel::new(client, scan_runtime);
-    channel.pid = stream.client_pid;
-    loop {
+async fn serve_connection(gateway: Arc<Gateway>, mut stream: MessageStream) -> Result<()> {
+    let (mut channel, pid) = (gateway.open_channel(), stream.client_pid);
+    channel.set_process(pid);
+    let profile = loop {
         match stream.read_message().await? {
-            Message::Execute(request) => {
-                let reply = execute_until_canceled(&mut channel, request, &mut stream).await;
-                stream.write_message(&reply).await?;
-            }
-            Message::EndReads => channel.end_reads(),
-            // The request finished first.
-            Message::Cancel => {}
+            Message::Backend(BackendEvent::Started(profile)) => break profile,
+            message => serve_message(&gateway, &mut channel, message, &mut stream).await?,
         }
+    };
+    drop(channel);
+    gateway.started_backends.send_modify(|backends| drop(backends.insert(pid, (BackendLink(stream), profile))));
+    tokio::time::sleep(BACKEND_START_TIMEOUT).await;
+    gateway.take_started_backend(pid);
+    Ok(())
+}
+
+pub(super) async fn serve_message(
+    gateway: &Gateway,
+    channel: &mut Channel,
+    message: Message,
+    stream: &mut MessageStream,
+) -> Result<()> {
+    match message {
+        Message::Execute(request) => {
+            let reply = execute_until_canceled(channel, request, stream).await;
+            stream.write_message(&reply).await?;
+        }
+        Message::WaitForDeferredCommits => {
+            let wait = async {
+                gateway.dispatcher.wait_for_commit_adoption().await;
+                gateway.deferred_commits.wait_for_registered_commits().await;
+            };
+            let reply = tokio::select! {
+                biased;
+                () = wait => Ok(()),
+                _ = stream.read_message() => Err(error!(Canceled, "the wait for deferred commits was canceled")),
+            };
+            stream.write_message(&reply).await?;
+        }
+        Message::EndReads => channel.end_reads(),
+        // The request finished first.
+        Message::Cancel => {}
+        Message::Backend(event) => return Err(error!(Internal, "a process outside the pool sent {event:?}")),
     }
+    Ok(())
 }
 
 /// The only message that can arrive during a request is `Cancel`, and a closed socket cancels too.

@@ -4,8 +4,8 @@ use std::fs::File;
 use std::io::IoSlice;
 use std::mem::MaybeUninit;
 use std::os::fd::AsFd;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -25,24 +25,27 @@ const MAX_RETAINED_BYTES: usize = 64 * 1024;
 /// Bounds the delay of a marked client, and of all others if a client dies while it rings.
 const DOORBELL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-#[derive(Default)]
-struct Signal {
+/// What the dispatcher shares with a stream.
+struct Endpoint {
+    mailbox: Mailbox,
     has_rung: Notify,
     is_closed: AtomicBool,
+    /// How many of the mailbox's deferred commits are registered.
+    adopted_commit_count: AtomicU64,
 }
 
 /// Passes the rings of the doorbell on to the streams.
 pub(super) struct Dispatcher {
     doorbell: Doorbell,
     doorbell_file: File,
-    /// By client index. One that only this list refers to is free.
-    signals: Mutex<Vec<Arc<Signal>>>,
+    /// By client index.
+    endpoints: Mutex<Vec<Weak<Endpoint>>>,
 }
 
 impl Dispatcher {
     pub fn new() -> Result<Self> {
         let (doorbell, doorbell_file) = Doorbell::create()?;
-        Ok(Self { doorbell, doorbell_file, signals: Mutex::default() })
+        Ok(Self { doorbell, doorbell_file, endpoints: Mutex::default() })
     }
 
     #[allow(unsafe_code)]
@@ -57,31 +60,48 @@ impl Dispatcher {
                 readiness = event.readable() => readiness?.clear_ready(),
                 _ = timer.tick() => {}
             }
-            let signals = self.signals.lock();
-            self.doorbell.take_rings(signals.len(), |index| signals[index].has_rung.notify_one());
+            let endpoints = self.endpoints.lock();
+            self.doorbell.take_rings(endpoints.len(), |index| {
+                endpoints[index].upgrade().inspect(|endpoint| endpoint.has_rung.notify_one());
+            });
         }
     }
 
-    fn allocate_signal(&self) -> Result<(usize, Arc<Signal>)> {
-        let mut signals = self.signals.lock();
-        let index = signals.iter().position(|signal| Arc::strong_count(signal) == 1).unwrap_or(signals.len());
+    /// Returns the client index.
+    fn register_endpoint(&self, endpoint: &Arc<Endpoint>) -> Result<usize> {
+        let mut endpoints = self.endpoints.lock();
+        let index = endpoints.iter().position(|endpoint| endpoint.strong_count() == 0).unwrap_or(endpoints.len());
         if index == MAX_CLIENT_COUNT {
             return Err(error!(LimitExceeded, "the gateway already has {MAX_CLIENT_COUNT} clients"));
         }
-        let signal = Arc::<Signal>::default();
-        match signals.get_mut(index) {
-            Some(free_signal) => *free_signal = signal.clone(),
-            None => signals.push(signal.clone()),
+        match endpoints.get_mut(index) {
+            Some(free_entry) => *free_entry = Arc::downgrade(endpoint),
+            None => endpoints.push(Arc::downgrade(endpoint)),
         }
-        Ok((index, signal))
+        Ok(index)
+    }
+
+    /// Waits until each commit that a backend has deferred so far is registered, or will never be submitted.
+    pub async fn wait_for_commit_adoption(&self) {
+        let endpoints = self.endpoints.lock().clone();
+        for endpoint in endpoints {
+            let get_count =
+                |endpoint: Arc<Endpoint>| endpoint.mailbox.get_deferred_commit_count().load(Ordering::SeqCst);
+            let deferred_count = endpoint.upgrade().map_or(0, get_count);
+            while endpoint
+                .upgrade()
+                .is_some_and(|each| each.adopted_commit_count.load(Ordering::SeqCst) < deferred_count)
+            {
+                tokio::time::sleep(super::deferred_commits::POLL_INTERVAL).await;
+            }
+        }
     }
 }
 
 /// Dropping it closes the client's socket.
 pub(super) struct MessageStream {
     pub client_pid: i32,
-    mailbox: Mailbox,
-    signal: Arc<Signal>,
+    endpoint: Arc<Endpoint>,
     input: Vec<u8>,
     output: Vec<u8>,
     _socket_watcher: tokio_util::task::AbortOnDropHandle<()>,
@@ -90,8 +110,14 @@ pub(super) struct MessageStream {
 impl MessageStream {
     /// Sends the client its index and the shared files. A new socket has room for that, so this does not block.
     pub fn open(dispatcher: &Dispatcher, mut socket: UnixStream, row_cache_file: &File) -> Result<Self> {
-        let ((index, signal), mailbox_file) = (dispatcher.allocate_signal()?, Mailbox::create_file()?);
-        let mailbox = Mailbox::map_file(&mailbox_file)?;
+        let mailbox_file = Mailbox::create_file()?;
+        let endpoint = Arc::new(Endpoint {
+            mailbox: Mailbox::map_file(&mailbox_file)?,
+            has_rung: Notify::new(),
+            is_closed: AtomicBool::new(false),
+            adopted_commit_count: AtomicU64::new(0),
+        });
+        let index = dispatcher.register_endpoint(&endpoint)?;
         let files: [&File; SHARED_FILE_COUNT] =
             [row_cache_file, &mailbox_file, &dispatcher.doorbell_file, &dispatcher.doorbell.event];
         let descriptors = files.map(File::as_fd);
@@ -102,27 +128,42 @@ impl MessageStream {
             .map_err(std::io::Error::from)?;
 
         let client_pid = socket.peer_cred()?.pid().unwrap_or_default();
-        let close_signal = signal.clone();
+        let watched_endpoint = endpoint.clone();
         let socket_watcher = tokio::spawn(async move {
             let _ = socket.read_u8().await;
-            close_signal.is_closed.store(true, Ordering::Release);
-            close_signal.has_rung.notify_one();
+            watched_endpoint.is_closed.store(true, Ordering::Release);
+            watched_endpoint.has_rung.notify_one();
         });
         Ok(Self {
             client_pid,
-            mailbox,
-            signal,
+            endpoint,
             input: Vec::new(),
             output: Vec::new(),
             _socket_watcher: tokio_util::task::AbortOnDropHandle::new(socket_watcher),
         })
     }
 
+    pub fn get_mailbox(&self) -> &Mailbox {
+        &self.endpoint.mailbox
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.endpoint.is_closed.load(Ordering::Acquire)
+    }
+
+    /// Calls `register_commit` if the client has deferred a commit since the last call.
+    pub fn adopt_deferred_commit<T>(&self, register_commit: impl FnOnce() -> T) -> Option<T> {
+        let deferred_count = self.endpoint.mailbox.get_deferred_commit_count().load(Ordering::Acquire);
+        let guard = (self.endpoint.adopted_commit_count.load(Ordering::Relaxed) < deferred_count).then(register_commit);
+        self.endpoint.adopted_commit_count.store(deferred_count, Ordering::Release);
+        guard
+    }
+
     async fn wait_for_ring(&self) -> Result<()> {
-        if self.signal.is_closed.load(Ordering::Acquire) {
+        if self.is_closed() {
             return Err(error!(Unavailable, "connection closed"));
         }
-        self.signal.has_rung.notified().await;
+        self.endpoint.has_rung.notified().await;
         Ok(())
     }
 
@@ -130,7 +171,7 @@ impl MessageStream {
     pub async fn read_message(&mut self) -> Result<Message> {
         loop {
             // A request in `input` was sent after the signal.
-            if self.mailbox.take_end_of_reads() {
+            if self.endpoint.mailbox.take_end_of_reads() {
                 return Ok(Message::EndReads);
             }
             if let Some(payload) = get_payload(&self.input) {
@@ -139,8 +180,8 @@ impl MessageStream {
                 self.input.shrink_to(MAX_RETAINED_BYTES);
                 return Ok(message);
             }
-            match self.mailbox.get_requests().try_read(&mut self.input) {
-                Some(true) => self.mailbox.get_requests().wake_blocked_peer(),
+            match self.endpoint.mailbox.get_requests().try_read(&mut self.input) {
+                Some(true) => self.endpoint.mailbox.get_requests().wake_blocked_peer(),
                 Some(false) => {}
                 None => self.wait_for_ring().await?,
             }
@@ -149,7 +190,7 @@ impl MessageStream {
 
     pub async fn write_message(&mut self, message: &impl Serialize) -> Result<()> {
         encode_frame(&mut self.output, message)?;
-        let (replies, mut rest) = (self.mailbox.get_replies(), &self.output[..]);
+        let (replies, mut rest) = (self.endpoint.mailbox.get_replies(), &self.output[..]);
         while !rest.is_empty() {
             match replies.try_write(&mut rest) {
                 true => replies.wake_blocked_peer(),

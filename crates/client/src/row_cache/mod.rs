@@ -50,6 +50,14 @@ pub struct RowCache {
     bucket_count: usize,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CachedRowState {
+    Absent,
+    /// Some of its columns have changed.
+    Outdated,
+    Current,
+}
+
 /// How a speculation lost a race for a row.
 #[derive(Clone, Copy)]
 pub(crate) enum Conflict {
@@ -177,6 +185,17 @@ impl RowCache {
     pub(crate) fn is_newest_version(&self, table: TableId, key: &[u8], lsn: Lsn) -> bool {
         self.find_entry(table, key, hash_table_key(table, key))
             .is_some_and(|(_, header, _)| header.version_lsn == lsn && header.changed_columns == ColumnMask::EMPTY)
+    }
+
+    /// The result is only a hint.
+    pub fn get_row_state(&self, table: TableId, key: &[u8]) -> CachedRowState {
+        let header = self.find_entry(table, key, hash_table_key(table, key)).map(|(_, header, _)| header);
+        let header = header.filter(|header| header.read_lsn.0 >= self.get_table_floor(table).load(Ordering::Relaxed));
+        match header.map(|header| header.changed_columns) {
+            None | Some(ColumnMask::ALL) => CachedRowState::Absent,
+            Some(ColumnMask::EMPTY) => CachedRowState::Current,
+            Some(_) => CachedRowState::Outdated,
+        }
     }
 
     /// Returns whether `key` has recently had such a conflict.

@@ -166,7 +166,7 @@ impl<S: Storage> Transaction<S> {
         self.newest_known_lsn
     }
 
-    fn observe_lsn(&mut self, lsn: Lsn) {
+    pub fn observe_lsn(&mut self, lsn: Lsn) {
         self.newest_known_lsn = self.newest_known_lsn.max(lsn);
     }
 

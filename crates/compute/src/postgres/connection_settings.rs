@@ -10,6 +10,8 @@ use waterline_protocol::config::{TlsConfig, split_address};
 const DEFAULT_MAX_SESSION_COUNT: usize = 50_000;
 /// A session that cannot share a backend needs its own, so a higher `max_connections` raises their number up to this.
 const BACKEND_COUNT_RANGE: RangeInclusive<usize> = 1000..=10_000;
+/// Its socket, and its connections for transactions, sequences and advisory locks.
+const DESCRIPTORS_PER_BACKEND: usize = 4;
 /// Descriptors for files and for connections to other roles.
 const STORAGE_DESCRIPTOR_COUNT: usize = 1000;
 /// Sockets beyond `max_connections`, for logins in progress and cancel requests.
@@ -55,10 +57,13 @@ impl ConnectionSettings {
             })
             .transpose()?
             .map(|count| count as usize);
-        let max_backend_count =
+        let default_backend_count =
             configured_count.unwrap_or(0).clamp(*BACKEND_COUNT_RANGE.start(), *BACKEND_COUNT_RANGE.end());
+        let max_backend_count =
+            context.config.settings.max_backends.map_or(default_backend_count, |count| count.get().into());
         let descriptor_limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-        let reserved_count = (max_backend_count + STORAGE_DESCRIPTOR_COUNT).min(descriptor_limit / 2);
+        let reserved_count =
+            (DESCRIPTORS_PER_BACKEND * max_backend_count + STORAGE_DESCRIPTOR_COUNT).min(descriptor_limit / 2);
         let available_count = descriptor_limit - reserved_count;
         let requested_count = configured_count.unwrap_or(DEFAULT_MAX_SESSION_COUNT);
         let max_session_count = requested_count.min(available_count - available_count / 50);

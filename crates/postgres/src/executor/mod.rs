@@ -14,7 +14,7 @@ use pgrx::pg_sys::{self, QueryDesc};
 
 pub use self::reuse::forbid_reuse;
 use crate::local::BackendLocal;
-use crate::{ddl, ffi, parallel, sequence, snapshot, speculation, transaction};
+use crate::{ddl, ffi, parallel, pool, sequence, snapshot, speculation, transaction};
 
 static NEXT_START_HOOK: BackendLocal<Cell<pg_sys::ExecutorStart_hook_type>> = BackendLocal::new(Cell::new(None));
 static NEXT_RUN_HOOK: BackendLocal<Cell<pg_sys::ExecutorRun_hook_type>> = BackendLocal::new(Cell::new(None));
@@ -100,6 +100,7 @@ unsafe fn run_statement_step(kind: StatementKind, step: impl FnOnce()) {
         }
         resume_unwind(panic);
     }
+    pool::end_statement();
     let defers_checks = || transaction::with_active(|transaction| transaction.can_defer_checks()) == Some(true);
     if transaction::is_in_subtransaction() || QUERY_DEPTH.get() == 0 && !defers_checks() {
         transaction::check_inserts();
@@ -118,6 +119,7 @@ fn is_data_error(error: &CaughtError) -> bool {
 unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
     // Compiled expressions call built-in functions by symbol, which would bypass the wrappers of `builtin`.
     (*(*query).plannedstmt).jitFlags = 0;
+    speculation::begin_statement(&*(*query).plannedstmt);
     let is_explain_only = flags as u32 & pg_sys::EXEC_FLAG_EXPLAIN_ONLY != 0;
     let is_cursor = pg_sys::ActivePortal
         .as_ref()
@@ -201,7 +203,8 @@ unsafe extern "C-unwind" fn run_utility(
             completion,
         ),
     };
-    speculation::validate();
+    speculation::begin_statement(&*statement);
+    pool::prepare_utility(&*statement, text);
     transaction::check_inserts();
     run_statement_step(StatementKind::Utility, || {
         if !sequence::run_copy(statement, text, environment, completion) {

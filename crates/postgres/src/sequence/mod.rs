@@ -8,13 +8,14 @@ mod identity;
 mod page;
 mod ranges;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ffi::CStr;
 
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, Oid};
 use waterline_client::gateway::block_on;
+use waterline_client::gateway::dispatch::SessionSequences;
 use waterline_types::record::{CatalogChange, SequenceDefinition, SequenceState};
 use waterline_types::{ErrorKind, Record, SequenceId};
 
@@ -52,9 +53,8 @@ struct SequenceRow {
     is_cyclic: bool,
 }
 
-/// The result of `currval`, by sequence.
-static SESSION_VALUES: BackendLocal<RefCell<BTreeMap<u32, i64>>> = BackendLocal::new(RefCell::new(BTreeMap::new()));
-static LAST_USED_SEQUENCE: BackendLocal<Cell<Oid>> = BackendLocal::new(Cell::new(Oid::INVALID));
+static SESSION_VALUES: BackendLocal<RefCell<SessionSequences>> =
+    BackendLocal::new(RefCell::new(SessionSequences::EMPTY));
 static ORIGINALS: BackendLocal<RefCell<BTreeMap<u32, BuiltinFunction>>> =
     BackendLocal::new(RefCell::new(BTreeMap::new()));
 static mut NEXT_PERMISSION_HOOK: pg_sys::ExecutorCheckPerms_hook_type = None;
@@ -77,8 +77,15 @@ pub unsafe fn initialize() {
 }
 
 pub fn discard_session_values() {
-    SESSION_VALUES.take();
-    LAST_USED_SEQUENCE.set(Oid::INVALID);
+    set_session_values(SessionSequences::EMPTY);
+}
+
+pub fn get_session_values() -> SessionSequences {
+    SESSION_VALUES.borrow().clone()
+}
+
+pub fn set_session_values(values: SessionSequences) {
+    SESSION_VALUES.replace(values);
 }
 
 unsafe fn is_shared(relation: pg_sys::Relation) -> bool {
@@ -143,13 +150,16 @@ unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
             pg_sys::PreventCommandIfReadOnly(c"nextval()".as_ptr());
         }
         forget_cluster_state();
-        get_state().sequence_ranges.take_value(get_sequence_id(sequence.0)).unwrap_or_else(|| refill_range(sequence.0))
+        let id = get_sequence_id(sequence.0);
+        crate::speculation::take_sequence_value(id.0.into(), || {
+            get_state().sequence_ranges.take_value(id).unwrap_or_else(|| refill_range(sequence.0))
+        })
     } else {
         crate::speculation::validate();
         call_guarded!(nextval_internal(oid, checks_permissions))
     };
-    SESSION_VALUES.borrow_mut().insert(oid.into(), value);
-    LAST_USED_SEQUENCE.set(oid);
+    SESSION_VALUES.borrow_mut().set_value(oid.into(), value);
+    SESSION_VALUES.borrow_mut().last_used_oid = oid.into();
     value.into()
 }
 
@@ -194,21 +204,26 @@ unsafe fn raise_exhausted(sequence: pg_sys::Relation, definition: &SequenceDefin
 #[pg_guard]
 unsafe extern "C-unwind" fn get_current_value(call: FunctionCallInfo) -> Datum {
     let sequence = open_argument(call);
-    let value = SESSION_VALUES.borrow().get(&(*sequence.0).rd_id.to_u32()).copied();
-    // Without a value, the original raises the error.
-    let Some(value) = value else { return call_original(pg_sys::F_CURRVAL, call) };
+    let value = SESSION_VALUES.borrow().get_value((*sequence.0).rd_id.into());
+    if (*(*sequence.0).rd_rel).relkind as u8 != pg_sys::RELKIND_SEQUENCE {
+        return call_original(pg_sys::F_CURRVAL, call);
+    }
     check_privilege(sequence.0, pg_sys::ACL_SELECT | pg_sys::ACL_USAGE);
-    value.into()
+    // The original may have the value of another session.
+    value.map(Datum::from).unwrap_or_else(|| {
+        let name = get_relation_name(sequence.0).to_string_lossy();
+        Report::new("55000", format!("currval of sequence \"{name}\" is not yet defined in this session")).raise()
+    })
 }
 
 #[pg_guard]
 unsafe extern "C-unwind" fn get_last_value(_call: FunctionCallInfo) -> Datum {
-    let oid = LAST_USED_SEQUENCE.get();
+    let oid = Oid::from(SESSION_VALUES.borrow().last_used_oid);
     let Some(sequence) = OpenRelation::try_open(oid, pg_sys::RowExclusiveLock) else {
         Report::new("55000", "lastval is not yet defined in this session").raise()
     };
     check_privilege(sequence.0, pg_sys::ACL_SELECT | pg_sys::ACL_USAGE);
-    SESSION_VALUES.borrow()[&oid.to_u32()].into()
+    SESSION_VALUES.borrow().get_value(oid.into()).expect("the last used sequence has a value").into()
 }
 
 #[pg_guard]
@@ -220,6 +235,7 @@ unsafe extern "C-unwind" fn set_value(call: FunctionCallInfo) -> Datum {
     call_original(if has_flag { pg_sys::F_SETVAL_REGCLASS_INT8_BOOL } else { pg_sys::F_SETVAL_REGCLASS_INT8 }, call);
     if is_shared(relation.0) {
         let sequence = get_sequence_id(relation.0);
+        crate::speculation::discard_sequence_values();
         peers::refresh_sessions();
         let lsn = store::run_separately(|storage| {
             storage.add_catalog_change(CatalogChange::SetSequence(sequence, state));
@@ -234,7 +250,7 @@ unsafe extern "C-unwind" fn set_value(call: FunctionCallInfo) -> Datum {
         crate::ddl::wait_for_schema(lsn);
     }
     if state.is_called {
-        SESSION_VALUES.borrow_mut().insert((*relation.0).rd_id.into(), state.last_value);
+        SESSION_VALUES.borrow_mut().set_value((*relation.0).rd_id.into(), state.last_value);
     }
     state.last_value.into()
 }

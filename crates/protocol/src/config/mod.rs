@@ -112,6 +112,21 @@ pub struct Settings {
     pub request_batching: RequestBatching,
     /// Whether clients reserve the key ranges of busy sequences, to insert there without locks.
     pub key_reservations: bool,
+    /// How many backends of a compute node execute at once; by default one for each core. 0 gives each connection a
+    /// backend of its own, with no speculation or admission control; see journal/backend-pool.md.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub backend_pool_size: Option<usize>,
+    /// The most backends of a compute node; by default 1,000, or `max_connections` up to 10,000 if that is set higher.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_backends: Option<std::num::NonZeroU16>,
+    /// The threads of a compute node that serve clients and backends; by default one for each four cores.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub gateway_threads: Option<std::num::NonZeroUsize>,
+    pub enable_admission_control: bool,
+    /// The gateway fetches the position and rows that a statement is expected to read.
+    pub enable_prefetch: bool,
+    /// How long a transaction waits for its admission and a backend before it fails. 0 means no limit.
+    pub max_queue_wait_ms: u64,
     /// For tests: clients delay random requests and replies by up to this long.
     pub injected_delay_ms: u64,
     pub injected_delay_seed: u64,
@@ -149,6 +164,12 @@ impl Default for Settings {
             log_threads: None,
             request_batching: RequestBatching::Remote,
             key_reservations: true,
+            backend_pool_size: None,
+            max_backends: None,
+            gateway_threads: None,
+            enable_admission_control: true,
+            enable_prefetch: true,
+            max_queue_wait_ms: 30_000,
             injected_delay_ms: 0,
             injected_delay_seed: 0,
         }

@@ -80,6 +80,9 @@ pub unsafe fn acquire_cluster_locks() {
 
 pub unsafe fn acquire_cluster_locks_within(timeout: Option<Duration>) {
     let cluster_locks = locks::list_cluster_locks();
+    if !cluster_locks.is_empty() {
+        transaction::wait_for_deferred_commits();
+    }
     if peers::acquire_locks_within(&cluster_locks, timeout) {
         snapshot::discard_position();
     }

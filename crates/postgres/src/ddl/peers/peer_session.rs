@@ -28,7 +28,10 @@ pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
             nodes::begin_peer_transaction(&node_name, pid);
             IS_SERVING.set(true);
         }
-        PeerRequest::Lock { locks } => locks.into_iter().for_each(|lock| lock.acquire()),
+        PeerRequest::Lock { locks } => {
+            locks.into_iter().for_each(|lock| lock.acquire());
+            crate::transaction::wait_for_deferred_commits();
+        }
         PeerRequest::Unlock { locks } => {
             let portal_owner = (&raw mut pg_sys::CurrentResourceOwner).replace(pg_sys::TopTransactionResourceOwner);
             for lock in locks {

@@ -1,0 +1,63 @@
+//! The gateway's end of a pooled backend's connection.
+//!
+//! The session that has the backend serves its storage requests, on a channel of its own. So the transaction can
+//! outlive the backend's part in it.
+
+use waterline_types::Result;
+
+use super::Message;
+use super::deferred_commits::DeferredCommitGuard;
+use super::dispatch::BackendEvent;
+use super::server::{Gateway, serve_message};
+use super::stream::MessageStream;
+use crate::Channel;
+
+pub struct BackendLink(pub(super) MessageStream);
+
+/// An event or a storage request.
+pub struct BackendMessage(Message);
+
+impl BackendMessage {
+    pub fn get_request(&self) -> Option<&crate::request::Request> {
+        if let Message::Execute(request) = &self.0 { Some(request) } else { None }
+    }
+}
+
+impl BackendLink {
+    pub fn is_closed(&self) -> bool {
+        self.0.is_closed()
+    }
+
+    /// Must precede each instruction. Returns whether the backend waits on its socket, and needs a Flush message there.
+    pub fn claim_backend(&self) -> bool {
+        self.0.get_mailbox().claim_backend()
+    }
+
+    /// Sends an instruction, or the reply to a message.
+    pub async fn send_message(&mut self, message: &impl serde::Serialize) -> Result<()> {
+        self.0.write_message(message).await
+    }
+
+    /// Cancel safe.
+    pub async fn read_message(&mut self) -> Result<BackendMessage> {
+        self.0.read_message().await.map(BackendMessage)
+    }
+
+    /// Answers a storage request, or returns the event.
+    pub async fn serve_message(
+        &mut self,
+        gateway: &Gateway,
+        channel: &mut Channel,
+        message: BackendMessage,
+    ) -> Result<Option<BackendEvent>> {
+        match message.0 {
+            Message::Backend(event) => Ok(Some(event)),
+            message => Box::pin(serve_message(gateway, channel, message, &mut self.0)).await.map(|()| None),
+        }
+    }
+
+    /// Must follow each completion. Returns the guard of its commit, if the backend has deferred one.
+    pub fn register_deferred_commit(&self, gateway: &Gateway) -> Option<DeferredCommitGuard> {
+        self.0.adopt_deferred_commit(|| gateway.deferred_commits.register_commit())
+    }
+}

@@ -1,0 +1,199 @@
+//! What the gateway and a pooled PostgreSQL backend exchange, besides storage requests.
+//!
+//! A *batch* is a client's messages through the next Sync, Query or FunctionCall. The gateway sends it in a
+//! [`Dispatch`], with the session state that it can observe. The backend answers at ReadyForQuery with a
+//! [`Completion`], which has the changes to that state.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use waterline_protocol::log::ReadPosition;
+use waterline_types::Lsn;
+
+use crate::request::CommitRequest;
+
+/// What an idle backend waits for.
+#[derive(Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant)]
+pub enum Instruction {
+    Run(Dispatch),
+    /// The gateway has closed the socket.
+    Exit,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Dispatch {
+    /// A Parse or Close message that restores the unnamed statement. Its reply is not for the client.
+    pub prefix: Bytes,
+    pub input: Bytes,
+    pub kind: BatchKind,
+    pub attempt: Attempt,
+    /// Covers the session's commits.
+    pub known_lsn: Lsn,
+    pub position: Option<PrefetchedPosition>,
+    /// `None` inside a transaction.
+    pub session: Option<SessionState>,
+    /// The named statements that `input` refers to.
+    pub statements: SmallVec<[StatementBinding; 1]>,
+    /// The sequence values that earlier attempts took.
+    pub unused_sequence_values: SequenceValueList,
+}
+
+/// A read position that was requested after the batch arrived.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PrefetchedPosition {
+    pub position: ReadPosition,
+    pub request_time_ns: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BatchKind {
+    /// One Query message.
+    Simple,
+    /// Ends with Sync.
+    Extended,
+    /// Continues on the backend's socket.
+    Streamed,
+}
+
+/// How a batch may run. Each attempt that is discarded leads to a later variant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Attempt {
+    /// Speculates on the row cache.
+    Cached,
+    /// Takes its locks, and speculates only on a row that the lock's previous holder hands over.
+    Locking,
+    Final,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SessionState {
+    pub client: crate::sessions::ClientIdentity,
+    /// The backend's last batch was of another session.
+    pub is_new_client: bool,
+    /// `None` if the backend has the same ones.
+    pub settings: Option<Settings>,
+    pub sequences: SessionSequences,
+}
+
+/// The parameters that a session has set.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// By name, ascending.
+    pub values: Vec<(Bytes, Bytes)>,
+    /// The custom parameters that exist, ascending. PostgreSQL cannot remove one from a backend.
+    pub placeholders: Vec<Bytes>,
+    /// The OID of the role of SET ROLE, and whether it was a superuser then.
+    pub role: Option<(u32, bool)>,
+}
+
+/// Values with the OIDs of their sequences.
+pub type SequenceValueList = SmallVec<[(u32, i64); 2]>;
+
+/// What `currval` and `lastval` return.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SessionSequences {
+    /// By OID, ascending.
+    values: SequenceValueList,
+    pub last_used_oid: u32,
+}
+
+impl SessionSequences {
+    pub const EMPTY: Self = Self { values: SmallVec::new_const(), last_used_oid: 0 };
+
+    pub fn get_value(&self, sequence_oid: u32) -> Option<i64> {
+        self.values.binary_search_by_key(&sequence_oid, |&(oid, _)| oid).ok().map(|index| self.values[index].1)
+    }
+
+    pub fn set_value(&mut self, sequence_oid: u32, value: i64) {
+        match self.values.binary_search_by_key(&sequence_oid, |&(oid, _)| oid) {
+            Ok(index) => self.values[index].1 = value,
+            Err(index) => self.values.insert(index, (sequence_oid, value)),
+        }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StatementBinding {
+    pub name: Bytes,
+    /// As a backend has encoded it. `None` if the session has no such statement.
+    pub definition: Option<Bytes>,
+    /// The batch parses or closes it.
+    pub may_change: bool,
+}
+
+/// From a backend.
+#[derive(Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant)]
+pub enum BackendEvent {
+    /// The first message.
+    Started(BackendProfile),
+    Output(Bytes),
+    /// The backend reads the rest of the batch from its socket. Any output ends with CopyInResponse.
+    Streaming(Bytes),
+    /// Output of a streamed batch that ends with ReadyForQuery, when the backend has no input buffered. The reply is
+    /// `None` if the socket has more, and otherwise the names of the statements that the stream parsed or closed.
+    Drained(Bytes),
+    /// The reply is the names and definitions of all the session's statements.
+    ListStatements,
+    Completed(Completion),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BackendProfile {
+    /// Backends with equal startup messages and equal values here are interchangeable.
+    pub login_state: Bytes,
+    /// The login had effects, such as those of an event trigger.
+    pub is_pinned: bool,
+    pub timeouts: Timeouts,
+}
+
+/// The session's timeouts that also apply while it has no backend, in milliseconds. Zero means none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Timeouts {
+    pub idle_session_ms: u32,
+    pub statement_ms: u32,
+    pub lock_ms: u32,
+    /// `client_connection_check_interval` is set.
+    pub checks_connection: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Completion {
+    /// Ends with ReadyForQuery.
+    pub output: Bytes,
+    pub outcome: Outcome,
+    pub has_error: bool,
+    pub has_speculated: bool,
+    /// The number of Parse messages that succeeded.
+    pub parse_count: u32,
+    pub is_in_transaction: bool,
+    /// The backend has state that cannot follow the session.
+    pub is_pinned: bool,
+    pub timeouts: Timeouts,
+    /// `None` if unchanged.
+    pub settings: Option<Settings>,
+    pub sequences: SessionSequences,
+    /// Names with their new definitions.
+    pub statements: Vec<(Bytes, Option<Bytes>)>,
+    /// The sequence values for the next attempt, if there is one.
+    pub taken_sequence_values: SequenceValueList,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant)]
+pub enum Outcome {
+    Final,
+    /// Nothing has happened, and the batch must run again.
+    Discarded {
+        next_attempt: Attempt,
+    },
+    /// PostgreSQL has committed, and the completion is valid once `request` has succeeded.
+    Deferred {
+        request: CommitRequest,
+        /// How much of the output is valid if it fails.
+        valid_output_bytes: usize,
+        /// The batch may run again if it fails.
+        is_speculative: bool,
+    },
+}

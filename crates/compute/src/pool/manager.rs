@@ -1,0 +1,243 @@
+//! Finds each login's pool, and starts and ends backends.
+//!
+//! A pool with waiters grows while fewer backends execute than the node has cores for. One that waits for storage, a
+//! lock or its client does not count, so such waits cannot exhaust a pool.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use waterline_client::gateway::Gateway;
+use waterline_client::gateway::dispatch::{BackendProfile, Settings};
+use waterline_types::Lsn;
+
+use super::backend::Activity;
+use super::{Backend, Pool};
+use crate::frontend::wire::{ErrorResponse, HEADER_BYTES, get_error_field};
+use crate::frontend::{Frontend, Startup};
+
+const GROWTH_INTERVAL: Duration = Duration::from_millis(2);
+/// A backend that executes one step for longer is taken to be waiting inside PostgreSQL, or to be running a long query
+/// that others should not wait for.
+const MAX_SHORT_STEP_TIME: Duration = Duration::from_millis(25);
+const MAX_STARTING_COUNT: usize = 4;
+const START_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const SHRINK_INTERVAL: Duration = Duration::from_secs(1);
+const TOO_MANY_CONNECTIONS: &str = "53300";
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct PoolManager {
+    frontend: Arc<Frontend>,
+    gateway: Arc<Gateway>,
+    max_executing_count: usize,
+    pub default_settings: Arc<Settings>,
+    logins: Mutex<HashMap<Arc<Startup>, Arc<tokio::sync::Mutex<CheckedLogin>>>>,
+    pools: Mutex<Vec<ManagedPool>>,
+    has_waiters: Arc<Notify>,
+}
+
+/// The last login of a kind that PostgreSQL itself has accepted.
+#[derive(Default)]
+struct CheckedLogin {
+    schema_lsn: Lsn,
+    pool: Weak<Pool>,
+}
+
+struct ManagedPool {
+    pool: Arc<Pool>,
+    backends: Vec<ObservedBackend>,
+}
+
+struct ObservedBackend {
+    activity: Weak<Activity>,
+    /// The step that it was last seen executing, and since when.
+    step: (u64, Instant),
+}
+
+impl ManagedPool {
+    fn count_backends(&self) -> usize {
+        self.backends.iter().filter(|backend| backend.activity.strong_count() > 0).count()
+    }
+
+    fn count_executing_backends(&mut self, now: Instant) -> usize {
+        let mut executing_count = 0;
+        self.backends.retain_mut(|backend| {
+            let Some(activity) = backend.activity.upgrade() else { return false };
+            if let Some(step) = activity.get_executing_step() {
+                if step != backend.step.0 {
+                    backend.step = (step, now);
+                }
+                executing_count += usize::from(now - backend.step.1 < MAX_SHORT_STEP_TIME);
+            }
+            true
+        });
+        executing_count
+    }
+}
+
+impl PoolManager {
+    pub fn new(frontend: Arc<Frontend>, gateway: Arc<Gateway>, max_executing_count: usize) -> Self {
+        Self {
+            frontend,
+            gateway,
+            max_executing_count,
+            default_settings: Arc::default(),
+            logins: Mutex::default(),
+            pools: Mutex::default(),
+            has_waiters: Arc::default(),
+        }
+    }
+
+    /// Returns the pool of a login under the catalog at `schema_lsn`, and the backend that it is pinned to, if any. An
+    /// error is a message for the client.
+    pub async fn find_pool(
+        &self,
+        startup: &Arc<Startup>,
+        schema_lsn: Lsn,
+    ) -> Result<(Arc<Pool>, Option<Box<Backend>>), Bytes> {
+        let login = self.logins.lock().entry(startup.clone()).or_default().clone();
+        let mut login = login.lock().await;
+        if let Some(pool) =
+            login.pool.upgrade().filter(|pool| login.schema_lsn >= schema_lsn && !pool.profile.is_pinned)
+        {
+            return Ok((pool, None));
+        }
+        let (backend, profile, greeting) = self.start_backend(startup).await?;
+        let pool = login.pool.upgrade().filter(|pool| pool.profile == profile && pool.greeting == greeting);
+        let pool = pool.unwrap_or_else(|| {
+            let (startup, has_waiters) = (startup.clone(), self.has_waiters.clone());
+            let pool =
+                Arc::new(Pool { id: rand::random(), startup, profile, greeting, state: Mutex::default(), has_waiters });
+            self.pools.lock().push(ManagedPool { pool: pool.clone(), backends: Vec::new() });
+            pool
+        });
+        *login = CheckedLogin { schema_lsn, pool: Arc::downgrade(&pool) };
+        self.observe_backend(&pool, &backend);
+        if pool.profile.is_pinned {
+            return Ok((pool, Some(backend)));
+        }
+        pool.release_backend(backend);
+        Ok((pool, None))
+    }
+
+    async fn start_backend(&self, startup: &Startup) -> Result<(Box<Backend>, BackendProfile, Bytes), Bytes> {
+        self.free_process_slot()?;
+        let mut startup = startup.clone();
+        startup.parameters.push(("waterline.is_pooled".into(), "on".into()));
+        let started = self.frontend.start_backend(&startup).await?;
+        let accepted = self.gateway.accept_backend(started.key.pid).await;
+        let (link, profile) = accepted.map_err(|cause| ErrorResponse::fatal("57P03", cause.message))?;
+        metrics::counter!("waterline_compute_backend_starts_total").increment(1);
+        let backend = Backend {
+            socket: started.socket,
+            link,
+            key: started.key,
+            activity: Arc::default(),
+            settings: self.default_settings.clone(),
+            session_number: 0,
+            unnamed_statement: None,
+            is_running: false,
+            was_signaled: false,
+        };
+        Ok((Box::new(backend), profile, started.greeting))
+    }
+
+    /// Ends an idle backend if the node has its most. PostgreSQL's further connections are for other nodes.
+    fn free_process_slot(&self) -> Result<(), Bytes> {
+        let (pools, max_count) = (self.pools.lock(), self.frontend.max_backend_count);
+        if pools.iter().map(ManagedPool::count_backends).sum::<usize>() >= max_count {
+            let mut states = pools.iter().map(|managed| managed.pool.state.lock());
+            let message = format!("all {max_count} backends of max_backends are in use");
+            let state = states.find(|state| !state.idle_backends.is_empty());
+            state.ok_or_else(|| ErrorResponse::fatal(TOO_MANY_CONNECTIONS, message))?.idle_backends.remove(0);
+        }
+        Ok(())
+    }
+
+    fn with_managed_pool<T>(&self, pool: &Pool, function: impl FnOnce(&mut ManagedPool) -> T) -> T {
+        function(
+            self.pools.lock().iter_mut().find(|managed| managed.pool.id == pool.id).expect("a pool in use is listed"),
+        )
+    }
+
+    fn observe_backend(&self, pool: &Pool, backend: &Backend) {
+        let observed = ObservedBackend { activity: Arc::downgrade(&backend.activity), step: (0, Instant::now()) };
+        self.with_managed_pool(pool, |managed| managed.backends.push(observed));
+    }
+
+    async fn add_backend(self: Arc<Self>, pool: Arc<Pool>) {
+        let result = self.start_backend(&pool.startup).await.map(|(backend, ..)| {
+            self.observe_backend(&pool, &backend);
+            pool.release_backend(backend);
+        });
+        let has_backends = self.with_managed_pool(&pool, |managed| managed.count_backends() > 0);
+        let mut state = pool.state.lock();
+        state.start_failure_time = result.is_err().then(Instant::now);
+        if let Err(message) = result
+            && !has_backends
+            && get_error_field(&message[HEADER_BYTES..], b'C') != Some(TOO_MANY_CONNECTIONS.as_bytes())
+        {
+            state.waiters.drain(..).for_each(|waiter| drop(waiter.sender.send(Err(message.clone()))));
+        }
+        state.starting_count -= 1;
+    }
+
+    pub async fn resize_pools(self: Arc<Self>) {
+        let mut shrink_timer = tokio::time::interval(SHRINK_INTERVAL);
+        let mut has_waiters = false;
+        loop {
+            tokio::select! {
+                biased;
+                _ = shrink_timer.tick() => self.shrink_pools(),
+                () = tokio::time::sleep(GROWTH_INTERVAL), if has_waiters => has_waiters = self.grow_pools(),
+                () = self.has_waiters.notified(), if !has_waiters => has_waiters = true,
+            }
+        }
+    }
+
+    /// Returns whether any pool has waiters.
+    fn grow_pools(self: &Arc<Self>) -> bool {
+        let (mut pools, now) = (self.pools.lock(), Instant::now());
+        let executing_counts: Vec<usize> = pools.iter_mut().map(|pool| pool.count_executing_backends(now)).collect();
+        let mut starting_count: usize = pools.iter().map(|managed| managed.pool.state.lock().starting_count).sum();
+        let executing_count: usize = executing_counts.iter().sum();
+        let mut has_waiters = false;
+        for (ManagedPool { pool, .. }, own_executing_count) in pools.iter().zip(executing_counts) {
+            let mut state = pool.state.lock();
+            while state.waiters.pop_front_if(|waiter| waiter.sender.is_closed()).is_some() {}
+            has_waiters |= !state.waiters.is_empty();
+            let is_starved = state.starting_count == 0 && (own_executing_count == 0 || state.needs_new_backend);
+            let has_free_core =
+                starting_count < MAX_STARTING_COUNT && executing_count + starting_count < self.max_executing_count;
+            if state.waiters.len() > state.starting_count
+                && (is_starved || has_free_core)
+                && state.start_failure_time.is_none_or(|time| time.elapsed() > START_RETRY_INTERVAL)
+            {
+                state.needs_new_backend = false;
+                state.starting_count += 1;
+                starting_count += 1;
+                tokio::spawn(self.clone().add_backend(pool.clone()));
+            }
+        }
+        has_waiters
+    }
+
+    fn shrink_pools(&self) {
+        let (mut pools, now) = (self.pools.lock(), Instant::now());
+        pools.retain_mut(|managed| {
+            let is_recent = |since: &mut Option<Instant>| now - *since.get_or_insert(now) < IDLE_TIMEOUT;
+            managed.pool.state.lock().idle_backends.retain_mut(|(_, idle_since)| is_recent(idle_since));
+            managed.backends.retain(|backend| backend.activity.strong_count() > 0);
+            Arc::strong_count(&managed.pool) > 1 || !managed.backends.is_empty()
+        });
+        let backend_count: usize = pools.iter().map(|managed| managed.backends.len()).sum();
+        metrics::gauge!("waterline_compute_pooled_backends").set(backend_count as f64);
+        drop(pools);
+        self.logins
+            .lock()
+            .retain(|_, login| Arc::get_mut(login).is_none_or(|login| login.get_mut().pool.strong_count() > 0));
+    }
+}

@@ -1,0 +1,195 @@
+//! Fetches what a statement will read before a backend runs it, so that the backend does not wait.
+//!
+//! When a backend asks for a read position, or for a row whose key is one of the statement's arguments, later calls of
+//! that statement get the same in advance. Rows go to the row cache, which is exact, so a wrong prediction costs only time.
+
+use std::hash::{BuildHasher, Hasher};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use waterline_client::gateway::Gateway;
+use waterline_client::gateway::dispatch::PrefetchedPosition;
+use waterline_client::request::{FirstRead, Request};
+use waterline_client::{CachedRowState, Channel, Storage};
+use waterline_types::{KeyBuilder, SortOrder, TableId};
+
+use crate::session::Call;
+
+const PROFILE_COUNT: usize = 4096;
+const MAX_RULE_COUNT: usize = 4;
+const MAX_ARGUMENT_COUNT: usize = 64;
+const MAX_PREFETCHED_ROWS: usize = 1024;
+const MAX_OBSERVED_READS: usize = 8;
+/// A profile is learned again after this many uses, so an outdated rule does not last.
+const MAX_USE_COUNT: u32 = 4096;
+/// After this long the backend makes the requests itself, under the session's timeouts.
+const FETCH_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// Statement profiles by hash. One replaces another that has the same slot.
+pub struct Prefetcher(Box<[Mutex<Profile>]>);
+
+#[derive(Clone, Default)]
+struct Profile {
+    statement_hash: u64,
+    use_count: u32,
+    needs_position: bool,
+    rules: SmallVec<[Rule; MAX_RULE_COUNT]>,
+}
+
+/// The statement reads the row of `table` whose key is one of its arguments.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Rule {
+    table: TableId,
+    argument_index: usize,
+    encoding: Encoding,
+    /// The state of the cache in which the backend asked for the row.
+    cached_state: CachedRowState,
+}
+
+/// How an argument becomes a key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Encoding {
+    DecimalInteger,
+    BinaryInteger,
+    Bytes,
+    TextUuid,
+}
+
+impl Encoding {
+    const ALL: [Self; 4] = [Self::DecimalInteger, Self::BinaryInteger, Self::Bytes, Self::TextUuid];
+
+    fn encode_key(self, argument: &[u8]) -> Option<KeyBuilder> {
+        let (mut key, order) = (KeyBuilder::new(), SortOrder::ASCENDING);
+        match (self, argument) {
+            (Self::DecimalInteger, _) => key.push_int(str::from_utf8(argument).ok()?.parse().ok()?, order),
+            (Self::BinaryInteger, [first, rest @ ..]) if rest.len() < size_of::<i64>() => key.push_int(
+                rest.iter().fold(i64::from(*first as i8), |value, &byte| value << 8 | i64::from(byte)),
+                order,
+            ),
+            (Self::Bytes, _) if argument.len() <= u8::MAX.into() => key.push_bytes(argument, order),
+            (Self::TextUuid, _) if argument.len() <= 36 => {
+                let digits = str::from_utf8(argument).ok()?.replace('-', "");
+                key.push_bytes(&u128::from_str_radix(&digits, 16).ok()?.to_be_bytes(), order)
+            }
+            _ => return None,
+        };
+        Some(key)
+    }
+}
+
+/// What a batch is expected to read, and then what its backend asked for all the same.
+#[derive(Default)]
+pub struct Prediction {
+    pub position: Option<PrefetchedPosition>,
+    needs_position: bool,
+    rows: SmallVec<[(TableId, Bytes, CachedRowState); 1]>,
+}
+
+impl Prefetcher {
+    pub fn new() -> Self {
+        Self((0..PROFILE_COUNT).map(|_| Mutex::default()).collect())
+    }
+
+    fn find_profile(&self, pool_id: u64, call: &Call<'_>) -> (u64, &Mutex<Profile>) {
+        let mut hasher = foldhash::quality::FixedState::with_seed(pool_id).build_hasher();
+        call.iter_template_parts().for_each(|part| hasher.write(part));
+        let hash = hasher.finish();
+        (hash, &self.0[hash as usize % PROFILE_COUNT])
+    }
+
+    pub fn predict_reads<'a>(&self, pool_id: u64, calls: impl Iterator<Item = Call<'a>>) -> Prediction {
+        let mut prediction = Prediction::default();
+        for call in calls.take(MAX_PREFETCHED_ROWS) {
+            let (hash, profile) = self.find_profile(pool_id, &call);
+            let mut profile = profile.lock();
+            if profile.statement_hash != hash {
+                continue;
+            }
+            profile.use_count += 1;
+            let Profile { needs_position, rules, .. } =
+                if profile.use_count < MAX_USE_COUNT { profile.clone() } else { std::mem::take(&mut *profile) };
+            drop(profile);
+            prediction.needs_position |= needs_position;
+            prediction.rows.extend(rules.iter().filter_map(|rule| {
+                let key = rule.encoding.encode_key(call.iter_arguments().nth(rule.argument_index)?)?;
+                Some((rule.table, key.to_bytes(), rule.cached_state))
+            }));
+        }
+        prediction
+    }
+
+    /// A speculation asks for a position only when it ends early, and could not have used an older one.
+    pub fn learn_reads<'a>(
+        &self,
+        pool_id: u64,
+        calls: impl Iterator<Item = Call<'a>>,
+        observed: Prediction,
+        has_speculated: bool,
+    ) {
+        let needs_position = observed.needs_position && !has_speculated;
+        if !needs_position && observed.rows.is_empty() {
+            return;
+        }
+        let mut calls = calls.take(MAX_OBSERVED_READS).peekable();
+        while let Some(call) = calls.next() {
+            let find_rule = |&(table, ref key, cached_state): &(TableId, Bytes, CachedRowState)| {
+                call.iter_arguments().take(MAX_ARGUMENT_COUNT).enumerate().find_map(|(argument_index, argument)| {
+                    let gives_key = |encoding: &Encoding| {
+                        encoding.encode_key(argument).is_some_and(|other| other.as_bytes() == key)
+                    };
+                    Some(Rule {
+                        table,
+                        argument_index,
+                        encoding: Encoding::ALL.into_iter().find(gives_key)?,
+                        cached_state,
+                    })
+                })
+            };
+            let rules: SmallVec<[Rule; MAX_RULE_COUNT]> = observed.rows.iter().filter_map(find_rule).collect();
+            let (statement_hash, profile) = self.find_profile(pool_id, &call);
+            let mut profile = profile.lock();
+            if profile.statement_hash != statement_hash {
+                *profile = Profile { statement_hash, ..Profile::default() };
+            }
+            profile.needs_position |= needs_position && calls.peek().is_none();
+            for rule in rules {
+                let is_same_row =
+                    |other: &&mut Rule| (other.table, other.argument_index) == (rule.table, rule.argument_index);
+                if let Some(known_rule) = profile.rules.iter_mut().find(is_same_row) {
+                    *known_rule = Rule { cached_state: rule.cached_state.max(known_rule.cached_state), ..rule };
+                } else if profile.rules.len() < MAX_RULE_COUNT {
+                    profile.rules.push(rule);
+                }
+            }
+        }
+    }
+}
+
+fn get_cached_state(channel: &Channel, table: TableId, key: &[u8]) -> CachedRowState {
+    channel.get_row_cache().expect("the gateway has a row cache").get_row_state(table, key)
+}
+
+impl Prediction {
+    /// Leaves the prediction empty, to record what it missed.
+    pub async fn fetch_reads(&mut self, gateway: &Gateway, channel: &mut Channel) {
+        let needs_position = std::mem::take(&mut self.needs_position);
+        let missing_rows =
+            self.rows.drain(..).filter(|(table, key, state)| get_cached_state(channel, *table, key) <= *state);
+        let rows: Vec<_> = missing_rows.map(|(table, key, _)| (table, key)).collect();
+        if needs_position || !rows.is_empty() {
+            let fetch = tokio::time::timeout(FETCH_TIMEOUT, gateway.prefetch_reads(channel, needs_position, rows));
+            self.position = Box::pin(fetch).await.ok().flatten();
+        }
+    }
+
+    pub fn observe_request(&mut self, request: &Request, channel: &Channel) {
+        self.needs_position |= matches!(request, Request::GetReadPosition | Request::GetPositionAndRead(_));
+        if let Request::Read { table, keys, .. } | Request::GetPositionAndRead(FirstRead::Keys(table, keys)) = request {
+            let rows = keys.iter().map(|key| (*table, key.clone(), get_cached_state(channel, *table, key)));
+            let free_count = MAX_OBSERVED_READS - self.rows.len();
+            self.rows.extend(rows.take(free_count).filter(|(_, _, state)| *state != CachedRowState::Current));
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! What the sessions of a compute node share: the pools, the queues in front of them, and the prefetcher.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use waterline_client::gateway::Gateway;
+use waterline_protocol::NodeContext;
+
+use crate::admission::{ADJUSTMENT_INTERVAL, Admission};
+use crate::frontend::{Frontend, serve_dedicated_session};
+use crate::pool::PoolManager;
+use crate::prefetch::Prefetcher;
+use crate::row_queues::RowQueues;
+use crate::session::serve_pooled_session;
+
+/// The transactions that wait for one row get at most this fraction of the backends.
+const ROW_WAITER_DIVISOR: usize = 2;
+
+pub struct Scheduler {
+    pub gateway: Arc<Gateway>,
+    pub pools: Arc<PoolManager>,
+    pub admission: Option<Admission>,
+    pub row_queues: RowQueues,
+    pub prefetcher: Option<Prefetcher>,
+    pub max_queue_wait_ms: u64,
+}
+
+impl Scheduler {
+    /// Serves the logins of `frontend` on the current runtime, for the rest of the process's life.
+    pub fn start(context: &NodeContext, frontend: Arc<Frontend>, gateway: Arc<Gateway>) {
+        let settings = &context.config.settings;
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let pool_size = settings.backend_pool_size.unwrap_or(core_count);
+        let scheduler: &Self = Box::leak(Box::new(Self {
+            pools: Arc::new(PoolManager::new(frontend.clone(), gateway.clone(), pool_size)),
+            gateway,
+            admission: settings.enable_admission_control.then(Admission::new),
+            row_queues: RowQueues::new(frontend.max_backend_count / ROW_WAITER_DIVISOR),
+            prefetcher: settings.enable_prefetch.then(Prefetcher::new),
+            max_queue_wait_ms: settings.max_queue_wait_ms,
+        }));
+        tokio::spawn(scheduler.pools.clone().resize_pools());
+        tokio::spawn(scheduler.adjust_admission());
+        frontend.serve_sessions(scheduler.gateway.client.clone(), move |frontend, login| {
+            // Another node's DDL must not wait in a queue behind the transactions that it blocks.
+            match pool_size == 0 || login.startup.is_peer() {
+                true => serve_dedicated_session(frontend, login).boxed(),
+                false => serve_pooled_session(scheduler, login).boxed(),
+            }
+        });
+    }
+
+    async fn adjust_admission(&self) {
+        while let Some(admission) = &self.admission {
+            tokio::time::sleep(ADJUSTMENT_INTERVAL).await;
+            let (limit, waiter_count) = admission.adjust_limit();
+            metrics::gauge!("waterline_compute_admission_limit").set(limit as f64);
+            metrics::gauge!("waterline_compute_admission_waiters").set(waiter_count as f64);
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! Takes a batch from its arrival to its reply: admission, a backend, the deferred commit, and further attempts.
+//!
+//! **Invariant.** The client gets a completion's output, and the session its changes, only once its commit is durable.
+
+use std::sync::LazyLock;
+
+use bytes::{BufMut, Bytes};
+use metrics::Counter;
+use waterline_client::gateway::dispatch::{Attempt, BatchKind, Completion, Outcome, SequenceValueList};
+use waterline_client::request::CommitRequest;
+use waterline_types::{Error, ErrorKind};
+
+use super::batch::Batch;
+use super::signals::{Deadline, Interruption, build_cancellation};
+use super::state::PortableState;
+use super::{End, PooledSession, READY_FOR_QUERY};
+use crate::admission::Permit;
+use crate::frontend::wire::ErrorResponse;
+use crate::prefetch::Prediction;
+use crate::row_queues::Ticket;
+
+static DISCARDED_ATTEMPTS: LazyLock<Counter> =
+    LazyLock::new(|| metrics::counter!("waterline_compute_discarded_attempts_total"));
+static DEFERRED_COMMITS: LazyLock<Counter> =
+    LazyLock::new(|| metrics::counter!("waterline_compute_deferred_commits_total"));
+
+/// What the attempts at one batch share.
+pub struct Execution {
+    pub batch: Batch,
+    pub attempt: Attempt,
+    pub unused_sequence_values: SequenceValueList,
+    /// For the first attempt only.
+    pub prediction: Option<Prediction>,
+    /// Queued if the last attempt was refused a row's lock, and granted once the batch has waited for that row.
+    pub row_ticket: Option<Ticket<'static>>,
+    pub has_waited_for_row: bool,
+    /// A cancel request arrived during the last execution.
+    was_canceled: bool,
+}
+
+/// Why a deferred commit did not succeed.
+enum CommitFailure {
+    Storage(Error),
+    Interrupted(Interruption),
+}
+
+fn build_failure_output(valid_output: &[u8], error: &ErrorResponse) -> Bytes {
+    let mut output = valid_output.to_vec();
+    error.put(&mut output);
+    output.put_slice(READY_FOR_QUERY);
+    output.into()
+}
+
+impl PooledSession {
+    pub(super) async fn run_batch(&mut self, batch: Batch) -> Result<(), End> {
+        let calls = || batch.iter_calls(|name| self.state.get_statement_text(name));
+        self.session.begin_statement(calls().last().map(|call| call.text));
+        let prediction =
+            self.scheduler.prefetcher.as_ref().map(|prefetcher| prefetcher.predict_reads(self.pool.id, calls()));
+        self.statement_deadline = Deadline::for_statement(self.state.timeouts.statement_ms);
+        let mut execution = Execution {
+            attempt: if self.state.can_repeat(&batch) { Attempt::Cached } else { Attempt::Final },
+            batch,
+            unused_sequence_values: SequenceValueList::new(),
+            prediction,
+            row_ticket: None,
+            has_waited_for_row: false,
+            was_canceled: false,
+        };
+        let output = loop {
+            match self.run_attempt(&mut execution).await {
+                Ok(Some(output)) => break output,
+                Ok(None) if execution.was_canceled => break build_failure_output(&[], &build_cancellation()),
+                Ok(None) => DISCARDED_ATTEMPTS.increment(1),
+                Err(Interruption::Error(error)) => break build_failure_output(&[], &error),
+                Err(Interruption::End(end)) => return Err(end),
+            }
+        };
+        drop(execution);
+        if !self.state.needs_backend(None) {
+            self.release_backend();
+        }
+        let status = if self.state.is_in_transaction { output.last().copied().unwrap_or(b'T') } else { b'I' };
+        self.session.end_statement(status);
+        tokio::select! {
+            biased;
+            result = self.client.send_bytes(&output) => Ok(result?),
+            _ = self.signals.wait_for_end() => Err(End::default()),
+        }
+    }
+
+    /// Returns the output, or `None` if the batch must run again.
+    async fn run_attempt(&mut self, execution: &mut Execution) -> Result<Option<Bytes>, Interruption> {
+        let _permit = self.prepare_attempt(execution).await?;
+        let mut completion = self.execute_batch(execution).await?;
+
+        let backend = self.backend.as_mut().expect("the batch ran on it");
+        let commit_guard = backend.link.register_deferred_commit(&self.scheduler.gateway);
+        let settings = PortableState::update_backend(&execution.batch, &mut completion, backend);
+        let unnamed_statement = self.state.get_next_unnamed_statement(&execution.batch, completion.parse_count);
+        execution.was_canceled = std::mem::take(&mut self.signals.has_signaled_backend);
+        backend.was_signaled |= execution.was_canceled;
+        self.state.is_in_transaction = completion.is_in_transaction;
+        self.state.is_pinned = completion.is_pinned;
+        if !self.state.needs_backend(unnamed_statement.as_ref()) {
+            self.release_backend();
+        }
+
+        if commit_guard.is_some() && !matches!(completion.outcome, Outcome::Deferred { .. }) {
+            // PostgreSQL failed after it had deferred the commit. Dropping the channel rolls back.
+            *self.channel = self.scheduler.gateway.open_channel();
+        }
+        let next_attempt = match std::mem::replace(&mut completion.outcome, Outcome::Final) {
+            Outcome::Final => None,
+            Outcome::Discarded { next_attempt } => Some(next_attempt),
+            Outcome::Deferred { request, valid_output_bytes, is_speculative } => {
+                let error = match self.run_deferred_commit(request).await {
+                    Ok(()) => None,
+                    Err(CommitFailure::Storage(error)) if is_speculative && error.kind.get_sqlstate() == "40001" => {
+                        return Ok(execution.discard_attempt(completion, Attempt::Locking));
+                    }
+                    Err(CommitFailure::Storage(error)) => Some(ErrorResponse::from(error)),
+                    Err(CommitFailure::Interrupted(Interruption::Error(error))) => Some(*error),
+                    Err(CommitFailure::Interrupted(end)) => return Err(end),
+                };
+                if let Some(error) = error {
+                    completion.output = build_failure_output(&completion.output[..valid_output_bytes], &error);
+                }
+                None
+            }
+        };
+        if let Some(next_attempt) = next_attempt {
+            return Ok(execution.discard_attempt(completion, next_attempt));
+        }
+        if let Some(settings) = settings {
+            self.state.settings = settings;
+            self.publish_application_name();
+        }
+        if let Some(statement) = unnamed_statement {
+            self.state.unnamed_statement = statement;
+        }
+        self.state.timeouts = completion.timeouts;
+        self.state.sequences = completion.sequences;
+        self.state.apply_statement_changes(completion.statements);
+        Ok(Some(completion.output))
+    }
+
+    /// Waits for the batch's row, its admission, its predicted reads and a backend.
+    async fn prepare_attempt(&mut self, execution: &mut Execution) -> Result<Option<Permit<'static>>, Interruption> {
+        let (scheduler, kind) = (self.scheduler, execution.batch.kind);
+        if let Some(ticket) = execution.row_ticket.as_mut().filter(|ticket| ticket.is_queued()) {
+            execution.has_waited_for_row = true;
+            self.wait_in_queue(kind, Deadline::for_lock(self.state.timeouts.lock_ms), ticket.wait_for_grant()).await?;
+        }
+        let mut queue_deadline = None;
+        let mut get_deadline =
+            || *queue_deadline.get_or_insert_with(|| Deadline::for_queue(scheduler.max_queue_wait_ms));
+        let admission = scheduler.admission.as_ref().filter(|_| !self.state.is_in_transaction);
+        let mut permit = admission.map(|admission| admission.request_permit());
+        if let Some(permit) = permit.as_mut().filter(|permit| !permit.is_admitted()) {
+            self.wait_in_queue(kind, get_deadline(), permit.wait_for_admission()).await?;
+        }
+        if let Some(prediction) = &mut execution.prediction {
+            prediction.fetch_reads(&scheduler.gateway, &mut self.channel).await;
+        }
+        if self.backend.is_none() {
+            self.backend = Some(match self.pool.acquire_backend(&self.state.settings) {
+                Ok(backend) => backend,
+                Err(receiver) => self
+                    .wait_in_queue(kind, get_deadline(), receiver)
+                    .await?
+                    .expect("a pool answers its waiters")
+                    .map_err(End)?,
+            });
+        }
+        Ok(permit)
+    }
+
+    async fn wait_in_queue<T>(
+        &mut self,
+        kind: BatchKind,
+        deadline: Option<Deadline>,
+        wait: impl Future<Output = T>,
+    ) -> Result<T, Interruption> {
+        let deadline = deadline.into_iter().chain(self.statement_deadline).min();
+        let interruption = async {
+            match kind {
+                // Only a backend can skip the rest of such a batch.
+                BatchKind::Streamed => self.signals.wait_for_end().await.into(),
+                _ => self.signals.wait_for_interruption(deadline).await,
+            }
+        };
+        tokio::select! {
+            biased;
+            value = wait => Ok(value),
+            interruption = interruption => Err(interruption),
+        }
+    }
+
+    fn release_backend(&mut self) {
+        let Some(backend) = self.backend.take() else { return };
+        self.session.set_backend(None);
+        self.channel.set_process(self.session.number);
+        self.state.detach_unnamed_statement();
+        self.pool.release_backend(backend);
+    }
+
+    async fn run_deferred_commit(&mut self, request: CommitRequest) -> Result<(), CommitFailure> {
+        DEFERRED_COMMITS.increment(1);
+        let admission = self.scheduler.admission.as_ref().filter(|_| !request.is_read_only);
+        let _timer = admission.map(|admission| admission.time_commit());
+        // PostgreSQL does not time a commit, but a speculation's validation stands for a part of its statement.
+        let deadline =
+            request.validation.as_ref().and_then(|_| Deadline::for_statement(self.state.timeouts.statement_ms));
+        let mut interruption = None;
+        let wait_for_interruption = async { interruption = Some(self.signals.wait_for_interruption(deadline).await) };
+        match self.channel.run_deferred_commit(request, wait_for_interruption).await {
+            Ok(lsn) => {
+                self.state.last_commit_lsn = self.state.last_commit_lsn.max(lsn);
+                Ok(())
+            }
+            Err(error) => {
+                assert!(interruption.is_none() || error.kind == ErrorKind::Canceled);
+                Err(interruption.map_or(CommitFailure::Storage(error), CommitFailure::Interrupted))
+            }
+        }
+    }
+}
+
+impl Execution {
+    fn discard_attempt(&mut self, completion: Completion, next_attempt: Attempt) -> Option<Bytes> {
+        assert!(self.attempt != Attempt::Final && !completion.is_in_transaction && !completion.is_pinned);
+        self.unused_sequence_values = completion.taken_sequence_values;
+        if !self.row_ticket.as_ref().is_some_and(Ticket::is_queued) {
+            self.attempt = if self.attempt == Attempt::Cached { next_attempt } else { Attempt::Final };
+        }
+        None
+    }
+}

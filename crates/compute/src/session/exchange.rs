@@ -1,0 +1,173 @@
+//! Dispatches a batch to the session's backend, and serves that backend until it completes the batch.
+
+use bytes::BytesMut;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use waterline_client::gateway::BackendMessage;
+use waterline_client::gateway::dispatch::{BackendEvent, Completion, Dispatch, Instruction, SessionState};
+use waterline_client::request::{Reply, Request};
+use waterline_client::{Channel, WaitPolicy};
+use waterline_types::{Result, error};
+
+use super::attempt::Execution;
+use super::relay::Relay;
+use super::state::PortableState;
+use super::{End, PooledSession};
+use crate::frontend::ClientStream;
+use crate::pool::Backend;
+use crate::row_queues::Ticket;
+use crate::scheduler::Scheduler;
+
+struct Exchange<'a> {
+    scheduler: &'static Scheduler,
+    backend: &'a mut Backend,
+    channel: &'a mut Channel,
+    client: &'a mut ClientStream,
+    input: &'a mut BytesMut,
+    state: &'a PortableState,
+    execution: &'a mut Execution,
+    relay: Option<Relay>,
+}
+
+impl PooledSession {
+    pub(super) async fn execute_batch(&mut self, execution: &mut Execution) -> Result<Completion, End> {
+        let backend = self.backend.as_deref_mut().expect("the attempt has a backend");
+        let (state, batch, pid) = (&self.state, &execution.batch, backend.key.pid);
+        self.session.set_backend(Some(pid));
+        self.channel.set_process(pid);
+        let session = (!state.is_in_transaction).then(|| {
+            let is_new_client =
+                std::mem::replace(&mut backend.session_number, self.session.number) != self.session.number;
+            let settings = (backend.settings != state.settings).then(|| {
+                backend.settings = state.settings.clone();
+                (*state.settings).clone()
+            });
+            SessionState { client: self.session.identity, is_new_client, settings, sequences: state.sequences.clone() }
+        });
+        let dispatch = Dispatch {
+            prefix: state.restore_unnamed_statement(batch, backend),
+            input: batch.input.clone(),
+            kind: batch.kind,
+            attempt: execution.attempt,
+            known_lsn: state.last_commit_lsn,
+            position: execution.prediction.as_ref().and_then(|prediction| prediction.position),
+            session,
+            statements: state.iter_bindings(batch).collect(),
+            unused_sequence_values: std::mem::take(&mut execution.unused_sequence_values),
+        };
+        backend.is_running = true;
+        backend.send_instruction(&Instruction::Run(dispatch)).await?;
+        let mut exchange = Exchange {
+            scheduler: self.scheduler,
+            backend,
+            channel: &mut self.channel,
+            client: &mut self.client,
+            input: &mut self.input,
+            state,
+            relay: None,
+            execution,
+        };
+        let completion = tokio::select! {
+            biased;
+            completion = exchange.serve_backend() => completion?,
+            end = self.signals.forward_signals(pid) => return Err(end),
+        };
+        exchange.backend.is_running = false;
+        if let (Some(prefetcher), Some(prediction)) = (&self.scheduler.prefetcher, execution.prediction.take()) {
+            let calls = execution.batch.iter_calls(|name| state.get_statement_text(name));
+            prefetcher.learn_reads(self.pool.id, calls, prediction, completion.has_speculated);
+        }
+        Ok(completion)
+    }
+}
+
+impl Exchange<'_> {
+    async fn serve_backend(&mut self) -> Result<Completion, End> {
+        loop {
+            let message = self.read_message().await?;
+            self.backend.activity.set_executing(false);
+            match self.serve_message(message).await? {
+                None => {}
+                Some(BackendEvent::Completed(completion)) => return Ok(completion),
+                Some(event) => Box::pin(self.handle_event(event)).await?,
+            }
+            self.backend.activity.set_executing(true);
+        }
+    }
+
+    async fn read_message(&mut self) -> Result<BackendMessage> {
+        let Backend { link, socket, .. } = self.backend;
+        if let Some(relay) = &mut self.relay {
+            tokio::select! {
+                biased;
+                _ = relay.forward_input(self.client, self.input, socket, &mut self.execution.batch) => {}
+                message = link.read_message() => return message,
+            }
+            let _ = socket.shutdown().await;
+        } else if self.state.timeouts.checks_connection {
+            tokio::select! {
+                biased;
+                message = link.read_message() => return message,
+                Ok(0) | Err(_) = self.client.read_buf(self.input), if self.input.is_empty() => drop(socket.shutdown().await),
+            }
+        }
+        link.read_message().await
+    }
+
+    async fn serve_message(&mut self, message: BackendMessage) -> Result<Option<BackendEvent>> {
+        let mut _ticket = None;
+        if let Some(request) = message.get_request() {
+            if let Some(prediction) = &mut self.execution.prediction {
+                prediction.observe_request(request, self.channel);
+            }
+            match self.admit_lock_request(request) {
+                Ok(ticket) => _ticket = ticket,
+                Err(error) => return self.backend.link.send_message(&Err::<Reply, _>(error)).await.map(|()| None),
+            }
+        }
+        self.backend.link.serve_message(&self.scheduler.gateway, self.channel, message).await
+    }
+
+    /// Returns the ticket under which `request` may wait for a row, if it is such a request.
+    fn admit_lock_request(&mut self, request: &Request) -> Result<Option<Ticket<'static>>> {
+        let (locks, is_repeatable) = match request {
+            Request::LockInSpeculation(_, locks) => (locks, true),
+            Request::Lock(locks) => (locks, locks.accepts_hand_over),
+            _ => return Ok(None),
+        };
+        let ([target], false) = (&locks.targets[..], locks.wait_policy == WaitPolicy::NoWait) else { return Ok(None) };
+        let lock = (target.table, target.key.clone(), std::mem::discriminant(&target.mode));
+        let own_ticket = self.execution.row_ticket.take_if(|ticket| ticket.lock == lock);
+        let mut ticket = own_ticket.unwrap_or_else(|| self.scheduler.row_queues.take_ticket(lock));
+        if ticket.is_queued() && is_repeatable && !self.execution.has_waited_for_row {
+            self.execution.row_ticket = Some(ticket);
+            Err(error!(SerializationFailure, "the batch will wait for the row without a backend"))
+        } else if ticket.is_queued() && !ticket.try_overflow() {
+            Err(error!(
+                Overloaded,
+                "too many transactions of this compute node wait for one row of table {}", target.table
+            ))
+        } else {
+            Ok(Some(ticket))
+        }
+    }
+
+    async fn handle_event(&mut self, event: BackendEvent) -> Result<(), End> {
+        match event {
+            BackendEvent::Output(output) => self.client.send_bytes(&output).await?,
+            BackendEvent::Streaming(output) => {
+                self.relay.get_or_insert_default();
+                self.client.send_bytes(&output).await?;
+            }
+            BackendEvent::Drained(output) => {
+                let drained_relay = self.relay.take_if(|relay| relay.is_drained(&self.backend.socket));
+                self.backend.link.send_message(&drained_relay.map(|relay| relay.changed_names)).await?;
+                self.client.send_bytes(&output).await?;
+            }
+            BackendEvent::ListStatements => {
+                self.backend.link.send_message(&self.state.statements.iter().collect::<Vec<_>>()).await?;
+            }
+            BackendEvent::Started(_) | BackendEvent::Completed(_) => unreachable!("the backend is running a batch"),
+        }
+        Ok(())
+    }
+}

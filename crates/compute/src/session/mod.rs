@@ -1,0 +1,202 @@
+//! Runs a client's session on pooled backends, one batch at a time.
+
+mod attempt;
+mod batch;
+mod call;
+mod exchange;
+mod relay;
+mod signals;
+mod state;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use futures::future::OptionFuture;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use waterline_client::Channel;
+use waterline_client::gateway::BackendMessage;
+use waterline_client::gateway::dispatch::{BackendEvent, Instruction};
+
+use self::batch::{Batch, BatchSplitter, Boundary};
+pub use self::call::Call;
+use self::signals::{Deadline, Signals};
+use self::state::PortableState;
+use crate::frontend::wire::{ErrorResponse, iter_messages};
+use crate::frontend::{ClientStream, Login, SessionGuard};
+use crate::pool::{Backend, Pool};
+use crate::scheduler::Scheduler;
+
+const READ_BYTES: usize = 1024;
+const MAX_RETAINED_BYTES: usize = 32 * 1024;
+/// How long the start of a batch waits for its Sync before it is streamed.
+const BATCH_TIMEOUT: Duration = Duration::from_millis(2);
+const READY_FOR_QUERY: &[u8] = b"Z\0\0\0\x05I";
+
+struct PooledSession {
+    scheduler: &'static Scheduler,
+    pool: Arc<Pool>,
+    session: SessionGuard,
+    signals: Signals,
+    client: ClientStream,
+    input: BytesMut,
+    state: PortableState,
+    /// Present during an execution, and while `state.needs_backend()`.
+    backend: Option<Box<Backend>>,
+    channel: Box<Channel>,
+    /// Bounds the time of the current batch in all queues.
+    statement_deadline: Option<Deadline>,
+}
+
+/// The end of a session, with the last message for its client, if any.
+#[derive(Default)]
+pub struct End(Bytes);
+
+impl From<ErrorResponse> for End {
+    fn from(error: ErrorResponse) -> Self {
+        Self(error.into())
+    }
+}
+
+/// The client is lost.
+impl From<std::io::Error> for End {
+    fn from(_: std::io::Error) -> Self {
+        Self::default()
+    }
+}
+
+/// The backend is lost.
+impl From<waterline_types::Error> for End {
+    fn from(_: waterline_types::Error) -> Self {
+        Self::default()
+    }
+}
+
+pub async fn serve_pooled_session(scheduler: &'static Scheduler, login: Login) {
+    let Login { mut stream, input, startup, schema_lsn, session, .. } = login;
+    let (pool, backend) = match Box::pin(scheduler.pools.find_pool(&startup, schema_lsn)).await {
+        Ok(found) => found,
+        Err(message) => {
+            drop(session);
+            return stream.close_with(&message).await;
+        }
+    };
+    let mut session = PooledSession {
+        scheduler,
+        signals: Signals::new(Arc::clone(&session)),
+        session,
+        client: stream,
+        input,
+        state: PortableState::new(scheduler.pools.default_settings.clone(), pool.profile.timeouts, backend.is_some()),
+        pool,
+        backend,
+        statement_deadline: None,
+        channel: Box::new(scheduler.gateway.open_channel()),
+    };
+    let Err(End(last_message)) = session.serve_batches().await;
+    Box::pin(session.end_backend()).await;
+    drop((session.session, session.channel));
+    session.client.close_with(&last_message).await;
+}
+
+impl PooledSession {
+    async fn serve_batches(&mut self) -> Result<std::convert::Infallible, End> {
+        self.publish_application_name();
+        let mut greeting = self.pool.greeting.to_vec();
+        self.session.put_key_data(&mut greeting);
+        greeting.extend(READY_FOR_QUERY);
+        self.client.send_bytes(&{ greeting }).await?;
+        loop {
+            let batch = self.read_batch().await?;
+            Box::pin(self.run_batch(batch)).await?;
+        }
+    }
+
+    fn publish_application_name(&self) {
+        let own_name = self.state.settings.values.iter().find(|(name, _)| name == "application_name");
+        let mut messages = iter_messages(&self.pool.greeting);
+        let default_name =
+            messages.find_map(|message| message.body.strip_prefix(b"application_name\0")?.strip_suffix(b"\0"));
+        self.session.set_application_name(own_name.map(|(_, value)| &value[..]).or(default_name).unwrap_or_default());
+    }
+
+    async fn read_batch(&mut self) -> Result<Batch, End> {
+        let mut splitter = BatchSplitter::default();
+        let mut ignored_bytes = 0;
+        loop {
+            self.signals.check_end(self.state.is_in_transaction)?;
+            let skipped_bytes = self.input.len().min(ignored_bytes);
+            self.input.advance(skipped_bytes);
+            ignored_bytes -= skipped_bytes;
+            match splitter.find_boundary(&self.input) {
+                Boundary::Batch(kind, length) => return Ok(Batch::new(self.input.split_to(length).freeze(), kind)),
+                Boundary::Terminate => return Err(End::default()),
+                Boundary::Ignored(length) => ignored_bytes = length,
+                Boundary::Incomplete if splitter.scanned_bytes > 0 => {
+                    splitter.should_stream = !self.wait_for_input(Some(BATCH_TIMEOUT)).await?;
+                }
+                Boundary::Incomplete => {
+                    let timeout_ms = if self.state.is_in_transaction { 0 } else { self.state.timeouts.idle_session_ms };
+                    if !self.wait_for_input((timeout_ms > 0).then(|| Duration::from_millis(timeout_ms.into()))).await? {
+                        return Err(ErrorResponse::fatal(
+                            "57P05",
+                            "terminating connection due to idle-session timeout",
+                        )
+                        .into());
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns false after `timeout`, and true after input, a signal or a message of the session's backend.
+    async fn wait_for_input(&mut self, timeout: Option<Duration>) -> Result<bool, End> {
+        self.input.reserve(READ_BYTES.max(self.input.len()));
+        if self.input.is_empty() && self.input.capacity() > MAX_RETAINED_BYTES {
+            self.input = BytesMut::with_capacity(READ_BYTES);
+        }
+        let sleep = OptionFuture::from(timeout.map(|timeout| Box::pin(tokio::time::sleep(timeout))));
+        tokio::select! {
+            biased;
+            signal = self.signals.wait_for_signal() => { signal?; }
+            Some(message) = async { Some(Box::new(self.backend.as_mut()?.link.read_message().await)) } => {
+                Box::pin(self.serve_idle_backend((*message)?)).await?;
+            }
+            byte_count = self.client.read_buf(&mut self.input) => {
+                if byte_count? == 0 {
+                    return Err(End::default());
+                }
+            }
+            Some(()) = sleep => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    /// Between batches a backend only reports why it exits, and drops its temporary objects.
+    async fn serve_idle_backend(&mut self, message: BackendMessage) -> Result<(), End> {
+        let backend = self.backend.as_mut().expect("the backend sent the message");
+        let event = backend.link.serve_message(&self.scheduler.gateway, &mut self.channel, message).await?;
+        if let Some(BackendEvent::Output(output)) = event {
+            self.client.send_bytes(&output).await?;
+        }
+        Ok(())
+    }
+
+    /// The session lasts until its backend has exited and released its locks.
+    async fn end_backend(&mut self) {
+        let Some(mut backend) = self.backend.take() else { return };
+        if !backend.is_running && !self.state.is_in_transaction && !self.state.is_pinned {
+            return self.pool.release_backend(backend);
+        }
+        let _ = backend.socket.shutdown().await;
+        // One that is running finds its mailbox closed instead.
+        if backend.is_running
+            || !backend.link.claim_backend() && backend.link.send_message(&Instruction::Exit).await.is_err()
+        {
+            return;
+        }
+        while let Ok(message) = backend.link.read_message().await {
+            let _ = backend.link.serve_message(&self.scheduler.gateway, &mut self.channel, message).await;
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Acts on cancel requests, termination and timeouts while a session's batch is in progress.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::process;
+
+use super::End;
+use crate::frontend::wire::ErrorResponse;
+use crate::frontend::{Session, Signal, build_drain_error};
+
+/// How long a terminated backend has to send its last message.
+const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct Signals {
+    session: Arc<Session>,
+    is_draining: bool,
+    is_terminating: bool,
+    /// The attached backend was sent a signal.
+    pub has_signaled_backend: bool,
+}
+
+/// Why a batch ends without a completion.
+pub enum Interruption {
+    /// The batch fails, and has had no effect.
+    Error(Box<ErrorResponse>),
+    End(End),
+}
+
+impl Interruption {
+    pub fn error(sqlstate: &'static str, message: impl Into<String>) -> Self {
+        Self::Error(Box::new(ErrorResponse::error(sqlstate, message)))
+    }
+}
+
+impl From<End> for Interruption {
+    fn from(end: End) -> Self {
+        Self::End(end)
+    }
+}
+
+pub fn build_cancellation() -> Box<ErrorResponse> {
+    Box::new(ErrorResponse::error("57014", "canceling statement due to user request"))
+}
+
+fn build_termination() -> End {
+    ErrorResponse::fatal("57P01", "terminating connection due to administrator command").into()
+}
+
+impl Signals {
+    pub fn new(session: Arc<Session>) -> Self {
+        Self { session, is_draining: false, is_terminating: false, has_signaled_backend: false }
+    }
+
+    /// Must run between batches.
+    pub fn check_end(&self, is_in_transaction: bool) -> Result<(), End> {
+        match () {
+            () if self.is_terminating => Err(build_termination()),
+            () if self.is_draining && !is_in_transaction => Err(build_drain_error().into()),
+            () => Ok(()),
+        }
+    }
+
+    /// Returns the next signal. Cancel safe.
+    pub async fn wait_for_signal(&mut self) -> Result<Signal, End> {
+        let signal = self.session.wait_for_signal().await;
+        self.is_draining |= signal == Signal::Drain;
+        self.is_terminating |= signal == Signal::Terminate;
+        if signal == Signal::Disconnect { Err(End::default()) } else { Ok(signal) }
+    }
+
+    /// Forwards the signals to the backend `pid`. Returns only if the session must end without waiting for it.
+    pub async fn forward_signals(&mut self, pid: i32) -> End {
+        while !self.is_terminating {
+            let number = match self.wait_for_signal().await {
+                Ok(Signal::Cancel) => process::Signal::INT,
+                Ok(Signal::Terminate) => process::Signal::TERM,
+                Ok(_) => continue,
+                Err(end) => return end,
+            };
+            self.has_signaled_backend = true;
+            // This fails only if the backend has exited.
+            let _ = process::Pid::from_raw(pid).map(|pid| process::kill_process(pid, number));
+        }
+        Box::pin(tokio::time::sleep(TERMINATION_TIMEOUT)).await;
+        End::default()
+    }
+
+    /// Returns when a wait without a backend must end.
+    pub async fn wait_for_interruption(&mut self, deadline: Option<Deadline>) -> Interruption {
+        let mut timer = pin!(deadline.map(|deadline| tokio::time::sleep_until(deadline.time)));
+        loop {
+            tokio::select! {
+                biased;
+                signal = self.wait_for_signal() => match signal {
+                    Ok(Signal::Cancel) => return Interruption::Error(build_cancellation()),
+                    Ok(Signal::Terminate) => return build_termination().into(),
+                    Ok(_) => {}
+                    Err(end) => return end.into(),
+                },
+                Some(deadline) = async { timer.as_mut().as_pin_mut()?.await; deadline } => {
+                    return Interruption::error(deadline.sqlstate, deadline.message);
+                }
+            }
+        }
+    }
+
+    /// Returns when the session must end, and ignores cancel requests.
+    pub async fn wait_for_end(&mut self) -> End {
+        loop {
+            if let Interruption::End(end) = self.wait_for_interruption(None).await {
+                return end;
+            }
+        }
+    }
+}
+
+/// Ordered by time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Deadline {
+    time: tokio::time::Instant,
+    sqlstate: &'static str,
+    message: &'static str,
+}
+
+impl Deadline {
+    fn new(timeout_ms: u64, sqlstate: &'static str, message: &'static str) -> Option<Self> {
+        let build =
+            || Self { time: tokio::time::Instant::now() + Duration::from_millis(timeout_ms), sqlstate, message };
+        (timeout_ms > 0).then(build)
+    }
+
+    pub fn for_statement(timeout_ms: u32) -> Option<Self> {
+        Self::new(timeout_ms.into(), "57014", "canceling statement due to statement timeout")
+    }
+
+    pub fn for_lock(timeout_ms: u32) -> Option<Self> {
+        Self::new(timeout_ms.into(), "55P03", "canceling statement due to lock timeout")
+    }
+
+    pub fn for_queue(timeout_ms: u64) -> Option<Self> {
+        Self::new(timeout_ms, "40001", "the compute node is overloaded: the statement waited for max_queue_wait_ms")
+    }
+}

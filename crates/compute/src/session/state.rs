@@ -1,0 +1,142 @@
+//! The state that follows a session from backend to backend.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use waterline_client::gateway::dispatch::{
+    BatchKind, Completion, SessionSequences, Settings, StatementBinding, Timeouts,
+};
+use waterline_types::Lsn;
+
+use super::batch::{Batch, UnnamedChange};
+use crate::frontend::wire::{HEADER_BYTES, Parse, split_string};
+use crate::pool::Backend;
+
+const CLOSE_UNNAMED_MESSAGE: &[u8] = b"C\0\0\0\x06S\0";
+
+pub struct PortableState {
+    pub settings: Arc<Settings>,
+    pub sequences: SessionSequences,
+    pub timeouts: Timeouts,
+    /// Definitions by name.
+    pub statements: HashMap<Bytes, Bytes>,
+    pub unnamed_statement: UnnamedStatement,
+    pub last_commit_lsn: Lsn,
+    pub is_in_transaction: bool,
+    pub is_pinned: bool,
+}
+
+/// PostgreSQL keeps it private, so only protocol messages can restore it.
+pub enum UnnamedStatement {
+    Absent,
+    /// Its Parse message.
+    Portable(Bytes),
+    /// The session keeps the backend: the client has been told the result type and has yet to execute it, or the
+    /// message was streamed and is empty here.
+    InBackend(Bytes),
+}
+
+impl PortableState {
+    pub fn new(settings: Arc<Settings>, timeouts: Timeouts, is_pinned: bool) -> Self {
+        Self {
+            settings,
+            sequences: SessionSequences::default(),
+            timeouts,
+            statements: HashMap::default(),
+            unnamed_statement: UnnamedStatement::Absent,
+            last_commit_lsn: Lsn::ZERO,
+            is_in_transaction: false,
+            is_pinned,
+        }
+    }
+
+    /// `next_unnamed_statement` is about to replace the current one.
+    pub fn needs_backend(&self, next_unnamed_statement: Option<&UnnamedStatement>) -> bool {
+        let unnamed_statement = next_unnamed_statement.unwrap_or(&self.unnamed_statement);
+        self.is_in_transaction || self.is_pinned || matches!(unnamed_statement, UnnamedStatement::InBackend(_))
+    }
+
+    /// Returns whether another backend could run `batch` again.
+    pub fn can_repeat(&self, batch: &Batch) -> bool {
+        let has_streamed_statement =
+            matches!(&self.unnamed_statement, UnnamedStatement::InBackend(message) if message.is_empty());
+        !(self.is_in_transaction || self.is_pinned || has_streamed_statement || batch.has_late_change)
+            && batch.kind != BatchKind::Streamed
+    }
+
+    pub fn detach_unnamed_statement(&mut self) {
+        if let UnnamedStatement::InBackend(message) = &mut self.unnamed_statement {
+            self.unnamed_statement = UnnamedStatement::Portable(std::mem::take(message));
+        }
+    }
+
+    pub fn get_statement_text(&self, name: &[u8]) -> Option<&[u8]> {
+        match &self.unnamed_statement {
+            _ if !name.is_empty() => Some(split_string(self.statements.get(name)?)?.0),
+            UnnamedStatement::Absent => None,
+            UnnamedStatement::Portable(message) | UnnamedStatement::InBackend(message) => {
+                Some(Parse::parse(message.get(HEADER_BYTES..)?)?.query)
+            }
+        }
+    }
+
+    pub fn iter_bindings(&self, batch: &Batch) -> impl Iterator<Item = StatementBinding> {
+        batch.names.iter().filter(|_| !self.is_pinned).map(|(name, may_change)| StatementBinding {
+            name: name.clone(),
+            definition: self.statements.get(name).cloned(),
+            may_change: *may_change,
+        })
+    }
+
+    /// Returns the message after which `batch` finds the session's unnamed statement in `backend`, or none at all.
+    pub fn restore_unnamed_statement(&self, batch: &Batch, backend: &mut Backend) -> Bytes {
+        match (&self.unnamed_statement, &backend.unnamed_statement) {
+            _ if batch.replaces_unnamed_first || self.is_pinned && !batch.needs_unnamed => Bytes::new(),
+            (UnnamedStatement::InBackend(_), _) => Bytes::new(),
+            (UnnamedStatement::Portable(own), Some(other)) if own.as_ptr() == other.as_ptr() => Bytes::new(),
+            (UnnamedStatement::Portable(own), _) if batch.needs_unnamed => {
+                backend.unnamed_statement.insert(own.clone()).clone()
+            }
+            _ => backend.unnamed_statement.take().map_or(Bytes::new(), |_| CLOSE_UNNAMED_MESSAGE.into()),
+        }
+    }
+
+    /// Records what `batch` has left in `backend`, whether or not its completion turns out to be valid. Returns the
+    /// settings if they have changed.
+    pub fn update_backend(batch: &Batch, completion: &mut Completion, backend: &mut Backend) -> Option<Arc<Settings>> {
+        match &batch.unnamed_change {
+            _ if completion.has_error && (batch.unnamed_change.is_some() || batch.needs_unnamed) => {
+                backend.unnamed_statement = Some(Bytes::new());
+            }
+            Some(UnnamedChange::Close) => backend.unnamed_statement = None,
+            Some(UnnamedChange::Parse { message, .. }) => backend.unnamed_statement = Some(message.clone()),
+            None => {}
+        }
+        backend.settings = Arc::new(completion.settings.take()?);
+        Some(backend.settings.clone())
+    }
+
+    /// Returns the unnamed statement after `batch`, if it differs.
+    pub fn get_next_unnamed_statement(&self, batch: &Batch, parse_count: u32) -> Option<UnnamedStatement> {
+        let message = match (&batch.unnamed_change, &self.unnamed_statement) {
+            (Some(UnnamedChange::Parse { message, index }), _) if *index < parse_count => message,
+            (Some(_), _) => return Some(UnnamedStatement::Absent),
+            (None, UnnamedStatement::InBackend(message)) if batch.needs_unnamed && !message.is_empty() => message,
+            (None, _) => return None,
+        };
+        Some(match batch.ends_with_execute && !message.is_empty() {
+            true => UnnamedStatement::Portable(message.clone()),
+            false => UnnamedStatement::InBackend(message.clone()),
+        })
+    }
+
+    pub fn apply_statement_changes(&mut self, changes: Vec<(Bytes, Option<Bytes>)>) {
+        for (name, definition) in changes {
+            match definition {
+                Some(definition) => self.statements.insert(name, definition),
+                None => self.statements.remove(&name),
+            };
+        }
+    }
+}

@@ -1,0 +1,303 @@
+//! A pooled backend: it runs the batches of many sessions, which the gateway dispatches to it.
+//!
+//! PostgreSQL flushes its output after each ReadyForQuery. There the backend completes one batch and waits for the next.
+//!
+//! **Invariant.** When the backend completes a batch outside a transaction, the completion has all the state of the
+//! session, or else says that the session is pinned to this backend.
+
+pub mod output;
+mod plan_cache;
+mod protocol;
+mod settings;
+mod statements;
+
+use std::cell::Cell;
+use std::ffi::{CStr, c_char, c_int};
+
+use bytes::Bytes;
+use pgrx::pg_sys::{self, NodeTag};
+use serde::de::DeserializeOwned;
+use waterline_client::gateway::dispatch::{
+    BackendEvent, BackendProfile, BatchKind, Completion, Dispatch, Instruction, SessionState, Timeouts,
+};
+use waterline_types::Result;
+
+use self::output::Ending;
+use crate::local::BackendLocal;
+use crate::{ddl, sequence, sessions, snapshot, speculation, transaction};
+
+/// In PostgreSQL's `TimeoutId`.
+const IDLE_SESSION_TIMEOUT: c_int = 9;
+
+unsafe extern "C" {
+    /// Raises no error, and so needs no guard.
+    fn disable_timeout(id: c_int, keeps_indicator: bool);
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    /// The process serves one client through its socket, or none.
+    Dedicated,
+    Running(BatchKind),
+    /// A simple query has statements after the current transaction's end.
+    RunningScript,
+    /// The backend waits on its socket, where PostgreSQL handles signals and timeouts. A Flush message wakes it.
+    Parked,
+}
+
+static STATE: BackendLocal<Cell<State>> = BackendLocal::new(Cell::new(State::Dedicated));
+static IS_PINNED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+/// Lasts until the session is outside a transaction.
+static MAY_HAVE_CHANGED_SETTINGS: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+
+pub unsafe fn install_hooks() {
+    protocol::install_hooks();
+}
+
+/// Keeps the session on this backend for the rest of its life.
+pub fn pin_backend() {
+    if STATE.get() != State::Dedicated && !IS_PINNED.get() {
+        bind_all_statements();
+        IS_PINNED.set(true);
+    }
+}
+
+fn bind_all_statements() {
+    if STATE.get() != State::Dedicated && !IS_PINNED.get() {
+        // SAFETY: a batch is running.
+        unsafe { statements::bind_all_names() };
+    }
+}
+
+pub fn record_settings_change() {
+    MAY_HAVE_CHANGED_SETTINGS.set(STATE.get() != State::Dedicated);
+}
+
+#[inline]
+pub unsafe fn end_statement() {
+    if MAY_HAVE_CHANGED_SETTINGS.get() {
+        plan_cache::check_parser_settings();
+    }
+}
+
+fn is_simple_query() -> bool {
+    matches!(STATE.get(), State::Running(BatchKind::Simple) | State::RunningScript)
+}
+
+/// Returns whether the commit that PostgreSQL is making is the last action of its batch, and changes nothing of the session.
+pub unsafe fn is_commit_deferrable() -> bool {
+    matches!(STATE.get(), State::Running(BatchKind::Simple | BatchKind::Extended))
+        && protocol::count_unread_bytes() <= protocol::SYNC_BYTES
+        // A procedure commits inside its portal.
+        && pg_sys::ActivePortal.is_null()
+        && !IS_PINNED.get()
+        && !MAY_HAVE_CHANGED_SETTINGS.get()
+}
+
+/// Must run before each utility statement.
+pub unsafe fn prepare_utility(plan: &pg_sys::PlannedStmt, text: *const c_char) {
+    let statement = plan.utilityStmt;
+    match (*statement).type_ {
+        NodeTag::T_TransactionStmt => {
+            // A length of zero means the rest of the text.
+            if is_simple_query() && plan.stmt_len > 0 {
+                let rest = text.add((plan.stmt_location + plan.stmt_len) as usize);
+                let is_last = *rest.add(libc::strspn(rest, c"; \t\r\n".as_ptr())) == 0;
+                STATE.set(if is_last { State::Running(BatchKind::Simple) } else { State::RunningScript });
+            }
+        }
+        NodeTag::T_VariableSetStmt => {
+            let statement = &*statement.cast::<pg_sys::VariableSetStmt>();
+            match statement.name.as_ref().map(|name| CStr::from_ptr(name).to_bytes()) {
+                Some(b"seed") => pin_backend(),
+                Some(b"TRANSACTION") => {}
+                _ => record_settings_change(),
+            }
+        }
+        NodeTag::T_DeclareCursorStmt => {
+            if (*statement.cast::<pg_sys::DeclareCursorStmt>()).options as u32 & pg_sys::CURSOR_OPT_HOLD != 0 {
+                pin_backend();
+            }
+        }
+        NodeTag::T_PrepareStmt | NodeTag::T_LoadStmt | NodeTag::T_ListenStmt => pin_backend(),
+        NodeTag::T_ExecuteStmt | NodeTag::T_DeallocateStmt => bind_all_statements(),
+        NodeTag::T_CallStmt
+        | NodeTag::T_DoStmt
+        | NodeTag::T_FetchStmt
+        | NodeTag::T_ClosePortalStmt
+        | NodeTag::T_CopyStmt
+        | NodeTag::T_LockStmt
+        | NodeTag::T_ConstraintsSetStmt
+        | NodeTag::T_VariableShowStmt => {}
+        // DISCARD changes both. DDL can create custom parameters, and EXPLAIN and CREATE TABLE AS can contain EXECUTE.
+        _ => {
+            bind_all_statements();
+            record_settings_change();
+        }
+    }
+}
+
+/// PostgreSQL looks up the statement of an EXECUTE to describe its result, before it runs the utility hook.
+unsafe fn prepare_analyzed_query(query: &pg_sys::Query) {
+    if query.utilityStmt.as_ref().is_some_and(|statement| statement.type_ == NodeTag::T_ExecuteStmt) {
+        bind_all_statements();
+    }
+}
+
+/// The session's state would be incomplete after an error.
+unsafe fn with_fatal_errors<T>(function: impl FnOnce() -> T) -> T {
+    let were_errors_fatal = (&raw mut pg_sys::ExitOnAnyError).replace(true);
+    pg_sys::InterruptHoldoffCount += 1;
+    let result = function();
+    pg_sys::InterruptHoldoffCount -= 1;
+    pg_sys::ExitOnAnyError = were_errors_fatal;
+    result
+}
+
+/// The gateway closes the mailbox only after it has given up the backend.
+fn or_exit<T>(result: Result<T>) -> T {
+    result.unwrap_or_else(|_| {
+        // SAFETY: PostgreSQL does the same when it loses its client.
+        unsafe {
+            pg_sys::whereToSendOutput = pg_sys::CommandDest::DestNone;
+            pg_sys::proc_exit(0);
+            unreachable!("proc_exit does not return")
+        }
+    })
+}
+
+fn send_event(event: BackendEvent) {
+    or_exit(transaction::with_connection(|connection| connection.send_event(event, transaction::is_terminating)));
+}
+
+fn request_reply<T: DeserializeOwned>(event: BackendEvent) -> T {
+    send_event(event);
+    or_exit(transaction::with_connection(|connection| connection.receive_event_reply()))
+}
+
+unsafe fn get_timeouts() -> Timeouts {
+    Timeouts {
+        idle_session_ms: pg_sys::IdleSessionTimeout as u32,
+        statement_ms: pg_sys::StatementTimeout as u32,
+        lock_ms: pg_sys::LockTimeout as u32,
+        checks_connection: pg_sys::client_connection_check_interval > 0,
+    }
+}
+
+unsafe fn join_pool() {
+    plan_cache::install_hooks();
+    IS_PINNED.set(pg_sys::MyDatabaseHasLoginEventTriggers);
+    let login_state =
+        (pg_sys::MyDatabaseId.to_u32(), pg_sys::GetSessionUserId().to_u32(), settings::list_login_defaults());
+    send_event(BackendEvent::Started(BackendProfile {
+        login_state: postcard::to_stdvec(&login_state).expect("the state is serializable").into(),
+        is_pinned: IS_PINNED.get(),
+        timeouts: get_timeouts(),
+    }));
+}
+
+unsafe fn flush_output() {
+    match (STATE.get(), output::get_ending()) {
+        (State::Parked, Ending::Nothing) => wait_for_batch(),
+        (_, Ending::Nothing) => {}
+        (State::Parked, _) | (_, Ending::Other) => output::send_early(),
+        (_, Ending::CopyInResponse) => begin_streaming(),
+        (State::Running(BatchKind::Streamed), Ending::ReadyForQuery) => {
+            if protocol::count_unread_bytes() > 0 {
+                output::send_early();
+            } else if let Some(streamed_names) = request_reply(BackendEvent::Drained(output::take_bytes())) {
+                complete_batch(streamed_names);
+            }
+        }
+        (_, Ending::ReadyForQuery) => complete_batch(Vec::new()),
+    }
+}
+
+fn begin_streaming() {
+    bind_all_statements();
+    STATE.set(State::Running(BatchKind::Streamed));
+    send_event(BackendEvent::Streaming(output::take_bytes()));
+}
+
+unsafe fn complete_batch(streamed_names: Vec<Bytes>) {
+    with_fatal_errors(|| {
+        assert_eq!(protocol::count_unread_bytes(), 0, "only the end of a batch leads to ReadyForQuery");
+        let is_in_transaction = pg_sys::IsTransactionOrTransactionBlock();
+        let has_final_settings = !is_in_transaction && MAY_HAVE_CHANGED_SETTINGS.take() && !IS_PINNED.get();
+        let statements = if IS_PINNED.get() { Vec::new() } else { statements::take_changes(streamed_names) };
+        let (mut temporary_schema, mut toast_schema) = (pg_sys::Oid::INVALID, pg_sys::Oid::INVALID);
+        pg_sys::GetTempNamespaceState(&mut temporary_schema, &mut toast_schema);
+        if temporary_schema != pg_sys::Oid::INVALID {
+            pin_backend();
+        }
+        let settings = has_final_settings.then(|| settings::capture_changes()).flatten();
+        let output::Summary { parse_count, has_error } = output::get_summary();
+        let (outcome, taken_sequence_values) = speculation::end_batch();
+        if !is_in_transaction && !IS_PINNED.get() {
+            sessions::set_client(None);
+        }
+        send_event(BackendEvent::Completed(Completion {
+            output: output::take_bytes(),
+            outcome,
+            has_error,
+            has_speculated: speculation::has_speculated(),
+            parse_count,
+            is_in_transaction,
+            is_pinned: IS_PINNED.get(),
+            timeouts: get_timeouts(),
+            settings,
+            sequences: sequence::get_session_values(),
+            statements,
+            taken_sequence_values,
+        }));
+    });
+    wait_for_batch();
+}
+
+unsafe fn wait_for_batch() {
+    STATE.set(State::Parked);
+    // The gateway times the session. This timer would end a backend that other sessions use.
+    if pg_sys::IdleSessionTimeout > 0 {
+        disable_timeout(IDLE_SESSION_TIMEOUT, false);
+        pg_sys::IdleSessionTimeoutPending = 0;
+    }
+    let has_signal = (&raw const (*pg_sys::MyLatch).is_set).read_volatile() != 0;
+    pg_sys::my_wait_event_info.write_volatile(pg_sys::WaitEventClient::WAIT_EVENT_CLIENT_READ);
+    let instruction = or_exit(transaction::with_connection(|connection| connection.receive_instruction(has_signal)));
+    pg_sys::my_wait_event_info.write_volatile(0);
+    match instruction {
+        Some(Instruction::Run(dispatch)) => with_fatal_errors(|| begin_batch(dispatch)),
+        Some(Instruction::Exit) | None => {}
+    }
+}
+
+unsafe fn begin_batch(dispatch: Dispatch) {
+    ddl::wait_for_catalog_lease();
+    let is_new_client = dispatch.session.as_ref().is_some_and(|session| session.is_new_client);
+    if let Some(SessionState { client, settings, sequences, .. }) = dispatch.session {
+        sessions::set_client(Some(client));
+        if is_new_client {
+            plan_cache::switch_client();
+        }
+        if let Some(settings) = settings {
+            settings::apply_settings(settings);
+        }
+        plan_cache::check_parser_settings();
+        sequence::set_session_values(sequences);
+    }
+    STATE.set(State::Running(dispatch.kind));
+    if !IS_PINNED.get() && statements::begin_batch(dispatch.statements, is_new_client) {
+        bind_all_statements();
+    }
+    output::begin_batch(!dispatch.prefix.is_empty());
+    if dispatch.kind == BatchKind::Streamed {
+        begin_streaming();
+    }
+    transaction::observe_lsn(dispatch.known_lsn);
+    snapshot::set_prefetched_position(dispatch.position);
+    speculation::begin_batch(dispatch.attempt, dispatch.unused_sequence_values);
+    protocol::set_input(match dispatch.prefix.is_empty() {
+        true => dispatch.input,
+        false => [dispatch.prefix, dispatch.input].concat().into(),
+    });
+}

@@ -1,0 +1,143 @@
+//! Buffers the messages for the client.
+//!
+//! **Invariant.** Output leaves the buffer before the end of its batch only if it depends on no unvalidated read.
+
+use std::cell::RefCell;
+
+use bytes::{BufMut, Bytes};
+use waterline_client::gateway::dispatch::BackendEvent;
+
+use super::protocol::READY_FOR_QUERY;
+use crate::local::BackendLocal;
+use crate::speculation;
+
+const MAX_BUFFERED_BYTES: usize = 64 * 1024;
+const PARSE_COMPLETE: u8 = b'1';
+const CLOSE_COMPLETE: u8 = b'3';
+const ERROR_RESPONSE: u8 = b'E';
+const COPY_IN_RESPONSE: u8 = b'G';
+const NOTICE_RESPONSE: u8 = b'N';
+
+struct Output {
+    bytes: Vec<u8>,
+    /// The length of `bytes` when the speculation began or the commit was deferred.
+    valid_byte_count: usize,
+    last_message_type: u8,
+    /// The replies to the dispatch's prefix are still to come.
+    is_in_prefix: bool,
+    summary: Summary,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Summary {
+    pub parse_count: u32,
+    pub has_error: bool,
+}
+
+/// What the buffer ends with.
+pub enum Ending {
+    Nothing,
+    ReadyForQuery,
+    CopyInResponse,
+    Other,
+}
+
+static OUTPUT: BackendLocal<RefCell<Output>> = BackendLocal::new(RefCell::new(Output {
+    bytes: Vec::new(),
+    valid_byte_count: 0,
+    last_message_type: 0,
+    is_in_prefix: false,
+    summary: Summary { parse_count: 0, has_error: false },
+}));
+
+pub fn begin_batch(has_prefix: bool) {
+    let mut output = OUTPUT.borrow_mut();
+    output.bytes.clear();
+    output.is_in_prefix = has_prefix;
+    output.summary = Summary::default();
+}
+
+/// Marks the end of the output that is valid whatever becomes of the transaction.
+pub fn mark_valid_output() {
+    let mut output = OUTPUT.borrow_mut();
+    output.valid_byte_count = output.bytes.len();
+}
+
+pub fn get_valid_byte_count() -> usize {
+    OUTPUT.borrow().valid_byte_count
+}
+
+pub fn get_summary() -> Summary {
+    OUTPUT.borrow().summary
+}
+
+pub fn get_ending() -> Ending {
+    let output = OUTPUT.borrow();
+    match output.last_message_type {
+        _ if output.bytes.is_empty() => Ending::Nothing,
+        READY_FOR_QUERY => Ending::ReadyForQuery,
+        COPY_IN_RESPONSE => Ending::CopyInResponse,
+        _ => Ending::Other,
+    }
+}
+
+pub fn take_bytes() -> Bytes {
+    let buffer = &mut OUTPUT.borrow_mut().bytes;
+    if buffer.len() > 2 * MAX_BUFFERED_BYTES {
+        return std::mem::take(buffer).into();
+    }
+    let bytes = Bytes::copy_from_slice(buffer);
+    buffer.clear();
+    bytes
+}
+
+/// Sends the buffer in the middle of a batch, after validating the speculation.
+pub fn send_early() {
+    if speculation::has_deferred_commit() {
+        return;
+    }
+    if speculation::try_validate() {
+        super::send_event(BackendEvent::Output(take_bytes()));
+    } else {
+        discard_unvalidated_output();
+    }
+}
+
+fn discard_unvalidated_output() {
+    let output = &mut *OUTPUT.borrow_mut();
+    output.bytes.truncate(output.valid_byte_count);
+}
+
+fn find_field(body: &[u8], field_type: u8) -> &[u8] {
+    body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(&[field_type])).unwrap_or_default()
+}
+
+pub fn put_message(message_type: u8, body: &[u8]) {
+    if message_type == ERROR_RESPONSE
+        && speculation::handle_error(find_field(body, b'C'), find_field(body, b'V') != b"ERROR")
+    {
+        discard_unvalidated_output();
+    }
+    let mut output = OUTPUT.borrow_mut();
+    match message_type {
+        NOTICE_RESPONSE if output.is_in_prefix => return,
+        PARSE_COMPLETE | CLOSE_COMPLETE if std::mem::take(&mut output.is_in_prefix) => return,
+        PARSE_COMPLETE => output.summary.parse_count += 1,
+        ERROR_RESPONSE => {
+            output.is_in_prefix = false;
+            output.summary.has_error = true;
+        }
+        _ => {}
+    }
+    output.last_message_type = message_type;
+    output.bytes.put_u8(message_type);
+    output.bytes.put_u32((size_of::<u32>() + body.len()) as u32);
+    output.bytes.put_slice(body);
+    // PostgreSQL flushes after these messages.
+    if output.bytes.len() > MAX_BUFFERED_BYTES
+        && !matches!(message_type, READY_FOR_QUERY | COPY_IN_RESPONSE | ERROR_RESPONSE)
+    {
+        drop(output);
+        send_early();
+    }
+}
