@@ -12,7 +12,7 @@ from programs.routines import APPEND_RESULT
 from programs.schema import format_replay_trigger
 from programs.targets import CLUSTER_OPTIONS, NODE_COUNT, ClusterTarget, Target
 
-SEEDS = {"stalls": 2, "ddl": 7, "ddl-and-restart": 32}
+SEEDS = {"stalls": 5, "ddl": 7, "ddl-and-restart": 26}
 SCHEMA_SQL = f"CREATE TABLE parents (id int PRIMARY KEY, link int, amount int){format_replay_trigger('parents')}"
 INITIAL_ROWS_SQL = "TRUNCATE parents; INSERT INTO parents VALUES (1, 1, 0)"
 LOCK_SQL = "SELECT id FROM parents WHERE id = 1 FOR UPDATE"

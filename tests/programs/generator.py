@@ -4,10 +4,10 @@ import itertools
 from collections.abc import Iterator
 from dataclasses import replace
 
-from programs.model import Barrier, Program, Request, Session, Statement, Step
+from programs.model import Barrier, Fault, Program, Request, Session, Statement, Step
 from programs.routines import RoutineGrammar
 from programs.schema import ROLE, generate_ddl, generate_initial_rows
-from programs.statements import Chooser, StatementGrammar
+from programs.statements import CHECKSUM_SQL, Chooser, StatementGrammar
 
 COMMANDS_WITHOUT_SNAPSHOT = ("LOCK", "RELEASE", "RESET", "ROLLBACK", "SAVEPOINT", "SET", "SHOW")
 STEP_TIMEOUTS_SECONDS = (0, 0, 0.001, 0.004, 0.01, 0.02, 0.04)
@@ -35,6 +35,7 @@ class ProgramGrammar:
         self.statements = StatementGrammar(chooser)
         self.routines = RoutineGrammar(self.statements, name_prefix)
         self.labels = (f"#{number}:" for number in itertools.count())
+        self.new_keys = itertools.count(1000)
         self.setup: list[Request] = []
         self.protocol_statement_names: list[str] = []
 
@@ -111,6 +112,12 @@ class ProgramGrammar:
             )
         if chooser.choose_flag("table lock", 0.2, 0.7):
             body.insert(chooser.choice((0, 0, len(body))), Statement(self.statements.generate_table_lock()))
+        if chooser.choose_flag("new row", 0.7, 0.9):
+            key = next(self.new_keys)
+            table = chooser.choice(("parents", "entries"))
+            body.append(Statement(f"INSERT INTO {table} (id, link, amount) VALUES ({key}, {key}, 1)"))
+        if chooser.choose_flag("checksum last", 0.45) or (has_ddl and chooser.random() < 0.5):
+            body.append(Statement(CHECKSUM_SQL))
         if chooser.choose_flag("cursor", 0.15):
             self.insert_in_order(body, self.generate_cursor())
         if chooser.choose_flag("savepoint", 0.2):
@@ -164,9 +171,15 @@ class ProgramGrammar:
                 steps.append(Step(session_index, (request,), chooser.choose_option("timeout", self.timeouts_seconds)))
         return steps
 
-    def generate_session(self, node_indexes: list[int], is_owner: bool) -> Session:
+    def generate_session(self, node_indexes: list[int], index: int) -> Session:
         setup = list(self.setup)
-        if not is_owner and self.chooser.choose_flag("role", 0.3):
+        if index == 1 and self.chooser.random() < 0.2:
+            # These make the node reserve the keys 1 to 128, so that it inserts them without locks.
+            table = self.statements.choose_table("access")
+            inserts = (f"INSERT INTO {table} (id, amount) VALUES ({key}, 1)" for key in range(100, 105))
+            statements = ("SELECT setval('keys', 1, false)", "SELECT nextval('keys')", *inserts)
+            setup += (Request((Statement(sql),)) for sql in statements)
+        if index > 0 and self.chooser.choose_flag("role", 0.3):
             setup.append(Request((Statement(f"SET ROLE {ROLE}"),)))
         node_index = 0 if self.chooser.choose_flag("one node", 0.25, 1) else self.chooser.choice(node_indexes)
         return Session(node_index, tuple(setup), warms_cache=self.chooser.random() < 0.8)
@@ -182,22 +195,26 @@ def interleave_steps(chooser: Chooser, queues: list[list[Step]], commit_weight: 
         yield chooser.choices(queues, weights)[0].pop(0)
 
 
-def generate_program(seed: str, name_prefix: str, node_indexes: list[int], has_ddl: bool, has_fault: bool) -> Program:
+def generate_program(
+    seed: str, name_prefix: str, node_indexes: list[int], has_ddl: bool, fault: Fault | None
+) -> Program:
     """Only session 0 runs DDL, because PostgreSQL fails concurrent changes of one catalog row with XX000."""
     chooser = Chooser(seed)
+    has_node_fault = fault is not None and fault.is_node_fault()
     # In "open transaction", session 0 runs up to its COMMIT before the others start, so that they meet its locks.
     shapes = ("open transaction", "short transactions", "random")
-    (shape,) = chooser.choices(shapes, (3, 0, 1) if has_fault else (2, 1, 2))
-    if has_fault:
+    (shape,) = chooser.choices(shapes, (3, 0, 1) if fault else (2, 1, 2))
+    if has_node_fault:
         # The checker skips the rest of a transaction that lost its locks, so a rollback must undo all its effects.
         chooser.disable_flags("session state", "session lock", "one node")
     if shape == "short transactions":
         chooser.disable_flags("transaction block", "batch")
     # DDL and a restarted node take longer to reply.
-    grammar = ProgramGrammar(chooser, name_prefix, chooser.choice((1, 20, 20)) if has_ddl or has_fault else 1)
+    timeout_factors = (1, 20, 20) if has_ddl or has_node_fault else (0, 0, 1) if shape == "short transactions" else (1,)
+    grammar = ProgramGrammar(chooser, name_prefix, chooser.choice(timeout_factors))
     grammar.add_definitions()
     session_count = chooser.choice((3, 4) if shape == "short transactions" else (2, 2, 3, 3, 4))
-    sessions = tuple(grammar.generate_session(node_indexes, index == 0) for index in range(session_count))
+    sessions = tuple(grammar.generate_session(node_indexes, index) for index in range(session_count))
     queues = []
     for index in range(session_count):
         transaction_count = chooser.randint(1, 4 if shape == "short transactions" else 6 // session_count)
@@ -208,9 +225,12 @@ def generate_program(seed: str, name_prefix: str, node_indexes: list[int], has_d
         steps.append(replace(queues[0].pop(0), timeout_seconds=1))
     first_step_count = len(steps)
     steps += interleave_steps(chooser, queues, 0.02 if shape == "open transaction" else 1)
-    if has_fault:
+    if has_node_fault:
         start_index = chooser.choice((first_step_count, first_step_count, chooser.randrange(len(steps))))
         steps.insert(min(start_index + chooser.choice((0, 0, 0, 2, 5)), len(steps) - 1), Barrier.END_FAULT)
         steps.insert(chooser.choice((start_index, start_index, 0)), Barrier.START_FAULT)
+    elif fault:
+        steps.insert(first_step_count, Barrier.START_FAULT)
+        steps.append(Barrier.END_FAULT)
     routines = tuple(routine.definition for routine in grammar.routines.routines)
     return Program(routines, generate_initial_rows(chooser), sessions, tuple(steps), has_ddl)

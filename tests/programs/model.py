@@ -47,6 +47,18 @@ class Step:
     timeout_seconds: float
 
 
+@dataclass(frozen=True)
+class Fault:
+    # "restart" or "pause" of a node, or "evict" or "stall" of all page servers.
+    action: str
+    node_name: str = ""
+    # How long a program waits for its replies before the fault ends.
+    timeout_seconds: float = 0
+
+    def is_node_fault(self) -> bool:
+        return bool(self.node_name)
+
+
 class Barrier(Enum):
     """A step at which all programs of a round wait for each other, and then for the round's fault."""
 

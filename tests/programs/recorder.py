@@ -168,7 +168,10 @@ class Recorder:
                 self.reconnect_clients()
         self.finish_requests()
         self.clients.append(self.create_client(Session(program.sessions[-1].node_index)))
-        self.run_step(Step(len(program.sessions), (FINAL_REQUEST,), 0))
-        self.finish_requests()
+        for _ in range(MAX_SETUP_ATTEMPTS):
+            self.run_step(Step(len(program.sessions), (FINAL_REQUEST,), 0))
+            self.finish_requests()
+            if "E 40001" not in (self.histories[-1].operations[-1].reply or []):
+                break
         self.release_clients()
         return self.histories

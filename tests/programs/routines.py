@@ -6,7 +6,7 @@ It returns the trace, or raises it as its error message. The variable `x` has th
 
 from dataclasses import dataclass, replace
 
-from programs.statements import StatementGrammar
+from programs.statements import CHECKSUM_SQL, StatementGrammar
 
 VARIABLES = "x int; r record;"
 BREAKPOINT = "/*+ PERFORM replay.break_at_statement(trace);*/"
@@ -20,6 +20,8 @@ CONDITIONS = (
     *("assert_failure", "OTHERS", "OTHERS"),
 )
 MAX_DEPTH = 2
+# After this many statements, a body gets no further compound one.
+MAX_COMPOUND_INDEX = 4
 
 
 @dataclass(frozen=True)
@@ -40,19 +42,22 @@ class RoutineGrammar:
         self.statements = statements
         self.chooser = statements.chooser
         self.name_prefix = name_prefix
+        self.statement_count = 0
         self.routines: list[Routine] = []
         self.scalar_function_names: list[str] = []
         # The statements that every session has created with PREPARE.
         self.prepared_names: list[str] = []
 
     def generate_block(self, scope: Scope, max_length: int) -> str:
-        length = self.chooser.randint(1 if scope.depth else 2, max_length)
+        length = self.chooser.randint(1, max_length)
         return "".join(f"\n{'  ' * (scope.depth + 1)}{self.generate_statement(scope)}" for _ in range(length))
 
     def generate_statement(self, scope: Scope) -> str:
         choose_flag = self.chooser.choose_flag
         inner_scope = replace(scope, depth=scope.depth + 1)
-        if scope.depth < MAX_DEPTH:
+        self.statement_count += 1
+        allows_compound = scope.depth < MAX_DEPTH and self.statement_count <= MAX_COMPOUND_INDEX
+        if allows_compound:
             if choose_flag("exception block", 0.35, 0.4):
                 return self.generate_exception_block(replace(inner_scope, allows_commit=False))
             if choose_flag("if", 0.3, 0.25):
@@ -69,7 +74,7 @@ class RoutineGrammar:
         if self.scalar_function_names and choose_flag("nested call", 0.15, 0.3):
             name = self.chooser.choice(self.scalar_function_names)
             return f"trace := trace || {name}({self.statements.generate_key()}, '#');"
-        if scope.depth < MAX_DEPTH and choose_flag("routine cursor", 0.1, 0.4):
+        if allows_compound and choose_flag("routine cursor", 0.1, 0.4):
             body = self.generate_block(Scope(MAX_DEPTH), 1)
             return (
                 f"DECLARE c refcursor; BEGIN OPEN c FOR {self.generate_row_source()};{SNAPSHOT_EVENT}{BREAKPOINT}{body}"
@@ -122,7 +127,13 @@ class RoutineGrammar:
     def generate_body(self, key_variable: str, scope: Scope, max_length: int = 4) -> str:
         outer_statements = self.statements
         self.statements = StatementGrammar(self.chooser, key_variable, "x")
+        self.statement_count = 0
         body = self.generate_block(scope, max_length)
+        checksum = f"\n  {CHECKSUM_SQL} INTO x;{APPEND_RESULT}"
+        if self.chooser.choose_flag("checksum first", 0.2, 0.9):
+            body = checksum + body
+        if self.chooser.choose_flag("checksum last", 0.45, 0.9):
+            body += checksum
         self.statements = outer_statements
         return BREAKPOINT + body
 
@@ -134,7 +145,18 @@ class RoutineGrammar:
     def add_routine(self) -> None:
         name = f"{self.name_prefix}_{len(self.routines)}"
         call = f"SELECT {name}($1, '{{label}}')"
-        kinds = ("function", "function", "function", "function", "procedure", "procedure", "large value", "set", "sql")
+        kinds = (
+            "function",
+            "function",
+            "function",
+            "function",
+            "procedure",
+            "procedure",
+            "large value",
+            "large value",
+            "set",
+            "sql",
+        )
         kind = self.chooser.choose_option("routine", kinds)
         if kind == "sql":
             queries = [self.statements.generate_query().sql for _ in range(self.chooser.randint(1, 2))]

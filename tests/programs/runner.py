@@ -1,5 +1,6 @@
 """Plans and runs a round: the programs of one seed, in several schemas at once."""
 
+import itertools
 import random
 import threading
 import traceback
@@ -7,7 +8,7 @@ import uuid
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager, nullcontext
+from contextlib import closing, contextmanager
 from dataclasses import dataclass, field
 from functools import cache
 
@@ -17,17 +18,18 @@ from psycopg.conninfo import make_conninfo
 from harness.stock_postgres import run_stock_postgres
 from programs.checker import Outcome, check_history
 from programs.generator import generate_program
-from programs.model import History, Program, render_sql
+from programs.model import Fault, History, Program, render_sql
 from programs.recorder import Recorder
 from programs.replay import Replay
 from programs.report import format_history
 from programs.schema import ROLE, format_schema_creation, generate_schema
 from programs.statements import Chooser
-from programs.targets import NODE_COUNT, Fault, Target
+from programs.targets import NODE_COUNT, Target
 from programs.wire import Connection, RequestError
 
 LANE_COUNT = 12
 PROGRAMS_PER_LANE = 12
+FAULT_WEIGHTS = {"": 45, "stall": 25, "restart": 18, "pause": 9, "evict": 3}
 
 
 @dataclass
@@ -48,7 +50,6 @@ class Round:
     seed: int
     lanes: list[Lane]
     has_ddl: bool
-    has_stalls: bool
     fault: Fault | None
 
 
@@ -69,28 +70,31 @@ def plan_settings(generator: random.Random, fast_path_settings: list[str]) -> di
     return settings | {name: "off" if generator.random() < off_probability else "on" for name in fast_path_settings}
 
 
-def plan_fault(generator: random.Random) -> Fault:
+def plan_fault(generator: random.Random) -> Fault | None:
+    (action,) = generator.choices(list(FAULT_WEIGHTS), list(FAULT_WEIGHTS.values()))
+    if action not in ("restart", "pause"):
+        return Fault(action) if action else None
     role = generator.choice(("compute", "compute", "compute", "compute", "pageserver", "log"))
-    action = generator.choice(("restart", "restart", "restart", "pause", "pause", "evict"))
     return Fault(action, f"{role}-{generator.randrange(3)}", generator.choice((0, 5)) if action == "pause" else 0)
 
 
 def plan_round(seed: int, fast_path_settings: list[str]) -> Round:
     generator = random.Random(seed)
-    fault = plan_fault(generator) if generator.random() < 0.25 else None
-    has_ddl = generator.random() < (0.7 if fault else 0.25)
-    program_count = 1 if has_ddl or fault else PROGRAMS_PER_LANE
+    fault = plan_fault(generator)
+    has_slow_fault = fault is not None and fault.action != "stall"
+    has_ddl = generator.random() < (0.7 if has_slow_fault else 0.2)
+    program_count = 1 if has_ddl or has_slow_fault else PROGRAMS_PER_LANE
     node_indexes = list(range(NODE_COUNT))
     node_indexes += [index for index in node_indexes if fault and fault.node_name == f"compute-{index}"]
     lanes = []
     for name in (f"{seed}-{index}" for index in range(LANE_COUNT)):
         programs = [
-            generate_program(f"{name}-{index}", f"routine_{index}", node_indexes, has_ddl, fault is not None)
+            generate_program(f"{name}-{index}", f"routine_{index}", node_indexes, has_ddl, fault)
             for index in range(program_count)
         ]
         settings = plan_settings(random.Random(f"{name} settings"), fast_path_settings)
         lanes.append(Lane(name, generate_schema(Chooser(name)), programs, settings))
-    return Round(seed, lanes, has_ddl, not fault and generator.random() < 0.5, fault)
+    return Round(seed, lanes, has_ddl, fault)
 
 
 def create_recorder(
@@ -108,7 +112,7 @@ def create_recorder(
 
 
 def record_lane(plan: Round, lane: Lane, recorder: Recorder, barrier: threading.Barrier) -> None:
-    has_node_fault = plan.fault is not None and plan.fault.action != "evict"
+    has_node_fault = plan.fault is not None and plan.fault.is_node_fault()
     with closing(recorder):
         for program in lane.programs:
             try:
@@ -129,7 +133,7 @@ def record_lane(plan: Round, lane: Lane, recorder: Recorder, barrier: threading.
 
 
 def record_round(target: Target, plan: Round) -> None:
-    fault_actions = iter((target.start_fault, target.end_fault))
+    fault_actions = itertools.cycle((target.start_fault, target.end_fault))
 
     def run_fault_action() -> None:
         assert plan.fault
@@ -139,10 +143,7 @@ def record_round(target: Target, plan: Round) -> None:
     recorders = [
         create_recorder(target, lane, f"lane_{index}", barrier, plan.fault) for index, lane in enumerate(plan.lanes)
     ]
-    with (
-        target.stall_storage(plan.seed) if plan.has_stalls else nullcontext(),
-        ThreadPoolExecutor(len(recorders)) as pool,
-    ):
+    with ThreadPoolExecutor(len(recorders)) as pool:
         list(pool.map(lambda lane, recorder: record_lane(plan, lane, recorder, barrier), plan.lanes, recorders))
 
 

@@ -36,7 +36,7 @@ def generate_trigger(chooser: Chooser, name: str) -> str:
 
 def generate_trigger_function(chooser: Chooser) -> str:
     """The body runs for one key only, because the order of a statement's rows is unspecified."""
-    chooser.disable_flags("session state", "raise")
+    chooser.disable_flags("session state", "raise", "checksum first", "checksum last")
     body = RoutineGrammar(StatementGrammar(chooser), "").generate_body("k", Scope(MAX_DEPTH), 2)
     return (
         f"CREATE FUNCTION run_trigger() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE {VARIABLES} "
@@ -50,10 +50,13 @@ def generate_schema(chooser: Chooser) -> str:
     statements = [
         "CREATE DOMAIN quantity AS int",
         "CREATE SEQUENCE counter",
+        "CREATE SEQUENCE keys CACHE 128",
         "CREATE FUNCTION get_increment() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'",
     ]
     for table in TABLES:
-        amount_type = chooser.choice(("int", "int", "quantity", "int CHECK (amount < 150)"))
+        amount_type = chooser.choice(
+            ("int", "int", "int", "quantity", "int CHECK (amount < 150)", "int CHECK (amount >= 0)")
+        )
         columns = f"id int PRIMARY KEY, link int, amount {amount_type}"
         statements.append(f"CREATE TABLE {table} ({columns}){format_replay_trigger(table)}")
         if table != "children" and chooser.random() < 0.3:

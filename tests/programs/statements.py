@@ -17,6 +17,10 @@ TABLE_LOCK_MODES = (
 # The condition on `id` makes the replay scan an index, because the heap order varies between executions.
 ROW_BREAKPOINT = "/*+ AND t.id > 0 AND replay.break_at_row(t::text)*/"
 UPSERT_CLAUSE = " ON CONFLICT (id) DO UPDATE SET amount = t.amount + excluded.amount/*+ WHERE replay.break_at_row('')*/"
+# Its result shows which commits a snapshot includes.
+CHECKSUM_SQL = "SELECT ({})::int AS value".format(
+    " + ".join(f"(SELECT coalesce(sum(id + amount), 0) FROM {table})" for table in TABLES)
+)
 NO_WAIT_PROGRAM_FRACTION = 0.2
 
 
@@ -85,7 +89,8 @@ class StatementGrammar:
 
     def generate_point_predicate(self) -> str:
         has_filter = self.chooser.choose_flag("filter", 0.2)
-        return f"t.id = {self.generate_key()}" + (" AND t.amount % 2 = 0" if has_filter else "")
+        condition = self.chooser.choose_option("filter condition", (" AND t.amount % 2 = 0", " AND t.amount >= 10"))
+        return f"t.id = {self.generate_key()}" + (condition if has_filter else "")
 
     def generate_range_predicate(self) -> str:
         key = self.generate_key()
@@ -148,7 +153,9 @@ class StatementGrammar:
         table = self.choose_table("access")
         where_clause, is_single_row = self.generate_where_clause()
         amount = self.generate_amount()
-        assignment = self.chooser.choose_option("assignment", (f"amount = t.amount + {amount}", f"amount = {amount}"))
+        assignment = self.chooser.choose_option(
+            "assignment", (f"amount = t.amount + {amount}", f"amount = t.amount - {amount}", f"amount = {amount}")
+        )
         # NOWAIT could see the row's lock just before a duplicate key error, where the replay has no breakpoint.
         has_no_wait = self.chooser.choose_flag("no wait", NO_WAIT_PROGRAM_FRACTION, 1)
         # With several rows, the result of a change to a unique column depends on the scan order.

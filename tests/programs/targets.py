@@ -1,14 +1,12 @@
 """The systems under test: a cluster with its faults, or stock PostgreSQL, which tests the checker."""
 
-import random
+import signal
 import threading
-from collections.abc import Iterator
-from contextlib import contextmanager
-from dataclasses import dataclass
 
 import psutil
 
 from harness import Cluster, wait_until
+from programs.model import Fault
 from programs.schema import ROLE
 from programs.wire import Connection
 
@@ -17,16 +15,8 @@ CLUSTER_OPTIONS = {"computes": NODE_COUNT, "page_servers": 3}
 FAST_PATHS_SQL = (
     "SELECT name FROM pg_settings WHERE name LIKE 'waterline.enable%' AND context IN ('user', 'superuser') ORDER BY 1"
 )
-MAX_STALL_SECONDS = 0.04
-
-
-@dataclass(frozen=True)
-class Fault:
-    # "restart", "pause", or "evict", which concerns all nodes.
-    action: str
-    node_name: str
-    # How long a program waits for its replies before the fault ends.
-    timeout_seconds: float
+# Requests that are sent during a stall arrive together, in any order. It is too short for a failover.
+STALL_SECONDS = 0.1
 
 
 class Target:
@@ -49,52 +39,35 @@ class Target:
     def end_fault(self, fault: Fault) -> None:
         """A single server has no node to resume."""
 
-    def list_storage_processes(self) -> list[list[psutil.Process]]:
-        """Returns the groups of processes that `stall_storage` chooses from."""
-        return [[]]
-
-    @contextmanager
-    def stall_storage(self, seed: int) -> Iterator[None]:
-        """Suspends storage processes repeatedly for a few milliseconds, which widens the races between requests."""
-        groups = self.list_storage_processes()
-        generator = random.Random(seed)
-        stop_event = threading.Event()
-
-        def suspend_processes() -> None:
-            while not stop_event.wait(generator.uniform(0, MAX_STALL_SECONDS)):
-                processes = generator.choice(groups)
-                for process in processes:
-                    process.suspend()
-                stop_event.wait(generator.uniform(0, MAX_STALL_SECONDS))
-                for process in processes:
-                    process.resume()
-
-        thread = threading.Thread(target=suspend_processes)
-        thread.start()
-        try:
-            yield
-        finally:
-            stop_event.set()
-            thread.join()
-
 
 class ClusterTarget(Target):
     def __init__(self, cluster: Cluster) -> None:
         super().__init__([cluster.get_postgres_url(index) for index in range(NODE_COUNT)])
         self.cluster = cluster
+        self.page_servers = self.list_page_servers()
 
     def start_fault(self, fault: Fault) -> None:
         if fault.action == "evict":
             self.cluster.tier(evict=True)
+        elif fault.action == "stall":
+            self.signal_page_servers(signal.SIGSTOP)
+            self.stall_timer = threading.Timer(STALL_SECONDS, self.signal_page_servers, [signal.SIGCONT])
+            self.stall_timer.start()
         else:
             self.cluster.run_local(fault.action, fault.node_name)
+            if fault.action == "restart":
+                self.page_servers = self.list_page_servers()
 
     def end_fault(self, fault: Fault) -> None:
         if fault.action == "pause":
             self.cluster.resume_node(fault.node_name)
+        elif fault.action == "stall":
+            self.stall_timer.join()
 
-    def list_storage_processes(self) -> list[list[psutil.Process]]:
+    def signal_page_servers(self, signal_number: int) -> None:
+        for process in self.page_servers:
+            process.send_signal(signal_number)
+
+    def list_page_servers(self) -> list[psutil.Process]:
         nodes = self.cluster.get_status()["nodes"]
-        page_servers = [psutil.Process(node["pid"]) for node in nodes if node["role"] == "pageserver"]
-        log_nodes = [psutil.Process(node["pid"]) for node in nodes if node["role"] == "log"]
-        return [page_servers, page_servers, page_servers, log_nodes, *([process] for process in page_servers)]
+        return [psutil.Process(node["pid"]) for node in nodes if node["role"] == "pageserver"]
