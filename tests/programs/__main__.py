@@ -36,6 +36,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--stock", action="store_true", help="test stock PostgreSQL instead, and so the checker")
     parser.add_argument("--no-delays", action="store_true", help="do not set settings.injected_delay_ms")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="as in `waterline local start`")
+    parser.add_argument("--lanes", type=int, default=runner.LANE_COUNT, help="programs that run at the same time")
     parser.add_argument("--checkers", type=int, default=2, help="processes that search for schedules")
     parser.add_argument("--output", type=Path, help="directory for reports and logs, by default a temporary one")
     return parser.parse_args()
@@ -60,7 +61,7 @@ def start_target(arguments: argparse.Namespace, seed: int) -> Iterator[Target]:
 
 def plan_repetition(name: str, fast_path_settings: list[str]) -> Round:
     seed, lane_index, program_index = map(int, name.split("-"))
-    plan = runner.plan_round(seed, fast_path_settings)
+    plan = runner.plan_round(seed, fast_path_settings, max(lane_index + 1, runner.LANE_COUNT))
     lane = plan.lanes[lane_index]
     programs = [lane.programs[program_index]] * len(lane.programs)
     return replace(plan, lanes=[replace(lane, programs=programs, histories=[]) for _ in plan.lanes])
@@ -75,7 +76,7 @@ def record_rounds(arguments: argparse.Namespace) -> Iterator[Round]:
                 if arguments.repeat:
                     plan = plan_repetition(arguments.repeat, target.fast_path_settings)
                 else:
-                    plan = runner.plan_round(seed, target.fast_path_settings)
+                    plan = runner.plan_round(seed, target.fast_path_settings, arguments.lanes)
                 runner.record_round(target, plan)
                 yield plan
                 if time.monotonic() > deadline:

@@ -182,6 +182,10 @@ class Execution:
         else:
             flags = {Action.FAIL: Flag.RAISE_SERIALIZATION_FAILURE, Action.REPORT_DUPLICATE: Flag.REPORT_DUPLICATE}
             self.replay.resume_backend(backend, flags.get(action))
+        if any(backend.has_repeated_key for backend in self.replay.backends):
+            # Waterline shows only the transaction's own row, so the rest of the history cannot be compared.
+            self.queues = []
+            return True
         return all(self.check_backend(index) for index in sorted(self.active_indexes))
 
     def check_backend(self, index: int) -> bool:

@@ -124,7 +124,7 @@ class ProgramGrammar:
             ending = chooser.choice(("ROLLBACK TO first", "ROLLBACK TO first", "RELEASE first"))
             self.insert_in_order(body, [Statement("SAVEPOINT first"), Statement(ending)])
         beginning = "BEGIN READ ONLY" if chooser.choose_flag("read only", 0.05) else "BEGIN"
-        if not has_ddl and chooser.choose_flag("repeatable read", 0.2):
+        if chooser.choose_flag("repeatable read", 0.2):
             beginning += " ISOLATION LEVEL REPEATABLE READ"
             body = mark_transaction_snapshot(body)
         ending = "ROLLBACK" if chooser.choose_flag("rollback", 0.3, 0.4) else "COMMIT"
@@ -207,6 +207,9 @@ def generate_program(
     if has_node_fault:
         # The checker skips the rest of a transaction that lost its locks, so a rollback must undo all its effects.
         chooser.disable_flags("session state", "session lock", "one node")
+    if has_ddl:
+        # PostgreSQL shows an older snapshot an empty table after TRUNCATE or a rewrite, and Waterline does not.
+        chooser.disable_flags("repeatable read")
     if shape == "short transactions":
         chooser.disable_flags("transaction block", "batch")
     # DDL and a restarted node take longer to reply.

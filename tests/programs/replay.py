@@ -16,6 +16,8 @@ EVENT_PREFIX = "N 00000 replay "
 BREAKPOINT_STATEMENT = Statement("DO $$ BEGIN PERFORM replay.wait_for_controller('request'); END $$")
 # A schedule with a deadlock is abandoned, so the detector must not choose a victim.
 OPTIONS = "-c search_path=program -c deadlock_timeout=1h -c enable_seqscan=off -c enable_bitmapscan=off"
+# A sort would put all row breakpoints before the first lock.
+OPTIONS += " -c enable_sort=off"
 RESET_SESSION_SQL = "RESET ROLE; RESET ALL; DEALLOCATE ALL; DISCARD TEMP; DISCARD SEQUENCES"
 POLL_INTERVAL_SECONDS = 0.001
 # Autovacuum is off, because its locks would block the programs.
@@ -53,6 +55,8 @@ class Backend:
     statement_snapshot: tuple[int, ...] = ()
     has_written: bool = False
     commit_count: int = 0
+    # Its snapshot has both a row that another transaction deleted and its own row with that primary key.
+    has_repeated_key: bool = False
 
     def end_transaction(self) -> None:
         self.commit_count += self.has_written
@@ -192,6 +196,8 @@ class Replay:
     def handle_event(self, backend: Backend, kind: str, detail: str) -> None:
         if kind == "write":
             backend.has_written = True
+        elif kind == "repeated_key":
+            backend.has_repeated_key = True
         elif kind == "end":
             backend.end_transaction()
         elif kind != "snapshot":

@@ -78,7 +78,7 @@ def plan_fault(generator: random.Random) -> Fault | None:
     return Fault(action, f"{role}-{generator.randrange(3)}", generator.choice((0, 5)) if action == "pause" else 0)
 
 
-def plan_round(seed: int, fast_path_settings: list[str]) -> Round:
+def plan_round(seed: int, fast_path_settings: list[str], lane_count: int = LANE_COUNT) -> Round:
     generator = random.Random(seed)
     fault = plan_fault(generator)
     has_slow_fault = fault is not None and fault.action != "stall"
@@ -87,7 +87,7 @@ def plan_round(seed: int, fast_path_settings: list[str]) -> Round:
     node_indexes = list(range(NODE_COUNT))
     node_indexes += [index for index in node_indexes if fault and fault.node_name == f"compute-{index}"]
     lanes = []
-    for name in (f"{seed}-{index}" for index in range(LANE_COUNT)):
+    for name in (f"{seed}-{index}" for index in range(lane_count)):
         programs = [
             generate_program(f"{name}-{index}", f"routine_{index}", node_indexes, has_ddl, fault)
             for index in range(program_count)
