@@ -104,15 +104,19 @@ class Replay:
         self.execution_count += 1
         if self.execution_count % EXECUTIONS_PER_VACUUM == 0:
             self.controller.run_query("VACUUM")
+            # A backend keeps the plans of dropped functions, and scans them at each invalidation.
+            while self.connections:
+                self.connections.pop().close()
         self.install_program(schema_sql, program)
         self.connections += [Connection(self.url) for _ in sessions[len(self.connections) :]]
         self.backends = [Backend(connection) for connection in self.connections[: len(sessions)]]
-        flags = (0, Flag.BREAK_AT_ROWS) if breaks_at_rows else (0,)
-        locks = [f"pg_advisory_lock({backend.connection.pid}, {flag})" for backend in self.backends for flag in flags]
-        self.controller.run_query(f"SELECT pg_advisory_unlock_all(), {', '.join(locks)}; {program.initial_rows_sql}")
+        self.controller.run_query(f"SELECT pg_advisory_unlock_all(); {program.initial_rows_sql}")
         for backend, session in zip(self.backends, sessions, strict=True):
             setup = (encode_request(request, is_replay=True) for request in session.setup)
             backend.connection.run_requests(build_query(RESET_SESSION_SQL), *setup)
+        flags = (0, Flag.BREAK_AT_ROWS) if breaks_at_rows else (0,)
+        locks = [f"pg_advisory_lock({backend.connection.pid}, {flag})" for backend in self.backends for flag in flags]
+        self.controller.run_query(f"SELECT {', '.join(locks)}")
 
     def abort_backends(self, backends: list[Backend]) -> None:
         """Cancels the backends' requests, rolls their transactions back and releases their locks."""
