@@ -48,3 +48,47 @@ A look-up searched every file whose bounds held the key at once. Each file of re
 no filter, so it cost a key page and usually a page index. They are now searched only if the other files have no live
 version. With six such files, a read of a row that was never rewritten touches 1 data file instead of 7. A rewritten row
 pays one or two more rounds.
+
+## Third round: two requests and 64 KiB by default
+
+The targets became 2 GETs and 64 KiB for a cold row, within 130 bytes an order and with scans no slower. Copies of the Parquet pages
+themselves cannot do that: 64 KiB needs pages of about 1,000 rows, which the first round showed to cost 11% more bytes, twice over, and
+which every scan would then decode. So the copies are now encoded separately. The Parquet pages could then grow to 16,384 rows, and
+the length of the copies follows from the row group's measured width.
+
+3 million orders with 1% refunded, 30 ms of latency, 100 random statements through PostgreSQL after an eviction, one run. The machine
+had a load average of 110 to 240, so only the counts are reliable. The second and third clusters are copies of the first, upgraded.
+
+| Layout | Bytes per order | An order: GETs, KiB | Its lines | A refund | Refund p50, p90 ms | A month, 400 refunds/s and 48 billion orders |
+|---|---|---|---|---|---|---|
+| Before: 5% of the 4,096-row pages copied | 72.0 | 8.8, 177 | 5.7, 25 | 13.0, 323 | 73, 136 | $5,470 |
+| **Short copies of all but the largest column** | 115.0 | 2.1, 44 | 1.8, 21 | 3.6, 66 | 75, 86 | $1,620 |
+| Short copies of all columns | 141.3 | 1.2, 44 | 0.9, 21 | 2.0, 71 | 74, 108 | $985 |
+
+Full copies are the cheapest for this user, but exceed the 130 bytes, so they stay a setting. The excess over 2 and 1 GETs was not
+traced; the Rust test with a cached index counts exactly 2 and 1.
+
+Five reports, alternating, in seconds. The wall times follow the rising load:
+
+| | DuckDB, wall | DuckDB, CPU | Query server, wall |
+|---|---|---|---|
+| Before | 7.4, 8.4, 9.9 | 13.3, 14.1, 14.7 | 2.8, 5.0, 4.1 |
+| After | 7.4, 9.6, 10.2 | 12.5, 12.7, 13.5 | 3.5, 3.9, 4.2 |
+
+Folds write no copies, so their encoding is unchanged. Compaction decodes each finished chunk and encodes it again. Keeping a second set
+of column writers would save the decoding, but needs the page length before the width is known. Rewriting the 3 million orders took
+16.2 s, against 12.9 s for the old build's merge of them: single runs under different loads.
+
+A look-up index with an entry for each page of each column would have about 240 KB for a million orders. With one entry for the pages of
+all value columns it has about a quarter of that (both computed).
+
+## Disk cache
+
+A cache library would need its own index and recovery. The column files already have checksums for every part, so a sparse local image of
+each file needs neither: a read either passes its checksum or is a miss. Eviction is by whole files.
+
+Pages are admitted only for tables up to twice the cache's size. Otherwise each cold read would write 45 KiB that is almost never hit,
+which at 1% of transactions is 450 bytes for each, a fifth of all that the cluster writes.
+
+A filter is cut into 256 equal slices by shard, so that a slice's offset is computed and the directory does not grow. A server learns
+its shards from the keys that it is asked for, which needs no call from the layout code; just after a start it can fetch a filter more than once.

@@ -405,3 +405,13 @@ def test_counts_level_off_under_steady_load(start_cluster, is_full_size, evictio
         assert find_growth(("anonymous MiB",), 1.05, 8) == {}
     cluster.tier()
     check_invariants(cluster, "duckdb")
+
+
+def test_cold_reads_outlast_throttling(cluster: Cluster, external_store) -> None:
+    if external_store:
+        pytest.skip("injects faults into the local object store")
+    cluster.query("CREATE TABLE throttled (id int PRIMARY KEY); INSERT INTO throttled VALUES (1)")
+    cluster.tier(evict=True)
+    rule = {"action": "fail", "methods": ["GET"], "key_contains": ".parquet", "count": 9}
+    cluster.set_object_store_faults({"rules": [rule]})
+    assert cluster.query("SELECT id FROM throttled", "query-server") == [(1,)]

@@ -5,7 +5,7 @@ from harness import Cluster, workload
 from harness.engines import quote_literal
 
 # Rows per row group, rows per page, and the percentage for page copies. The first is the default.
-LAYOUTS = [(1 << 20, 4096, 5), (1 << 20, 4096, 0), (1 << 20, 4096, 100), (1 << 17, 4096, 0), (1 << 13, 8192, 0)]
+LAYOUTS = [(1 << 20, 4096, 99), (1 << 20, 4096, 0), (1 << 20, 4096, 100), (1 << 17, 4096, 0), (1 << 13, 8192, 0)]
 # The columns of the first report.
 SCAN_COLUMNS = "2,5,8,9,10"
 COLUMNS = [

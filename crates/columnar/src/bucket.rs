@@ -18,12 +18,18 @@ use waterline_types::{Error, Result, error};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const LARGE_UPLOAD_BYTES: usize = 1 << 20;
 /// A statement may be waiting, so an outage must become an error within seconds.
-const DEFAULT_LIMITS: RequestLimits =
-    RequestLimits { read_timeout: Duration::from_secs(4), max_retries: 5, retry_timeout: Duration::from_secs(6) };
+const DEFAULT_LIMITS: RequestLimits = RequestLimits {
+    read_timeout: Duration::from_secs(4),
+    max_backoff: Duration::from_millis(400),
+    retry_timeout: Duration::from_secs(6),
+};
 /// The response to a large upload arrives only after the whole body is sent. One failed part discards the whole file,
 /// so a part is sent again after a timeout, and outlasts some seconds of S3's `SlowDown`.
-const UPLOAD_LIMITS: RequestLimits =
-    RequestLimits { read_timeout: Duration::from_secs(60), max_retries: 20, retry_timeout: Duration::from_secs(90) };
+const UPLOAD_LIMITS: RequestLimits = RequestLimits {
+    read_timeout: Duration::from_secs(60),
+    max_backoff: Duration::from_secs(2),
+    retry_timeout: Duration::from_secs(90),
+};
 /// The options that are taken from `AWS_*` variables. The others could change the endpoint or disable conditional puts.
 const CREDENTIAL_OPTIONS: [AmazonS3ConfigKey; 11] = [
     AmazonS3ConfigKey::AccessKeyId,
@@ -42,7 +48,7 @@ const CREDENTIAL_OPTIONS: [AmazonS3ConfigKey; 11] = [
 struct RequestLimits {
     /// The longest wait for a response, or for the next bytes of its body.
     read_timeout: Duration,
-    max_retries: usize,
+    max_backoff: Duration,
     /// No attempt starts later than this after the first.
     retry_timeout: Duration,
 }
@@ -103,18 +109,17 @@ fn create_authenticated_builder(source: &CredentialSource) -> AmazonS3Builder {
 }
 
 fn build_client(config: &ObjectStoreConfig, limits: RequestLimits) -> Result<AmazonS3> {
-    let RequestLimits { read_timeout, max_retries, retry_timeout } = limits;
+    let RequestLimits { read_timeout, max_backoff, retry_timeout } = limits;
     let is_plain_http = config.endpoint.starts_with("http://");
     let options = create_client_options(config)?
         .with_allow_http(is_plain_http)
         .with_connect_timeout(CONNECT_TIMEOUT)
         .with_timeout_disabled()
         .with_read_timeout(read_timeout);
-    let backoff =
-        BackoffConfig { init_backoff: Duration::from_millis(50), max_backoff: Duration::from_secs(1), base: 3.0 };
+    let backoff = BackoffConfig { init_backoff: Duration::from_millis(25), max_backoff, base: 3.0 };
     create_authenticated_builder(&config.read_write)
         .with_client_options(options)
-        .with_retry(RetryConfig { backoff, max_retries, retry_timeout })
+        .with_retry(RetryConfig { backoff, max_retries: usize::MAX, retry_timeout })
         .with_endpoint(&config.endpoint)
         .with_region(&config.region)
         .with_bucket_name(&config.bucket)

@@ -12,7 +12,7 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use waterline_types::{Lsn, TableId};
 
-use crate::manifest::format::deserialize_since_version_2;
+use crate::format::versions::deserialize_since_version_2;
 use crate::{Derivation, Statistics};
 
 /// The key prefix of all column files.
@@ -22,6 +22,9 @@ pub const TABLES_PREFIX: &str = "tables";
 pub const ICEBERG_PREFIX: &str = "iceberg";
 /// The key prefix of the files of system tables, which hold password hashes. Analytics keys must not read it.
 pub const SYSTEM_TABLES_PREFIX: &str = "tables/system";
+
+/// A file up to this size is fetched whole: one request then serves its directory, index, filter and pages.
+pub const MAX_WHOLE_FILE_BYTES: u64 = 512 << 10;
 
 /// Returns the key prefix of the files of `table`, with a trailing slash.
 pub fn get_table_prefix(table: TableId) -> String {
@@ -123,6 +126,10 @@ pub struct Extent {
 }
 
 impl Extent {
+    pub(crate) fn for_bytes(offset: u64, bytes: &[u8]) -> Self {
+        Self { offset, length: bytes.len() as u32, checksum: crc32c::crc32c(bytes) }
+    }
+
     pub fn get_range(&self) -> Range<u64> {
         self.offset..self.offset + u64::from(self.length)
     }

@@ -1,5 +1,6 @@
 //! The entry point for readers: the manifest chain together with the caches of column files.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,7 +8,10 @@ use object_store::ObjectStore;
 use waterline_types::{Lsn, Result, error};
 
 use crate::manifest::{Manifest, ManifestReader};
+use crate::read::disk_cache::DiskCache;
 use crate::{FileReader, View};
+
+const DISK_SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 
 /// One serves a whole process. Clones share the manifests and caches.
 #[derive(Clone)]
@@ -20,6 +24,34 @@ impl ColumnStore {
     /// Does no I/O: the store starts at the empty manifest. `cache_bytes` bounds the caches of column files.
     pub fn new(store: Arc<dyn ObjectStore>, cache_bytes: u64) -> Self {
         Self { manifests: Arc::new(ManifestReader::new(store.clone())), reader: FileReader::new(store, cache_bytes) }
+    }
+
+    /// Like [`new`](Self::new), with a second cache of `disk_bytes` in `directory` for what look-ups fetch.
+    pub fn with_disk_cache(
+        store: Arc<dyn ObjectStore>,
+        cache_bytes: u64,
+        directory: PathBuf,
+        disk_bytes: u64,
+    ) -> Result<Self> {
+        let cache = DiskCache::open(directory.clone(), disk_bytes);
+        let cache = Arc::new(cache.map_err(|cause| error!(Io, "cannot open {}: {cause}", directory.display()))?);
+        let manifests = Arc::new(ManifestReader::new(store.clone()));
+        let weak_manifests = Arc::downgrade(&manifests);
+        let swept_cache = cache.clone();
+        tokio::spawn(async move {
+            while let Some(manifest) = weak_manifests.upgrade().map(|manifests| manifests.get_cached_latest()) {
+                let cache = swept_cache.clone();
+                if manifest.number > 0 {
+                    drop(tokio::task::spawn_blocking(move || cache.sweep_files(&manifest)).await);
+                }
+                tokio::time::sleep(DISK_SWEEP_INTERVAL).await;
+            }
+        });
+        Ok(Self { manifests, reader: FileReader::with_disk_cache(store, cache_bytes, Some(cache)) })
+    }
+
+    pub fn get_disk_cache_bytes(&self) -> u64 {
+        self.reader.get_disk_cache().map_or(0, |cache| cache.get_used_bytes())
     }
 
     pub fn get_reader(&self) -> &FileReader {
@@ -41,7 +73,7 @@ impl ColumnStore {
         self.manifests.load_latest().await
     }
 
-    /// Loads at least manifest `number`, which a watermark record has announced.
+    /// Loads at least manifest `number`, which a watermark record names.
     pub async fn advance_to_number(&self, number: u64) -> Result<Arc<Manifest>> {
         // The caller reads the current manifest's files until it has switched to the new one.
         self.reader.sweep_caches(&self.manifests.get_cached_latest());

@@ -42,7 +42,7 @@ fn describe_data_file(index: u64, lsn: Lsn) -> Arc<DataFile> {
         has_exceptional_values: false,
         level: 0,
         is_rewrite: false,
-        lookup_bytes: None,
+        lookup_bytes: Some(0),
         iceberg_columns: Some((0..COLUMN_COUNT).map(|_| Default::default()).collect()),
     })
 }

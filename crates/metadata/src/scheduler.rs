@@ -153,7 +153,7 @@ impl Scheduler {
     }
 
     pub fn has_pending_compaction(&self, manifest: &Manifest) -> bool {
-        let is_planned = !self.is_planning && self.plan_manifest_number == manifest.number;
+        let is_planned = !self.is_planning && self.plan_time.is_some() && self.plan_manifest_number == manifest.number;
         !is_planned || !self.plan.is_empty() || !self.jobs.is_empty()
     }
 

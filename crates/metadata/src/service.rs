@@ -20,6 +20,7 @@ use crate::scheduler::Scheduler;
 use crate::writer::{ManifestWriter, get_unix_ms};
 
 const TURN_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const STATE_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const PUBLICATION_QUEUE_LENGTH: usize = 64;
 /// The bounds on how far `min_new_file_id` trails this node's clock, which is the clock skew that workers may have.
 const CLOCK_SKEW_LIMITS: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(600));
@@ -67,6 +68,8 @@ pub struct ActiveService {
     scheduler: Mutex<Scheduler>,
     requested_purges: Mutex<BTreeMap<TableId, Lsn>>,
     publications: mpsc::Sender<Publication>,
+    /// When `waterline tier --compact` last asked. Files then get their page copies without a delay.
+    last_state_request: Mutex<Option<Instant>>,
     start_time: Instant,
 }
 
@@ -84,6 +87,7 @@ pub async fn serve_epoch(node: Arc<Node>, epoch: Epoch, requests: &mut mpsc::Rec
         scheduler: Mutex::default(),
         requested_purges: Mutex::default(),
         publications,
+        last_state_request: Mutex::default(),
         start_time: Instant::now(),
     });
     let mut tasks = tokio::task::JoinSet::new();
@@ -159,6 +163,11 @@ impl ActiveService {
             }
             MetadataRequest::PurgeTables(purge, responder) => responder.send(Ok(self.request_purge(&purge))),
             MetadataRequest::GetTieringState(_, responder) => {
+                let was_awaited = self.is_compaction_awaited();
+                *self.last_state_request.lock() = Some(Instant::now());
+                if !was_awaited {
+                    self.scheduler.lock().expire_plan();
+                }
                 self.refresh_plan().await;
                 responder.send(Ok(self.use_scheduler(|scheduler, manifest, _| TieringState {
                     watermark: manifest.to_watermark(),
@@ -190,6 +199,10 @@ impl ActiveService {
         total_count
     }
 
+    fn is_compaction_awaited(&self) -> bool {
+        self.last_state_request.lock().is_some_and(|time| time.elapsed() < STATE_REQUEST_TIMEOUT)
+    }
+
     /// Plans on another thread and without the scheduler's lock, so that folds do not wait.
     async fn refresh_plan(&self) {
         let Some((reserved, manifest)) = self
@@ -199,7 +212,11 @@ impl ActiveService {
         };
         let config = &self.node.context.config;
         let requested_purges = self.requested_purges.lock().clone();
-        let policy = Policy { requested_purges, ..Policy::new(&config.settings, &get_root_uri(&config.object_store)) };
+        let mut policy =
+            Policy { requested_purges, ..Policy::new(&config.settings, &get_root_uri(&config.object_store)) };
+        if self.is_compaction_awaited() {
+            policy.page_copy_delay = policy.page_copy_delay.and(Some(Duration::ZERO));
+        }
         let jobs = tokio::task::spawn_blocking(move || policy.plan_jobs(&manifest, &reserved, get_unix_ms())).await;
         let jobs = jobs.unwrap_or_default();
         metrics::gauge!("waterline_purge_pending_files").set(jobs.iter().filter(|job| job.is_purge).count() as f64);

@@ -32,7 +32,7 @@ fn build_file(table: TableId, id: FileId, size_bytes: u64) -> Arc<DataFile> {
         has_exceptional_values,
         level,
         is_rewrite,
-        lookup_bytes: None,
+        lookup_bytes: Some(0),
         iceberg_columns: Some([].into()),
     })
 }
@@ -40,7 +40,7 @@ fn build_file(table: TableId, id: FileId, size_bytes: u64) -> Arc<DataFile> {
 /// Two tables that each need one merge.
 fn build_manifest() -> Manifest {
     let mut manifest = Manifest { number: 1, watermark: Lsn(5), ..Default::default() };
-    for table in [TableId(1), TableId(2)] {
+    for table in [TableId(20_001), TableId(20_002)] {
         let mut files = TableFiles::default();
         for index in 0..8 {
             files.insert_data_file(build_file(table, FileId(u128::from(table.0) * 100 + index), 100));
@@ -109,7 +109,7 @@ fn turn_of_a_paused_worker_expires() {
 fn small_files_stay_few_at_a_logarithmic_cost() {
     const FOLD_BYTES: u64 = 30_000;
     const FOLD_COUNT: u64 = 4000;
-    let table = TableId(1);
+    let table = TableId(20_001);
     let policy = create_policy();
     let (mut manifest, mut files) = (build_manifest(), TableFiles::default());
     manifest.tables.clear();
@@ -130,7 +130,7 @@ fn small_files_stay_few_at_a_logarithmic_cost() {
 #[test]
 fn purge_delay_grows_with_the_database_up_to_28_days() {
     const HOUR_MS: u64 = 3_600_000;
-    let table = TableId(1);
+    let table = TableId(20_001);
     let policy = create_policy();
     for (size_bytes, expected_delay_ms) in
         [(1 << 20, 2 * HOUR_MS), (36_000 << 20, 10 * HOUR_MS), (60 << 40, 672 * HOUR_MS)]

@@ -24,6 +24,7 @@ pub struct Budget {
     pub locks: LockLimits,
     pub max_unflushed_bytes: u64,
     pub column_cache_bytes: u64,
+    pub column_disk_bytes: u64,
     /// The limit on concurrent cold reads that return rows.
     pub max_cold_read_count: usize,
 }
@@ -34,11 +35,13 @@ impl Budget {
         let (memory_bytes, disk_bytes) = (node.memory_budget.as_u64(), node.disk_budget.as_u64());
         let memory_bytes = memory_bytes - FIXED_MEMORY_BYTES.min(memory_bytes / 2);
         let memory_table_bytes = (memory_bytes / 16).min(disk_bytes / 16).min(512 * MIB);
+        let column_disk_bytes = disk_bytes / 8;
+        let layer_bytes = disk_bytes - column_disk_bytes;
         Self {
             store: StoreOptions {
                 directory: node.data_directory.join("layers"),
-                disk_budget_bytes: disk_bytes,
-                eviction_bytes: (disk_bytes as f64 * get_eviction_share(config, node)) as u64,
+                disk_budget_bytes: layer_bytes,
+                eviction_bytes: (layer_bytes as f64 * get_eviction_share(config, node)) as u64,
                 memory_table_bytes,
                 page_cache_bytes: memory_bytes / 4,
                 index_budget_bytes: memory_bytes / 8,
@@ -50,6 +53,7 @@ impl Budget {
             },
             max_unflushed_bytes: MAX_FROZEN_TABLE_COUNT * memory_table_bytes,
             column_cache_bytes: memory_bytes / 8,
+            column_disk_bytes,
             max_cold_read_count: (memory_bytes / 8 / COLD_READ_BYTES).max(MIN_COLD_READ_COUNT) as usize,
         }
     }

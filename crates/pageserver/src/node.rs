@@ -157,7 +157,12 @@ impl Node {
     async fn start_server(&self, request_runtime: &Handle) -> Result<(Arc<Server>, Replayer)> {
         let (store, saved_store) = Store::open(self.budget.store.clone())?;
         let object_store = open_object_store(&self.context.config.object_store)?;
-        let column_store = ColumnStore::new(object_store, self.budget.column_cache_bytes);
+        let column_store = ColumnStore::with_disk_cache(
+            object_store,
+            self.budget.column_cache_bytes,
+            self.context.node.data_directory.join("column-cache"),
+            self.budget.column_disk_bytes,
+        )?;
         let layout = self.wait_for_shards().await;
         let timeline = self.fetch_timeline().await;
         let manifest = loop {
@@ -292,7 +297,7 @@ impl Node {
             .for_each(|shard| heartbeat.ready_shards.remove(shard));
         let mut status = self.context.status.lock();
         status.is_ready |= !heartbeat.ready_shards.is_empty();
-        status.disk_used_bytes = usage.disk_bytes;
+        status.disk_used_bytes = usage.disk_bytes + server.cold.column_store.get_disk_cache_bytes();
         background::record_gauges(server, &usage);
         heartbeat
     }

@@ -5,12 +5,14 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use waterline_types::{KeyRange, Result, error};
+use waterline_types::{KeyRange, Result, error, varint};
 
+use super::key_filter::FilterLayout;
 use super::schema::{ColumnFormat, HiddenColumn};
+use super::versions::{decode_payload, deserialize_replacing_list, deserialize_since_version_2};
 use crate::{Extent, Statistics};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 pub(crate) fn encode_section(section: &impl Serialize) -> Result<Vec<u8>> {
     Ok(postcard::to_extend(section, vec![FORMAT_VERSION])?)
@@ -18,8 +20,8 @@ pub(crate) fn encode_section(section: &impl Serialize) -> Result<Vec<u8>> {
 
 pub(crate) fn decode_section<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     match bytes.split_first() {
-        Some((&FORMAT_VERSION, payload)) => Ok(postcard::from_bytes(payload)?),
-        Some((version, _)) => Err(error!(Unsupported, "column file format {version} is not {FORMAT_VERSION}")),
+        Some((&version @ 1..=FORMAT_VERSION, payload)) => Ok(decode_payload(version.into(), payload)?),
+        Some((version, _)) => Err(error!(Unsupported, "column file format {version} is not 1 to {FORMAT_VERSION}")),
         None => Err(error!(Corrupt, "a column file section is empty")),
     }
 }
@@ -42,6 +44,14 @@ pub(crate) struct RowGroup {
     pub page_index: Extent,
     /// Absent when the key pages are smaller than a filter would be.
     pub key_filter: Option<Extent>,
+    #[serde(deserialize_with = "deserialize_since_version_2")]
+    pub filter_layout: FilterLayout,
+    /// A second page index, of short pages that are mostly stored in row order.
+    #[serde(deserialize_with = "deserialize_since_version_2")]
+    pub lookup_index: Option<Extent>,
+    /// The memory that all columns take as arrays. 0 in version 1.
+    #[serde(deserialize_with = "deserialize_since_version_2")]
+    pub decoded_bytes: u64,
 }
 
 impl Directory {
@@ -73,19 +83,41 @@ pub(crate) struct PageIndex {
     pub columns: Vec<ColumnPages>,
     /// The first key of each page of the key column.
     pub first_keys: Vec<Box<[u8]>>,
+    /// Each holds one page of several columns, all with the same rows. One entry for all of them keeps the index small.
+    #[serde(deserialize_with = "deserialize_since_version_2")]
+    pub page_sets: Vec<Page>,
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ColumnPages {
     /// A copy of the dictionary page, or empty. Dictionaries are small, and the copy saves a request for each column.
     pub dictionary: Bytes,
     /// Empty if every value is null, and for the columns of a delete file that only Iceberg readers use.
     pub pages: Vec<Page>,
-    /// Empty, or for each page the offset of its copy among the other copied pages of the same rows.
-    pub copy_offsets: Vec<u64>,
+    /// If set, `pages` is empty, and the column has the page with this index in each page set.
+    #[serde(deserialize_with = "deserialize_replacing_list")]
+    pub index_in_set: Option<usize>,
 }
 
-/// A column index and the index of a page in that column. They sort in file order.
+/// Each page follows its length, a varint.
+pub(crate) fn encode_page_set<'a>(pages: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
+    let mut set = Vec::new();
+    for page in pages {
+        varint::write_u64(&mut set, page.len() as u64);
+        set.extend_from_slice(page);
+    }
+    set
+}
+
+pub(crate) fn find_page_in_set(mut set: &[u8], index: usize) -> Option<&[u8]> {
+    let take_page = || {
+        let length = varint::read_u64(&mut set)? as usize;
+        set.split_off(..length)
+    };
+    std::iter::from_fn(take_page).nth(index)
+}
+
+/// A column index and the index of a page in that column.
 pub(crate) type PageId = (usize, usize);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -101,20 +133,17 @@ impl Page {
     }
 }
 
-impl ColumnPages {
-    /// Returns the indexes of the pages that hold `rows`, which must not be empty.
-    pub fn find_pages(&self, rows: &Range<usize>) -> Range<usize> {
-        let start = self.pages.partition_point(|page| page.get_rows().end <= rows.start);
-        start..self.pages.partition_point(|page| page.get_rows().start < rows.end)
-    }
-}
-
 impl PageIndex {
-    /// Returns the extent of a page's copy, or of the page if it has none.
-    pub fn get_copy_extent(&self, (column, page): PageId) -> Extent {
-        let (extent, copy_offset) =
-            (self.columns[column].pages[page].extent, self.columns[column].copy_offsets.get(page));
-        Extent { offset: copy_offset.copied().unwrap_or(extent.offset), ..extent }
+    pub fn get_pages(&self, column: usize) -> &[Page] {
+        let column = &self.columns[column];
+        if column.index_in_set.is_some() { &self.page_sets } else { &column.pages }
+    }
+
+    /// Returns the indexes of the pages of `column` that hold `rows`, which must not be empty.
+    pub fn find_pages(&self, column: usize, rows: &Range<usize>) -> Range<usize> {
+        let pages = self.get_pages(column);
+        let start = pages.partition_point(|page| page.get_rows().end <= rows.start);
+        start..pages.partition_point(|page| page.get_rows().start < rows.end)
     }
 
     /// Returns the indexes of the key pages that may hold keys in `range`.
@@ -131,13 +160,9 @@ impl PageIndex {
     }
 
     pub fn estimate_memory_bytes(&self) -> usize {
-        let get_size = |column: &ColumnPages| {
-            size_of::<ColumnPages>()
-                + column.dictionary.len()
-                + size_of_val(&column.pages[..])
-                + size_of_val(&column.copy_offsets[..])
-        };
+        let get_size =
+            |column: &ColumnPages| size_of::<ColumnPages>() + column.dictionary.len() + size_of_val(&column.pages[..]);
         let key_bytes: usize = self.first_keys.iter().map(|key| 32 + key.len()).sum();
-        key_bytes + self.columns.iter().map(get_size).sum::<usize>()
+        key_bytes + size_of_val(&self.page_sets[..]) + self.columns.iter().map(get_size).sum::<usize>()
     }
 }

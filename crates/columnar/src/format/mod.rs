@@ -5,8 +5,10 @@
 //! Waterline reads those instead of the footer, because they hold a checksum of every page.
 
 pub(crate) mod arrays_to_rows;
+pub(crate) mod decode;
 pub(crate) mod directory;
 pub(crate) mod iceberg_values;
 pub(crate) mod key_filter;
 pub(crate) mod rows_to_arrays;
 pub(crate) mod schema;
+pub(crate) mod versions;

@@ -3,36 +3,23 @@
 //! An object is: magic, format version, the CRC-32C of the payload, and the payload, which is postcard compressed
 //! with zstd. Integers in the header are little-endian `u32`.
 
-use std::cell::Cell;
-
 use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer, Serialize};
 use waterline_types::{Lsn, Result, error};
 
 use super::Manifest;
 use crate::convert_store_error;
+use crate::format::versions::decode_payload;
 
 const MAGIC: [u8; 4] = *b"WLMF";
 const FORMAT_VERSION: u32 = 2;
 const ZSTD_LEVEL: i32 = 3;
 const DELTAS_PREFIX: &str = "manifest/deltas";
 const CHECKPOINTS_PREFIX: &str = "manifest/checkpoints";
-
-thread_local! {
-    /// The version of the object that this thread is decoding. Serde passes no context to a field.
-    static DECODED_VERSION: Cell<u32> = const { Cell::new(FORMAT_VERSION) };
-}
-
-/// For a field that objects of version 1 lack.
-pub(crate) fn deserialize_since_version_2<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
-    deserializer: D,
-) -> Result<T, D::Error> {
-    if DECODED_VERSION.get() < 2 { Ok(T::default()) } else { T::deserialize(deserializer) }
-}
 
 pub fn get_delta_path(number: u64) -> Path {
     Path::from(format!("{DELTAS_PREFIX}/{number:020}"))
@@ -77,11 +64,8 @@ pub fn decode_object<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<T
     if checksum != crc32c::crc32c(payload) {
         return Err(error!(Corrupt, "{path} fails its checksum"));
     }
-    let payload = zstd::decode_all(payload)?;
-    DECODED_VERSION.set(version);
-    let value = postcard::from_bytes(&payload);
-    DECODED_VERSION.set(FORMAT_VERSION);
-    value.map_err(|cause| error!(Corrupt, "{path} is malformed: {cause}"))
+    decode_payload(version, &zstd::decode_all(payload)?)
+        .map_err(|cause| error!(Corrupt, "{path} is malformed: {cause}"))
 }
 
 /// Returns `None` if the object does not exist.

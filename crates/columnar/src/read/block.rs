@@ -12,15 +12,24 @@ use futures::future::try_join;
 use waterline_types::{Column, Direction, KeyRange, Lsn, Result, RowReader, Value, error};
 
 use super::View;
-use super::decode::ColumnDecoder;
 use super::packed_rows::{PackedRow, PackedRows};
 use super::row_group::{RowGroupReader, count_keys_below};
 use crate::format::arrays_to_rows::{ValueReader, encode_row};
+use crate::format::decode::ColumnDecoder;
 use crate::format::rows_to_arrays::{ColumnBuilder, Substitute, build_batch, build_missing_array};
 use crate::format::schema::HiddenColumn;
 use crate::{ColumnRange, FileKind, Projection, RowLocation};
 
-const BLOCK_ROW_COUNT: usize = 8192;
+const MAX_BLOCK_ROW_COUNT: usize = 8192;
+const MAX_BLOCK_BYTES: u64 = 4 << 20;
+
+/// Removes `read_rows` from `unread_rows`, and those that precede them in `direction`.
+pub(super) fn remove_rows_through(unread_rows: &mut Range<usize>, read_rows: &Range<usize>, direction: Direction) {
+    match direction {
+        Direction::Forward => unread_rows.start = read_rows.end,
+        Direction::Backward => unread_rows.end = read_rows.start,
+    }
+}
 
 /// A row version read from a file. `key` and `row` share a buffer with neighboring rows, so copy them to keep them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,19 +87,32 @@ impl Selection {
         &keys[..keys.partition_point(|key| &key[..] <= max_key)]
     }
 
-    /// Reads the rows of one key page that are in the key range, through the cache.
-    pub async fn read_key_page(&self, group: &RowGroupReader, key_page: usize) -> Result<Option<Block>> {
+    /// Reads the first of `unread_rows` that are in the key range, through the cache and from one key page at most.
+    /// Removes the rows that it has covered from `unread_rows`.
+    pub async fn read_key_page(
+        &self,
+        group: &RowGroupReader,
+        unread_rows: &mut Range<usize>,
+        direction: Direction,
+    ) -> Result<Option<Block>> {
         let columns = self.choose_columns(group, Output::Rows);
-        let positions = [group.to_positions(&group.get_key_page_rows(key_page..key_page + 1))];
+        let key_pages = group.page_index.find_pages(group.get_key_column(), unread_rows);
+        let key_page = if direction == Direction::Forward { key_pages.start } else { key_pages.end - 1 };
+        let page_rows = group.get_key_page_rows(key_page..key_page + 1);
         let (mut pages, deleted_positions) = try_join(
             group.load_key_pages(&[key_page], &columns),
-            self.view.read_deleted_positions(group.file.name, &positions),
+            self.view.read_deleted_positions(group.file.name, &[group.to_positions(&page_rows)]),
         )
         .await?;
-        let rows = group.find_rows(&pages, key_page, &self.key_range);
-        if rows.is_empty() {
+        let in_range = group.find_rows(&pages, key_page, &self.key_range);
+        let in_range = in_range.start.max(unread_rows.start)..in_range.end.min(unread_rows.end);
+        if in_range.is_empty() {
+            remove_rows_through(unread_rows, &page_rows, direction);
             return Ok(None);
         }
+        let rows =
+            group.limit_rows(&in_range, direction, &columns, group.count_rows_within(MAX_BLOCK_BYTES), MAX_BLOCK_BYTES);
+        remove_rows_through(unread_rows, if rows == in_range { &page_rows } else { &rows }, direction);
         let needed: Vec<_> = group.iter_pages(&columns, rows.clone()).collect();
         group.load_pages(needed, &mut pages).await?;
         let arrays = columns.iter().map(|&column| Ok((column, group.slice_column(&pages, column, &rows)?)));
@@ -105,13 +127,14 @@ impl Selection {
         output: Output,
     ) -> Result<Blocks> {
         let columns = self.choose_columns(&group, output);
+        let block_row_count = group.count_rows_within(MAX_BLOCK_BYTES).min(MAX_BLOCK_ROW_COUNT);
         let (decoders, deleted_positions) = try_join(
-            group.fetch_columns(&columns, rows.clone(), BLOCK_ROW_COUNT, self.caches_pages),
+            group.fetch_columns(&columns, rows.clone(), block_row_count, self.caches_pages),
             self.view.read_deleted_positions(group.file.name, &[group.to_positions(&rows)]),
         )
         .await?;
         let decoders = columns.into_iter().zip(decoders).collect();
-        Ok(Blocks { selection: self, group, rows, decoders, deleted_positions })
+        Ok(Blocks { selection: self, group, rows, block_row_count, decoders, deleted_positions })
     }
 
     fn build_block(
@@ -160,6 +183,7 @@ pub(super) struct Blocks {
     selection: Arc<Selection>,
     group: RowGroupReader,
     rows: Range<usize>,
+    block_row_count: usize,
     decoders: Vec<(usize, ColumnDecoder)>,
     deleted_positions: Vec<u64>,
 }
@@ -168,7 +192,7 @@ impl Iterator for Blocks {
     type Item = Result<Block>;
 
     fn next(&mut self) -> Option<Result<Block>> {
-        let rows = self.rows.start..self.rows.end.min(self.rows.start + BLOCK_ROW_COUNT);
+        let rows = self.rows.start..self.rows.end.min(self.rows.start + self.block_row_count);
         if rows.is_empty() {
             return None;
         }

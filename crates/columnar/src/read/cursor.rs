@@ -11,20 +11,23 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::task::AbortOnDropHandle;
 use waterline_types::{Direction, Result};
 
-use super::block::{Output, Selection};
+use super::block::{Output, Selection, remove_rows_through};
 use super::packed_rows::{PackedRows, SortedRows};
-use super::row_group::RowGroupReader;
+use super::row_group::{Access, RowGroupReader};
 use super::scan::{flatten_task_result, may_match};
 use crate::format::directory::Directory;
 use crate::{ColumnRange, DataFile};
 
-/// The number of key pages that a cursor reads one by one, through the cache.
-const CACHED_PAGE_COUNT: usize = 4;
-const MAX_READ_PAGE_COUNT: usize = 64;
+/// The number of reads that a cursor makes through the cache, of one key page each.
+const CACHED_READ_COUNT: usize = 4;
+const MIN_READ_ROW_COUNT: usize = 32 << 10;
+const MAX_READ_ROW_COUNT: usize = 256 << 10;
 /// Shorter reads let several cores decode one row group.
-const LONG_SCAN_READ_PAGE_COUNT: usize = 16;
-/// A backward read is decoded at once, so it is kept shorter.
-const MAX_BACKWARD_READ_PAGE_COUNT: usize = 8;
+const LONG_SCAN_READ_ROW_COUNT: usize = 64 << 10;
+/// A backward read is decoded at once, to about this size at most.
+const MAX_BACKWARD_DECODED_BYTES: u64 = 8 << 20;
+/// The size of a read that exceeds the process's budget.
+const UNBUDGETED_READ_BYTES: u64 = 512 << 10;
 const MAX_READ_BYTES: u64 = 4 << 20;
 const MAX_PREFETCH_COUNT: u64 = 8;
 
@@ -37,6 +40,8 @@ pub(super) struct CursorPlan {
     pub direction: Direction,
     pub ranges: Vec<ColumnRange>,
     pub is_long: bool,
+    /// The caller accounts for the memory of the reads.
+    pub has_own_budget: bool,
 }
 
 /// The visible rows of one file, in scan order.
@@ -45,12 +50,13 @@ pub(super) struct Cursor {
     pub file: Arc<DataFile>,
     /// With the row groups that are not opened yet.
     directory: Option<(Arc<Directory>, Range<usize>)>,
-    /// With the key pages that are not read yet.
-    row_group: Option<(RowGroupReader, Range<usize>)>,
-    read_page_count: usize,
+    row_group: Option<RowGroupReader>,
+    unread_rows: Range<usize>,
+    read_count: usize,
     max_read_bytes: u64,
     prefetches: VecDeque<(AbortOnDropHandle<Result<BlockQueue>>, Option<OwnedSemaphorePermit>)>,
     blocks: BlockQueue,
+    blocks_permit: Option<OwnedSemaphorePermit>,
     /// With the index of the next row, which exists.
     buffer: Option<(Arc<PackedRows>, usize)>,
 }
@@ -62,10 +68,12 @@ impl Cursor {
             file,
             directory: None,
             row_group: None,
-            read_page_count: 0,
+            unread_rows: 0..0,
+            read_count: 0,
             max_read_bytes: MAX_READ_BYTES,
             prefetches: VecDeque::new(),
             blocks: Box::new(std::iter::empty()),
+            blocks_permit: None,
             buffer: None,
         }
     }
@@ -100,70 +108,69 @@ impl Cursor {
         while self.buffer.is_none() {
             if let Some(packed) = self.blocks.next().transpose()? {
                 self.buffer = (!packed.rows.is_empty()).then(|| (Arc::new(packed), 0));
-            } else if self.read_page_count < CACHED_PAGE_COUNT && !self.plan.is_long {
-                let Some((group, key_pages)) = self.take_key_pages(1).await? else { break };
-                let block = self.plan.selection.read_key_page(&group, key_pages.start).await?;
+            } else if self.read_count < CACHED_READ_COUNT && !self.plan.is_long {
+                let Some(group) = self.open_unread_rows(Access::Lookup).await? else { break };
+                let block =
+                    self.plan.selection.read_key_page(&group, &mut self.unread_rows, self.plan.direction).await?;
                 let packed = block.map(|block| block.pack_rows(&self.plan.ranges, self.plan.direction));
                 self.blocks = Box::new(packed.into_iter());
             } else {
-                self.start_prefetches(prefetch_count).await?;
-                let Some((prefetch, _permit)) = self.prefetches.pop_front() else { break };
+                self.blocks = Box::new(std::iter::empty());
+                self.blocks_permit = None;
+                self.start_prefetches(prefetch_count, true).await?;
+                let Some((prefetch, permit)) = self.prefetches.pop_front() else { break };
                 self.blocks = flatten_task_result(prefetch.await)?;
-                self.start_prefetches(prefetch_count).await?;
+                self.blocks_permit = permit;
+                self.start_prefetches(prefetch_count, false).await?;
             }
         }
         Ok(())
     }
 
-    /// Starts reading the next pages in the background, until `prefetch_count` reads are in flight or the file ends.
-    async fn start_prefetches(&mut self, prefetch_count: u64) -> Result<()> {
+    /// Starts reading the next rows in the background, until `prefetch_count` reads are in flight, the file ends or the
+    /// budget that all scans share is exhausted. If the consumer `is_waiting`, at least one read is then in flight.
+    async fn start_prefetches(&mut self, prefetch_count: u64, is_waiting: bool) -> Result<()> {
+        let plan = self.plan.clone();
         while (self.prefetches.len() as u64) < prefetch_count {
-            // All scans of the process share the budget for reads beyond a cursor's first.
-            let reader = self.plan.selection.view.get_reader();
-            let permit = match self.prefetches.is_empty() {
-                true => None,
-                false => match reader.try_reserve_prefetch(2 * self.max_read_bytes) {
-                    None => break,
-                    permit => permit,
-                },
+            let permit = plan.selection.view.get_reader().try_reserve_prefetch(2 * self.max_read_bytes);
+            let max_bytes = if permit.is_some() || plan.has_own_budget {
+                self.max_read_bytes
+            } else if is_waiting && self.prefetches.is_empty() {
+                self.max_read_bytes.min(UNBUDGETED_READ_BYTES)
+            } else {
+                break;
             };
-            let page_count = match self.plan.direction {
-                Direction::Backward => MAX_BACKWARD_READ_PAGE_COUNT,
-                Direction::Forward if prefetch_count > 1 => LONG_SCAN_READ_PAGE_COUNT,
-                Direction::Forward if self.plan.is_long => MAX_READ_PAGE_COUNT,
-                Direction::Forward => (2 * self.read_page_count).min(MAX_READ_PAGE_COUNT),
+            let growing_row_count = MIN_READ_ROW_COUNT << self.read_count.saturating_sub(CACHED_READ_COUNT).min(8);
+            let Some(group) = self.open_unread_rows(Access::Scan).await? else { break };
+            let max_row_count = match plan.direction {
+                Direction::Backward => MIN_READ_ROW_COUNT.min(group.count_rows_within(MAX_BACKWARD_DECODED_BYTES)),
+                Direction::Forward if prefetch_count > 1 => LONG_SCAN_READ_ROW_COUNT,
+                Direction::Forward if plan.is_long => MAX_READ_ROW_COUNT,
+                Direction::Forward => growing_row_count.min(MAX_READ_ROW_COUNT),
             };
-            let Some((group, key_pages)) = self.take_key_pages(page_count).await? else { break };
-            let read = read_pages(self.plan.clone(), group, key_pages, self.max_read_bytes as usize);
+            let columns = plan.selection.choose_columns(&group, Output::Rows);
+            let rows = group.limit_rows(&self.unread_rows, plan.direction, &columns, max_row_count, max_bytes);
+            remove_rows_through(&mut self.unread_rows, &rows, plan.direction);
+            let read = read_rows(plan.clone(), group, rows, max_bytes as usize);
             self.prefetches.push_back((AbortOnDropHandle::new(tokio::spawn(read)), permit));
         }
         Ok(())
     }
 
-    /// Returns the next key pages of the range: at least one, and at most `page_count`.
-    async fn take_key_pages(&mut self, mut page_count: usize) -> Result<Option<(RowGroupReader, Range<usize>)>> {
-        while self.row_group.as_ref().is_none_or(|(_, key_pages)| key_pages.is_empty()) {
-            if !self.open_next_row_group().await? {
+    /// Counts a read, and returns the row group of `unread_rows`, which is then not empty.
+    async fn open_unread_rows(&mut self, access: Access) -> Result<Option<RowGroupReader>> {
+        while self.unread_rows.is_empty() {
+            if !self.open_next_row_group(access).await? {
                 return Ok(None);
             }
         }
-        let (group, key_pages) = self.row_group.as_mut().expect("a row group is open");
-        loop {
-            let (taken, rest) = split_range(key_pages, page_count, self.plan.direction);
-            let get_size = || {
-                let columns = self.plan.selection.choose_columns(group, Output::Rows);
-                group.get_stored_bytes(&columns, group.get_key_page_rows(taken.clone()))
-            };
-            if taken.len() == 1 || get_size() <= self.max_read_bytes {
-                *key_pages = rest;
-                self.read_page_count += taken.len();
-                return Ok(Some((group.clone(), taken)));
-            }
-            page_count = taken.len() / 2;
-        }
+        self.read_count += 1;
+        let group = self.row_group.as_mut().expect("a row group is open");
+        group.set_access(access).await?;
+        Ok(Some(group.clone()))
     }
 
-    async fn open_next_row_group(&mut self) -> Result<bool> {
+    async fn open_next_row_group(&mut self, access: Access) -> Result<bool> {
         let (reader, range) = (self.plan.selection.view.get_reader(), &self.plan.selection.key_range);
         let (directory, group_indexes) = match &mut self.directory {
             Some(opened) => opened,
@@ -182,21 +189,20 @@ impl Cursor {
             Direction::Backward => group_indexes.rfind(is_needed),
         };
         let Some(group_index) = next_index else { return Ok(false) };
-        let group = RowGroupReader::open(reader, &self.file.info, directory, group_index).await?;
-        let key_pages = group.find_key_pages(range);
-        self.row_group = Some((group, key_pages));
+        let group = RowGroupReader::open(reader, &self.file.info, directory, group_index, access).await?;
+        self.unread_rows = group.find_candidate_rows(range);
+        self.row_group = Some(group);
         Ok(true)
     }
 }
 
-/// Fetches `key_pages`, and decodes their leading rows up to about `max_decoded_bytes`.
-async fn read_pages(
+/// Fetches `rows`, and decodes the first of them up to about `max_decoded_bytes`.
+async fn read_rows(
     plan: Arc<CursorPlan>,
     group: RowGroupReader,
-    key_pages: Range<usize>,
+    rows: Range<usize>,
     max_decoded_bytes: usize,
 ) -> Result<BlockQueue> {
-    let rows = group.get_key_page_rows(key_pages);
     let blocks = plan.selection.clone().fetch_blocks(group, rows, Output::Rows).await?;
     let direction = plan.direction;
     let mut blocks = blocks.map(move |block| block?.pack_rows(&plan.ranges, direction));
@@ -211,13 +217,4 @@ async fn read_pages(
         decoded.push(Ok(packed));
     }
     Ok(Box::new(decoded.into_iter().chain(blocks)))
-}
-
-/// Returns the first `count` items of `range` in scan order, and the rest.
-fn split_range(range: &Range<usize>, count: usize, direction: Direction) -> (Range<usize>, Range<usize>) {
-    let count = count.min(range.len());
-    match direction {
-        Direction::Forward => (range.start..range.start + count, range.start + count..range.end),
-        Direction::Backward => (range.end - count..range.end, range.start..range.end - count),
-    }
 }

@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use waterline_types::{KeyRange, Lsn, Result};
 
 use super::FileReader;
-use super::row_group::{DecodedPages, RowGroupReader};
+use super::row_group::{Access, DecodedPages, RowGroupReader};
 use crate::format::schema::HiddenColumn;
 use crate::write::{decode_delete_key, encode_delete_key};
 use crate::{DeleteFile, FileId, FileKind, FileName, PositionDelete, RowLocation, TableFiles};
@@ -61,7 +61,7 @@ impl FileReader {
         let lsn_column = needs_lsns.then(|| directory.get_column_index(HiddenColumn::Lsn));
         let mut deletes = Vec::new();
         for group_index in directory.find_row_groups(&KeyRange { start: first.start.clone(), end: last.end.clone() }) {
-            let group = RowGroupReader::open(self, &file.info, &directory, group_index).await?;
+            let group = RowGroupReader::open(self, &file.info, &directory, group_index, Access::Scan).await?;
             let columns: Vec<_> = [group.get_key_column()].into_iter().chain(lsn_column).collect();
             let key_pages: Vec<_> =
                 ranges.iter().flat_map(|range| group.find_key_pages(range).map(move |page| (page, range))).collect();

@@ -1,6 +1,6 @@
 //! Fetches verified byte ranges of column files, and caches what is decoded from them.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -13,16 +13,18 @@ use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use waterline_types::{Result, error};
+use waterline_types::{Result, ShardId, ShardSet, error};
 
-use crate::format::directory::{Directory, PageIndex, decode_section};
+use super::disk_cache::{Content, DiskCache};
+use crate::format::directory::{Directory, PageId, PageIndex, decode_section};
 use crate::manifest::Manifest;
-use crate::{Extent, FileId, FileInfo, convert_store_error};
+use crate::{Extent, FileId, FileInfo, FileKind, MAX_WHOLE_FILE_BYTES, convert_store_error};
 
-/// A file up to this size is fetched whole: one request then serves its directory, index, filter and pages.
-const MAX_WHOLE_FILE_BYTES: u64 = 512 << 10;
 /// Extents this close together are fetched by one request.
 const MAX_GAP_BYTES: u64 = 64 << 10;
+/// Every read of a data file needs its deletes, so a delete file of such a size is copied to the disk whole.
+const MIRRORED_DELETE_BYTES: RangeInclusive<u64> = 64 << 10..=4 << 20;
+const FILTER_FETCH_LOCK_COUNT: usize = 64;
 const MAX_REQUEST_BYTES: u64 = 8 << 20;
 const MAX_CONCURRENT_REQUESTS: usize = 512;
 /// Keeps requests from queueing without bound behind those that wait for an unresponsive store.
@@ -34,6 +36,12 @@ const SWEEP_INTERVAL_PER_ITEM: Duration = Duration::from_micros(100);
 
 /// A file and the offset of a section or page in it. Offset 0 stands for the whole file.
 type CacheKey = (FileId, u64);
+
+/// The offset of a page names its stored bytes, so a decoded page takes one of the offsets inside them.
+fn get_decoded_page_key(file: &FileInfo, index: &PageIndex, (column, page): PageId) -> CacheKey {
+    let index_in_set = index.columns[column].index_in_set.unwrap_or(0) as u64;
+    (file.name.id, index.get_pages(column)[page].extent.offset + 1 + index_in_set)
+}
 
 #[derive(Clone)]
 enum CacheEntry {
@@ -88,11 +96,24 @@ struct Shared {
     /// Decoded pages and small files.
     page_cache: EntryCache,
     next_sweep_time: Mutex<Instant>,
+    disk_cache: Option<Arc<DiskCache>>,
+    /// The shards of all keys that were looked up.
+    probed_shards: Mutex<ShardSet>,
+    /// Concurrent look-ups fetch a filter once, and the number of locks bounds the memory of those fetches.
+    filter_fetch_locks: [tokio::sync::Mutex<()>; FILTER_FETCH_LOCK_COUNT],
 }
 
 impl FileReader {
     /// `cache_bytes` bounds all caches together. Unordered scans prefetch up to half as much again.
     pub fn new(store: Arc<dyn ObjectStore>, cache_bytes: u64) -> Self {
+        Self::with_disk_cache(store, cache_bytes, None)
+    }
+
+    pub(crate) fn with_disk_cache(
+        store: Arc<dyn ObjectStore>,
+        cache_bytes: u64,
+        disk_cache: Option<Arc<DiskCache>>,
+    ) -> Self {
         Self(Arc::new(Shared {
             store,
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
@@ -102,11 +123,38 @@ impl FileReader {
             index_cache: build_cache(cache_bytes / 3),
             page_cache: build_cache(cache_bytes - cache_bytes / 3),
             next_sweep_time: Mutex::new(Instant::now()),
+            disk_cache,
+            probed_shards: Mutex::new(ShardSet::EMPTY),
+            filter_fetch_locks: std::array::from_fn(|_| Default::default()),
         }))
     }
 
     pub fn get_object_store(&self) -> &Arc<dyn ObjectStore> {
         &self.0.store
+    }
+
+    pub(crate) fn get_disk_cache(&self) -> Option<&Arc<DiskCache>> {
+        self.0.disk_cache.as_ref()
+    }
+
+    pub(super) fn add_probed_shards<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
+        if self.0.disk_cache.is_some() {
+            let mut shards = self.0.probed_shards.lock();
+            keys.for_each(|key| shards.insert(ShardId::for_key(key)));
+        }
+    }
+
+    pub(super) fn get_probed_shards(&self) -> ShardSet {
+        *self.0.probed_shards.lock()
+    }
+
+    pub(super) async fn lock_filter_fetch(
+        &self,
+        file: &FileInfo,
+        filter: Extent,
+    ) -> Result<tokio::sync::MutexGuard<'_, ()>> {
+        let lock = &self.0.filter_fetch_locks[filter.checksum as usize % FILTER_FETCH_LOCK_COUNT];
+        limit_wait(file, async { Ok(lock.lock().await) }).await
     }
 
     pub(super) fn try_reserve_prefetch(&self, size_bytes: u64) -> Option<OwnedSemaphorePermit> {
@@ -125,6 +173,7 @@ impl FileReader {
     /// Drops every cached page. Indexes and key filters stay, so inserts still need no request.
     pub fn drop_pages(&self) {
         self.0.page_cache.clear();
+        self.0.disk_cache.iter().for_each(|cache| cache.drop_pages());
     }
 
     /// Returns the number of cache entries and their size in bytes.
@@ -186,7 +235,7 @@ impl FileReader {
         if let Some(entry) = self.0.index_cache.get(&key) {
             return Ok(entry);
         }
-        let load = async { decode(self.fetch_extents(file, &[extent]).await?.remove(0)) };
+        let load = async { decode(self.load_extents(file, &[extent], Content::Indexes).await?.remove(0)) };
         Box::pin(limit_wait(file, self.0.index_cache.get_or_insert_async(&key, load))).await
     }
 
@@ -219,28 +268,30 @@ impl FileReader {
         self.0.index_cache.get(&(file.name.id, extent.offset))
     }
 
-    pub(super) fn get_cached_page(&self, file: &FileInfo, extent: Extent) -> Option<ArrayRef> {
-        let CacheEntry::Page(array) = self.0.page_cache.get(&(file.name.id, extent.offset))? else { return None };
+    pub(super) fn get_cached_page(&self, file: &FileInfo, index: &PageIndex, id: PageId) -> Option<ArrayRef> {
+        let CacheEntry::Page(array) = self.0.page_cache.get(&get_decoded_page_key(file, index, id))? else {
+            return None;
+        };
         Some(array)
     }
 
-    pub(super) fn insert_page(&self, file: &FileInfo, extent: Extent, array: ArrayRef) {
-        self.0.page_cache.insert((file.name.id, extent.offset), CacheEntry::Page(array));
+    pub(super) fn insert_page(&self, file: &FileInfo, index: &PageIndex, id: PageId, array: ArrayRef) {
+        self.0.page_cache.insert(get_decoded_page_key(file, index, id), CacheEntry::Page(array));
     }
 
     pub(super) fn get_page_cache_capacity(&self) -> u64 {
         self.0.page_cache.capacity()
     }
 
-    /// Like [`Self::fetch_extents`], through the cache. A page's offset names its decoded form, and the next its bytes.
+    /// Like [`Self::fetch_extents`], through the cache.
     pub(super) async fn load_stored_pages(&self, file: &FileInfo, extents: &[Extent]) -> Result<Vec<Bytes>> {
-        let get_key = |extent: &Extent| (file.name.id, extent.offset + 1);
+        let get_key = |extent: &Extent| (file.name.id, extent.offset);
         let entries: Vec<_> = extents.iter().map(|extent| (extent, self.0.page_cache.get(&get_key(extent)))).collect();
         let missing: Vec<_> = entries.iter().filter(|(_, entry)| entry.is_none()).map(|(extent, _)| **extent).collect();
         let mut fetched = self.fetch_extents(file, &missing).await?.into_iter();
         let get_bytes = |(extent, entry)| match entry {
             Some(CacheEntry::Bytes(bytes)) => bytes,
-            Some(_) => unreachable!("no page starts one byte after another"),
+            Some(_) => unreachable!("the offset of a page names its stored bytes"),
             None => {
                 let bytes = Bytes::copy_from_slice(&fetched.next().expect("each missing page was fetched"));
                 self.0.page_cache.insert(get_key(extent), CacheEntry::Bytes(bytes.clone()));
@@ -250,23 +301,78 @@ impl FileReader {
         Ok(entries.into_iter().map(get_bytes).collect())
     }
 
+    /// Like [`Self::fetch_extents`], through the disk cache. Small files bypass it, because most are soon replaced.
+    pub(super) async fn load_extents(
+        &self,
+        file: &FileInfo,
+        extents: &[Extent],
+        content: Content,
+    ) -> Result<Vec<Bytes>> {
+        let is_delete_file = file.name.kind == FileKind::Delete;
+        let content = if is_delete_file { Content::Indexes } else { content };
+        let min_file_bytes = if is_delete_file { *MIRRORED_DELETE_BYTES.start() } else { MAX_WHOLE_FILE_BYTES };
+        let Some(cache) = self.get_disk_cache().filter(|cache| {
+            file.size_bytes > min_file_bytes && (content == Content::Indexes || cache.admits_pages_of(file.name.table))
+        }) else {
+            return self.fetch_extents(file, extents).await;
+        };
+        let local_file = (file.name.id, content);
+        if cache.contains_file(local_file) {
+            let cache = cache.clone();
+            let read_extent = move |extent: Extent| {
+                cache
+                    .read_range(local_file, extent.get_range())
+                    .filter(|bytes| crc32c::crc32c(bytes) == extent.checksum)
+            };
+            let reads = Vec::from(extents).into_iter().map(read_extent);
+            if let Ok(Some(buffers)) = tokio::task::spawn_blocking(|| reads.collect()).await {
+                metrics::counter!("waterline_column_disk_cache_hits_total").increment(1);
+                return Ok(buffers);
+            }
+        }
+        let is_mirrored = is_delete_file && MIRRORED_DELETE_BYTES.contains(&file.size_bytes);
+        let parts = self.fetch_parts(file, extents, is_mirrored).await?;
+        let buffers = self.extract_extents(file, extents, &parts)?;
+        self.store_on_disk(file, content, parts).await;
+        Ok(buffers)
+    }
+
+    pub(super) async fn store_on_disk(&self, file: &FileInfo, content: Content, parts: Vec<(u64, Bytes)>) {
+        let local_file = (file.name.id, content);
+        if let Some(cache) = self.0.disk_cache.clone() {
+            drop(tokio::task::spawn_blocking(move || cache.write_parts(local_file, &parts)).await);
+        }
+    }
+
     /// Returns the verified bytes of `extents`, which must ascend, in one round of parallel requests.
     pub(super) async fn fetch_extents(&self, file: &FileInfo, extents: &[Extent]) -> Result<Vec<Bytes>> {
         if extents.is_empty() {
             return Ok(Vec::new());
         }
-        let (ranges, buffers) = if file.size_bytes <= MAX_WHOLE_FILE_BYTES {
-            (std::iter::once(0..file.size_bytes).collect(), vec![self.load_whole_file(file).await?])
-        } else {
-            let ranges = coalesce_extents(extents);
-            let buffers = try_join_all(ranges.iter().map(|range| self.fetch_range(file, range.clone()))).await?;
-            (ranges, buffers)
-        };
+        self.extract_extents(file, extents, &self.fetch_parts(file, extents, false).await?)
+    }
+
+    /// Returns buffers that cover `extents`, each with its offset.
+    async fn fetch_parts(
+        &self,
+        file: &FileInfo,
+        extents: &[Extent],
+        needs_whole_file: bool,
+    ) -> Result<Vec<(u64, Bytes)>> {
+        if needs_whole_file || file.size_bytes <= MAX_WHOLE_FILE_BYTES {
+            return Ok(vec![(0, self.load_whole_file(file).await?)]);
+        }
+        let ranges = coalesce_extents(extents);
+        let buffers = try_join_all(ranges.iter().map(|range| self.fetch_range(file, range.clone()))).await?;
+        Ok(ranges.iter().map(|range| range.start).zip(buffers).collect())
+    }
+
+    fn extract_extents(&self, file: &FileInfo, extents: &[Extent], parts: &[(u64, Bytes)]) -> Result<Vec<Bytes>> {
         let extract = |extent: &Extent| {
-            let index = ranges.partition_point(|range| range.start <= extent.offset) - 1;
-            let start = (extent.offset - ranges[index].start) as usize;
-            match buffers[index].get(start..start + extent.length as usize) {
-                Some(bytes) if crc32c::crc32c(bytes) == extent.checksum => Ok(buffers[index].slice_ref(bytes)),
+            let (offset, buffer) = &parts[parts.partition_point(|(offset, _)| *offset <= extent.offset) - 1];
+            let start = (extent.offset - offset) as usize;
+            match buffer.get(start..start + extent.length as usize) {
+                Some(bytes) if crc32c::crc32c(bytes) == extent.checksum => Ok(buffer.slice_ref(bytes)),
                 _ => {
                     // The object may be repaired, or the damage may have happened in transit.
                     self.0.page_cache.remove(&(file.name.id, 0));
@@ -316,15 +422,15 @@ impl FileReader {
     }
 }
 
-/// Readers of one entry wait for a single load, and take turns when it fails. In an outage each turn takes seconds.
-async fn limit_wait(file: &FileInfo, load: impl Future<Output = Result<CacheEntry>>) -> Result<CacheEntry> {
+/// Readers of one entry wait for a single load, and retry one by one when it fails. In an outage each attempt takes seconds.
+async fn limit_wait<T>(file: &FileInfo, load: impl Future<Output = Result<T>>) -> Result<T> {
     const LOAD_TIMEOUT: Duration = Duration::from_secs(12);
     let result = tokio::time::timeout(LOAD_TIMEOUT, load).await;
     result.map_err(|_| error!(ObjectStore, "object store did not return {} within {LOAD_TIMEOUT:?}", file.name))?
 }
 
 /// Returns the range of each request that fetching `extents` takes.
-pub(super) fn coalesce_extents(extents: &[Extent]) -> Vec<Range<u64>> {
+fn coalesce_extents(extents: &[Extent]) -> Vec<Range<u64>> {
     let mut ranges: Vec<Range<u64>> = Vec::new();
     for next in extents.iter().map(Extent::get_range) {
         match ranges.last_mut() {

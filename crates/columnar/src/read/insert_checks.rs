@@ -5,9 +5,8 @@ use futures::future::try_join_all;
 use waterline_types::{Direction, KeyRange, Result, TableId};
 
 use super::View;
-use super::row_group::{RowGroupReader, find_key};
+use super::row_group::{Access, RowGroupReader, find_key};
 use crate::DataFile;
-use crate::format::key_filter::may_contain_key;
 use crate::format::schema::HiddenColumn;
 
 /// Sequences hand out cached blocks, so a new key can be this far below the greatest one.
@@ -35,12 +34,18 @@ impl View {
             return Some(false);
         };
         let filter = group.key_filter.and_then(|extent| reader.get_cached_extent(file, extent));
-        if filter.is_some_and(|filter| !may_contain_key(&filter, key)) {
+        if filter.is_some_and(|filter| !group.filter_layout.may_contain_key(&filter, key)) {
             return Some(false);
         }
-        let index = reader.get_cached_page_index(file, group.page_index)?;
-        let page = index.columns[directory.get_column_index(HiddenColumn::Key)].pages[index.find_key_page(key)];
-        Some(find_key(reader.get_cached_page(file, page.extent)?.as_binary_view(), key).is_some())
+        let keys = [group.page_index].into_iter().chain(group.lookup_index).find_map(|extent| {
+            let index = reader.get_cached_page_index(file, extent)?;
+            reader.get_cached_page(
+                file,
+                &index,
+                (directory.get_column_index(HiddenColumn::Key), index.find_key_page(key)),
+            )
+        })?;
+        Some(find_key(keys.as_binary_view(), key).is_some())
     }
 
     /// Caches the filters and key pages that cover the greatest keys of `table`. Afterwards
@@ -70,7 +75,7 @@ impl View {
             if let Some(extent) = row_group.key_filter {
                 reader.load_key_filter(file, extent).await?;
             }
-            let group = RowGroupReader::open(reader, file, &directory, index).await?;
+            let group = RowGroupReader::open(reader, file, &directory, index, Access::Scan).await?;
             let (columns, rows) = ([group.get_key_column()], 0..row_group.row_count);
             if group.get_stored_bytes(&columns, rows.clone()) <= MAX_PREFETCH_KEY_BYTES {
                 let extents = group.iter_pages(&columns, rows).map(|id| group.get_page(id).extent).collect();

@@ -5,7 +5,7 @@
 //! or alongside them if they need a request.
 //!
 //! Files of rewritten rows span the whole key range, and in a long history each takes a request to rule out. Most old
-//! rows were never rewritten, so a read of rows leaves those files for last.
+//! rows were never rewritten, so a read of rows leaves those files for last, unless a local filter has the key.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -18,18 +18,20 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, poll, stream};
 use waterline_types::{KeyRange, Lsn, Result, RowVersion, TableId, Value};
 
 use super::View;
-use super::row_group::{DecodedPages, RowGroupReader, find_key};
+use super::filter_probes::StoredFilter;
+use super::row_group::{Access, DecodedPages, RowGroupReader, find_key};
 use crate::format::arrays_to_rows::{ValueReader, encode_row};
-use crate::format::directory::{Directory, PageId};
-use crate::format::key_filter::{get_filter_size, may_contain_key};
+use crate::format::directory::{Directory, PageId, RowGroup};
+use crate::format::key_filter::{FilterLayout, MAX_WHOLE_FILTER_BYTES, get_filter_size};
 use crate::format::schema::HiddenColumn;
-use crate::{DataFile, Extent, FileId, Projection, RowLocation, TableFiles};
+use crate::{DataFile, FileId, Projection, RowLocation, TableFiles};
 
 const MAX_CONCURRENT_FILES: usize = 128;
 const MAX_CONCURRENT_ROW_GROUPS: usize = 16;
 /// Bounds the decoded pages that the search of one row group holds.
 const MAX_KEY_PAGES_PER_ROUND: usize = 32;
-const MAX_SMALL_FILTER_BYTES: u32 = 128 << 10;
+/// More keys of one row group are located in its contiguous key pages.
+const MAX_SPARSE_PROBE_COUNT: usize = 16;
 
 #[derive(Clone, Copy)]
 struct Probe<'a> {
@@ -100,7 +102,8 @@ impl View {
     ) -> Result<Vec<Option<Match>>> {
         let mut matches = vec![None; keys.len()];
         let Some(files) = self.get_table_files(table) else { return Ok(matches) };
-        let [mut smaller_files, mut largest_files, mut deferred_files] = <[ProbesByFile; 3]>::default();
+        self.get_reader().add_probed_shards(keys.iter().map(|(key, _)| &key[..]));
+        let [mut smaller_files, mut largest_files, mut rewrite_files] = <[ProbesByFile; 3]>::default();
         let mut candidates: Vec<&DataFile> = Vec::new();
         for (index, &(key, known_lsn)) in keys.iter().enumerate() {
             files.visit_files_containing(key, |file| {
@@ -110,27 +113,27 @@ impl View {
                     candidates.push(file);
                 }
             });
-            let add_probe = |round: &mut ProbesByFile<'a>, file: &'a DataFile| {
-                round.entry(file.get_id()).or_insert((file, Vec::new())).1.push(Probe { index, key, known_lsn });
-            };
+            let probe = Probe { index, key, known_lsn };
             if purpose == Purpose::Rows && candidates.iter().any(|file| !file.is_rewrite) {
-                candidates.retain(|&file| {
-                    let may_contain = if file.is_rewrite { self.check_cached_file(file, key) } else { Some(true) };
-                    may_contain.unwrap_or_else(|| {
-                        add_probe(&mut deferred_files, file);
-                        false
-                    })
-                });
+                candidates
+                    .extract_if(.., |file| file.is_rewrite)
+                    .for_each(|file| add_probe(&mut rewrite_files, file, probe));
             }
             let largest_id = candidates.iter().max_by_key(|file| file.info.row_count).map(|file| file.get_id());
             for file in candidates.drain(..) {
                 add_probe(
                     if Some(file.get_id()) == largest_id { &mut largest_files } else { &mut smaller_files },
                     file,
+                    probe,
                 );
             }
         }
         let search = Search { view: self, purpose, expects_absence: true };
+        let mut deferred_files = ProbesByFile::default();
+        if !rewrite_files.is_empty() {
+            deferred_files =
+                Box::pin(search.schedule_rewrite_files(rewrite_files, &mut smaller_files, &mut largest_files)).await?;
+        }
         let largest_search = Search { expects_absence: purpose == Purpose::Existence, ..search };
         let mut smaller_search = pin!(search.search_files(smaller_files));
         let (smaller_matches, largest_matches) = match poll!(&mut smaller_search) {
@@ -166,18 +169,87 @@ impl View {
 }
 
 impl Search<'_> {
+    /// Adds each key that a file of rewrites probably contains to `smaller_files`, and defers its search of the largest
+    /// file. Returns the deferred searches.
+    async fn schedule_rewrite_files<'a>(
+        self,
+        rewrite_files: ProbesByFile<'a>,
+        smaller_files: &mut ProbesByFile<'a>,
+        largest_files: &mut ProbesByFile<'a>,
+    ) -> Result<ProbesByFile<'a>> {
+        let (files, classifications): (Vec<_>, Vec<_>) =
+            rewrite_files.into_values().map(|(file, probes)| (file, self.classify_probes(file, probes))).unzip();
+        let mut deferred_files = ProbesByFile::default();
+        let mut rewritten_indexes = foldhash::HashSet::default();
+        for (file, [probable, possible]) in files.into_iter().zip(try_join_all(classifications).await?) {
+            rewritten_indexes.extend(probable.iter().map(|probe| probe.index));
+            probable.into_iter().for_each(|probe| add_probe(smaller_files, file, probe));
+            possible.into_iter().for_each(|probe| add_probe(&mut deferred_files, file, probe));
+        }
+        largest_files.retain(|_, (file, probes)| {
+            let rewritten_probes = probes.extract_if(.., |probe| rewritten_indexes.contains(&probe.index));
+            rewritten_probes.for_each(|probe| add_probe(&mut deferred_files, file, probe));
+            !probes.is_empty()
+        });
+        Ok(deferred_files)
+    }
+
     async fn search_files(self, files: ProbesByFile<'_>) -> Result<Matches> {
         let searches = files.into_values().map(|(file, probes)| self.search_file(file, probes));
         collect_matches(searches.collect(), MAX_CONCURRENT_FILES).await
     }
 
-    /// A large filter costs more to fetch than a key page, so it pays off only if it stays in the cache.
-    fn should_fetch_filter(self, file: &DataFile, filter: Extent) -> bool {
+    /// Returns the probes whose keys `group` may contain, and whether its filter was used. A large filter costs more to
+    /// fetch than a key page, so it pays off only if it stays in memory or on the disk.
+    async fn filter_probes<'key>(
+        self,
+        file: &DataFile,
+        group: &RowGroup,
+        probes: &[Probe<'key>],
+    ) -> Result<(Vec<Probe<'key>>, bool)> {
+        let probes = &probes[..probes.partition_point(|probe| probe.key <= group.max_key)];
+        let Some(extent) = group.key_filter.filter(|_| !probes.is_empty()) else { return Ok((probes.to_vec(), false)) };
+        let reader = self.view.get_reader();
+        let filter = StoredFilter { reader, file: &file.info, extent, layout: group.filter_layout };
+        let keys: Vec<_> = probes.iter().map(|probe| probe.key).collect();
         let table_files = self.view.get_table_files(file.info.name.table);
         let table_filter_bytes = get_filter_size(table_files.map_or(0, TableFiles::get_live_row_count) as usize);
-        self.expects_absence
-            && (filter.length <= MAX_SMALL_FILTER_BYTES
-                || table_filter_bytes as u64 <= self.view.get_reader().get_index_cache_capacity() / 2)
+        let fits_in_memory = extent.length as usize <= MAX_WHOLE_FILTER_BYTES
+            || table_filter_bytes as u64 <= reader.get_index_cache_capacity() / 2;
+        let fits_on_disk = group.filter_layout != FilterLayout::Whole && reader.get_disk_cache().is_some();
+        let is_loaded = self.expects_absence && fits_in_memory;
+        let results =
+            if is_loaded { Some(filter.probe_in_memory(&keys).await?) } else { filter.probe_locally(&keys).await };
+        let results = match results {
+            Some(results) => results,
+            None if self.expects_absence && fits_on_disk => Box::pin(filter.probe_and_store_slices(&keys)).await?,
+            None => return Ok((probes.to_vec(), false)),
+        };
+        Ok((
+            probes.iter().zip(results).filter_map(|(probe, may_contain)| may_contain.then_some(*probe)).collect(),
+            true,
+        ))
+    }
+
+    /// Without a request, splits `probes` into those that `file` probably contains and those that it may contain.
+    async fn classify_probes<'key>(
+        self,
+        file: &DataFile,
+        mut probes: Vec<Probe<'key>>,
+    ) -> Result<[Vec<Probe<'key>>; 2]> {
+        let Some(directory) = self.view.get_reader().get_cached_directory(&file.info) else {
+            return Ok([Vec::new(), probes]);
+        };
+        probes.sort_by_key(|probe| probe.key);
+        let groups: Vec<_> = split_probes(&probes, &directory.row_groups, |group| &group.min_key).collect();
+        let [mut probable, mut possible] = [Vec::new(), Vec::new()];
+        for (index, probes) in groups {
+            let local_search = Self { expects_absence: false, ..self };
+            let (remaining, is_filtered) =
+                local_search.filter_probes(file, &directory.row_groups[index], probes).await?;
+            if is_filtered { &mut probable } else { &mut possible }.extend(remaining);
+        }
+        Ok([probable, possible])
     }
 
     async fn search_file(self, file: &DataFile, mut probes: Vec<Probe<'_>>) -> Result<Matches> {
@@ -189,27 +261,25 @@ impl Search<'_> {
     }
 
     async fn search_row_group(
-        self,
+        mut self,
         file: &DataFile,
         directory: &Arc<Directory>,
         group_index: usize,
         probes: &[Probe<'_>],
     ) -> Result<Matches> {
-        let (reader, row_group) = (self.view.get_reader(), &directory.row_groups[group_index]);
-        let mut probes = probes[..probes.partition_point(|probe| probe.key <= row_group.max_key)].to_vec();
-        if let Some(extent) = row_group.key_filter.filter(|_| !probes.is_empty()) {
-            let filter = match reader.get_cached_extent(&file.info, extent) {
-                None if self.should_fetch_filter(file, extent) => {
-                    Some(reader.load_key_filter(&file.info, extent).await?)
-                }
-                cached_filter => cached_filter,
-            };
-            probes.retain(|probe| filter.as_ref().is_none_or(|filter| may_contain_key(filter, probe.key)));
-        }
+        let reader = self.view.get_reader();
+        let (probes, is_filtered) = self.filter_probes(file, &directory.row_groups[group_index], probes).await?;
+        // A key that passes a filter is nearly always there.
+        self.expects_absence &= !is_filtered || self.purpose == Purpose::Existence;
         if probes.is_empty() {
             return Ok(Vec::new());
         }
-        let group = RowGroupReader::open(reader, &file.info, directory, group_index).await?;
+        let access = match self.purpose {
+            Purpose::Rows => Access::Lookup,
+            Purpose::Locations if probes.len() <= MAX_SPARSE_PROBE_COUNT => Access::Lookup,
+            _ => Access::Scan,
+        };
+        let group = RowGroupReader::open(reader, &file.info, directory, group_index, access).await?;
         let key_pages: Vec<_> = split_probes(&probes, &group.page_index.first_keys, |key| key).collect();
         let mut matches = Vec::new();
         for chunk in key_pages.chunks(MAX_KEY_PAGES_PER_ROUND) {
@@ -306,6 +376,10 @@ impl Search<'_> {
         }
         Ok(())
     }
+}
+
+fn add_probe<'a>(files: &mut ProbesByFile<'a>, file: &'a DataFile, probe: Probe<'a>) {
+    files.entry(file.get_id()).or_insert((file, Vec::new())).1.push(probe);
 }
 
 fn remove_matched_probes(files: &mut ProbesByFile<'_>, matches: &[Option<Match>]) {

@@ -2,9 +2,10 @@
 
 mod block;
 mod cursor;
-mod decode;
 mod deletes;
+pub(crate) mod disk_cache;
 mod file_reader;
+mod filter_probes;
 mod insert_checks;
 mod lookup;
 mod ordered_scan;

@@ -73,7 +73,7 @@ impl View {
             self.iter_history_files(table).filter(|file| range.overlaps_bounds(&file.min_key, &file.max_key));
         let history_files: Vec<_> = history_files.cloned().collect();
         let caches_pages = files.get_data_bytes() <= self.get_reader().get_page_cache_capacity() / CACHED_TABLE_DIVISOR;
-        let mut merge = Merge::new(self, Box::new(data_files), options, caches_pages);
+        let mut merge = Merge::new(self, Box::new(data_files), options, caches_pages, false);
         history_files.into_iter().for_each(|file| merge.open_cursor(file));
         merge.into_stream()
     }
@@ -105,7 +105,7 @@ impl View {
         files.retain(|file| range.overlaps_bounds(&file.min_key, &file.max_key));
         files.sort_by(|left, right| left.min_key.cmp(&right.min_key));
         let options = OrderedScanOptions::new(range, Direction::Forward, projection);
-        Merge::new(self, Box::new(files.into_iter()), options, false)
+        Merge::new(self, Box::new(files.into_iter()), options, false, true)
             .into_stream()
             .map_ok(|rows| rows.to_rows())
             .boxed()
@@ -127,10 +127,11 @@ impl Merge {
         files: Box<dyn Iterator<Item = Arc<DataFile>> + Send>,
         OrderedScanOptions { key_range, direction, projection, ranges, is_long }: OrderedScanOptions,
         caches_pages: bool,
+        has_own_budget: bool,
     ) -> Self {
         let selection =
             Selection { view: view.clone(), projection, key_range, masked_keys: Arc::default(), caches_pages };
-        let plan = Arc::new(CursorPlan { selection: Arc::new(selection), direction, ranges, is_long });
+        let plan = Arc::new(CursorPlan { selection: Arc::new(selection), direction, ranges, is_long, has_own_budget });
         Self { plan, unopened_files: files.peekable(), cursors: Vec::new(), finished_file_count: 0 }
     }
 

@@ -6,19 +6,28 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, make_view, new_null_array};
 use bytes::Bytes;
-use waterline_types::{Error, KeyRange, Result, error};
+use waterline_types::{Direction, Error, KeyRange, Result, error};
 
 use super::FileReader;
-use super::decode::ColumnDecoder;
-use super::file_reader::coalesce_extents;
-use crate::format::directory::{Directory, Page, PageId, PageIndex, RowGroup};
+use super::disk_cache::Content;
+use crate::format::decode::ColumnDecoder;
+use crate::format::directory::{Directory, Page, PageId, PageIndex, RowGroup, find_page_in_set};
 use crate::format::schema::{HiddenColumn, get_arrow_type};
-use crate::{Extent, FileInfo, FileKind};
+use crate::{FileInfo, FileKind};
 
 /// Value pages up to this size are fetched together with their key page, before the row is known.
 const MAX_SPECULATIVE_BYTES: u64 = 1 << 20;
 
 pub(super) type DecodedPages = BTreeMap<PageId, ArrayRef>;
+
+/// Selects one of a row group's two page indexes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Access {
+    /// For all columns of a few rows.
+    Lookup,
+    /// For many rows.
+    Scan,
+}
 
 #[derive(Clone)]
 pub(super) struct RowGroupReader {
@@ -27,18 +36,35 @@ pub(super) struct RowGroupReader {
     pub directory: Arc<Directory>,
     pub page_index: Arc<PageIndex>,
     group_index: usize,
+    access: Access,
 }
 
 impl RowGroupReader {
-    pub async fn open(reader: &FileReader, file: &FileInfo, directory: &Arc<Directory>, index: usize) -> Result<Self> {
-        let page_index = reader.load_page_index(file, directory.row_groups[index].page_index).await?;
+    pub async fn open(
+        reader: &FileReader,
+        file: &FileInfo,
+        directory: &Arc<Directory>,
+        index: usize,
+        access: Access,
+    ) -> Result<Self> {
+        let group = &directory.row_groups[index];
+        let extent = group.lookup_index.filter(|_| access == Access::Lookup).unwrap_or(group.page_index);
+        let page_index = reader.load_page_index(file, extent).await?;
         Ok(Self {
             reader: reader.clone(),
             file: file.clone(),
             directory: directory.clone(),
             page_index,
             group_index: index,
+            access,
         })
+    }
+
+    pub async fn set_access(&mut self, access: Access) -> Result<()> {
+        if access != self.access {
+            *self = Self::open(&self.reader, &self.file, &self.directory, self.group_index, access).await?;
+        }
+        Ok(())
     }
 
     pub fn get_row_group(&self) -> &RowGroup {
@@ -50,7 +76,7 @@ impl RowGroupReader {
     }
 
     pub fn get_page(&self, (column, page): PageId) -> &Page {
-        &self.page_index.columns[column].pages[page]
+        &self.page_index.get_pages(column)[page]
     }
 
     pub fn find_key_pages(&self, range: &KeyRange) -> Range<usize> {
@@ -63,6 +89,12 @@ impl RowGroupReader {
         pages[key_pages.start].get_rows().start..pages[key_pages.end - 1].get_rows().end
     }
 
+    /// Returns the rows of the key pages that may hold keys in `range`.
+    pub fn find_candidate_rows(&self, range: &KeyRange) -> Range<usize> {
+        let key_pages = self.find_key_pages(range);
+        if key_pages.is_empty() { 0..0 } else { self.get_key_page_rows(key_pages) }
+    }
+
     /// Converts rows of the row group to positions in the file.
     pub fn to_positions(&self, rows: &Range<usize>) -> Range<u64> {
         let first_position = self.get_row_group().first_position;
@@ -73,11 +105,51 @@ impl RowGroupReader {
     pub fn iter_pages<'a>(&'a self, columns: &'a [usize], rows: Range<usize>) -> impl Iterator<Item = PageId> + 'a {
         columns
             .iter()
-            .flat_map(move |&column| self.page_index.columns[column].find_pages(&rows).map(move |page| (column, page)))
+            .flat_map(move |&column| self.page_index.find_pages(column, &rows).map(move |page| (column, page)))
     }
 
     pub fn get_stored_bytes(&self, columns: &[usize], rows: Range<usize>) -> u64 {
-        self.iter_pages(columns, rows).map(|id| u64::from(self.get_page(id).extent.length)).sum()
+        let is_in_sets = |column: usize| self.page_index.columns[column].index_in_set.is_some();
+        let first_set_column = columns.iter().copied().find(|&column| is_in_sets(column));
+        let ids = self.iter_pages(columns, rows).filter(|id| !is_in_sets(id.0) || Some(id.0) == first_set_column);
+        ids.map(|id| u64::from(self.get_page(id).extent.length)).sum()
+    }
+
+    /// Returns how many average rows take `size_bytes` once they are decoded: at least one, and a power of two.
+    pub fn count_rows_within(&self, size_bytes: u64) -> usize {
+        let group = self.get_row_group();
+        let row_bytes = (group.decoded_bytes / group.row_count as u64).max(self.file.size_bytes / self.file.row_count);
+        1 << (size_bytes / row_bytes.max(1)).max(1).ilog2()
+    }
+
+    /// Returns the first of `rows` in `direction`: at most `max_row_count`, a power of two, and about `max_bytes` of
+    /// `columns`. They end at a multiple of a power of two, as most pages do.
+    pub fn limit_rows(
+        &self,
+        rows: &Range<usize>,
+        direction: Direction,
+        columns: &[usize],
+        max_row_count: usize,
+        max_bytes: u64,
+    ) -> Range<usize> {
+        let select_rows = |count: usize| match direction {
+            _ if rows.len() <= count => rows.clone(),
+            Direction::Forward => rows.start..(rows.start + 1).next_multiple_of(count),
+            Direction::Backward => (rows.end - 1) / count * count..rows.end,
+        };
+        let mut selected = select_rows(max_row_count);
+        let mut stored_bytes = self.get_stored_bytes(columns, selected.clone());
+        while stored_bytes > max_bytes && selected.len() > 1 {
+            let fewer = select_rows(1 << (selected.len() - 1).ilog2());
+            let fewer_bytes = self.get_stored_bytes(columns, fewer.clone());
+            // Part of a page costs as much as all of it.
+            if fewer.len() * 2 <= selected.len() && fewer_bytes > stored_bytes / 4 * 3 {
+                break;
+            }
+            selected = fewer;
+            stored_bytes = fewer_bytes;
+        }
+        selected
     }
 
     /// Loads key pages. One that is not cached takes along its rows' pages of `columns`, which saves a second round.
@@ -86,12 +158,14 @@ impl RowGroupReader {
         let mut needed = BTreeSet::new();
         for id in key_pages.iter().map(|&page| (self.get_key_column(), page)) {
             let page = self.get_page(id);
-            if let Some(array) = self.reader.get_cached_page(&self.file, page.extent) {
+            if let Some(array) = self.reader.get_cached_page(&self.file, &self.page_index, id) {
                 pages.insert(id, array);
                 continue;
             }
             needed.insert(id);
-            if self.get_stored_bytes(columns, page.get_rows()) <= MAX_SPECULATIVE_BYTES {
+            if self.get_stored_bytes(columns, page.get_rows()) <= MAX_SPECULATIVE_BYTES
+                && page.row_count as usize <= self.count_rows_within(8 * MAX_SPECULATIVE_BYTES)
+            {
                 needed.extend(self.iter_pages(columns, page.get_rows()));
             }
         }
@@ -107,7 +181,7 @@ impl RowGroupReader {
                 continue;
             }
             let extent = self.get_page(id).extent;
-            if let Some(array) = self.reader.get_cached_page(&self.file, extent) {
+            if let Some(array) = self.reader.get_cached_page(&self.file, &self.page_index, id) {
                 pages.insert(id, array);
             } else if let Some(bytes) = self.reader.get_cached_extent(&self.file, extent) {
                 pages.insert(id, self.decode_page(id, bytes)?);
@@ -119,31 +193,29 @@ impl RowGroupReader {
             return Ok(());
         }
         metrics::counter!("waterline_column_page_misses_total").increment(missing.len() as u64);
-        let (missing, extents) = self.choose_extents(&missing);
-        let buffers = Box::pin(self.reader.fetch_extents(&self.file, &extents)).await?;
-        for (id, bytes) in missing.into_iter().zip(buffers) {
-            pages.insert(id, self.decode_page(id, bytes)?);
+        let mut extents: Vec<_> = missing.iter().map(|&id| self.get_page(id).extent).collect();
+        extents.sort_unstable_by_key(|extent| extent.offset);
+        extents.dedup();
+        let buffers = Box::pin(self.reader.load_extents(&self.file, &extents, Content::Pages)).await?;
+        for id in missing {
+            let index = extents.partition_point(|extent| extent.offset < self.get_page(id).extent.offset);
+            pages.insert(id, self.decode_page(id, buffers[index].clone())?);
         }
         Ok(())
     }
 
-    /// Returns the pages in file order with their extents, which are those of their copies if that takes fewer requests.
-    fn choose_extents(&self, ids: &BTreeSet<PageId>) -> (Vec<PageId>, Vec<Extent>) {
-        let originals = ids.iter().map(|&id| (id, self.get_page(id).extent)).unzip();
-        let mut copies: Vec<_> = ids.iter().map(|&id| (id, self.page_index.get_copy_extent(id))).collect();
-        copies.sort_unstable_by_key(|(_, extent)| extent.offset);
-        let count_requests = |(_, extents): &(Vec<PageId>, Vec<Extent>)| coalesce_extents(extents).len();
-        std::cmp::min_by_key(originals, copies.into_iter().unzip(), count_requests)
-    }
-
     /// Also adds the result to the cache.
-    fn decode_page(&self, id: PageId, bytes: Bytes) -> Result<ArrayRef> {
+    fn decode_page(&self, id: PageId, mut bytes: Bytes) -> Result<ArrayRef> {
+        if let Some(index) = self.page_index.columns[id.0].index_in_set {
+            let page = find_page_in_set(&bytes, index).ok_or_else(|| self.convert_error("a page set is too short"))?;
+            bytes = bytes.slice_ref(page);
+        }
         let page = self.get_page(id);
         let row_count = page.row_count as usize;
         let decoded = self.create_decoder(id.0, &[bytes], 0..row_count, row_count)?.decode_array(row_count);
         let mut array = decoded.map_err(|cause| self.convert_error(cause))?;
         array.shrink_to_fit();
-        self.reader.insert_page(&self.file, page.extent, array.clone());
+        self.reader.insert_page(&self.file, &self.page_index, id, array.clone());
         Ok(array)
     }
 
@@ -178,6 +250,7 @@ impl RowGroupReader {
         batch_row_count: usize,
         caches_pages: bool,
     ) -> Result<Vec<ColumnDecoder>> {
+        assert!(self.page_index.page_sets.is_empty(), "the row group was opened for look-ups");
         let extents: Vec<_> = self.iter_pages(columns, rows.clone()).map(|id| self.get_page(id).extent).collect();
         let buffers = if caches_pages {
             self.reader.load_stored_pages(&self.file, &extents).await?
@@ -186,8 +259,7 @@ impl RowGroupReader {
         };
         let mut unused_buffers = &buffers[..];
         let create_decoder = |&column: &usize| {
-            let column_pages = &self.page_index.columns[column];
-            let pages = &column_pages.pages[column_pages.find_pages(&rows)];
+            let pages = &self.page_index.get_pages(column)[self.page_index.find_pages(column, &rows)];
             let first_row = pages.first().map_or(0, |page| page.first_row as usize);
             let column_buffers = unused_buffers.split_off(..pages.len()).expect("each page was fetched");
             self.create_decoder(column, column_buffers, rows.start - first_row..rows.end - first_row, batch_row_count)

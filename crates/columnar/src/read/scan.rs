@@ -16,7 +16,7 @@ use waterline_types::{Direction, KeyRange, Result, TableDescriptor, TableId, err
 
 use super::View;
 use super::block::{Block, Blocks, Output, Selection};
-use super::row_group::RowGroupReader;
+use super::row_group::{Access, RowGroupReader};
 use crate::{ColumnRange, DataFile, Projection, Statistics, Substitute, get_arrow_schema};
 
 /// The stored bytes that one task fetches, as estimated from the file's size and the projection.
@@ -114,7 +114,8 @@ fn plan_tasks(files: &[Arc<DataFile>], projection: &Projection, partition_count:
     for file in files {
         let column_count = file.statistics.iter().count();
         let projected_share = (projection.to_positions(column_count).len() + 1) as f64 / (column_count + 1) as f64;
-        let row_bytes = file.info.size_bytes as f64 / file.info.row_count as f64 * projected_share;
+        let row_bytes = (file.info.size_bytes - file.lookup_bytes.unwrap_or(0)) as f64 / file.info.row_count as f64
+            * projected_share;
         let max_row_count = balanced_row_count.min((MAX_TASK_BYTES as f64 / row_bytes) as u64).max(1);
         // A power of two keeps segments aligned with pages and row groups.
         let segment_row_count = 1 << max_row_count.ilog2();
@@ -232,9 +233,8 @@ impl Plan {
                 continue;
             }
             fetches.push(async move {
-                let group = RowGroupReader::open(reader, file, directory, group_index).await?;
-                let key_pages = group.find_key_pages(key_range);
-                let key_rows = if key_pages.is_empty() { 0..0 } else { group.get_key_page_rows(key_pages) };
+                let group = RowGroupReader::open(reader, file, directory, group_index, Access::Scan).await?;
+                let key_rows = group.find_candidate_rows(key_range);
                 let rows = rows.start.max(key_rows.start)..rows.end.min(key_rows.end);
                 if rows.is_empty() {
                     return Ok(None);

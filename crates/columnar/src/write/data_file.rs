@@ -14,7 +14,7 @@ use crate::format::rows_to_arrays::ColumnBuilder;
 use crate::format::schema::{FileSchema, HiddenColumn};
 use crate::{DataFile, Derivation, FileId, FileKind, FileName, IcebergColumn, compute_name_digest};
 
-const MAX_BATCH_BYTES: usize = 8 << 20;
+const MAX_BATCH_BYTES: usize = 2 << 20;
 
 /// Encoding runs in the caller's task, so write each file in a task of its own. After an error, drop the writer.
 pub struct DataFileWriter {

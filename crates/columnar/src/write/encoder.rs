@@ -6,22 +6,19 @@ use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray};
 use arrow::datatypes::{Int64Type, Schema, SchemaRef};
 use bytes::Bytes;
 use parquet::arrow::arrow_writer::{ArrowColumnWriter, ArrowRowGroupWriterFactory, compute_leaves};
-use parquet::basic::LogicalType;
 use parquet::errors::ParquetError;
-use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaDataPtr};
-use parquet::file::page_index::offset_index::PageLocation;
-use parquet::file::statistics::{Statistics, ValueStatistics};
 use parquet::file::writer::SerializedFileWriter;
 use waterline_types::Lsn;
 
 use super::WriterOptions;
-use super::encodings::choose_properties;
-use super::page_copies::select_page_copies;
+use super::chunk::Chunk;
+use super::encodings::{choose_properties, shorten_pages};
+use super::page_copies::{choose_copied_columns, choose_page_row_count, write_copies};
 use crate::format::directory::{ColumnPages, Directory, Page, PageIndex, RowGroup, encode_section};
-use crate::format::key_filter::{build_filter, get_filter_size};
+use crate::format::key_filter::{FilterLayout, build_filter, get_filter_size};
 use crate::format::schema::{FileSchema, HiddenColumn, build_parquet_schema};
 use crate::statistics::ColumnSummary;
-use crate::{DataFile, Extent, FileInfo, FileKind, FileName};
+use crate::{DataFile, Extent, FileInfo, FileKind, FileName, MAX_WHOLE_FILE_BYTES};
 
 type Result<T> = std::result::Result<T, ParquetError>;
 
@@ -53,6 +50,7 @@ pub(super) struct FileEncoder {
     summaries: Vec<ColumnSummary>,
     min_lsn: Lsn,
     max_lsn: Lsn,
+    lookup_bytes: u64,
 }
 
 impl FileEncoder {
@@ -75,6 +73,7 @@ impl FileEncoder {
             row_groups: Vec::new(),
             min_lsn: Lsn::MAX,
             max_lsn: Lsn::ZERO,
+            lookup_bytes: 0,
         })
     }
 
@@ -147,7 +146,7 @@ impl FileEncoder {
             has_exceptional_values: directory.row_groups.iter().any(|group| group.has_exceptional_values),
             level: 0,
             is_rewrite: false,
-            lookup_bytes: None,
+            lookup_bytes: (self.options.page_copy_percent > 0).then_some(self.lookup_bytes),
             iceberg_columns: None,
         };
         Ok((file, self.take_bytes()))
@@ -155,24 +154,21 @@ impl FileEncoder {
 
     fn close_row_group(&mut self) -> Result<()> {
         let mut group = std::mem::take(&mut self.open_row_group);
-        let (metadata, page_locations) = self.write_column_chunks(std::mem::take(&mut group.column_writers))?;
-        let mut columns = Vec::with_capacity(page_locations.len());
-        let chunks = metadata.columns().iter().zip(&page_locations).take(self.schema.columns.len());
-        for (index, (chunk, locations)) in chunks.enumerate() {
-            let is_unused = self.name.kind == FileKind::Delete && index < self.schema.value_column_count;
-            let null_count = chunk.statistics().and_then(|statistics| statistics.null_count_opt());
-            let is_indexed = !is_unused && null_count != Some(group.row_count as u64);
-            columns.push(if is_indexed { self.index_pages(chunk, locations) } else { ColumnPages::default() });
-        }
-        self.write_page_copies(&mut columns)?;
-        let key_column = self.schema.get_column_index(HiddenColumn::Key);
-        let first_keys = select_first_keys(&group.keys, &columns[key_column].pages);
-        let page_index = self.write_section(&PageIndex { columns, first_keys })?;
-        let key_filter = self.write_key_filter(&group, metadata.column(key_column).compressed_size() as usize)?;
+        let writers = std::mem::take(&mut group.column_writers).into_iter().zip(self.schema.iter_parquet_columns());
+        let mut chunks =
+            writers.map(|(writer, column)| Chunk::from_writer(writer, column)).collect::<Result<Vec<_>>>()?;
+        let copies = self.encode_page_copies(&mut chunks[..self.schema.columns.len()], &group)?;
+        let columns = self.write_chunks(&chunks)?;
+        let lookup_index =
+            if copies.is_empty() { None } else { Some(self.write_lookup_sections(&group, &columns, &copies)?) };
+        let page_index = self.write_page_index(&group, columns, Vec::new())?;
+        let key_column_bytes = chunks[self.schema.get_column_index(HiddenColumn::Key)].bytes.len();
+        let (filter_layout, key_filter) = self.write_key_filter(&group, key_column_bytes)?.unzip();
 
-        let value_chunks = self.schema.columns.iter().zip(metadata.columns()).take(self.schema.value_column_count);
-        let summaries: Vec<_> =
-            value_chunks.map(|(column, chunk)| ColumnSummary::from_chunk(column.format.column_type, chunk)).collect();
+        let value_chunks = self.schema.columns.iter().zip(&chunks).take(self.schema.value_column_count);
+        let summaries: Vec<_> = value_chunks
+            .map(|(column, chunk)| ColumnSummary::from_chunk(column.format.column_type, &chunk.description.metadata))
+            .collect();
         self.summaries.iter_mut().zip(&summaries).for_each(|(total, summary)| total.merge(summary));
         let last_keys = &group.keys[group.keys.len() - 1];
         self.row_groups.push(RowGroup {
@@ -184,70 +180,101 @@ impl FileEncoder {
             has_exceptional_values: group.has_exceptional_values,
             page_index,
             key_filter,
+            filter_layout: filter_layout.unwrap_or_default(),
+            lookup_index,
+            decoded_bytes: group.decoded_bytes as u64,
         });
         Ok(())
     }
 
-    fn write_column_chunks(
-        &mut self,
-        column_writers: Vec<ArrowColumnWriter>,
-    ) -> Result<(RowGroupMetaDataPtr, Vec<Vec<PageLocation>>)> {
-        let mut row_group_writer = self.writer.next_row_group()?;
-        let mut page_locations = Vec::with_capacity(column_writers.len());
-        for column_writer in column_writers {
-            let mut chunk = column_writer.close()?;
-            remove_ambiguous_bounds(&mut chunk.close_mut().metadata)?;
-            let offset_index = chunk.close().offset_index.as_ref().expect("offset indexes are enabled");
-            page_locations.push(offset_index.page_locations().clone());
-            chunk.append_to_row_group(&mut row_group_writer)?;
+    /// Encodes every column again, in short pages. Returns the copies with their column indexes. The other results
+    /// replace their `chunks`.
+    fn encode_page_copies(&self, chunks: &mut [Chunk], group: &OpenRowGroup) -> Result<Vec<(usize, Chunk)>> {
+        let stored_bytes = chunks.iter().map(|chunk| chunk.bytes.len()).sum();
+        let is_small_file = ((self.writer.bytes_written() + stored_bytes) as u64) < MAX_WHOLE_FILE_BYTES / 2;
+        if self.options.page_copy_percent == 0 || is_small_file {
+            return Ok(Vec::new());
         }
-        let metadata = row_group_writer.close()?;
-        self.writer.flush()?;
-        Ok((metadata, page_locations))
-    }
-
-    /// The bytes must have been flushed and not yet taken.
-    fn get_written_bytes(&self, start: usize, end: usize) -> &[u8] {
-        let buffer = self.writer.inner();
-        let buffer_offset = self.writer.bytes_written() - buffer.len();
-        &buffer[start - buffer_offset..end - buffer_offset]
-    }
-
-    /// Offsets in `locations` are not final, so only sizes are used.
-    fn index_pages(&self, chunk: &ColumnChunkMetaData, locations: &[PageLocation]) -> ColumnPages {
-        let get_bytes = |start, end| self.get_written_bytes(start, end);
-        let mut offset = chunk.data_page_offset() as usize;
-        let dictionary = chunk.dictionary_page_offset().map_or(&[][..], |start| get_bytes(start as usize, offset));
-        let end_rows = locations.iter().skip(1).map(|location| location.first_row_index).chain([chunk.num_values()]);
-        let pages = locations.iter().zip(end_rows).map(|(location, end_row)| {
-            let start = offset;
-            offset += location.compressed_page_size as usize;
-            Page {
-                first_row: location.first_row_index as u32,
-                row_count: (end_row - location.first_row_index) as u32,
-                extent: build_extent(start, get_bytes(start, offset)),
+        let page_row_count = choose_page_row_count(group.row_count, stored_bytes, group.decoded_bytes);
+        let properties = Arc::new(shorten_pages(self.writer.properties(), &self.schema, page_row_count));
+        let file =
+            SerializedFileWriter::new(std::io::sink(), self.writer.schema_descr().root_schema_ptr(), properties)?;
+        let writers =
+            ArrowRowGroupWriterFactory::try_new(&file, self.arrow_schema.clone())?.create_column_writers(0)?;
+        let copied_columns = choose_copied_columns(chunks, self.options.page_copy_percent);
+        let mut copies = Vec::new();
+        for (index, (chunk, writer)) in chunks.iter_mut().zip(writers).enumerate() {
+            if chunk.pages.is_empty() {
+                continue;
             }
-        });
-        ColumnPages { dictionary: Bytes::copy_from_slice(dictionary), pages: pages.collect(), copy_offsets: Vec::new() }
-    }
-
-    fn write_page_copies(&mut self, columns: &mut [ColumnPages]) -> Result<()> {
-        let mut copy = Vec::new();
-        for (column, page) in select_page_copies(columns, self.options.page_copy_percent) {
-            let range = columns[column].pages[page].extent.get_range();
-            self.get_written_bytes(range.start as usize, range.end as usize).clone_into(&mut copy);
-            columns[column].copy_offsets.push(self.write_extent(&copy)?.offset);
+            let new_chunk = chunk.encode_again(writer, &self.schema.columns[index], page_row_count)?;
+            if copied_columns.contains(&index) {
+                copies.push((index, new_chunk));
+            } else {
+                *chunk = new_chunk;
+            }
         }
-        Ok(())
+        Ok(copies)
     }
 
-    fn write_key_filter(&mut self, group: &OpenRowGroup, key_column_bytes: usize) -> Result<Option<Extent>> {
-        let is_useful =
-            group.row_count <= MAX_ALWAYS_FILTERED_ROW_COUNT || key_column_bytes > 3 * get_filter_size(group.row_count);
+    /// Returns the pages of each column that Waterline reads.
+    fn write_chunks(&mut self, chunks: &[Chunk]) -> Result<Vec<ColumnPages>> {
+        let mut row_group_writer = self.writer.next_row_group()?;
+        chunks.iter().try_for_each(|chunk| row_group_writer.append_column(&chunk.bytes, chunk.description.clone()))?;
+        let metadata = row_group_writer.close()?;
+        let index_column = |index: usize| {
+            let is_unused = self.name.kind == FileKind::Delete && index < self.schema.value_column_count;
+            if is_unused {
+                ColumnPages::default()
+            } else {
+                chunks[index].to_column_pages(metadata.column(index).byte_range().0)
+            }
+        };
+        Ok((0..self.schema.columns.len()).map(index_column).collect())
+    }
+
+    /// Returns the extent of the look-up index.
+    fn write_lookup_sections(
+        &mut self,
+        group: &OpenRowGroup,
+        columns: &[ColumnPages],
+        copies: &[(usize, Chunk)],
+    ) -> Result<Extent> {
+        let start_offset = self.writer.bytes_written();
+        let mut columns = columns.to_vec();
+        let separate_columns =
+            [HiddenColumn::Key, HiddenColumn::Lsn].map(|column| self.schema.get_column_index(column));
+        let page_sets = write_copies(copies, &separate_columns, &mut columns, |bytes| self.write_extent(bytes))?;
+        let extent = self.write_page_index(group, columns, page_sets)?;
+        self.lookup_bytes += (self.writer.bytes_written() - start_offset) as u64;
+        Ok(extent)
+    }
+
+    fn write_page_index(
+        &mut self,
+        group: &OpenRowGroup,
+        columns: Vec<ColumnPages>,
+        page_sets: Vec<Page>,
+    ) -> Result<Extent> {
+        let first_keys =
+            select_first_keys(&group.keys, &columns[self.schema.get_column_index(HiddenColumn::Key)].pages);
+        self.write_section(&PageIndex { columns, first_keys, page_sets })
+    }
+
+    fn write_key_filter(
+        &mut self,
+        group: &OpenRowGroup,
+        key_column_bytes: usize,
+    ) -> Result<Option<(FilterLayout, Extent)>> {
+        let is_useful = self.options.requires_key_filters
+            || group.row_count <= MAX_ALWAYS_FILTERED_ROW_COUNT
+            || key_column_bytes > 3 * get_filter_size(group.row_count);
         if self.name.kind != FileKind::Data || !is_useful {
             return Ok(None);
         }
-        self.write_extent(&build_filter(group.keys.iter().flatten().flatten(), group.row_count)).map(Some)
+        let keys = group.keys.iter().flat_map(|keys| (0..keys.len()).map(|index| keys.value(index)));
+        let (layout, filter) = build_filter(keys, group.row_count, self.name.id, self.writer.bytes_written() as u64);
+        Ok(Some((layout, self.write_extent(&filter)?)))
     }
 
     fn write_section(&mut self, section: &impl serde::Serialize) -> Result<Extent> {
@@ -255,35 +282,11 @@ impl FileEncoder {
     }
 
     fn write_extent(&mut self, bytes: &[u8]) -> Result<Extent> {
-        let extent = build_extent(self.writer.bytes_written(), bytes);
+        let extent = Extent::for_bytes(self.writer.bytes_written() as u64, bytes);
         self.writer.write_all(bytes)?;
         self.writer.flush()?;
         Ok(extent)
     }
-}
-
-/// Parquet's bounds exclude NaN, and engines that ignore `nan_count` would skip the chunk for a filter that NaN passes.
-/// Parquet orders UUIDs as unsigned bytes, and Iceberg's Java library as two signed integers.
-fn remove_ambiguous_bounds(chunk: &mut ColumnChunkMetaData) -> Result<()> {
-    fn keep_counts<T>(values: &ValueStatistics<T>) -> ValueStatistics<T> {
-        ValueStatistics::new(None, None, None, values.null_count_opt(), false).with_nan_count(values.nan_count_opt())
-    }
-    let statistics = match chunk.statistics().filter(|statistics| statistics.nan_count_opt() != Some(0)) {
-        Some(Statistics::Float(values)) => Statistics::Float(keep_counts(values)),
-        Some(Statistics::Double(values)) => Statistics::Double(keep_counts(values)),
-        Some(Statistics::FixedLenByteArray(values))
-            if chunk.column_descr().logical_type_ref() == Some(&LogicalType::Uuid) =>
-        {
-            Statistics::FixedLenByteArray(keep_counts(values))
-        }
-        _ => return Ok(()),
-    };
-    *chunk = chunk.clone().into_builder().set_statistics(statistics).build()?;
-    Ok(())
-}
-
-fn build_extent(offset: usize, bytes: &[u8]) -> Extent {
-    Extent { offset: offset as u64, length: bytes.len() as u32, checksum: crc32c::crc32c(bytes) }
 }
 
 fn select_first_keys(batches: &[BinaryViewArray], pages: &[Page]) -> Vec<Box<[u8]>> {

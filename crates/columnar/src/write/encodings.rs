@@ -20,6 +20,8 @@ const MAX_SAMPLE_DISTINCT_COUNT: usize = 128;
 const MAX_SAMPLE_ROW_COUNT: usize = 1024;
 /// The writer checks the page limits after this many values.
 const WRITE_BATCH_ROW_COUNT: usize = 512;
+/// Only scans read the Parquet pages of a copied column, and longer ones compress better and decode faster.
+const COPIED_COLUMN_PAGE_FACTOR: usize = 4;
 
 pub(super) fn choose_properties(
     kind: FileKind,
@@ -48,11 +50,28 @@ pub(super) fn choose_properties(
         let is_key = index == schema.get_column_index(HiddenColumn::Key);
         let encoding = if is_key { Encoding::DELTA_BYTE_ARRAY } else { choose_encoding(column.format.column_type) };
         let is_hidden = (schema.value_column_count..schema.columns.len()).contains(&index);
+        // The sample is shorter than a page if the rows are wide, and a key page's rows are read together.
+        let page_row_count = match options.page_copy_percent {
+            _ if is_hidden => array.len(),
+            0 => options.page_row_count,
+            _ => options.page_row_count * COPIED_COLUMN_PAGE_FACTOR,
+        };
+        builder = builder.set_column_data_page_row_count_limit(path.clone(), page_row_count);
         let has_dictionary = !is_hidden && has_few_distinct_values(array);
         builder =
             builder.set_column_encoding(path.clone(), encoding).set_column_dictionary_enabled(path, has_dictionary);
     }
     Ok(builder.build())
+}
+
+pub(super) fn shorten_pages(
+    properties: &WriterProperties,
+    schema: &FileSchema,
+    page_row_count: usize,
+) -> WriterProperties {
+    let builder = properties.clone().into_builder().set_write_batch_size(page_row_count);
+    let paths = schema.columns.iter().map(|column| ColumnPath::from(column.name.as_str()));
+    paths.fold(builder, |builder, path| builder.set_column_data_page_row_count_limit(path, page_row_count)).build()
 }
 
 /// Returns the encoding for values outside a dictionary.

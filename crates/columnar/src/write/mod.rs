@@ -1,5 +1,6 @@
 //! Streaming writers of column files. A writer holds one row group and a few upload parts in memory.
 
+mod chunk;
 mod data_file;
 mod delete_file;
 mod encoder;
@@ -18,10 +19,12 @@ pub struct WriterOptions {
     pub row_group_row_count: usize,
     /// A row group also ends when it takes this much memory.
     pub row_group_bytes: usize,
-    /// A point read fetches and decodes one page of each column.
+    /// A point read fetches and decodes one page of each column. With page copies, the size of the rows decides.
     pub page_row_count: usize,
-    /// How much of a row group's size may be added for copies of pages in row order, which save point reads requests.
+    /// The share of a row group's bytes that is stored again in row order, which saves point reads requests.
     pub page_copy_percent: u8,
+    /// Gives even dense keys a filter. For files whose bounds contain mostly keys that they lack.
+    pub requires_key_filters: bool,
     /// The Zstandard level.
     pub compression_level: i32,
 }
@@ -33,6 +36,7 @@ impl Default for WriterOptions {
             row_group_bytes: 96 << 20,
             page_row_count: 4096,
             page_copy_percent: 0,
+            requires_key_filters: false,
             compression_level: 1,
         }
     }

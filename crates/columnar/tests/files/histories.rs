@@ -187,9 +187,13 @@ async fn reads_of_tiny_pages_equal_the_model_at_every_lsn() {
 #[tokio::test(flavor = "multi_thread")]
 async fn reads_of_wide_rows_equal_the_model_at_every_lsn() {
     let shape = Shape { key_count: 6000, commit_count: 20, max_write_count: 5000, max_payload_bytes: 1500 };
-    for seed in 0..get_seed_count(2) {
-        check_history(seed, &shape, WriterOptions { page_copy_percent: 100 * (seed % 2) as u8, ..Default::default() })
-            .await;
+    for seed in 0..get_seed_count(3) {
+        check_history(
+            seed,
+            &shape,
+            WriterOptions { page_copy_percent: [0, 100, 99][seed as usize % 3], ..Default::default() },
+        )
+        .await;
     }
 }
 

@@ -1,6 +1,7 @@
 //! Tests of column files through the crate's public API.
 
 mod database;
+mod disk_cache;
 mod faults;
 mod histories;
 mod recording_store;

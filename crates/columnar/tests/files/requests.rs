@@ -33,9 +33,8 @@ async fn create_database_with_copies(page_copy_percent: u8) -> Database {
 
 /// Returns the number of requests since the last call, and the share of the data that they fetched.
 fn take_cost(database: &Database) -> (usize, f64) {
-    let reads = database.objects.take_reads();
-    let read_bytes: u64 = reads.iter().map(|(_, range)| range.end - range.start).sum();
-    (reads.len(), read_bytes as f64 / database.manifest.tables[&TABLE].get_data_bytes() as f64)
+    let (request_count, read_bytes) = take_read_totals(database);
+    (request_count, read_bytes as f64 / database.manifest.tables[&TABLE].get_data_bytes() as f64)
 }
 
 #[tokio::test]
@@ -52,21 +51,68 @@ async fn point_read_fetches_one_page_of_each_column_once() {
     assert_eq!(take_cost(&database).0, 0);
 }
 
+/// Returns one file with 12 columns of random integers and one of `payload_bytes` random bytes.
+async fn create_wide_database(row_count: i64, payload_bytes: usize, page_copy_percent: u8) -> Database {
+    let column_types = [&[ColumnType::Int64; 12][..], &[ColumnType::Binary]].concat();
+    let mut database = Database::new(&column_types, WriterOptions { page_copy_percent, ..Default::default() });
+    let mut random = StdRng::seed_from_u64(0);
+    let mut payload = vec![0; payload_bytes];
+    database.commit((0..row_count).map(|id| {
+        random.fill(&mut payload[..]);
+        let mut values: Vec<_> = (1..=12).map(|width| Value::Int(random.random_range(0..4i64.pow(width)))).collect();
+        values.push(Value::Bytes(&payload));
+        (encode_key(id), Some(encode_row(&values)))
+    }));
+    database.fold().await;
+    database
+}
+
+fn take_read_totals(database: &Database) -> (usize, u64) {
+    let reads = database.objects.take_reads();
+    (reads.len(), reads.iter().map(|(_, range)| range.end - range.start).sum())
+}
+
 #[tokio::test]
-async fn page_copies_save_requests_within_their_share_of_the_file() {
-    let mut costs = Vec::new();
-    for percent in [0, 40, 100] {
-        let database = create_database_with_copies(percent).await;
+async fn row_with_page_copies_takes_two_requests_and_64_kib() {
+    for (row_count, payload_bytes, percent, expected_request_count) in
+        [(100_000, 10, 99, 2), (100_000, 10, 100, 1), (2000, 3000, 99, 2)]
+    {
+        let database = create_wide_database(row_count, payload_bytes, percent).await;
+        let expected_rows = database.get_expected_rows(database.lsn);
         let view = database.get_cold_view();
         view.get_rows(TABLE, &[encode_key(0)]).await.unwrap();
-        take_cost(&database);
-        let key = encode_key(100_000);
-        let expected = database.get_expected_rows(database.lsn).remove(&key);
-        assert_eq!(view.get_rows(TABLE, &[key]).await.unwrap(), [expected]);
-        costs.push((take_cost(&database).0, database.manifest.tables[&TABLE].get_data_bytes()));
-        assert!(costs[costs.len() - 1].1 <= costs[0].1 * (100 + u64::from(percent)) / 100, "{costs:?}");
+        take_read_totals(&database);
+        let key = encode_key(row_count / 2);
+        assert_eq!(
+            view.get_rows(TABLE, std::slice::from_ref(&key)).await.unwrap()[0].as_ref(),
+            expected_rows.get(&key)
+        );
+        let point_cost = take_read_totals(&database);
+        let range = KeyRange::for_key(&encode_key(row_count / 4));
+        let rows = view.scan_rows(TABLE, range, Direction::Forward, Projection::All).try_concat().await.unwrap();
+        assert_eq!(rows[0].row, expected_rows[&encode_key(row_count / 4)].row);
+        for (request_count, read_bytes) in [point_cost, take_read_totals(&database)] {
+            assert!(request_count == expected_request_count && read_bytes <= 64 << 10, "{request_count}, {read_bytes}");
+        }
     }
-    assert!(costs[0].0 > costs[1].0 && costs[1].0 > costs[2].0 && costs[2].0 == 1, "{costs:?}");
+}
+
+#[tokio::test]
+async fn first_of_many_wide_rows_is_read_without_the_others() {
+    for percent in [0, 99] {
+        let database = create_wide_database(400, 100_000, percent).await;
+        for direction in [Direction::Forward, Direction::Backward] {
+            take_read_totals(&database);
+            let mut batches = database.get_cold_view().scan_rows(TABLE, KeyRange::ALL, direction, Projection::All);
+            let mut row_counts = vec![batches.try_next().await.unwrap().unwrap().len()];
+            assert!(take_read_totals(&database).1 < 3 << 20);
+            row_counts.extend(batches.map_ok(|rows| rows.len()).try_collect::<Vec<_>>().await.unwrap());
+            assert!(
+                row_counts.iter().sum::<usize>() == 400 && row_counts.iter().all(|&count| count <= 42),
+                "{row_counts:?}"
+            );
+        }
+    }
 }
 
 #[tokio::test]

@@ -26,6 +26,8 @@ pub struct Policy {
     pub target_file_bytes: u64,
     pub min_purge_delay: Duration,
     pub max_purge_delay: Duration,
+    /// The age at which a fold's file that no merge has taken gets page copies.
+    pub page_copy_delay: Option<Duration>,
     /// Of the bucket's current URI.
     pub root_digest: u64,
     /// The tables that `waterline purge` has named, each with the position of the request.
@@ -76,6 +78,8 @@ impl Policy {
             target_file_bytes: settings.target_file_size.as_u64(),
             min_purge_delay: Duration::from_secs(settings.retention_seconds),
             max_purge_delay: Duration::from_secs(settings.max_purge_delay_seconds),
+            page_copy_delay: (settings.page_copy_percent > 0)
+                .then(|| Duration::from_millis(settings.fold_interval_ms) * (TIER_FAN_IN as u32 + 2)),
             root_digest: compute_root_digest(root_uri),
             requested_purges: BTreeMap::new(),
         }
@@ -97,7 +101,7 @@ impl Policy {
             deletes::plan_delete_merges(&mut plan, files);
             // System tables are small, and their planner statistics are replaced only after a delay of their own.
             let delay = if *id < TableId::FIRST_USER { purge_delay.min(self.min_purge_delay) } else { purge_delay };
-            purge::plan_purges(&mut plan, self, table, files, now_unix_ms.saturating_sub(delay.as_millis() as u64));
+            purge::plan_purges(&mut plan, self, table, files, delay, now_unix_ms);
         }
         plan.jobs
     }

@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use waterline_columnar::manifest::Manifest;
 use waterline_columnar::manifest::rpc::CompactionKind;
-use waterline_columnar::{DataFile, TableFiles};
+use waterline_columnar::{DataFile, MAX_WHOLE_FILE_BYTES, TableFiles};
 use waterline_types::{Lsn, TableDescriptor};
 
 use super::{Plan, Policy};
@@ -58,19 +58,22 @@ impl<'a> PurgeRules<'a> {
     }
 }
 
-/// Files that were created by `due_unix_ms` are older than the purge delay.
 pub(super) fn plan_purges(
     plan: &mut Plan,
     policy: &Policy,
     table: &TableDescriptor,
     files: &TableFiles,
-    due_unix_ms: u64,
+    purge_delay: Duration,
+    now_unix_ms: u64,
 ) {
     let first_job_index = plan.jobs.len();
     let rules = PurgeRules::new(table, files);
-    let due_time = UNIX_EPOCH + Duration::from_millis(due_unix_ms);
+    let now = UNIX_EPOCH + Duration::from_millis(now_unix_ms);
     for file in files.get_data_files().values() {
-        let is_due = file.get_id().get_creation_time() <= due_time && rules.has_obsolete_data(file, Lsn::MAX)
+        let age = now.duration_since(file.get_id().get_creation_time()).unwrap_or_default();
+        let lacks_page_copies = file.lookup_bytes.is_none() && file.info.size_bytes > MAX_WHOLE_FILE_BYTES;
+        let is_due = lacks_page_copies && policy.page_copy_delay.is_some_and(|delay| age >= delay)
+            || age >= purge_delay && rules.has_obsolete_data(file, Lsn::MAX)
             || policy.requested_purges.get(&table.id).is_some_and(|&lsn| rules.is_purged_on_request(file, lsn))
             || rules.has_defect(file, Defect::is_repaired_automatically);
         if is_due && plan.is_available(&file.info) {

@@ -90,8 +90,8 @@ pub struct Settings {
     pub max_staleness_seconds: u64,
     /// The size at which compaction starts a new file.
     pub target_file_size: ByteSize,
-    /// How much compaction adds to a file for copies of pages in row order. At 100 a cold read takes one request instead
-    /// of about eight, and files take twice the space; see journal/parquet-layout.md.
+    /// The share of a file's bytes that compaction stores again in row order. The default leaves out the largest column,
+    /// so a cold row takes two requests. At 100 it takes one, for a sixth more space; see journal/parquet-layout.md.
     pub page_copy_percent: u8,
     /// How long a silent compute node or query server keeps its locks.
     pub session_timeout_ms: u64,
@@ -154,7 +154,7 @@ impl Default for Settings {
             max_scan_seconds: 2 * 3600,
             max_staleness_seconds: 60,
             target_file_size: ByteSize::mib(512),
-            page_copy_percent: 5,
+            page_copy_percent: 99,
             session_timeout_ms: 3000,
             retry_timeout_ms: 30_000,
             max_row_waiters: std::num::NonZeroUsize::new(4096).expect("the constant is not zero"),

@@ -113,7 +113,7 @@ impl Compactor {
                     target_file_bytes: self.context.config.settings.target_file_size.as_u64(),
                     level,
                     is_rewrite,
-                    writer: self.get_writer_options(),
+                    writer: WriterOptions { requires_key_filters: is_rewrite, ..self.get_writer_options() },
                     temporary_directory: self.context.node.data_directory.clone(),
                 };
                 let merge = DataMerge::write_outputs(&self.target, &manifest, job.table, &job.inputs, &options).await?;
@@ -133,7 +133,7 @@ impl Compactor {
         let job_bytes = (self.context.node.memory_budget.as_u64() / MIN_WORKER_COUNT).min(JOB_MEMORY_BYTES);
         let defaults = WriterOptions::default();
         WriterOptions {
-            row_group_bytes: defaults.row_group_bytes.min(job_bytes as usize / 4),
+            row_group_bytes: defaults.row_group_bytes.min(job_bytes as usize / 6),
             page_copy_percent: self.context.config.settings.page_copy_percent,
             ..defaults
         }

@@ -86,7 +86,7 @@ impl Iterator for SingleChunk {
 impl PageIterator for SingleChunk {}
 
 /// Yields a column's values in arrays of a fixed number of rows.
-pub(super) enum ColumnDecoder {
+pub(crate) enum ColumnDecoder {
     Null(DataType),
     Pages(ParquetRecordBatchReader),
 }
