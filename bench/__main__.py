@@ -5,6 +5,7 @@ import dataclasses
 import statistics
 import tempfile
 import time
+from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -12,9 +13,11 @@ from bench.measurement import Measurement, format_peak_memory, measure_cluster
 from bench.options import add_load_arguments, build_load_options
 from bench.peer import Peer, start_peer
 from bench.plots import plot_measurements
+from bench.rate_search import find_highest_rate
 from bench.rust_client import run_rust_client
 from harness import Cluster, workload
 from harness.command import run_main
+from harness.workload import LoadOptions
 
 # 24 sessions, whose clients far outnumber the 1,000 customers.
 OVERLOAD_DEFAULTS = {"driver": "rust", "threads": 24, "clients": 7680, "orders": 10_000, "page_servers": 4}
@@ -35,6 +38,7 @@ def parse_arguments() -> argparse.Namespace:
     runs.add_argument("--pause", metavar="NODE", help="rust: as --kill, but pause it")
     runs.add_argument("--history", choices=["warm", "cold"], default="warm", help="cold evicts it before each run")
     runs.add_argument("--warmup", type=int, default=5, help="seconds of load at the start of each run")
+    runs.add_argument("--max-p99-ms", type=float, help="each run searches for the highest rate with this hot p99")
     runs.add_argument("--runs", type=int, default=1, help="the last line has their medians")
     runs.add_argument("--analysts", type=int, default=0, help="clients that run reports and invariants meanwhile")
     existing = parser.add_argument_group("an existing cluster, which is loaded unless it has an orders table")
@@ -47,6 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     temporary.add_argument("--object-store-latency-ms", type=int, default=30, help="added to every request")
     temporary.add_argument("--set", action="append", default=[], help="as for `waterline local start`")
     parser.add_argument("--peer", action="store_true", help="alternate with runs on workload/postgres-cdc.sh's servers")
+    parser.add_argument("--peer-clients", type=int, default=512, help="the most connections to the peer")
     parser.add_argument("--plot", type=Path, metavar="FILE", help="write a PNG or SVG of rate, latency and lag")
     parser.add_argument("--overload", action="store_true", help=f"change the defaults to {OVERLOAD_DEFAULTS}")
     if parser.parse_args().overload:
@@ -78,16 +83,19 @@ def run_alternately(arguments: argparse.Namespace, cluster: Cluster, peer: Peer 
     options = dataclasses.replace(build_load_options(arguments), warmup_seconds=arguments.warmup)
     measurements = []
 
-    def record_measurement(measurement: Measurement) -> None:
+    def record_measurement(measure: Callable[[LoadOptions], Measurement], options: LoadOptions) -> None:
+        max_p99_ms = arguments.max_p99_ms
+        measurement = find_highest_rate(measure, options, max_p99_ms) if max_p99_ms else measure(options)
         print(f"{measurement.system}: {format_result([measurement])}\n{measurement.format_details()}", flush=True)
         measurements.append(measurement)
 
     for run_index in range(arguments.runs):
         cluster.tier(evict=arguments.history == "cold")
         print(f"Run {run_index + 1} of {arguments.runs}", flush=True)
-        record_measurement(measure_cluster(cluster, options, arguments.analysts))
+        record_measurement(lambda options: measure_cluster(cluster, options, arguments.analysts), options)
         if peer:
-            record_measurement(peer.measure(options))
+            client_count = min(options.client_count, arguments.peer_clients)
+            record_measurement(peer.measure, dataclasses.replace(options, client_count=client_count))
     return measurements
 
 

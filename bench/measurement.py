@@ -18,6 +18,7 @@ from harness import Cluster, workload
 from harness.workload import LoadOptions, PgbenchRun
 
 PERCENTILES = (50, 99, 99.9)
+HOT_SCRIPT_NAMES = ("place_order", "update_status", "flash_sale")
 # Cumulative resource use by (role, resource). The resources are "cpu_seconds" and "written_bytes".
 Usage = Mapping[tuple[str, str], float]
 
@@ -38,10 +39,14 @@ class Measurement:
     def compute_p99_ms(self) -> float:
         return self.transactions.compute_percentile_ms(99)
 
+    def compute_hot_p99_ms(self) -> float:
+        return self.transactions.compute_percentile_ms(99, HOT_SCRIPT_NAMES)
+
     def format_details(self, pause_seconds: float | None = None) -> str:
         lines = [f"  {'transaction':<14}{'count':>12}" + "".join(f"{f'p{rank} ms':>12}" for rank in PERCENTILES)]
         counts = self.transactions.count_by_script()
-        for label, names in [*((name, [name]) for name in counts), ("all", list(counts))]:
+        hot_names = [name for name in counts if name in HOT_SCRIPT_NAMES]
+        for label, names in [*((name, [name]) for name in counts), ("hot", hot_names), ("all", list(counts))]:
             columns = "".join(f"{self.transactions.compute_percentile_ms(rank, names):12.2f}" for rank in PERCENTILES)
             lines.append(f"  {label:<14}{sum(counts[name] for name in names):12,}{columns}")
         lines.append(f"  longest pause: {pause_seconds or self.transactions.compute_longest_pause_seconds():.2f} s")

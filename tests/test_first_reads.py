@@ -1,5 +1,6 @@
 """A statement's first read travels with the request for its position, and still sees every acknowledged write."""
 
+import uuid
 from collections.abc import Iterator
 
 import psycopg
@@ -41,6 +42,15 @@ def connections(shared_cluster: Cluster) -> Iterator[Connections]:
         yield [writer, reader]
 
 
+def count_uses(cluster: Cluster, reader: psycopg.Connection[Row], sql: str, key: int, path: str) -> list[float]:
+    """Returns the number of requests of backends, and of uses of the fast path, while `sql` ran."""
+    names = ["waterline_client_requests_total", f'waterline_client_fast_paths_total{{path="{path}"}}']
+    old_metrics = cluster.get_metrics("compute-1")
+    reader.execute(sql.encode(), {"key": key} if "%" in sql else None)
+    new_metrics = cluster.get_metrics("compute-1")
+    return [new_metrics.get(name, 0) - old_metrics.get(name, 0) for name in names]
+
+
 @pytest.mark.parametrize("name", WRITES)
 def test_first_read_sees_the_write_acknowledged_on_another_node(connections: Connections, name: str) -> None:
     (writer, reader), (write, parity, expected) = connections, WRITES[name]
@@ -61,14 +71,28 @@ def test_uncached_read_takes_one_request(shared_cluster: Cluster, connections: C
     keys = iter(range(2 * ROW_COUNT, ROW_COUNT, -2))
 
     def has_read_with_one_request() -> bool:
-        names = ["waterline_client_requests_total", 'waterline_client_fast_paths_total{path="read_with_position"}']
-        old_metrics = shared_cluster.get_metrics("compute-1")
-        connections[1].execute(f"SELECT value FROM items WHERE {condition}", {"key": next(keys)})
-        new_metrics = shared_cluster.get_metrics("compute-1")
-        return all(new_metrics.get(name, 0) == old_metrics.get(name, 0) + 1 for name in names)
+        key = next(keys)
+        # The gateway has no prediction for a statement that it has not seen.
+        sql = f"SELECT value AS value_{key} FROM items WHERE {condition}"
+        return count_uses(shared_cluster, connections[1], sql, key, "read_with_position") == [1, 1]
 
     # A fold or the node's background work can add a request.
     wait_until(has_read_with_one_request)
+
+
+@pytest.mark.parametrize("placeholder", ["%(key)t", "%(key)b", "{key}"])
+def test_predicted_read_takes_no_request(shared_cluster: Cluster, connections: Connections, placeholder: str) -> None:
+    table = f"predicted_{uuid.uuid4().hex}"
+    connections[0].execute(f"CREATE TABLE {table} (id int PRIMARY KEY)")
+    connections[0].execute(f"INSERT INTO {table} SELECT generate_series(1, {ROW_COUNT})")
+    keys = iter(range(1, ROW_COUNT))
+
+    def has_read_without_request() -> bool:
+        key = next(keys)
+        sql = f"SELECT id FROM {table} WHERE id = {placeholder.format(key=key)}"
+        return count_uses(shared_cluster, connections[1], sql, key, "prefetch") == [0, 1]
+
+    wait_until(has_read_without_request)
 
 
 def test_underestimated_range_continues_at_its_snapshot(connections: Connections) -> None:
