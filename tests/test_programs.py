@@ -10,7 +10,7 @@ from programs.checker import Outcome, check_history
 from programs.model import ConnectionHistory, History, Operation, Program, Request, Session, Statement
 from programs.routines import APPEND_RESULT
 from programs.schema import format_replay_trigger
-from programs.targets import CLUSTER_OPTIONS, NODE_COUNT, ClusterTarget, Target
+from programs.targets import CLUSTER_OPTIONS, COMPUTE_COUNT, ClusterTarget, Target
 
 SEEDS = {"stalls": 5, "ddl": 7, "ddl-and-restart": 26}
 SCHEMA_SQL = f"CREATE TABLE parents (id int PRIMARY KEY, link int, amount int){format_replay_trigger('parents')}"
@@ -43,7 +43,7 @@ def test_cluster_gives_valid_histories(start_cluster, reference_url: str, name: 
 
 def test_stock_postgres_gives_valid_histories(reference_url: str) -> None:
     with run_stock_postgres("max_connections=300") as url:
-        target = Target([url] * NODE_COUNT)
+        target = Target([url] * COMPUTE_COUNT)
         for seed in SEEDS.values():
             assert_round_is_valid(target, reference_url, seed)
 

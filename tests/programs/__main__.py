@@ -20,7 +20,7 @@ from harness.command import run_main
 from harness.stock_postgres import run_stock_postgres
 from programs import runner
 from programs.runner import Results, Round
-from programs.targets import CLUSTER_OPTIONS, NODE_COUNT, ClusterTarget, Target
+from programs.targets import CLUSTER_OPTIONS, COMPUTE_COUNT, ClusterTarget, Target
 
 SEEDS_PER_CLUSTER = 25
 INJECTED_DELAYS_MS = (5, 0, 20)
@@ -46,7 +46,7 @@ def parse_arguments() -> argparse.Namespace:
 def start_target(arguments: argparse.Namespace, seed: int) -> Iterator[Target]:
     if arguments.stock:
         with run_stock_postgres("max_connections=300") as url:
-            yield Target([url] * NODE_COUNT)
+            yield Target([url] * COMPUTE_COUNT)
         return
     delay_ms = INJECTED_DELAYS_MS[seed // SEEDS_PER_CLUSTER % len(INJECTED_DELAYS_MS)]
     delays = [f"settings.injected_delay_ms={delay_ms}", f"settings.injected_delay_seed={seed}"]

@@ -24,7 +24,7 @@ from programs.replay import Replay
 from programs.report import format_history
 from programs.schema import ROLE, format_schema_creation, generate_schema
 from programs.statements import Chooser
-from programs.targets import NODE_COUNT, Target
+from programs.targets import COMPUTE_COUNT, Target
 from programs.wire import Connection, RequestError
 
 LANE_COUNT = 12
@@ -84,7 +84,7 @@ def plan_round(seed: int, fast_path_settings: list[str], lane_count: int = LANE_
     has_slow_fault = fault is not None and fault.action != "stall"
     has_ddl = generator.random() < (0.7 if has_slow_fault else 0.2)
     program_count = 1 if has_ddl or has_slow_fault else PROGRAMS_PER_LANE
-    node_indexes = list(range(NODE_COUNT))
+    node_indexes = list(range(COMPUTE_COUNT))
     node_indexes += [index for index in node_indexes if fault and fault.node_name == f"compute-{index}"]
     lanes = []
     for name in (f"{seed}-{index}" for index in range(lane_count)):

@@ -10,8 +10,8 @@ from programs.model import Fault
 from programs.schema import ROLE
 from programs.wire import Connection
 
-NODE_COUNT = 3
-CLUSTER_OPTIONS = {"computes": NODE_COUNT, "page_servers": 3}
+COMPUTE_COUNT = 3
+CLUSTER_OPTIONS = {"computes": COMPUTE_COUNT, "page_servers": 3}
 FAST_PATHS_SQL = (
     "SELECT name FROM pg_settings WHERE name LIKE 'waterline.enable%' AND context IN ('user', 'superuser') ORDER BY 1"
 )
@@ -42,7 +42,7 @@ class Target:
 
 class ClusterTarget(Target):
     def __init__(self, cluster: Cluster) -> None:
-        super().__init__([cluster.get_postgres_url(index) for index in range(NODE_COUNT)])
+        super().__init__([cluster.get_postgres_url(index) for index in range(COMPUTE_COUNT)])
         self.cluster = cluster
         self.page_servers = self.list_page_servers()
 
