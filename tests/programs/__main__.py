@@ -11,7 +11,7 @@ import time
 from collections import Counter, deque
 from collections.abc import Iterator
 from concurrent.futures import Future, ProcessPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -54,7 +54,10 @@ def start_target(arguments: argparse.Namespace, seed: int) -> Iterator[Target]:
     with tempfile.TemporaryDirectory(prefix="waterline-programs-") as directory:
         try:
             with Cluster.create(Path(directory), settings, **CLUSTER_OPTIONS) as cluster:
-                yield ClusterTarget(cluster)
+                target = ClusterTarget(cluster)
+                yield target
+                with suppress(OSError):
+                    print(f"Fast paths from seed {seed}: {dict(+target.count_fast_paths())}")
         finally:
             shutil.copytree(Path(directory) / "logs", arguments.output / f"logs-{seed}", dirs_exist_ok=True)
 

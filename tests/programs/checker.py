@@ -9,7 +9,7 @@ from collections import Counter
 from dataclasses import dataclass
 from enum import Enum, auto
 
-from programs.execution import Execution, Transition
+from programs.execution import Execution, State, Transition
 from programs.model import History, Program
 from programs.replay import Replay
 
@@ -28,19 +28,23 @@ class Outcome(Enum):
 
 @dataclass
 class Node:
+    state: State
     # The transitions that lead to this state, each with the state after it.
-    path: list[tuple[Transition, int]]
+    path: list[tuple[Transition, State]]
     # The untried transitions, each with its `Execution.get_context`.
     contexts: dict[Transition, int]
+    has_waiter: bool
     divergence_count: int = 0
 
 
 class Search:
     def __init__(self, execution: Execution) -> None:
         self.execution = execution
-        self.nodes: dict[int, Node] = {}
+        self.nodes: dict[State, Node] = {}
         self.attempt_counts: Counter[int] = Counter()
         self.failed_contexts: set[int] = set()
+        # By context: the connection's state after the transition, or None after a mismatch. Lock waits are omitted.
+        self.results: dict[int, int | None] = {}
         # The connection whose transition last disagreed with the history.
         self.failed_index = 0
 
@@ -49,20 +53,35 @@ class Search:
         self.execution.restart_program()
         if self.extend_path([], None):
             return Outcome.VALID
-        while time.monotonic() < deadline:
-            candidates = [(node, transition) for node in self.nodes.values() for transition in node.contexts]
-            if not candidates:
-                has_diverged = any(node.divergence_count > MAX_DIVERGENCE_COUNT for node in self.nodes.values())
-                return Outcome.UNDECIDED if has_diverged else Outcome.INVALID
+        while candidates := [(node, transition) for node in self.nodes.values() for transition in node.contexts]:
             node, transition = min(candidates, key=lambda candidate: self.rank_candidate(*candidate))
+            if time.monotonic() > deadline:
+                if self.is_redundant(node, transition) and not self.execution.observes_locks():
+                    break
+                return Outcome.UNDECIDED
             if self.restore_state(node) and self.extend_path(node.path, transition):
                 return Outcome.VALID
-        return Outcome.UNDECIDED
+        has_diverged = any(node.divergence_count > MAX_DIVERGENCE_COUNT for node in self.nodes.values())
+        return Outcome.UNDECIDED if has_diverged else Outcome.INVALID
+
+    def is_redundant(self, node: Node, transition: Transition) -> bool:
+        """Returns whether `transition` is known to fail or to reach a visited state, unless it waits for a lock."""
+        context = node.contexts[transition]
+        if node.has_waiter or context not in self.results:
+            return False
+        result = self.results[context]
+        index = transition[0]
+        return result is None or (*node.state[:index], result, *node.state[index + 1 :]) in self.nodes
 
     def rank_candidate(self, node: Node, transition: Transition) -> tuple[int, ...]:
         context = node.contexts[transition]
-        is_other_connection = transition[0] != self.failed_index
-        return context in self.failed_contexts, self.attempt_counts[context], is_other_connection, -len(node.path)
+        return (
+            self.is_redundant(node, transition),
+            context in self.failed_contexts,
+            self.attempt_counts[context],
+            transition[0] != self.failed_index,
+            -len(node.path),
+        )
 
     def restore_state(self, node: Node) -> bool:
         execution = self.execution
@@ -86,14 +105,14 @@ class Search:
 
         return min(node.contexts, key=rank_transition)
 
-    def extend_path(self, path: list[tuple[Transition, int]], transition: Transition | None) -> bool:
+    def extend_path(self, path: list[tuple[Transition, State]], transition: Transition | None) -> bool:
         """Follows untried transitions, starting with `transition`, and returns whether all requests have completed."""
         execution = self.execution
         while any(execution.queues):
             state = execution.get_state()
             if state not in self.nodes:
                 contexts = {item: execution.get_context(item) for item in execution.list_transitions()}
-                self.nodes[state] = Node(path, contexts)
+                self.nodes[state] = Node(state, path, contexts, execution.count_waiters() > 0)
                 if not contexts:
                     execution.record_mismatch(min(execution.active_indexes), "waits for a lock")
             node = self.nodes[state]
@@ -102,7 +121,10 @@ class Search:
             transition = transition or self.choose_transition(node)
             context = node.contexts.pop(transition)
             self.attempt_counts[context] += 1
-            if not execution.apply_transition(transition):
+            is_match = execution.apply_transition(transition)
+            if any(execution.queues) and not node.has_waiter and not execution.count_waiters():
+                self.results[context] = execution.get_state()[transition[0]] if is_match else None
+            if not is_match:
                 self.failed_contexts.add(context)
                 self.failed_index = transition[0]
                 return False

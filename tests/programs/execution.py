@@ -30,6 +30,8 @@ class Action(Enum):
 
 # The index of a connection, and what it does next.
 Transition = tuple[int, Action]
+# A hash for each connection.
+State = tuple[int, ...]
 
 
 def drop_unconfirmed_output(reply: list[str]) -> list[str]:
@@ -50,6 +52,16 @@ class ExpectedReply:
         self.allows_failure = "40P01" in codes or (bool(codes) and allows_serialization_failure)
         matches = [match for message in self.messages if (match := TRACE.search(message))]
         self.traces = {match[1]: match[0] for match in sorted(matches, key=lambda match: len(match[0]))}
+
+    def is_independent(self, transaction_status: str) -> bool:
+        """Returns whether the request neither affects nor observes other sessions, so that one order suffices."""
+        commands = [statement.sql.partition(" ")[0] for statement in self.operation.request.statements]
+        is_no_op = transaction_status == "I" and commands in ([], ["COMMIT"], ["ROLLBACK"])
+        return (
+            is_no_op
+            or (commands in (["BEGIN"], ["SAVEPOINT"]) and self.messages[-1:] == ["Z T"])
+            or "E 25P02" in self.messages
+        )
 
     def matches_trace(self, trace: str) -> bool:
         expected = self.traces.get(trace[: trace.find(":") + 1], "")
@@ -121,14 +133,20 @@ class Execution:
         self.queues = [list(replies) for replies in self.expected]
         self.active_indexes = set()
 
-    def get_state(self) -> int:
-        backends = ((backend.status, backend.digest, backend.statement_snapshot) for backend in self.replay.backends)
-        return hash((*backends, *map(len, self.queues)))
+    def get_state(self) -> State:
+        pairs = zip(self.replay.backends, self.queues, strict=False)
+        return tuple(hash((item.status, item.digest, item.statement_snapshot, len(queue))) for item, queue in pairs)
+
+    def observes_locks(self) -> bool:
+        """Returns whether a statement's result can depend on the locks that others hold."""
+        return bool(re.search("NOWAIT|SKIP LOCKED", f"{self.schema_sql} {self.program}"))
+
+    def count_waiters(self) -> int:
+        return sum(backend.status == Status.RUNNING for backend in self.replay.backends)
 
     def get_context(self, transition: Transition) -> int:
         """Hashes what determines the result of `transition`, apart from the locks of other backends."""
-        backend = self.replay.backends[transition[0]]
-        return hash((transition, backend.digest, backend.statement_snapshot, self.replay.get_commit_counts()))
+        return hash((transition, self.get_state()[transition[0]], self.replay.get_commit_digests()))
 
     def is_inside_statement(self, index: int) -> bool:
         backend = self.replay.backends[index]
@@ -155,6 +173,8 @@ class Execution:
             expected = self.queues[index][0]
             if backend.status == Status.RUNNING or expected.operation.start_time > min_end_time:
                 continue
+            if backend.status == Status.IDLE and expected.is_independent(backend.connection.transaction_status):
+                return [(index, Action.ABORT if expected.operation.reply is None else Action.RUN)]
             if expected.operation.reply is not None or expected.operation.request.statements:
                 transitions.append((index, Action.RUN))
             if expected.allows_failure:
@@ -200,8 +220,7 @@ class Execution:
             self.active_indexes.remove(index)
             del self.queues[index][0]
         # A lock wait is nearly equivalent to a wait at the previous breakpoint. Two waiters would race when they wake.
-        waiter_count = sum(other.status == Status.RUNNING for other in self.replay.backends)
-        if backend.status == Status.RUNNING and waiter_count > int(self.is_exhaustive):
+        if backend.status == Status.RUNNING and self.count_waiters() > int(self.is_exhaustive):
             return self.record_mismatch(index, "waits for a lock")
         return True
 

@@ -10,6 +10,11 @@ from programs.schema import ROLE, generate_ddl, generate_initial_rows
 from programs.statements import CHECKSUM_SQL, Chooser, StatementGrammar
 
 COMMANDS_WITHOUT_SNAPSHOT = ("LOCK", "RELEASE", "RESET", "ROLLBACK", "SAVEPOINT", "SET", "SHOW")
+# The constructs that keep most transactions off the fast paths.
+SLOW_PATH_FLAGS = (
+    *("advisory lock", "batch", "checksum first", "DO", "exception block", "named statement", "no wait", "raise"),
+    *("range lock", "routine cursor", "session lock", "session state", "table lock", "transaction block"),
+)
 STEP_TIMEOUTS_SECONDS = (0, 0, 0.001, 0.004, 0.01, 0.02, 0.04)
 
 
@@ -212,6 +217,8 @@ def generate_program(
         chooser.disable_flags("repeatable read")
     if shape == "short transactions":
         chooser.disable_flags("transaction block", "batch")
+    if chooser.random() < (0.6 if shape == "short transactions" else 0.3):
+        chooser.disable_flags(*SLOW_PATH_FLAGS)
     # DDL and a restarted node take longer to reply.
     timeout_factors = (1, 20, 20) if has_ddl or has_node_fault else (0, 0, 1) if shape == "short transactions" else (1,)
     grammar = ProgramGrammar(chooser, name_prefix, chooser.choice(timeout_factors))

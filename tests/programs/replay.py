@@ -54,12 +54,14 @@ class Backend:
     # The commits that the snapshot of the current statement includes.
     statement_snapshot: tuple[int, ...] = ()
     has_written: bool = False
-    commit_count: int = 0
+    # The digest at the end of the last transaction that wrote.
+    commit_digest: int = 0
     # Its snapshot has both a row that another transaction deleted and its own row with that primary key.
     has_repeated_key: bool = False
 
     def end_transaction(self) -> None:
-        self.commit_count += self.has_written
+        if self.has_written:
+            self.commit_digest = self.digest
         self.has_written = False
 
 
@@ -129,15 +131,15 @@ class Replay:
         for backend in backends:
             backend.connection.run_query("ROLLBACK; SELECT pg_advisory_unlock_all()")
 
-    def get_commit_counts(self) -> tuple[int, ...]:
-        return tuple(backend.commit_count for backend in self.backends)
+    def get_commit_digests(self) -> tuple[int, ...]:
+        return tuple(backend.commit_digest for backend in self.backends)
 
     def start_request(self, backend: Backend, request: Request) -> None:
         assert backend.status == Status.IDLE
         backend.request = add_breakpoints(request, backend.connection.transaction_status != "I")
         backend.reply = []
         backend.breakpoint_kind = ""
-        backend.statement_snapshot = self.get_commit_counts()
+        backend.statement_snapshot = self.get_commit_digests()
         backend.status = Status.RUNNING
         backend.connection.socket.sendall(encode_request(backend.request, is_replay=True))
         self.wait_for_backends()
@@ -147,7 +149,7 @@ class Replay:
         pid = backend.connection.pid
         if flag:
             self.controller.run_query(f"SELECT pg_advisory_lock({pid}, {flag})")
-        backend.statement_snapshot = backend.statement_snapshot or self.get_commit_counts()
+        backend.statement_snapshot = backend.statement_snapshot or self.get_commit_digests()
         backend.status = Status.RUNNING
         unlock = f"pg_advisory_unlock({pid}, {backend.resume_flag})"
         backend.resume_flag ^= 1
@@ -178,7 +180,7 @@ class Replay:
     def handle_message(self, backend: Backend, message: str) -> None:
         is_time_dependent = any(statement.is_time_dependent for statement in backend.request.statements)
         has_snapshot = is_time_dependent or message == EVENT_PREFIX + "snapshot"
-        backend.digest = hash((backend.digest, message, has_snapshot and self.get_commit_counts()))
+        backend.digest = hash((backend.digest, message, has_snapshot and self.get_commit_digests()))
         if message.startswith(EVENT_PREFIX):
             kind, _, detail = message.removeprefix(EVENT_PREFIX).partition(" ")
             self.handle_event(backend, kind, detail)

@@ -36,7 +36,7 @@ def generate_trigger(chooser: Chooser, name: str) -> str:
 
 def generate_trigger_function(chooser: Chooser) -> str:
     """The body runs for one key only, because the order of a statement's rows is unspecified."""
-    chooser.disable_flags("session state", "raise", "checksum first", "checksum last")
+    chooser.disable_flags("session state", "raise", "no wait", "checksum first", "checksum last")
     body = RoutineGrammar(StatementGrammar(chooser), "").generate_body("k", Scope(MAX_DEPTH), 2)
     return (
         f"CREATE FUNCTION run_trigger() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE {VARIABLES} "

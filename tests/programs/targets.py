@@ -1,12 +1,17 @@
 """The systems under test: a cluster with its faults, or stock PostgreSQL, which tests the checker."""
 
+import itertools
 import signal
 import threading
+from collections import Counter
 
 import psutil
 
+from faults.fast_paths import FastPathMeter
 from harness import Cluster, wait_until
+from harness.wire import build_query
 from programs.model import Fault
+from programs.recorder import run_with_retries
 from programs.schema import ROLE
 from programs.wire import Connection
 
@@ -44,15 +49,23 @@ class ClusterTarget(Target):
     def __init__(self, cluster: Cluster) -> None:
         super().__init__([cluster.get_postgres_url(index) for index in range(COMPUTE_COUNT)])
         self.cluster = cluster
+        cluster.query("CREATE TABLE stalls (id int)")
+        self.should_commit_first = itertools.cycle((True, True, False))
         self.page_servers = self.list_page_servers()
 
     def start_fault(self, fault: Fault) -> None:
         if fault.action == "evict":
             self.cluster.tier(evict=True)
         elif fault.action == "stall":
+            connection = Connection(self.urls[0])
+            connection.run_query("SELECT FROM stalls LIMIT 0")
             self.signal_page_servers(signal.SIGSTOP)
             self.stall_timer = threading.Timer(STALL_SECONDS, self.signal_page_servers, [signal.SIGCONT])
             self.stall_timer.start()
+            # This commit needs no page server. It makes the log's records reach them before the programs' requests.
+            if next(self.should_commit_first):
+                run_with_retries(connection, build_query("INSERT INTO stalls DEFAULT VALUES"))
+            connection.close()
         else:
             self.cluster.run_local(fault.action, fault.node_name)
             if fault.action == "restart":
@@ -63,6 +76,10 @@ class ClusterTarget(Target):
             self.cluster.resume_node(fault.node_name)
         elif fault.action == "stall":
             self.stall_timer.join()
+
+    def count_fast_paths(self) -> Counter[str]:
+        """Returns the uses of each fast path since the compute nodes' last starts."""
+        return sum(map(FastPathMeter(self.cluster).read_counters, self.cluster.get_node_names("compute")), Counter())
 
     def signal_page_servers(self, signal_number: int) -> None:
         for process in self.page_servers:
