@@ -27,7 +27,7 @@ from harness.engines import UNEXPECTED_ERROR_PATTERN
 # role or object store, and an expired snapshot. A damaged page or log segment must be repaired without an error.
 EXPECTED_SQLSTATE_PREFIXES = ("08", "40001", "53100", "57P0", "58000", "58030", "72000")
 # The clients of `batches.py` load the same codes, refer to shipments that others delete, and lock in no fixed order.
-EXPECTED_CLIENT_SQLSTATES = {"BatchWriter": ("23503", "23505", "40P01"), "IndexBuilder": ("40P01",)}
+EXPECTED_CLIENT_SQLSTATES = {"BatchWriter": ("23503", "23505", "40P01"), "IndexBuilder": ("40P01",), "SaleWriter": ("23505",)}
 # A query server that loses power never replies, so its clients need a timeout.
 FLIGHT_TIMEOUT_SECONDS = 60
 NEVER = float("inf")
@@ -35,7 +35,7 @@ NEVER = float("inf")
 
 def check_history(history: History) -> list[str]:
     """Returns the violations, each of which starts with the promise that it breaks."""
-    violations = list(check_errors(history))
+    violations = [*check_errors(history), *check_sales(history)]
     # The replay is defined only if the final rows are consistent.
     if final_violations := [*check_outcomes(history), *check_versions(history.final_rows["postgres"])]:
         return violations + final_violations
@@ -46,6 +46,16 @@ def check_history(history: History) -> list[str]:
     for snapshot in history.snapshots:
         violations += (f"{text} in {describe_snapshot(snapshot)}" for text in model.check_snapshot(snapshot))
     return [*violations, *check_snapshot_order(history.snapshots)]
+
+
+def check_sales(history: History) -> Iterator[str]:
+    yield from (f"P2: the sale totals are off by {error}" for error in history.sale_total_errors if error)
+    allowed_counts = {"committed": {1}, "failed": {0}, "unknown": {0, 1}}
+    for engine, tokens in history.final_sale_tokens.items():
+        row_counts = Counter(tokens)
+        for token, outcome in history.sale_outcomes.items():
+            if row_counts[token] not in allowed_counts[outcome]:
+                yield f"P1: {engine} has {row_counts[token]} rows of the {outcome} sale {token}"
 
 
 def describe_snapshot(snapshot: Snapshot) -> str:

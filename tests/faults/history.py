@@ -132,6 +132,11 @@ class History:
     final_rows: dict[Engine, list[TransferRow]] = field(default_factory=dict)
     # The keys of the transfers that have left a value in any Parquet file.
     keys_in_files: list[TransferKey] = field(default_factory=list)
+    # By token, for the clients of `sales.py`.
+    sale_outcomes: dict[int, Outcome] = field(default_factory=dict)
+    final_sale_tokens: dict[Engine, list[int]] = field(default_factory=dict)
+    # The totals less the quantities of the sales, each in one snapshot.
+    sale_total_errors: list[int] = field(default_factory=list)
 
     def write_json(self, path: Path) -> None:
         path.write_text(json.dumps(vars(self), default=dataclasses.asdict))

@@ -30,10 +30,12 @@ from faults.clients import (
     create_snapshot,
 )
 from faults.history import ACCOUNT_COUNT, BULK_ROW_COUNT, ITEM_COUNT, ClientError, History, TransferKey, TransferRow
+from faults.sales import TOTAL_ERROR_QUERY, SaleWriter
 from harness import ENGINES, Cluster, CommandError, wait_until
 
 WRITERS_PER_COMPUTE = 4
 HOT_ROW_WRITERS_PER_COMPUTE = 3
+SALE_WRITERS_PER_COMPUTE = 2
 # Flight SQL and DuckDB report an error in the middle of a stream through Arrow, as OSError.
 CLIENT_ERRORS = (psycopg.Error, duckdb.Error, adbc_driver_manager.Error, OSError)
 ERROR_DELAY_SECONDS = 0.1
@@ -60,6 +62,7 @@ class Recorder:
             yield from ((Writer(*get_arguments(index)), 0) for _ in range(WRITERS_PER_COMPUTE))
             yield Writer(*get_arguments(index), is_bulk=True), 1
             yield from ((HotRowWriter(*get_arguments(index)), 0.01) for _ in range(HOT_ROW_WRITERS_PER_COMPUTE))
+            yield from ((SaleWriter(*get_arguments(index)), 0.01) for _ in range(SALE_WRITERS_PER_COMPUTE))
             yield BatchWriter(*get_arguments(index)), 0.3
             yield ScanReader(*get_arguments(index)), 1
             yield KeyReader(*get_arguments(index)), 0.01
@@ -128,7 +131,10 @@ class Recorder:
     def read_final_state(self) -> None:
         self.cluster.tier(evict=True)
         columns = "session, sequence, source, target, amount, source_version, target_version, ticket"
+        self.history.sale_total_errors.append(int(self.cluster.query(TOTAL_ERROR_QUERY)[0][0]))
         for engine in ENGINES:
+            rows = self.cluster.query("SELECT token FROM sales", engine)
+            self.history.final_sale_tokens[engine] = [token for (token,) in rows]
             rows = self.cluster.query(f"SELECT {columns} FROM transfers", engine)
             self.history.final_rows[engine] = [TransferRow(TransferKey(*row[:2]), *row[2:]) for row in rows]
             start_time = time.monotonic()

@@ -68,3 +68,17 @@ BEGIN
     RETURN NEXT v_state;
     RETURN QUERY SELECT * FROM transfer(p_session, p_sequence, p_source, p_target, p_amount, p_marker);
 END $$;
+
+-- The tables of sales.py.
+CREATE TABLE sale_totals (product integer PRIMARY KEY, quantity bigint NOT NULL CHECK (quantity >= 0));
+INSERT INTO sale_totals VALUES (0, 0), (1, 0);
+CREATE SEQUENCE sale_ids CACHE 512;
+CREATE TABLE sales (sale bigint PRIMARY KEY, token bigint NOT NULL, quantity integer NOT NULL);
+
+CREATE FUNCTION sell(p_sale bigint, p_token bigint, p_product integer, p_quantity integer) RETURNS bigint
+LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO sales VALUES (coalesce(p_sale, nextval('sale_ids')), p_token, p_quantity) RETURNING sale INTO p_sale;
+    UPDATE sale_totals SET quantity = quantity + p_quantity WHERE product = p_product;
+    RETURN p_sale;
+END $$;

@@ -176,6 +176,16 @@ pub fn is_handle_identifier(identifier: ItemPointerData) -> bool {
     !is_placeholder(identifier) && (1..=1 << OFFSET_NUMBER_BITS).contains(&{ identifier.ip_posid })
 }
 
+/// Returns a new identifier even if the version already has one.
+pub fn create_unique_handle(table: TableId, row: RowRef<'_>) -> ItemPointerData {
+    let mut store = STORE.borrow_mut();
+    let positions = store.positions_by_version.take();
+    let position = store.append(table, row);
+    store.positions_by_version = positions;
+    drop(store);
+    to_identifier(position.or_raise())
+}
+
 pub fn create_handle(table: TableId, row: RowRef<'_>) -> ItemPointerData {
     let position = STORE.borrow_mut().append(table, row);
     to_identifier(position.or_raise())

@@ -82,9 +82,9 @@ impl Channel {
         }
         // A shard that never replied is listed too, so that its owner learns the outcome.
         let mut lock_epochs = transaction.granted_epochs.clone();
-        let mut silent_shards = transaction.requested_shards;
-        lock_epochs.iter().for_each(|&(shard, _)| silent_shards.remove(shard));
-        lock_epochs.extend(silent_shards.iter().map(|shard| (shard, client.0.router.get_epoch(shard))));
+        let mut ungranted_shards = transaction.requested_shards;
+        lock_epochs.iter().for_each(|&(shard, _)| ungranted_shards.remove(shard));
+        lock_epochs.extend(ungranted_shards.iter().map(|shard| (shard, client.0.router.get_epoch(shard))));
 
         let (id, intent_count) = (transaction.id, transaction.intent_count);
         Ok(Prepared::Commit(Commit {

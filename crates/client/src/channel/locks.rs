@@ -187,9 +187,9 @@ impl OpenTransaction {
         self.last_request_number = request_number;
     }
 
-    /// Forgets the shards in which a confirmed release has left no lock. A planned move takes such a shard without
+    /// Removes the shards in which a confirmed release has left no lock. A planned move takes such a shard without
     /// waiting, and its new epoch must not fail the commit.
-    fn forget_requests(&mut self, request_numbers: RangeInclusive<u32>) {
+    fn remove_requests(&mut self, request_numbers: RangeInclusive<u32>) {
         if request_numbers.contains(&self.last_request_number) {
             while let Some(&(_, shards)) =
                 self.earlier_shards.last().filter(|(number, _)| request_numbers.contains(number))
@@ -268,7 +268,7 @@ impl Channel {
         if let Some(transaction) = &mut self.open_transaction
             && let Some(number) = transaction.unconfirmed_release.take()
         {
-            transaction.forget_requests(number..=number);
+            transaction.remove_requests(number..=number);
         }
         Ok(reply)
     }
@@ -375,7 +375,7 @@ impl Channel {
     pub(super) async fn release_requests(&mut self, request_numbers: RangeInclusive<u32>) -> Result<Reply> {
         if let Some(transaction) = &mut self.open_transaction {
             transaction.release_locks(&self.client.0.router, Some(request_numbers.clone())).await?;
-            transaction.forget_requests(request_numbers);
+            transaction.remove_requests(request_numbers);
         }
         Ok(Reply::Done)
     }

@@ -168,10 +168,7 @@ impl Client {
         self.0.reservations.stop_claims(holder);
         tokio::time::sleep(COMMIT_PERIOD).await;
         while self.revoke_reservation(holder).await.is_err_and(|error| error.kind == ErrorKind::Unavailable) {}
-        self.0.reservations.update_reservation(holder, |reservation, _| {
-            reservation.holder = None;
-            reservation.states = Vec::new();
-        });
+        self.0.reservations.update_reservation(holder, |reservation, _| *reservation = TableReservation::default());
         self.0.session.release_slot(slot);
     }
 

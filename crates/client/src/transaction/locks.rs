@@ -239,7 +239,7 @@ impl<S: Storage> Transaction<S> {
         self.held_locks.get(&(table, key.clone())).filter(|lock| lock.mode >= mode)
     }
 
-    /// Makes room, so that the next `lock_count` locks do not displace each other and have to be requested again.
+    /// Frees capacity, so that the next `lock_count` locks do not displace each other and have to be requested again.
     pub fn reserve_cached_locks(&mut self, lock_count: usize) {
         if self.held_locks.len() + lock_count > MAX_CACHED_LOCKS {
             self.held_locks.clear();

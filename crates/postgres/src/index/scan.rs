@@ -162,11 +162,7 @@ pub(super) unsafe fn lock_row_by_key(
     snapshot: pg_sys::Snapshot,
     slot: *mut TupleTableSlot,
 ) -> Option<bool> {
-    let store_row = |row: &Row| {
-        store_locked_row(layout, key, row, slot);
-        (*slot).tts_tid
-    };
-    if hints.update.as_mut().is_some_and(|update| update.read_row(layout.id, key, store_row)) {
+    if hints.update.as_mut().is_some_and(|update| update.store_cached_row(layout, key, slot)) {
         return Some(true);
     }
     let mode = hints.lock_mode?;
@@ -189,7 +185,7 @@ pub(super) unsafe fn lock_row_by_key(
     store_locked_row(layout, key, &row, slot);
     // An exposed identifier names the same version again after a rollback to a savepoint has released the lock.
     if matches!(row.origin, Origin::Committed(_)) && !handle::are_identifiers_exposed() {
-        table::remember_lock((*slot).tts_tid, mode);
+        table::record_scan_lock((*slot).tts_tid, mode);
     }
     Some(true)
 }

@@ -8,14 +8,14 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pgrx::pg_sys::{self, ItemPointerData, ModifyTableState};
-use waterline_client::{CommandId, Row};
-use waterline_types::TableId;
+use pgrx::pg_sys::{self, ItemPointerData, ModifyTableState, TupleTableSlot};
+use waterline_client::{CommandId, Row, RowRef};
 
 use super::increment_plan::IncrementPlan;
 use crate::handle::{self, Handle};
 use crate::local::BackendLocal;
-use crate::{ffi, settings, speculation, transaction};
+use crate::relation::TableLayout;
+use crate::{ffi, settings, slot, speculation, transaction};
 
 /// PostgreSQL's timeouts do not cover the wait of a commit, so it takes at most this share of them.
 const TIMEOUT_DIVISOR: u32 = 10;
@@ -38,16 +38,10 @@ impl KeyedUpdate {
         update
     }
 
-    /// Returns whether it has passed a version of `key` to `store_row`, which returns the row's identifier.
+    /// Returns whether it has stored a version of `key` in `slot`.
     #[inline]
-    pub unsafe fn read_row(
-        &mut self,
-        table: TableId,
-        key: &Bytes,
-        store_row: impl FnOnce(&Row) -> ItemPointerData,
-    ) -> bool {
-        if !speculation::is_reading_cache() || !settings::are_increments_enabled() || handle::are_identifiers_exposed()
-        {
+    pub unsafe fn store_cached_row(&mut self, layout: &TableLayout, key: &Bytes, slot: *mut TupleTableSlot) -> bool {
+        if !speculation::is_reading_cache() || !settings::are_increments_enabled() {
             return false;
         }
         let Some(plan) = self.plan.get_or_insert_with(|| {
@@ -56,8 +50,13 @@ impl KeyedUpdate {
         }) else {
             return false;
         };
-        let row = transaction::with(|transaction| transaction.read_for_increment(table, key, plan.read_columns));
-        row.map(|row| LAST_READ.set(Some((handle::get_position(store_row(&row)), self)))).is_some()
+        let row = transaction::with(|transaction| transaction.read_for_increment(layout.id, key, plan.read_columns));
+        let Some(Row { origin, row }) = row else { return false };
+        let row = RowRef { key, origin, row: &row };
+        let identifier = handle::create_unique_handle(layout.id, row);
+        slot::store_row(slot, &layout.get_slot_codec(slot), row, identifier);
+        LAST_READ.set(Some((handle::get_position(identifier), self)));
+        true
     }
 }
 

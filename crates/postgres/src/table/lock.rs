@@ -23,7 +23,7 @@ static LOCKED_BY_SCAN: BackendLocal<Cell<Option<(u64, LockMode)>>> = BackendLoca
 /// The last version that the executor locked without changing it.
 static LOCKED_BY_EXECUTOR: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0));
 
-pub fn remember_lock(identifier: ItemPointerData, mode: LockMode) {
+pub fn record_scan_lock(identifier: ItemPointerData, mode: LockMode) {
     LOCKED_BY_SCAN.set(Some((handle::get_position(identifier), mode)));
 }
 

@@ -3,8 +3,11 @@
 //! `ExecReScan` will not do: it evaluates index conditions that the next execution might never reach, and it keeps
 //! results unless an internal parameter has changed.
 
+use std::cell::OnceCell;
+
 use pgrx::pg_sys::{self, CmdType, NodeTag, Oid, PlanState, Relation};
 
+use crate::local::BackendLocal;
 use crate::{ffi, index, speculation};
 
 /// The expressions of a larger VALUES list are compiled row by row in each execution.
@@ -107,13 +110,21 @@ unsafe fn open_result_indexes(modification: &pg_sys::ModifyTableState, relations
     }
 }
 
+unsafe fn get_nonempty_set() -> *mut pg_sys::Bitmapset {
+    static SET: BackendLocal<OnceCell<*mut pg_sys::Bitmapset>> = BackendLocal::new(OnceCell::new());
+    *SET.get_or_init(|| {
+        let _switch = ffi::ContextSwitch::new(pg_sys::TopMemoryContext);
+        pg_sys::bms_make_singleton(0)
+    })
+}
+
 /// Resets `node`, but not its descendants.
 pub unsafe fn reset_node(node: *mut PlanState) {
     match (*node).type_ {
         NodeTag::T_AggState | NodeTag::T_SortState => {
             // A child with a changed parameter makes its parent discard all results, and is not rescanned at once.
             let child = (*node).lefttree;
-            let changed_parameters = std::mem::replace(&mut (*child).chgParam, std::ptr::dangling_mut());
+            let changed_parameters = std::mem::replace(&mut (*child).chgParam, get_nonempty_set());
             match (*node).type_ {
                 NodeTag::T_AggState => pg_sys::ExecReScanAgg(node.cast()),
                 _ => ffi::call_guarded!(ExecReScanSort(node)),

@@ -52,7 +52,7 @@ pub fn wrap_triggers() {
     ORIGINAL_TRIGGERS.set(TRIGGERS.map(wrap));
 }
 
-pub fn forget_batches() {
+pub fn clear_batches() {
     BATCHES.borrow_mut().clear();
 }
 

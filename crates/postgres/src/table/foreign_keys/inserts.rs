@@ -47,7 +47,7 @@ pub fn wrap_trigger() {
     ORIGINAL_TRIGGER.get_or_init(|| replace().or_raise());
 }
 
-pub fn forget_batches() {
+pub fn clear_batches() {
     CHECKS.borrow_mut().clear();
 }
 

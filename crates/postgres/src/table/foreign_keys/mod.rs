@@ -26,13 +26,13 @@ pub unsafe fn install_hooks() {
 }
 
 /// A batch relies on the locks that it took.
-fn forget_batches() {
-    inserts::forget_batches();
-    deletes::forget_batches();
+fn clear_batches() {
+    inserts::clear_batches();
+    deletes::clear_batches();
 }
 
 unsafe extern "C-unwind" fn handle_transaction_event(_event: pg_sys::XactEvent::Type, _argument: *mut c_void) {
-    forget_batches();
+    clear_batches();
 }
 
 unsafe extern "C-unwind" fn handle_subtransaction_event(
@@ -42,7 +42,7 @@ unsafe extern "C-unwind" fn handle_subtransaction_event(
     _argument: *mut c_void,
 ) {
     if event == pg_sys::SubXactEvent::SUBXACT_EVENT_ABORT_SUB {
-        forget_batches();
+        clear_batches();
     }
 }
 
