@@ -6,8 +6,8 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use waterline_types::{
-    Commit, ControlState, ErrorKind, KeyBuilder, Lsn, Record, Replaced, Result, RowBuilder, SortOrder, TableId,
-    TransactionId, Value, WriteBatch,
+    Commit, ControlState, ErrorKind, KeyBuilder, Lsn, Record, Replaced, Result, RowBuilder, RowReader, SortOrder,
+    TableId, TransactionId, Value, WriteBatch,
 };
 
 pub const TABLE: TableId = TableId(100);
@@ -24,6 +24,12 @@ pub fn encode_key(account_number: u64) -> Bytes {
 pub fn encode_row(seed: u64) -> Bytes {
     let value: [u8; 200] = StdRng::seed_from_u64(seed).random();
     RowBuilder::new().push(Value::Bytes(&value)).to_bytes()
+}
+
+/// Returns `None` for the row of an account or a sale.
+pub fn decode_counter(row: &[u8]) -> Option<i64> {
+    let Some(Ok(Value::Int(value))) = RowReader::new(row).next() else { return None };
+    Some(value)
 }
 
 /// Applies log records to accounts.
@@ -58,6 +64,10 @@ impl Replica {
                 Some(row) => self.accounts.insert(key.clone(), (lsn, Bytes::copy_from_slice(row))),
                 None => self.accounts.remove(&key),
             };
+            if let Some(old_value) = replaced.as_ref().and_then(|(_, row)| decode_counter(row)) {
+                assert_eq!(write.row.and_then(decode_counter), Some(old_value + 1), "lost increment at LSN {lsn}");
+            }
+            assert!(write.replaced != Replaced::Nothing || replaced.is_none(), "duplicate key at LSN {lsn}");
             let expected = replaced.map_or(Replaced::Nothing, |(lsn, _)| Replaced::Version(lsn));
             assert!([expected, Replaced::Unknown].contains(&write.replaced), "lost update at LSN {lsn}");
             keys.push(key);
@@ -108,6 +118,8 @@ pub struct Model {
     /// The ids of the manifests in the one true chain.
     pub manifest_ids: BTreeSet<u128>,
     pub watermark: Lsn,
+    /// At or just above the key of the last sale that began.
+    pub newest_sale_id: u64,
     /// How often each notable event occurred.
     pub event_counts: BTreeMap<&'static str, u64>,
 }

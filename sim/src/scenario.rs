@@ -29,6 +29,8 @@ pub enum PlantedFault {
     ReadFromDeposedOwner,
     ReadFromDeposedLeader,
     IgnorePredecessor,
+    IgnoreRevocation,
+    SkipIncrementRebase,
     OmitCachedRead,
     IgnoreLostChanges,
 }

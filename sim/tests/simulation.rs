@@ -22,6 +22,7 @@ fn quick_seeds_keep_every_promise() {
         "aborts after a hand-over",
         "validations before the commit",
         "duplicate keys",
+        "increments",
         "positions without a read index",
     ] {
         assert!(reports.iter().any(|report| report.event_counts.contains_key(event)), "no seed has {event}");
@@ -89,6 +90,16 @@ fn committing_after_an_aborted_predecessor_is_caught() {
 #[test]
 fn committing_with_an_unvalidated_cached_read_is_caught() {
     assert_fault_is_caught(PlantedFault::OmitCachedRead, "stale cached read");
+}
+
+#[test]
+fn inserting_under_a_revoked_reservation_is_caught() {
+    assert_fault_is_caught(PlantedFault::IgnoreRevocation, "duplicate key");
+}
+
+#[test]
+fn logging_an_increment_of_an_outdated_version_is_caught() {
+    assert_fault_is_caught(PlantedFault::SkipIncrementRebase, "lost increment");
 }
 
 #[test]

@@ -21,6 +21,7 @@ pub(crate) enum FastPath {
     RangeBatch,
     ReadWithPosition,
     ReservationRevocation,
+    ReservedIncrementCommit,
     ReservedInsertCommit,
     StatementValidation,
 }
@@ -40,6 +41,7 @@ const LABELS: [&str; 15] = [
     "range_batch",
     "read_with_position",
     "reservation_revocation",
+    "reserved_increment_commit",
     "reserved_insert_commit",
     "statement_validation",
 ];

@@ -10,11 +10,11 @@ use waterline_protocol::page::{
     Contention, GetWaitEdges, LockReply, LockWait, PageRequest, ReadValidation, ValidateReads,
 };
 use waterline_protocol::transport::Responder;
-use waterline_types::{Error, Lsn, Result, RowVersion, error};
+use waterline_types::{Error, Lsn, Result, error};
 
 use crate::cold::ColdReader;
 use crate::deferred_requests::DeferredRequests;
-use crate::locks::{Completion, Grant, LockTable, Predecessor};
+use crate::locks::{Completion, LockTable};
 use crate::reads::{PointRead, ReadLimit, check_ranges_unchanged, trace_versions};
 use crate::store::{SavedStore, Store};
 use crate::usage::UsageTracker;
@@ -201,28 +201,19 @@ impl Server {
     /// Answers a lock request. The position is taken after the grant, so it covers the previous holders' commits.
     fn complete_lock(self: &Arc<Self>, completion: Completion<Responder<LockReply>>) {
         let Completion { token: responder, request, result } = completion;
-        let Grant { epochs, contention, predecessor, mut reservations } = match result {
+        let grant = match result {
             Ok(grant) => grant,
             Err(error) => return responder.send(Err(error)),
         };
         let (applied_lsn, view) = (self.get_applied_lsn(), self.store.get_view());
         // Replay and eviction may have advanced between the two loads.
         let applied_lsn = applied_lsn.max(view.get_evicted_lsn());
-        if contention == Contention::Current {
-            let source = if predecessor.is_some() { "hand_over" } else { "release" };
+        if grant.contention == Contention::Current {
+            let source = if grant.predecessor.is_some() { "hand_over" } else { "release" };
             metrics::counter!("waterline_pageserver_contended_grants_total", "source" => source).increment(1);
         }
-        if let Some(Predecessor { transaction, row }) = predecessor {
-            let versions = vec![Some(RowVersion { lsn: Lsn::MAX, row })];
-            let predecessor = Some(transaction);
-            return responder.send(Ok(LockReply {
-                epochs,
-                applied_lsn,
-                versions,
-                contention,
-                predecessor,
-                reservations: Vec::new(),
-            }));
+        if grant.predecessor.is_some() {
+            return responder.send(Ok(grant.into_reply(applied_lsn, Vec::new())));
         }
         let reads = request.targets.iter().map(|target| PointRead {
             table: target.table,
@@ -232,20 +223,11 @@ impl Server {
         let insert_check = (request.wait == LockWait::NeverAndOnlyIfAbsent)
             .then(|| (Arc::clone(self), request.transaction, request.request_number));
         self.read_rows(view, reads, applied_lsn, move |versions| {
-            if let Ok(versions) = &versions {
-                reservations.retain(|&(index, _)| versions[index as usize].is_none());
-                if let Some((server, id, number)) = insert_check.filter(|_| versions.iter().any(Option::is_some)) {
-                    server.update_locks(|locks| locks.release_requests(id, &(number..=number)));
-                }
+            let has_duplicate = versions.iter().flatten().any(Option::is_some);
+            if let Some((server, id, number)) = insert_check.filter(|_| has_duplicate) {
+                server.update_locks(|locks| locks.release_requests(id, &(number..=number)));
             }
-            responder.send(versions.map(|versions| LockReply {
-                epochs,
-                applied_lsn,
-                versions,
-                contention,
-                predecessor: None,
-                reservations,
-            }));
+            responder.send(versions.map(|versions| grant.into_reply(applied_lsn, versions)));
         });
     }
 

@@ -195,6 +195,9 @@ pub enum LockWait {
     Never,
     /// As `Never`, for keys that are being inserted. If one exists, the owner releases the request before it replies.
     NeverAndOnlyIfAbsent,
+    /// Reserves the rows for increments instead of locking them: a later grant that conflicts with `Increment` names the
+    /// transaction. If a row has a conflicting holder or a waiter, the reply has the versions but no epochs.
+    Revocable,
 }
 
 /// Locks keys, present or absent, and returns their newest committed versions. Locking a held key again is harmless.
@@ -238,7 +241,7 @@ pub struct LockReply {
     /// If set, the version is the uncommitted row of this transaction and has the LSN `Lsn::MAX`. Nothing derived from
     /// it may reach a client before a commit that names the predecessor has succeeded.
     pub predecessor: Option<TransactionId>,
-    /// The indexes of the absent targets that are reserved, each with the holder, which may insert it despite the lock.
+    /// The indexes of the reserved targets, ascending, each with a holder that may write it despite the lock.
     pub reservations: Vec<(u32, TransactionId)>,
 }
 

@@ -9,7 +9,8 @@ use tempfile::TempDir;
 use waterline_pageserver::get_required_lsn;
 use waterline_pageserver::locks::{Completion, LockLimits, LockTable};
 use waterline_protocol::Role;
-use waterline_protocol::page::{LockReply, LockTarget, PageRequest};
+use waterline_protocol::change_batch::Change;
+use waterline_protocol::page::{Changes, LockReply, LockTarget, PageRequest};
 use waterline_protocol::transport::Responder;
 use waterline_types::{ControlState, Lsn, ProcessId, Record, RowVersion, SessionId, ShardId};
 
@@ -139,6 +140,16 @@ impl PageServer {
                 self.locks.release_locks(&release);
                 responder.send(Ok(()));
             }
+            PageRequest::ReserveKeys(request, responder) => responder.send(self.locks.reserve_keys(&request)),
+            PageRequest::GetChanges(request, responder) => {
+                let model = self.host.world.model.borrow();
+                let keys = self.replica.accounts.range(request.range.start..request.range.end).map(|(key, _)| key);
+                // Only a key reservation scans, and its rows are never deleted.
+                let changes = keys.filter(|key| request.shards.contains(ShardId::for_key(key))).filter_map(|key| {
+                    model.get_account_at(key, request.lsn).map(|(lsn, row)| Change { key, lsn: *lsn, row: Some(row) })
+                });
+                responder.send(Ok(Changes { changes: changes.collect(), is_complete: true, ..Changes::default() }));
+            }
             PageRequest::HandOverRow(request, _) => self.locks.hand_over_row(request),
             _ => unreachable!("the simulated backends only read and lock by key"),
         }
@@ -161,17 +172,8 @@ impl PageServer {
         }
         let read_target =
             |target: &LockTarget| Some(build_version(self.replica.accounts.get(&target.key)?, target.returns_row));
-        token.send(result.map(|grant| LockReply {
-            epochs: grant.epochs,
-            applied_lsn: self.replica.control.lsn,
-            contention: grant.contention,
-            reservations: grant.reservations,
-            predecessor: grant.predecessor.as_ref().map(|predecessor| predecessor.transaction),
-            versions: match grant.predecessor {
-                Some(predecessor) => vec![Some(RowVersion { lsn: Lsn::MAX, row: predecessor.row })],
-                None => request.targets.iter().map(read_target).collect(),
-            },
-        }));
+        let versions = request.targets.iter().map(read_target).collect();
+        token.send(result.map(|grant| grant.into_reply(self.replica.control.lsn, versions)));
     }
 }
 

@@ -50,6 +50,7 @@ impl Channel {
         let mut footprint = Footprint { catalog_lsn, changed_columns, ..Footprint::default() };
         if let Some(mut validation) = validation {
             self.client.0.router.observe_schema_change(validation.reads.schema_lsn);
+            self.adopt_row_reservation(&mut validation);
             let (client, transaction) = self.get_or_begin_transaction();
             transaction.claim_inserted_keys(client, &mut locks.checks)?;
             footprint.reservations.extend(transaction.claims.iter().map(|claim| claim.holder));

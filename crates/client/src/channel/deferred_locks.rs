@@ -26,10 +26,10 @@ pub(super) struct DeferredTargets {
 
 /// The version that an increment lock returned.
 pub(super) struct IncrementBase {
-    table: TableId,
-    key: Bytes,
-    version: RowVersion,
-    valid_lsn: Lsn,
+    pub table: TableId,
+    pub key: Bytes,
+    pub version: RowVersion,
+    pub valid_lsn: Lsn,
 }
 
 impl DeferredTargets {
@@ -48,7 +48,8 @@ impl DeferredTargets {
         // The commits of the expected versions have then released their locks.
         let call = LockCall { min_lsn: self.expected_lsns.iter().copied().max().unwrap_or_default(), ..call };
         match call.lock_targets(&self.targets, WaitPolicy::NoWait).await {
-            Err(error) if error.kind == ErrorKind::LockNotAvailable => Ok(None),
+            // The second means that the transaction's row reservation was revoked.
+            Err(error) if matches!(error.kind, ErrorKind::LockNotAvailable | ErrorKind::Canceled) => Ok(None),
             result => result.map(Some),
         }
     }
@@ -138,7 +139,9 @@ impl OpenTransaction {
         };
         match tokio::time::timeout(timeout, lock_in_order).await {
             Ok(Ok(())) => deferred.try_lock_targets(call).await,
-            Err(_) | Ok(Err(waterline_types::Error { kind: ErrorKind::Deadlock, .. })) => Ok(None),
+            Err(_) | Ok(Err(waterline_types::Error { kind: ErrorKind::Deadlock | ErrorKind::Canceled, .. })) => {
+                Ok(None)
+            }
             Ok(Err(error)) => Err(error),
         }
     }

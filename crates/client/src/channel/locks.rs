@@ -133,11 +133,13 @@ impl<'a> LockCall<'a> {
             check_epochs(router, &reply.epochs)?;
             let mut reservations = reply.reservations.iter().peekable();
             for (group_index, index) in (0..).zip(select_indexes(*group)) {
-                if let Some(&(_, holder)) = reservations.next_if(|reservation| reservation.0 == group_index)
-                    && !merged.reservations.contains(&holder)
-                    && !self.client.0.reservations.try_exclude_key(holder, &targets[index].key)
-                {
-                    merged.reservations.push(holder);
+                while let Some(&(_, holder)) = reservations.next_if(|reservation| reservation.0 == group_index) {
+                    if holder != self.transaction
+                        && !merged.reservations.contains(&holder)
+                        && !self.client.0.reservations.try_exclude_key(holder, &targets[index].key)
+                    {
+                        merged.reservations.push(holder);
+                    }
                 }
             }
             merged.epochs.extend(reply.epochs);

@@ -9,6 +9,7 @@ mod hand_over;
 mod lock_proof;
 mod locks;
 mod read_ranges;
+mod row_reservation;
 mod validation;
 
 use std::sync::LazyLock;
@@ -56,6 +57,8 @@ struct OpenTransaction {
     background: background::BackgroundRequests,
     /// The log may have a record of the transaction, so only the log can end it.
     is_submitted: bool,
+    /// The transaction only has a row reservation that its caller does not know of. Any client may abort it.
+    is_revocable: bool,
     contended_keys: hand_over::ContendedKeys,
     increment_bases: SmallVec<[deferred_locks::IncrementBase; 1]>,
     claims: SmallVec<[Claim; 2]>,
@@ -91,6 +94,7 @@ impl Channel {
     }
 
     fn get_or_begin_transaction(&mut self) -> (&Client, &mut OpenTransaction) {
+        self.release_row_reservation();
         let session = &self.client.0.session;
         let transaction = self.open_transaction.get_or_insert_with(|| {
             let mut slot = session.acquire_slot(self.pid);
@@ -106,6 +110,7 @@ impl Channel {
                 intent_count: 0,
                 background: Default::default(),
                 is_submitted: false,
+                is_revocable: false,
                 contended_keys: Vec::new(),
                 increment_bases: SmallVec::new(),
                 claims: SmallVec::new(),
@@ -190,6 +195,7 @@ impl Storage for Channel {
     }
 
     fn end_reads(&mut self) {
+        self.release_row_reservation();
         self.cursors.clear();
         self.history_guards.clear();
         self.snapshot_guard.release();

@@ -203,15 +203,11 @@ impl Client {
 
     /// Returns once the log accepts no more commits under the reservation of `holder`, which may be another client's.
     pub(crate) async fn revoke_reservation(&self, holder: TransactionId) -> Result<()> {
-        let reason = error!(Canceled, "the key reservation has ended");
+        let reason = error!(SerializationFailure, "the reservation has ended");
         match self.0.log.submit(Record::Abort { transaction: holder, reason }).await {
-            // The holder was aborted, its session has ended, or its slot has a later outcome.
-            Err(error)
-                if matches!(error.kind, ErrorKind::Canceled | ErrorKind::SessionFenced | ErrorKind::OutcomeUnknown) =>
-            {
-                Ok(())
-            }
-            result => result.map(drop),
+            Err(error) if error.is_retryable() => Err(error),
+            // The holder is decided, its session has ended, or its slot has a later outcome.
+            _ => Ok(()),
         }
     }
 }

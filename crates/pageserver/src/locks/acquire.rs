@@ -20,6 +20,9 @@ impl<T> LockTable<T> {
         if let Err(error) = self.admit_request(id.transaction, id.number, &shards) {
             return Some(Completion { token, request, result: Err(error) });
         }
+        if request.wait == LockWait::Revocable {
+            return Some(Completion { token, result: self.reserve_rows(&request, &shards), request });
+        }
         if let Some(waiter) = self.waiters.get_mut(&id) {
             // A retry takes over its first attempt's position in the queue.
             std::mem::swap(&mut waiter.token, &mut token);

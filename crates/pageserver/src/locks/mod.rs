@@ -28,8 +28,10 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use waterline_protocol::page::{Contention, Lock, LockMode, LockWait, ShardEpochs};
-use waterline_types::{Epoch, Result, SHARD_COUNT, SessionId, ShardId, ShardSet, TableId, TransactionId, error};
+use waterline_protocol::page::{Contention, Lock, LockMode, LockReply, LockWait, ShardEpochs};
+use waterline_types::{
+    Epoch, Lsn, Result, RowVersion, SHARD_COUNT, SessionId, ShardId, ShardSet, TableId, TransactionId, error,
+};
 
 pub use self::deadlock::DeadlockDetector;
 pub use self::hand_over::Predecessor;
@@ -64,8 +66,22 @@ pub struct Grant {
     pub contention: Contention,
     /// The source of the row, if the lock was handed over.
     pub predecessor: Option<Predecessor>,
-    /// The indexes of the reserved targets, each with the reservation's holder.
-    pub reservations: Vec<(u32, TransactionId)>,
+    pub reservations: Vec<reservations::ReservedTarget>,
+}
+
+impl Grant {
+    /// `versions` are those of the targets at `applied_lsn`. A row that was handed over replaces them.
+    pub fn into_reply(self, applied_lsn: Lsn, mut versions: Vec<Option<RowVersion>>) -> LockReply {
+        let Self { epochs, contention, predecessor, reservations } = self;
+        let predecessor = predecessor.map(|Predecessor { transaction, row }| {
+            versions = vec![Some(RowVersion { lsn: Lsn::MAX, row })];
+            transaction
+        });
+        let reservations =
+            reservations.iter().filter(|target| !target.is_for_insert || versions[target.index as usize].is_none());
+        let reservations = reservations.map(|target| (target.index, target.holder)).collect();
+        LockReply { epochs, applied_lsn, versions, contention, predecessor, reservations }
+    }
 }
 
 /// The row with the most waiters.
@@ -153,6 +169,8 @@ struct Transaction {
     has_range_locks: bool,
     /// The table and the start key of the range that the transaction reserves.
     reservation: Option<Box<(TableId, Bytes)>>,
+    /// Key hashes.
+    reserved_rows: SmallVec<[u64; 2]>,
     released_requests: Vec<RangeInclusive<u32>>,
 }
 

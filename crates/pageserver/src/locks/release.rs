@@ -94,7 +94,9 @@ impl<T> LockTable<T> {
 
     fn remove_transaction(&mut self, id: TransactionId) {
         self.release_requests(id, &(0..=u32::MAX));
-        if let Some(reservation) = self.transactions.remove(&id).and_then(|transaction| transaction.reservation) {
+        let Some(transaction) = self.transactions.remove(&id) else { return };
+        transaction.reserved_rows.iter().for_each(|&key_hash| self.reservations.remove_row(key_hash, id));
+        if let Some(reservation) = transaction.reservation {
             self.reservations.remove_range(reservation.0, &reservation.1);
         }
     }

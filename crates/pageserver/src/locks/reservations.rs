@@ -1,47 +1,101 @@
-//! Key ranges in which a client inserts without locks. See [`ReserveKeys`].
+//! Key ranges in which a client inserts without locks, and rows that it may increment without one.
 //!
-//! A reservation blocks nothing. Each grant in its range names it, and the requester revokes it if necessary.
+//! A reservation blocks nothing. Each conflicting grant names it, and the requester revokes it if necessary.
 
 use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 use std::ops::Bound;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use waterline_protocol::page::{LockTarget, ReserveKeys, ReservedKeys};
-use waterline_types::{Result, TableId, TransactionId, error};
+use smallvec::SmallVec;
+use waterline_protocol::page::{Lock, LockMode, LockTarget, ReserveKeys, ReservedKeys};
+use waterline_types::{Result, ShardSet, TableId, TransactionId, error};
 
-use super::LockTable;
+use super::{Grant, LockTable, get_target_lock};
+use crate::store::KeyHash;
 
+/// Bounds the revocations that one writer makes.
+const MAX_HOLDERS_PER_ROW: usize = 4;
 /// Bounds the work of listing the locked keys of a range.
 const MAX_ROW_LOCK_COUNT: usize = 32 * 1024;
 
-/// By table and start key, the end key and the holder. The ranges of a table are disjoint.
 #[derive(Default)]
-pub(super) struct Reservations(HashMap<TableId, BTreeMap<Bytes, (Bytes, TransactionId)>>);
+pub(super) struct Reservations {
+    /// By table and start key, the end key and the holder. The ranges of a table are disjoint.
+    ranges: HashMap<TableId, BTreeMap<Bytes, (Bytes, TransactionId)>>,
+    /// By key hash.
+    rows: HashMap<u64, SmallVec<[TransactionId; 1]>>,
+}
+
+#[derive(Debug)]
+pub struct ReservedTarget {
+    pub index: u32,
+    pub holder: TransactionId,
+    /// The holder can only insert the key, so the reservation does not matter if the key exists.
+    pub is_for_insert: bool,
+}
 
 impl Reservations {
     /// Returns the holder of the last range that starts within `start_bound`, if that range ends above `key`.
     fn find_holder(&self, table: TableId, key: &[u8], start_bound: Bound<&[u8]>) -> Option<TransactionId> {
-        let (_, (end, holder)) = self.0.get(&table)?.range::<[u8], _>((Bound::Unbounded, start_bound)).next_back()?;
+        let (_, (end, holder)) =
+            self.ranges.get(&table)?.range::<[u8], _>((Bound::Unbounded, start_bound)).next_back()?;
         (key < &end[..]).then_some(*holder)
     }
 
-    pub fn list_reserved_targets(&self, targets: &[LockTarget]) -> Vec<(u32, TransactionId)> {
-        let find_holder =
-            |target: &LockTarget| self.find_holder(target.table, &target.key, Bound::Included(&target.key));
-        (0..).zip(targets).filter_map(|(index, target)| Some((index, find_holder(target)?))).collect()
+    pub fn list_reserved_targets(&self, targets: &[LockTarget]) -> Vec<ReservedTarget> {
+        let mut reserved_targets = Vec::new();
+        for (index, LockTarget { table, key, mode, .. }) in (0..).zip(targets) {
+            let holder = self.find_holder(*table, key, Bound::Included(key));
+            reserved_targets.extend(holder.map(|holder| ReservedTarget { index, holder, is_for_insert: true }));
+            if !self.rows.is_empty() && mode.conflicts_with(LockMode::Increment) {
+                let holders = self.rows.get(&KeyHash::new(*table, key).0).into_iter().flatten();
+                reserved_targets.extend(holders.map(|&holder| ReservedTarget { index, holder, is_for_insert: false }));
+            }
+        }
+        reserved_targets
+    }
+
+    pub fn remove_row(&mut self, key_hash: u64, holder: TransactionId) {
+        if let Entry::Occupied(mut holders) = self.rows.entry(key_hash) {
+            holders.get_mut().retain(|other| *other != holder);
+            if holders.get().is_empty() {
+                holders.remove();
+            }
+        }
     }
 
     pub fn remove_range(&mut self, table: TableId, start: &Bytes) {
-        let ranges = self.0.get_mut(&table).expect("a transaction's reservation is registered");
+        let ranges = self.ranges.get_mut(&table).expect("a transaction's reservation is registered");
         ranges.remove(start);
         if ranges.is_empty() {
-            self.0.remove(&table);
+            self.ranges.remove(&table);
         }
     }
 }
 
 impl<T> LockTable<T> {
+    /// Executes a request with `LockWait::Revocable`.
+    pub(super) fn reserve_rows(&mut self, request: &Lock, shards: &ShardSet) -> Result<Grant> {
+        let id = request.transaction;
+        for row in (0..request.targets.len()).map(|index| get_target_lock(request, index)) {
+            if self.has_row_conflict(id, &row)
+                || self.row_queues.contains_key(&row.key_hash)
+                || self.iter_range_conflicts(id, &row).next().is_some()
+            {
+                return Ok(Grant::default());
+            }
+            let holders = self.reservations.rows.entry(row.key_hash).or_default();
+            if holders.len() == MAX_HOLDERS_PER_ROW {
+                return Ok(Grant::default());
+            }
+            holders.push(id);
+            self.transactions.entry(id).or_default().reserved_rows.push(row.key_hash);
+        }
+        Ok(Grant { epochs: self.list_epochs(shards.iter())?, ..Grant::default() })
+    }
+
     pub fn reserve_keys(&mut self, request: &ReserveKeys) -> Result<ReservedKeys> {
         let ReserveKeys { transaction: id, table, ref range, ref shards } = *request;
         self.admit_request(id, 1, shards)?;
@@ -52,7 +106,7 @@ impl<T> LockTable<T> {
         {
             return Err(error!(LockNotAvailable, "cannot reserve {range:?} in table {table}"));
         }
-        self.reservations.0.entry(table).or_default().insert(range.start.clone(), (range.end.clone(), id));
+        self.reservations.ranges.entry(table).or_default().insert(range.start.clone(), (range.end.clone(), id));
         self.transactions.entry(id).or_default().reservation = Some(Box::new((table, range.start.clone())));
         let rows = self.transactions.values().flat_map(|transaction| &transaction.rows);
         let locked_rows = rows.filter(|row| row.table == table && range.contains(&row.key));

@@ -9,6 +9,7 @@ use waterline_client::{Channel, Client, LockMode, Origin, Row, Snapshot, Transac
 use waterline_types::{ColumnMask, Lsn, Result, error};
 
 use super::gateway::SimulatedGateway;
+use super::sales::{FreeIds, run_sale};
 use crate::model::{Attempt, Read, ReadKind, TABLE, encode_key, encode_row};
 use crate::world::World;
 use crate::{PlantedFault, Scenario};
@@ -21,18 +22,25 @@ const TRANSACTION_TIMEOUT: Duration = Duration::from_millis(600);
 pub struct Backend<'a> {
     world: &'a World,
     transaction: Transaction<SimulatedGateway>,
+    free_ids: &'a FreeIds,
     attempt: Attempt,
     has_position: bool,
 }
 
 impl<'a> Backend<'a> {
-    pub fn new(world: &'a World, client: &Client) -> Self {
+    pub fn new(world: &'a World, client: &Client, free_ids: &'a FreeIds) -> Self {
         let gateway = SimulatedGateway {
             channel: Channel::new(client.clone(), tokio::runtime::Handle::current()),
             uses_intents: false,
             skips_epoch_confirmation: world.planted_fault == Some(PlantedFault::ReadFromDeposedOwner),
         };
-        Self { world, transaction: Transaction::new(gateway), attempt: Attempt::default(), has_position: false }
+        Self {
+            world,
+            transaction: Transaction::new(gateway),
+            free_ids,
+            attempt: Attempt::default(),
+            has_position: false,
+        }
     }
 
     pub async fn run_transactions(mut self) {
@@ -55,6 +63,13 @@ impl<'a> Backend<'a> {
     async fn run_transaction(&mut self) -> Result<Option<Lsn>> {
         let world = self.world;
         let is_hot_row = world.scenario == Scenario::HotRow;
+        self.transaction.get_storage_mut().uses_intents = false;
+        if !is_hot_row && world.draw_chance(0.3) {
+            let row = self.create_row();
+            run_sale(world, &mut self.transaction, self.free_ids, row).await?;
+            world.model.borrow_mut().register_commit(&self.attempt);
+            return self.transaction.commit(Lsn::MAX).await;
+        }
         if world.draw_chance(0.5) {
             self.has_position = self.transaction.begin_speculation().is_some();
         } else if is_hot_row || world.draw_chance(0.3) {

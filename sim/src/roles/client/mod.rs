@@ -2,6 +2,7 @@
 
 mod backend;
 mod gateway;
+mod sales;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,7 +66,8 @@ pub fn start_client(host: Host) {
                 break client;
             }
         };
-        let backends = (0..BACKEND_COUNT).map(|_| Backend::new(world, &client).run_transactions());
+        let free_ids = sales::FreeIds::default();
+        let backends = (0..BACKEND_COUNT).map(|_| Backend::new(world, &client, &free_ids).run_transactions());
         futures::join!(join_all(backends), check_read_positions(world, &client));
     });
 }

@@ -51,6 +51,12 @@ impl LogProcess {
     fn submit_record(&mut self, mut record: Record, attempt: Attempt, responder: Responder<Receipt>) {
         match (&mut record, self.host.world.planted_fault) {
             (Record::Commit(commit), Some(PlantedFault::IgnorePredecessor)) => commit.predecessor = None,
+            (Record::Commit(commit), Some(PlantedFault::IgnoreRevocation)) => {
+                commit.footprint.iter_mut().for_each(|footprint| footprint.reservations.clear());
+            }
+            (Record::Commit(commit), Some(PlantedFault::SkipIncrementRebase)) => {
+                commit.footprint.iter_mut().for_each(|footprint| footprint.increments.clear());
+            }
             (Record::Commit(commit), Some(PlantedFault::OmitCachedRead)) => {
                 commit.footprint.iter_mut().for_each(|footprint| footprint.cached_reads = None);
             }
