@@ -107,6 +107,22 @@ def test_read_after_a_table_lock_sees_its_holder(sessions: list[Session], waiter
         assert get_summary(is_closed) == "t"
 
 
+def test_read_after_a_write_through_dblink_sees_it(sessions: list[Session]) -> None:
+    session = sessions[0]
+    session.run_checked(
+        """CREATE EXTENSION dblink;
+            CREATE TABLE events (id int);
+            CREATE FUNCTION count_added_events() RETURNS bigint LANGUAGE plpgsql AS $$
+            DECLARE old_count bigint := (SELECT count(*) FROM events);
+            BEGIN
+                PERFORM dblink_exec(format('INSERT INTO %I.events VALUES (1)', current_schema));
+                RETURN (SELECT count(*) FROM events) - old_count;
+            END $$"""
+    )
+    session.run_checked(f"SELECT dblink_connect('{session.cluster.get_postgres_url(1)}')")
+    assert {session.run("SELECT count_added_events()") for _ in range(10)} == {"1"}
+
+
 @pytest.mark.parametrize("condition", ["id = 1", "code = 1"])
 @pytest.mark.parametrize(("level", "expected"), [("READ COMMITTED", "1"), ("REPEATABLE READ", "40001")])
 def test_key_share_follows_an_update_under_for_update(

@@ -27,7 +27,11 @@ from harness.engines import UNEXPECTED_ERROR_PATTERN
 # role or object store, and an expired snapshot. A damaged page or log segment must be repaired without an error.
 EXPECTED_SQLSTATE_PREFIXES = ("08", "40001", "53100", "57P0", "58000", "58030", "72000")
 # The clients of `batches.py` load the same codes, refer to shipments that others delete, and lock in no fixed order.
-EXPECTED_CLIENT_SQLSTATES = {"BatchWriter": ("23503", "23505", "40P01"), "IndexBuilder": ("40P01",), "SaleWriter": ("23505",)}
+EXPECTED_CLIENT_SQLSTATES = {
+    "BatchWriter": ("23503", "23505", "40P01"),
+    "IndexBuilder": ("40P01",),
+    "SaleWriter": ("23505",),
+}
 # A query server that loses power never replies, so its clients need a timeout.
 FLIGHT_TIMEOUT_SECONDS = 60
 NEVER = float("inf")

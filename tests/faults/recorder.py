@@ -30,7 +30,7 @@ from faults.clients import (
     create_snapshot,
 )
 from faults.history import ACCOUNT_COUNT, BULK_ROW_COUNT, ITEM_COUNT, ClientError, History, TransferKey, TransferRow
-from faults.sales import TOTAL_ERROR_QUERY, SaleWriter
+from faults.sales import PRODUCT_COUNT, TOTAL_ERROR_QUERY, SaleWriter
 from harness import ENGINES, Cluster, CommandError, wait_until
 
 WRITERS_PER_COMPUTE = 4
@@ -170,6 +170,7 @@ def record_history(cluster: Cluster, seed: int = 0) -> Iterator[Recorder]:
     The history is written to `history.json` in the cluster's directory if anything fails.
     """
     counts = {"account_count": ACCOUNT_COUNT, "bulk_row_count": BULK_ROW_COUNT, "item_count": ITEM_COUNT}
+    counts["product_count"] = PRODUCT_COUNT
     variables = [f"--variable={name}={count}" for name, count in counts.items()]
     cluster.run_psql(*variables, f"--file={Path(__file__).with_name('schema.sql')}")
     cluster.tier()

@@ -1,4 +1,4 @@
-"""The client that uses increments and key reservations. Each sale has a unique token and adds to one of two totals."""
+"""The client that uses increments and key reservations. Each sale has a unique token and adds to a product's total."""
 
 import itertools
 from collections.abc import Iterator
@@ -8,6 +8,8 @@ import psycopg
 
 from faults.clients import Client, is_outcome_unknown
 
+# Half of the sales contend for two products. The other products are usually not cached.
+PRODUCT_COUNT = 20_000
 # Such a sale takes an exclusive lock on its total.
 TRANSACTION_BLOCK_PROBABILITY = 0.05
 # Such a sale takes the key that some node's sequence is about to return.
@@ -17,7 +19,7 @@ TOTAL_ERROR_QUERY = "SELECT sum(quantity) - (SELECT coalesce(sum(quantity), 0) F
 
 
 class SaleWriter(Client):
-    tokens: Iterator[int] = itertools.count()
+    tokens: Iterator[int] = itertools.count(PRODUCT_COUNT)
     newest_sale = 0
 
     def run_operation(self) -> None:
@@ -26,7 +28,8 @@ class SaleWriter(Client):
             self.history.sale_total_errors.append(int(connection.execute(TOTAL_ERROR_QUERY).fetchall()[0][0]))
         sale = SaleWriter.newest_sale + 1 if self.generator.random() < EXPLICIT_KEY_PROBABILITY else None
         token = next(self.tokens)
-        arguments = [sale, token, self.generator.randrange(2), self.generator.randrange(1, 1_000_000)]
+        product = self.generator.randrange(self.generator.choice([2, PRODUCT_COUNT]))
+        arguments = [sale, token, product, self.generator.randrange(1, 1_000_000)]
         self.history.sale_outcomes[token] = "unknown"
         try:
             with connection.transaction() if self.generator.random() < TRANSACTION_BLOCK_PROBABILITY else nullcontext():

@@ -71,7 +71,7 @@ END $$;
 
 -- The tables of sales.py.
 CREATE TABLE sale_totals (product integer PRIMARY KEY, quantity bigint NOT NULL CHECK (quantity >= 0));
-INSERT INTO sale_totals VALUES (0, 0), (1, 0);
+INSERT INTO sale_totals SELECT generate_series(0, :product_count - 1), 0;
 CREATE SEQUENCE sale_ids CACHE 512;
 CREATE TABLE sales (sale bigint PRIMARY KEY, token bigint NOT NULL, quantity integer NOT NULL);
 

@@ -27,7 +27,7 @@ pub(crate) enum FastPath {
 }
 
 /// In the order of the variants.
-const LABELS: [&str; 15] = [
+const LABELS: &[&str] = &[
     "background_checks",
     "background_locks",
     "cached_read_commit",

@@ -254,6 +254,8 @@ pub struct Validation {
     pub locks: Vec<DeferredLock>,
     /// Each has a lock among `locks`, or has had one in an earlier request.
     pub increments: Vec<DeferredIncrement>,
+    /// The key hash of the last row that was not incremented because it was not cached. It guides prefetching.
+    pub uncached_increment_hash: Option<u32>,
 }
 
 /// Destructures a reply, or returns an error if it has another variant.

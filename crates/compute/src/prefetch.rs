@@ -11,8 +11,9 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use waterline_client::gateway::Gateway;
 use waterline_client::gateway::dispatch::PrefetchedPosition;
-use waterline_client::request::{FirstRead, Request};
+use waterline_client::request::{CommitRequest, FirstRead, Request};
 use waterline_client::{CachedRowState, Channel, Storage};
+use waterline_types::key::hash_table_key;
 use waterline_types::{KeyBuilder, SortOrder, TableId};
 
 use crate::session::Call;
@@ -46,6 +47,7 @@ struct Rule {
     encoding: Encoding,
     /// The state of the cache in which the backend asked for the row.
     cached_state: CachedRowState,
+    is_incremented: bool,
 }
 
 /// How an argument becomes a key.
@@ -85,6 +87,8 @@ pub struct Prediction {
     pub position: Option<PrefetchedPosition>,
     needs_position: bool,
     rows: SmallVec<[(TableId, Bytes, CachedRowState); 1]>,
+    /// The key hashes of the `rows` that the batch increments.
+    incremented_hashes: SmallVec<[u32; 4]>,
 }
 
 impl Prefetcher {
@@ -114,6 +118,9 @@ impl Prefetcher {
             prediction.needs_position |= needs_position;
             prediction.rows.extend(rules.iter().filter_map(|rule| {
                 let key = rule.encoding.encode_key(call.iter_arguments().nth(rule.argument_index)?)?;
+                prediction
+                    .incremented_hashes
+                    .extend(rule.is_incremented.then(|| hash_table_key(rule.table, key.as_bytes())));
                 Some((rule.table, key.to_bytes(), rule.cached_state))
             }));
         }
@@ -144,6 +151,7 @@ impl Prefetcher {
                         argument_index,
                         encoding: Encoding::ALL.into_iter().find(gives_key)?,
                         cached_state,
+                        is_incremented: observed.incremented_hashes.contains(&hash_table_key(table, key)),
                     })
                 })
             };
@@ -177,14 +185,34 @@ impl Prediction {
         let needs_position = std::mem::take(&mut self.needs_position);
         let missing_rows =
             self.rows.drain(..).filter(|(table, key, state)| get_cached_state(channel, *table, key) <= *state);
-        let rows: Vec<_> = missing_rows.map(|(table, key, _)| (table, key)).collect();
+        let mut rows: Vec<_> = missing_rows.map(|(table, key, _)| (table, key)).collect();
+        let incremented_hashes = std::mem::take(&mut self.incremented_hashes);
         if needs_position || !rows.is_empty() {
-            let fetch = tokio::time::timeout(FETCH_TIMEOUT, gateway.prefetch_reads(channel, needs_position, rows));
+            let is_incremented =
+                |row: &mut (TableId, Bytes)| incremented_hashes.contains(&hash_table_key(row.0, &row.1));
+            let incremented_row = rows.extract_if(.., is_incremented).next();
+            let fetch = tokio::time::timeout(
+                FETCH_TIMEOUT,
+                gateway.prefetch_reads(channel, needs_position, rows, incremented_row),
+            );
             self.position = Box::pin(fetch).await.ok().flatten();
         }
     }
 
+    pub fn observe_commit(&mut self, request: &CommitRequest) {
+        let increments = request.validation.iter().filter(|_| !self.rows.is_empty()).flat_map(|all| &all.increments);
+        self.incremented_hashes.extend(increments.map(|increment| hash_table_key(increment.table, &increment.key)));
+    }
+
     pub fn observe_request(&mut self, request: &Request, channel: &Channel) {
+        if let Request::LockInSpeculation(validation, locks) = request
+            && let [target] = &locks.targets[..]
+            && validation.uncached_increment_hash == Some(hash_table_key(target.table, &target.key))
+            && self.rows.len() < MAX_OBSERVED_READS
+        {
+            self.rows.push((target.table, target.key.clone(), CachedRowState::Absent));
+            self.incremented_hashes.extend(validation.uncached_increment_hash);
+        }
         self.needs_position |= matches!(request, Request::GetReadPosition | Request::GetPositionAndRead(_));
         if let Request::Read { table, keys, .. } | Request::GetPositionAndRead(FirstRead::Keys(table, keys)) = request {
             let rows = keys.iter().map(|key| (*table, key.clone(), get_cached_state(channel, *table, key)));

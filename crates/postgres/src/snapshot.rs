@@ -59,6 +59,7 @@ struct Positions {
     leased_history_lsn: Option<Lsn>,
     last_request: Option<PositionRequest>,
     prefetched: Option<PrefetchedPosition>,
+    is_reuse_disabled: bool,
     is_latest_marked: bool,
 }
 
@@ -69,6 +70,7 @@ static POSITIONS: BackendLocal<RefCell<Positions>> = BackendLocal::new(RefCell::
     leased_history_lsn: None,
     last_request: None,
     prefetched: None,
+    is_reuse_disabled: false,
     is_latest_marked: false,
 }));
 
@@ -80,11 +82,18 @@ pub fn end_transaction() {
     positions.leased_history_lsn = None;
     positions.last_request = None;
     positions.prefetched = None;
+    positions.is_reuse_disabled = false;
 }
 
 /// Makes the next snapshot ask the log for its position, as is needed after waiting for a table or advisory lock.
 pub fn discard_position() {
     set_prefetched_position(None);
+}
+
+/// Makes each further snapshot of the transaction ask the log. A function such as `dblink_exec` can learn of a commit
+/// without a client message.
+pub fn disable_position_reuse() {
+    POSITIONS.borrow_mut().is_reuse_disabled = true;
 }
 
 /// Must run before each batch.
@@ -128,12 +137,13 @@ unsafe fn has_recent_position() -> bool {
         return positions.last_request.get_or_insert_with(|| PositionRequest::new()).is_recent();
     }
     accept_prefetched_position();
-    let last_request = POSITIONS.borrow().last_request;
-    last_request.is_some_and(|request| {
-        request.message_start.is_none_or(|start| start == pg_sys::GetCurrentStatementStartTimestamp())
-            && request.time_ns > lock_releases::get_last_release_ns()
-            && request.is_recent()
-    })
+    let Positions { last_request, is_reuse_disabled, .. } = *POSITIONS.borrow();
+    !is_reuse_disabled
+        && last_request.is_some_and(|request| {
+            request.message_start.is_none_or(|start| start == pg_sys::GetCurrentStatementStartTimestamp())
+                && request.time_ns > lock_releases::get_last_release_ns()
+                && request.is_recent()
+        })
 }
 
 /// If resolving `snapshot` would ask the log for a position, does so now, together with the read that will follow.
@@ -144,6 +154,7 @@ pub unsafe fn prefetch_first_read(
     get_read: impl FnOnce() -> Option<FirstRead>,
 ) {
     if !(snapshot.is_null() || has_position(snapshot) || uses_transaction_snapshot() || has_recent_position())
+        && !POSITIONS.borrow().is_reuse_disabled
         && parallel::get_position().or_else(settings::get_read_lsn).is_none()
         && let Some(read) = get_read()
     {

@@ -19,10 +19,10 @@ use crate::request::Validation;
 const RESERVATION_REQUEST_NUMBER: u32 = 0;
 
 impl Channel {
-    /// Puts the row in the row cache. Returns false, with no effect, if the channel's transaction has begun.
-    pub async fn prefetch_for_increment(&mut self, table: TableId, key: &Bytes) -> Result<bool> {
+    /// Puts the row in the row cache. Does nothing if the channel's transaction has begun.
+    pub async fn prefetch_for_increment(&mut self, table: TableId, key: &Bytes) -> Result<()> {
         if self.open_transaction.as_ref().is_some_and(|transaction| !transaction.is_revocable) {
-            return Ok(false);
+            return Ok(());
         }
         let (client, transaction) = self.get_or_begin_transaction();
         let shard = ShardId::for_key(key);
@@ -51,8 +51,7 @@ impl Channel {
             }
             transaction.record_epochs(&epochs)
         };
-        router.call_shards(ShardSet::from_iter([shard]), Target::LockOwner, build_request, accept_reply).await?;
-        Ok(true)
+        router.call_shards(ShardSet::from_iter([shard]), Target::LockOwner, build_request, accept_reply).await
     }
 
     /// Removes the deferred lock that the reservation stands in for. The commit must follow.

@@ -20,12 +20,13 @@ pub fn get_monotonic_ns() -> u64 {
 
 impl Gateway {
     /// Fills the row cache with `rows`, and meanwhile gets a read position that `channel` keeps readable. The backend
-    /// repeats what fails, and reports the error.
+    /// repeats what fails, and reports the error. `incremented_row` is read too, and reserved for its increment.
     pub async fn prefetch_reads(
         &self,
         channel: &mut Channel,
         needs_position: bool,
         mut rows: Vec<(TableId, Bytes)>,
+        incremented_row: Option<(TableId, Bytes)>,
     ) -> Option<PrefetchedPosition> {
         FastPath::Prefetch.count_use();
         let cache_lsn = channel.get_row_cache()?.get_position();
@@ -38,9 +39,13 @@ impl Gateway {
         let fetch_position = async move {
             let request_time_ns = needs_position.then(get_monotonic_ns)?;
             let position = self.client.fetch_read_position().await.ok()?;
-            channel.hold_snapshot(position.lsn);
             Some(PrefetchedPosition { position, request_time_ns })
         };
-        tokio::join!(fetch_position, futures::future::join_all(reads)).0
+        let reserve_row = async {
+            let (table, key) = incremented_row?;
+            channel.prefetch_for_increment(table, &key).await.ok()
+        };
+        let (position, ..) = tokio::join!(fetch_position, reserve_row, futures::future::join_all(reads));
+        position.inspect(|prefetched| channel.hold_snapshot(prefetched.position.lsn))
     }
 }

@@ -41,7 +41,10 @@ impl<S: Storage> Transaction<S> {
         let (Mode::Cached(validation), Some(cache)) = (&mut self.mode, self.storage.get_row_cache()) else {
             return Ok(None);
         };
-        let Some((version, valid_lsn)) = cache.get_newest_version(table, key, columns) else { return Ok(None) };
+        let Some((version, valid_lsn)) = cache.get_newest_version(table, key, columns) else {
+            validation.uncached_increment_hash = Some(hash_table_key(table, key));
+            return Ok(None);
+        };
         if cache.is_contended(table, key, Conflict::Read) || !self.increment_backoffs.try_use(table) {
             return Ok(None);
         }

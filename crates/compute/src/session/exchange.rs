@@ -3,7 +3,7 @@
 use bytes::BytesMut;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use waterline_client::gateway::BackendMessage;
-use waterline_client::gateway::dispatch::{BackendEvent, Completion, Dispatch, Instruction, SessionState};
+use waterline_client::gateway::dispatch::{BackendEvent, Completion, Dispatch, Instruction, Outcome, SessionState};
 use waterline_client::request::{Reply, Request};
 use waterline_client::{Channel, WaitPolicy};
 use waterline_types::{Result, error};
@@ -72,7 +72,10 @@ impl PooledSession {
             end = self.signals.forward_signals(pid) => return Err(end),
         };
         exchange.backend.is_running = false;
-        if let (Some(prefetcher), Some(prediction)) = (&self.scheduler.prefetcher, execution.prediction.take()) {
+        if let (Some(prefetcher), Some(mut prediction)) = (&self.scheduler.prefetcher, execution.prediction.take()) {
+            if let Outcome::Deferred { request, .. } = &completion.outcome {
+                prediction.observe_commit(request);
+            }
             let calls = execution.batch.iter_calls(|name| state.get_statement_text(name));
             prefetcher.learn_reads(self.pool.id, calls, prediction, completion.has_speculated);
         }

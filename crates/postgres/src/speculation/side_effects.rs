@@ -157,7 +157,11 @@ pub unsafe fn check_result_relations(state: *mut pg_sys::EState) {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn observe_lookup(function_oid: Oid) -> bool {
-    prepare_effects(get_function_class(function_oid));
+    let class = get_function_class(function_oid);
+    prepare_effects(class);
+    if class == FunctionClass::NeedsBackend {
+        crate::snapshot::disable_position_reuse();
+    }
     NEXT_LOOKUP_HOOK.get().is_some_and(|hook| ffi::call_guarded!(hook(function_oid)))
 }
 
