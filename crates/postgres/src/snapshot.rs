@@ -153,8 +153,11 @@ pub unsafe fn prefetch_first_read(
     columns: ColumnMask,
     get_read: impl FnOnce() -> Option<FirstRead>,
 ) {
-    if !(snapshot.is_null() || has_position(snapshot) || uses_transaction_snapshot() || has_recent_position())
-        && !POSITIONS.borrow().is_reuse_disabled
+    if !(snapshot.is_null()
+        || has_position(snapshot)
+        || uses_transaction_snapshot()
+        || has_recent_position()
+        || POSITIONS.borrow().is_reuse_disabled)
         && parallel::get_position().or_else(settings::get_read_lsn).is_none()
         && let Some(read) = get_read()
     {
