@@ -16,14 +16,24 @@ from dataclasses import replace
 from pathlib import Path
 
 from harness import Cluster
+from harness.cluster import format_settings
 from harness.command import run_main
 from harness.stock_postgres import run_stock_postgres
 from programs import runner
+from programs.checker import SEARCH_TIMEOUT_SECONDS
 from programs.runner import Results, Round
 from programs.targets import CLUSTER_OPTIONS, COMPUTE_COUNT, ClusterTarget, Target
 
-SEEDS_PER_CLUSTER = 25
-INJECTED_DELAYS_MS = (5, 0, 20)
+MAX_PENDING_ROUNDS = 30
+SEEDS_PER_CLUSTER = 15
+CLUSTER_SETTINGS: dict[str, tuple[object, ...]] = {
+    "injected_delay_ms": (0, 3, 3, 10),
+    # Far below the number of clients. 0 gives each client its own backend.
+    "backend_pool_size": (0, 1, 1, 2, 2, 2, 8, 8),
+    "enable_admission_control": (False, True, True, True),
+    "enable_prefetch": (False, True, True, True),
+    "key_reservations": (False, True, True, True),
+}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -34,12 +44,19 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration", type=float, default=60, help="seconds after which no round starts")
     parser.add_argument("--repeat", metavar="SEED-LANE-PROGRAM", help="run only the program of this report")
     parser.add_argument("--stock", action="store_true", help="test stock PostgreSQL instead, and so the checker")
-    parser.add_argument("--no-delays", action="store_true", help="do not set settings.injected_delay_ms")
+    parser.add_argument("--default-settings", action="store_true", help="do not vary the cluster's settings")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="as in `waterline local start`")
     parser.add_argument("--lanes", type=int, default=runner.LANE_COUNT, help="programs that run at the same time")
     parser.add_argument("--checkers", type=int, default=2, help="processes that search for schedules")
+    parser.add_argument("--search-timeout", type=float, default=SEARCH_TIMEOUT_SECONDS, help="seconds for each history")
     parser.add_argument("--output", type=Path, help="directory for reports and logs, by default a temporary one")
     return parser.parse_args()
+
+
+def plan_cluster_settings(seed: int) -> dict[str, object]:
+    generator = random.Random(seed // SEEDS_PER_CLUSTER)
+    settings = {f"settings.{name}": generator.choice(values) for name, values in CLUSTER_SETTINGS.items()}
+    return settings | {"settings.injected_delay_seed": seed}
 
 
 @contextmanager
@@ -48,9 +65,8 @@ def start_target(arguments: argparse.Namespace, seed: int) -> Iterator[Target]:
         with run_stock_postgres("max_connections=300") as url:
             yield Target([url] * COMPUTE_COUNT)
         return
-    delay_ms = INJECTED_DELAYS_MS[seed // SEEDS_PER_CLUSTER % len(INJECTED_DELAYS_MS)]
-    delays = [f"settings.injected_delay_ms={delay_ms}", f"settings.injected_delay_seed={seed}"]
-    settings = ([] if arguments.no_delays else delays) + arguments.set
+    settings = ([] if arguments.default_settings else format_settings(plan_cluster_settings(seed))) + arguments.set
+    print(f"Cluster from seed {seed}: {settings}")
     with tempfile.TemporaryDirectory(prefix="waterline-programs-") as directory:
         try:
             with Cluster.create(Path(directory), settings, **CLUSTER_OPTIONS) as cluster:
@@ -95,8 +111,16 @@ def check_rounds(arguments: argparse.Namespace) -> Iterator[tuple[int, list[Resu
     context = multiprocessing.get_context("spawn")
     with runner.run_reference_server() as url, ProcessPoolExecutor(arguments.checkers, context) as pool:
         for plan in record_rounds(arguments):
-            pending.append((plan.seed, [pool.submit(runner.check_lane, url, lane, plan.fault) for lane in plan.lanes]))
-            while pending and (len(pending) > 8 or all(future.done() for future in pending[0][1])):
+            pending.append(
+                (
+                    plan.seed,
+                    [
+                        pool.submit(runner.check_lane, url, lane, plan.fault, arguments.search_timeout)
+                        for lane in plan.lanes
+                    ],
+                )
+            )
+            while pending and (len(pending) > MAX_PENDING_ROUNDS or all(future.done() for future in pending[0][1])):
                 seed, futures = pending.popleft()
                 yield seed, [future.result() for future in futures]
         for seed, futures in pending:

@@ -13,8 +13,9 @@ from programs.execution import Execution, State, Transition
 from programs.model import History, Program
 from programs.replay import Replay
 
-# By `is_exhaustive`.
-TIMEOUTS_SECONDS = {False: 2, True: 30}
+SEARCH_TIMEOUT_SECONDS = 60
+# The part of the timeout in which statements are atomic.
+ATOMIC_SEARCH_FRACTION = 0.05
 # The order of a heap scan varies, so a schedule does not always lead to the same state.
 MAX_DIVERGENCE_COUNT = 3
 
@@ -134,11 +135,13 @@ class Search:
         return True
 
 
-def check_history(replay: Replay, schema_sql: str, program: Program, history: History) -> tuple[Outcome, str]:
+def check_history(
+    replay: Replay, schema_sql: str, program: Program, history: History, timeout_seconds: float = SEARCH_TIMEOUT_SECONDS
+) -> tuple[Outcome, str]:
     """Returns the outcome, and the mismatch of the schedule that came closest."""
-    for is_exhaustive, timeout_seconds in TIMEOUTS_SECONDS.items():
+    for is_exhaustive, fraction in ((False, ATOMIC_SEARCH_FRACTION), (True, 1 - ATOMIC_SEARCH_FRACTION)):
         execution = Execution(replay, schema_sql, program, history, is_exhaustive)
-        outcome = Search(execution).find_schedule(timeout_seconds)
+        outcome = Search(execution).find_schedule(timeout_seconds * fraction)
         if outcome == Outcome.VALID:
             break
     return outcome, execution.closest_mismatch[1]

@@ -16,7 +16,7 @@ import psycopg
 from psycopg.conninfo import make_conninfo
 
 from harness.stock_postgres import run_stock_postgres
-from programs.checker import Outcome, check_history
+from programs.checker import SEARCH_TIMEOUT_SECONDS, Outcome, check_history
 from programs.generator import generate_program
 from programs.model import Fault, History, Program, render_sql
 from programs.recorder import Recorder
@@ -161,11 +161,13 @@ def get_replay(reference_url: str) -> Replay:
     return Replay(reference_url, f"replay_{uuid.uuid4().hex}")
 
 
-def check_lane(reference_url: str, lane: Lane, fault: Fault | None) -> Results:
+def check_lane(
+    reference_url: str, lane: Lane, fault: Fault | None, timeout_seconds: float = SEARCH_TIMEOUT_SECONDS
+) -> Results:
     results = Results()
     header = f"Settings: {lane.settings}\nFault: {fault}"
     for index, (program, history) in enumerate(zip(lane.programs, lane.histories, strict=False)):
-        outcome, mismatch = check_history(get_replay(reference_url), lane.schema_sql, program, history)
+        outcome, mismatch = check_history(get_replay(reference_url), lane.schema_sql, program, history, timeout_seconds)
         results.counts[outcome.name.lower()] += 1
         replies = (operation.reply or [] for connection in history.connections for operation in connection.operations)
         results.counts.update(message[2:7] for reply in replies for message in reply if message[0] == "E")
