@@ -103,6 +103,24 @@ def test_command_prints_values_that_arrow_cannot_hold(cluster: Cluster) -> None:
     ]
 
 
+def test_enum_order_is_that_of_the_database_and_the_position(cluster: Cluster) -> None:
+    cluster.query("CREATE DATABASE sizes")
+    with cluster.connect_postgres(database="sizes") as postgres:
+        postgres.execute("CREATE TYPE size AS ENUM ('small', 'large')")
+        postgres.execute("CREATE TABLE shirts AS SELECT unnest(enum_range(NULL::size)) AS size")
+        old_lsn = cluster.get_current_lsn()
+        postgres.execute("ALTER TYPE size RENAME VALUE 'small' TO 'tiny'")
+        postgres.execute("ALTER TYPE size ADD VALUE 'usual' BEFORE 'large'")
+        postgres.execute("INSERT INTO shirts VALUES ('usual')")
+    for lsn, expected in [(old_lsn, "small,large"), (None, "tiny,usual,large")]:
+        with cluster.connect_query_server("sizes", lsn) as connection, connection.cursor() as cursor:
+            assert cursor.execute("SELECT string_agg(size::text, ',' ORDER BY size) FROM shirts").fetchall() == [
+                (expected,)
+            ]
+            with pytest.raises(adbc_driver_manager.Error, match="invalid input value for enum"):
+                cursor.execute("SELECT * FROM shirts WHERE size = 'huge'")
+
+
 def test_case_mapping_of_every_character(cluster: Cluster) -> None:
     sql = """SELECT code, lower(chr(code)), upper(chr(code)), initcap(chr(code)) FROM generate_series(1, 131071) AS code
              WHERE code NOT BETWEEN 55296 AND 57343 AND lower(chr(code)) <> upper(chr(code)) ORDER BY code"""

@@ -11,7 +11,7 @@ SELECT coalesce(amount, 0), sum(CASE WHEN id > 1 THEN amount ELSE 0 END) OVER (O
 SELECT count(*) FROM buyers WHERE id = '80000000-0000-0000-0000-000000000001' AND secret = '\x6162';
 SELECT count(*) FROM buyers WHERE profile = '{"pets":["cat"],"age":30,"tier":"gold"}' AND profile @> '{"age": 30}';
 SELECT profile ->> 'tier', (profile ->> 'age')::numeric + 1, profile #>> '{pets,0}', id::text FROM buyers;
-SELECT progress, tags FROM plans WHERE ends > '2021-01-01' AND email = 'A@example.com' AND progress <> 'placed' AND starts < now();
+SELECT progress, tags FROM plans WHERE ends > '2021-01-01' AND email = 'A@example.com' AND progress >= 'shipped' AND starts < now();
 
 -- Dates and times
 SELECT count(*) FROM tickets WHERE opened + interval '36 hours' > timestamp '2024-03-11 06:00';

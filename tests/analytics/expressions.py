@@ -20,10 +20,11 @@ ORDERED_KINDS = (
     "interval",
     "bytea",
     "citext",
+    "enum",
     "uuid",
     "bool",
 )
-EQUATABLE_KINDS = (*ORDERED_KINDS, "jsonb", "enum", "icu")
+EQUATABLE_KINDS = (*ORDERED_KINDS, "jsonb", "icu")
 ALL_KINDS = (*EQUATABLE_KINDS, "json", "other")
 KIND_GROUPS = {
     "number": ("int", "numeric", "float"),
@@ -102,7 +103,7 @@ OTHER_TEMPLATES = {
         <text> !~* '(<regex>|<regex>)+'; starts_with(<text>, <text>)
         <ordered> <order> ANY (ARRAY[<ordered>, <ordered>]); <number> <order> ALL ('{1, 2,NULL}'); <text>::bool
         isfinite(<moment>); <ordered> BETWEEN SYMMETRIC <ordered> AND <ordered>; <jsonb> @> <jsonb>; <jsonb> <@ <jsonb>
-        <jsonb> ? 'a'; <jsonb>::bool; (<any>, <any>) IS <not> NULL; <any> <order> <any>; <icu> < <icu>; <enum> > <enum>
+        <jsonb> ? 'a'; <jsonb>::bool; (<any>, <any>) IS <not> NULL; <any> <order> <any>; <icu> < <icu>; <enum> = 'absent'
         <other> = <other>; <money> <order> <money>
     """,
     "int": """

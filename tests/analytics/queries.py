@@ -15,6 +15,8 @@ CANONICAL_FORMS = {
     "citext": "lower({}::text)",
     "jsonb": "replace({}::text, '.0', '')",
 }
+# It has more rows than one batch.
+LARGE_RELATION = "(SELECT nullif(n % 7, 5), n / 90, n % 11 / 4.0, md5((n % 50)::text) FROM generate_series(1, 9000) n)"
 EXTREME_KINDS = tuple(kind for kind in ORDERED_KINDS if kind not in ("bool", "uuid"))
 
 
@@ -30,6 +32,7 @@ class QueryGenerator:
     def __init__(self, random: Random) -> None:
         self.random = random
         self.aliases = (f"t{number}" for number in itertools.count())
+        self.has_large_relation = False
         self.common_tables: dict[str, Query] = {}
 
     def choose_word(self, *words: str) -> str:
@@ -109,6 +112,9 @@ class QueryGenerator:
             kinds = ["int", self.choose_word("numeric", "text", "timestamp", "float")]
             rows = [f"({', '.join(self.generate_value([], (kind,), 0).sql for kind in kinds)})" for _ in range(3)]
             return self.name_relation(f"(VALUES {', '.join(rows)})", kinds)
+        if 0.9 < choice < 0.92 and not self.has_large_relation:
+            self.has_large_relation = True
+            return self.name_relation(LARGE_RELATION, ["int", "int", "numeric", "text"])
         if choice > 0.92:
             return self.name_relation(self.choose_word("generate_series(0, 4)", "generate_series(5, -1, -2)"), ["int"])
         alias = next(self.aliases)
@@ -133,6 +139,7 @@ class QueryGenerator:
                     right.append(Column(f"{alias}.bucket", "int"))
                 else:
                     sql += f" {join} {right_sql} ON {self.generate_link(columns, right)}"
+                    sql += self.choose_word("", "", "", f" AND {self.generate_condition(right, depth)}")
             columns = columns + right
         return sql, columns
 

@@ -1,7 +1,7 @@
 -- TABLESAMPLE
 SELECT count(*) FROM shop TABLESAMPLE BERNOULLI (0);
--- ordering values of type progress
-SELECT count(*) FROM plans WHERE progress >= 'shipped';
+-- ordering values of type jsonb
+SELECT id FROM buyers ORDER BY profile;
 -- comparing values of type integer[]
 SELECT DISTINCT tags FROM plans;
 -- ICU collation
@@ -24,3 +24,5 @@ SELECT id FROM tickets WHERE opened > '01/02/2024';
 SELECT (SELECT sum(id) FROM fines) FROM shop;
 -- EXCLUDE
 SELECT sum(id) OVER (ROWS 1 PRECEDING EXCLUDE CURRENT ROW) FROM shop;
+-- RANGE frame that excludes the current row
+SELECT count(*) OVER (ORDER BY valid_to RANGE BETWEEN '2 days' PRECEDING AND '1 day' PRECEDING) FROM prices;

@@ -4,6 +4,7 @@ import re
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from random import Random
 from typing import Any
 
@@ -123,6 +124,11 @@ class Comparison:
             self.check_result(f"SELECT {expression} FROM facts WHERE id = {row_id}", message)
 
 
+def fetch_flight_rows(cursor: Any, sql: str) -> list[Row]:
+    columns = cursor.execute(sql).fetch_arrow_table().columns
+    return list(zip(*(column.to_pylist() for column in columns), strict=True))
+
+
 def run_seed(cluster: Cluster, postgres_url: str, seed: int, query_count: int, report: Report) -> None:
     """Runs `query_count` expressions and as many queries on the query server, and a quarter as many on DuckDB."""
     random = Random(seed)
@@ -142,13 +148,10 @@ def run_seed(cluster: Cluster, postgres_url: str, seed: int, query_count: int, r
                 comparison.check_query(generate_catalog_query(random))
         run_script(recent_script)
         postgres.execute(f"{EVALUATE_FUNCTION}; ANALYZE facts, details, few; SET statement_timeout = '2s'")
-        with cluster.connect_query_server() as connection, connection.cursor() as cursor:
-
-            def fetch_rows(sql: str) -> list[Row]:
-                columns = cursor.execute(sql).fetch_arrow_table().columns
-                return list(zip(*(column.to_pylist() for column in columns), strict=True))
-
-            comparison = Comparison("query-server", fetch_rows, postgres, report)
-            for _ in range(query_count):
-                comparison.check_expression(random)
-                comparison.check_query(*QueryGenerator(random).generate_statement())
+        for join_method in ("hash", "merge"):
+            with cluster.connect_query_server(join_method=join_method) as connection, connection.cursor() as cursor:
+                comparison = Comparison("query-server", partial(fetch_flight_rows, cursor), postgres, report)
+                for _ in range(query_count // 2):
+                    comparison.check_expression(random)
+                    sql, is_ordered = QueryGenerator(random).generate_statement()
+                    comparison.check_query(f"/* join-method: {join_method} */ {sql}", is_ordered)

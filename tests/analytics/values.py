@@ -153,32 +153,41 @@ COLUMNS = {
     "zoned_clock": ColumnType("other", "timetz", ("01:00+02", "00:30+00")),
     "bits": ColumnType("other", "varbit", ("101", "")),
 }
+# The catalog refuses a table with such a value.
+NON_ICEBERG_PATTERNS = {"numeric": r"NaN|Inf|e|^'-?\d{19}", "date": "inf", "timestamp": "inf", "time": "^'24"}
 TABLE_NAMES = ("facts", "details", "few")
 
 
-def generate_rows(random: Random, ids: range, has_nan: bool) -> str:
+def generate_rows(random: Random, ids: range, fits_iceberg: bool, has_nan: bool = False) -> str:
     def generate_value(name: str) -> str:
-        if has_nan and name == "wide" and random.random() < 0.1:
-            return "'NaN'"
-        return "NULL" if random.random() < 0.12 else COLUMNS[name].generate_literal(random)
+        literal = "NULL" if random.random() < 0.12 else COLUMNS[name].generate_literal(random)
+        if fits_iceberg and re.search(NON_ICEBERG_PATTERNS.get(COLUMNS[name].kind, "^$"), literal):
+            return generate_value(name)
+        return "'NaN'" if has_nan and name == "wide" and random.random() < 0.1 else literal
 
     return ", ".join(f"({row_id}, {', '.join(map(generate_value, COLUMNS))})" for row_id in ids)
 
 
 def generate_setup(random: Random) -> list[str]:
     """Returns scripts that leave rows, updates and deletes in each tier, if the cluster is tiered between them."""
+    refused_table = random.choice(TABLE_NAMES)
+
+    def generate_insert(table: str, ids: range, is_tiered: bool) -> str:
+        rows = generate_rows(random, ids, is_tiered and table != refused_table, table == refused_table == "few")
+        return f"INSERT INTO {table} VALUES {rows};"
+
     declarations = ", ".join(f"{name} {column.declaration}" for name, column in COLUMNS.items())
     script = f"""
         DROP TABLE IF EXISTS {", ".join(TABLE_NAMES)}; DROP TYPE IF EXISTS stage; CREATE EXTENSION IF NOT EXISTS citext;
-        CREATE TYPE stage AS ENUM ('placed', 'shipped', 'delivered');
+        CREATE TYPE stage AS ENUM ('placed', 'delivered'); ALTER TYPE stage ADD VALUE 'shipped' AFTER 'placed';
         CREATE TABLE facts (id int PRIMARY KEY, {declarations}); CREATE TABLE few (LIKE facts INCLUDING ALL);
         CREATE TABLE details (LIKE facts INCLUDING ALL) PARTITION BY RANGE (id);
         CREATE TABLE details_low PARTITION OF details FOR VALUES FROM (0) TO (9);
         CREATE TABLE details_high PARTITION OF details DEFAULT;
-        INSERT INTO few VALUES {generate_rows(random, range(1, 5), random.random() < 0.2)};"""
+        {generate_insert("few", range(1, 5), True)}"""
     scripts = [
-        f"""INSERT INTO facts VALUES {generate_rows(random, range(start, 60, 3), False)};
-            INSERT INTO details VALUES {generate_rows(random, range(start, 21, 3), False)};
+        f"""{generate_insert("facts", range(start, 60, 3), start < 2)}
+            {generate_insert("details", range(start, 21, 3), start < 2)}
             UPDATE facts SET bucket = 3 - bucket WHERE id % 7 = {start}; DELETE FROM facts WHERE id % 19 = {start};"""
         for start in range(3)
     ]

@@ -266,10 +266,14 @@ class Cluster:
             "psql", "-XqAt", "-vON_ERROR_STOP=1", *arguments, compute_index=compute_index, database=database
         )
 
-    def connect_query_server(self, database: str = "postgres", at_lsn: int | None = None) -> Any:
+    def connect_query_server(
+        self, database: str = "postgres", at_lsn: int | None = None, join_method: str = "hash"
+    ) -> Any:
         """Returns an ADBC connection."""
         address = self.get_node_config(self.get_node_names("query")[0])["address"]
-        headers = {"database": database} | ({} if at_lsn is None else {"at-lsn": str(at_lsn)})
+        headers = {"database": database, "join-method": join_method} | (
+            {} if at_lsn is None else {"at-lsn": str(at_lsn)}
+        )
         token = self.get_config()["credentials"]["analytics_token"]
         return engines.connect_flight_sql(address, token, headers, self.get_ca_path(), self.flight_timeout_seconds)
 

@@ -1,6 +1,7 @@
 //! The tables that a statement sees. A partitioned table is one table.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use arrow::datatypes::SchemaRef;
 use datafusion::catalog::{Session, TableProvider};
@@ -14,6 +15,7 @@ use waterline_scalar::{Bounds, Type};
 use waterline_types::schema::SqlType;
 use waterline_types::{Column, ColumnType, Lsn, TableDescriptor};
 
+use crate::enums::EnumLabels;
 use crate::pruning::extract_ranges;
 use crate::scan::{ScanExec, TableScan};
 use crate::snapshot::Snapshot;
@@ -34,9 +36,20 @@ pub struct Catalog {
     pub principal: Principal,
     /// The database of unqualified names.
     pub database: String,
+    /// Fetched only for a statement that has asked for them, which sets `needs_enum_labels`.
+    pub enum_labels: Option<EnumLabels>,
+    pub needs_enum_labels: AtomicBool,
 }
 
 impl Catalog {
+    pub fn get_enum_labels(&self, oid: u32) -> Result<&[String]> {
+        self.needs_enum_labels.store(true, Ordering::Relaxed);
+        match &self.enum_labels {
+            Some(labels) => Ok(labels.get(&oid).map_or(&[], Vec::as_slice)),
+            None => datafusion::common::internal_err!("the labels of enum {oid} have not been fetched"),
+        }
+    }
+
     pub fn get_lsn(&self) -> Lsn {
         self.snapshot.lsn
     }

@@ -20,9 +20,10 @@ use waterline_protocol::analytics::{DEFAULT_DATABASE, Principal};
 use waterline_types::{Lsn, error};
 
 use crate::catalog::{Catalog, TableSummary};
+use crate::enums::fetch_enum_labels;
 use crate::optimizer::start_plan;
 use crate::snapshot::SnapshotSource;
-use crate::sql::results::{ResultColumns, ResultFormat};
+use crate::sql::results::{ResultColumns, ResultFormat, split_batch};
 use crate::statement::Statement;
 use crate::status::wrap_error;
 
@@ -45,6 +46,8 @@ pub struct QueryScope {
     /// `None` is the newest position.
     pub lsn: Option<Lsn>,
     pub format: ResultFormat,
+    /// Of the first attempt.
+    pub strategy: Strategy,
 }
 
 pub struct QueryResult {
@@ -55,7 +58,7 @@ pub struct QueryResult {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Strategy {
+pub enum Strategy {
     /// Hash joins on all cores. They are the fastest, but cannot spill.
     InMemory,
     /// Sort-merge joins, which spill.
@@ -79,13 +82,20 @@ impl Drop for RunningStatement {
     }
 }
 
-fn bind_statement(
-    catalog: &Catalog,
+/// Blocks its thread.
+async fn bind_statement(
+    catalog: &mut Catalog,
     statement: &Statement,
     format: ResultFormat,
 ) -> Result<(LogicalPlan, ResultColumns)> {
     let parameters = statement.decode_parameters()?.unwrap_or_default();
-    crate::sql::bind_statement(catalog, &statement.sql, Some(&parameters), format).map_err(|error| error.0)
+    loop {
+        let bound = crate::sql::bind_statement(catalog, &statement.sql, Some(&parameters), format);
+        if catalog.enum_labels.is_some() || !*catalog.needs_enum_labels.get_mut() {
+            return bound.map_err(|error| error.0);
+        }
+        catalog.enum_labels = Some(fetch_enum_labels(&catalog.snapshot, &catalog.database).await.map_err(wrap_error)?);
+    }
 }
 
 async fn join_thread<T>(thread: JoinHandle<Result<T>>) -> Result<T> {
@@ -123,11 +133,11 @@ impl Engine {
     }
 
     pub async fn describe_result(&self, scope: &QueryScope, statement: &Statement) -> Result<SchemaRef> {
-        let catalog = self.open_catalog(scope).await?;
+        let mut catalog = self.open_catalog(scope).await?;
         let statement = statement.clone();
         let format = scope.format;
         let describe = move || {
-            let error = match bind_statement(&catalog, &statement, format) {
+            let error = match Handle::current().block_on(bind_statement(&mut catalog, &statement, format)) {
                 Ok((_, columns)) => return Ok(columns.schema),
                 Err(error) => error,
             };
@@ -181,25 +191,30 @@ impl Engine {
         output: &mpsc::Sender<RecordBatch>,
     ) -> Result<()> {
         let _running = RunningStatement::count_start();
-        let catalog = self.open_catalog(scope).await?;
-        let (plan, columns) = bind_statement(&catalog, statement, scope.format)?;
+        let mut catalog = self.open_catalog(scope).await?;
+        let (plan, columns) = bind_statement(&mut catalog, statement, scope.format).await?;
         let start_statement = async |strategy| {
             let mut batches = start_plan(&plan, self.build_session_config(strategy), self.environment.clone()).await?;
             Ok::<_, DataFusionError>((batches.try_next().await?, batches))
         };
-        let (mut next_batch, mut batches) = match start_statement(Strategy::InMemory).await {
-            Err(error) if matches!(error.find_root(), DataFusionError::ResourcesExhausted(_)) => {
+        let (mut next_batch, mut batches) = match start_statement(scope.strategy).await {
+            Err(error)
+                if scope.strategy == Strategy::InMemory
+                    && matches!(error.find_root(), DataFusionError::ResourcesExhausted(_)) =>
+            {
                 metrics::counter!("waterline_query_spilling_retries_total").increment(1);
                 start_statement(Strategy::Spilling).await?
             }
             started => started?,
         };
-        // A failed send means that the client has gone, and this task is about to be aborted.
+        // A failed send means that the client has gone, and this future is about to be dropped.
         drop(header.send((catalog.get_lsn(), columns.schema.clone())));
         while let Some(batch) = next_batch {
-            output.send_timeout(columns.convert_batch(&batch)?, STALLED_CLIENT_TIMEOUT).await.map_err(|_| {
-                wrap_error(error!(LimitExceeded, "the client fetched no rows for {STALLED_CLIENT_TIMEOUT:?}"))
-            })?;
+            for slice in split_batch(&batch) {
+                output.send_timeout(columns.convert_batch(&slice)?, STALLED_CLIENT_TIMEOUT).await.map_err(|_| {
+                    wrap_error(error!(LimitExceeded, "the client fetched no rows for {STALLED_CLIENT_TIMEOUT:?}"))
+                })?;
+            }
             next_batch = batches.try_next().await?;
         }
         Ok(())
@@ -210,6 +225,8 @@ impl Engine {
             snapshot: Arc::new(self.snapshots.open_snapshot(scope.lsn).await.map_err(wrap_error)?),
             principal: scope.principal.clone(),
             database: scope.database.as_deref().unwrap_or(DEFAULT_DATABASE).to_owned(),
+            enum_labels: None,
+            needs_enum_labels: false.into(),
         })
     }
 

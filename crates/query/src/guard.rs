@@ -105,9 +105,19 @@ impl Slicer {
     }
 }
 
+/// Counts a string once for each row that refers to it.
+pub fn count_string_bytes(array: &ArrayRef) -> usize {
+    match array.data_type() {
+        DataType::Utf8View => array.as_string_view().total_buffer_bytes_used(),
+        DataType::BinaryView => array.as_binary_view().total_buffer_bytes_used(),
+        _ => 0,
+    }
+}
+
 fn compact_batch(batch: RecordBatch) -> Result<RecordBatch> {
     let compact_array = |array: &ArrayRef| -> ArrayRef {
         match array.data_type() {
+            _ if count_string_bytes(array) > array.get_buffer_memory_size() => array.clone(),
             DataType::Utf8View => Arc::new(array.as_string_view().gc()),
             DataType::BinaryView => Arc::new(array.as_binary_view().gc()),
             _ => array.clone(),

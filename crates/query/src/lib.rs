@@ -6,6 +6,7 @@ mod catalog;
 pub mod client;
 mod connection;
 mod engine;
+mod enums;
 mod guard;
 mod memory;
 mod optimizer;
@@ -39,6 +40,8 @@ pub const LSN_HEADER: &str = "at-lsn";
 pub const DATABASE_HEADER: &str = "database";
 /// `text` asks for strings in place of the Arrow types that cannot hold every value. The default is `arrow`.
 pub const FORMAT_HEADER: &str = "result-format";
+/// `merge` skips the attempt with hash joins. The default is `hash`.
+pub const JOIN_HEADER: &str = "join-method";
 
 /// The Flight action behind `waterline tier --evict`. Its bearer token is the cluster secret.
 const DROP_PAGES_ACTION: &str = "drop-cached-pages";

@@ -27,11 +27,11 @@ use tonic::{Request, Response, Status, Streaming};
 use waterline_protocol::analytics::Principal;
 use waterline_types::Lsn;
 
-use crate::engine::{Engine, QueryScope};
+use crate::engine::{Engine, QueryScope, Strategy};
 use crate::sql::results::ResultFormat;
 use crate::statement::Statement;
 use crate::status::convert_to_status;
-use crate::{DATABASE_HEADER, DROP_PAGES_ACTION, FORMAT_HEADER, LSN_HEADER};
+use crate::{DATABASE_HEADER, DROP_PAGES_ACTION, FORMAT_HEADER, JOIN_HEADER, LSN_HEADER};
 
 type Reply<T> = Result<Response<T>, Status>;
 type ReplyStream<T> = Pin<Box<dyn Stream<Item = Result<T, Status>> + Send>>;
@@ -68,6 +68,13 @@ impl QueryService {
         };
         Ok(QueryScope {
             principal,
+            strategy: match get_header(JOIN_HEADER).map(|name| name.decode_utf8_lossy()).as_deref() {
+                None | Some("hash") => Strategy::InMemory,
+                Some("merge") => Strategy::Spilling,
+                Some(other) => {
+                    return Err(Status::invalid_argument(format!("{JOIN_HEADER} {other:?} is neither hash nor merge")));
+                }
+            },
             format: match get_header(FORMAT_HEADER).map(|name| name.decode_utf8_lossy()).as_deref() {
                 None | Some("arrow") => ResultFormat::Arrow,
                 Some("text") => ResultFormat::Text,

@@ -17,6 +17,7 @@ use super::{Binder, Result};
 use crate::status::wrap_error;
 
 const MAX_WIDE_PRECISION: u8 = 76;
+const MAX_SLICE_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ResultFormat {
@@ -79,6 +80,15 @@ fn convert_array(array: &ArrayRef, sql_type: Type, target: &DataType) -> datafus
         _ => apply_function("$check_result"),
     };
     Ok(cast(&converted.map_err(wrap_error)?, target)?)
+}
+
+/// The rows of a batch may share one long string, which conversion copies for each of them.
+pub fn split_batch(batch: &RecordBatch) -> impl Iterator<Item = RecordBatch> {
+    let byte_count: usize = batch.columns().iter().map(crate::guard::count_string_bytes).sum();
+    let row_count = (batch.num_rows() * MAX_SLICE_BYTES / byte_count.max(1)).max(1);
+    (0..batch.num_rows())
+        .step_by(row_count)
+        .map(move |start| batch.slice(start, row_count.min(batch.num_rows() - start)))
 }
 
 impl ResultColumns {

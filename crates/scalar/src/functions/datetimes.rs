@@ -77,6 +77,11 @@ define_functions! {
     "timezone"(offset: Interval, local: Timestamp) -> TimestampTz = convert_to_zone(offset)?.convert_to_utc(local)?;
     "timezone"(offset: Interval, utc: TimestampTz) -> Timestamp = convert_to_zone(offset)?.convert_to_local(utc)?;
 
+    "$check_frame_key"(timestamp: Timestamp) -> Timestamp = if is_infinite(timestamp) {
+        bail!(Unsupported, "an infinite date or timestamp in a RANGE frame that excludes the current row")
+    } else {
+        timestamp
+    };
     "isfinite"(date: Date) -> Bool = !is_infinite_date(date);
     "isfinite"(timestamp: Timestamp) -> Bool = !is_infinite(timestamp);
     "isfinite"(timestamp: TimestampTz) -> Bool = !is_infinite(timestamp);

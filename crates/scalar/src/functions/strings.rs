@@ -60,6 +60,7 @@ define_functions! {
     "to_char"(value: Float8, template: NumberTemplate) -> Text = template.format_float(value, 15)?;
 
     "$collate_c"(text: Text) -> Text = text;
+    "$limit_size"(text: Text) -> Text = text;
     "like_escape"(pattern: Text, escape: Text) -> Text = replace_like_escape(pattern, escape)?;
     "$translate_like"(pattern: Text) -> Text = translate_like(pattern)?;
     "$translate_regex"(pattern: Text, flags: Text, needs_extent: Bool) -> Text =

@@ -109,7 +109,7 @@ impl Binder<'_> {
         ordering.extend(self.get_scope().ordering.clone());
         ordering.retain(|key| key.expr.any_column_refs());
         let arguments = vec![
-            cast(value.expression.clone(), DataType::LargeUtf8),
+            cast(call_exact("$limit_size", [value.clone()])?.expression, DataType::LargeUtf8),
             lit(ScalarValue::LargeUtf8(Some(separator.to_owned()))),
         ];
         let column = self.add_aggregate(string_agg::string_agg_udaf(), arguments, false, ordering);
@@ -213,6 +213,10 @@ impl Binder<'_> {
                 let number = self.cast_value(value, Type::Int4)?;
                 let extreme = self.build_aggregate(if name == "bool_or" { "max" } else { "min" }, number, window)?;
                 self.cast_value(extreme, Type::Bool)
+            }
+            ("min" | "max", Type::Enum(oid)) => {
+                let rank = self.build_aggregate(name, self.convert_label_to_rank(&value.expression, oid)?, window)?;
+                self.convert_rank_to_label(&rank.expression, oid)
             }
             ("min" | "max", _) if !matches!(sql_type, Type::Bool | Type::Uuid) => {
                 self.build_sort_key(&value)?;

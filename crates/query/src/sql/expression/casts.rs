@@ -125,7 +125,8 @@ impl Binder<'_> {
             (Unknown, Numeric(_)) => {
                 parse_numeric_constant(value.get_constant_text().expect("an unknown value is a literal"))?
             }
-            (Unknown, Citext | Enum(_)) | (Text, Varchar | Char | Citext) | (Oid, Int8) => value.relabel_as(target),
+            (Unknown, Enum(oid)) => self.parse_enum_label(value, oid)?,
+            (Text, Varchar | Char | Citext) | (Oid, Int8) => value.relabel_as(target),
             (Unknown | Varchar, _) | (Json, Jsonb) => value.relabel_as(Text),
             (Jsonb, Json) => value.relabel_as(Json),
             (Char, _) if !target.is_string() => value.relabel_as(Text),

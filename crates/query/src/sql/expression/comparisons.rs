@@ -88,7 +88,9 @@ impl Binder<'_> {
     }
 
     pub(in crate::sql) fn build_sort_key(&self, value: &Value) -> Result<Expr> {
-        if matches!(value.sql_type, Type::Jsonb | Type::Enum(_)) {
+        if let Type::Enum(oid) = value.sql_type {
+            return Ok(self.convert_label_to_rank(&value.expression, oid)?.expression);
+        } else if value.sql_type == Type::Jsonb {
             bail!(Unsupported, "ordering values of type {}", self.describe_type(value.sql_type));
         }
         self.collations.require_collation(value, Collation::ByteOrder)?;

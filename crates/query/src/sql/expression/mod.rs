@@ -6,6 +6,7 @@ mod comparisons;
 mod conditionals;
 mod constants;
 mod decimals;
+mod enums;
 mod functions;
 mod operators;
 mod subqueries;

@@ -17,7 +17,7 @@ use crate::sql::limits::check_count;
 use crate::sql::plan::create_column;
 use crate::sql::scope::Deferred;
 use crate::sql::syntax::{expect_node, get_child};
-use crate::sql::value::{Value, build_case, call_typed};
+use crate::sql::value::{Value, build_case, call_exact, call_typed};
 use crate::sql::{Binder, Result};
 
 /// The bits of `WindowDef::frame_options`. That of a frame's end is twice that of its start.
@@ -255,7 +255,7 @@ impl Binder<'_> {
                 bail!(Invalid, "RANGE with an offset requires exactly one ORDER BY column")
             };
             (window.ordering[0].expr, offsets) =
-                self.bind_range_offsets(get_child(&expect_node!(order, SortBy).node), &offset_nodes)?;
+                self.bind_range_offsets(get_child(&expect_node!(order, SortBy).node), &offset_nodes, options)?;
         }
         let [start, end] = [options, options >> 1].map(|bits| match bits {
             _ if bits & START_UNBOUNDED_PRECEDING != 0 => WindowFrameBound::Preceding(ScalarValue::UInt64(None)),
@@ -281,15 +281,22 @@ impl Binder<'_> {
     }
 
     /// Returns the sort key and the offsets as decimals of one type, in which no sum overflows.
-    fn bind_range_offsets(&mut self, key: &Node, offsets: &[&Node]) -> Result<(Expr, Vec<ScalarValue>)> {
+    fn bind_range_offsets(&mut self, key: &Node, offsets: &[&Node], options: i32) -> Result<(Expr, Vec<ScalarValue>)> {
         let key = self.bind_expression(key)?;
         let key_type = key.sql_type;
         let microseconds_type = Type::Decimal(Bounds::new(30, 0));
         let is_temporal = matches!(key_type, Type::Date | Type::Timestamp | Type::TimestampTz);
-        let mut values = vec![match is_temporal {
-            true => call_typed("$microseconds", [self.cast_value(key, Type::Timestamp)?], microseconds_type)?,
-            false => self.coerce_value(key, Type::NUMERIC)?,
-        }];
+        let key = if is_temporal {
+            let mut timestamp = self.cast_value(key, Type::Timestamp)?;
+            // An offset does not move an infinity, so in PostgreSQL even these frames contain the current row.
+            if options & (START_OFFSET_FOLLOWING | START_OFFSET_PRECEDING << 1) != 0 {
+                timestamp = call_exact("$check_frame_key", [timestamp])?;
+            }
+            call_typed("$microseconds", [timestamp], microseconds_type)?
+        } else {
+            self.coerce_value(key, Type::NUMERIC)?
+        };
+        let mut values = vec![key];
         for offset in offsets {
             let offset = self.bind_expression(offset)?;
             values.push(if is_temporal {

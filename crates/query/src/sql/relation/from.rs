@@ -114,7 +114,12 @@ impl Binder<'_> {
                     stored.name
                 );
             };
-            let value = Value::new(create_column(&stored.name), resolve_column_type(stored.column_type, sql_type));
+            let value_type = match resolve_column_type(stored.column_type, sql_type) {
+                // Only the labels of the statement's own database are known.
+                Type::Enum(oid) if descriptor.database != self.catalog.database => Type::Opaque(oid),
+                other => other,
+            };
+            let value = Value::new(create_column(&stored.name), value_type);
             self.type_names.insert(value.sql_type, sql_type.name.as_str().into());
             self.collations.register_stored_column(&value.expression, sql_type);
             let definition = match value.sql_type {
