@@ -162,7 +162,7 @@ def test_large_statements_are_answered_or_refused(cluster: Cluster) -> None:
         "SELECT count(*) FROM ids WHERE id = " + " OR id = ".join(numbers): 1,
         f"SELECT count(*) FROM ids WHERE id IN ({', '.join(numbers)})": 1,
         f"SELECT count(*) FROM (VALUES ({'), ('.join(numbers)}))": len(numbers),
-        "SELECT count(*) FROM ids WHERE id > " + " OR id > ".join(numbers[:2000]): 1,
+        "SELECT count(*) FROM ids WHERE -id < " + " OR -id < ".join(numbers[:2000]): 1,
         f"SELECT {' + '.join(['id'] * 190)} FROM ids": 190,
         f"SELECT count(*) FROM ({' UNION ALL '.join(['TABLE ids'] * 150)})": 150,
     }.items():
@@ -177,6 +177,7 @@ def test_large_statements_are_answered_or_refused(cluster: Cluster) -> None:
         "SELECT count(*) FROM ids WHERE id > " + " OR id > ".join(numbers): "terms",
         "SELECT count(*) FROM ids WHERE id > " + " AND id > ".join(numbers): "conditions",
         f"SELECT {'nullif(' * 100}id{', 1)' * 100} FROM ids": "terms",
+        f"SELECT * FROM {'(SELECT id + id AS id FROM ' * 60}ids{')' * 60} WHERE id > 0": "terms",
         f"WITH q0 AS (TABLE ids), {', '.join(doubling_queries)} TABLE q60": "operators",
         "SELECT count(*) FROM ids AS t" + ", ids AS t".join(numbers): "joins",
         f"SELECT count(*) FROM ids GROUP BY CUBE (id + {', id + '.join(numbers[:40])})": "grouping sets",

@@ -103,7 +103,7 @@ OTHER_TEMPLATES = {
         <text> !~* '(<regex>|<regex>)+'; starts_with(<text>, <text>)
         <ordered> <order> ANY (ARRAY[<ordered>, <ordered>]); <number> <order> ALL ('{1, 2,NULL}'); <text>::bool
         isfinite(<moment>); <ordered> BETWEEN SYMMETRIC <ordered> AND <ordered>; <jsonb> @> <jsonb>; <jsonb> <@ <jsonb>
-        <jsonb> ? 'a'; <jsonb>::bool; (<any>, <any>) IS <not> NULL; <any> <order> <any>; <icu> < <icu>; <enum> = 'absent'
+        <jsonb> ? 'a'; <jsonb>::bool; (<any>, <any>) IS <not> NULL; <any> <order> <any>; <icu> < <icu>; <enum> = 'x'
         <other> = <other>; <money> <order> <money>
     """,
     "int": """

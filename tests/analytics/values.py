@@ -1,6 +1,7 @@
 """The column types of the generated tables, and random values of each as input text."""
 
 import json
+import re
 import struct
 from collections.abc import Callable
 from dataclasses import dataclass

@@ -6,7 +6,8 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::Result;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SendableRecordBatchStream, SessionStateBuilder};
-use datafusion::logical_expr::{BinaryExpr, Case, Expr, LogicalPlan, Operator, binary_expr, lit};
+use datafusion::logical_expr::utils::split_binary_owned;
+use datafusion::logical_expr::{BinaryExpr, Case, Expr, LogicalPlan, Operator, lit};
 use datafusion::optimizer::*;
 use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::SessionConfig;
@@ -61,15 +62,16 @@ fn short_circuit_node(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>>
 /// DataFusion evaluates both sides of AND and OR for a whole batch, so `n <> 0 AND total / n > 1` would fail. This
 /// rewrite keeps whether `condition` is true, and runs last because it hides the conjuncts from the optimizer.
 fn short_circuit_condition(condition: &mut Expr) {
-    let Expr::BinaryExpr(BinaryExpr { left, op: operator @ (Operator::And | Operator::Or), right }) = condition else {
+    let Expr::BinaryExpr(BinaryExpr { op: operator @ (Operator::And | Operator::Or), .. }) = *condition else { return };
+    if !is_fallible(condition) {
         return;
+    }
+    let mut operands = split_binary_owned(std::mem::take(condition), operator);
+    operands.iter_mut().for_each(short_circuit_condition);
+    let last = operands.pop().map(Box::new);
+    let build_branch = |operand: Expr| match operator {
+        Operator::And => (operand.is_not_true().into(), lit(false).into()),
+        _ => (operand.into(), lit(true).into()),
     };
-    short_circuit_condition(left);
-    short_circuit_condition(right);
-    let [left, right] = [left, right].map(std::mem::take);
-    *condition = match *operator {
-        operator if !is_fallible(&right) => binary_expr(*left, operator, *right),
-        Operator::And => Expr::Case(Case::new(None, vec![(left, right)], Some(lit(false).into()))),
-        _ => Expr::Case(Case::new(None, vec![(left, lit(true).into())], Some(right))),
-    };
+    *condition = Expr::Case(Case::new(None, operands.into_iter().map(build_branch).collect(), last));
 }

@@ -1,6 +1,9 @@
 //! The limits that bound the time and stack that planning takes.
 
+use std::collections::HashMap;
+
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::expr::{Alias, InList};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use waterline_scalar::bail;
 
@@ -76,6 +79,47 @@ pub fn check_plan_size(plan: &LogicalPlan) -> Result<()> {
         nodes.extend(node.inputs());
     }
     Ok(())
+}
+
+/// Pushing a filter through a projection replaces its columns by their definitions, which can double it each time.
+pub fn check_inlined_size(plan: &LogicalPlan) -> Result<()> {
+    /// The number of terms and the depth, by column name.
+    type Sizes = HashMap<String, (usize, usize)>;
+
+    fn measure_expression(expression: &Expr, sizes: &Sizes) -> (usize, usize) {
+        let mut size = (1, 1);
+        match expression {
+            Expr::Column(column) => return sizes.get(&column.name).copied().unwrap_or(size),
+            Expr::Alias(Alias { expr, .. }) | Expr::InList(InList { expr, .. }) => {
+                return measure_expression(expr, sizes);
+            }
+            _ => {}
+        }
+        let add_child = |child: &Expr| {
+            let (term_count, depth) = measure_expression(child, sizes);
+            size = (size.0 + term_count, size.1.max(depth + 1));
+            Ok(TreeNodeRecursion::Continue)
+        };
+        expression.apply_children(add_child).expect("the visitor does not fail");
+        size
+    }
+
+    fn check_node(node: &LogicalPlan, sizes: &mut Sizes) -> Result<()> {
+        node.inputs().into_iter().try_for_each(|input| check_node(input, sizes))?;
+        for expression in node.expressions() {
+            let size = measure_expression(&expression, sizes);
+            check_count(size.0, MAX_TERM_COUNT, "terms in an expression and the columns that it reads")?;
+            check_count(size.1, 5 * MAX_DEPTH, "levels in an expression and the columns that it reads")?;
+            if let (LogicalPlan::Projection(_), Expr::Alias(alias)) = (node, expression) {
+                // The operands of a union define the same columns.
+                let known = sizes.entry(alias.name).or_default();
+                *known = size.max(*known);
+            }
+        }
+        Ok(())
+    }
+
+    check_node(plan, &mut Sizes::new())
 }
 
 impl Binder<'_> {

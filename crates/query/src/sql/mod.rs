@@ -68,7 +68,7 @@ struct Binder<'a> {
     budget: Budget,
 }
 
-/// Takes at most a few seconds and `crate::THREAD_STACK_BYTES` of stack.
+/// Needs `crate::THREAD_STACK_BYTES` of stack.
 pub fn bind_statement(
     catalog: &Catalog,
     sql: &str,

@@ -10,7 +10,7 @@ use datafusion::logical_expr::LogicalPlan;
 use pg_query::Node;
 use waterline_scalar::{Call, MAX_DECIMAL_PRECISION, Type, convert_to_wide_decimals, find_function};
 
-use super::limits::check_plan_size;
+use super::limits::{check_inlined_size, check_plan_size};
 use super::plan::{project_plan, sort_plan};
 use super::syntax::expect_node;
 use super::{Binder, Result};
@@ -122,6 +122,7 @@ impl Binder<'_> {
         let plan = project_plan(sort_plan(relation.plan, relation.ordering), expressions)?;
         let plan = std::mem::take(&mut self.shared_plans).add_to_plan(plan)?;
         check_plan_size(&plan)?;
+        check_inlined_size(&plan)?;
         let columns = relation.columns.into_iter().map(|column| (column.name, column.value.sql_type));
         Ok((plan, ResultColumns::new(columns.collect(), format)))
     }

@@ -50,6 +50,13 @@ impl Aggregation {
         if self.is_empty() {
             return Ok(build_single_row());
         }
+        let mut orderings = self.calls.iter().filter_map(|call| match &call.1 {
+            Expr::AggregateFunction(call) if !call.params.order_by.is_empty() => Some(&call.params.order_by),
+            _ => None,
+        });
+        if orderings.next().is_some_and(|first| orderings.any(|other| other != first)) {
+            bail!(Unsupported, "calls of string_agg with different orders in one SELECT");
+        }
         let input = append_columns(input, self.keys.iter().map(|(column, key)| define_column(column, key.clone())))?;
         let has_keys = !self.keys.is_empty();
         let keys = self.keys.into_iter().map(|key| key.0).collect();
