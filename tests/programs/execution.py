@@ -22,8 +22,9 @@ class Action(Enum):
     RUN = auto()
     # Raises 40001 in a request whose client got 40P01 or a permitted 40001.
     FAIL = auto()
-    # An INSERT finds its duplicate without waiting for a transaction that updates that row's other columns.
-    REPORT_DUPLICATE = auto()
+    # An INSERT finds its duplicate without waiting for a transaction that updates that row's other columns. Or NOWAIT
+    # or SKIP LOCKED meets a lock that a concurrent request took ahead of its order.
+    REPORT_CONFLICT = auto()
     # Rolls back a transaction that a node fault ended, and skips its remaining requests.
     ABORT = auto()
 
@@ -163,6 +164,13 @@ class Execution:
                 return count if is_aborted else 0
         return 0
 
+    def has_concurrent_request(self, index: int) -> bool:
+        operation = self.queues[index][0].operation
+        others = (
+            reply.operation for replies in self.expected[:index] + self.expected[index + 1 :] for reply in replies
+        )
+        return any(other.start_time < operation.end_time and operation.start_time < other.end_time for other in others)
+
     def list_transitions(self) -> list[Transition]:
         """Returns the possible transitions, with those of the earliest reply first."""
         end_times = sorted((queue[0].operation.end_time, index) for index, queue in enumerate(self.queues) if queue)
@@ -182,7 +190,10 @@ class Execution:
             is_at_insert = backend.status == Status.AT_BREAKPOINT and backend.breakpoint_kind == "insert"
             has_other_writer = any(other.has_written for other in self.replay.backends if other is not backend)
             if is_at_insert and has_other_writer and self.replay.has_duplicate(backend):
-                transitions.append((index, Action.REPORT_DUPLICATE))
+                transitions.append((index, Action.REPORT_CONFLICT))
+            is_at_lock = backend.status == Status.AT_BREAKPOINT and backend.breakpoint_kind == "lock"
+            if is_at_lock and self.has_concurrent_request(index):
+                transitions.append((index, Action.REPORT_CONFLICT))
         return transitions + [(index, Action.ABORT) for _, index in end_times if self.count_aborted_requests(index)]
 
     def apply_transition(self, transition: Transition) -> bool:
@@ -200,7 +211,7 @@ class Execution:
             request = expected.create_failing_request() if action == Action.FAIL else expected.operation.request
             self.replay.start_request(backend, request)
         else:
-            flags = {Action.FAIL: Flag.RAISE_SERIALIZATION_FAILURE, Action.REPORT_DUPLICATE: Flag.REPORT_DUPLICATE}
+            flags = {Action.FAIL: Flag.RAISE_SERIALIZATION_FAILURE, Action.REPORT_CONFLICT: Flag.REPORT_CONFLICT}
             self.replay.resume_backend(backend, flags.get(action))
         if any(backend.has_repeated_key for backend in self.replay.backends):
             # Waterline shows only the transaction's own row, so the rest of the history cannot be compared.

@@ -217,8 +217,12 @@ def generate_program(
         chooser.disable_flags("repeatable read")
     if shape == "short transactions":
         chooser.disable_flags("transaction block", "batch")
-    if chooser.random() < (0.6 if shape == "short transactions" else 0.3):
+    if chooser.random() < (0.6 if shape == "short transactions" or fault == Fault("stall") else 0.3):
         chooser.disable_flags(*SLOW_PATH_FLAGS)
+    if shape == "open transaction" and chooser.random() < 0.5:
+        # The other sessions then show whether they see the commit that they waited for.
+        chooser.enable_flags("call", "checksum last", "new row")
+        chooser.disable_flags("read only", "rollback", "savepoint")
     # DDL and a restarted node take longer to reply.
     timeout_factors = (1, 20, 20) if has_ddl or has_node_fault else (0, 0, 1) if shape == "short transactions" else (1,)
     grammar = ProgramGrammar(chooser, name_prefix, chooser.choice(timeout_factors))

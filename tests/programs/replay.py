@@ -28,7 +28,7 @@ class Flag(IntEnum):
     """The advisory locks that replay.sql tests."""
 
     RAISE_SERIALIZATION_FAILURE = 2
-    REPORT_DUPLICATE = 3
+    REPORT_CONFLICT = 3
     BREAK_AT_ROWS = 4
 
 

@@ -27,17 +27,29 @@ BEGIN
     RETURN NOT replay.has_flag(4) OR replay.wait_for_controller('row ' || content);
 END $$;
 
+CREATE FUNCTION replay.apply_conflict(skips_row bool, error_code text) RETURNS bool LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT replay.has_flag(3) THEN
+        RETURN true;
+    ELSIF skips_row THEN
+        RETURN false;
+    END IF;
+    RAISE USING ERRCODE = error_code;
+END $$;
+
 -- Returns whether to insert the row.
 CREATE FUNCTION replay.break_at_insert(table_name text, id int, link int, skips_duplicate bool) RETURNS bool
 LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM replay.wait_for_controller(format('insert %s %s %s', table_name, id, link));
-    IF NOT replay.has_flag(3) THEN
-        RETURN true;
-    ELSIF skips_duplicate THEN
-        RETURN false;
-    END IF;
-    RAISE unique_violation;
+    RETURN replay.apply_conflict(skips_duplicate, 'unique_violation');
+END $$;
+
+-- Returns whether to lock the row, for a statement that does not wait.
+CREATE FUNCTION replay.break_at_lock(skips_locked bool, content text) RETURNS bool LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM replay.wait_for_controller('lock ' || content);
+    RETURN replay.apply_conflict(skips_locked, 'lock_not_available');
 END $$;
 
 -- The advisory lock tells the controller that an open transaction has removed one of the row's keys.

@@ -41,6 +41,9 @@ class Chooser(random.Random):
         (weight,) = self.weights.setdefault(name, [self.random()])
         return weight < program_fraction and self.random() < probability
 
+    def enable_flags(self, *names: str) -> None:
+        self.weights.update({name: [0.0] for name in names})
+
     def disable_flags(self, *names: str) -> None:
         self.weights.update({name: [1.0] for name in names})
 
@@ -128,6 +131,7 @@ class StatementGrammar:
         mode = self.chooser.choose_option("row lock mode", ROW_LOCK_MODES)
         if self.chooser.choose_flag("no wait", NO_WAIT_PROGRAM_FRACTION):
             mode += self.chooser.choose_option("wait policy", (" NOWAIT", " SKIP LOCKED"))
+            where_clause = where_clause.replace("break_at_row(", f"break_at_lock({'SKIP' in mode}, ")
         source = f"{self.choose_table('lock')} t {where_clause}" + ("" if is_single_row else f" ORDER BY t.id{limit}")
         return Query(f"SELECT ({self.generate_column()})::int AS value FROM {source} FOR {mode}", "", is_single_row)
 

@@ -21,7 +21,7 @@ FAST_PATHS_SQL = (
     "SELECT name FROM pg_settings WHERE name LIKE 'waterline.enable%' AND context IN ('user', 'superuser') ORDER BY 1"
 )
 # Requests that are sent during a stall arrive together, in any order. It is too short for a failover.
-STALL_SECONDS = 0.1
+STALL_SECONDS = 0.2
 
 
 class Target:
