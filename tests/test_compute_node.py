@@ -98,3 +98,17 @@ def test_abandoned_gateway_connections_do_not_delay_the_next(start_cluster) -> N
     cluster.resume_node("compute-0")
     with cluster.connect_postgres(options="-c statement_timeout=60s") as session:
         assert session.execute("SELECT count(*) FROM items").fetchall() == [(0,)]
+
+
+def test_outdated_password_is_not_printed(start_cluster) -> None:
+    cluster: Cluster = start_cluster(computes=1)
+    password = cluster.get_config()["credentials"]["postgres_password"]
+    assert password in cluster.run_command("status")
+    cluster.query("ALTER ROLE postgres PASSWORD 'other'")
+    for output in (
+        cluster.run_local("start"),
+        cluster.run_command("status"),
+        cluster.run_command("connect", "postgres"),
+    ):
+        assert password not in output
+        assert "postgres_password is out of date" in output

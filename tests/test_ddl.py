@@ -1,5 +1,6 @@
 """DDL on one compute node takes effect on all, in one commit with its data."""
 
+import json
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -394,7 +395,7 @@ def test_maintenance_runs_index_functions_as_the_owner(first):
 @pytest.mark.parametrize("definition", ["USING gin (words)", "(words)"])
 def test_refused_concurrent_index_leaves_nothing(first, definition):
     first.execute("DROP TABLE IF EXISTS documents; CREATE TABLE documents (words tsvector)")
-    with pytest.raises(errors.FeatureNotSupported):
+    with pytest.raises(errors.FeatureNotSupported, match='index "documents_words_idx" of table "documents"'):
         first.execute(f"CREATE INDEX CONCURRENTLY ON documents {definition}")
     assert fetch_rows(first, "SELECT 1 FROM pg_indexes WHERE tablename = 'documents'") == []
     assert fetch_rows(first, "TABLE documents") == []
@@ -449,3 +450,26 @@ def test_concurrent_index_build_blocks_nobody_behind_a_long_writer(shared_cluste
         second.execute("COMMIT")
         build.result()
     assert fetch_rows(first, "SELECT count(*) FROM clicks WHERE page = 1") == [(1,)]
+
+
+def test_sizes_are_those_of_the_column_files(shared_cluster, first):
+    first.execute("""CREATE TABLE sized (id int PRIMARY KEY, digest text UNIQUE);
+        CREATE TABLE sized_parent (LIKE sized) PARTITION BY RANGE (id);
+        ALTER TABLE sized_parent ATTACH PARTITION sized DEFAULT;
+        INSERT INTO sized SELECT id, md5(id::text) FROM generate_series(1, 5000) AS id""")
+    shared_cluster.tier()
+    table_bytes, index_bytes = (
+        sum(
+            file["size_bytes"]
+            for file in json.loads(shared_cluster.run_command("files", "--json", "--table", name))["files"]
+        )
+        for name in ("sized_parent", "sized_digest_key")
+    )
+    assert min(table_bytes, index_bytes) > 5000 * 10
+    query = """SELECT pg_relation_size('sized'), pg_table_size('sized'), pg_indexes_size('sized'),
+        pg_total_relation_size('sized'), pg_relation_size('sized', 'fsm'), pg_table_size(99999999),
+        pg_database_size('postgres') >= pg_total_relation_size('sized')
+            + (SELECT sum((pg_stat_file('base/5/' || name, true)).size) FROM pg_ls_dir('base/5') AS name)"""
+    assert fetch_rows(first, query) == [
+        (table_bytes, table_bytes, index_bytes, table_bytes + index_bytes, 0, None, True)
+    ]

@@ -150,3 +150,13 @@ def test_concurrent_detach_waits_for_a_statement_on_another_node(shared_cluster:
             "2",
             "INSERT 0 2",
         ]
+
+
+def test_row_type_in_a_temporary_table_of_another_node_keeps_its_types(shared_cluster: Cluster):
+    with open_sessions(shared_cluster, 0, 1) as (first, second):
+        first.run_checked(ADDRESS)
+        second.run_checked("CREATE TEMPORARY TABLE destinations AS SELECT ('Main', 1000000)::address")
+        assert first.run("ALTER TYPE address ALTER ATTRIBUTE zip TYPE text") == "55006"
+        assert second.run("TABLE destinations") == "(Main,1000000)"
+        second.run_checked("DROP TABLE destinations")
+        first.run_checked("ALTER TYPE address ALTER ATTRIBUTE zip TYPE text")

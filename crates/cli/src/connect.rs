@@ -8,7 +8,7 @@ use waterline_protocol::config::{AccessKey, split_address};
 use waterline_protocol::{ClusterConfig, Role};
 
 use crate::deploy::certificates::find_client_authorities;
-use crate::status::{collect_status, list_endpoints};
+use crate::status::{CHANGED_PASSWORD_MESSAGE, collect_status, is_password_rejected, list_endpoints};
 use crate::target::Target;
 
 #[derive(Args)]
@@ -111,12 +111,15 @@ impl Connection<'_> {
         let addresses = config.iter_nodes(Role::Compute).filter_map(|node| split_address(&node.address));
         let (hosts, ports): (Vec<_>, Vec<_>) = addresses.map(|(host, port)| (host, port.to_string())).unzip();
         let tls = self.format_tls_option(|path| format!("sslmode=verify-full\nsslrootcert={path}\n"));
+        let password = match is_password_rejected(config) {
+            true => format!("# {CHANGED_PASSWORD_MESSAGE}"),
+            false => format!("password={}", config.credentials.postgres_password.0),
+        };
         format!(
-            "[waterline]\nhost={}\nport={}\ndbname={}\nuser=postgres\npassword={}\nconnect_timeout=10\n{tls}",
+            "[waterline]\nhost={}\nport={}\ndbname={}\nuser=postgres\n{password}\nconnect_timeout=10\n{tls}",
             hosts.join(","),
             ports.join(","),
             self.database,
-            config.credentials.postgres_password.0
         )
     }
 

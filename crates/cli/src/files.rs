@@ -19,7 +19,7 @@ pub struct FilesArguments {
     target: Target,
     #[command(flatten)]
     position: Position,
-    /// List only this table or index: NAME, SCHEMA.NAME or DATABASE.SCHEMA.NAME
+    /// List only this index, or this table and its partitions: NAME, SCHEMA.NAME or DATABASE.SCHEMA.NAME
     #[arg(long, value_name = "NAME")]
     table: Option<String>,
     #[arg(long)]
@@ -64,7 +64,11 @@ pub async fn print_files(arguments: &FilesArguments) -> Result<()> {
     let (lsn, manifest) = arguments.position.load_manifest(&store).await?;
     let mut descriptors = manifest.get_descriptors_at(lsn);
     if let Some(name) = &arguments.table {
-        descriptors.retain(|_, descriptor| has_table_name(descriptor, name));
+        let all_tables = descriptors.clone();
+        descriptors.retain(|id, _| {
+            std::iter::successors(all_tables.get(id), |table| all_tables.get(&table.parent?))
+                .any(|table| has_table_name(table, name))
+        });
         ensure!(!descriptors.is_empty(), "no table is named {name:?} at LSN {lsn}");
     }
     let tables = descriptors.values().filter_map(|descriptor| Some((descriptor, manifest.tables.get(&descriptor.id)?)));

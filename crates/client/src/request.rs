@@ -1,6 +1,7 @@
 //! The requests that a [`Transaction`](crate::Transaction) makes. Each is one blocking wait for its caller, however
 //! many servers it involves.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -80,6 +81,7 @@ pub enum Request {
     /// Appends a record that is not part of the transaction.
     Submit(Box<Record>),
     GetControlState,
+    GetTableSizes,
     SampleKeys {
         table: TableId,
         lsn: Lsn,
@@ -113,6 +115,7 @@ pub enum Reply {
     Receipt(Receipt),
     ControlState(Box<ControlState>),
     KeySample(KeySample),
+    TableSizes(TableSizes),
     LockProof(LockProof),
     RowTrace {
         was_absent: bool,
@@ -268,3 +271,10 @@ macro_rules! expect_reply {
     };
 }
 pub(crate) use expect_reply;
+
+/// The bytes of the column files that hold current rows.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct TableSizes {
+    pub by_table: BTreeMap<TableId, u64>,
+    pub by_database: BTreeMap<String, u64>,
+}

@@ -149,7 +149,7 @@ async fn start_cluster(cluster: &LocalCluster, topology: &TopologyOptions, wait:
         cluster.stop_nodes(&config.nodes).await?;
     }
     result?;
-    println!("{}", format_endpoints(&list_endpoints(&config, |_| true)));
+    println!("{}", format_endpoints(&config, &list_endpoints(&config, |_| true)));
     Ok(())
 }
 

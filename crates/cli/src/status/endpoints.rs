@@ -1,11 +1,16 @@
 //! Connection settings for clients.
 
+use std::process::Command;
+
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
+use waterline_compute::Installation;
 use waterline_protocol::analytics::DEFAULT_DATABASE;
 use waterline_protocol::{ClusterConfig, NodeConfig, Role};
 
 const PATH_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
+pub const CHANGED_PASSWORD_MESSAGE: &str =
+    "postgres_password is out of date: use the password that the role postgres had at its last ALTER ROLE";
 
 /// How clients connect.
 #[derive(Serialize)]
@@ -25,26 +30,30 @@ pub struct IcebergEndpoint {
     token: Option<String>,
 }
 
+fn format_postgres_url(config: &ClusterConfig, node: &NodeConfig, password: Option<&str>) -> String {
+    let password = password.map_or(String::new(), |text| format!(":{}", utf8_percent_encode(text, NON_ALPHANUMERIC)));
+    let tls_parameters = config.tls.as_ref().map_or(String::new(), |tls| {
+        let path = tls.ca_certificate.to_string_lossy();
+        format!("?sslmode=verify-full&sslrootcert={}", utf8_percent_encode(&path, PATH_ESCAPES))
+    });
+    format!("postgresql://postgres{password}@{}/{DEFAULT_DATABASE}{tls_parameters}", node.address)
+}
+
 /// Where one node of several is named, it is the first for which `is_running` holds.
 ///
 /// Credentials are included only without TLS, which is a trial on loopback. A deployment's status gets pasted and logged.
 pub fn list_endpoints(config: &ClusterConfig, is_running: impl Fn(&str) -> bool) -> Endpoints {
     let credentials = config.tls.is_none().then_some(&config.credentials);
-    let password = credentials.map_or(String::new(), |credentials| {
-        format!(":{}", utf8_percent_encode(&credentials.postgres_password.0, NON_ALPHANUMERIC))
-    });
     let (http_scheme, flight_scheme) =
         (config.get_http_scheme(), if config.tls.is_some() { "grpc+tls" } else { "grpc" });
-    let tls_parameters = config.tls.as_ref().map_or(String::new(), |tls| {
-        let path = tls.ca_certificate.to_string_lossy();
-        format!("?sslmode=verify-full&sslrootcert={}", utf8_percent_encode(&path, PATH_ESCAPES))
-    });
     let find_node = |role| config.iter_nodes(role).min_by_key(|node| !is_running(&node.name));
     let format_flight_sql_uri = |node: &NodeConfig| format!("{flight_scheme}://{}", node.address);
     Endpoints {
         postgres_urls: config
             .iter_nodes(Role::Compute)
-            .map(|node| format!("postgresql://postgres{password}@{}/{DEFAULT_DATABASE}{tls_parameters}", node.address))
+            .map(|node| {
+                format_postgres_url(config, node, credentials.map(|credentials| &*credentials.postgres_password.0))
+            })
             .collect(),
         flight_sql_uris: config.iter_nodes(Role::Query).map(format_flight_sql_uri).collect(),
         preferred_flight_sql_uri: find_node(Role::Query).map(format_flight_sql_uri),
@@ -59,8 +68,25 @@ pub fn list_endpoints(config: &ClusterConfig, is_running: impl Fn(&str) -> bool)
     }
 }
 
-pub fn format_endpoints(endpoints: &Endpoints) -> String {
-    let mut lines: Vec<_> = endpoints.postgres_urls.iter().map(|url| format!("PostgreSQL   {url}")).collect();
+/// Returns whether the first compute node rejects `postgres_password`. A role that `ALTER ROLE` has changed is part of
+/// the data, and so keeps its password in a restored cluster.
+pub fn is_password_rejected(config: &ClusterConfig) -> bool {
+    let (Ok(installation), Some(node)) = (Installation::find(), config.iter_nodes(Role::Compute).next()) else {
+        return false;
+    };
+    let mut psql = Command::new(installation.get_program("psql"));
+    psql.args(["--no-psqlrc", "--no-password", "--command=", &format_postgres_url(config, node, None)]).env_clear();
+    psql.env("PGPASSWORD", &config.credentials.postgres_password.0).env("PGCONNECT_TIMEOUT", "2");
+    psql.output().is_ok_and(|output| String::from_utf8_lossy(&output.stderr).contains("password authentication failed"))
+}
+
+pub fn format_endpoints(config: &ClusterConfig, endpoints: &Endpoints) -> String {
+    let mut postgres_lines = endpoints.postgres_urls.clone();
+    if config.tls.is_none() && is_password_rejected(config) {
+        let urls = config.iter_nodes(Role::Compute).map(|node| format_postgres_url(config, node, None));
+        postgres_lines = urls.chain([CHANGED_PASSWORD_MESSAGE.to_owned()]).collect();
+    }
+    let mut lines: Vec<_> = postgres_lines.iter().map(|line| format!("PostgreSQL   {line}")).collect();
     lines.extend(endpoints.flight_sql_uris.iter().map(|uri| format!("Flight SQL   {uri}")));
     if let Some(iceberg) = &endpoints.iceberg {
         let token = iceberg.token.as_ref().map_or(String::new(), |token| format!(", token {token}"));

@@ -19,7 +19,9 @@ use waterline_protocol::{ClusterConfig, NodeConfig, Role};
 use waterline_types::{Lsn, NodeName};
 
 pub use self::client::{NodeReport, StatusClient};
-pub use self::endpoints::{Endpoints, format_endpoints, list_endpoints};
+pub use self::endpoints::{
+    CHANGED_PASSWORD_MESSAGE, Endpoints, format_endpoints, is_password_rejected, list_endpoints,
+};
 use crate::local::LocalCluster;
 use crate::target::Target;
 
@@ -126,7 +128,7 @@ pub async fn print_status(arguments: &StatusArguments) -> Result<()> {
     if arguments.json {
         println!("{}", serde_json::to_string_pretty(&JsonOutput { status, endpoints })?);
     } else {
-        println!("{}\n{}", text::format_status(&status), format_endpoints(&endpoints));
+        println!("{}\n{}", text::format_status(&status), format_endpoints(&config, &endpoints));
     }
     ensure!(is_healthy || arguments.wait_seconds.is_none(), "the cluster is not healthy after {timeout:?}");
     Ok(())

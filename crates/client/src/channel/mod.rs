@@ -185,6 +185,7 @@ impl Storage for Channel {
             }
             Request::Rollback => Box::pin(self.rollback()).await,
             Request::Submit(record) => Box::pin(submit_record(&self.client, *record)).await,
+            Request::GetTableSizes => Box::pin(self.client.fetch_table_sizes()).await.map(Reply::TableSizes),
             Request::SampleKeys { table, lsn, key_count } => {
                 Box::pin(self.client.sample_keys(table, lsn, key_count)).await.map(Reply::KeySample)
             }

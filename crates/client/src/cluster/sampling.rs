@@ -1,4 +1,4 @@
-//! Chooses where to sample a table that is too large to scan for statistics.
+//! Statistics from the manifest: the sizes of tables, and where to sample one that is too large to scan.
 
 use bytes::Bytes;
 use rand::Rng;
@@ -6,7 +6,7 @@ use rand::seq::IndexedRandom;
 use waterline_types::{Lsn, Result, TableId};
 
 use super::Client;
-use crate::request::KeySample;
+use crate::request::{KeySample, TableSizes};
 
 /// Returns a byte string that is uniformly distributed between two keys, judged by the first bytes where they differ.
 fn interpolate_keys(low: &[u8], high: &[u8], random: &mut impl Rng) -> Bytes {
@@ -18,6 +18,17 @@ fn interpolate_keys(low: &[u8], high: &[u8], random: &mut impl Rng) -> Bytes {
 }
 
 impl Client {
+    pub(crate) async fn fetch_table_sizes(&self) -> Result<TableSizes> {
+        let view = self.open_view(self.fetch_read_position().await?.lsn).await?;
+        let mut sizes = TableSizes::default();
+        for table in view.get_manifest().control.tables.values() {
+            let byte_count = view.get_table_files(table.id).map_or(0, |files| files.get_data_bytes());
+            sizes.by_table.insert(table.id, byte_count);
+            *sizes.by_database.entry(table.database.clone()).or_default() += byte_count;
+        }
+        Ok(sizes)
+    }
+
     pub(crate) async fn sample_keys(&self, table: TableId, lsn: Lsn, key_count: u32) -> Result<KeySample> {
         let view = self.open_view(lsn).await?;
         let Some(table_files) = view.get_table_files(table) else { return Ok(KeySample::default()) };

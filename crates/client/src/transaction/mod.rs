@@ -34,7 +34,7 @@ use self::mode::{Access, Mode};
 pub use self::prefetch::PrefetchedRange;
 use self::read_set::ReadTracker;
 pub use self::scan::{Scan, ScanOptions};
-use crate::request::{CursorId, KeySample, Reply, Request, SharedScanId, expect_reply};
+use crate::request::{CursorId, KeySample, Reply, Request, SharedScanId, TableSizes, expect_reply};
 use crate::write_set::{OwnWrite, WriteSet};
 use crate::{CommandId, Origin, Row, Storage};
 
@@ -185,6 +185,11 @@ impl<S: Storage> Transaction<S> {
     pub async fn fetch_control_state(&mut self) -> Result<ControlState> {
         let reply = self.execute_request(Access::Independent, |_| Request::GetControlState).await?;
         expect_reply!(reply, Reply::ControlState(state) => Ok(*state))
+    }
+
+    pub async fn fetch_table_sizes(&mut self) -> Result<TableSizes> {
+        let reply = self.execute_request(Access::Pessimistic, |_| Request::GetTableSizes).await?;
+        expect_reply!(reply, Reply::TableSizes(sizes) => Ok(sizes))
     }
 
     pub async fn sample_keys(&mut self, table: TableId, lsn: Lsn, key_count: u32) -> Result<KeySample> {

@@ -1,7 +1,8 @@
 //! The SQL functions in the `waterline` schema, and replacements of built-in ones.
 
 pub mod exported_snapshot;
-pub mod transaction_ids;
+mod sizes;
+mod transaction_ids;
 
 use pgrx::pg_sys::{Datum, FunctionCallInfo};
 
@@ -28,5 +29,6 @@ export_function!(waterline_serve_peer, pg_finfo_waterline_serve_peer, ddl::serve
 
 pub fn install_hooks() {
     exported_snapshot::install_hooks();
+    sizes::install_hooks();
     transaction_ids::install_hooks();
 }

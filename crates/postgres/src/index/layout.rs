@@ -63,6 +63,11 @@ pub struct IndexEntry {
     pub row: Vec<u8>,
 }
 
+unsafe fn describe_index(index: Relation) -> String {
+    let table = relation::open_relation((*(*index).rd_index).indrelid);
+    format!("index \"{}\" of table \"{}\"", ffi::get_relation_name(index).to_string_lossy(), table.name())
+}
+
 unsafe fn describe_column(index: Relation, column_index: usize) -> KeyColumn {
     let comparison_function = pg_sys::index_getprocid(index, column_index as i16 + 1, COMPARISON_SUPPORT_NUMBER);
     let type_oid = ffi::get_attributes((*index).rd_att)[column_index].atttypid;
@@ -70,7 +75,7 @@ unsafe fn describe_column(index: Relation, column_index: usize) -> KeyColumn {
     let codec = codec.unwrap_or_else(|| {
         let type_name = std::ffi::CStr::from_ptr(pg_sys::format_type_be(type_oid)).to_string_lossy();
         raise_unsupported(
-            format_args!("an index on type {type_name} with this operator class and collation"),
+            format_args!("{} on type {type_name} with this operator class and collation", describe_index(index)),
             "Index an expression of a built-in type, such as lower(column::text).",
         )
     });
@@ -90,10 +95,16 @@ unsafe fn describe_column(index: Relation, column_index: usize) -> KeyColumn {
 pub unsafe fn describe_columns(index: Relation) -> Vec<KeyColumn> {
     let (definition, method) = (&*(*index).rd_index, (*(*index).rd_rel).relam);
     if definition.indisexclusion {
-        raise_unsupported("an exclusion constraint", "Use a unique constraint.");
+        raise_unsupported(
+            format_args!("the exclusion constraint with {}", describe_index(index)),
+            "Use a unique constraint.",
+        );
     } else if method != pg_sys::BTREE_AM_OID {
         let method = std::ffi::CStr::from_ptr(pg_sys::get_am_name(method)).to_string_lossy();
-        raise_unsupported(format_args!("an index of type {method}"), "Use a btree index.");
+        raise_unsupported(
+            format_args!("{} with the access method {method}", describe_index(index)),
+            "Use a btree index.",
+        );
     }
     (0..definition.indnkeyatts as usize).map(|column| describe_column(index, column)).collect()
 }

@@ -17,6 +17,7 @@ use crate::ddl::catalog::{self, Catalog, FIRST_USER_OID, OpenRelation, RowChange
 use crate::ddl::locks::APPLY_LOCK;
 use crate::ddl::shared::get_state;
 use crate::ddl::statements::databases;
+use crate::ddl::statements::type_changes::check_temporary_values;
 use crate::ddl::statistics;
 use crate::ffi::with_temporary_context;
 
@@ -79,6 +80,7 @@ unsafe fn apply_to_catalog(changes: &[RowChange], new_sequences: &mut Vec<Oid>) 
                 keep_local_columns(get_form(old_tuple), get_form(tuple));
             }
             (catalog::CLASS, Some(&old_tuple)) => keep_hint_flags(get_form(old_tuple), get_form(tuple)),
+            (catalog::ATTRIBUTE, Some(&old_tuple)) => check_temporary_values(get_form(old_tuple), get_form(tuple)),
             (catalog::DATABASE, Some(&old_tuple)) => {
                 let (old, new) = (get_form::<FormData_pg_database>(old_tuple), get_form::<FormData_pg_database>(tuple));
                 (new.datfrozenxid, new.datminmxid) = (old.datfrozenxid, old.datminmxid);

@@ -123,8 +123,7 @@ unsafe fn publish_changes() {
         locks::list_cluster_locks().into_iter().partition(|lock| lock.excludes_writers() || peers::is_granted(lock));
     let invalidated_relations = capture::get_invalidated_relations();
     let writer_locks = ddl_locks.iter().filter(|lock| lock.excludes_writers());
-    let altered_relations = writer_locks.filter_map(HeldLock::get_relation_oid);
-    let altered_relations = altered_relations.filter(|oid| invalidated_relations.binary_search(oid).is_ok()).collect();
+    let altered_relations = writer_locks.filter_map(HeldLock::get_relation_oid).collect();
     let has_only_statistics =
         cluster_locks.is_empty() && statistics::are_statistics(captured.iter().map(|each| each.catalog.oid));
     cluster_locks.extend(dependencies::list_locks());

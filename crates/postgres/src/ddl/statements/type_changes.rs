@@ -11,7 +11,7 @@ use waterline_types::ColumnType;
 use crate::codec::ValueCodec;
 use crate::codec::stable_text::{RenamedLabel, with_renamed_label};
 use crate::ddl::catalog::{self, DependencyForm, OpenRelation, get_form, scan_catalog, to_string};
-use crate::error::raise_unsupported;
+use crate::error::{Report, raise_unsupported};
 use crate::ffi::{allocate_zeroed, call_guarded, get_attributes, iter_oids};
 use crate::local::BackendLocal;
 use crate::relation::is_stored;
@@ -37,7 +37,7 @@ unsafe fn list_dependents(type_oid: Oid) -> Vec<DependencyForm> {
     tuples.into_iter().map(|tuple| *get_form::<DependencyForm>(tuple)).collect()
 }
 
-/// Adds the stored tables with values of `type_oid`, directly or inside another type.
+/// Adds the relations with values of `type_oid`, directly or inside another type.
 unsafe fn add_dependent_tables(type_oid: Oid, tables: &mut BTreeSet<u32>) {
     for dependency in list_dependents(type_oid) {
         if dependency.classid == pg_sys::TypeRelationId {
@@ -47,7 +47,7 @@ unsafe fn add_dependent_tables(type_oid: Oid, tables: &mut BTreeSet<u32>) {
             if !(*relation.0).rd_index.is_null() {
                 continue;
             }
-            tables.extend(is_stored(relation.0).then_some(dependency.objid.to_u32()));
+            tables.insert(dependency.objid.into());
             add_dependent_tables(relation.get_class().reltype, tables);
         }
     }
@@ -56,7 +56,27 @@ unsafe fn add_dependent_tables(type_oid: Oid, tables: &mut BTreeSet<u32>) {
 unsafe fn list_dependent_tables(type_oid: Oid) -> BTreeSet<u32> {
     let mut tables = BTreeSet::new();
     add_dependent_tables(type_oid, &mut tables);
+    tables.retain(|&oid| is_stored(OpenRelation::open(oid.into(), pg_sys::NoLock).0));
     tables
+}
+
+/// Must run before another node's change of a column is applied. That node could not see the temporary tables here,
+/// whose values of the column's row type would be misread.
+pub unsafe fn check_temporary_values(old: &pg_sys::FormData_pg_attribute, new: &pg_sys::FormData_pg_attribute) {
+    let mut tables = BTreeSet::new();
+    if old.atttypid != new.atttypid && !new.attisdropped {
+        add_dependent_tables(pg_sys::get_rel_type_id(old.attrelid), &mut tables);
+    }
+    for table in tables.into_iter().map(Oid::from) {
+        let owner = pg_sys::GetTempNamespaceProcNumber(pg_sys::get_rel_namespace(table));
+        let Some(&pg_sys::PGPROC { pid: pid @ 1.., .. }) = pg_sys::ProcNumberGetProc(owner).as_ref() else { continue };
+        let name = to_string(pg_sys::get_rel_name(table));
+        if pg_sys::MyBackendType != pg_sys::BackendType::B_BG_WORKER {
+            Report::new("55006", format!("cannot alter a row type that the temporary table \"{name}\" stores")).raise();
+        }
+        pgrx::log!("terminating process {pid}, whose temporary table \"{name}\" stores a row type that was altered");
+        libc::kill(pid, libc::SIGTERM);
+    }
 }
 
 /// Returns a stored table with an index on an expression of `relation`'s row type.
