@@ -61,6 +61,16 @@ def test_session_advisory_locks_count_and_share(shared_cluster: Cluster):
         second.execute("SET lock_timeout = '30s'; SELECT pg_advisory_lock(3, 4)")
 
 
+@pytest.mark.parametrize("suffixes", [("", "_shared"), ("_shared", "")])
+def test_advisory_lock_is_downgraded_on_all_nodes(shared_cluster: Cluster, suffixes):
+    with open_sessions(shared_cluster, 0, 1) as (first, second):
+        first.run_checked(
+            "SELECT pg_advisory_lock{}(5), pg_advisory_lock{}(5), pg_advisory_unlock(5)".format(*suffixes)
+        )
+        assert second.run("SELECT pg_try_advisory_xact_lock(5), pg_try_advisory_xact_lock_shared(5)") == "f,t"
+        first.run_checked("SELECT pg_advisory_unlock_all()")
+
+
 # Statements that take lock 1 or lock 2 of each kind. The second one conflicts with the first.
 LOCKS = {
     "row": ("UPDATE counters SET value = 1 WHERE id = {}", "UPDATE counters SET value = 2 WHERE id = {}"),

@@ -246,6 +246,11 @@ impl<S: Storage> Transaction<S> {
         }
     }
 
+    /// Makes the next lock reach its owner even if a held one implies it, so that it can be released separately.
+    pub fn clear_cached_locks(&mut self) {
+        self.held_locks.clear();
+    }
+
     fn cache_lock(&mut self, table: TableId, key: &Bytes, mode: LockMode, version: &Option<RowVersion>) {
         if mode <= LockMode::KeyShare
             || version.as_ref().is_some_and(|version| version.row.len() > MAX_CACHED_ROW_BYTES)

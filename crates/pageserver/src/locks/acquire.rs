@@ -153,8 +153,11 @@ impl<T> LockTable<T> {
     pub(super) fn try_lock_row(&mut self, id: TransactionId, row: RowLock) -> Result<(), Conflict> {
         let has_holders = self.holders.contains_key(&row.key_hash);
         let get_first_number = || self.iter_own_locks(id, &row).map(|holder| holder.request_number).min();
+        // A shared advisory lock can outlast the exclusive one that implies it.
+        let needs_own_holder =
+            || row.mode == LockMode::Share && self.iter_own_locks(id, &row).all(|holder| holder.mode != row.mode);
         match has_holders.then(get_first_number).flatten() {
-            Some(request_number) if request_number <= row.request_number => return Ok(()),
+            Some(request_number) if request_number <= row.request_number && !needs_own_holder() => return Ok(()),
             // A range lock can cover rows that others held before it, and these stay theirs.
             Some(_) => {}
             None if has_holders && self.has_row_conflict(id, &row) => {

@@ -107,6 +107,7 @@ impl AdvisoryLock {
         }
         let key = self.encode_key();
         let mode = if self.is_shared { LockMode::Share } else { LockMode::Update };
+        session.storage.clear_cached_locks();
         let first_number = session.storage.get_request_number() + 1;
         let result = block_on(session.storage.lock(LOCKS, &key, mode, wait_policy, false));
         let request_numbers = first_number..=session.storage.get_request_number();
@@ -172,10 +173,7 @@ pub unsafe fn release_unheld_locks() {
     let Ok(mut slot) = SESSION.try_borrow_mut() else { return };
     let Some(Session { storage, locks }) = &mut *slot else { return };
     let is_held = |lock: &AdvisoryLock| pg_sys::LockHeldByMe(&lock.to_tag(), lock.get_local_mode(), false);
-    // One request may have satisfied both modes of a key, so they are released together.
-    let is_needed =
-        |lock: &AdvisoryLock| is_held(lock) || is_held(&AdvisoryLock { is_shared: !lock.is_shared, ..*lock });
-    let released: Vec<_> = locks.extract_if(.., |lock, _| !is_needed(lock)).map(|(_, numbers)| numbers).collect();
+    let released: Vec<_> = locks.extract_if(.., |lock, _| !is_held(lock)).map(|(_, numbers)| numbers).collect();
     let result = if locks.is_empty() {
         block_on(storage.rollback())
     } else {
