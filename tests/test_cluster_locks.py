@@ -97,6 +97,18 @@ def test_deadlock_between_kinds_of_lock_has_one_victim(shared_cluster: Cluster, 
         assert all(request.result().sqlstate in (None, "40P01") for request in requests)
 
 
+def test_deadlock_through_the_queue_of_a_table_that_the_waiter_uses(shared_cluster: Cluster):
+    with open_sessions(shared_cluster, 0, 0, 0) as (first, second, third):
+        first.run_checked(LOCKED_TABLES)
+        first.run_checked("BEGIN; SELECT FROM counters WHERE id = 1 FOR UPDATE")
+        requests = [
+            second.start_blocked("DELETE FROM counters WHERE id < 3"),
+            third.start_blocked("BEGIN; LOCK TABLE counters IN SHARE MODE; COMMIT"),
+            first.start("INSERT INTO counters VALUES (0); COMMIT"),
+        ]
+        assert [get_summary(request) for request in requests].count("40P01") == 1
+
+
 def test_chain_of_waits_is_not_a_deadlock(shared_cluster: Cluster):
     with open_sessions(shared_cluster, 0, 1, 0, 1) as (first, second, third, fourth):
         first.run_checked(LOCKED_TABLES)

@@ -89,6 +89,7 @@ CATALOG_OBJECTS = """
     CREATE FUNCTION get_price() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 10; END'"""
 # A change, a statement that depends on it, and that statement's result under the new catalog.
 CATALOG_CHANGES = [
+    ("CREATE TABLE refunds AS SELECT 7", "TABLE refunds", "7"),
     ("SELECT setval('orders_id_seq', 1000000)", "INSERT INTO orders DEFAULT VALUES RETURNING id > 1000000", "t"),
     ("REVOKE INSERT ON payouts FROM cashier", "SET ROLE cashier; INSERT INTO payouts VALUES (2)", "42501"),
     ("REVOKE SELECT ON payouts FROM cashier", "SET ROLE cashier; TABLE payouts", "42501"),
@@ -113,7 +114,7 @@ def test_resumed_node_does_not_act_on_its_old_catalog(cluster: Cluster):
         requests = [session.start(statement) for session, statement in zip(sessions, statements, strict=True)]
         cluster.resume_node("compute-1")
         for request, expected in zip(requests, expected_results, strict=True):
-            assert get_summary(request) in (expected, "40001")
+            assert get_summary(request) == expected
 
 
 def find_pids(cluster: Cluster, condition: str) -> list[int]:

@@ -1,9 +1,9 @@
 //! The waits for PostgreSQL's own locks.
 //!
-//! `pg_blocking_pids` lists every earlier waiter for each one, which is too slow for a long queue. Processes are read
-//! without locks here, which is enough because an edge counts only if it is seen repeatedly.
+//! `pg_blocking_pids` lists every earlier waiter for each one, which is too slow for a long queue. Each lock is read at
+//! another time here, which is enough because an edge counts only if it is seen repeatedly.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pgrx::pg_sys::{self, LOCKMODE, PGPROC};
 
@@ -19,21 +19,41 @@ pub struct LocalWait {
 impl LocalWait {
     /// Ends the wait with 40P01, as PostgreSQL's own check does, unless it has ended.
     pub unsafe fn fail(&self) {
-        let get_hash = || pg_sys::LockTagHashCode(&raw const (*self.lock).tag);
-        let hash = get_hash();
-        let partition_index = pg_sys::LOCK_MANAGER_LWLOCK_OFFSET + hash % pg_sys::NUM_LOCK_PARTITIONS;
-        let partition = &raw mut (*pg_sys::MainLWLockArray.add(partition_index as usize)).lock;
-        pg_sys::LWLockAcquire(partition, pg_sys::LWLockMode::LW_EXCLUSIVE);
-        // The entry may have been reused for a lock of another partition.
-        if (*self.waiter).waitLock == self.lock
-            && (*self.waiter).waitStart.value == self.start_time
-            && get_hash() == hash
-        {
-            pg_sys::RemoveFromWaitQueue(self.waiter, hash);
-            pg_sys::SetLatch(&raw mut (*self.waiter).procLatch);
-        }
-        pg_sys::LWLockRelease(partition);
+        with_partition(self.lock, pg_sys::LWLockMode::LW_EXCLUSIVE, |hash| {
+            if (*self.waiter).waitLock == self.lock && (*self.waiter).waitStart.value == self.start_time {
+                pg_sys::RemoveFromWaitQueue(self.waiter, hash);
+                pg_sys::SetLatch(&raw mut (*self.waiter).procLatch);
+            }
+        });
     }
+}
+
+/// Calls `operation` with the hash of `lock` while its partition is locked, unless the entry was reused meanwhile.
+unsafe fn with_partition(lock: *mut pg_sys::LOCK, mode: pg_sys::LWLockMode::Type, operation: impl FnOnce(u32)) {
+    let get_hash = || pg_sys::LockTagHashCode(&raw const (*lock).tag);
+    let hash = get_hash();
+    let partition_index = pg_sys::LOCK_MANAGER_LWLOCK_OFFSET + hash % pg_sys::NUM_LOCK_PARTITIONS;
+    let partition = &raw mut (*pg_sys::MainLWLockArray.add(partition_index as usize)).lock;
+    pg_sys::LWLockAcquire(partition, mode);
+    if get_hash() == hash {
+        operation(hash);
+    }
+    pg_sys::LWLockRelease(partition);
+}
+
+/// Returns the start time, mode and process of each waiter, in queue order. A holder may have passed earlier waiters.
+unsafe fn list_queue(lock: *mut pg_sys::LOCK) -> Vec<(u64, LOCKMODE, *mut PGPROC)> {
+    let mut queue = Vec::new();
+    with_partition(lock, pg_sys::LWLockMode::LW_SHARED, |_| {
+        // The entry of a released lock keeps its count of 0.
+        let mut link = (*lock).waitProcs.dlist.head.next;
+        for _ in 0..(*lock).waitProcs.count {
+            let process = link.byte_sub(std::mem::offset_of!(PGPROC, links)).cast::<PGPROC>();
+            queue.push(((*process).waitStart.value, (*process).waitLockMode, process));
+            link = (*link).next;
+        }
+    });
+    queue
 }
 
 pub unsafe fn iter_processes() -> impl Iterator<Item = *mut PGPROC> {
@@ -50,25 +70,16 @@ unsafe fn list_holder_pids(lock: *mut pg_sys::LOCK, mode: LOCKMODE) -> Vec<i32> 
 
 /// Allocates in the current memory context.
 pub unsafe fn list_local_waits() -> Vec<LocalWait> {
-    let mut queues = BTreeMap::<_, Vec<_>>::new();
-    for process in iter_processes() {
-        let (lock, start_time) = ((&raw const (*process).waitLock).read_volatile(), (*process).waitStart.value);
-        if !lock.is_null() && start_time != 0 {
-            queues.entry(lock).or_default().push((start_time, (*process).waitLockMode, process));
-        }
-    }
+    let awaited_locks = iter_processes().map(|process| (&raw const (*process).waitLock).read_volatile());
     let mut waits = Vec::new();
-    for (lock, mut queue) in queues {
-        queue.sort_unstable();
+    for lock in awaited_locks.filter(|lock| !lock.is_null()).collect::<BTreeSet<_>>() {
         // By mode, the first waiter and the holders that it conflicts with.
         let mut first_waiters = BTreeMap::new();
-        for (start_time, mode, waiter) in queue {
+        for (start_time, mode, waiter) in list_queue(lock) {
             let create_wait =
                 |holder_pid, is_queued_behind| LocalWait { waiter, lock, start_time, holder_pid, is_queued_behind };
-            // A process that holds the lock in another mode passes the queue.
-            let earlier_waiters = first_waiters
-                .iter()
-                .filter(|&(&other_mode, _)| (*waiter).heldLocks == 0 && pg_sys::DoLockModesConflict(mode, other_mode));
+            let earlier_waiters =
+                first_waiters.iter().filter(|&(&other_mode, _)| pg_sys::DoLockModesConflict(mode, other_mode));
             waits.extend(earlier_waiters.map(|(_, &(holder_pid, _))| create_wait(holder_pid, true)));
             let (_, holder_pids) =
                 first_waiters.entry(mode).or_insert_with(|| ((*waiter).pid, list_holder_pids(lock, mode)));

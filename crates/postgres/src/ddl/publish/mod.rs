@@ -126,6 +126,10 @@ unsafe fn publish_changes() {
     let altered_relations = writer_locks.filter_map(HeldLock::get_relation_oid).collect();
     let has_only_statistics =
         cluster_locks.is_empty() && statistics::are_statistics(captured.iter().map(|each| each.catalog.oid));
+    if !cluster_locks.is_empty() {
+        // A phase of a concurrent index build or drop has outwaited the local backends, but not their commits.
+        transaction::wait_for_deferred_commits();
+    }
     cluster_locks.extend(dependencies::list_locks());
     peers::acquire_locks(&cluster_locks);
     peers::add_late_nodes();
