@@ -378,6 +378,14 @@ def test_ctid_of_an_earlier_transaction_is_refused(sessions: Sessions, join_meth
     assert sessions[0].run("DELETE FROM accounts USING saved WHERE accounts.ctid = row_id") == "0A000"
 
 
+def test_cursor_does_not_lock_a_row_that_it_skips(sessions: Sessions) -> None:
+    first, second = sessions
+    first.run_checked("BEGIN; DECLARE account CURSOR FOR SELECT * FROM accounts WHERE id = 1 FOR UPDATE")
+    first.run_checked("UPDATE accounts SET balance = 7 WHERE id = 1")
+    assert first.run("FETCH account") == "FETCH 0"
+    assert second.run("SELECT id FROM accounts WHERE id = 1 FOR KEY SHARE NOWAIT") == "1"
+
+
 def test_expressions_are_not_compiled(sessions: Sessions) -> None:
     """Compiled code would bypass the wrappers of `nextval` and of the advisory locks."""
     messages: list[str] = []

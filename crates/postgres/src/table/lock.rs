@@ -108,6 +108,10 @@ pub unsafe fn lock_version(
     {
         return Outcome::Current;
     }
+    // A version that this transaction has replaced is skipped, so the lock of that write is not strengthened.
+    let next_command = if let Origin::Own(write_command) = row.origin { write_command + 1 } else { 0 };
+    let is_replaced = mode > LockMode::NoKeyUpdate && has_own_write_since(layout.id, &row.key, next_command);
+    let mode = if is_replaced { LockMode::NoKeyUpdate } else { mode };
     let policy = if is_waiting { ddl::get_wait_policy() } else { WaitPolicy::NoWait };
     let Some(newest) = try_lock_key(layout.id, &row.key, mode, policy, true) else { return Outcome::WouldBlock };
     if newest.as_ref().is_some_and(|newest| newest.origin == row.origin) {
