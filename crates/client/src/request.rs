@@ -56,9 +56,9 @@ pub enum Request {
     /// Returns the versions of the last attempt's checks and then of its targets, or `AttemptFailed`.
     FinishLocks,
     /// Locks one row without ending a speculation, together with the deferred locks and the insert checks.
-    LockInSpeculation(Validation, LockRequest),
+    LockInSpeculation(Box<Validation>, LockRequest),
     /// Validates a speculation together with its insert checks.
-    Validate(Validation, LockRequest),
+    Validate(Box<Validation>, LockRequest),
     /// Takes a shared lock on every key of the tables, present or absent.
     LockTables {
         tables: Vec<TableId>,
@@ -76,7 +76,7 @@ pub enum Request {
     ReportWaits(ReportWaits),
     Release(RangeInclusive<u32>),
     WriteIntent(WriteBatch),
-    Commit(CommitRequest),
+    Commit(Box<CommitRequest>),
     Rollback,
     /// Appends a record that is not part of the transaction.
     Submit(Box<Record>),

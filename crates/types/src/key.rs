@@ -39,7 +39,7 @@ impl SortOrder {
 
 #[derive(Clone, Debug, Default)]
 pub struct KeyBuilder {
-    bytes: Vec<u8>,
+    bytes: smallvec::SmallVec<[u8; 32]>,
 }
 
 impl KeyBuilder {

@@ -16,67 +16,67 @@ use crate::{Client, Storage};
 /// After this long a rollback returns, and its locks are released in the background.
 const ROLLBACK_WAIT: Duration = Duration::from_secs(1);
 
-#[allow(clippy::large_enum_variant)]
 pub(crate) enum Prepared {
-    Commit(Commit),
+    Commit(Box<Commit>),
     /// The transaction needs no log record.
     Reply(Reply),
 }
 
 impl Channel {
     /// Takes the remaining locks. This may wait for other transactions, and can be canceled.
-    pub(crate) async fn prepare_commit(&mut self, request: CommitRequest) -> Result<Prepared> {
+    pub(crate) async fn prepare_commit(&mut self, mut request: Box<CommitRequest>) -> Result<Prepared> {
+        if let (true, Some(validation)) = (request.is_read_only, &request.validation) {
+            self.client.validate_cached_reads(&validation.reads).await?;
+            self.end_reads();
+            return Ok(Prepared::Reply(Reply::Done));
+        }
+        // The insert checks must see the rows that their table was created with. `Lsn::MAX` accepts any schema.
+        if request.schema_lsn != Lsn::MAX {
+            self.client.0.router.observe_schema_change(request.schema_lsn);
+        }
+        if let Some(validation) = &mut request.validation {
+            self.client.0.router.observe_schema_change(validation.reads.schema_lsn);
+            self.adopt_row_reservation(validation);
+            let (client, transaction) = self.get_or_begin_transaction();
+            transaction.claim_inserted_keys(client, &mut request.locks.checks)?;
+            let deferred = DeferredTargets::take_from(validation, &mut request.locks);
+            self.take_deferred_locks(deferred, &validation.increments, request.locks.request_number).await?;
+        } else if !request.locks.checks.is_empty()
+            && let violation @ Reply::Violation { .. } = Box::pin(self.acquire_locks(request.locks.clone())).await?
+        {
+            // No commit will confirm the epoch of the owner that reported the duplicate.
+            self.client.fetch_read_position().await?;
+            return self.check_granted_epochs().map(|()| Prepared::Reply(violation));
+        }
+        if let Some(reads) = request.serializable_reads.take() {
+            Box::pin(self.validate_reads(reads)).await?;
+        }
+        self.get_or_begin_transaction().1.background.wait_for_intents(0).await?;
+        self.build_commit(*request).map(Prepared::Commit)
+    }
+
+    fn build_commit(&mut self, request: CommitRequest) -> Result<Box<Commit>> {
         let CommitRequest {
-            is_read_only,
-            mut locks,
             validation,
-            serializable_reads,
             tables,
             schema_lsn,
             catalog_lsn,
             mut writes,
             changed_columns,
             catalog_changes,
+            ..
         } = request;
-        if let (true, Some(validation)) = (is_read_only, &validation) {
-            self.client.validate_cached_reads(&validation.reads).await?;
-            self.end_reads();
-            return Ok(Prepared::Reply(Reply::Done));
-        }
-        // The insert checks must see the rows that their table was created with. `Lsn::MAX` accepts any schema.
-        if schema_lsn != Lsn::MAX {
-            self.client.0.router.observe_schema_change(schema_lsn);
-        }
-        let mut footprint = Footprint { catalog_lsn, changed_columns, ..Footprint::default() };
-        if let Some(mut validation) = validation {
-            self.client.0.router.observe_schema_change(validation.reads.schema_lsn);
-            self.adopt_row_reservation(&mut validation);
-            let (client, transaction) = self.get_or_begin_transaction();
-            transaction.claim_inserted_keys(client, &mut locks.checks)?;
-            footprint.reservations.extend(transaction.claims.iter().map(|claim| claim.holder));
-            footprint.reservations.dedup();
-            let deferred = DeferredTargets::take_from(&mut validation, &mut locks);
-            self.take_deferred_locks(deferred, &validation.increments, locks.request_number).await?;
-            let (client, transaction) = self.get_or_begin_transaction();
+        let (client, transaction) = self.get_or_begin_transaction();
+        let mut footprint = Box::new(Footprint { catalog_lsn, changed_columns, ..Footprint::default() });
+        footprint.reservations.extend(transaction.claims.iter().map(|claim| claim.holder));
+        footprint.reservations.dedup();
+        if let Some(validation) = validation {
             for increment in validation.increments {
                 footprint.increments.push(transaction.rebase_increment(client, increment, &mut writes)?);
             }
-            if let Some(renewed) = &transaction.renewed_reads {
-                renewed.renew_reads(&mut validation.reads);
-            }
-            footprint.cached_reads = Some(validation.reads);
-        } else if !locks.checks.is_empty()
-            && let violation @ Reply::Violation { .. } = self.acquire_locks(locks).await?
-        {
-            // No commit will confirm the epoch of the owner that reported the duplicate.
-            self.client.fetch_read_position().await?;
-            return self.check_granted_epochs().map(|()| Prepared::Reply(violation));
+            let reads = footprint.cached_reads.insert(validation.reads);
+            transaction.renewed_reads.iter().for_each(|renewed| renewed.renew_reads(reads));
         }
-        if let Some(reads) = serializable_reads {
-            Box::pin(self.validate_reads(reads)).await?;
-        }
-        let (client, transaction) = self.get_or_begin_transaction();
-        transaction.background.wait_for_intents(0).await?;
         transaction.adopt_required_locks()?;
         if transaction.id.session != client.0.session.get_id() {
             return Err(error!(SessionFenced, "locks were lost: session {} was fenced", transaction.id.session));
@@ -88,7 +88,7 @@ impl Channel {
         lock_epochs.extend(ungranted_shards.iter().map(|shard| (shard, client.0.router.get_epoch(shard))));
 
         let (id, intent_count) = (transaction.id, transaction.intent_count);
-        Ok(Prepared::Commit(Commit {
+        Ok(Box::new(Commit {
             transaction: id,
             lock_epochs,
             tables,
@@ -97,7 +97,7 @@ impl Channel {
             intent_count,
             catalog_changes,
             predecessor: transaction.predecessor,
-            footprint: Some(Box::new(footprint)),
+            footprint: Some(footprint),
         }))
     }
 
@@ -129,7 +129,7 @@ impl Channel {
         let hand_over = async { transaction.hand_over_rows(client, &writes) };
         let submission = async {
             client.0.router.delay_injector.inject_delay().await;
-            client.0.log.submit(Record::Commit(commit)).await
+            client.0.log.submit(Record::Commit(*commit)).await
         };
         let (outcome, ()) = tokio::join!(biased; submission, hand_over);
         client.0.router.delay_injector.inject_delay().await;
@@ -170,7 +170,7 @@ impl Channel {
 
     /// Executes the result of `Transaction::take_commit_request`, and rolls back if it fails. Returns the commit's LSN,
     /// or zero. `cancellation` has no effect once the commit is submitted.
-    pub async fn run_deferred_commit(&mut self, request: CommitRequest, cancellation: impl Future) -> Result<Lsn> {
+    pub async fn run_deferred_commit(&mut self, request: Box<CommitRequest>, cancellation: impl Future) -> Result<Lsn> {
         let prepared = tokio::select! {
             biased;
             prepared = self.prepare_commit(request) => prepared,

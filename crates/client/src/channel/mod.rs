@@ -159,11 +159,13 @@ impl Storage for Channel {
             }
             Request::ContinueScan(cursor) => self.cursors.continue_cursor(cursor).await,
             Request::CreateSharedScan { closed_ids } => Ok(self.cursors.create_shared_scan(&closed_ids)),
-            Request::Lock(request) => self.acquire_confirmed_locks(request).await,
+            Request::Lock(request) => Box::pin(self.acquire_confirmed_locks(request)).await,
             Request::StartLocks(request) => Ok(self.start_locks(request)),
             Request::FinishLocks => Box::pin(self.finish_locks()).await,
-            Request::LockInSpeculation(validation, locks) => self.lock_in_speculation(validation, locks).await,
-            Request::Validate(validation, locks) => Box::pin(self.validate_speculation(validation, locks)).await,
+            Request::LockInSpeculation(validation, locks) => {
+                Box::pin(self.lock_in_speculation(*validation, locks)).await
+            }
+            Request::Validate(validation, locks) => Box::pin(self.validate_speculation(*validation, locks)).await,
             Request::LockTables { tables, request_number, exempt_clients } => {
                 Box::pin(self.lock_tables(tables, request_number, exempt_clients)).await
             }

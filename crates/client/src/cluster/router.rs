@@ -208,7 +208,7 @@ impl Router {
         loop {
             let attempt_start = first_failure.map(|_| Instant::now());
             let (layout_lsn, groups) = self.group_shards(shards, target, attempt);
-            let calls = groups.iter().map(|(server, group)| {
+            let mut calls = groups.iter().map(|(server, group)| {
                 let request = build_request(group);
                 async move {
                     let Some(server) = server else {
@@ -220,7 +220,10 @@ impl Router {
                     separate_retryable_error(reply)
                 }
             });
-            let replies = try_join_all(calls.collect::<SmallVec<[_; 2]>>()).await?;
+            let replies: SmallVec<[_; 1]> = match groups.len() {
+                1 => [calls.next().expect("there is one group").await?].into(),
+                _ => try_join_all(calls.collect::<Vec<_>>()).await?.into(),
+            };
             let mut last_error = None;
             for ((_, group), reply) in groups.iter().zip(replies) {
                 match separate_retryable_error(reply.and_then(|reply| accept_reply(group, reply)))? {

@@ -190,7 +190,7 @@ pub enum Outcome {
     },
     /// PostgreSQL has committed, and the completion is valid once `request` has succeeded.
     Deferred {
-        request: CommitRequest,
+        request: Box<CommitRequest>,
         /// How much of the output is valid if it fails.
         valid_output_bytes: usize,
         /// The batch may run again if it fails.

@@ -17,11 +17,13 @@ use waterline_types::key::hash_table_key;
 use waterline_types::{ColumnMask, Lsn, Result, RowVersion, TableId};
 
 pub(crate) use self::writer::RowCacheWriter;
-use crate::shared_memory::{SharedMemory, WORD_BYTES, append_words, iter_padded_words};
+use crate::shared_memory::{SharedMemory, WORD_BYTES, iter_padded_words};
 
 // The header, in words. Values that change often have their own cache line.
 const POSITION_INDEX: usize = 0;
 const SCHEMA_LSN_INDEX: usize = 1;
+/// Per kind of conflict: the greatest of the positions at `CONFLICTS_INDEX`. It spares most reads a cache miss there.
+const LAST_CONFLICT_INDEX: usize = 2;
 const HEAD_INDEX: usize = 8;
 /// Per hash of a table: entries read below this LSN are invalid.
 const TABLE_FLOORS_INDEX: usize = 16;
@@ -134,6 +136,10 @@ impl RowCache {
         &self.get_words()[CONFLICTS_INDEX + (4 * hash as usize + conflict as usize) % CONFLICT_COUNT]
     }
 
+    fn get_last_conflict(&self, conflict: Conflict) -> &AtomicU64 {
+        &self.get_words()[LAST_CONFLICT_INDEX + conflict as usize]
+    }
+
     /// Returns the position through which changes have been applied.
     pub fn get_position(&self) -> Lsn {
         Lsn(self.get_words()[POSITION_INDEX].load(Ordering::Acquire))
@@ -170,12 +176,11 @@ impl RowCache {
             return None;
         }
         let row_offset = offset + ENTRY_HEADER_WORDS + key.len().div_ceil(WORD_BYTES) as u64;
-        let mut row = Vec::new();
-        append_words(
-            &mut row,
-            (row_offset..).map(|offset| self.get_ring_word(offset).load(Ordering::Relaxed)),
-            header.row_bytes,
-        );
+        // With no spare capacity, the conversion to `Bytes` does not allocate.
+        let mut row = Vec::with_capacity(header.row_bytes);
+        let mut words = (row_offset..).map(|offset| self.get_ring_word(offset).load(Ordering::Relaxed).to_le_bytes());
+        words.by_ref().take(header.row_bytes / WORD_BYTES).for_each(|word| row.extend_from_slice(&word));
+        row.extend_from_slice(&words.next()?[..header.row_bytes % WORD_BYTES]);
         let is_valid =
             self.is_intact(offset) && header.read_lsn.0 >= self.get_table_floor(table).load(Ordering::Relaxed);
         is_valid.then(|| (RowVersion { lsn: header.version_lsn, row: row.into() }, position.max(header.read_lsn)))
@@ -200,8 +205,12 @@ impl RowCache {
 
     /// Returns whether `key` has recently had such a conflict.
     pub(crate) fn is_contended(&self, table: TableId, key: &[u8], conflict: Conflict) -> bool {
-        let conflict_lsn = self.get_conflict(hash_table_key(table, key), conflict).load(Ordering::Relaxed);
-        conflict_lsn != 0 && self.get_position().0 < conflict_lsn + CONTENTION_WINDOW
+        let is_recent = |word: &AtomicU64| {
+            let conflict_lsn = word.load(Ordering::Relaxed);
+            conflict_lsn != 0 && self.get_position().0 < conflict_lsn + CONTENTION_WINDOW
+        };
+        is_recent(self.get_last_conflict(conflict))
+            && is_recent(self.get_conflict(hash_table_key(table, key), conflict))
     }
 
     /// Returns the slot, header and offset of the entry for `key`. They mean nothing unless the entry is intact.

@@ -144,7 +144,9 @@ impl RowCacheWriter {
     }
 
     pub fn record_conflict(&self, hash: u32, conflict: Conflict) {
-        self.cache.get_conflict(hash, conflict).store(self.cache.get_position().0, Ordering::Relaxed);
+        for word in [self.cache.get_conflict(hash, conflict), self.cache.get_last_conflict(conflict)] {
+            word.store(self.cache.get_position().0, Ordering::Relaxed);
+        }
     }
 
     /// `changes` are those from at most the cache's position through `position`, or `None` if they are not known.

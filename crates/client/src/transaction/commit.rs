@@ -46,7 +46,7 @@ impl<S: Storage> Transaction<S> {
     /// Ends the transaction as `commit` does, but returns its last request, or `None` if it needs none. The caller must
     /// execute the request on the transaction's [`Channel`](crate::Channel), and give the next transaction another one.
     /// Only the replies `Receipt` and `Done` mean success.
-    pub async fn take_commit_request(&mut self, schema_lsn: Lsn) -> Result<Option<CommitRequest>> {
+    pub async fn take_commit_request(&mut self, schema_lsn: Lsn) -> Result<Option<Box<CommitRequest>>> {
         let request = self.build_commit_request(schema_lsn).await?;
         match request {
             Some(_) => self.reset_state(),
@@ -60,7 +60,7 @@ impl<S: Storage> Transaction<S> {
     }
 
     /// A commit that fails leaves the mode `Failed` unless its error needs no validation.
-    async fn build_commit_request(&mut self, schema_lsn: Lsn) -> Result<Option<CommitRequest>> {
+    async fn build_commit_request(&mut self, schema_lsn: Lsn) -> Result<Option<Box<CommitRequest>>> {
         self.convert_increments_of_large_commit();
         let validation = match std::mem::replace(&mut self.mode, Mode::Failed) {
             Mode::Pessimistic | Mode::Uncached { .. } => {
@@ -91,15 +91,18 @@ impl<S: Storage> Transaction<S> {
             }
         }
         if self.serializable_reads.is_some() {
-            self.lock_written_keys(&tables).await?;
+            Box::pin(self.lock_written_keys(&tables)).await?;
         }
         self.end_attempt().await?;
-        let locks = self.build_lock_request(Vec::new(), WaitPolicy::Block);
+        // A validation reports no duplicate, so its checks need not stay pending.
+        let checks = validation.is_some().then(|| std::mem::take(&mut self.pending_checks));
+        let mut locks = self.build_lock_request(Vec::new(), WaitPolicy::Block);
+        locks.checks = checks.unwrap_or(locks.checks);
         let writes = self.stream_intents(&mut tables).await?;
         let changed_columns = self.list_changed_columns(&writes, validation.as_ref());
         let reads = self.serializable_reads.take().filter(|_| self.has_writes());
         self.request_number += 1;
-        Ok(Some(CommitRequest {
+        Ok(Some(Box::new(CommitRequest {
             is_read_only,
             locks,
             validation,
@@ -110,7 +113,7 @@ impl<S: Storage> Transaction<S> {
             writes,
             changed_columns,
             catalog_changes: std::mem::take(&mut self.catalog_changes),
-        }))
+        })))
     }
 
     /// Discards the writes and releases the locks. The next transaction can start even if this fails.

@@ -226,7 +226,42 @@ impl<S: Storage> Transaction<S> {
     }
 
     pub async fn get(&mut self, table: TableId, key: &Bytes, snapshot: Snapshot) -> Result<Option<Row>> {
-        Ok(self.get_many(table, std::slice::from_ref(key), snapshot).await?.pop().flatten())
+        self.get_row_columns(table, key, ColumnMask::ALL, snapshot).await
+    }
+
+    /// Like `get_columns`, for one key.
+    pub async fn get_row_columns(
+        &mut self,
+        table: TableId,
+        key: &Bytes,
+        columns: ColumnMask,
+        snapshot: Snapshot,
+    ) -> Result<Option<Row>> {
+        self.prepare_point_reads(table, std::slice::from_ref(key)).await?;
+        if let Some(row) = self.get_local_row(table, key, columns, snapshot)? {
+            return Ok(row);
+        }
+        Ok(self.fetch_versions(table, vec![key.clone()], columns, snapshot.lsn).await?.pop().flatten().map(Row::from))
+    }
+
+    /// Returns `None` if the read needs a request.
+    #[inline]
+    fn get_local_row(
+        &mut self,
+        table: TableId,
+        key: &Bytes,
+        columns: ColumnMask,
+        snapshot: Snapshot,
+    ) -> Result<Option<Option<Row>>> {
+        if let Some(write) = self.writes.get(table, key, snapshot.command)? {
+            self.convert_increment(table, key);
+            return Ok(Some(write.into_row()));
+        }
+        if self.new_tables.contains(&table) {
+            return Ok(Some(None));
+        }
+        self.track_read(table, snapshot.lsn, || KeyRange::for_key(key));
+        Ok(self.get_local_version(table, key, columns, snapshot.lsn).map(|version| Some(version.into())))
     }
 
     /// Reads `keys` with at most one request.
@@ -246,15 +281,9 @@ impl<S: Storage> Transaction<S> {
         let mut rows = vec![None; keys.len()];
         let mut remote_indexes = Vec::new();
         for (index, key) in keys.iter().enumerate() {
-            if let Some(write) = self.writes.get(table, key, snapshot.command)? {
-                self.convert_increment(table, key);
-                rows[index] = write.into_row();
-            } else if !self.new_tables.contains(&table) {
-                self.track_read(table, snapshot.lsn, || KeyRange::for_key(key));
-                match self.get_local_version(table, key, columns, snapshot.lsn) {
-                    Some(version) => rows[index] = Some(version.into()),
-                    None => remote_indexes.push(index),
-                }
+            match self.get_local_row(table, key, columns, snapshot)? {
+                Some(row) => rows[index] = row,
+                None => remote_indexes.push(index),
             }
         }
         if !remote_indexes.is_empty() {

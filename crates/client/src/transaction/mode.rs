@@ -152,7 +152,7 @@ impl<S: Storage> Transaction<S> {
         if validation.locks.is_empty() && locks.checks.is_empty() {
             self.request_number = locks.request_number - 1;
         }
-        let reply = self.storage.execute(Request::Validate(validation, locks)).await?;
+        let reply = self.storage.execute(Request::Validate(Box::new(validation), locks)).await?;
         self.min_snapshot_lsn = expect_reply!(reply, Reply::Validated(lsn) => lsn);
         self.observe_lsn(self.min_snapshot_lsn);
         self.pending_checks.clear();

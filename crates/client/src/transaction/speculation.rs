@@ -131,7 +131,7 @@ impl<S: Storage> Transaction<S> {
             validation.locks.push(DeferredLock { target, expected_lsn: version.lsn });
             return Ok(Some(vec![Some(version)]));
         }
-        self.lock_with_deferred_locks(target, wait_policy, requires_row).await.map(Some)
+        Box::pin(self.lock_with_deferred_locks(target, wait_policy, requires_row)).await.map(Some)
     }
 
     async fn lock_with_deferred_locks(
@@ -147,7 +147,7 @@ impl<S: Storage> Transaction<S> {
             let validation = transaction.take_validation();
             remaining.reads = validation.reads.clone();
             remaining.increments = validation.increments.clone();
-            Request::LockInSpeculation(validation, request)
+            Request::LockInSpeculation(Box::new(validation), request)
         };
         let result = self.execute_request(Access::Speculative, build_request).await;
         // After a timeout the deferred locks are held, so the caller can validate and report it without a second wait.

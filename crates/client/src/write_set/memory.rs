@@ -1,9 +1,9 @@
 //! The entries of one table's writes in memory. A write only appends: the hash index and the key order are each brought
 //! up to date when a read needs them, so a bulk load sorts once and hashes only keys that are out of order.
 
+use std::collections::HashMap;
 use std::hash::BuildHasher;
 
-use foldhash::HashMap;
 use foldhash::fast::FixedState;
 use smallvec::SmallVec;
 
@@ -25,12 +25,12 @@ struct Link {
 #[derive(Default)]
 pub(super) struct MemoryWrites {
     /// Sorted segments, then the entries that were appended since. A key's writes are always in their order.
-    entries: SmallVec<[Entry; 4]>,
+    entries: SmallVec<[Entry; 6]>,
     /// Each segment is more than twice as long as the next.
     segment_ends: SmallVec<[usize; 2]>,
     /// One for each of the leading entries.
     links: Vec<Link>,
-    newest_links: HashMap<u64, u32>,
+    newest_links: HashMap<u64, u32, FixedState>,
 }
 
 impl MemoryWrites {

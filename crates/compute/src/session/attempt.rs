@@ -205,7 +205,7 @@ impl PooledSession {
         self.pool.release_backend(backend);
     }
 
-    async fn run_deferred_commit(&mut self, request: CommitRequest) -> Result<(), CommitFailure> {
+    async fn run_deferred_commit(&mut self, request: Box<CommitRequest>) -> Result<(), CommitFailure> {
         DEFERRED_COMMITS.increment(1);
         let admission = self.scheduler.admission.as_ref().filter(|_| !request.is_read_only);
         let _timer = admission.map(|admission| admission.time_commit());

@@ -104,9 +104,9 @@ unsafe fn store_matching_row(node: &IndexScanState, slot: *mut TupleTableSlot) -
     let (keys, columns) = (std::slice::from_ref(&key), hints.read_columns.unwrap_or(ColumnMask::ALL));
     snapshot::prefetch_first_read(snapshot, columns, || Some(FirstRead::Keys(layout.id, keys.to_vec())));
     let snapshot = snapshot::resolve_for_scan(table, snapshot);
-    let mut rows =
-        transaction::with(|transaction| block_on(transaction.get_columns(layout.id, keys, columns, snapshot)));
-    let Some(row) = rows.pop().flatten() else { return false };
+    let row =
+        transaction::with(|transaction| block_on(transaction.get_row_columns(layout.id, &key, columns, snapshot)));
+    let Some(row) = row else { return false };
     let row = RowRef { key: &key, origin: row.origin, row: &row.row };
     let identifier =
         if hints.skips_handles { handle::get_placeholder(1) } else { handle::create_handle(layout.id, row) };

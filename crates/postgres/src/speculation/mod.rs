@@ -45,7 +45,7 @@ enum Mode {
 
 static MODE: BackendLocal<Cell<Mode>> = BackendLocal::new(Cell::new(Mode::Direct));
 static HAS_SPECULATED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
-static DEFERRED_REQUEST: BackendLocal<RefCell<Option<CommitRequest>>> = BackendLocal::new(RefCell::new(None));
+static DEFERRED_REQUEST: BackendLocal<RefCell<Option<Box<CommitRequest>>>> = BackendLocal::new(RefCell::new(None));
 static NEXT_LOG_HOOK: BackendLocal<Cell<pg_sys::emit_log_hook_type>> = BackendLocal::new(Cell::new(None));
 
 pub unsafe fn install_hooks() {
@@ -199,7 +199,7 @@ pub fn handle_error(sqlstate: &[u8], is_fatal: bool) -> bool {
 }
 
 /// Leaves the request that ends the transaction, if any, to the gateway.
-pub fn defer_commit(take_request: impl FnOnce() -> Option<CommitRequest>) {
+pub fn defer_commit(take_request: impl FnOnce() -> Option<Box<CommitRequest>>) {
     let is_speculative = is_speculating();
     let request = take_request();
     if !is_speculative {
