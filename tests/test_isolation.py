@@ -386,6 +386,14 @@ def test_cursor_does_not_lock_a_row_that_it_skips(sessions: Sessions) -> None:
     assert second.run("SELECT id FROM accounts WHERE id = 1 FOR KEY SHARE NOWAIT") == "1"
 
 
+@pytest.mark.parametrize("statement", ["PREPARE constant AS SELECT 4", "DO 'BEGIN END'"])
+def test_utility_statement_fixes_the_transaction_snapshot(sessions: Sessions, statement: str) -> None:
+    first, second = sessions
+    first.run_checked(f"BEGIN ISOLATION LEVEL REPEATABLE READ; {statement}")
+    second.run_checked("UPDATE accounts SET balance = 7")
+    assert first.run("SELECT balance FROM accounts WHERE id = 1") == "100"
+
+
 def test_expressions_are_not_compiled(sessions: Sessions) -> None:
     """Compiled code would bypass the wrappers of `nextval` and of the advisory locks."""
     messages: list[str] = []

@@ -206,6 +206,10 @@ unsafe extern "C-unwind" fn run_utility(
     speculation::begin_statement(&*statement);
     pool::prepare_utility(&*statement, text);
     transaction::check_inserts();
+    // A statement that has a snapshot has fixed that of the transaction, even if it reads nothing.
+    if snapshot::uses_transaction_snapshot() && pg_sys::ActiveSnapshotSet() {
+        snapshot::register_query(pg_sys::GetActiveSnapshot(), false);
+    }
     run_statement_step(StatementKind::Utility, || {
         if !sequence::run_copy(statement, text, environment, completion) {
             ddl::run_utility(statement, is_read_only_tree, context, run_statement);
