@@ -112,3 +112,15 @@ def test_outdated_password_is_not_printed(start_cluster) -> None:
     ):
         assert password not in output
         assert "postgres_password is out of date" in output
+
+
+def test_status_reports_a_frozen_postgres(start_cluster):
+    cluster: Cluster = start_cluster(computes=1)
+    postmaster_pid = get_postmaster_pid(cluster)
+    os.kill(postmaster_pid, signal.SIGSTOP)
+    try:
+        wait_until(lambda: "PostgreSQL has not answered" in str(cluster.get_status()["problems"]))
+        assert not cluster.is_healthy()
+    finally:
+        os.kill(postmaster_pid, signal.SIGCONT)
+    wait_until(lambda: cluster.is_healthy() and not cluster.get_status()["problems"])

@@ -23,7 +23,7 @@ pub enum BackendRequest {
     ReadLoginCatalog { schema_lsn: Lsn },
     /// Serves clients that the gateway has authenticated: only `client`, if it is given. Fails if the names in the
     /// startup packet no longer have these OIDs.
-    Serve { role_oid: u32, database_oid: u32, scram_keys: ScramKeys, client: Option<ClientIdentity> },
+    Serve { role_oid: u32, database_oid: u32, scram_keys: ScramKeys, is_login: bool, client: Option<ClientIdentity> },
 }
 
 /// What `use_scram_passthrough` of dblink and postgres_fdw logs in with.
@@ -60,7 +60,6 @@ pub struct Database {
     pub oid: u32,
     pub name: Bytes,
     pub connection_limit: Option<usize>,
-    pub has_login_trigger: bool,
 }
 
 /// The PostgreSQL parameters that the gateway implements.

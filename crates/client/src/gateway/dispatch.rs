@@ -71,6 +71,8 @@ pub struct SessionState {
     pub client: crate::sessions::ClientIdentity,
     /// The backend's last batch was of another session.
     pub is_new_client: bool,
+    /// That of the pool's profile, if the backend has started with another.
+    pub login_state: Option<Bytes>,
     /// `None` if the backend has the same ones.
     pub settings: Option<Settings>,
     pub sequences: SessionSequences,
@@ -80,11 +82,18 @@ pub struct SessionState {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
     /// By name, ascending.
-    pub values: Vec<(Bytes, Bytes)>,
+    pub values: Vec<(Bytes, SettingValue)>,
     /// The custom parameters that exist, ascending. PostgreSQL cannot remove one from a backend.
     pub placeholders: Vec<Bytes>,
     /// The OID of the role of SET ROLE, and whether it was a superuser then.
     pub role: Option<(u32, bool)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SettingValue {
+    pub text: Bytes,
+    /// The role that set a custom parameter. PostgreSQL checks its privileges once a library defines the parameter.
+    pub unchecked_role: Option<u32>,
 }
 
 /// Values with the OIDs of their sequences.

@@ -1,6 +1,7 @@
 //! Connections to the node's PostgreSQL, which accepts them from this process only.
 
 use std::io;
+use std::path::Path;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -10,7 +11,7 @@ use tokio::net::UnixStream;
 use waterline_client::sessions::{BackendRequest, ClientIdentity, LOGIN_CATALOG_TAG, LoginCatalog, REQUEST_PARAMETER};
 use waterline_types::Lsn;
 
-use super::startup::{CANCEL_REQUEST_CODE, PEER_ROLE, PROTOCOL_3_0};
+use super::startup::{CANCEL_REQUEST_CODE, PEER_ROLE, PROTOCOL_3_0, TLS_REQUEST_CODE};
 use super::wire::{self, ErrorResponse, put_packet, put_string};
 use super::{Frontend, Startup};
 
@@ -38,17 +39,27 @@ pub struct StartedBackend {
 
 impl Frontend {
     /// Starts a backend for any client with `startup`. The error is an ErrorResponse message.
-    pub async fn start_backend(&self, startup: &Startup) -> Result<StartedBackend, Bytes> {
-        self.start_backend_for(startup, None).await
+    /// Only with `is_login` does PostgreSQL check that the role may connect, and fire login event triggers.
+    pub async fn start_backend(&self, startup: &Startup, is_login: bool) -> Result<StartedBackend, Bytes> {
+        let result = self.start_backend_for(startup, is_login, None).await;
+        let is_unknown_role =
+            |error: &Bytes| wire::get_error_field(&error[wire::HEADER_BYTES..], b'C') == Some(b"28000");
+        if is_login || !result.as_ref().is_err_and(is_unknown_role) {
+            return result;
+        }
+        let catalog = self.fetch_login_catalog(false).await?;
+        let Some(renamed_role) = catalog.roles.iter().find(|role| role.oid == startup.role_oid) else { return result };
+        self.start_backend_for(&Startup { user: renamed_role.name.clone(), ..startup.clone() }, false, None).await
     }
 
     pub(super) async fn start_backend_for(
         &self,
         startup: &Startup,
+        is_login: bool,
         client: Option<ClientIdentity>,
     ) -> Result<StartedBackend, Bytes> {
         let Startup { role_oid, database_oid, scram_keys, .. } = *startup;
-        let request = BackendRequest::Serve { role_oid, database_oid, scram_keys, client };
+        let request = BackendRequest::Serve { role_oid, database_oid, scram_keys, is_login, client };
         let names = [(&b"user"[..], &startup.user[..]), (b"database", &startup.database)];
         let parameters = startup.parameters.iter().map(|(name, value)| (&name[..], &value[..]));
         let packet = build_startup_packet(&request, names.into_iter().chain(parameters));
@@ -110,6 +121,15 @@ impl Frontend {
         socket.write_all(packet).await?;
         Ok(socket)
     }
+}
+
+/// Returns once the postmaster has started a process and that process has answered.
+pub async fn probe_postmaster(socket_path: &Path) -> io::Result<()> {
+    let mut packet = Vec::new();
+    put_packet(&mut packet, |packet| packet.put_u32(TLS_REQUEST_CODE));
+    let mut socket = UnixStream::connect(socket_path).await?;
+    socket.write_all(&packet).await?;
+    socket.read_u8().await.map(drop)
 }
 
 fn build_startup_packet<'a>(

@@ -62,12 +62,8 @@ pub async fn accept_login(frontend: &Frontend, socket: TcpStream, client_address
             stream.configure_keepalive(&catalog.settings).ok()?;
             stream.send_bytes(&output).await.ok()?;
             let startup = session.startup.clone();
-            let has_login_trigger = catalog
-                .databases
-                .iter()
-                .any(|database| database.oid == startup.database_oid && database.has_login_trigger);
             let input = BytesMut::from(&input[..]);
-            Some(Login { stream, input, startup, schema_lsn: catalog.schema_lsn, has_login_trigger, session })
+            Some(Login { stream, input, startup, schema_lsn: catalog.schema_lsn, session })
         }
         Err(Failure::Refused(error)) => {
             let message = wire::get_error_field(&error[wire::HEADER_BYTES..], b'M').unwrap_or_default();

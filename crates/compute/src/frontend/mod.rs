@@ -31,7 +31,7 @@ use waterline_client::sessions::SOCKET_FILE;
 use waterline_protocol::NodeContext;
 use waterline_types::Lsn;
 
-pub use self::backend::{BackendKey, StartedBackend};
+pub use self::backend::{BackendKey, StartedBackend, probe_postmaster};
 pub use self::registry::{Registry, SessionGuard};
 pub use self::relay::{build_drain_error, serve_dedicated_session};
 pub use self::session::{Session, Signal};
@@ -53,8 +53,6 @@ pub struct Login {
     pub startup: Arc<Startup>,
     /// The login was checked against a local catalog that includes this position.
     pub schema_lsn: Lsn,
-    /// The database has a login event trigger, which fires only when a backend starts.
-    pub has_login_trigger: bool,
     pub session: SessionGuard,
 }
 

@@ -16,7 +16,7 @@ const BUFFER_BYTES: usize = 16 * 1024;
 
 pub async fn serve_dedicated_session(frontend: Arc<Frontend>, login: Login) {
     let Login { mut stream, input, startup, session, .. } = login;
-    let mut backend = match frontend.start_backend_for(&startup, Some(session.identity)).await {
+    let mut backend = match frontend.start_backend_for(&startup, true, Some(session.identity)).await {
         Ok(backend) => backend,
         Err(error) => {
             drop(session);

@@ -21,6 +21,8 @@ pub struct Backend {
     pub key: BackendKey,
     pub activity: Arc<Activity>,
     pub settings: Arc<Settings>,
+    /// Its pool's, if the defaults of the role or database were altered before it started.
+    pub pending_login_state: Option<Bytes>,
     /// The number of the session whose batch it ran last.
     pub session_number: i32,
     /// The Parse message of its unnamed statement, which is empty if it is not known.

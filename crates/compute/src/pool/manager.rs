@@ -105,7 +105,7 @@ impl PoolManager {
         {
             return Ok((pool, None));
         }
-        let (backend, profile, greeting) = self.start_backend(startup).await?;
+        let (backend, profile, greeting) = self.start_backend(startup, true).await?;
         let pool = login.pool.upgrade().filter(|pool| pool.profile == profile && pool.greeting == greeting);
         let pool = pool.unwrap_or_else(|| {
             let (startup, has_waiters) = (startup.clone(), self.has_waiters.clone());
@@ -123,11 +123,15 @@ impl PoolManager {
         Ok((pool, None))
     }
 
-    async fn start_backend(&self, startup: &Startup) -> Result<(Box<Backend>, BackendProfile, Bytes), Bytes> {
+    async fn start_backend(
+        &self,
+        startup: &Startup,
+        is_login: bool,
+    ) -> Result<(Box<Backend>, BackendProfile, Bytes), Bytes> {
         self.free_process_slot()?;
         let mut startup = startup.clone();
         startup.parameters.push(("waterline.is_pooled".into(), "on".into()));
-        let started = self.frontend.start_backend(&startup).await?;
+        let started = self.frontend.start_backend(&startup, is_login).await?;
         let accepted = self.gateway.accept_backend(started.key.pid).await;
         let (link, profile) = accepted.map_err(|cause| ErrorResponse::fatal("57P03", cause.message))?;
         metrics::counter!("waterline_compute_backend_starts_total").increment(1);
@@ -137,6 +141,7 @@ impl PoolManager {
             key: started.key,
             activity: Arc::default(),
             settings: self.default_settings.clone(),
+            pending_login_state: None,
             session_number: 0,
             unnamed_statement: None,
             is_running: false,
@@ -169,7 +174,9 @@ impl PoolManager {
     }
 
     async fn add_backend(self: Arc<Self>, pool: Arc<Pool>) {
-        let result = self.start_backend(&pool.startup).await.map(|(backend, ..)| {
+        let result = self.start_backend(&pool.startup, false).await.map(|(mut backend, profile, _)| {
+            backend.pending_login_state =
+                Some(pool.profile.login_state.clone()).filter(|state| *state != profile.login_state);
             self.observe_backend(&pool, &backend);
             pool.release_backend(backend);
         });

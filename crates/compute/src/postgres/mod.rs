@@ -9,17 +9,19 @@ mod installation;
 mod private_view;
 mod settings;
 
+use std::cell::Cell;
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixListener;
 use std::path::PathBuf;
 use std::process::{ExitStatus, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use tokio::io::AsyncWriteExt;
 use tokio::process::{Child, Command};
 use waterline_protocol::NodeContext;
 
+use crate::frontend::probe_postmaster;
 use account::Account;
 use connection_settings::ConnectionSettings;
 pub use installation::Installation;
@@ -37,6 +39,8 @@ const PEER_PASSWORD_FILE: &str = "waterline.peer_password";
 /// In the node's directory, which is the parent of PostgreSQL's working directory.
 const GATEWAY_SOCKET_FILE: &str = "gateway.sock";
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const EXTENSION_CONTROL: &str = "default_version = '1'\nschema = pg_catalog\ncomment = 'Waterline storage'\n";
 
 pub struct Instance {
@@ -182,15 +186,37 @@ async fn run_to_completion(mut command: Command, input: &str) -> anyhow::Result<
 impl Server<'_> {
     /// Reports the server's state until it exits.
     pub async fn supervise(&mut self) -> anyhow::Result<ExitStatus> {
+        let probe_start_time = Cell::new(None);
+        let socket_path = self.instance.get_postgres_socket_path();
+        let send_probes = async {
+            loop {
+                tokio::time::sleep(PROBE_INTERVAL).await;
+                probe_start_time.set(Some(Instant::now()));
+                // A postmaster that refuses connections is starting or has exited, which is reported otherwise.
+                let _ = probe_postmaster(&socket_path).await;
+                probe_start_time.set(None);
+            }
+        };
+        tokio::select! {
+            biased;
+            never = send_probes => never,
+            exit_status = self.report_status(&probe_start_time) => exit_status,
+        }
+    }
+
+    async fn report_status(&mut self, probe_start_time: &Cell<Option<Instant>>) -> anyhow::Result<ExitStatus> {
         let Instance { context, data_directory, .. } = self.instance;
         let mut last_problem = None;
         loop {
             let exit_status = tokio::time::timeout(STATUS_POLL_INTERVAL, self.postmaster.wait()).await.ok();
             let mut status = context.status.lock();
-            status.is_ready = exit_status.is_none() && data_directory.join(READY_FILE).exists();
+            let is_unresponsive = probe_start_time.get().is_some_and(|time| time.elapsed() > PROBE_TIMEOUT);
+            status.is_ready = exit_status.is_none() && !is_unresponsive && data_directory.join(READY_FILE).exists();
             // The gateway reports its own problems in the same field.
-            let problem =
-                std::fs::read_to_string(data_directory.join(PROBLEM_FILE)).ok().filter(|_| exit_status.is_none());
+            let problem = is_unresponsive
+                .then(|| format!("PostgreSQL has not answered a connection for {PROBE_TIMEOUT:?}. Restart the node."))
+                .or_else(|| std::fs::read_to_string(data_directory.join(PROBLEM_FILE)).ok())
+                .filter(|_| exit_status.is_none());
             if status.problem.is_none() || status.problem == last_problem {
                 status.problem.clone_from(&problem);
             }

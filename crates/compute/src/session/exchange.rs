@@ -41,7 +41,13 @@ impl PooledSession {
                 backend.settings = state.settings.clone();
                 (*state.settings).clone()
             });
-            SessionState { client: self.session.identity, is_new_client, settings, sequences: state.sequences.clone() }
+            SessionState {
+                client: self.session.identity,
+                is_new_client,
+                login_state: backend.pending_login_state.take(),
+                settings,
+                sequences: state.sequences.clone(),
+            }
         });
         let dispatch = Dispatch {
             prefix: state.restore_unnamed_statement(batch, backend),

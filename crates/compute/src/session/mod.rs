@@ -117,7 +117,8 @@ impl PooledSession {
         let mut messages = iter_messages(&self.pool.greeting);
         let default_name =
             messages.find_map(|message| message.body.strip_prefix(b"application_name\0")?.strip_suffix(b"\0"));
-        self.session.set_application_name(own_name.map(|(_, value)| &value[..]).or(default_name).unwrap_or_default());
+        self.session
+            .set_application_name(own_name.map(|(_, value)| &value.text[..]).or(default_name).unwrap_or_default());
     }
 
     async fn read_batch(&mut self) -> Result<Batch, End> {
@@ -164,7 +165,8 @@ impl PooledSession {
             }
             byte_count = self.client.read_buf(&mut self.input) => {
                 if byte_count? == 0 {
-                    return Err(End::default());
+                    // PostgreSQL runs the whole messages that precede the end of the input.
+                    return if timeout == Some(BATCH_TIMEOUT) { Ok(false) } else { Err(End::default()) };
                 }
             }
             Some(()) = sleep => return Ok(false),

@@ -52,7 +52,8 @@ impl Relay {
     fn inspect_messages(&mut self, input: &[u8], batch: &mut Batch) {
         while let Some(rest) = input.get(self.inspected_bytes..)
             && let Some(length) = get_message_length(rest)
-            && let Some(start) = rest.get(..length.min(INSPECTED_BYTES))
+            && let Some(start) =
+                rest.get(..if matches!(rest[0], b'P' | b'C') { length.min(INSPECTED_BYTES) } else { HEADER_BYTES })
         {
             match find_statement(start) {
                 None | Some((StatementAccess::Use, _)) => batch.ends_with_execute |= start[0] == b'E',

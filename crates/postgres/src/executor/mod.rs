@@ -100,7 +100,7 @@ unsafe fn run_statement_step(kind: StatementKind, step: impl FnOnce()) {
         }
         resume_unwind(panic);
     }
-    pool::end_statement();
+    pool::check_changed_settings();
     let defers_checks = || transaction::with_active(|transaction| transaction.can_defer_checks()) == Some(true);
     if transaction::is_in_subtransaction() || QUERY_DEPTH.get() == 0 && !defers_checks() {
         transaction::check_inserts();

@@ -5,8 +5,11 @@
 //! **Invariant.** When the backend completes a batch outside a transaction, the completion has all the state of the
 //! session, or else says that the session is pinned to this backend.
 
+mod defaults;
+pub mod function_cache;
 pub mod output;
-mod plan_cache;
+pub mod plan_cache;
+mod plan_settings;
 mod protocol;
 mod settings;
 mod statements;
@@ -18,7 +21,7 @@ use bytes::Bytes;
 use pgrx::pg_sys::{self, NodeTag};
 use serde::de::DeserializeOwned;
 use waterline_client::gateway::dispatch::{
-    BackendEvent, BackendProfile, BatchKind, Completion, Dispatch, Instruction, SessionState, Timeouts,
+    Attempt, BackendEvent, BackendProfile, BatchKind, Completion, Dispatch, Instruction, SessionState, Timeouts,
 };
 use waterline_types::Result;
 
@@ -52,6 +55,7 @@ static MAY_HAVE_CHANGED_SETTINGS: BackendLocal<Cell<bool>> = BackendLocal::new(C
 
 pub unsafe fn install_hooks() {
     protocol::install_hooks();
+    plan_cache::replace_functions();
 }
 
 /// Keeps the session on this backend for the rest of its life.
@@ -74,9 +78,9 @@ pub fn record_settings_change() {
 }
 
 #[inline]
-pub unsafe fn end_statement() {
+pub unsafe fn check_changed_settings() {
     if MAY_HAVE_CHANGED_SETTINGS.get() {
-        plan_cache::check_parser_settings();
+        plan_cache::check_plan_settings();
     }
 }
 
@@ -109,7 +113,6 @@ pub unsafe fn prepare_utility(plan: &pg_sys::PlannedStmt, text: *const c_char) {
         NodeTag::T_VariableSetStmt => {
             let statement = &*statement.cast::<pg_sys::VariableSetStmt>();
             match statement.name.as_ref().map(|name| CStr::from_ptr(name).to_bytes()) {
-                Some(b"seed") => pin_backend(),
                 Some(b"TRANSACTION") => {}
                 _ => record_settings_change(),
             }
@@ -187,10 +190,10 @@ unsafe fn get_timeouts() -> Timeouts {
 unsafe fn join_pool() {
     plan_cache::install_hooks();
     IS_PINNED.set(pg_sys::MyDatabaseHasLoginEventTriggers);
-    let login_state =
-        (pg_sys::MyDatabaseId.to_u32(), pg_sys::GetSessionUserId().to_u32(), settings::list_login_defaults());
+    settings::install_hooks();
+    function_cache::record_settings_change();
     send_event(BackendEvent::Started(BackendProfile {
-        login_state: postcard::to_stdvec(&login_state).expect("the state is serializable").into(),
+        login_state: defaults::encode_defaults(),
         is_pinned: IS_PINNED.get(),
         timeouts: get_timeouts(),
     }));
@@ -219,10 +222,21 @@ fn begin_streaming() {
     send_event(BackendEvent::Streaming(output::take_bytes()));
 }
 
+/// PostgreSQL converts a statement's name from the client's encoding, and the gateway does not.
+fn may_be_converted(name: &Bytes) -> bool {
+    !name.is_ascii()
+}
+
 unsafe fn complete_batch(streamed_names: Vec<Bytes>) {
     with_fatal_errors(|| {
         assert_eq!(protocol::count_unread_bytes(), 0, "only the end of a batch leads to ReadyForQuery");
+        if streamed_names.iter().any(may_be_converted) {
+            pin_backend();
+        }
         let is_in_transaction = pg_sys::IsTransactionOrTransactionBlock();
+        if MAY_HAVE_CHANGED_SETTINGS.get() {
+            plan_cache::check_plan_settings();
+        }
         let has_final_settings = !is_in_transaction && MAY_HAVE_CHANGED_SETTINGS.take() && !IS_PINNED.get();
         let statements = if IS_PINNED.get() { Vec::new() } else { statements::take_changes(streamed_names) };
         let (mut temporary_schema, mut toast_schema) = (pg_sys::Oid::INVALID, pg_sys::Oid::INVALID);
@@ -274,20 +288,29 @@ unsafe fn wait_for_batch() {
 unsafe fn begin_batch(dispatch: Dispatch) {
     ddl::wait_for_catalog_lease();
     let is_new_client = dispatch.session.as_ref().is_some_and(|session| session.is_new_client);
-    if let Some(SessionState { client, settings, sequences, .. }) = dispatch.session {
+    if let Some(SessionState { client, login_state, settings, sequences, .. }) = dispatch.session {
         sessions::set_client(Some(client));
         if is_new_client {
             plan_cache::switch_client();
+            function_cache::switch_client();
+        }
+        if let Some(login_state) = login_state {
+            defaults::replace_defaults(&login_state);
+            plan_settings::record_login_values();
         }
         if let Some(settings) = settings {
             settings::apply_settings(settings);
+            plan_cache::check_plan_settings();
         }
-        plan_cache::check_parser_settings();
         sequence::set_session_values(sequences);
     }
     STATE.set(State::Running(dispatch.kind));
+    let has_converted_name = dispatch.statements.iter().any(|binding| may_be_converted(&binding.name));
     if !IS_PINNED.get() && statements::begin_batch(dispatch.statements, is_new_client) {
         bind_all_statements();
+    }
+    if has_converted_name {
+        pin_backend();
     }
     output::begin_batch(!dispatch.prefix.is_empty());
     if dispatch.kind == BatchKind::Streamed {
@@ -295,7 +318,8 @@ unsafe fn begin_batch(dispatch: Dispatch) {
     }
     transaction::observe_lsn(dispatch.known_lsn);
     snapshot::set_prefetched_position(dispatch.position);
-    speculation::begin_batch(dispatch.attempt, dispatch.unused_sequence_values);
+    let attempt = if IS_PINNED.get() { Attempt::Final } else { dispatch.attempt };
+    speculation::begin_batch(attempt, dispatch.unused_sequence_values);
     protocol::set_input(match dispatch.prefix.is_empty() {
         true => dispatch.input,
         false => [dispatch.prefix, dispatch.input].concat().into(),

@@ -66,6 +66,7 @@ unsafe extern "C-unwind" fn observe_login(port: *mut c_void, status: c_int) {
     if let Some(hook) = NEXT_AUTHENTICATION_HOOK.get() {
         call_guarded!(hook(port, status));
     }
+    super::defaults::record_server_assignments();
     SOCKET_METHODS.set(PqCommMethods);
     set_methods(ProtocolMethods { put_message: put_login_message, ..*PqCommMethods });
 }

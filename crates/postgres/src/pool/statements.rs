@@ -7,7 +7,7 @@
 //! **Invariant.** A name that the client can look up is bound as in its session. Other names may be other sessions'.
 
 use std::cell::RefCell;
-use std::ffi::{CStr, CString};
+use std::ffi::{CStr, CString, c_char};
 use std::ptr::null_mut;
 
 use bytes::Bytes;
@@ -41,6 +41,9 @@ struct Column {
     type_modifier: i32,
     collation_oid: u32,
     type_length: i16,
+    is_by_value: bool,
+    alignment: c_char,
+    storage: c_char,
 }
 
 #[derive(Default)]
@@ -68,6 +71,9 @@ unsafe fn encode_definition(plan: &CachedPlanSource) -> Bytes {
         type_modifier: column.atttypmod,
         collation_oid: column.attcollation.into(),
         type_length: column.attlen,
+        is_by_value: column.attbyval,
+        alignment: column.attalign,
+        storage: column.attstorage,
     };
     let definition = Definition {
         is_execute: plan.commandTag == CommandTag::CMDTAG_EXECUTE,
@@ -85,7 +91,6 @@ fn split_definition(definition: &[u8]) -> (&CStr, &[u8]) {
     (text, &definition[text.count_bytes() + 1..])
 }
 
-/// PostgreSQL only describes and compares a plan's descriptor, so it needs no storage properties.
 unsafe fn create_result_descriptor(columns: &[Column]) -> pg_sys::TupleDesc {
     let descriptor = pg_sys::CreateTemplateTupleDesc(columns.len() as i32);
     let attributes = ffi::get_attributes(descriptor).as_ptr().cast_mut();
@@ -96,6 +101,10 @@ unsafe fn create_result_descriptor(columns: &[Column]) -> pg_sys::TupleDesc {
         attribute.atttypid = column.type_oid.into();
         attribute.attcollation = column.collation_oid.into();
         attribute.attlen = column.type_length;
+        attribute.attbyval = column.is_by_value;
+        attribute.attalign = column.alignment;
+        attribute.attstorage = column.storage;
+        pg_sys::populate_compact_attribute(descriptor, index as i32);
     }
     descriptor
 }

@@ -8,6 +8,7 @@ use pgrx::{pg_guard, pg_sys};
 use waterline_client::sessions::{BackendRequest, REQUEST_PARAMETER};
 
 use super::login_catalog;
+use crate::ddl::catalog::get_form;
 use crate::error::Report;
 use crate::ffi::call_guarded;
 use crate::local::BackendLocal;
@@ -26,6 +27,8 @@ static mut NEXT_AUTHENTICATION_HOOK: AuthenticationHook = None;
 static GATEWAY_PID: BackendLocal<Cell<libc::pid_t>> = BackendLocal::new(Cell::new(0));
 /// The role and the database of the authenticated client, until the backend's first transaction has compared them.
 static EXPECTED_OIDS: BackendLocal<Cell<Option<(u32, u32)>>> = BackendLocal::new(Cell::new(None));
+/// The backend starts for a new session, and not because a pool grows.
+static IS_LOGIN: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 pub unsafe fn install_hooks() {
     GATEWAY_PID.set(libc::getppid());
@@ -49,16 +52,42 @@ unsafe extern "C-unwind" fn accept_connection(port: *mut c_void, status: c_int) 
             login_catalog::send_catalog(schema_lsn);
             pg_sys::proc_exit(0);
         }
-        BackendRequest::Serve { role_oid, database_oid, scram_keys, client } => {
+        BackendRequest::Serve { role_oid, database_oid, scram_keys, is_login, client } => {
             // Only the connection limits of roles and databases read this flag, and they count sessions.
             (*pg_sys::MyProc).isRegularBackend = false;
             super::set_client(client);
             super::client::register_backend();
             waterline_record_authentication(scram_keys.client_key.as_ptr(), scram_keys.server_key.as_ptr());
+            IS_LOGIN.set(is_login);
+            if !is_login {
+                skip_login_checks(role_oid, database_oid);
+            }
             EXPECTED_OIDS.set(Some((role_oid, database_oid)));
-            pg_sys::RegisterXactCallback(Some(check_oids), std::ptr::null_mut());
+            pg_sys::RegisterXactCallback(Some(finish_startup), std::ptr::null_mut());
         }
     }
+}
+
+/// A session outlives NOLOGIN, REVOKE CONNECT and ALLOW_CONNECTIONS false, so it must still get backends. PostgreSQL
+/// checks those in this process's cached rows, which `finish_startup` discards.
+unsafe fn skip_login_checks(role_oid: u32, database_oid: u32) {
+    let edit_cached_row = |cache: pg_sys::SysCacheIdentifier::Type, key: pg_sys::Datum, edit: fn(pg_sys::HeapTuple)| {
+        let tuple = pg_sys::SearchSysCache1(cache as c_int, key);
+        if !tuple.is_null() {
+            edit(tuple);
+            pg_sys::ReleaseSysCache(tuple);
+        }
+    };
+    let role_name = pg_sys::GetUserNameFromId(role_oid.into(), false);
+    edit_cached_row(pg_sys::SysCacheIdentifier::AUTHNAME, role_name.into(), |tuple| {
+        get_form::<pg_sys::FormData_pg_authid>(tuple).rolcanlogin = true;
+    });
+    edit_cached_row(pg_sys::SysCacheIdentifier::DATABASEOID, database_oid.into(), |tuple| {
+        get_form::<pg_sys::FormData_pg_database>(tuple).datallowconn = true;
+        // Without its last column, `datacl`, the row has the default privileges, which let every role connect.
+        let flags = &mut (*(*tuple).t_data).t_infomask2;
+        *flags = *flags & !(pg_sys::HEAP_NATTS_MASK as u16) | (pg_sys::Anum_pg_database_datacl as u16 - 1);
+    });
 }
 
 unsafe fn get_peer_pid() -> Option<libc::pid_t> {
@@ -78,11 +107,16 @@ unsafe fn take_request() -> Option<BackendRequest> {
 
 /// PostgreSQL looks up the names in the startup packet, which may have passed to other objects since the login.
 #[pg_guard]
-unsafe extern "C-unwind" fn check_oids(event: pg_sys::XactEvent::Type, argument: *mut c_void) {
+unsafe extern "C-unwind" fn finish_startup(event: pg_sys::XactEvent::Type, argument: *mut c_void) {
     if event != pg_sys::XactEvent::XACT_EVENT_PRE_COMMIT {
         return;
     }
-    pg_sys::UnregisterXactCallback(Some(check_oids), argument);
+    pg_sys::UnregisterXactCallback(Some(finish_startup), argument);
+    if !IS_LOGIN.get() {
+        pg_sys::MyDatabaseHasLoginEventTriggers = false;
+        pg_sys::CatalogCacheFlushCatalog(pg_sys::AuthIdRelationId);
+        pg_sys::CatalogCacheFlushCatalog(pg_sys::DatabaseRelationId);
+    }
     if EXPECTED_OIDS.take() != Some((pg_sys::GetAuthenticatedUserId().into(), pg_sys::MyDatabaseId.into())) {
         Report::new("28000", "the session's role or database was dropped or renamed").raise();
     }

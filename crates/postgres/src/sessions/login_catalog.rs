@@ -75,7 +75,6 @@ unsafe fn read_database(tuple: HeapTuple) -> Database {
         oid: database.oid.into(),
         name: copy_name(&database.datname),
         connection_limit: database.datconnlimit.try_into().ok(),
-        has_login_trigger: database.dathasloginevt,
     }
 }
 

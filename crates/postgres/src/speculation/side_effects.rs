@@ -162,6 +162,7 @@ unsafe extern "C-unwind" fn observe_lookup(function_oid: Oid) -> bool {
     if class == FunctionClass::NeedsBackend {
         crate::snapshot::disable_position_reuse();
     }
+    pool::function_cache::check_compiler_settings();
     NEXT_LOOKUP_HOOK.get().is_some_and(|hook| ffi::call_guarded!(hook(function_oid)))
 }
 
@@ -179,6 +180,7 @@ unsafe extern "C-unwind" fn observe_access(
             executor::forbid_reuse();
         }
         prepare_effects(class);
+        pool::plan_cache::observe_function(object);
     }
     if let Some(hook) = NEXT_ACCESS_HOOK.get() {
         ffi::call_guarded!(hook(access, catalog, object, sub_id, argument));
