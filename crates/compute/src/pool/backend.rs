@@ -29,7 +29,7 @@ pub struct Backend {
     pub unnamed_statement: Option<Bytes>,
     /// It has not completed its last batch.
     pub is_running: bool,
-    /// The signal may still be on its way, and must not reach another session.
+    /// A signal, or the end of its socket, may still be on its way, and must not reach another session.
     pub was_signaled: bool,
 }
 

@@ -104,21 +104,25 @@ impl Exchange<'_> {
     }
 
     async fn read_message(&mut self) -> Result<BackendMessage> {
-        let Backend { link, socket, .. } = self.backend;
+        let Backend { link, socket, was_signaled, .. } = self.backend;
         if let Some(relay) = &mut self.relay {
             tokio::select! {
                 biased;
                 _ = relay.forward_input(self.client, self.input, socket, &mut self.execution.batch) => {}
                 message = link.read_message() => return message,
             }
-            let _ = socket.shutdown().await;
         } else if self.state.timeouts.checks_connection {
             tokio::select! {
                 biased;
                 message = link.read_message() => return message,
-                Ok(0) | Err(_) = self.client.read_buf(self.input), if self.input.is_empty() => drop(socket.shutdown().await),
+                Ok(0) | Err(_) = self.client.read_buf(self.input), if self.input.is_empty() => {}
             }
+        } else {
+            return link.read_message().await;
         }
+        // The client has ended its input.
+        *was_signaled = true;
+        let _ = socket.shutdown().await;
         link.read_message().await
     }
 
