@@ -41,14 +41,16 @@ In DataFusion 56, each avoided by the binder or the rule list:
 | `ON a IS NOT DISTINCT FROM b` makes NULL match NULL in the keys that are added from `WHERE` | Two plain equalities |
 | A running `min` counts as sorted whatever its leading NULLs, and the sort is dropped | A `CASE` around it |
 | Common subexpression elimination merges windows that depend on each other | The rule is off |
+| After `WHERE f(x) = x` it loses track of an order that it relied on, and rejects its own plan | `IS TRUE` around the filter |
+| The tasks of a failed attempt still hold their memory when the spilling attempt starts | Waiting for their reservations |
 | With one partition it plans hash joins although told not to, so the spilling attempt failed beside another statement | Always two |
 
 ## Blocking
 
 DataFusion yields only in scans, and a join can compute for hours on one batch. `guard.rs` yields above each join every 10 ms, and feeds
 the probe side in slices that shrink when one takes more than 100 ms. It also copies strings out of shared buffers before a sort, and
-reserves memory for window operators, which reserve none. The self-join of stored strings now spills; the copying and the second
-partition were not measured apart. Planning cannot yield, so it runs on the statement's own thread and is bounded by the size limits. Two cases passed the
+reserves memory for window operators, which reserve none. A self-join of 8,000,000 64-byte strings failed with the default budget and now spills;
+the copying and the wait for the failed attempt were not measured apart. Planning cannot yield, so it runs on the statement's own thread and is bounded by the size limits. Two cases passed the
 first limits: a filter above 60 levels of `id + id` would double at each level of pushdown, and 3,000 conditions as nested `CASE`s took over 20 s
 (1.7 s as one flat `CASE`).
 

@@ -112,7 +112,8 @@ def test_join_and_sort_larger_than_memory_spill(cluster: Cluster) -> None:
 def test_self_join_of_stored_strings_spills(cluster: Cluster, is_full_size: bool) -> None:
     row_count = 8_000_000 if is_full_size else 1_500_000
     cluster.query(
-        f"CREATE TABLE digests AS SELECT repeat(md5(id::text), 2) AS digest FROM generate_series(1, {row_count}) AS id"
+        f"CREATE TABLE digests AS SELECT md5(id::text) || md5((-id)::text) AS digest "
+        f"FROM generate_series(1, {row_count}) AS id"
     )
     cluster.tier()
     retry_count = cluster.get_metrics("query-0").get("waterline_query_spilling_retries_total", 0)

@@ -53,3 +53,5 @@ SELECT shop, grouping(shop), count(*) FROM fines WHERE amount > 100 GROUP BY ROL
 SELECT lag(amount, 1, 0.125) OVER (ORDER BY id), lag(id, 1, -id) OVER (ORDER BY id) FROM prices ORDER BY id;
 SELECT min(nullif(id, 1)) OVER (ORDER BY id) FROM shop ORDER BY 1 DESC NULLS LAST;
 SELECT count(*) FROM fines AS a JOIN fines AS b ON a.amount IS NOT DISTINCT FROM b.amount WHERE a.shop = b.shop;
+SELECT a::text FROM (SELECT DISTINCT ON (1) coalesce(n, n) AS a, coalesce(1.25, 2.5) AS b FROM generate_series(5, 1, -2) AS n
+WHERE coalesce(n, 0) = n) AS numbers ORDER BY b, numbers.a;

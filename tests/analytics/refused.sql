@@ -28,3 +28,5 @@ SELECT sum(id) OVER (ROWS 1 PRECEDING EXCLUDE CURRENT ROW) FROM shop;
 SELECT count(*) OVER (ORDER BY valid_to RANGE BETWEEN '2 days' PRECEDING AND '1 day' PRECEDING) FROM prices;
 -- string_agg with different orders
 SELECT string_agg(city, '' ORDER BY id), string_agg(city, '' ORDER BY city) FROM shop;
+-- the function trunc(unknown)
+SELECT trunc('1');

@@ -21,6 +21,7 @@ use waterline_types::{Lsn, error};
 
 use crate::catalog::{Catalog, TableSummary};
 use crate::enums::fetch_enum_labels;
+use crate::memory::QueryMemoryPool;
 use crate::optimizer::start_plan;
 use crate::snapshot::SnapshotSource;
 use crate::sql::results::{ResultColumns, ResultFormat, split_batch};
@@ -34,6 +35,7 @@ pub const MAX_RUNNING_STATEMENT_COUNT: usize = 8;
 const SPILLING_PARTITION_COUNT: usize = 2;
 /// A merge holds a batch of each sorted run.
 const SPILLING_BATCH_ROW_COUNT: usize = 1024;
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A client that leaves a result unread would otherwise hold its admission and its snapshot without limit.
 const STALLED_CLIENT_TIMEOUT: Duration = Duration::from_secs(300);
@@ -106,6 +108,7 @@ pub struct Engine {
     pub config: Arc<ClusterConfig>,
     pub snapshots: SnapshotSource,
     pub environment: Arc<RuntimeEnv>,
+    pub memory_pool: QueryMemoryPool,
     /// Runs statements, so that they cannot delay the session's heartbeats or the gRPC connections.
     pub compute_runtime: Handle,
     pub execution_slots: Arc<Semaphore>,
@@ -193,8 +196,11 @@ impl Engine {
         let _running = RunningStatement::count_start();
         let mut catalog = self.open_catalog(scope).await?;
         let (plan, columns) = bind_statement(&mut catalog, statement, scope.format).await?;
+        let memory_pool = Arc::new(self.memory_pool.clone());
         let start_statement = async |strategy| {
-            let mut batches = start_plan(&plan, self.build_session_config(strategy), self.environment.clone()).await?;
+            let environment =
+                Arc::new(RuntimeEnv { memory_pool: memory_pool.clone(), ..RuntimeEnv::clone(&self.environment) });
+            let mut batches = start_plan(&plan, self.build_session_config(strategy), environment).await?;
             Ok::<_, DataFusionError>((batches.try_next().await?, batches))
         };
         let (mut next_batch, mut batches) = match start_statement(scope.strategy).await {
@@ -203,6 +209,10 @@ impl Engine {
                     && matches!(error.find_root(), DataFusionError::ResourcesExhausted(_)) =>
             {
                 metrics::counter!("waterline_query_spilling_retries_total").increment(1);
+                // The failed attempt's tasks end when they next yield. Each of their reservations refers to the pool.
+                while Arc::strong_count(&memory_pool) > 1 {
+                    tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
+                }
                 start_statement(Strategy::Spilling).await?
             }
             started => started?,

@@ -72,7 +72,6 @@ async fn serve_node(context: NodeContext, compute_runtime: Handle) -> anyhow::Re
     // The remaining quarter holds the pages that scans fetch ahead, which DataFusion does not count.
     let (cache_bytes, pool_bytes) = (node.memory_budget.0 / 4, node.memory_budget.0 / 2);
     let environment = RuntimeEnvBuilder::new()
-        .with_memory_pool(Arc::new(QueryMemoryPool::new(pool_bytes as usize)))
         .with_temp_file_path(spill_directory)
         .with_max_temp_directory_size(node.disk_budget.0)
         .build_arc()?;
@@ -87,6 +86,7 @@ async fn serve_node(context: NodeContext, compute_runtime: Handle) -> anyhow::Re
         config: config.clone(),
         snapshots: SnapshotSource::new(client),
         environment,
+        memory_pool: QueryMemoryPool::new(pool_bytes as usize),
         max_partition_count: compute_runtime.metrics().num_workers().min((cache_bytes / PARTITION_BYTES) as usize),
         compute_runtime,
         execution_slots: Arc::new(Semaphore::new(MAX_RUNNING_STATEMENT_COUNT)),

@@ -6,17 +6,19 @@
 //! own pools each lack one of these properties; see `journal/query-memory.md`.
 
 use std::fmt;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use datafusion::common::resources_err;
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation};
 
-#[derive(Debug, Default)]
+/// Clones share their counts.
+#[derive(Clone, Debug, Default)]
 pub struct QueryMemoryPool {
     capacity_bytes: usize,
-    used_bytes: AtomicUsize,
-    consumer_count: AtomicUsize,
+    used_bytes: Arc<AtomicUsize>,
+    consumer_count: Arc<AtomicUsize>,
 }
 
 impl QueryMemoryPool {
@@ -84,8 +86,6 @@ impl MemoryPool for QueryMemoryPool {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use super::*;
 
     #[test]

@@ -6,7 +6,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::Result;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SendableRecordBatchStream, SessionStateBuilder};
-use datafusion::logical_expr::utils::split_binary_owned;
+use datafusion::logical_expr::utils::{split_binary_owned, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, LogicalPlan, Operator, lit};
 use datafusion::optimizer::*;
 use datafusion::physical_plan::execute_stream;
@@ -39,14 +39,17 @@ pub async fn start_plan(
     let config = config.set_bool("datafusion.optimizer.enable_dynamic_filter_pushdown", false);
     let builder = SessionStateBuilder::new().with_config(config).with_runtime_env(environment);
     let state = builder.with_analyzer_rules(Vec::new()).with_optimizer_rules(list_rules()).build();
-    let plan = state.optimize(plan)?.transform_up(short_circuit_node)?.data;
+    let plan = state.optimize(plan)?.transform_up(rewrite_conditions)?.data;
     let physical_plan = state.query_planner().create_physical_plan(&plan, &state).await?;
     execute_stream(add_guards(physical_plan)?, state.task_ctx())
 }
 
-fn short_circuit_node(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+fn rewrite_conditions(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     match &mut plan {
-        LogicalPlan::Filter(filter) => short_circuit_condition(&mut filter.predicate),
+        LogicalPlan::Filter(filter) => {
+            short_circuit_condition(&mut filter.predicate);
+            hide_equivalences(&mut filter.predicate);
+        }
         LogicalPlan::Join(join) => join.filter.iter_mut().for_each(short_circuit_condition),
         _ => {}
     }
@@ -74,4 +77,17 @@ fn short_circuit_condition(condition: &mut Expr) {
         _ => (operand.into(), lit(true).into()),
     };
     *condition = Expr::Case(Case::new(None, operands.into_iter().map(build_branch).collect(), last));
+}
+
+/// After `f(x) = x`, DataFusion replaces `x` by `f(x)` in sort keys again at each step, and loses track of the order.
+fn hide_equivalences(condition: &mut Expr) {
+    let is_equivalence = |conjunct: &Expr| match conjunct {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => {
+            left.any_column_refs() && right.any_column_refs()
+        }
+        _ => false,
+    };
+    if split_conjunction(condition).into_iter().any(is_equivalence) {
+        *condition = std::mem::take(condition).is_true();
+    }
 }

@@ -23,6 +23,10 @@ fn retain_best(candidates: &mut Vec<&'static Function>, types: &[Type], is_match
 
 /// Follows "Type Conversion" in PostgreSQL's manual. Returns `None` if no overload fits, or several do.
 fn resolve_overload(name: &str, types: &[Type]) -> Option<&'static Function> {
+    // These also have overloads for MAC addresses or arrays.
+    if matches!(name, "trunc" | "@>" | "<@") && types.iter().all(|&argument| argument == Type::Unknown) {
+        return None;
+    }
     let is_callable = |function: &&Function| {
         function.parameter_types.len() == types.len()
             && types
