@@ -1,6 +1,7 @@
 """Measures the cold tier of a local cluster, and writes to its bucket.
 
-`long-history` needs `load-long-history` first. The others need the history that `cargo xtask bench --dir` loads.
+`long-history` needs `load-long-history` first, and `many-tables` an empty cluster. The others need the history that
+`cargo xtask bench --dir` loads.
 """
 
 import argparse
@@ -10,6 +11,7 @@ from bench.cold_tier.common import run_tool
 from bench.cold_tier.large_manifest import measure_large_manifest
 from bench.cold_tier.layouts import compare_layouts
 from bench.cold_tier.long_history import load_history, measure_history
+from bench.cold_tier.many_tables import measure_many_tables
 from bench.cold_tier.refunds import refund_history
 from bench.cold_tier.reports import compare_reports
 from bench.cold_tier.written_bytes import compare_written_bytes
@@ -26,6 +28,7 @@ MEASUREMENTS = [
     "large-manifest",
     "load-long-history",
     "long-history",
+    "many-tables",
 ]
 
 
@@ -54,7 +57,8 @@ def run_measurement() -> None:
     parser.add_argument("--runs", type=int, default=3, help="figures are the median and range of this many runs")
     parser.add_argument("--percent", type=float, default=1, help="the share of the orders that refund changes")
     parser.add_argument("--rate", type=int, help="transactions per second for written-bytes; closed-loop if absent")
-    parser.add_argument("--duration", type=int, default=30, help="seconds per run of written-bytes")
+    parser.add_argument("--duration", type=int, default=30, help="seconds per run of written-bytes and many-tables")
+    parser.add_argument("--tables", type=int, default=2000, help="tables for many-tables, which updates 500 rows/s")
     arguments = parser.parse_args()
     cluster = Cluster(arguments.dir)
     match arguments.measurement:
@@ -75,6 +79,8 @@ def run_measurement() -> None:
             load_history(cluster, arguments.orders, arguments.max_load_seconds)
         case "long-history":
             measure_history(cluster)
+        case "many-tables":
+            measure_many_tables(cluster, arguments.tables, arguments.rate or 500, arguments.duration)
 
 
 run_main(run_measurement)

@@ -37,6 +37,7 @@ struct FileEntry {
     deleted_row_count: u64,
     delete_file_count: usize,
     size_bytes: u64,
+    /// Of the object that holds the file, which may be a pack.
     path: String,
 }
 
@@ -50,7 +51,7 @@ fn list_entries(descriptor: &TableDescriptor, files: &TableFiles) -> Vec<FileEnt
         deleted_row_count: files.get_delete_count(file.name.id),
         delete_file_count: files.iter_delete_files_for(file.name.id).count(),
         size_bytes: file.size_bytes,
-        path: file.name.to_string(),
+        path: file.get_object().0.to_string(),
     };
     let row_files = files.get_data_files().values().chain(files.get_history_files().values());
     let mut entries: Vec<_> = row_files.map(|file| build_entry(&file.info, file.is_rewrite)).collect();

@@ -65,17 +65,24 @@ pub enum FileKind {
     History,
     /// Iceberg v2 position deletes.
     Delete,
+    /// Small files of many tables, concatenated. The manifest names it only through [`FileInfo::pack`].
+    Pack,
 }
 
 impl FileKind {
-    const ALL: [FileKind; 3] = [Self::Data, Self::History, Self::Delete];
+    const ALL: [FileKind; 4] = [Self::Data, Self::History, Self::Delete, Self::Pack];
 
     pub fn get_name(self) -> &'static str {
         match self {
             Self::Data => "data",
             Self::History => "history",
             Self::Delete => "deletes",
+            Self::Pack => "packs",
         }
+    }
+
+    fn get_extension(self) -> &'static str {
+        if self == Self::Pack { "pack" } else { "parquet" }
     }
 }
 
@@ -104,7 +111,7 @@ impl FileName {
         let name = Self {
             table: TableId(table.parse().ok()?),
             kind: FileKind::ALL.into_iter().find(|candidate| candidate.get_name() == kind)?,
-            id: FileId(u128::from_str_radix(id.strip_suffix(".parquet")?, 16).ok()?),
+            id: FileId(u128::from_str_radix(id.split_once('.')?.0, 16).ok()?),
         };
         (name.to_path() == *path).then_some(name)
     }
@@ -112,7 +119,14 @@ impl FileName {
 
 impl fmt::Display for FileName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}{}/{}.parquet", get_table_prefix(self.table), self.kind.get_name(), self.id)
+        write!(
+            formatter,
+            "{}{}/{}.{}",
+            get_table_prefix(self.table),
+            self.kind.get_name(),
+            self.id,
+            self.kind.get_extension()
+        )
     }
 }
 
@@ -146,6 +160,26 @@ pub struct FileInfo {
     pub min_lsn: Lsn,
     pub max_lsn: Lsn,
     pub directory: Extent,
+    /// If set, the file's bytes are in a pack, and an object with its own name exists only if an engine has needed it.
+    #[serde(deserialize_with = "deserialize_since_version_2")]
+    pub pack: Option<PackLocation>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PackLocation {
+    pub id: FileId,
+    pub pack_bytes: u32,
+    pub offset: u32,
+}
+
+impl FileInfo {
+    /// Returns the name and the size of the object that holds the file. A pack counts as a system table's file, so
+    /// that no analytics key reads it.
+    pub fn get_object(&self) -> (FileName, u64) {
+        self.pack.map_or((self.name, self.size_bytes), |pack| {
+            (FileName { table: TableId(0), kind: FileKind::Pack, id: pack.id }, pack.pack_bytes.into())
+        })
+    }
 }
 
 /// A data file or a history file, sorted by key.

@@ -17,8 +17,8 @@ mod write;
 pub use bucket::{convert_store_error, create_client_options, get_root_uri, open_object_store};
 pub use file::{
     DataFile, DeleteFile, Extent, FileId, FileInfo, FileKind, FileName, ICEBERG_PREFIX, IcebergColumn,
-    MAX_WHOLE_FILE_BYTES, PositionDelete, RowLocation, SYSTEM_TABLES_PREFIX, TABLES_PREFIX, compute_name_digest,
-    compute_root_digest, get_table_prefix,
+    MAX_WHOLE_FILE_BYTES, PackLocation, PositionDelete, RowLocation, SYSTEM_TABLES_PREFIX, TABLES_PREFIX,
+    compute_name_digest, compute_root_digest, get_table_prefix,
 };
 pub use format::iceberg_values::{Derivation, convert_to_iceberg_value, get_iceberg_type};
 pub use format::rows_to_arrays::{Substitute, convert_rows};

@@ -71,7 +71,7 @@ impl Collector {
         let checkpoints = list_checkpoints(&*self.store).await?;
         let (mut kept_numbers, mut named_ids) = (HashSet::new(), HashSet::new());
         let mut keep_manifest = async |manifest: Arc<Manifest>| {
-            named_ids.extend(manifest.iter_files().map(|file| file.name.id));
+            named_ids.extend(manifest.iter_object_ids());
             if kept_numbers.insert(manifest.number) && !checkpoints.iter().any(|name| name.number == manifest.number) {
                 write_checkpoint(&*self.store, manifest).await?;
             }

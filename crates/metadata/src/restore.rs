@@ -156,8 +156,9 @@ impl RestoreCopy {
     }
 
     async fn copy_object(&self, file: &FileInfo) -> Result<()> {
-        let path = file.name.to_path();
-        if self.target.head(&path).await.is_ok_and(|object| object.size == file.size_bytes) {
+        let (name, size_bytes) = file.get_object();
+        let path = name.to_path();
+        if self.target.head(&path).await.is_ok_and(|object| object.size == size_bytes) {
             return Ok(());
         }
         let convert_error = |cause| convert_store_error(format_args!("copying {path}"), &cause);

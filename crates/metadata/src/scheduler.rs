@@ -9,13 +9,16 @@ use std::time::Duration;
 
 use waterline_columnar::FileId;
 use waterline_columnar::manifest::Manifest;
-use waterline_columnar::manifest::rpc::{ClaimCompaction, CompactionJob};
+use waterline_columnar::manifest::rpc::{ClaimCompaction, CompactionBatch, CompactionJob, MAX_UNPACKED_COUNT};
 use waterline_types::{Lsn, Result, error};
 
 use crate::planner::PlannedJob;
 
 const TURN_TIMEOUT: Duration = Duration::from_secs(2);
 const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Small jobs mostly wait for the object store and the manifest, so a worker takes many at once.
+const MAX_BATCHED_JOB_BYTES: u64 = 256 << 10;
+const MAX_BATCH_JOB_COUNT: usize = 128;
 /// A plan is made again after this long even if the manifest is unchanged, because files age.
 const PLAN_LIFETIME: Duration = Duration::from_secs(5);
 /// Planning takes time in proportion to the number of files, so large manifests are planned less often: one of 100,000
@@ -125,7 +128,8 @@ impl Scheduler {
     }
 
     pub fn finish_plan(&mut self, mut jobs: Vec<PlannedJob>) {
-        jobs.sort_by_key(|job| (job.is_purge, std::cmp::Reverse(job.input_bytes)));
+        // Small jobs stay in the order of their tables, which is that of their inputs in packs.
+        jobs.sort_by_key(|job| (job.is_purge, std::cmp::Reverse(job.input_bytes.max(MAX_BATCHED_JOB_BYTES))));
         self.plan = jobs;
         self.is_planning = false;
     }
@@ -136,7 +140,7 @@ impl Scheduler {
     }
 
     /// A claim with no size limit takes the largest job, so that a stream of small jobs cannot starve it.
-    pub fn claim_job(&mut self, claim: ClaimCompaction, manifest: &Manifest, now: Duration) -> Option<CompactionJob> {
+    pub fn claim_job(&mut self, claim: ClaimCompaction, manifest: &Manifest, now: Duration) -> Option<CompactionBatch> {
         let index = match claim.max_input_bytes {
             u64::MAX => (!self.plan.is_empty()).then_some(0),
             limit => {
@@ -145,11 +149,23 @@ impl Scheduler {
                 find_job(false).or_else(|| find_job(true))
             }
         };
-        let job = CompactionJob { manifest_number: manifest.number, ..self.plan.remove(index?).job };
-        let (inputs, watermark) = (job.inputs.clone(), manifest.watermark);
-        let running_job = RunningJob { inputs, watermark, lease_expiry: now + LEASE_TIMEOUT, turn: Turn::NotRequested };
+        let first = self.plan.remove(index?);
+        let is_small =
+            |planned: &PlannedJob| planned.input_bytes <= MAX_BATCHED_JOB_BYTES && planned.is_purge == first.is_purge;
+        let other_count = if is_small(&first) { MAX_BATCH_JOB_COUNT - 1 } else { 0 };
+        let others: Vec<_> = self.plan.extract_if(.., |planned| is_small(planned)).take(other_count).collect();
+        // A purge also takes files out of old packs.
+        let is_packed = !first.is_purge && others.len() >= MAX_UNPACKED_COUNT;
+        let set_manifest = |planned: PlannedJob| CompactionJob { manifest_number: manifest.number, ..planned.job };
+        let jobs: Vec<_> = [first].into_iter().chain(others).map(set_manifest).collect();
+        let running_job = RunningJob {
+            inputs: jobs.iter().flat_map(|job| job.inputs.iter().copied()).collect(),
+            watermark: manifest.watermark,
+            lease_expiry: now + LEASE_TIMEOUT,
+            turn: Turn::NotRequested,
+        };
         self.jobs.insert(claim.job_id, running_job);
-        Some(job)
+        Some(CompactionBatch { jobs, is_packed })
     }
 
     pub fn has_pending_compaction(&self, manifest: &Manifest) -> bool {

@@ -149,8 +149,8 @@ impl ActiveService {
                 responder
                     .send(self.wait_for_turn(|scheduler, now| scheduler.request_compaction_turn(begin.0, now)).await);
             }
-            MetadataRequest::PublishCompaction(PublishCompaction { job_id, edit }, responder) => {
-                let result = self.publish_edit(Edit::Compactions(vec![edit])).await;
+            MetadataRequest::PublishCompaction(PublishCompaction { job_id, edits }, responder) => {
+                let result = self.publish_edit(Edit::Compactions(edits)).await;
                 match result {
                     Ok(_) => self.scheduler.lock().finish_job(job_id),
                     Err(_) => self.scheduler.lock().end_compaction_turn(job_id),

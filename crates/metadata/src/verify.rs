@@ -1,13 +1,15 @@
 //! Checks a manifest, its files and its indexes against each other, by reading every row in bounded memory.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::{ObjectStore, ObjectStoreExt};
 use waterline_columnar::manifest::Manifest;
-use waterline_columnar::{FileId, FileInfo, FileReader, Projection, Row, TableFiles, View, convert_store_error};
+use waterline_columnar::{
+    FileId, FileInfo, FileName, FileReader, Projection, Row, TableFiles, View, convert_store_error,
+};
 use waterline_types::key::skip_components;
 use waterline_types::schema::{IndexDescriptor, REVERSE_ENTRY_PREFIX};
 use waterline_types::{Direction, KeyRange, Result, RowReader, TableDescriptor, TableId, Value, error};
@@ -44,13 +46,14 @@ pub fn has_table_name(descriptor: &TableDescriptor, name: &str) -> bool {
 
 /// Checks that every file exists with its recorded size.
 pub async fn verify_objects(store: &dyn ObjectStore, manifest: &Manifest) -> Report {
-    let check_object = async |file: &FileInfo| match store.head(&file.name.to_path()).await {
-        Ok(object) if object.size == file.size_bytes => None,
-        Ok(object) => Some(format!("{} has {} bytes; the manifest says {}", file.name, object.size, file.size_bytes)),
-        Err(object_store::Error::NotFound { .. }) => Some(format!("{} is missing", file.name)),
-        Err(cause) => Some(convert_store_error(format_args!("checking {}", file.name), &cause).message),
+    let check_object = async |(name, size_bytes): (FileName, u64)| match store.head(&name.to_path()).await {
+        Ok(object) if object.size == size_bytes => None,
+        Ok(object) => Some(format!("{name} has {} bytes; the manifest says {size_bytes}", object.size)),
+        Err(object_store::Error::NotFound { .. }) => Some(format!("{name} is missing")),
+        Err(cause) => Some(convert_store_error(format_args!("checking {name}"), &cause).message),
     };
-    let checks = futures::stream::iter(manifest.iter_files()).map(check_object).buffered(CONCURRENT_REQUEST_COUNT);
+    let objects: HashSet<_> = manifest.iter_files().map(FileInfo::get_object).collect();
+    let checks = futures::stream::iter(objects).map(check_object).buffered(CONCURRENT_REQUEST_COUNT);
     let problems = checks.filter_map(std::future::ready).collect().await;
     Report {
         table_count: manifest.control.tables.len(),

@@ -34,6 +34,7 @@ fn add_file(manifest: &mut Manifest, random: &mut StdRng) {
         min_lsn: manifest.watermark,
         max_lsn: manifest.watermark,
         directory: Default::default(),
+        pack: None,
     };
     let file = DataFile {
         info,

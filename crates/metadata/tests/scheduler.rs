@@ -22,7 +22,7 @@ fn create_policy() -> Policy {
 fn build_file(table: TableId, id: FileId, size_bytes: u64) -> Arc<DataFile> {
     let name = FileName { table, kind: FileKind::Data, id };
     let (min_lsn, max_lsn, directory, min_key, max_key, statistics) = Default::default();
-    let info = FileInfo { name, size_bytes, row_count: 1, min_lsn, max_lsn, directory };
+    let info = FileInfo { name, size_bytes, row_count: 1, min_lsn, max_lsn, directory, pack: None };
     let (has_exceptional_values, level, is_rewrite) = Default::default();
     Arc::new(DataFile {
         info,
@@ -43,7 +43,7 @@ fn build_manifest() -> Manifest {
     for table in [TableId(20_001), TableId(20_002)] {
         let mut files = TableFiles::default();
         for index in 0..8 {
-            files.insert_data_file(build_file(table, FileId(u128::from(table.0) * 100 + index), 100));
+            files.insert_data_file(build_file(table, FileId(u128::from(table.0) * 100 + index), 100_000));
         }
         manifest.tables.insert(table, Arc::new(files));
         Arc::make_mut(&mut manifest.control).tables.insert(table, Arc::default());

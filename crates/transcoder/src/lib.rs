@@ -5,6 +5,7 @@
 
 pub mod compaction;
 pub mod fold;
+mod packing;
 mod target;
 
 pub use compaction::run_compactor;

@@ -3,16 +3,19 @@
 use std::sync::Arc;
 
 use object_store::ObjectStore;
+use object_store::memory::InMemory;
 use waterline_columnar::manifest::{Manifest, ManifestReader};
 use waterline_columnar::{
-    DeleteFile, FileId, FileReader, PositionDelete, View, get_root_uri, open_object_store, write_delete_file,
+    DeleteFile, FileId, FileInfo, FileReader, PositionDelete, View, get_root_uri, open_object_store, write_delete_file,
 };
 use waterline_protocol::config::ObjectStoreConfig;
 use waterline_types::{Result, TableId};
 
+#[derive(Clone)]
 pub struct TargetStore {
+    /// Where new files go.
     pub store: Arc<dyn ObjectStore>,
-    pub manifests: ManifestReader,
+    pub manifests: Arc<ManifestReader>,
     /// Its cache holds the key pages of recent files, so locating a recently written row needs no request.
     pub files: FileReader,
     root_uri: String,
@@ -20,12 +23,23 @@ pub struct TargetStore {
 
 impl TargetStore {
     pub fn new(store: Arc<dyn ObjectStore>, root_uri: String, cache_bytes: u64) -> Self {
-        let (manifests, files) = (ManifestReader::new(store.clone()), FileReader::new(store.clone(), cache_bytes));
+        let manifests = Arc::new(ManifestReader::new(store.clone()));
+        let files = FileReader::for_whole_packs(store.clone(), cache_bytes);
         Self { store, manifests, files, root_uri }
     }
 
     pub fn open(config: &ObjectStoreConfig, cache_bytes: u64) -> Result<Self> {
         Ok(Self::new(open_object_store(config)?, get_root_uri(config), cache_bytes))
+    }
+
+    /// Returns a target whose new files stay in memory until [`pack_files`](Self::pack_files).
+    pub fn create_staging(&self) -> Self {
+        Self { store: Arc::new(InMemory::new()), ..self.clone() }
+    }
+
+    /// `self` must be from [`create_staging`](Self::create_staging), and `files` must have been written to it.
+    pub async fn pack_files(&self, files: Vec<&mut FileInfo>) -> Result<()> {
+        crate::packing::pack_files(&*self.store, self.files.get_object_store(), files).await
     }
 
     /// Returns the view at the manifest's watermark.

@@ -44,6 +44,11 @@ pub struct NewFiles {
 }
 
 impl NewFiles {
+    pub fn iter_files_mut(&mut self) -> impl Iterator<Item = &mut FileInfo> {
+        let row_files = self.row_files.iter_mut().map(|file| &mut Arc::make_mut(file).info);
+        row_files.chain(self.delete_files.iter_mut().map(|file| &mut Arc::make_mut(file).info))
+    }
+
     pub fn iter_files(&self) -> impl Iterator<Item = &FileInfo> {
         self.row_files.iter().map(|file| &file.info).chain(self.delete_files.iter().map(|file| &file.info))
     }

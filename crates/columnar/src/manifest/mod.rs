@@ -99,6 +99,11 @@ impl Manifest {
         self.tables.values().flat_map(|files| iter_table_files(files))
     }
 
+    /// Iterates over the ids of the files, and of their packs with repetitions.
+    pub fn iter_object_ids(&self) -> impl Iterator<Item = FileId> {
+        self.iter_files().flat_map(|file| [file.name.id].into_iter().chain(file.pack.map(|pack| pack.id)))
+    }
+
     pub fn get_file_count(&self) -> usize {
         let count_files = |files: &Arc<TableFiles>| {
             files.get_data_files().len() + files.get_history_files().len() + files.get_delete_files().len()

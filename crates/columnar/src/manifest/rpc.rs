@@ -21,13 +21,15 @@ pub const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 pub const DELETE_FILE_TARGET_ROWS: u64 = 256 * 1024;
 /// The most position deletes that one compaction holds in memory.
 pub const MAX_DELETES_IN_MEMORY: u64 = 4 * 1024 * 1024;
+/// A fold or a batch of compactions packs its small files if it has more than this many tables or jobs.
+pub const MAX_UNPACKED_COUNT: usize = 32;
 
 define_service! {
     pub enum MetadataRequest {
         CheckActive -> (),
         BeginFold -> Watermark,
         PublishFold -> Watermark,
-        ClaimCompaction -> Option<CompactionJob>,
+        ClaimCompaction -> Option<CompactionBatch>,
         RenewCompaction -> (),
         BeginCompactionCommit -> Watermark,
         PublishCompaction -> Watermark,
@@ -48,13 +50,21 @@ pub struct BeginFold {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PublishFold(pub Arc<FoldEdit>);
 
-/// Reserves the inputs of the most useful compaction, if there is one.
+/// Reserves the inputs of the most useful compaction, if there is one, or of many small ones.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ClaimCompaction {
     /// Below the id of every file that the job will write. It also identifies the job.
     pub job_id: FileId,
     /// Excludes jobs that read more, so that a compactor can keep a worker free for short jobs.
     pub max_input_bytes: u64,
+}
+
+/// Jobs that share one reservation and one publication.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CompactionBatch {
+    pub jobs: Vec<CompactionJob>,
+    /// Whether the outputs go into packs.
+    pub is_packed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,7 +98,7 @@ pub struct BeginCompactionCommit(pub FileId);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PublishCompaction {
     pub job_id: FileId,
-    pub edit: Arc<CompactionEdit>,
+    pub edits: Vec<Arc<CompactionEdit>>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use arrow::array::ArrayRef;
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::try_join_all;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
@@ -18,7 +19,7 @@ use waterline_types::{Result, ShardId, ShardSet, error};
 use super::disk_cache::{Content, DiskCache};
 use crate::format::directory::{Directory, PageId, PageIndex, decode_section};
 use crate::manifest::Manifest;
-use crate::{Extent, FileId, FileInfo, FileKind, MAX_WHOLE_FILE_BYTES, convert_store_error};
+use crate::{Extent, FileId, FileInfo, FileKind, FileName, MAX_WHOLE_FILE_BYTES, convert_store_error};
 
 /// Extents this close together are fetched by one request.
 const MAX_GAP_BYTES: u64 = 64 << 10;
@@ -96,6 +97,7 @@ struct Shared {
     /// Decoded pages and small files.
     page_cache: EntryCache,
     next_sweep_time: Mutex<Instant>,
+    fetches_whole_packs: bool,
     disk_cache: Option<Arc<DiskCache>>,
     /// The shards of all keys that were looked up.
     probed_shards: Mutex<ShardSet>,
@@ -107,6 +109,12 @@ impl FileReader {
     /// `cache_bytes` bounds all caches together. Unordered scans prefetch up to half as much again.
     pub fn new(store: Arc<dyn ObjectStore>, cache_bytes: u64) -> Self {
         Self::with_disk_cache(store, cache_bytes, None)
+    }
+
+    /// For a process that reads most files of each pack that it touches.
+    pub fn for_whole_packs(store: Arc<dyn ObjectStore>, cache_bytes: u64) -> Self {
+        let shared = Arc::into_inner(Self::new(store, cache_bytes).0).expect("the reader is new");
+        Self(Arc::new(Shared { fetches_whole_packs: true, ..shared }))
     }
 
     pub(crate) fn with_disk_cache(
@@ -123,6 +131,7 @@ impl FileReader {
             index_cache: build_cache(cache_bytes / 3),
             page_cache: build_cache(cache_bytes - cache_bytes / 3),
             next_sweep_time: Mutex::new(Instant::now()),
+            fetches_whole_packs: false,
             disk_cache,
             probed_shards: Mutex::new(ShardSet::EMPTY),
             filter_fetch_locks: std::array::from_fn(|_| Default::default()),
@@ -190,7 +199,7 @@ impl FileReader {
         let Some(mut next_time) = self.0.next_sweep_time.try_lock().filter(|time| **time <= Instant::now()) else {
             return;
         };
-        let live_ids: foldhash::HashSet<FileId> = newest_manifest.iter_files().map(|file| file.name.id).collect();
+        let live_ids: foldhash::HashSet<FileId> = newest_manifest.iter_object_ids().collect();
         for cache in [&self.0.index_cache, &self.0.page_cache] {
             cache.retain(|(id, _), _| live_ids.contains(id));
         }
@@ -331,7 +340,7 @@ impl FileReader {
             }
         }
         let is_mirrored = is_delete_file && MIRRORED_DELETE_BYTES.contains(&file.size_bytes);
-        let parts = self.fetch_parts(file, extents, is_mirrored).await?;
+        let parts = self.fetch_parts(file, extents, is_mirrored).boxed().await?;
         let buffers = self.extract_extents(file, extents, &parts)?;
         self.store_on_disk(file, content, parts).await;
         Ok(buffers)
@@ -349,7 +358,7 @@ impl FileReader {
         if extents.is_empty() {
             return Ok(Vec::new());
         }
-        self.extract_extents(file, extents, &self.fetch_parts(file, extents, false).await?)
+        self.extract_extents(file, extents, &self.fetch_parts(file, extents, false).boxed().await?)
     }
 
     /// Returns buffers that cover `extents`, each with its offset.
@@ -376,6 +385,7 @@ impl FileReader {
                 _ => {
                     // The object may be repaired, or the damage may have happened in transit.
                     self.0.page_cache.remove(&(file.name.id, 0));
+                    self.0.page_cache.remove(&(file.get_object().0.id, 0));
                     metrics::counter!("waterline_column_checksum_failures_total").increment(1);
                     Err(error!(Corrupt, "checksum mismatch in bytes {:?} of {}", extent.get_range(), file.name))
                 }
@@ -395,8 +405,28 @@ impl FileReader {
         }
     }
 
+    /// Returns the bytes of `file`, of which only the directory is verified.
+    pub async fn fetch_file(&self, file: &FileInfo) -> Result<Bytes> {
+        let bytes = self.fetch_range(file, 0..file.size_bytes).await?;
+        self.extract_extents(file, &[file.directory], &[(0, bytes.clone())])?;
+        Ok(bytes)
+    }
+
     async fn fetch_range(&self, file: &FileInfo, range: Range<u64>) -> Result<Bytes> {
-        let name = file.name;
+        let (name, object_bytes) = file.get_object();
+        let offset = file.pack.map_or(0, |pack| u64::from(pack.offset));
+        let range = offset + range.start..offset + range.end;
+        if file.pack.is_none() || !self.0.fetches_whole_packs {
+            return self.fetch_object_range(name, range).await;
+        }
+        let load = async { Ok(CacheEntry::Bytes(self.fetch_object_range(name, 0..object_bytes).await?)) };
+        match Box::pin(limit_wait(file, self.0.page_cache.get_or_insert_async(&(name.id, 0), load))).await? {
+            CacheEntry::Bytes(pack) => Ok(pack.slice(range.start as usize..range.end as usize)),
+            _ => unreachable!("offset 0 names a whole pack"),
+        }
+    }
+
+    async fn fetch_object_range(&self, name: FileName, range: Range<u64>) -> Result<Bytes> {
         let _permit =
             tokio::time::timeout(REQUEST_QUEUE_TIMEOUT, self.0.request_permits.acquire()).await.map_err(|_| {
                 error!(

@@ -139,6 +139,7 @@ impl FileEncoder {
                 min_lsn: self.min_lsn,
                 max_lsn: self.max_lsn,
                 directory: directory_extent,
+                pack: None,
             },
             min_key: first_group.min_key.clone(),
             max_key: last_group.max_key.clone(),

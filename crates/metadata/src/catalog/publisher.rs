@@ -15,7 +15,7 @@ use quick_cache::sync::Cache;
 use tokio::sync::Semaphore;
 use uuid::Uuid;
 use waterline_columnar::{
-    DeleteFile, FileId, FileName, FileReader, ICEBERG_PREFIX, compute_root_digest, convert_store_error,
+    DeleteFile, FileId, FileInfo, FileName, FileReader, ICEBERG_PREFIX, compute_root_digest, convert_store_error,
     write_delete_file,
 };
 use waterline_types::{Result, TableId, error};
@@ -27,6 +27,8 @@ const CACHED_TABLE_COUNT: usize = 1024;
 const CACHED_MANIFEST_COUNT: usize = 32 * 1024;
 const CONCURRENT_WRITE_COUNT: usize = 32;
 const CONCURRENT_COPY_COUNT: usize = 8;
+const CONCURRENT_UNPACKING_COUNT: usize = 128;
+const CACHED_UNPACKING_COUNT: usize = 64 * 1024;
 const COPY_CACHE_BYTES: u64 = 8 << 20;
 /// Allows for a difference between this machine's clock and the object store's.
 const CLOCK_SKEW_ALLOWANCE: Duration = Duration::from_secs(60);
@@ -64,7 +66,10 @@ pub struct Publisher {
     store: Arc<dyn ObjectStore>,
     root_uri: String,
     max_scan_duration: Duration,
+    reader: FileReader,
     copy_permits: Semaphore,
+    unpacking_permits: Semaphore,
+    unpacked_files: Cache<FileId, ()>,
     /// By table, schema id and manifest number.
     tables: Cache<(TableId, u64, u64), Expiring<Arc<PublishedTable>>>,
     /// By table, schema id and the digest of the files.
@@ -84,6 +89,9 @@ async fn get_or_create<K: Clone + Eq + std::hash::Hash, T: Clone>(
 impl Publisher {
     pub fn new(store: Arc<dyn ObjectStore>, root_uri: String, max_scan_duration: Duration) -> Self {
         Self {
+            reader: FileReader::new(store.clone(), COPY_CACHE_BYTES),
+            unpacking_permits: Semaphore::new(CONCURRENT_UNPACKING_COUNT),
+            unpacked_files: Cache::new(CACHED_UNPACKING_COUNT),
             store,
             root_uri,
             max_scan_duration,
@@ -134,6 +142,9 @@ impl Publisher {
         let table = source.descriptor.id;
         let expires_at = self.draw_expiry();
         let mut files = group.build_entries(source, &self.root_uri);
+        let packed_files = group.list_files().into_iter().filter(|file| file.pack.is_some());
+        let unpackings: Vec<_> = packed_files.map(|file| self.unpack_file(file).boxed()).collect();
+        future::try_join_all(unpackings).await?;
         if let FileGroup::Deletes(delete_files) = &group {
             let root_digest = Some(compute_root_digest(&self.root_uri));
             let mut copies = Vec::new();
@@ -157,11 +168,21 @@ impl Publisher {
         Ok(Expiring { value: entry, expires_at })
     }
 
+    /// Stores a packed file under its own name. The collector deletes that object once no manifest names the file.
+    async fn unpack_file(&self, file: &FileInfo) -> Result<()> {
+        let copy_file = async {
+            let _permit = self.unpacking_permits.acquire().await;
+            let bytes = self.reader.fetch_file(file).await?;
+            self.write_object(&file.name.to_path(), bytes.into()).await
+        };
+        self.unpacked_files.get_or_insert_async(&file.name.id, copy_file).await
+    }
+
     /// Engines ignore a delete whose path is not exactly that of a data file, as in a bucket that was copied under
     /// another name. Compaction replaces such a delete file, but not in the manifests of earlier positions.
     async fn replace_with_copy(&self, table: TableId, file: &DeleteFile, entry: &mut FileEntry) -> Result<()> {
         let _permit = self.copy_permits.acquire().await;
-        let deletes = FileReader::new(self.store.clone(), COPY_CACHE_BYTES).read_deletes(file).await?;
+        let deletes = self.reader.read_deletes(file).await?;
         let prefix = format!("{ICEBERG_PREFIX}/{table}");
         let store = Arc::new(PrefixStore::new(self.store.clone(), prefix.as_str()));
         let copy = write_delete_file(store, &self.root_uri, file.info.name.table, FileId::generate(), &deletes).await?;

@@ -325,8 +325,9 @@ async fn load_table(
 ) -> Reply {
     let client = ClientLibrary::from_headers(&headers);
     let (namespace, source) = resolve_table(&catalog, &principal, client, &path).await?;
-    let ((), published, scopes) = tokio::try_join!(
-        catalog.positions.lease_position(&namespace.position),
+    // Without the lease, publishing could unpack a file that the collector has just deleted.
+    catalog.positions.lease_position(&namespace.position).await?;
+    let (published, scopes) = tokio::try_join!(
         catalog.publisher.publish_table(&source, namespace.position.manifest.number),
         catalog.credentials.get_scopes(&source, principal.can_read_all_tables()),
     )?;

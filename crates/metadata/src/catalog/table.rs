@@ -244,6 +244,13 @@ impl FileGroup<'_> {
         if matches!(self, Self::Data(_)) { Content::Data } else { Content::PositionDeletes }
     }
 
+    pub fn list_files(&self) -> Vec<&FileInfo> {
+        match self {
+            Self::Data(files) => files.iter().map(|(_, file)| &file.info).collect(),
+            Self::Deletes(files) => files.iter().map(|(_, file)| &file.info).collect(),
+        }
+    }
+
     pub fn compute_digest(&self) -> u128 {
         let ids: Vec<_> = match self {
             Self::Data(files) => files.iter().map(|(id, _)| id.0.to_le_bytes()).collect(),

@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use waterline_columnar::manifest::Manifest;
 use waterline_columnar::manifest::rpc::CompactionKind;
-use waterline_columnar::{DataFile, MAX_WHOLE_FILE_BYTES, TableFiles};
+use waterline_columnar::{DataFile, FileInfo, MAX_WHOLE_FILE_BYTES, TableFiles};
 use waterline_types::{Lsn, TableDescriptor};
 
 use super::{Plan, Policy};
@@ -15,6 +15,8 @@ use crate::catalog::defects::{Defect, DefectFinder};
 
 /// The rate at which purges rewrite a database whose delay is within the policy's bounds.
 const PURGE_BYTES_PER_SECOND: u64 = 1 << 20;
+/// A pack keeps its replaced files for as long as one is live, so the last ones are rewritten at this age.
+const MAX_PACK_AGE: Duration = Duration::from_secs(900);
 
 pub(super) fn compute_purge_delay(policy: &Policy, manifest: &Manifest) -> Duration {
     let data_bytes: u64 = manifest.tables.values().map(|files| files.get_data_bytes()).sum();
@@ -69,10 +71,14 @@ pub(super) fn plan_purges(
     let first_job_index = plan.jobs.len();
     let rules = PurgeRules::new(table, files);
     let now = UNIX_EPOCH + Duration::from_millis(now_unix_ms);
+    let is_in_old_pack = |file: &FileInfo| {
+        file.pack.is_some_and(|pack| pack.id.get_creation_time() + MAX_PACK_AGE.min(purge_delay) <= now)
+    };
     for file in files.get_data_files().values() {
         let age = now.duration_since(file.get_id().get_creation_time()).unwrap_or_default();
         let lacks_page_copies = file.lookup_bytes.is_none() && file.info.size_bytes > MAX_WHOLE_FILE_BYTES;
-        let is_due = lacks_page_copies && policy.page_copy_delay.is_some_and(|delay| age >= delay)
+        let is_due = is_in_old_pack(&file.info)
+            || lacks_page_copies && policy.page_copy_delay.is_some_and(|delay| age >= delay)
             || age >= purge_delay && rules.has_obsolete_data(file, Lsn::MAX)
             || policy.requested_purges.get(&table.id).is_some_and(|&lsn| rules.is_purged_on_request(file, lsn))
             || rules.has_defect(file, Defect::is_repaired_automatically);
@@ -84,7 +90,8 @@ pub(super) fn plan_purges(
         }
     }
     for file in files.get_delete_files().values() {
-        if !table.is_hidden && file.root_digest != Some(policy.root_digest) && plan.is_available(&file.info) {
+        let has_wrong_paths = !table.is_hidden && file.root_digest != Some(policy.root_digest);
+        if (has_wrong_paths || is_in_old_pack(&file.info)) && plan.is_available(&file.info) {
             plan.add_job(CompactionKind::MergeDeletes, vec![&file.info]);
         }
     }

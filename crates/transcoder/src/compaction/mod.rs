@@ -15,12 +15,40 @@ pub use node::run_compactor;
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use waterline_columnar::manifest::Manifest;
+use waterline_columnar::manifest::{CompactionEdit, Manifest};
 use waterline_columnar::{FileId, TableFiles};
 use waterline_types::{Result, TableId, error};
 
+use crate::TargetStore;
+
 /// The number of delete files that a job reads at once.
 const CONCURRENT_READ_COUNT: usize = 16;
+
+/// A job whose outputs are written, and not yet published.
+enum Merge {
+    Data(DataMerge),
+    Deletes(CompactionEdit),
+}
+
+impl Merge {
+    /// Fails with `Canceled` if `manifest` lacks an input.
+    async fn rebase_onto(mut self, target: &TargetStore, manifest: &Manifest) -> Result<Self> {
+        match &mut self {
+            Self::Data(merge) => merge.carry_deletes(target, manifest).await?,
+            Self::Deletes(edit) => {
+                drop(get_inputs(get_table_files(manifest, edit.table)?.get_delete_files(), &edit.inputs)?)
+            }
+        }
+        Ok(self)
+    }
+
+    async fn build_edit(&mut self, target: &TargetStore) -> Result<CompactionEdit> {
+        match self {
+            Self::Data(merge) => merge.build_edit(target).await,
+            Self::Deletes(edit) => Ok(edit.clone()),
+        }
+    }
+}
 
 fn get_table_files(manifest: &Manifest, table: TableId) -> Result<&TableFiles> {
     let files = manifest.tables.get(&table).filter(|_| manifest.control.tables.contains_key(&table));

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use futures::{StreamExt, stream};
 use tokio_util::task::AbortOnDropHandle;
 use waterline_columnar::manifest::rpc::{
-    BeginCompactionCommit, CancelCompaction, ClaimCompaction, CompactionJob, CompactionKind, MetadataRequest,
-    PublishCompaction, RENEWAL_INTERVAL, RenewCompaction,
+    BeginCompactionCommit, CancelCompaction, ClaimCompaction, CompactionBatch, CompactionJob, CompactionKind,
+    MetadataRequest, PublishCompaction, RENEWAL_INTERVAL, RenewCompaction,
 };
 use waterline_columnar::manifest::{CompactionEdit, Manifest};
 use waterline_columnar::{FileId, WriterOptions};
@@ -16,7 +17,7 @@ use waterline_protocol::transport::Transport;
 use waterline_protocol::{NodeContext, Role};
 use waterline_types::{Error, ErrorKind, Result};
 
-use super::{DataMerge, MergeOptions, merge_delete_files};
+use super::{DataMerge, Merge, MergeOptions, merge_delete_files};
 use crate::TargetStore;
 
 const RUNTIME_THREAD_COUNT: usize = 4;
@@ -27,6 +28,7 @@ const JOB_MEMORY_BYTES: u64 = 512 << 20;
 /// Every other worker takes only jobs up to this size, so that small files are merged while large jobs run.
 const SHORT_JOB_BYTES: u64 = 64 << 20;
 const MIN_WORKER_COUNT: u64 = 2;
+const CONCURRENT_JOB_COUNT: usize = 16;
 const MAX_PUBLICATION_ATTEMPTS: u32 = 8;
 
 struct Compactor {
@@ -65,24 +67,24 @@ impl Compactor {
     async fn run_worker(self: Arc<Self>, max_input_bytes: u64) {
         loop {
             let job_id = FileId::generate();
-            let Ok(Some(job)) = self.metadata.call_active(&ClaimCompaction { job_id, max_input_bytes }).await else {
+            let Ok(Some(batch)) = self.metadata.call_active(&ClaimCompaction { job_id, max_input_bytes }).await else {
                 tokio::time::sleep(POLL_INTERVAL).await;
                 continue;
             };
             let renewal = AbortOnDropHandle::new(tokio::spawn(self.clone().renew_until_canceled(job_id)));
             let result = tokio::select! {
                 biased;
-                result = self.run_job(job_id, &job) => result,
+                result = self.run_batch(job_id, &batch) => result,
                 Ok(error) = renewal => Err(error),
             };
             self.context.status.lock().problem = None;
             self.target.sweep_caches();
             if let Err(error) = result {
-                tracing::info!(%error, table = %job.table, "abandoned a compaction");
+                tracing::info!(%error, "abandoned a compaction");
                 metrics::counter!("waterline_compactions_abandoned_total").increment(1);
                 if !matches!(error.kind, ErrorKind::Canceled | ErrorKind::SerializationFailure | ErrorKind::Unavailable)
                 {
-                    self.context.status.lock().problem = Some(format!("cannot compact table {}: {error}", job.table));
+                    self.context.status.lock().problem = Some(format!("cannot compact: {error}"));
                     tokio::time::sleep(ERROR_BACKOFF).await;
                 }
                 let _ = self.metadata.call_active(&CancelCompaction(job_id)).await;
@@ -100,13 +102,54 @@ impl Compactor {
         }
     }
 
-    async fn run_job(&self, job_id: FileId, job: &CompactionJob) -> Result<()> {
+    /// A job that fails does not keep the others from being published. Its error is returned afterwards.
+    async fn run_batch(&self, batch_id: FileId, batch: &CompactionBatch) -> Result<()> {
         let start_time = Instant::now();
-        let manifest = self.target.manifests.load_at_least(job.manifest_number).await?;
-        let edit = match job.kind {
+        let target = if batch.is_packed { self.target.create_staging() } else { self.target.clone() };
+        let manifest = target.manifests.load_at_least(batch.jobs[0].manifest_number).await?;
+        let mut failures = Vec::new();
+        let merges = batch.jobs.iter().map(|job| self.write_outputs(&target, &manifest, job));
+        let mut merges = collect_successes(merges, &mut failures).await;
+        // Catching up first keeps the turn, during which folds wait, short.
+        let manifest = target.manifests.load_latest().await?;
+        merges =
+            collect_successes(merges.into_iter().map(|merge| merge.rebase_onto(&target, &manifest)), &mut failures)
+                .await;
+        let mut attempt_count = 0;
+        while !merges.is_empty() {
+            let manifest = self.wait_for_turn(batch_id).await?;
+            let preparations = merges.into_iter().map(async |merge| {
+                let mut merge = merge.rebase_onto(&target, &manifest).await?;
+                Ok((merge.build_edit(&target).await?, merge))
+            });
+            let mut edits: Vec<CompactionEdit>;
+            (edits, merges) = collect_successes(preparations, &mut failures).await.into_iter().unzip();
+            if edits.is_empty() {
+                break;
+            }
+            if batch.is_packed {
+                target.pack_files(edits.iter_mut().flat_map(|edit| edit.outputs.iter_files_mut()).collect()).await?;
+            }
+            attempt_count += 1;
+            match self.publish_edits(batch_id, edits, start_time).await {
+                Err(error)
+                    if error.kind == ErrorKind::SerializationFailure && attempt_count < MAX_PUBLICATION_ATTEMPTS => {}
+                Err(error) => return Err(error),
+                Ok(()) => break,
+            }
+        }
+        failures.into_iter().min_by_key(|error| error.kind == ErrorKind::Canceled).map_or(Ok(()), Err)
+    }
+
+    async fn write_outputs(
+        &self,
+        target: &TargetStore,
+        manifest: &Arc<Manifest>,
+        job: &CompactionJob,
+    ) -> Result<Merge> {
+        let merge = match job.kind {
             CompactionKind::MergeDeletes => {
-                let edit = merge_delete_files(&self.target, &manifest, job.table, &job.inputs).await?;
-                self.publish_edit(job_id, edit).await?
+                merge_delete_files(target, manifest, job.table, &job.inputs).await.map(Merge::Deletes)
             }
             CompactionKind::MergeData { level, is_rewrite } => {
                 let options = MergeOptions {
@@ -116,16 +159,10 @@ impl Compactor {
                     writer: WriterOptions { requires_key_filters: is_rewrite, ..self.get_writer_options() },
                     temporary_directory: self.context.node.data_directory.clone(),
                 };
-                let merge = DataMerge::write_outputs(&self.target, &manifest, job.table, &job.inputs, &options).await?;
-                self.publish_data_merge(job_id, merge).await?
+                DataMerge::write_outputs(target, manifest, job.table, &job.inputs, &options).await.map(Merge::Data)
             }
         };
-        let written_bytes = edit.outputs.iter_files().map(|file| file.size_bytes).sum();
-        let (input_count, duration) = (job.inputs.len(), start_time.elapsed());
-        metrics::counter!("waterline_compactions_total").increment(1);
-        metrics::counter!("waterline_compaction_written_bytes_total").increment(written_bytes);
-        tracing::info!(table = %job.table, kind = ?job.kind, input_count, written_bytes, ?duration, "compacted");
-        Ok(())
+        merge.map_err(|error| Error { message: format!("table {}: {}", job.table, error.message), ..error })
     }
 
     /// A budget below that of the minimum number of jobs is met with smaller row groups.
@@ -139,29 +176,30 @@ impl Compactor {
         }
     }
 
-    async fn publish_data_merge(&self, job_id: FileId, mut merge: DataMerge) -> Result<Arc<CompactionEdit>> {
-        // Catching up first keeps the turn, during which folds wait, short.
-        merge.carry_deletes(&self.target, &*self.target.manifests.load_latest().await?).await?;
-        let mut attempt_count = 0;
-        loop {
-            merge.carry_deletes(&self.target, &*self.wait_for_turn(job_id).await?).await?;
-            attempt_count += 1;
-            match self.publish_edit(job_id, merge.build_edit(&self.target).await?).await {
-                Err(error)
-                    if error.kind == ErrorKind::SerializationFailure && attempt_count < MAX_PUBLICATION_ATTEMPTS => {}
-                result => return result,
-            }
-        }
-    }
-
     async fn wait_for_turn(&self, job_id: FileId) -> Result<Arc<Manifest>> {
         let watermark = self.metadata.call_active(&BeginCompactionCommit(job_id)).await?;
         self.target.manifests.load_at_least(watermark.manifest_number).await
     }
 
-    async fn publish_edit(&self, job_id: FileId, edit: CompactionEdit) -> Result<Arc<CompactionEdit>> {
-        let edit = Arc::new(edit);
-        self.metadata.call_active(&PublishCompaction { job_id, edit: edit.clone() }).await?;
-        Ok(edit)
+    async fn publish_edits(&self, job_id: FileId, edits: Vec<CompactionEdit>, start_time: Instant) -> Result<()> {
+        let request = PublishCompaction { job_id, edits: edits.into_iter().map(Arc::new).collect() };
+        self.metadata.call_active(&request).await?;
+        let edits = request.edits;
+        let written_bytes = edits.iter().flat_map(|edit| edit.outputs.iter_files()).map(|file| file.size_bytes).sum();
+        let input_count: usize = edits.iter().map(|edit| edit.inputs.len()).sum();
+        let duration = start_time.elapsed();
+        metrics::counter!("waterline_compactions_total").increment(edits.len() as u64);
+        metrics::counter!("waterline_compaction_written_bytes_total").increment(written_bytes);
+        tracing::info!(table = %edits[0].table, job_count = edits.len(), input_count, written_bytes, ?duration, "compacted");
+        Ok(())
     }
+}
+
+/// Runs `operations` concurrently, and appends their errors to `failures`.
+async fn collect_successes<T>(
+    operations: impl Iterator<Item = impl Future<Output = Result<T>>>,
+    failures: &mut Vec<Error>,
+) -> Vec<T> {
+    let results: Vec<_> = stream::iter(operations).buffered(CONCURRENT_JOB_COUNT).collect().await;
+    results.into_iter().filter_map(|result| result.map_err(|error| failures.push(error)).ok()).collect()
 }

@@ -8,7 +8,8 @@ use futures::future::try_join3;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use waterline_columnar::manifest::Manifest;
-use waterline_columnar::{DataFile, DataFileWriter, DeleteFile, FileId, PositionDelete, View, WriterOptions};
+use waterline_columnar::manifest::rpc::MAX_UNPACKED_COUNT;
+use waterline_columnar::{DataFile, DataFileWriter, DeleteFile, FileId, FileInfo, PositionDelete, View, WriterOptions};
 use waterline_types::{Lsn, Replaced, Result, TableDescriptor, TableId, error};
 
 use super::FoldPlan;
@@ -17,15 +18,17 @@ use crate::TargetStore;
 
 /// These threads mostly wait for the object store. Together they hold no more than one full partition.
 const SMALL_PARTITION_THREAD_COUNT: usize = 32;
+const MAX_PACKED_PARTITION_BYTES: usize = 256 << 10;
 /// A staged partition needs memory for its writes as well as for their encoding and upload.
 const STAGED_MEMORY_FACTOR: usize = 3;
 
 impl FoldPlan<'_> {
     /// Writes the data files and history files. Blocks the calling thread.
     pub fn write_row_files(&self, target: &TargetStore, runtime: &Handle) -> Result<Vec<Arc<DataFile>>> {
-        let write_partition =
-            async |table: &TableDescriptor, entries: &[Entry<'_>]| write_rows(target, table, entries).await;
-        self.process_partitions(self.list_partitions(), runtime, write_partition)
+        let write_partition = async |target: &TargetStore, table: &TableDescriptor, entries: &[Entry<'_>]| {
+            write_rows(target, table, entries).await
+        };
+        self.write_files(self.list_partitions(), target, runtime, write_partition, |file| &mut file.info)
     }
 
     /// Writes the deletes of the versions in `manifest` that the fold replaces. Blocks the calling thread.
@@ -38,12 +41,39 @@ impl FoldPlan<'_> {
         let view = target.open_view(manifest);
         let mut partitions = self.list_partitions();
         partitions.retain(Partition::has_replacements);
-        self.process_partitions(partitions, runtime, async |table: &TableDescriptor, entries: &[Entry<'_>]| {
+        let write_partition = async |target: &TargetStore, table: &TableDescriptor, entries: &[Entry<'_>]| {
             let deletes =
                 locate_replaced_rows(&view, table.id, entries, self.options.accept_missing_versions_through_lsn)
                     .await?;
             Ok(target.write_deletes(table.id, &deletes).await?.into_iter().collect())
-        })
+        };
+        self.write_files(partitions, target, runtime, write_partition, |file| &mut file.info)
+    }
+
+    /// Runs `write_partition` for each partition. If many are small, their files go into packs.
+    fn write_files<F: Clone + Send + Sync>(
+        &self,
+        partitions: Vec<Partition<'_>>,
+        target: &TargetStore,
+        runtime: &Handle,
+        write_partition: impl AsyncFn(&TargetStore, &TableDescriptor, &[Entry<'_>]) -> Result<Vec<Arc<F>>> + Sync,
+        get_info: fn(&mut F) -> &mut FileInfo,
+    ) -> Result<Vec<Arc<F>>> {
+        let write_to = |target, partitions| {
+            self.process_partitions(partitions, runtime, async |table: &TableDescriptor, entries: &[Entry<'_>]| {
+                write_partition(target, table, entries).await
+            })
+        };
+        let is_small = |partition: &Partition<'_>| partition.memory_bytes <= MAX_PACKED_PARTITION_BYTES;
+        if partitions.iter().filter(|partition| is_small(partition)).count() <= MAX_UNPACKED_COUNT {
+            return write_to(target, partitions);
+        }
+        let (small_partitions, large_partitions) = partitions.into_iter().partition(is_small);
+        let staging = target.create_staging();
+        let mut files = write_to(&staging, small_partitions)?;
+        runtime.block_on(staging.pack_files(files.iter_mut().map(|file| get_info(Arc::make_mut(file))).collect()))?;
+        files.extend(write_to(target, large_partitions)?);
+        Ok(files)
     }
 
     /// Runs `process` for each partition, on threads of its own so that encoding never delays the runtime's tasks.
