@@ -27,3 +27,10 @@ so are batches of merges, which lets a compactor read a batch's inputs from a fe
 
 Packs and batches were measured only together. The number of files, and so the CPU time, still follows the tables: with 2,000 the
 transcoder took 29 s and the compactor 15 s, including the load.
+
+## Cold partitions
+
+PostgreSQL's Append reads one partition after another. Prefetching from all siblings at the first miss would multiply the requests of a
+query that is pruned to one partition, so the prefetch starts at the second partition with the same key range. With 50 partitions of 1,000 rows
+and 30 ms of latency, the first look-up by key took 1.68 s before, and 0.23 and 0.15 s after. By a secondary index it took 0.60 s before, and
+0.20 and 0.31 s after.

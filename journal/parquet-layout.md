@@ -92,3 +92,15 @@ which at 1% of transactions is 450 bytes for each, a fifth of all that the clust
 
 A filter is cut into 256 equal slices by shard, so that a slice's offset is computed and the directory does not grow. A server learns
 its shards from the keys that it is asked for, which needs no call from the layout code; just after a start it can fetch a filter more than once.
+
+## Memory of ordered scans
+
+Cursors read by key pages of 4,096 rows, however wide, and each kept one read ahead outside the shared budget. They now read by rows.
+Peak resident memory of a compute node with a budget of 512 MiB, single runs:
+
+| | Before | By rows, and no free read-ahead | Also one file at a time and small blocks without budget |
+|---|---|---|---|
+| Eight `LIMIT 1` scans of 100 kB rows | 3.7 GiB | 86 MiB | 89 MiB |
+| 100 cursors, each moved by 40,000 narrow rows | 5.1 GiB | 1.05 GiB | 417 MiB |
+
+Each further open cursor still takes about 3 MiB.

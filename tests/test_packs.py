@@ -55,7 +55,10 @@ def test_pack_with_the_rows_of_a_dropped_table_is_deleted(start_cluster) -> None
     cluster: Cluster = start_cluster({"settings.retention_seconds": 1}, computes=1, compactors=0)
     create_tables(cluster)
     [pack] = cluster.list_objects("*.pack")
-    assert sum(pack.name in file["path"] for file in json.loads(cluster.run_command("files", "--json"))["files"]) >= TABLE_COUNT
+    assert (
+        sum(pack.name in file["path"] for file in json.loads(cluster.run_command("files", "--json"))["files"])
+        >= TABLE_COUNT
+    )
     cluster.query(f"DROP TABLE {TABLES[0]}")
     cluster.stop()
     cluster.start(compactors=1)

@@ -412,6 +412,41 @@ def test_cold_reads_outlast_throttling(cluster: Cluster, external_store) -> None
         pytest.skip("injects faults into the local object store")
     cluster.query("CREATE TABLE throttled (id int PRIMARY KEY); INSERT INTO throttled VALUES (1)")
     cluster.tier(evict=True)
-    rule = {"action": "fail", "methods": ["GET"], "key_contains": ".parquet", "count": 9}
+    [file] = list_files(cluster, "--table", "throttled")
+    rule = {"action": "fail", "methods": ["GET"], "key_contains": file["path"], "count": 14}
     cluster.set_object_store_faults({"rules": [rule]})
-    assert cluster.query("SELECT id FROM throttled", "query-server") == [(1,)]
+    assert cluster.query("SELECT id FROM throttled WHERE id = 1") == [(1,)]
+
+
+@pytest.mark.parametrize("condition", ["id = 5", "id > 899"])
+def test_cold_partitions_are_read_concurrently(cluster: Cluster, external_store, condition: str) -> None:
+    """The read of the third partition hangs, so only a prefetch can reach the later ones."""
+    if external_store:
+        pytest.skip("injects faults into the local object store")
+    partitions = (
+        f"CREATE TABLE visits_{day} PARTITION OF visits (PRIMARY KEY (id)) FOR VALUES IN ({day}) "
+        "WITH (autovacuum_enabled = off);"
+        for day in range(12)
+    )
+    cluster.query(
+        f"""CREATE TABLE visits (id int, day int) PARTITION BY LIST (day); {"".join(partitions)}
+        INSERT INTO visits SELECT id, day FROM generate_series(1, 900) AS id, generate_series(0, 11) AS day"""
+    )
+    cluster.tier(evict=True)
+    [file] = list_files(cluster, "--table", "visits_2")
+    cluster.set_object_store_faults({"rules": [{"action": "hang", "key_contains": file["path"]}]})
+
+    def count_reads() -> float:
+        nodes = cluster.get_node_names("compute", "pageserver")
+        return sum(cluster.get_metrics(node).get("waterline_column_get_seconds_count", 0) for node in nodes)
+
+    initial_count = count_reads()
+    with ThreadPoolExecutor(1) as executor, cluster.connect_postgres() as connection:
+        connection.execute("SET enable_seqscan = off")
+        query = executor.submit(connection.execute, f"SELECT count(*) FROM visits WHERE {condition}")
+        try:
+            wait_until(lambda: count_reads() >= initial_count + 11 or query.done(), "the prefetches")
+            assert not query.done()
+        finally:
+            cluster.set_object_store_faults({})
+        assert query.result().fetchall() == [(12,)]

@@ -44,10 +44,8 @@ def measure_many_tables(cluster: Cluster, table_count: int, rate: int, duration_
             before = cluster.get_object_store_statistics()
             time.sleep(interval_seconds)
             after = cluster.get_object_store_statistics()
-            rates = (
-                f"{(after[method]['request_count'] - before[method]['request_count']) / interval_seconds:.0f} {method}/s"
-                for method in ("PUT", "GET")
-            )
+            counts = {name: after[name]["request_count"] - before[name]["request_count"] for name in ("PUT", "GET")}
+            rates = (f"{count / interval_seconds:.0f} {name}/s" for name, count in counts.items())
             metrics = cluster.get_metrics("metadata-0")
             lag_seconds = metrics["waterline_analytics_lag_seconds"]
             print(f"{metrics['waterline_manifest_files']:.0f} files, lag {lag_seconds:.1f} s,", *rates, flush=True)

@@ -23,10 +23,10 @@ pub async fn verify_bucket(arguments: &VerifyArguments) -> Result<()> {
     let store = open_object_store(&arguments.target.load_config()?.object_store)?;
     let (_, manifest) = arguments.position.load_manifest(&store).await?;
     let (number, watermark) = (manifest.number, manifest.watermark);
-    let Report { table_count, index_count, file_count, row_count, problems } =
+    let Report { table_count, index_count, file_count, row_count, errors } =
         if arguments.quick { verify_objects(&*store, &manifest).await } else { verify_rows(store, manifest).await };
-    problems.iter().for_each(|problem| eprintln!("{problem}"));
-    ensure!(problems.is_empty(), "found {} problems in manifest {number} at watermark {watermark}", problems.len());
+    errors.iter().for_each(|error| eprintln!("{error}"));
+    ensure!(errors.is_empty(), "found {} problems in manifest {number} at watermark {watermark}", errors.len());
     print!("manifest {number} at watermark {watermark} is consistent: {table_count} tables, {file_count} files");
     if !arguments.quick {
         print!(", {row_count} rows, {index_count} indexes");

@@ -28,14 +28,14 @@ async fn wait_for_manifest(node: &Node, predicate: impl Fn(&Manifest) -> bool) -
 }
 
 /// Logs a watermark record for the newest manifest, whenever there is a new one.
-pub async fn announce_manifests(node: Arc<Node>) {
-    let mut announced_number = 0;
+pub async fn log_watermarks(node: Arc<Node>) {
+    let mut logged_number = 0;
     loop {
-        let manifest = wait_for_manifest(&node, |manifest| manifest.number > announced_number).await;
+        let manifest = wait_for_manifest(&node, |manifest| manifest.number > logged_number).await;
         match node.log.submit(Record::Watermark(manifest.to_watermark())).await {
-            Ok(_) => announced_number = manifest.number,
+            Ok(_) => logged_number = manifest.number,
             Err(error) => {
-                tracing::warn!(%error, manifest = manifest.number, "cannot announce the manifest");
+                tracing::warn!(%error, manifest = manifest.number, "cannot log the watermark");
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }
         }

@@ -80,7 +80,7 @@ async fn run_assignment(
         None => follow_manifests(node, assignment).await,
     };
     if let Err(error) = result {
-        node.report_problem(&error);
+        node.report_error(&error);
     }
     tokio::time::sleep(RETRY_INTERVAL).await;
 }

@@ -1,8 +1,8 @@
-//! Which compactions run, and whose turn it is to publish. A state machine with no I/O; times are monotonic.
+//! Which compactions run, and who holds the publication lock. A state machine with no I/O; times are monotonic.
 //!
 //! A fold and a compaction of the same file invalidate each other, and a retry takes about as long as the interval
-//! between two of the other kind, so without turns either could starve. Turns alternate between the fold and all
-//! compactions that are ready. They expire, and correctness does not depend on them.
+//! between two of the other kind, so without the lock either could starve. It alternates between the fold and all
+//! compactions that are ready. It expires, and correctness does not depend on it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,7 +14,7 @@ use waterline_types::{Lsn, Result, error};
 
 use crate::planner::PlannedJob;
 
-const TURN_TIMEOUT: Duration = Duration::from_secs(2);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Small jobs mostly wait for the object store and the manifest, so a worker takes many at once.
 const MAX_BATCHED_JOB_BYTES: u64 = 256 << 10;
@@ -26,13 +26,13 @@ const PLAN_LIFETIME: Duration = Duration::from_secs(5);
 const PLAN_INTERVAL_PER_FILE: Duration = Duration::from_micros(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Turn {
+enum LockState {
     NotRequested,
     Waiting,
     HeldUntil(Duration),
 }
 
-impl Turn {
+impl LockState {
     fn is_held(self, now: Duration) -> bool {
         matches!(self, Self::HeldUntil(expiry) if now < expiry)
     }
@@ -41,7 +41,7 @@ impl Turn {
 struct RunningFold {
     min_file_id: FileId,
     lease_expiry: Duration,
-    turn: Turn,
+    lock_state: LockState,
 }
 
 struct RunningJob {
@@ -49,7 +49,7 @@ struct RunningJob {
     /// The watermark of the manifest that the job reads.
     watermark: Lsn,
     lease_expiry: Duration,
-    turn: Turn,
+    lock_state: LockState,
 }
 
 #[derive(Default)]
@@ -70,34 +70,37 @@ impl Scheduler {
         self.fold.take_if(|fold| fold.lease_expiry <= now);
     }
 
-    /// Returns whether the fold has its turn. If not, the caller asks again.
-    pub fn request_fold_turn(&mut self, min_file_id: FileId, now: Duration) -> bool {
-        let is_granted = !self.jobs.values().any(|job| job.turn.is_held(now));
-        let turn = if is_granted { Turn::HeldUntil(now + TURN_TIMEOUT) } else { Turn::Waiting };
-        self.fold = Some(RunningFold { min_file_id, lease_expiry: now + LEASE_TIMEOUT, turn });
+    /// Returns whether the fold has the publication lock. If not, the caller asks again.
+    pub fn request_fold_lock(&mut self, min_file_id: FileId, now: Duration) -> bool {
+        let is_granted = !self.jobs.values().any(|job| job.lock_state.is_held(now));
+        let lock_state = if is_granted { LockState::HeldUntil(now + LOCK_TIMEOUT) } else { LockState::Waiting };
+        self.fold = Some(RunningFold { min_file_id, lease_expiry: now + LEASE_TIMEOUT, lock_state });
         is_granted
     }
 
     pub fn finish_fold(&mut self, now: Duration) {
         self.fold = None;
-        for job in self.jobs.values_mut().filter(|job| job.turn == Turn::Waiting) {
-            job.turn = Turn::HeldUntil(now + TURN_TIMEOUT);
+        for job in self.jobs.values_mut().filter(|job| job.lock_state == LockState::Waiting) {
+            job.lock_state = LockState::HeldUntil(now + LOCK_TIMEOUT);
         }
     }
 
-    /// Returns whether the job has its turn. If not, the caller asks again.
-    pub fn request_compaction_turn(&mut self, job_id: FileId, now: Duration) -> Result<bool> {
+    /// Returns whether the job has the publication lock. If not, the caller asks again.
+    pub fn request_compaction_lock(&mut self, job_id: FileId, now: Duration) -> Result<bool> {
         self.renew_job(job_id, now)?;
-        let is_blocked = self.fold.as_ref().is_some_and(|fold| fold.turn == Turn::Waiting || fold.turn.is_held(now));
+        let is_blocked = self
+            .fold
+            .as_ref()
+            .is_some_and(|fold| fold.lock_state == LockState::Waiting || fold.lock_state.is_held(now));
         let job = self.jobs.get_mut(&job_id).expect("the job was just renewed");
-        if !job.turn.is_held(now) {
-            job.turn = if is_blocked { Turn::Waiting } else { Turn::HeldUntil(now + TURN_TIMEOUT) };
+        if !job.lock_state.is_held(now) {
+            job.lock_state = if is_blocked { LockState::Waiting } else { LockState::HeldUntil(now + LOCK_TIMEOUT) };
         }
-        Ok(job.turn != Turn::Waiting)
+        Ok(job.lock_state != LockState::Waiting)
     }
 
-    pub fn end_compaction_turn(&mut self, job_id: FileId) {
-        self.jobs.entry(job_id).and_modify(|job| job.turn = Turn::NotRequested);
+    pub fn release_compaction_lock(&mut self, job_id: FileId) {
+        self.jobs.entry(job_id).and_modify(|job| job.lock_state = LockState::NotRequested);
     }
 
     pub fn renew_job(&mut self, job_id: FileId, now: Duration) -> Result<()> {
@@ -162,7 +165,7 @@ impl Scheduler {
             inputs: jobs.iter().flat_map(|job| job.inputs.iter().copied()).collect(),
             watermark: manifest.watermark,
             lease_expiry: now + LEASE_TIMEOUT,
-            turn: Turn::NotRequested,
+            lock_state: LockState::NotRequested,
         };
         self.jobs.insert(claim.job_id, running_job);
         Some(CompactionBatch { jobs, is_packed })

@@ -19,7 +19,7 @@ use crate::planner::{Policy, PurgeRules};
 use crate::scheduler::Scheduler;
 use crate::writer::{ManifestWriter, get_unix_ms};
 
-const TURN_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const STATE_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const PUBLICATION_QUEUE_LENGTH: usize = 64;
 /// The bounds on how far `min_new_file_id` trails this node's clock, which is the clock skew that workers may have.
@@ -36,7 +36,7 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn report_problem(&self, error: &Error) {
+    pub fn report_error(&self, error: &Error) {
         tracing::warn!(%error, "the manifest cannot advance");
         self.context.status.lock().problem = Some(format!("the manifest cannot advance: {error}"));
     }
@@ -77,7 +77,7 @@ pub struct ActiveService {
 pub async fn serve_epoch(node: Arc<Node>, epoch: Epoch, requests: &mut mpsc::Receiver<MetadataRequest>) -> Result<()> {
     check_log_reaches_manifest(&node).await?;
     let observed_node = node.clone();
-    let observe_error = Box::new(move |error: &Error| observed_node.report_problem(error));
+    let observe_error = Box::new(move |error: &Error| observed_node.report_error(error));
     let writer = ManifestWriter::take_over(node.store.clone(), node.reader.clone(), epoch, observe_error).await?;
     tracing::info!(%epoch, manifest = writer.get_head().number, "took over the manifest");
     node.set_latest(writer.get_head().clone());
@@ -91,7 +91,7 @@ pub async fn serve_epoch(node: Arc<Node>, epoch: Epoch, requests: &mut mpsc::Rec
         start_time: Instant::now(),
     });
     let mut tasks = tokio::task::JoinSet::new();
-    tasks.spawn(maintenance::announce_manifests(service.node.clone()));
+    tasks.spawn(maintenance::log_watermarks(service.node.clone()));
     tasks.spawn(maintenance::write_checkpoints(service.node.clone()));
     tasks.spawn(maintenance::collect_garbage(service.clone()));
     let handle_requests = async {
@@ -130,7 +130,10 @@ impl ActiveService {
         match request {
             MetadataRequest::CheckActive(_, responder) => responder.send(Ok(())),
             MetadataRequest::BeginFold(begin, responder) => responder.send(
-                self.wait_for_turn(|scheduler, now| Ok(scheduler.request_fold_turn(begin.min_file_id, now))).await,
+                self.wait_for_publication_lock(
+                    |scheduler, now| Ok(scheduler.request_fold_lock(begin.min_file_id, now)),
+                )
+                .await,
             ),
             MetadataRequest::PublishFold(PublishFold(fold), responder) => {
                 let result = self.publish_edit(Edit::Fold(fold)).await;
@@ -146,14 +149,16 @@ impl ActiveService {
                 responder.send(self.use_scheduler(|scheduler, _, now| scheduler.renew_job(renew.0, now)));
             }
             MetadataRequest::BeginCompactionCommit(begin, responder) => {
-                responder
-                    .send(self.wait_for_turn(|scheduler, now| scheduler.request_compaction_turn(begin.0, now)).await);
+                responder.send(
+                    self.wait_for_publication_lock(|scheduler, now| scheduler.request_compaction_lock(begin.0, now))
+                        .await,
+                );
             }
             MetadataRequest::PublishCompaction(PublishCompaction { job_id, edits }, responder) => {
                 let result = self.publish_edit(Edit::Compactions(edits)).await;
                 match result {
                     Ok(_) => self.scheduler.lock().finish_job(job_id),
-                    Err(_) => self.scheduler.lock().end_compaction_turn(job_id),
+                    Err(_) => self.scheduler.lock().release_compaction_lock(job_id),
                 }
                 responder.send(result);
             }
@@ -223,12 +228,12 @@ impl ActiveService {
         self.scheduler.lock().finish_plan(jobs);
     }
 
-    async fn wait_for_turn(
+    async fn wait_for_publication_lock(
         &self,
-        request_turn: impl Fn(&mut Scheduler, Duration) -> Result<bool>,
+        request_lock: impl Fn(&mut Scheduler, Duration) -> Result<bool>,
     ) -> Result<Watermark> {
-        while !self.use_scheduler(|scheduler, _, now| request_turn(scheduler, now))? {
-            tokio::time::sleep(TURN_POLL_INTERVAL).await;
+        while !self.use_scheduler(|scheduler, _, now| request_lock(scheduler, now))? {
+            tokio::time::sleep(LOCK_POLL_INTERVAL).await;
         }
         Ok(self.node.reader.get_cached_latest().to_watermark())
     }

@@ -24,7 +24,7 @@ pub struct Report {
     pub index_count: usize,
     pub file_count: usize,
     pub row_count: u64,
-    pub problems: Vec<String>,
+    pub errors: Vec<String>,
 }
 
 /// A digest of a multiset of row keys. It does not depend on their order.
@@ -54,11 +54,11 @@ pub async fn verify_objects(store: &dyn ObjectStore, manifest: &Manifest) -> Rep
     };
     let objects: HashSet<_> = manifest.iter_files().map(FileInfo::get_object).collect();
     let checks = futures::stream::iter(objects).map(check_object).buffered(CONCURRENT_REQUEST_COUNT);
-    let problems = checks.filter_map(std::future::ready).collect().await;
+    let errors = checks.filter_map(std::future::ready).collect().await;
     Report {
         table_count: manifest.control.tables.len(),
         file_count: manifest.get_file_count(),
-        problems,
+        errors,
         ..Default::default()
     }
 }
@@ -76,7 +76,7 @@ pub async fn verify_rows(store: Arc<dyn ObjectStore>, manifest: Arc<Manifest>) -
     while let Some((table, result)) = checks.next().await {
         match result {
             Ok(digest) => drop(digests.insert(table.id, digest)),
-            Err(error) => report.problems.push(format!("table {} ({}): {error}", format_table_name(table), table.id)),
+            Err(error) => report.errors.push(format!("table {} ({}): {error}", format_table_name(table), table.id)),
         }
     }
     report.row_count = digests.values().map(|digest| digest.count).sum();
@@ -88,7 +88,7 @@ pub async fn verify_rows(store: Arc<dyn ObjectStore>, manifest: Arc<Manifest>) -
         report.index_count += 1;
         if if index.is_partial { entries.count > rows.count } else { entries != rows } {
             let (name, entry_count, row_count) = (format_table_name(descriptor), entries.count, rows.count);
-            report.problems.push(format!(
+            report.errors.push(format!(
                 "index {name} ({id}): its {entry_count} entries do not match the {row_count} rows of its table; \
                  rebuild it with REINDEX"
             ));

@@ -1,4 +1,4 @@
-//! The policy, reservations and turns of the compaction scheduler.
+//! The policy, reservations and publication lock of the compaction scheduler.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -67,7 +67,7 @@ fn create_scheduler_with_two_jobs() -> Scheduler {
 }
 
 #[test]
-fn inputs_of_a_silent_compactor_are_given_to_another() {
+fn inputs_of_an_unresponsive_compactor_are_given_to_another() {
     let mut scheduler = create_scheduler_with_two_jobs();
     assert_eq!(
         (scheduler.get_min_unpublished_file_id(START), scheduler.get_min_job_watermark(START)),
@@ -84,25 +84,25 @@ fn inputs_of_a_silent_compactor_are_given_to_another() {
 #[test]
 fn folds_and_compactions_alternate() {
     let mut scheduler = create_scheduler_with_two_jobs();
-    assert!(scheduler.request_fold_turn(FOLD, START));
-    assert_eq!(scheduler.request_compaction_turn(JOBS[0], START), Ok(false));
+    assert!(scheduler.request_fold_lock(FOLD, START));
+    assert_eq!(scheduler.request_compaction_lock(JOBS[0], START), Ok(false));
     scheduler.finish_fold(START);
     // The job that waited goes before the next fold, and a job that asks later goes after it.
-    assert!(!scheduler.request_fold_turn(FOLD, START));
-    assert_eq!(scheduler.request_compaction_turn(JOBS[0], START), Ok(true));
-    assert_eq!(scheduler.request_compaction_turn(JOBS[1], START), Ok(false));
+    assert!(!scheduler.request_fold_lock(FOLD, START));
+    assert_eq!(scheduler.request_compaction_lock(JOBS[0], START), Ok(true));
+    assert_eq!(scheduler.request_compaction_lock(JOBS[1], START), Ok(false));
     scheduler.finish_job(JOBS[0]);
-    assert!(scheduler.request_fold_turn(FOLD, START));
+    assert!(scheduler.request_fold_lock(FOLD, START));
 }
 
 #[test]
-fn turn_of_a_paused_worker_expires() {
+fn lock_of_a_paused_worker_expires() {
     let mut scheduler = create_scheduler_with_two_jobs();
-    assert_eq!(scheduler.request_compaction_turn(JOBS[0], START), Ok(true));
-    assert!(!scheduler.request_fold_turn(FOLD, Duration::from_secs(1)));
-    assert!(scheduler.request_fold_turn(FOLD, Duration::from_secs(2)));
-    assert_eq!(scheduler.request_compaction_turn(JOBS[1], Duration::from_secs(3)), Ok(false));
-    assert_eq!(scheduler.request_compaction_turn(JOBS[1], Duration::from_secs(4)), Ok(true));
+    assert_eq!(scheduler.request_compaction_lock(JOBS[0], START), Ok(true));
+    assert!(!scheduler.request_fold_lock(FOLD, Duration::from_secs(1)));
+    assert!(scheduler.request_fold_lock(FOLD, Duration::from_secs(2)));
+    assert_eq!(scheduler.request_compaction_lock(JOBS[1], Duration::from_secs(3)), Ok(false));
+    assert_eq!(scheduler.request_compaction_lock(JOBS[1], Duration::from_secs(4)), Ok(true));
 }
 
 #[test]

@@ -55,7 +55,7 @@ impl Manifest {
         self.control.get_restart_lsn()
     }
 
-    /// Returns the record that announces this manifest in the log.
+    /// Returns the log record for this manifest.
     pub fn to_watermark(&self) -> Watermark {
         Watermark { lsn: self.watermark, restart_lsn: self.get_restart_lsn(), manifest_number: self.number }
     }

@@ -1,7 +1,7 @@
 //! Requests that the active metadata service and the active transcoder serve. Standbys refuse them;
 //! `waterline_protocol::singleton::SingletonClient` finds the active node.
 //!
-//! Leases and turns only avoid wasted work. Correctness rests on [`Manifest::validate_edit`](super::Manifest).
+//! Leases and the publication lock only avoid repeated work. Correctness rests on [`Manifest::validate_edit`](super::Manifest).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,14 +39,14 @@ define_service! {
     }
 }
 
-/// Waits for the fold's turn, during which no compaction is published, and returns the newest manifest.
+/// Waits for the publication lock, during which no compaction is published, and returns the newest manifest.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct BeginFold {
     /// Below the id of every file of the fold.
     pub min_file_id: FileId,
 }
 
-/// Commits a fold and ends its turn. `Unavailable` means that the outcome is unknown.
+/// Commits a fold and ends the publication lock. `Unavailable` means that the outcome is unknown.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PublishFold(pub Arc<FoldEdit>);
 
@@ -90,11 +90,11 @@ pub enum CompactionKind {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct RenewCompaction(pub FileId);
 
-/// Waits for the job's turn, during which no fold is published, and returns the newest manifest.
+/// Waits for the publication lock, during which no fold is published, and returns the newest manifest.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct BeginCompactionCommit(pub FileId);
 
-/// Commits a compaction and ends its turn. After `SerializationFailure` the job stays reserved.
+/// Commits a compaction and ends the publication lock. After `SerializationFailure` the job stays reserved.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PublishCompaction {
     pub job_id: FileId,

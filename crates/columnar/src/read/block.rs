@@ -21,7 +21,7 @@ use crate::format::schema::HiddenColumn;
 use crate::{ColumnRange, FileKind, Projection, RowLocation};
 
 const MAX_BLOCK_ROW_COUNT: usize = 8192;
-const MAX_BLOCK_BYTES: u64 = 4 << 20;
+pub(super) const MAX_BLOCK_BYTES: u64 = 4 << 20;
 
 /// Removes `read_rows` from `unread_rows`, and those that precede them in `direction`.
 pub(super) fn remove_rows_through(unread_rows: &mut Range<usize>, read_rows: &Range<usize>, direction: Direction) {
@@ -125,9 +125,10 @@ impl Selection {
         group: RowGroupReader,
         rows: Range<usize>,
         output: Output,
+        max_block_bytes: u64,
     ) -> Result<Blocks> {
         let columns = self.choose_columns(&group, output);
-        let block_row_count = group.count_rows_within(MAX_BLOCK_BYTES).min(MAX_BLOCK_ROW_COUNT);
+        let block_row_count = group.count_rows_within(max_block_bytes).min(MAX_BLOCK_ROW_COUNT);
         let (decoders, deleted_positions) = try_join(
             group.fetch_columns(&columns, rows.clone(), block_row_count, self.caches_pages),
             self.view.read_deleted_positions(group.file.name, &[group.to_positions(&rows)]),

@@ -28,7 +28,8 @@ const LONG_SCAN_READ_ROW_COUNT: usize = 64 << 10;
 const MAX_BACKWARD_DECODED_BYTES: u64 = 8 << 20;
 /// The size of a read that exceeds the process's budget.
 const UNBUDGETED_READ_BYTES: u64 = 512 << 10;
-const MAX_READ_BYTES: u64 = 4 << 20;
+const MIN_BLOCK_BYTES: u64 = 256 << 10;
+pub(super) const MAX_READ_BYTES: u64 = 4 << 20;
 const MAX_PREFETCH_COUNT: u64 = 8;
 
 /// In scan order. Those that a task has not decoded are decoded when they are reached.
@@ -133,7 +134,8 @@ impl Cursor {
         let plan = self.plan.clone();
         while (self.prefetches.len() as u64) < prefetch_count {
             let permit = plan.selection.view.get_reader().try_reserve_prefetch(2 * self.max_read_bytes);
-            let max_bytes = if permit.is_some() || plan.has_own_budget {
+            let is_budgeted = permit.is_some() || plan.has_own_budget;
+            let max_bytes = if is_budgeted {
                 self.max_read_bytes
             } else if is_waiting && self.prefetches.is_empty() {
                 self.max_read_bytes.min(UNBUDGETED_READ_BYTES)
@@ -151,7 +153,7 @@ impl Cursor {
             let columns = plan.selection.choose_columns(&group, Output::Rows);
             let rows = group.limit_rows(&self.unread_rows, plan.direction, &columns, max_row_count, max_bytes);
             remove_rows_through(&mut self.unread_rows, &rows, plan.direction);
-            let read = read_rows(plan.clone(), group, rows, max_bytes as usize);
+            let read = read_rows(plan.clone(), group, rows, if is_budgeted { max_bytes as usize } else { 0 });
             self.prefetches.push_back((AbortOnDropHandle::new(tokio::spawn(read)), permit));
         }
         Ok(())
@@ -203,7 +205,11 @@ async fn read_rows(
     rows: Range<usize>,
     max_decoded_bytes: usize,
 ) -> Result<BlockQueue> {
-    let blocks = plan.selection.clone().fetch_blocks(group, rows, Output::Rows).await?;
+    let blocks = plan
+        .selection
+        .clone()
+        .fetch_blocks(group, rows, Output::Rows, (max_decoded_bytes as u64).max(MIN_BLOCK_BYTES))
+        .await?;
     let direction = plan.direction;
     let mut blocks = blocks.map(move |block| block?.pack_rows(&plan.ranges, direction));
     if direction == Direction::Backward {

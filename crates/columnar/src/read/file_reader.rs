@@ -17,6 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use waterline_types::{Result, ShardId, ShardSet, error};
 
 use super::disk_cache::{Content, DiskCache};
+use super::partition_prefetch::ReadSequences;
 use crate::format::directory::{Directory, PageId, PageIndex, decode_section};
 use crate::manifest::Manifest;
 use crate::{Extent, FileId, FileInfo, FileKind, FileName, MAX_WHOLE_FILE_BYTES, convert_store_error};
@@ -98,6 +99,7 @@ struct Shared {
     page_cache: EntryCache,
     next_sweep_time: Mutex<Instant>,
     fetches_whole_packs: bool,
+    read_sequences: ReadSequences,
     disk_cache: Option<Arc<DiskCache>>,
     /// The shards of all keys that were looked up.
     probed_shards: Mutex<ShardSet>,
@@ -132,6 +134,7 @@ impl FileReader {
             page_cache: build_cache(cache_bytes - cache_bytes / 3),
             next_sweep_time: Mutex::new(Instant::now()),
             fetches_whole_packs: false,
+            read_sequences: ReadSequences::default(),
             disk_cache,
             probed_shards: Mutex::new(ShardSet::EMPTY),
             filter_fetch_locks: std::array::from_fn(|_| Default::default()),
@@ -144,6 +147,10 @@ impl FileReader {
 
     pub(crate) fn get_disk_cache(&self) -> Option<&Arc<DiskCache>> {
         self.0.disk_cache.as_ref()
+    }
+
+    pub(super) fn get_read_sequences(&self) -> &ReadSequences {
+        &self.0.read_sequences
     }
 
     pub(super) fn add_probed_shards<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {

@@ -19,6 +19,7 @@ use waterline_types::{KeyRange, Lsn, Result, RowVersion, TableId, Value};
 
 use super::View;
 use super::filter_probes::StoredFilter;
+use super::partition_prefetch::spawn_prefetches;
 use super::row_group::{Access, DecodedPages, RowGroupReader, find_key};
 use crate::format::arrays_to_rows::{ValueReader, encode_row};
 use crate::format::directory::{Directory, PageId, RowGroup};
@@ -75,8 +76,21 @@ type Matches = Vec<(usize, Match)>;
 impl View {
     /// Returns the visible version of each key.
     pub async fn get_rows(&self, table: TableId, keys: &[Bytes]) -> Result<Vec<Option<RowVersion>>> {
+        if let [key] = keys {
+            self.prefetch_from_next_partitions(table, key);
+        }
         let matches = self.find_matches(table, keys.iter().map(|key| (key, None)).collect(), Purpose::Rows).await?;
         Ok(matches.into_iter().map(|found| found.map(|Match { lsn, row, .. }| RowVersion { lsn, row })).collect())
+    }
+
+    fn prefetch_from_next_partitions(&self, table: TableId, key: &Bytes) {
+        let Some(partitions) = self.predict_next_partitions(table, &KeyRange::for_key(key)) else { return };
+        let read_row = |partition| {
+            let view = self.clone();
+            let key = key.clone();
+            async move { view.find_matches(partition, vec![(&key, None)], Purpose::Rows).await }
+        };
+        spawn_prefetches(partitions.into_iter().map(read_row).collect());
     }
 
     /// Returns the LSN of the visible version of each key, without reading the rows.

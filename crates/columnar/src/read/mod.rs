@@ -10,6 +10,7 @@ mod insert_checks;
 mod lookup;
 mod ordered_scan;
 mod packed_rows;
+mod partition_prefetch;
 mod row_group;
 mod scan;
 mod view;

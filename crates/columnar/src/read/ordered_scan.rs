@@ -12,7 +12,8 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use waterline_types::{Direction, KeyRange, Result, TableId};
 
 use super::block::Selection;
-use super::cursor::{Cursor, CursorPlan};
+use super::cursor::{Cursor, CursorPlan, MAX_READ_BYTES};
+use super::partition_prefetch::spawn_prefetches;
 use super::scan::may_match;
 use super::{Row, SortedRows, View};
 use crate::{ColumnRange, DataFile, Projection};
@@ -66,6 +67,16 @@ impl View {
         table: TableId,
         options: OrderedScanOptions,
     ) -> BoxStream<'static, Result<SortedRows>> {
+        if let Some(partitions) = self.predict_next_partitions(table, &options.key_range) {
+            let first_rows = OrderedScanOptions { is_long: false, ..options.clone() };
+            spawn_prefetches(
+                partitions.into_iter().map(|id| self.merge_table(id, first_rows.clone()).into_future()).collect(),
+            );
+        }
+        self.merge_table(table, options)
+    }
+
+    fn merge_table(&self, table: TableId, options: OrderedScanOptions) -> BoxStream<'static, Result<SortedRows>> {
         let Some(files) = self.get_table_files(table) else { return stream::empty().boxed() };
         let range = &options.key_range;
         let data_files = files.iter_overlapping_files(range.clone(), options.direction);
@@ -159,10 +170,19 @@ impl Merge {
         }
     }
 
-    /// Opens the next files together, so that their first requests overlap.
+    /// Opens the next files together, so that their first requests overlap, if the process's budget allows.
     fn open_next_cursors(&mut self) {
-        let (is_long, short_scan_count) = (self.plan.is_long, self.finished_file_count.clamp(1, MAX_EARLY_FILE_COUNT));
-        while self.cursors.len() < if is_long { MAX_EARLY_FILE_COUNT } else { short_scan_count }
+        let is_long = self.plan.is_long;
+        let reader = self.plan.selection.view.get_reader();
+        let max_cursor_count = if !self.plan.has_own_budget && reader.try_reserve_prefetch(2 * MAX_READ_BYTES).is_none()
+        {
+            1
+        } else if is_long {
+            MAX_EARLY_FILE_COUNT
+        } else {
+            self.finished_file_count.clamp(1, MAX_EARLY_FILE_COUNT)
+        };
+        while self.cursors.len() < max_cursor_count
             && (!is_long || self.count_open_rows() < MAX_EARLY_ROW_COUNT)
             && let Some(file) = self.unopened_files.next()
         {

@@ -15,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 use waterline_types::{Direction, KeyRange, Result, TableDescriptor, TableId, error};
 
 use super::View;
-use super::block::{Block, Blocks, Output, Selection};
+use super::block::{Block, Blocks, MAX_BLOCK_BYTES, Output, Selection};
 use super::row_group::{Access, RowGroupReader};
 use crate::{ColumnRange, DataFile, Projection, Statistics, Substitute, get_arrow_schema};
 
@@ -240,7 +240,7 @@ impl Plan {
                     return Ok(None);
                 }
                 let output = Output::Batches { needs_exceptional_values: self.substitute.is_some() };
-                self.selection.clone().fetch_blocks(group, rows, output).await.map(Some)
+                self.selection.clone().fetch_blocks(group, rows, output, MAX_BLOCK_BYTES).await.map(Some)
             });
         }
         Ok(try_join_all(fetches).await?.into_iter().flatten().collect())

@@ -110,14 +110,14 @@ impl Compactor {
         let mut failures = Vec::new();
         let merges = batch.jobs.iter().map(|job| self.write_outputs(&target, &manifest, job));
         let mut merges = collect_successes(merges, &mut failures).await;
-        // Catching up first keeps the turn, during which folds wait, short.
+        // Catching up first keeps the publication lock, during which folds wait, short.
         let manifest = target.manifests.load_latest().await?;
         merges =
             collect_successes(merges.into_iter().map(|merge| merge.rebase_onto(&target, &manifest)), &mut failures)
                 .await;
         let mut attempt_count = 0;
         while !merges.is_empty() {
-            let manifest = self.wait_for_turn(batch_id).await?;
+            let manifest = self.wait_for_publication_lock(batch_id).await?;
             let preparations = merges.into_iter().map(async |merge| {
                 let mut merge = merge.rebase_onto(&target, &manifest).await?;
                 Ok((merge.build_edit(&target).await?, merge))
@@ -176,7 +176,7 @@ impl Compactor {
         }
     }
 
-    async fn wait_for_turn(&self, job_id: FileId) -> Result<Arc<Manifest>> {
+    async fn wait_for_publication_lock(&self, job_id: FileId) -> Result<Arc<Manifest>> {
         let watermark = self.metadata.call_active(&BeginCompactionCommit(job_id)).await?;
         self.target.manifests.load_at_least(watermark.manifest_number).await
     }

@@ -198,8 +198,8 @@ impl Accumulator {
     }
 }
 
-/// A fold's own announcement, and the leases and collections that follow it, must not cause another fold. The
-/// announcement of a compaction does: the files that it replaced are collected only once the watermark has moved on.
+/// A fold's own watermark record, and the leases and collections that follow it, must not cause another fold. The
+/// watermark record of a compaction does: the files that it replaced are collected only once the watermark has moved on.
 fn needs_fold(control: &ControlState, record: &Record) -> bool {
     match record {
         Record::Watermark(watermark) => {

@@ -79,7 +79,7 @@ async fn serve_node(context: NodeContext) -> anyhow::Result<()> {
     loop {
         assignment.wait_for(|assignment| assignment.epoch.is_some()).await?;
         if let Err(error) = transcoder.fold_while_active(&mut assignment).await {
-            transcoder.publisher.report_problem(&error);
+            transcoder.publisher.report_error(&error);
             tokio::time::sleep(RESTART_INTERVAL).await;
         }
         // Waiting for the last fold keeps memory within the budget.
@@ -160,11 +160,10 @@ impl Transcoder {
         (receiver, TaskGuard::new(task))
     }
 
-    /// A request is answered once the log has announced the watermark, so that its sender finds it on every node.
-    fn answer_requests(&mut self, published: Watermark, announced_lsn: Lsn) {
-        let is_finished = |(lsn, responder): &mut FoldRequest| {
-            *lsn <= published.lsn.min(announced_lsn) || responder.is_disconnected()
-        };
+    /// A request is answered once the log has the watermark, so that its sender finds it on every node.
+    fn answer_requests(&mut self, published: Watermark, logged_lsn: Lsn) {
+        let is_finished =
+            |(lsn, responder): &mut FoldRequest| *lsn <= published.lsn.min(logged_lsn) || responder.is_disconnected();
         self.waiting_requests.extract_if(.., is_finished).for_each(|(_, responder)| responder.send(Ok(published)));
     }
 }

@@ -31,9 +31,9 @@ pub struct Publisher {
 pub(crate) type TaskGuard = tokio_util::task::AbortOnDropHandle<()>;
 
 impl Publisher {
-    pub fn report_problem(&self, error: &Error) {
-        let problem = Some(format!("the transcoder cannot fold: {error}"));
-        if std::mem::replace(&mut self.context.status.lock().problem, problem.clone()) != problem {
+    pub fn report_error(&self, error: &Error) {
+        let message = Some(format!("the transcoder cannot fold: {error}"));
+        if std::mem::replace(&mut self.context.status.lock().problem, message.clone()) != message {
             tracing::warn!(%error, "cannot fold");
         }
     }
@@ -44,7 +44,7 @@ impl Publisher {
         let begin = BeginFold { min_file_id: FileId::generate() };
         let plan = FoldPlan::new(input, self.options)?;
         let sort_duration = start_time.elapsed();
-        let mut renewal = self.renew_turn(begin);
+        let mut renewal = self.renew_publication_lock(begin);
         let (row_files, deletes) = std::thread::scope(|scope| {
             let rows = scope.spawn(|| plan.write_row_files(&self.target, &self.runtime));
             let deletes = self.prepare_deletes(&plan, input, begin);
@@ -71,7 +71,7 @@ impl Publisher {
                 }
                 Err(error) => return Err(error),
             }
-            renewal = self.renew_turn(begin);
+            renewal = self.renew_publication_lock(begin);
             deletes = self.prepare_deletes(&plan, input, begin)?;
         };
         let (commit_count, duration) = (input.get_commit_count(), start_time.elapsed());
@@ -83,7 +83,7 @@ impl Publisher {
         Ok(watermark)
     }
 
-    fn renew_turn(self: &Arc<Self>, begin: BeginFold) -> TaskGuard {
+    fn renew_publication_lock(self: &Arc<Self>, begin: BeginFold) -> TaskGuard {
         let publisher = self.clone();
         TaskGuard::new(self.runtime.spawn(async move {
             loop {
@@ -94,7 +94,7 @@ impl Publisher {
     }
 
     fn prepare_deletes(&self, plan: &FoldPlan, input: &FoldInput, begin: BeginFold) -> Result<Deletes> {
-        let manifest = self.runtime.block_on(self.wait_for_turn(begin))?;
+        let manifest = self.runtime.block_on(self.wait_for_publication_lock(begin))?;
         if manifest.watermark == input.edit.control.lsn {
             Ok(Deletes::AlreadyPublished(manifest.to_watermark()))
         } else if manifest.watermark == input.edit.base_watermark {
@@ -104,12 +104,12 @@ impl Publisher {
         }
     }
 
-    async fn wait_for_turn(&self, begin: BeginFold) -> Result<Arc<Manifest>> {
+    async fn wait_for_publication_lock(&self, begin: BeginFold) -> Result<Arc<Manifest>> {
         loop {
             match self.metadata.call_active(&begin).await {
                 Ok(watermark) => return self.target.manifests.load_at_least(watermark.manifest_number).await,
                 Err(error) if error.kind == ErrorKind::Unavailable && self.context.status.lock().is_leader => {
-                    self.report_problem(&error);
+                    self.report_error(&error);
                     tokio::time::sleep(RETRY_INTERVAL).await;
                 }
                 Err(error) => return Err(error),
