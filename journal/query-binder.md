@@ -43,6 +43,8 @@ In DataFusion 56, each avoided by the binder or the rule list:
 | Common subexpression elimination merges windows that depend on each other | The rule is off |
 | After `WHERE f(x) = x` it loses track of an order that it relied on, and rejects its own plan | `IS TRUE` around the filter |
 | The tasks of a failed attempt still hold their memory when the spilling attempt starts | Waiting for their reservations |
+| Grouping merges the floats -0 and 0, which a sort-merge join then does not match | The text of a float as the key of a subquery |
+| A test for existence visits every match: one generated `IN` ran for over 30 minutes | Grouping the subquery by its keys |
 | With one partition it plans hash joins although told not to, so the spilling attempt failed beside another statement | Always two |
 
 ## Blocking

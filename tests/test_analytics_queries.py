@@ -121,6 +121,14 @@ def test_enum_order_is_that_of_the_database_and_the_position(cluster: Cluster) -
                 cursor.execute("SELECT * FROM shirts WHERE size = 'huge'")
 
 
+@pytest.mark.parametrize("join_method", ["hash", "merge"])
+def test_subquery_sees_the_sign_of_an_outer_zero(cluster: Cluster, join_method: str) -> None:
+    sql = """SELECT (SELECT count(*) FROM shop WHERE id > length(zero::text))
+             FROM (VALUES ('0'::real), ('-0')) AS zeros(zero) ORDER BY 1"""
+    with cluster.connect_query_server(join_method=join_method) as connection, connection.cursor() as cursor:
+        assert cursor.execute(sql).fetchall() == [(1,), (2,)]
+
+
 def test_case_mapping_of_every_character(cluster: Cluster) -> None:
     sql = """SELECT code, lower(chr(code)), upper(chr(code)), initcap(chr(code)) FROM generate_series(1, 131071) AS code
              WHERE code NOT BETWEEN 55296 AND 57343 AND lower(chr(code)) <> upper(chr(code)) ORDER BY code"""

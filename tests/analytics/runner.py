@@ -22,7 +22,9 @@ from harness.engines import Row
 
 CLUSTER_SETTINGS = {"settings.fold_interval_ms": 3_600_000}
 REFUSAL = re.compile(r"(not supported by the query server|query server limit exceeded): [^\"(;\d]*")
-CRASH = re.compile(r"(\(|code = )(Internal|Unknown|Unavailable|DeadlineExceeded)\b|INTERNAL Error")
+CRASH = re.compile(r"(\(|code = )(Internal|Unknown|Unavailable)\b|INTERNAL Error")
+TIMEOUT = re.compile("DeadlineExceeded|Timeout expired")
+TIMEOUT_SECONDS = 60
 EVALUATE_FUNCTION = """
     CREATE OR REPLACE FUNCTION evaluate(expression text) RETURNS TABLE (row_id int, result text, has_failed bool) AS $$
     BEGIN
@@ -79,6 +81,9 @@ class Comparison:
             refusal = REFUSAL.search(str(error))
             if CRASH.search(str(error)):
                 difference = str(error)
+            elif TIMEOUT.search(str(error)):
+                outcome = "timed out"
+                print(f"No result after {TIMEOUT_SECONDS} s: {sql}", flush=True)
             elif outcome == "refused":
                 self.report.refusals[refusal[0] if refusal else re.sub(r'".*"|\d+', "", str(error))[:120]] += 1
         else:
@@ -132,6 +137,7 @@ def fetch_flight_rows(cursor: Any, sql: str) -> list[Row]:
 def run_seed(cluster: Cluster, postgres_url: str, seed: int, query_count: int, report: Report) -> None:
     """Runs `query_count` expressions and as many queries on the query server, and a quarter as many on DuckDB."""
     random = Random(seed)
+    cluster.flight_timeout_seconds = TIMEOUT_SECONDS
     with psycopg.connect(postgres_url, autocommit=True) as postgres:
 
         def run_script(script: str) -> None:

@@ -9,7 +9,7 @@ use super::aggregates::replace_missing_count;
 use super::casts::resolve_unknown;
 use super::comparisons::parse_comparison_operator;
 use crate::sql::plan::{create_column, has_columns};
-use crate::sql::relation::{Aggregation, Relation, limit_plan};
+use crate::sql::relation::{Aggregation, Relation, limit_plan, remove_duplicate_matches};
 use crate::sql::scope::{Deferred, refuse_outer_reference};
 use crate::sql::syntax::{expect_node, get_child, get_object_name, list_row_fields};
 use crate::sql::value::{Value, build_case, call_exact};
@@ -44,11 +44,12 @@ impl Binder<'_> {
         self.get_scope().deferred.push(Deferred::Row { plan: relation.plan, conditions: relation.correlation });
     }
 
-    fn defer_existence_test(&mut self, relation: Relation, condition: Option<Expr>) -> Expr {
+    fn defer_existence_test(&mut self, relation: Relation, condition: Option<Expr>) -> Result<Expr> {
         let column = create_column("exists");
         let conditions = relation.correlation.into_iter().chain(condition).collect();
-        self.get_scope().deferred.push(Deferred::Exists { column: column.clone(), plan: relation.plan, conditions });
-        column
+        let (plan, conditions) = remove_duplicate_matches(relation.plan, conditions)?;
+        self.get_scope().deferred.push(Deferred::Exists { column: column.clone(), plan, conditions });
+        Ok(column)
     }
 
     /// Joins the result of `aggregation` over the subquery's rows, and returns the number of those rows.
@@ -71,7 +72,7 @@ impl Binder<'_> {
             relation.plan = limit_plan(relation.plan, 0, Some(1));
             Ok(self.defer_aggregation(relation, Aggregation::default())?.expression.gt(lit(0i64)))
         } else {
-            Ok(self.defer_existence_test(relation, None))
+            self.defer_existence_test(relation, None)
         }
     }
 
@@ -102,10 +103,10 @@ impl Binder<'_> {
             self.defer_row(relation);
             return Ok(build_case(vec![(has_row, comparison)], lit(false)));
         } else if !distinguishes_null {
-            return Ok(self.defer_existence_test(relation, Some(comparison)));
+            return self.defer_existence_test(relation, Some(comparison));
         }
         relation.plan = self.shared_plans.share_plan(relation.plan)?;
-        let has_true = self.defer_existence_test(relation.clone(), Some(comparison.clone()));
+        let has_true = self.defer_existence_test(relation.clone(), Some(comparison.clone()))?;
         let has_null = match (left, right) {
             // Counting avoids a join without an equality.
             ([left], [right]) if has_columns(&relation.plan, &right.expression) => {
@@ -114,7 +115,7 @@ impl Binder<'_> {
                 let row_count = self.defer_aggregation(relation, aggregation)?.expression;
                 row_count.clone().gt(lit(0i64)).and(left.expression.clone().is_null().or(row_count.gt(value_count)))
             }
-            _ => self.defer_existence_test(relation, Some(comparison.is_null())),
+            _ => self.defer_existence_test(relation, Some(comparison.is_null()))?,
         };
         Ok(build_case(vec![(has_true, lit(true)), (has_null, Value::build_null(Type::Bool).expression)], lit(false)))
     }

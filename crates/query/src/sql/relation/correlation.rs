@@ -1,13 +1,16 @@
 //! Turns the conditions of a correlated subquery into keys, so that it can be aggregated once for all outer rows.
 
-use datafusion::common::JoinType;
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{ExprSchema, JoinType};
+use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator};
+use waterline_scalar::Type;
 
-use super::Aggregation;
+use super::{Aggregation, limit_plan};
 use crate::sql::plan::{filter_plan, has_columns, join_plans};
 use crate::sql::scope::refuse_outer_reference;
-use crate::sql::value::encode_nullable_key;
+use crate::sql::value::{Value, encode_nullable_key};
 use crate::sql::{Binder, Result};
 
 /// The subquery's rows for an outer row are those in which `inner` equals the outer row's `outer`.
@@ -36,6 +39,20 @@ fn convert_to_key(plan: &LogicalPlan, condition: &Expr) -> Option<CorrelationKey
     Some(CorrelationKey { inner: (**inner).clone(), outer: (**outer).clone() })
 }
 
+/// A join visits every match even to test for one. If all conditions are keys, this leaves one row for each.
+pub fn remove_duplicate_matches(plan: LogicalPlan, conditions: Vec<Expr>) -> Result<(LogicalPlan, Vec<Expr>)> {
+    let conjuncts = conditions.iter().flat_map(split_conjunction);
+    let (mixed, outer): (Vec<_>, Vec<_>) = conjuncts.partition(|conjunct| reads_plan(&plan, conjunct));
+    let Some(keys) = mixed.into_iter().map(|conjunct| convert_to_key(&plan, conjunct)).collect::<Option<Vec<_>>>()
+    else {
+        return Ok((plan, conditions));
+    };
+    let mut aggregation = Aggregation::default();
+    let equalities = keys.into_iter().map(|key| key.outer.eq(aggregation.add_key(key.inner)));
+    let conditions = equalities.chain(outer.into_iter().cloned()).collect();
+    Ok((if aggregation.is_empty() { limit_plan(plan, 0, Some(1)) } else { aggregation.build_plan(plan)? }, conditions))
+}
+
 impl Binder<'_> {
     /// Leaves in `conditions` those that read only the outer query, the last of the first `scope_count` scopes.
     ///
@@ -54,14 +71,33 @@ impl Binder<'_> {
         let mut domain = Aggregation::default();
         let mut keys: Vec<CorrelationKey> = Vec::new();
         let mut replace_outer_column = |term: Expr| {
-            if !matches!(term, Expr::Column(_)) || has_columns(plan, &term) {
+            let Some(column) = term.try_as_col().filter(|column| !plan.schema().has_column(column)) else {
                 return Ok(Transformed::no(term));
-            }
-            let inner = domain.add_key(term.clone());
+            };
+            // DataFusion's operators disagree on whether -0 equals 0, so a float's key is its text.
+            let float_type = match self.scopes[scope_count - 1]
+                .plan
+                .schema()
+                .field_from_column(column)
+                .map(|field| field.data_type())
+            {
+                Ok(DataType::Float32) => Some(Type::Float4),
+                Ok(DataType::Float64) => Some(Type::Float8),
+                _ => None,
+            };
+            let mut convert_float = |expression, types: Option<(Type, Type)>| match types {
+                Some((source, target)) => self
+                    .cast_value(Value::new(expression, source), target)
+                    .map(|value| value.expression)
+                    .map_err(|error| error.0),
+                None => Ok(expression),
+            };
+            let outer = convert_float(term, float_type.zip(Some(Type::Text)))?;
+            let inner = domain.add_key(outer.clone());
             if keys.iter().all(|key| key.inner != inner) {
-                keys.push(CorrelationKey { inner: inner.clone(), outer: term });
+                keys.push(CorrelationKey { inner: inner.clone(), outer });
             }
-            Ok(Transformed::yes(inner))
+            convert_float(inner, Some(Type::Text).zip(float_type)).map(Transformed::yes)
         };
         let join_conditions =
             mixed_conditions.into_iter().map(|condition| Ok(condition.transform_up(&mut replace_outer_column)?.data));

@@ -14,6 +14,7 @@ use datafusion::logical_expr::{Expr, Limit, LogicalPlan, SortExpr, lit};
 use pg_query::protobuf::SelectStmt;
 
 pub use self::common_tables::{CommonTable, SharedPlans};
+pub use self::correlation::remove_duplicate_matches;
 pub use self::grouping::{Aggregation, Grouping};
 use super::expression::resolve_unknown;
 use super::limits::check_plan_size;
