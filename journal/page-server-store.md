@@ -27,5 +27,5 @@ A wrong first guess: a joining shard could be replayed from the batch in which i
 intents began earlier would then commit with rows missing, and leave an older version visible. The shard now waits until no
 undecided transaction predates its first fetch.
 
-`crates/pageserver/tests/store.rs` checks every read against a model, through flushes, merges, evictions, late cache fills
+The choice for restarts was later reversed; see `layers-across-restarts.md`. `crates/pageserver/tests/store` checks every read against a model, through flushes, merges, evictions, late cache fills
 and shard moves.

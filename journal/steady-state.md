@@ -58,3 +58,29 @@ That suggests a high-water mark of the allocator, and no growth with time, but o
 
 The page servers also rose outside that step, and the cause is open. Their caches grew with the live data, from 1,460 to 2,350
 entries, but that is only 5 MiB. The guess that the entries of live files pin partly used pages of the allocator is untested.
+
+## The page servers' memory
+
+A counting allocator and a gauge for each structure settled it. With the test's workload, live bytes were 67 to 70 MiB at every
+sample, of which 30 were the cache of column files and 20 a mostly untouched arena, while anonymous memory was 94 to 121 MiB.
+A history of 1.9 million orders added only 10 MiB of live bytes, so the first guess, that the page cache fills as the tables grow,
+explains little.
+
+mimalloc 3 puts blocks of 64 to 512 KiB into 4 MiB pages, one size class each, and frees a page only as a whole. Small column
+files are cached whole, have all of those sizes, and are replaced within seconds. Each class so stays at its high-water mark.
+
+Three builds ran side by side for seven minutes, with a full eviction every 20 s and a load average of 45 to 110. The figures are
+anonymous MiB in the second minute and the sixth. Live bytes on the page servers were 67 to 95 MiB in all three.
+
+| | Page server 0 | Page server 1 | Transcoder |
+|---|---|---|---|
+| Unchanged | 141, 158 | 128, 159 | 64, 74 |
+| Blocks above 8 KiB from the C library | 190, 219 | 186, 262 | 137, 147 |
+| **Such blocks padded to 512 KiB + 1, which gives each its own page** | 85, 98 | 103, 94 | 49, 56 |
+
+The padding is never written, so it takes no memory if huge pages are off and freed pages are purged at once. It is therefore used
+only with budgets under 1 GiB. Building mimalloc with `MI_ENABLE_LARGE_PAGES=0` should do the same for every budget. It was not
+tried: the crate has no feature for it, and its cost at high rates is unknown. Seven minutes do not show that the rest levels off.
+
+The test's samples evicted everything, so eviction by budget never ran. It now has a second form with small disks. Its first run
+showed one eviction of 31 of 44 MiB: the bulk load was a single layer. Intents are now split into layers of the usual size.

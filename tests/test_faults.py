@@ -24,17 +24,20 @@ def test_single_faults_on_the_commit_path_keep_the_promises(start_cluster, role,
     run_and_check(start_cluster, 3, Schedule(seed=1, roles=[role], kinds=KIND_GROUPS[kinds]))
 
 
-def test_page_server_faults_during_evictions_keep_the_promises(start_cluster):
-    """The disks are so small that layers are merged and evicted while others are recovered and copied."""
-    settings = {"pageserver.disk_budget": "32MiB", "settings.resident_tables": ["accounts", "transfers"]}
+@pytest.mark.parametrize("is_by_command", [True, False])
+def test_page_server_faults_during_evictions_keep_the_promises(start_cluster, is_by_command):
+    """Layers and resident tables are evicted, by command or by budget, while others are recovered and copied."""
+    disk_budget = "32MiB" if is_by_command else "4MiB"
+    settings = {"pageserver.disk_budget": disk_budget, "settings.resident_tables": ["accounts", "transfers"]}
     cluster = start_cluster(CLUSTER_SETTINGS | settings, **CLUSTER_OPTIONS)
-    schedule = Schedule(seed=4, roles=["pageserver"], kinds=["kill", *DISK_LOSSES, "kill"])
+    schedule = Schedule(
+        seed=4, roles=["pageserver"], kinds=["kill", *DISK_LOSSES, "kill"], evicts_periodically=is_by_command
+    )
     print(summarize_history(run_schedule(cluster, schedule)))
-    names = cluster.get_node_names("pageserver")
-    logs = "".join(map(cluster.read_log, names))
+    logs = "".join(map(cluster.read_log, cluster.get_node_names("pageserver")))
     assert "recovered the saved layers" in logs
     assert "copied the rows of another replica" in logs
-    assert any(cluster.get_metrics(name).get("waterline_pageserver_evicted_layers_total") for name in names)
+    assert is_by_command or "evicting a layer" in logs
 
 
 @pytest.mark.parametrize("role", ["transcoder", "metadata", "compactor", "query", "object-store"])

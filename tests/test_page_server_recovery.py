@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, reserve_ports, wait_until
+from harness import Cluster, CommandError, reserve_ports, wait_until
 
 SETTINGS = {"settings.fold_interval_ms": 200, "settings.max_resident_table_rows": 0}
 PAYLOAD = " || ".join(f"md5((id + {index * 10**9})::text)" for index in range(9))
@@ -180,3 +180,35 @@ def test_layers_from_before_a_restore_bring_back_no_discarded_commit(start_clust
 
     assert read_quantities(restored, range(2000)) == {item_id: 2 * (item_id < 100) for item_id in range(2000)}
     assert restored.query("SELECT sum(quantity) FROM items") == [(200,)]
+
+
+def test_no_layer_is_recovered_or_copied_after_the_log_may_have_lost_commits(start_cluster):
+    cluster = start_cluster(SETTINGS, computes=1, page_servers=2)
+    create_items(cluster)
+    wait_for_checkpoints(cluster)
+    cluster.kill_node("log-0", "log-1", "log-2")
+    cluster.restart_node("log-1", "log-2", is_waiting=False)
+    wait_until(lambda: cluster.run_command("log accept-data-loss-risk"), ignored_errors=(CommandError,))
+    cluster.restart_node("pageserver-0")
+
+    ids = range(0, ROW_COUNT, 100)
+    assert count_cold_reads(cluster, ids, dict.fromkeys(ids, 0)) > 0
+    assert "the log is of timeline 1" in cluster.read_log("pageserver-0")
+    assert sum_metric(cluster, "recovered_shards_total") == sum_metric(cluster, "copied_bytes_total") == 0
+
+
+def test_declared_table_is_never_cold_when_evictions_begin(start_cluster):
+    settings = {"pageserver.disk_budget": "16MiB", "settings.resident_tables": ["prices"]}
+    cluster = start_cluster(SETTINGS | settings, computes=1, page_servers=2)
+    cluster.query("CREATE TABLE prices (id integer PRIMARY KEY); INSERT INTO prices SELECT generate_series(1, 1000)")
+    cluster.tier()
+    wait_until(lambda: sum_metric(cluster, "resident_tables") == 2, "the declaration to take effect")
+    create_items(cluster)
+    for start in range(ROW_COUNT, 3 * ROW_COUNT, 4000):
+        insert_items(cluster, range(start, start + 4000))
+    cluster.tier()
+
+    assert sum_metric(cluster, "evicted_layers_total") >= 10
+    assert len(cluster.query("SELECT id FROM prices FOR SHARE")) == 1000
+    assert sum_metric(cluster, "resident_tables") == 2
+    assert all("loaded a resident table" not in cluster.read_log(name) for name in cluster.get_node_names("pageserver"))

@@ -49,6 +49,8 @@ class Schedule:
     kinds: Sequence[str] = KINDS
     # The number of random combinations. If there are any, a crash of every node follows them.
     combination_count: int = 0
+    # Whether everything is evicted every few seconds. If not, the page servers' layers accumulate.
+    evicts_periodically: bool = True
 
 
 class ServiceMonitor(Protocol):

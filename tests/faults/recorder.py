@@ -164,7 +164,7 @@ def read_marked_keys(path: Path) -> list[TransferKey]:
 
 
 @contextmanager
-def record_history(cluster: Cluster, seed: int = 0) -> Iterator[Recorder]:
+def record_history(cluster: Cluster, seed: int = 0, evicts_periodically: bool = True) -> Iterator[Recorder]:
     """Runs the clients during the block, which must repair its faults, and then checks their history.
 
     The history is written to `history.json` in the cluster's directory if anything fails.
@@ -180,10 +180,9 @@ def record_history(cluster: Cluster, seed: int = 0) -> Iterator[Recorder]:
     executor = ThreadPoolExecutor(len(clients) + 2)
     try:
         recorder.futures += [executor.submit(recorder.run_client, *client) for client in clients]
-        recorder.futures += [
-            executor.submit(recorder.evict_periodically),
-            executor.submit(recorder.scan_files_periodically),
-        ]
+        recorder.futures.append(executor.submit(recorder.scan_files_periodically))
+        if evicts_periodically:
+            recorder.futures.append(executor.submit(recorder.evict_periodically))
         recorder.wait_for_full_service()
         yield recorder
         recorder.wait_for_full_service()

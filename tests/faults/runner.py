@@ -24,7 +24,10 @@ CLUSTER_OPTIONS = {"transcoders": 2, "metadata_services": 2, "object_store_laten
 
 def run_schedule(cluster: Cluster, schedule: Schedule) -> History:
     """Fails with `AssertionError` if a promise is broken, and with `TimeoutError` if service does not return."""
-    with create_network(cluster) as network, record_history(cluster, schedule.seed) as recorder:
+    with (
+        create_network(cluster) as network,
+        record_history(cluster, schedule.seed, schedule.evicts_periodically) as recorder,
+    ):
         injector = Injector(cluster, recorder, network, schedule.seed)
         for faults in injector.generate_rounds(schedule):
             start_time = time.monotonic()

@@ -66,6 +66,10 @@ pub async fn load_resident_tables(node: Arc<Node>, server: Arc<Server>, loader: 
         if std::mem::replace(&mut manifest_number, manifest.number) != manifest.number {
             let tables = manifest.control.tables.values().filter(|table| is_declared(&node, &manifest.control, table));
             residency.declared_tables = tables.map(|table| (table.id, get_qualified_name(table))).collect();
+            // Replay does not remove a copy that is linked after it has applied the drop.
+            let resident_tables = server.store.get_view().list_resident_tables().into_keys();
+            let dropped_tables = resident_tables.filter(|table| !manifest.control.tables.contains_key(table));
+            dropped_tables.for_each(|table| server.store.remove_resident_table(table));
         }
         drop(manifest);
         let requests = std::mem::take(&mut *loader.requests.lock());
@@ -136,7 +140,7 @@ impl Residency {
         }
         let describe_fault = || {
             format!(
-                "resident_tables: {} cannot be kept resident in {} bytes, a quarter of disk_budget",
+                "resident_tables: {} cannot be kept resident in {} bytes; increase disk_budget",
                 oversized_names.join(", "),
                 self.server.store.get_max_resident_bytes()
             )
@@ -186,6 +190,10 @@ impl Residency {
         other_tables.retain(|other, _| *other != table && (!is_declared || self.declared_tables.contains_key(other)));
         let max_bytes = self.server.store.get_max_resident_bytes().saturating_sub(other_tables.values().sum());
         let files = self.server.cold.column_store.view_at(self.server.get_evictable_lsn()).await?;
+        // An empty copy of a dropped table would hide its rows from older snapshots.
+        if files.get_manifest().get_descriptor_at(table, files.get_lsn()).is_none() {
+            return Ok(true);
+        }
         let data_bytes = files.get_table_files(table).map_or(0, |files| files.get_data_bytes());
         let shard_count = shards.len() as u64;
         // A declared table is refused only after its size has been measured.

@@ -128,7 +128,8 @@ impl Disk {
     /// Deletes every file in the directory that is not one of `used_paths`.
     pub fn delete_other_files(&self, used_paths: &[PathBuf]) -> Result<()> {
         self.delete_unused_files();
-        let mut paths = list_files(&self.directory)?.into_iter().filter(|path| !used_paths.contains(path));
+        let mut paths =
+            list_files(&self.directory)?.into_iter().filter(|path| path.is_file() && !used_paths.contains(path));
         paths.try_for_each(|path| fs::remove_file(&path).map_err(|error| describe_io_error(error, "delete", &path)))
     }
 }

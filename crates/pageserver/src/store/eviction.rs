@@ -83,6 +83,7 @@ impl Store {
         }
         let Some(oldest) = view.layers.last().filter(|layer| layer.get_max_lsn() <= watermark) else { return false };
         let horizon = oldest.get_max_lsn();
+        tracing::info!(%horizon, byte_count = oldest.get_disk_bytes(), "evicting a layer");
         self.refresh_resident_tables(&view, horizon, watermark);
         self.update_view(|view| {
             if view.layers.pop_if(|layer| layer.is_identical(oldest)).is_some() {
