@@ -71,7 +71,9 @@ def add_breakpoints(request: Request, is_in_block: bool) -> Request:
     for index, statement in enumerate(request.statements):
         statements.append(statement)
         is_last = index == len(request.statements) - 1
-        if statement.allows_breakpoint and not (is_last and is_in_block):
+        # A second statement would create the transaction block that these require.
+        requires_block = statement.sql.startswith(("DECLARE", "LOCK"))
+        if statement.allows_breakpoint and not (is_last and (is_in_block or requires_block)):
             statements.append(BREAKPOINT_STATEMENT)
     return replace(request, statements=tuple(statements))
 
@@ -150,6 +152,9 @@ class Replay:
         if flag:
             self.controller.run_query(f"SELECT pg_advisory_lock({pid}, {flag})")
         backend.statement_snapshot = backend.statement_snapshot or self.get_commit_digests()
+        if backend.breakpoint_kind == "lock":
+            # No message shows whether this row is skipped, which depends on the other backends.
+            backend.statement_snapshot += (flag or 0, *(other.digest for other in self.backends))
         backend.status = Status.RUNNING
         unlock = f"pg_advisory_unlock({pid}, {backend.resume_flag})"
         backend.resume_flag ^= 1
