@@ -63,7 +63,9 @@ def create_network(cluster: Cluster) -> Iterator[Network]:
                 text = text.replace(f'127.0.0.1:{port}"', f'{host}:{port}"')
             (override_directory / f"{name}.toml").write_text(text)
             command = [sys.executable, "-I", str(Path(__file__).with_name("proxy.py")), host, *map(str, other_ports)]
-            proxy = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+            proxy = subprocess.Popen(
+                command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, start_new_session=True
+            )
             proxies[name] = stack.enter_context(proxy)
             stack.callback(proxy.kill)
         network = Network(ports, proxies)

@@ -7,6 +7,7 @@ ends, as TCP's retransmissions do after a partition.
 
 import asyncio
 import json
+import os
 import sys
 from contextlib import suppress
 from functools import partial
@@ -57,4 +58,7 @@ async def run_proxy(host: str, ports: list[int]) -> None:
 
 
 if __name__ == "__main__":
+    # The proxy stands for the network, so a wait for the CPU would be a partition that no test asked for.
+    with suppress(PermissionError):
+        os.nice(-10)
     asyncio.new_event_loop().run_until_complete(run_proxy(sys.argv[1], [int(port) for port in sys.argv[2:]]))

@@ -39,7 +39,11 @@ impl Coordinator {
             let is_move = |new: &&ShardAssignment| new.owner != layout.shards[new.shard.to_index()].owner;
             metrics::counter!("waterline_log_owner_changes_total")
                 .increment(assignments.iter().filter(is_move).count() as u64);
-            tracing::info!(shard_count = assignments.len(), "reassigning shards");
+            let names = || self.options.page_servers.iter().map(|server| &server.name);
+            let unresponsive: Vec<_> = names().filter(|name| !self.is_responsive(name)).collect();
+            let stalled: Vec<_> =
+                names().filter(|name| self.nodes.get(*name).is_some_and(|record| record.replay.is_stalled)).collect();
+            tracing::info!(shard_count = assignments.len(), ?unresponsive, ?stalled, "reassigning shards");
             records.push(Record::AssignShards(assignments));
         }
         records.extend((draining_shards != layout.draining_shards).then_some(Record::DrainShards(draining_shards)));
