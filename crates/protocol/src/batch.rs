@@ -1,11 +1,14 @@
 //! The encoding of a batch of records. The log stores batches, and sends them to its readers as they are.
 //!
-//! A batch is a header and a body, which is an LZ4 block if that is much smaller. The body has, for each record, the number
+//! A batch is a header and a body, which is compressed if that is much smaller. The body has, for each record, the number
 //! of LSNs skipped before it and the record. Only filtered batches skip LSNs. Everything is in postcard's format.
+
+use std::cell::RefCell;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waterline_types::{Lsn, Record, Result, error};
+use zstd::bulk::{Compressor, Decompressor};
 
 use crate::transport::MAX_FRAME_BYTES;
 
@@ -21,6 +24,24 @@ const MAX_RESERVED_BYTES: usize = 2 << 20;
 /// The first byte of a batch. Other kinds of log entry use other values.
 const TAG_PLAIN: u8 = 2;
 const TAG_LZ4: u8 = 3;
+const TAG_ZSTD: u8 = 4;
+
+pub(crate) const ZSTD_LEVEL: i32 = 1;
+/// Smaller batches come with rates at which bytes limit nothing.
+const MIN_ZSTD_BYTES: usize = 16 << 10;
+
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> = Compressor::new(ZSTD_LEVEL).expect("the level is valid").into();
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Compression {
+    /// LZ4.
+    Fast,
+    /// For batches that cross a network: large ones take a fifth fewer bytes with Zstandard, at twice the CPU time.
+    Dense,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BatchHeader {
@@ -52,6 +73,11 @@ pub fn decode_batch(batch: &[u8], mut visit: impl FnMut(Lsn, Record)) -> Result<
         TAG_PLAIN => stored_body,
         TAG_LZ4 if header.body_bytes <= (stored_body.len() * MAX_LZ4_RATIO).min(2 * MAX_FRAME_BYTES) => {
             decompressed = lz4_flex::decompress(stored_body, header.body_bytes).map_err(|cause| corrupt(&cause))?;
+            &decompressed
+        }
+        TAG_ZSTD if COMPRESSED_SIZES.contains(&header.body_bytes) => {
+            let result = DECOMPRESSOR.with_borrow_mut(|context| context.decompress(stored_body, header.body_bytes));
+            decompressed = result.map_err(|cause| corrupt(&cause))?;
             &decompressed
         }
         _ => return Err(corrupt(&"invalid header")),
@@ -109,11 +135,18 @@ impl PlainBatch {
         self.body.len()
     }
 
-    pub fn compress(self) -> Bytes {
-        let compressed = COMPRESSED_SIZES.contains(&self.body.len()).then(|| lz4_flex::compress(&self.body));
+    pub fn compress(self, compression: Compression) -> Bytes {
+        let body_bytes = self.body.len();
+        let compressed = COMPRESSED_SIZES.contains(&body_bytes).then(|| match compression {
+            Compression::Dense if body_bytes >= MIN_ZSTD_BYTES => {
+                let result = COMPRESSOR.with_borrow_mut(|context| context.compress(&self.body));
+                (TAG_ZSTD, result.expect("the output buffer fits any result"))
+            }
+            _ => (TAG_LZ4, lz4_flex::compress(&self.body)),
+        });
         let (tag, stored_body) = match &compressed {
-            Some(compressed) if compressed.len() < self.body.len() - self.body.len() / MIN_SAVING_DIVISOR => {
-                (TAG_LZ4, compressed)
+            Some((tag, compressed)) if compressed.len() < body_bytes - body_bytes / MIN_SAVING_DIVISOR => {
+                (*tag, compressed)
             }
             _ => (TAG_PLAIN, &self.body),
         };

@@ -11,7 +11,7 @@ use crate::LogClient;
 use crate::batch::decode_batch;
 use crate::log::{FeedFilter, Fetch, FetchReply, LogRequest, MAX_FETCH_IDLE_TIME, RecordBatch};
 use crate::log_client::{MAX_CONNECTION_TIMEOUT, RETRY_INTERVAL};
-use crate::transport::{Peer, ReplyStream, is_loopback_address};
+use crate::transport::{Peer, ReplyStream};
 
 /// No lock is released while a page server waits for an unresponsive node, and trying the next one costs little.
 const FETCH_TIMEOUT: Duration = MAX_FETCH_IDLE_TIME.saturating_add(Duration::from_millis(200));
@@ -19,7 +19,7 @@ const FETCH_TIMEOUT: Duration = MAX_FETCH_IDLE_TIME.saturating_add(Duration::fro
 const MAX_FETCH_BYTES: u32 = 8 * 1024 * 1024;
 /// Replies that have already arrived join a batch until it has this many plain bytes.
 const FULL_BATCH_BYTES: usize = 256 * 1024;
-const FOLLOWER_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+const FOLLOWER_RETRY_INTERVAL: Duration = Duration::from_secs(3);
 
 pub struct LogFeed {
     client: Arc<LogClient>,
@@ -123,7 +123,7 @@ impl LogFeed {
         let mut replies = match self.replies.take() {
             Some(replies) => replies,
             // Filtering saves bytes at the cost of the log node's CPU, which is a loss on one machine.
-            None if is_loopback_address(peer.get_address()) => {
+            None if !self.client.directory.transport.should_batch_requests(peer.get_address()) => {
                 peer.call_stream(&Fetch { filter: FeedFilter::All, ..self.request })?
             }
             None => peer.call_stream(&self.request)?,

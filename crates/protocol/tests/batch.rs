@@ -1,6 +1,6 @@
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use waterline_protocol::batch::{BatchEncoder, decode_batch};
+use waterline_protocol::batch::{BatchEncoder, Compression, decode_batch};
 use waterline_types::{Lsn, Record};
 
 /// Returns records above `after` with the given gaps between their LSNs, and their batch.
@@ -12,11 +12,13 @@ fn encode_records(after: u64, items: Vec<(u64, String)>) -> (Vec<(Lsn, Record)>,
         encoder.push_record(Lsn(lsn), &record);
         records.push((Lsn(lsn), record));
     }
-    (records, encoder.finish_batch(Lsn(lsn + 2)).compress().to_vec())
+    (records, encoder.finish_batch(Lsn(lsn + 2)).compress(Compression::Dense).to_vec())
 }
 
 fn generate_items() -> impl Strategy<Value = Vec<(u64, String)>> {
-    proptest::collection::vec((0..300u64, "[ab]{0,100}"), 0..40)
+    // About a third of the batches are large enough for Zstandard.
+    let text = prop_oneof![50 => "[ab]{0,100}", 1 => "[ab]{100}".prop_map(|text| text.repeat(200))];
+    proptest::collection::vec((0..300u64, text), 0..40)
 }
 
 proptest! {

@@ -15,7 +15,7 @@ mod sequencer;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use waterline_protocol::batch::{BatchHeader, PlainBatch, decode_batch};
+use waterline_protocol::batch::{BatchHeader, Compression, PlainBatch, decode_batch};
 use waterline_protocol::log::{LeaderPosition, NodeHeartbeat, PositionWithChanges, ReadPosition, Receipt};
 use waterline_types::{ControlState, Error, Lsn, NodeName, Record, Result, SessionId, error};
 
@@ -50,7 +50,7 @@ pub struct NodeOptions {
 pub struct CommittedBatch {
     pub entry_index: u64,
     pub header: BatchHeader,
-    pub records: Vec<Record>,
+    pub records: Arc<Vec<Record>>,
     /// The entry's payload, which encodes `records`.
     pub payload: Bytes,
 }
@@ -232,7 +232,7 @@ impl<S, R> LogNode<S, R> {
         let Some(Leadership { term, sequencer, .. }) = &mut self.leadership else { return };
         let Some((number, batch)) = sequencer.seal_batch(&self.consensus) else { return };
         if batch.get_byte_count() <= self.max_inline_batch_bytes {
-            sequencer.set_payload(number, batch.compress());
+            sequencer.set_payload(number, batch.compress(Compression::Fast));
         } else {
             self.output.plain_batches.push((BatchId { term: *term, number }, batch));
         }
@@ -413,7 +413,8 @@ impl<S, R> LogNode<S, R> {
             self.state.apply(self.state.lsn.next(), record);
         }
         if !records.is_empty() {
-            let batch = CommittedBatch { entry_index: entry.index, header, records, payload: entry.payload };
+            let batch =
+                CommittedBatch { entry_index: entry.index, header, records: Arc::new(records), payload: entry.payload };
             self.output.feed_events.push(FeedEvent::Append(batch));
         }
         Ok(())

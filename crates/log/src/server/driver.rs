@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::mpsc::{Receiver, UnboundedReceiver, UnboundedSender};
 use tokio::time::MissedTickBehavior;
 
+use waterline_protocol::batch::Compression;
 use waterline_protocol::log::{LeaderPosition, LogRequest, LogStatus, ReadPosition, Receipt};
 use waterline_protocol::transport::{ReplyBatch, Responder};
 use waterline_protocol::utilization::UtilizationMeter;
@@ -84,6 +85,7 @@ pub(super) struct Driver {
     pub tick_count: u64,
     pub metrics: CommitMetrics,
     pub pacer: Pacer,
+    pub compression: Compression,
     pub utilization: UtilizationMeter,
     /// These wait only until the node has applied what the current events commit.
     pub unconfirmed_reads: Vec<Read>,
@@ -185,9 +187,10 @@ impl Driver {
 
     fn process_output(&mut self) -> Result<()> {
         let output = self.node.take_output()?;
+        let compression = self.compression;
         for (id, batch) in output.plain_batches {
             let events = self.events.clone();
-            tokio::task::spawn_blocking(move || drop(events.send(Event::Compressed(id, batch.compress()))));
+            tokio::task::spawn_blocking(move || drop(events.send(Event::Compressed(id, batch.compress(compression)))));
         }
         if !output.writes.is_empty() {
             // If the writer has failed, its error is already in the event queue.

@@ -1,8 +1,8 @@
 //! Serves `Fetch`: recent batches from memory, older ones from the segments.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -11,9 +11,9 @@ use tokio::sync::Notify;
 use waterline_protocol::batch::BatchHeader;
 use waterline_protocol::log::{Fetch, FetchReply, MAX_FETCH_IDLE_TIME, MAX_FETCH_WAIT};
 use waterline_protocol::transport::Responder;
-use waterline_types::{Error, ErrorKind, Lsn, Result, error};
+use waterline_types::{Error, ErrorKind, Lsn, Record, Result, error};
 
-use super::filter::filter_batches;
+use super::filter::{filter_batches, get_filtered_shards};
 
 use crate::consensus::EntrySource;
 use crate::entry::Payload;
@@ -23,11 +23,14 @@ use crate::node::{CommittedBatch, FeedEvent};
 const POSITION_INTERVAL_BYTES: usize = 128 << 10;
 /// Small enough that a reader decodes one reply while the next is read and sent.
 const MAX_REPLY_BYTES: usize = 1 << 20;
+/// The newest batches stay decoded up to this size, for the readers that filter them.
+const MAX_DECODED_BYTES: usize = 1 << 20;
 
 #[derive(Clone)]
 pub(super) struct StoredBatch {
     pub header: BatchHeader,
     pub payload: Bytes,
+    pub records: Weak<Vec<Record>>,
 }
 
 impl StoredBatch {
@@ -47,6 +50,10 @@ struct FeedState {
     /// A suffix of the log.
     recent_batches: VecDeque<StoredBatch>,
     recent_bytes: usize,
+    /// The records of the newest batches, with their plain sizes.
+    decoded_batches: VecDeque<(Arc<Vec<Record>>, usize)>,
+    decoded_bytes: usize,
+    has_filtering_reader: bool,
     /// `(lsn, index)`: the records above `lsn` start at entry `index`.
     positions: VecDeque<(Lsn, u64)>,
     bytes_since_position: usize,
@@ -114,6 +121,7 @@ impl Feed {
 
     /// Answers `request` with one reply for each advance of the log.
     pub async fn stream_batches(self: Arc<Self>, mut request: Fetch, responder: Responder<FetchReply>) {
+        self.state.lock().has_filtering_reader |= get_filtered_shards(&request).is_some();
         let start_time = Instant::now();
         let mut byte_count = 0;
         let last_reply = loop {
@@ -188,7 +196,7 @@ impl Feed {
                 if let Payload::Batch(header) = Payload::decode(&entry.payload)?
                     && header.get_through_lsn() > after.max(header.after)
                 {
-                    batches.push(StoredBatch { header, payload: entry.payload });
+                    batches.push(StoredBatch { header, payload: entry.payload, records: Weak::new() });
                 }
             }
         }
@@ -204,7 +212,15 @@ impl FeedState {
             self.bytes_since_position = 0;
             self.positions.push_back((self.committed_lsn, self.end_index));
         }
-        let batch = StoredBatch { header: batch.header, payload: batch.payload.clone() };
+        if self.has_filtering_reader {
+            self.decoded_batches.push_back((batch.records.clone(), batch.header.body_bytes));
+            self.decoded_bytes += batch.header.body_bytes;
+            while self.decoded_bytes > MAX_DECODED_BYTES {
+                self.decoded_bytes -= self.decoded_batches.pop_front().map_or(0, |(_, byte_count)| byte_count);
+            }
+        }
+        let records = Arc::downgrade(&batch.records);
+        let batch = StoredBatch { header: batch.header, payload: batch.payload.clone(), records };
         self.recent_bytes += batch.get_memory_size();
         self.recent_batches.push_back(batch);
     }

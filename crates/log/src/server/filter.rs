@@ -1,9 +1,9 @@
 //! Reduces batches to what a reader of some shards needs.
 
 use bytes::Bytes;
-use waterline_protocol::batch::{BatchEncoder, decode_batch};
+use waterline_protocol::batch::{BatchEncoder, Compression, decode_batch};
 use waterline_protocol::log::{FeedFilter, Fetch};
-use waterline_types::{Record, Result, SHARD_COUNT, ShardSet};
+use waterline_types::{Commit, Intent, Lsn, Record, Result, SHARD_COUNT, ShardSet};
 
 use super::feed::StoredBatch;
 
@@ -24,34 +24,42 @@ pub(super) fn filter_batches(request: &Fetch, batches: Vec<StoredBatch>) -> Resu
     };
     let mut encoder = BatchEncoder::new(request.after);
     for batch in &batches {
-        decode_batch(&batch.payload, |lsn, mut record| {
-            if lsn > request.after && filter_record(&mut record, shards) {
+        let mut add_record = |lsn: Lsn, record: &Record| {
+            if let Some(record) = filter_record(record, shards).filter(|_| lsn > request.after) {
                 encoder.push_record(lsn, &record);
             }
-        })?;
+        };
+        match batch.records.upgrade() {
+            Some(records) => {
+                (batch.header.after.0 + 1..).zip(&*records).for_each(|(lsn, record)| add_record(Lsn(lsn), record))
+            }
+            None => drop(decode_batch(&batch.payload, |lsn, record| add_record(lsn, &record))?),
+        }
     }
-    Ok(vec![encoder.finish_batch(last.header.get_through_lsn()).compress()])
+    Ok(vec![encoder.finish_batch(last.header.get_through_lsn()).compress(Compression::Dense)])
 }
 
-/// Removes the writes of other shards. Returns whether the reader needs the record.
-fn filter_record(record: &mut Record, shards: &ShardSet) -> bool {
+/// Returns what the reader of `shards` needs of `record`.
+fn filter_record(record: &Record, shards: &ShardSet) -> Option<Record> {
     match record {
         Record::Commit(commit) => {
-            commit.writes = commit.writes.filter_by_shard(shards);
-            !commit.writes.is_empty() || commit.has_lock_in(shards) || !commit.is_plain()
+            let writes = commit.writes.filter_by_shard(shards);
+            let is_needed = !writes.is_empty() || commit.has_lock_in(shards) || !commit.is_plain();
+            is_needed.then(|| Record::Commit(Commit { writes, ..commit.clone() }))
         }
         Record::Intent(intent) => {
-            intent.writes = intent.writes.filter_by_shard(shards);
-            true
+            Some(Record::Intent(Intent { writes: intent.writes.filter_by_shard(shards), ..*intent }))
         }
-        _ => true,
+        _ => Some(record.clone()),
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::{Arc, Weak};
+
     use waterline_protocol::batch::BatchHeader;
-    use waterline_types::{Commit, Epoch, Lsn, Replaced, ShardId, TableId, Write};
+    use waterline_types::{Epoch, Replaced, ShardId, TableId, Write};
 
     use super::*;
 
@@ -72,18 +80,22 @@ mod tests {
             build_commit(&[2]),
         ];
         let mut encoder = BatchEncoder::new(Lsn::ZERO);
-        for (lsn, commit) in (1..).zip(commits) {
-            encoder.push_record(Lsn(lsn), &Record::Commit(commit));
+        let all_records = Arc::new(commits.map(Record::Commit).to_vec());
+        for (lsn, record) in (1..).zip(&*all_records) {
+            encoder.push_record(Lsn(lsn), record);
         }
-        let payload = encoder.finish_batch(Lsn(5)).compress();
-        let batch = StoredBatch { header: BatchHeader::decode(&payload).unwrap().0, payload };
+        let payload = encoder.finish_batch(Lsn(5)).compress(Compression::Fast);
         let filter = FeedFilter::Shards([ShardId(1)].into_iter().collect());
-        let filtered =
-            filter_batches(&Fetch { after: Lsn(1), filter, max_bytes: 0, pause_ms: 0 }, vec![batch]).unwrap();
-
-        let mut records = Vec::new();
-        let header = decode_batch(&filtered[0], |lsn, record| records.push((lsn.0, record))).unwrap();
-        let expected = (2..).zip([build_commit(&[1]), locking_commit, large_commit].map(Record::Commit));
-        assert_eq!((header.after, header.get_through_lsn(), records), (Lsn(1), Lsn(5), expected.collect()));
+        let expected: Vec<_> =
+            (2..).zip([build_commit(&[1]), locking_commit, large_commit].map(Record::Commit)).collect();
+        for records in [Arc::downgrade(&all_records), Weak::new()] {
+            let batch =
+                StoredBatch { header: BatchHeader::decode(&payload).unwrap().0, payload: payload.clone(), records };
+            let request = Fetch { after: Lsn(1), filter, max_bytes: 0, pause_ms: 0 };
+            let filtered = filter_batches(&request, vec![batch]).unwrap();
+            let mut records = Vec::new();
+            let header = decode_batch(&filtered[0], |lsn, record| records.push((lsn.0, record))).unwrap();
+            assert_eq!((header.after, header.get_through_lsn(), &records), (Lsn(1), Lsn(5), &expected));
+        }
     }
 }

@@ -18,6 +18,7 @@ use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use waterline_protocol::batch::Compression;
 use waterline_protocol::log::LogRequest;
 use waterline_protocol::node::NodeStatus;
 use waterline_protocol::priority::raise_thread_priority;
@@ -131,6 +132,11 @@ async fn serve_incarnation(context: &NodeContext, transport: &Transport, filter_
         tick_count: 0,
         metrics: CommitMetrics::register(),
         pacer: Pacer::new(Instant::now()),
+        compression: if transport.should_batch_requests(&context.node.address) {
+            Compression::Dense
+        } else {
+            Compression::Fast
+        },
         utilization: UtilizationMeter::new("log threads", &Handle::current()),
         unconfirmed_reads: Vec::new(),
     };

@@ -10,9 +10,9 @@ use waterline_protocol::rate::RateMeter;
 
 use crate::node::LeaderWork;
 
-const MAX_ENTRY_GAP: Duration = Duration::from_millis(1);
-/// The submissions per second at which the gap reaches its maximum.
-const FULL_RATE: u64 = 25_000;
+const MAX_ENTRY_GAP: Duration = Duration::from_millis(2);
+/// Between these submissions per second the gap is half of its maximum. Outside them it is proportional to the rate.
+const HALF_GAP_RATES: (u64, u64) = (25_000, 50_000);
 /// A read round needs no sync and has no readers, so it costs less than an entry.
 const READ_ROUNDS_PER_ENTRY: u32 = 3;
 
@@ -32,8 +32,9 @@ impl Pacer {
     }
 
     pub fn count_submissions(&mut self, submission_count: u64, now: Instant) {
-        let rate = self.submissions.add_events(submission_count, now).min(FULL_RATE);
-        self.entry_gap = MAX_ENTRY_GAP * rate as u32 / FULL_RATE as u32;
+        let (low_rate, high_rate) = HALF_GAP_RATES;
+        let rate = self.submissions.add_events(submission_count, now).min(2 * high_rate);
+        self.entry_gap = MAX_ENTRY_GAP / 2 * rate as u32 / rate.clamp(low_rate, high_rate) as u32;
     }
 
     /// Returns the part of `waiting` that may not start yet, and the time of a new alarm if that needs one.
@@ -88,6 +89,9 @@ mod tests {
     #[test]
     fn a_heavy_load_shares_entries_and_waits_at_most_the_gap() {
         let (entry_count, max_delay) = run_load(50_000);
-        assert!((1000..1500).contains(&entry_count) && max_delay <= MAX_ENTRY_GAP);
+        assert!((1000..1500).contains(&entry_count) && max_delay <= MAX_ENTRY_GAP / 2);
+        let (entry_count, max_delay) = run_load(200_000);
+        // Until the rate is known, each submission is an entry.
+        assert!((2490..2510).contains(&entry_count) && max_delay <= MAX_ENTRY_GAP, "{entry_count}");
     }
 }

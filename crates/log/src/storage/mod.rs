@@ -40,6 +40,7 @@ pub struct StorageOptions {
 struct ActiveSegment {
     file: File,
     header: SegmentHeader,
+    max_bytes: u64,
     /// Just after the last buffered frame.
     end: FramePosition,
 }
@@ -146,7 +147,7 @@ impl LogWriter {
         for entry in entries {
             let frame_end = |active: &ActiveSegment| active.end.offset + get_frame_size(entry);
             // An entry larger than a segment extends an empty one.
-            let has_capacity = |active| frame_end(active) <= self.segment_bytes || active.end.offset == HEADER_BYTES;
+            let has_capacity = |active| frame_end(active) <= active.max_bytes || active.end.offset == HEADER_BYTES;
             if !self.active.as_ref().is_some_and(|active| active.end.index == entry.index && has_capacity(active)) {
                 self.start_segment(previous)?;
             }
@@ -169,6 +170,10 @@ impl LogWriter {
 
     fn start_segment(&mut self, previous: EntryId) -> io::Result<()> {
         self.sync_buffer()?;
+        // Starting a segment and zeroing the next one delay a node's syncs. A majority does not wait for that unless
+        // the nodes' segments end at the same entries, so each node's first one has a random size.
+        let min_bytes = if self.active.is_some() { self.segment_bytes } else { self.segment_bytes / 4 };
+        let max_bytes = rand::random_range(min_bytes..=self.segment_bytes);
         let is_conflict = self.active.take().is_some_and(|active| active.end.index != previous.index + 1);
         self.last_sequence += 1;
         let header = SegmentHeader { sequence: self.last_sequence, previous, salt: rand::random() };
@@ -190,7 +195,7 @@ impl LogWriter {
             release_unused_space(last)?;
         }
         let segment = Segment::new(header, path);
-        self.active = Some(ActiveSegment { file, header, end: segment.end });
+        self.active = Some(ActiveSegment { file, header, max_bytes, end: segment.end });
         segments.push(segment);
         Ok(())
     }

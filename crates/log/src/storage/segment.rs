@@ -12,7 +12,8 @@ use crate::consensus::EntryId;
 use crate::entry::Entry;
 
 const MAGIC: &[u8; 4] = b"WLSG";
-pub const FORMAT_VERSION: u32 = 1;
+/// Version 1 differs only in that it has no Zstandard batches.
+pub const FORMAT_VERSION: u32 = 2;
 pub const HEADER_BYTES: u64 = 40;
 const FRAME_HEADER_BYTES: usize = 24;
 const READ_AHEAD_BYTES: usize = 256 << 10;
@@ -79,10 +80,10 @@ pub fn get_frame_size(entry: &Entry) -> u64 {
 }
 
 pub fn check_format_version(version: u32) -> io::Result<()> {
-    if version == FORMAT_VERSION {
+    if (1..=FORMAT_VERSION).contains(&version) {
         return Ok(());
     }
-    Err(io::Error::other(format!("the log has format version {version}; this build reads version {FORMAT_VERSION}")))
+    Err(io::Error::other(format!("the log has format version {version}; this build reads 1 to {FORMAT_VERSION}")))
 }
 
 /// Where the frame of an entry starts.

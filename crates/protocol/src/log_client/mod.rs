@@ -75,7 +75,7 @@ pub struct LogClient {
 }
 
 pub(crate) struct Directory {
-    transport: Transport,
+    pub transport: Transport,
     /// Filled from the front and never emptied, so calls take no lock.
     nodes: [OnceLock<LogNode>; MAX_NODE_COUNT],
     leader_index: AtomicUsize,

@@ -10,6 +10,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 use waterline_types::{Result, error};
 
+use super::compression::{BatchCompressor, BatchDecompressor};
 use crate::rate::RateMeter;
 
 /// Holds a row of the maximum size beside a full batch of other rows.
@@ -26,8 +27,8 @@ const BUSY_FRAMES_PER_SECOND: u64 = 1500;
 const MIN_BUSY_FRAMES_PER_SECOND: u64 = 1000;
 const FULL_BATCH_BYTES: usize = 32 * 1024;
 /// Smaller batches gain too little from compression, and larger ones would be delayed by it.
-const COMPRESSED_BATCH_SIZES: RangeInclusive<usize> = 512..=2 * FULL_BATCH_BYTES;
-/// Set in the length of a frame that is an LZ4 block of other frames. The previous such frames are its dictionary.
+const COMPRESSED_BATCH_SIZES: RangeInclusive<usize> = 512..=512 * 1024;
+/// Set in the length of a frame that is a compressed batch of other frames.
 const COMPRESSED_FLAG: u32 = 1 << 31;
 
 /// Appends one frame. On an error, `output` is unchanged.
@@ -48,8 +49,8 @@ pub(super) fn encode_frame(output: &mut Vec<u8>, payload: &impl Serialize) -> Re
 #[derive(Default)]
 pub(super) struct FrameReader {
     buffer: BytesMut,
-    /// The frames of the last compressed batch, and the part of them that is not returned yet.
-    dictionary: Bytes,
+    decompressor: Option<BatchDecompressor>,
+    /// The frames of the last compressed batch that are not returned yet.
     decompressed: Bytes,
 }
 
@@ -72,7 +73,8 @@ impl FrameReader {
                     if header & COMPRESSED_FLAG == 0 {
                         return Ok(payload);
                     }
-                    self.decompress_batch(&payload)?;
+                    let decompressor = self.decompressor.get_or_insert_default();
+                    self.decompressed = decompressor.decompress_frames(&payload, *COMPRESSED_BATCH_SIZES.end())?;
                     continue;
                 }
                 // Growing in steps would copy the start of a large frame at each one.
@@ -90,15 +92,6 @@ impl FrameReader {
         }
     }
 
-    fn decompress_batch(&mut self, payload: &[u8]) -> Result<()> {
-        let (byte_count, block) = postcard::take_from_bytes::<usize>(payload)?;
-        let max_bytes = byte_count.min(*COMPRESSED_BATCH_SIZES.end());
-        let frames = lz4_flex::block::decompress_with_dict(block, max_bytes, &self.dictionary);
-        self.dictionary = frames.map_err(|cause| error!(Corrupt, "cannot decompress a batch: {cause}"))?.into();
-        self.decompressed = self.dictionary.clone();
-        Ok(())
-    }
-
     fn take_decompressed_frame(&mut self) -> Result<Bytes> {
         match self.decompressed.try_get_u32_le().map(|length| length as usize) {
             Ok(length) if length <= self.decompressed.len() => Ok(self.decompressed.split_to(length)),
@@ -108,9 +101,8 @@ impl FrameReader {
 }
 
 /// Returns one frame that holds `frames`.
-fn compress_batch(frames: &[u8], dictionary: &[u8]) -> Result<Vec<u8>> {
-    let mut frame = postcard::to_io(&frames.len(), vec![0; HEADER_BYTES])?;
-    frame.extend(lz4_flex::block::compress_with_dict(frames, dictionary));
+fn compress_batch(frames: &[u8], compressor: &mut Option<BatchCompressor>) -> Result<Vec<u8>> {
+    let mut frame = compressor.get_or_insert_default().compress_frames(vec![0; HEADER_BYTES], frames)?;
     let header = (frame.len() - HEADER_BYTES) as u32 | COMPRESSED_FLAG;
     frame[..HEADER_BYTES].copy_from_slice(&header.to_le_bytes());
     Ok(frame)
@@ -186,7 +178,7 @@ impl OutputQueue {
     /// and compresses what it writes.
     pub async fn run_writer(&self, mut stream: impl AsyncWrite + Unpin, is_batching: bool) -> Result<()> {
         let (mut batch, mut rate, mut is_busy) = (QueuedFrames::default(), RateMeter::new(Instant::now()), false);
-        let mut dictionary = Vec::new();
+        let mut compressor = None;
         loop {
             self.has_frames.notified().await;
             let urgency = self.is_urgent.notified();
@@ -203,8 +195,7 @@ impl OutputQueue {
             self.is_drained.notify_one();
             if is_busy && COMPRESSED_BATCH_SIZES.contains(&batch.bytes.len()) {
                 metrics::counter!("waterline_transport_compressed_writes_total").increment(1);
-                stream.write_all(&compress_batch(&batch.bytes, &dictionary)?).await?;
-                dictionary.clone_from(&batch.bytes);
+                stream.write_all(&compress_batch(&batch.bytes, &mut compressor)?).await?;
             } else {
                 stream.write_all(&batch.bytes).await?;
             }
@@ -227,7 +218,7 @@ mod tests {
 
     /// Returns the payloads of some batches, and the stream that holds them, in which most are compressed.
     fn generate_stream(random: &mut StdRng) -> (Vec<String>, Vec<u8>) {
-        let (mut payloads, mut stream, mut dictionary) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut payloads, mut stream, mut compressor) = (Vec::new(), Vec::new(), None);
         for _ in 0..20 {
             let mut frames = Vec::new();
             for _ in 0..random.random_range(1..10) {
@@ -235,8 +226,7 @@ mod tests {
                 encode_frame(&mut frames, payloads.last().unwrap()).unwrap();
             }
             if random.random_bool(0.7) {
-                stream.extend(compress_batch(&frames, &dictionary).unwrap());
-                dictionary = frames;
+                stream.extend(compress_batch(&frames, &mut compressor).unwrap());
             } else {
                 stream.extend(frames);
             }

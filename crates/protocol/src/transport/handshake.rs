@@ -67,7 +67,7 @@ impl Transport {
         Self { request_batching, ..self }
     }
 
-    pub(super) fn should_batch_requests(&self, address: &str) -> bool {
+    pub fn should_batch_requests(&self, address: &str) -> bool {
         match self.request_batching {
             RequestBatching::Always => true,
             RequestBatching::Remote => !is_loopback_address(address),

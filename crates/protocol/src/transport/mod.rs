@@ -5,6 +5,7 @@
 //! without delay. A busy connection to another machine also holds its calls for up to a millisecond, because packets
 //! run out first, and compresses them. Requests on one connection arrive in order; replies may come in any order.
 
+mod compression;
 mod frame;
 mod handshake;
 mod peer;

@@ -12,6 +12,7 @@ use waterline_log::consensus::{ConsensusOptions, TICK_MS};
 use waterline_log::node::{
     BatchId, CoordinatorOptions, DiskBudget, FeedEvent, LeaderWork, LogNode, NodeOptions, PageServerSite,
 };
+use waterline_protocol::batch::Compression;
 use waterline_protocol::batch::PlainBatch;
 use waterline_protocol::log::{LeaderPosition, Receipt};
 use waterline_types::{ControlState, Lsn, NodeName, Result, error};
@@ -121,7 +122,7 @@ fn process_output(shared_process: &Rc<RefCell<LogProcess>>, max_sync_ms: u64) {
         let (host, shared_process) = (process.host.clone(), shared_process.clone());
         process.host.spawn_task(async move {
             host.sleep_ms(host.world.draw_number(0..5)).await;
-            shared_process.borrow_mut().node.finish_compression(id, batch.compress());
+            shared_process.borrow_mut().node.finish_compression(id, batch.compress(Compression::Dense));
             process_output(&shared_process, max_sync_ms);
         });
     }
@@ -200,7 +201,7 @@ impl LogProcess {
             let mut model = world.model.borrow_mut();
             match event {
                 FeedEvent::Append(batch) => (batch.header.after.0 + 1..)
-                    .zip(&batch.records)
+                    .zip(batch.records.iter())
                     .for_each(|(lsn, record)| model.check_committed_record(Lsn(lsn), record)),
                 FeedEvent::Truncate { .. } => model.count_event("truncations"),
             }
