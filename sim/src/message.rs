@@ -105,6 +105,7 @@ impl Host {
             disk_budget_bytes: 0,
             problem: None,
             blocking_sessions: Vec::new(),
+            is_repetition: false,
         };
         self.call_log(|_| Request::NodeHeartbeat(heartbeat.clone())).await.expect("a heartbeat is never rejected");
         self.sleep_ms(200).await;

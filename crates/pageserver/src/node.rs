@@ -246,7 +246,7 @@ impl Node {
         let backup_heartbeat = BackupHeartbeat::spawn_thread(&self.log)?;
         loop {
             let heartbeat = self.build_heartbeat();
-            backup_heartbeat.record_heartbeat(heartbeat.clone());
+            backup_heartbeat.record_heartbeat(NodeHeartbeat { is_repetition: true, ..heartbeat.clone() });
             if let Ok(position) = self.log.call_leader_with_timeout(&heartbeat, 2 * HEARTBEAT_INTERVAL).await {
                 self.log_position.send_replace(position);
             }
@@ -270,6 +270,7 @@ impl Node {
             applied_lsn: Lsn::ZERO,
             ready_shards: ShardSet::EMPTY,
             blocking_sessions: Vec::new(),
+            is_repetition: false,
             untiered_bytes: 0,
             disk_budget_bytes: self.budget.store.disk_budget_bytes,
             problem,

@@ -152,6 +152,8 @@ pub struct NodeHeartbeat {
     pub problem: Option<String>,
     /// The sessions that hold a row of a user table for which a transaction waits.
     pub blocking_sessions: Vec<SessionId>,
+    /// A repetition can arrive after a newer heartbeat, so it shows only that the process runs.
+    pub is_repetition: bool,
 }
 
 /// The longest time for which a node answers one `Fetch`.

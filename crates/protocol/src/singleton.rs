@@ -46,6 +46,7 @@ pub async fn send_heartbeats(
             disk_budget_bytes: context.node.disk_budget.as_u64(),
             problem: context.status.lock().problem.clone(),
             blocking_sessions: Vec::new(),
+            is_repetition: false,
         };
         if let Ok(position) = log.call_leader_with_timeout(&heartbeat, HEARTBEAT_TIMEOUT).await {
             if position.layout_lsn > layout_lsn

@@ -82,11 +82,11 @@ impl Consensus {
     /// Reports that connections to `name` are refused. If it is the leader, the election starts without the timeout.
     pub fn report_dead_peer(&mut self, name: &NodeName) {
         let peer_index = self.register_peer(name);
-        self.peers[peer_index].silent_ticks = u64::MAX;
-        self.forget_leader(peer_index);
+        self.peers[peer_index].ticks_since_message = u64::MAX;
+        self.clear_leader(peer_index);
     }
 
-    pub(super) fn forget_leader(&mut self, peer_index: usize) {
+    pub(super) fn clear_leader(&mut self, peer_index: usize) {
         if self.raft.leader_id == self.peers[peer_index].voter_id {
             self.raft.leader_id = raft::INVALID_ID;
             self.raft.election_elapsed = 0;

@@ -36,7 +36,7 @@ pub(super) struct Peer {
     pub incarnation: Incarnation,
     pub reports_confirmed: bool,
     pub is_disk_full: bool,
-    pub silent_ticks: u64,
+    pub ticks_since_message: u64,
     /// On the leader: whether the acknowledgements of `incarnation` count.
     pub is_counted: bool,
     pub acknowledged_read_round: u64,
@@ -61,7 +61,7 @@ impl Consensus {
                 incarnation: 0,
                 reports_confirmed: false,
                 is_disk_full: false,
-                silent_ticks: u64::MAX,
+                ticks_since_message: u64::MAX,
                 is_counted: false,
                 acknowledged_read_round: 0,
                 announced_commit_index: 0,

@@ -205,7 +205,7 @@ impl Consensus {
 
     pub fn tick(&mut self) {
         self.raft.mut_store().reset_disk_read_budget();
-        self.peers.iter_mut().for_each(|peer| peer.silent_ticks = peer.silent_ticks.saturating_add(1));
+        self.peers.iter_mut().for_each(|peer| peer.ticks_since_message = peer.ticks_since_message.saturating_add(1));
         self.has_failed_campaign &= self.raft.leader_id == raft::INVALID_ID;
         if !self.is_leader() {
             return self.tick_election();

@@ -15,11 +15,11 @@ impl Consensus {
         }
         let peer_index = self.register_peer(&envelope.from);
         if self.peers[peer_index].incarnation != envelope.from_incarnation {
-            self.forget_leader(peer_index);
+            self.clear_leader(peer_index);
             self.replace_incarnation(peer_index, envelope.from_incarnation);
         }
         let peer = &mut self.peers[peer_index];
-        (peer.silent_ticks, peer.reports_confirmed) = (0, envelope.is_confirmed);
+        (peer.ticks_since_message, peer.reports_confirmed) = (0, envelope.is_confirmed);
         peer.is_disk_full = envelope.is_disk_full;
         if envelope.to_incarnation == self.incarnation {
             self.dispatch_message(peer_index, envelope)?;

@@ -70,7 +70,7 @@ impl Consensus {
     /// Returns the leader if it has missed a heartbeat.
     pub fn get_suspected_leader(&self) -> Option<&NodeName> {
         let leader = self.peers.iter().find(|peer| peer.voter_id == self.raft.leader_id)?;
-        (leader.silent_ticks > HEARTBEAT_TICKS as u64 + 1).then_some(&leader.name)
+        (leader.ticks_since_message > HEARTBEAT_TICKS as u64 + 1).then_some(&leader.name)
     }
 
     /// On the leader: returns a node with a full disk, if the log cannot continue without it.
@@ -98,7 +98,7 @@ impl Consensus {
     }
 
     pub(super) fn is_reachable(&self, peer: &Peer) -> bool {
-        peer.silent_ticks < ELECTION_TICKS as u64
+        peer.ticks_since_message < ELECTION_TICKS as u64
     }
 
     pub(super) fn get_last_index(&self) -> u64 {

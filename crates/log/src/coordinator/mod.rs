@@ -51,7 +51,7 @@ pub struct CoordinatorOptions {
 
 struct NodeRecord {
     heartbeat: NodeHeartbeat,
-    heard_tick: u64,
+    heartbeat_tick: u64,
     /// Since this tick no gap between heartbeats has exceeded [`MAX_HEARTBEAT_GAP_TICKS`].
     contact_start_tick: u64,
     is_refusing_connections: bool,
@@ -66,7 +66,7 @@ pub(crate) struct Coordinator {
     pub options: CoordinatorOptions,
     tick_count: u64,
     nodes: BTreeMap<NodeName, NodeRecord>,
-    session_heard_ticks: BTreeMap<SessionId, u64>,
+    session_heartbeat_ticks: BTreeMap<SessionId, u64>,
     /// The servers that `ideal_replicas` was computed for.
     placed_servers: Vec<PageServerSite>,
     ideal_replicas: Vec<Vec<NodeName>>,
@@ -82,7 +82,7 @@ impl Coordinator {
             options,
             tick_count: 0,
             nodes: BTreeMap::new(),
-            session_heard_ticks: BTreeMap::new(),
+            session_heartbeat_ticks: BTreeMap::new(),
             placed_servers: Vec::new(),
             ideal_replicas: Vec::new(),
             drain_start_tick: 0,
@@ -91,12 +91,17 @@ impl Coordinator {
     }
 
     pub fn renew_session(&mut self, session: SessionId) {
-        self.session_heard_ticks.insert(session, self.tick_count);
+        self.session_heartbeat_ticks.insert(session, self.tick_count);
     }
 
     pub fn record_heartbeat(&mut self, heartbeat: NodeHeartbeat) {
         let name = heartbeat.process.node.clone();
         let previous = self.get_record(&heartbeat.process);
+        let heartbeat = match (heartbeat.is_repetition, previous) {
+            (false, _) => heartbeat,
+            (true, Some(record)) => record.heartbeat.clone(),
+            (true, None) => return,
+        };
         // A server that is still starting has no shards to be late for.
         let is_serving = !heartbeat.ready_shards.is_empty();
         let replay =
@@ -108,12 +113,12 @@ impl Coordinator {
             Some(record) => (self.tick_count + PROBATION_TICKS, record.hand_over_end_tick),
             None => (0, 0),
         };
-        let heard_tick = self.tick_count;
-        let continued = previous.filter(|record| heard_tick - record.heard_tick <= MAX_HEARTBEAT_GAP_TICKS);
+        let heartbeat_tick = self.tick_count;
+        let continued = previous.filter(|record| heartbeat_tick - record.heartbeat_tick <= MAX_HEARTBEAT_GAP_TICKS);
         let record = NodeRecord {
             heartbeat,
-            heard_tick,
-            contact_start_tick: continued.map_or(heard_tick, |record| record.contact_start_tick),
+            heartbeat_tick,
+            contact_start_tick: continued.map_or(heartbeat_tick, |record| record.contact_start_tick),
             is_refusing_connections: false,
             replay,
             probation_end_tick,
@@ -123,7 +128,7 @@ impl Coordinator {
     }
 
     pub fn report_dead_node(&mut self, node: &NodeName) {
-        let is_suspected = self.get_silent_ticks(node) >= SUSPICION_TICKS;
+        let is_suspected = self.get_ticks_since_heartbeat(node) >= SUSPICION_TICKS;
         if let Some(record) = self.nodes.get_mut(node) {
             record.is_refusing_connections = is_suspected;
         }
@@ -131,7 +136,7 @@ impl Coordinator {
 
     pub fn list_suspected_page_servers(&self) -> Vec<NodeName> {
         let names = self.iter_live_nodes(Role::Pageserver).map(|record| &record.heartbeat.process.node);
-        names.filter(|name| self.get_silent_ticks(name) >= SUSPICION_TICKS).cloned().collect()
+        names.filter(|name| self.get_ticks_since_heartbeat(name) >= SUSPICION_TICKS).cloned().collect()
     }
 
     /// Succeeds once `state` gives `node` no duty.
@@ -150,7 +155,7 @@ impl Coordinator {
     /// Returns the records to append. `state` must include those of earlier ticks.
     pub fn tick(&mut self, state: &ControlState) -> Vec<Record> {
         self.tick_count += 1;
-        let mut records = self.fence_silent_sessions(state);
+        let mut records = self.fence_expired_sessions(state);
         records.extend(self.publish_addresses(&state.layout));
         records.extend(self.assign_shards(&state.layout));
         records.extend(self.activate_singleton(state, SingletonRole::Transcoder, Role::Transcoder));
@@ -158,16 +163,17 @@ impl Coordinator {
         records
     }
 
-    fn fence_silent_sessions(&mut self, state: &ControlState) -> Vec<Record> {
-        self.session_heard_ticks.retain(|session, _| state.sessions.contains_key(session));
+    fn fence_expired_sessions(&mut self, state: &ControlState) -> Vec<Record> {
+        self.session_heartbeat_ticks.retain(|session, _| state.sessions.contains_key(session));
         let mut records = Vec::new();
         for (&session, details) in &state.sessions {
-            let heard_tick = *self.session_heard_ticks.entry(session).or_insert(self.tick_count + DISCOVERY_TICKS);
+            let heartbeat_tick =
+                *self.session_heartbeat_ticks.entry(session).or_insert(self.tick_count + DISCOVERY_TICKS);
             let is_blocked = |record: &NodeRecord| {
                 record.heartbeat.blocking_sessions.contains(&session) && self.has_stable_contact(record)
             };
             let divisor = if self.nodes.values().any(is_blocked) { BLOCKING_SESSION_TIMEOUT_DIVISOR } else { 1 };
-            if self.tick_count.saturating_sub(heard_tick) * TICK_MS > self.options.session_timeout_ms / divisor {
+            if self.tick_count.saturating_sub(heartbeat_tick) * TICK_MS > self.options.session_timeout_ms / divisor {
                 tracing::info!(%session, client = details.client_name, "fencing a silent session");
                 records.push(Record::FenceSession(session));
             }
@@ -225,24 +231,24 @@ impl Coordinator {
         self.nodes.get(&process.node).filter(|record| record.heartbeat.process == *process)
     }
 
-    fn get_silent_ticks(&self, node: &NodeName) -> u64 {
-        self.tick_count.saturating_sub(self.nodes.get(node).map_or(DISCOVERY_TICKS, |record| record.heard_tick))
+    fn get_ticks_since_heartbeat(&self, node: &NodeName) -> u64 {
+        self.tick_count.saturating_sub(self.nodes.get(node).map_or(DISCOVERY_TICKS, |record| record.heartbeat_tick))
     }
 
     /// A node that a new leader has not heard from yet is presumed alive.
     fn is_alive(&self, node: &NodeName) -> bool {
-        self.get_silent_ticks(node) <= NODE_TIMEOUT_TICKS
+        self.get_ticks_since_heartbeat(node) <= NODE_TIMEOUT_TICKS
             && self.nodes.get(node).is_none_or(|record| !record.is_refusing_connections)
     }
 
     fn is_responsive(&self, node: &NodeName) -> bool {
-        self.is_alive(node) && self.get_silent_ticks(node) <= OWNER_TIMEOUT_TICKS
+        self.is_alive(node) && self.get_ticks_since_heartbeat(node) <= OWNER_TIMEOUT_TICKS
     }
 
     /// Shows that the heartbeats that another process has missed were not lost to a fault of the leader's own network.
     fn has_stable_contact(&self, record: &NodeRecord) -> bool {
-        self.tick_count - record.heard_tick <= MAX_HEARTBEAT_GAP_TICKS
-            && record.heard_tick - record.contact_start_tick >= MAX_HEARTBEAT_GAP_TICKS
+        self.tick_count - record.heartbeat_tick <= MAX_HEARTBEAT_GAP_TICKS
+            && record.heartbeat_tick - record.contact_start_tick >= MAX_HEARTBEAT_GAP_TICKS
     }
 
     fn is_handing_over(&self, record: &NodeRecord) -> bool {

@@ -66,7 +66,7 @@ impl Coordinator {
     }
 
     fn update_ideal_replicas(&mut self) {
-        let is_present = |server: &&PageServerSite| self.get_silent_ticks(&server.name) < REPLACEMENT_TICKS;
+        let is_present = |server: &&PageServerSite| self.get_ticks_since_heartbeat(&server.name) < REPLACEMENT_TICKS;
         let servers = self.options.page_servers.iter().filter(is_present);
         if servers.clone().next().is_some() && !servers.clone().eq(&self.placed_servers) {
             self.placed_servers = servers.cloned().collect();

@@ -69,6 +69,7 @@ impl Fixture {
                     disk_budget_bytes: 0,
                     problem: None,
                     blocking_sessions: self.blocking_sessions.clone(),
+                    is_repetition: false,
                 });
             }
             self.coordinator.record_committed_lsn(self.state.lsn);
@@ -181,6 +182,20 @@ fn an_outage_of_the_leaders_network_moves_nothing() {
         fixture.advance_ms(200);
     }
     fixture.advance_ms(15_000);
+    assert_eq!(fixture.state.layout.lsn, layout_lsn);
+}
+
+#[test]
+fn a_late_repetition_of_an_old_heartbeat_moves_nothing() {
+    let mut fixture = Fixture::new(2);
+    let layout_lsn = fixture.state.layout.lsn;
+    fixture.running.remove("pageserver-0");
+    let heartbeat = fixture.coordinator.nodes["pageserver-0"].heartbeat.clone();
+    let repetition = NodeHeartbeat { ready_shards: ShardSet::EMPTY, is_repetition: true, ..heartbeat };
+    for _ in 0..15 {
+        fixture.coordinator.record_heartbeat(repetition.clone());
+        fixture.advance_ms(100);
+    }
     assert_eq!(fixture.state.layout.lsn, layout_lsn);
 }
 

@@ -24,7 +24,7 @@ pub struct DiskUsage {
 }
 
 impl DiskUsage {
-    fn get_room(&self) -> u64 {
+    fn get_free_bytes(&self) -> u64 {
         self.limit_bytes.saturating_sub(self.untiered_bytes)
     }
 
@@ -34,7 +34,7 @@ impl DiskUsage {
 
     fn get_bytes_per_second(&self) -> u64 {
         let fill_seconds = if self.is_half_full() { SLOW_FILL_SECONDS } else { FAST_FILL_SECONDS };
-        (self.get_room() / fill_seconds).max(self.limit_bytes / MIN_RATE_DIVISOR)
+        (self.get_free_bytes() / fill_seconds).max(self.limit_bytes / MIN_RATE_DIVISOR)
     }
 }
 
@@ -50,7 +50,7 @@ pub(super) struct Admission {
     /// Negative after a write that was larger than the allowance.
     allowance_bytes: i64,
     /// A larger write is refused.
-    room_bytes: u64,
+    free_bytes: u64,
     is_slowed: bool,
     /// Whether the last write was refused.
     is_refusing: bool,
@@ -84,8 +84,8 @@ impl Admission {
         let slowest_disk = disks.iter().min_by_key(|disk| disk.get_bytes_per_second()).expect("there is a disk");
         let bytes_per_tick = (slowest_disk.get_bytes_per_second() / 1000 * TICK_MS).max(1) as i64;
         self.allowance_bytes = (self.allowance_bytes + bytes_per_tick).min(bytes_per_tick * BURST_TICKS);
-        let fullest_disk = disks.iter().min_by_key(|disk| disk.get_room()).expect("there is a disk");
-        self.room_bytes = fullest_disk.get_room();
+        let fullest_disk = disks.iter().min_by_key(|disk| disk.get_free_bytes()).expect("there is a disk");
+        self.free_bytes = fullest_disk.get_free_bytes();
         self.is_slowed = slowest_disk.is_half_full() || fullest_disk.is_half_full();
         self.cause = match self.is_slowed {
             true => format!("untiered data is filling the disk budget of {}: {tiering_delay}", fullest_disk.node),
@@ -95,16 +95,16 @@ impl Admission {
 
     /// Refuses all writes until the next update.
     pub fn refuse_all(&mut self, cause: String) {
-        (self.room_bytes, self.is_slowed, self.cause) = (0, true, cause);
+        (self.free_bytes, self.is_slowed, self.cause) = (0, true, cause);
     }
 
     pub fn describe_problem(&self) -> Option<String> {
-        let effect = if self.is_refusing || self.room_bytes == 0 { "refused" } else { "slowed" };
+        let effect = if self.is_refusing || self.free_bytes == 0 { "refused" } else { "slowed" };
         self.is_slowed.then(|| format!("writes are {effect}: {}", self.cause))
     }
 
     pub fn decide_write(&self, byte_count: usize) -> Decision {
-        match (byte_count as u64 > self.room_bytes, self.allowance_bytes > 0) {
+        match (byte_count as u64 > self.free_bytes, self.allowance_bytes > 0) {
             (true, _) => Decision::Refuse,
             (false, true) => Decision::Admit,
             (false, false) => Decision::Delay,
@@ -113,7 +113,7 @@ impl Admission {
 
     pub fn charge_write(&mut self, byte_count: usize) {
         self.allowance_bytes -= byte_count as i64;
-        self.room_bytes = self.room_bytes.saturating_sub(byte_count as u64);
+        self.free_bytes = self.free_bytes.saturating_sub(byte_count as u64);
         self.is_refusing = false;
     }
 
