@@ -61,6 +61,8 @@ Its own gain was not resolved: on a loaded machine identical runs ranged from 22
 
 ## Groups
 
+[Increments](round-trips.md) have since replaced them.
+
 On separate machines the busiest customer was passed on every 7 to 10 ms, which capped the cluster at 155,000 a second. More
 connections then only lengthened its queue, to waits of 17 s. No tuning removes that round trip, but a long queue has several
 waiters from each compute node. The owner now grants up to eight of them together, and fixes their order. The gateway passes the

@@ -276,6 +276,8 @@ def test_one_locked_row_delays_only_itself(shared_cluster: Cluster, name: str) -
         connection, other = oracle.stored, oracle.nodes[1]
         connection.execute(BATCHED_TABLE)
         other.execute(f"BEGIN; UPDATE items SET code = 0 WHERE id = {CONTENDED_ID}")
+        # The gauge may still count the waiter of the previous test.
+        wait_until(lambda: count_lock_waiters(shared_cluster) == 0)
         old_request_count = count_requests()
         result = executor.submit(connection.execute, BATCHED_STATEMENTS[name].encode())
         wait_until(lambda: count_lock_waiters(shared_cluster) > 0)

@@ -112,6 +112,10 @@ DEFECTS = {
     "P2: the total of items is 5 by query 0, expected 0": lambda history: history.snapshots[2].totals.append(
         ("items", 5)
     ),
+    "P2: the sale totals are off by 3": lambda history: history.sale_total_errors.append(3),
+    "P1: duckdb has 0 rows of the committed sale 1": lambda history: vars(history).update(
+        sale_outcomes={1: "committed"}, final_sale_tokens={"duckdb": []}
+    ),
     "P2: no order of commits explains": add_snapshot("duckdb", 5, [0, 1, 3]),
     "P2: a write acknowledged at 3.000 is missing, and a later one": add_snapshot("duckdb", 9, [0, 2, 3]),
     "P2: a write that started at 2.000 is visible": add_snapshot("postgres", 1.5, [0, 1]),

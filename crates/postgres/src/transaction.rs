@@ -217,7 +217,7 @@ unsafe fn commit() {
 unsafe fn end_transaction() {
     scan::free_all_states();
     handle::clear_handles();
-    table::forget_new_storage();
+    table::clear_new_storage();
     snapshot::end_transaction();
     crate::huge_pages::count_transaction();
     NESTING_LEVEL.set(TOP_NESTING_LEVEL);

@@ -79,7 +79,7 @@ unsafe fn install_lookahead(
     (&raw mut (*lookahead).purpose).write(purpose);
     ((*lookahead).node, (*lookahead).table) = (node, table);
     (*lookahead).slot_context = ffi::create_context(context, c"Waterline lookahead");
-    (*lookahead).reset_callback.func = Some(forget_lookahead);
+    (*lookahead).reset_callback.func = Some(unregister_lookahead);
     (*lookahead).reset_callback.arg = lookahead.cast();
     pg_sys::MemoryContextRegisterResetCallback(context, lookahead.cast());
     LOOKAHEADS.borrow_mut().push(lookahead);
@@ -100,7 +100,7 @@ unsafe fn describe_upsert(statement: *mut pg_sys::ModifyTableState) -> Option<Pu
     has_one_arbiter.then_some(Purpose::Upsert { updates_rows })
 }
 
-unsafe extern "C-unwind" fn forget_lookahead(lookahead: *mut c_void) {
+unsafe extern "C-unwind" fn unregister_lookahead(lookahead: *mut c_void) {
     LOOKAHEADS.borrow_mut().retain(|&other| other != lookahead.cast());
 }
 

@@ -22,7 +22,7 @@ pub use self::increments::KeyedUpdate;
 pub use self::lock::{has_own_write_since, lock_if_absent, lock_key, lock_stable_row, record_scan_lock};
 pub use self::row_id::is_generated_key;
 pub use self::scan::get_slot_scan;
-pub use self::storage::{declare_new_storage, forget_new_storage, is_new_storage, renew_storage};
+pub use self::storage::{clear_new_storage, declare_new_storage, is_new_storage, renew_storage};
 use crate::local::BackendLocal;
 use crate::slot;
 

@@ -27,7 +27,7 @@ pub fn is_new_storage(id: TableId) -> bool {
     NEW_STORAGE.borrow().iter().rev().any(|&new_id| new_id == id)
 }
 
-pub fn forget_new_storage() {
+pub fn clear_new_storage() {
     NEW_STORAGE.borrow_mut().clear();
 }
 
@@ -82,7 +82,7 @@ pub unsafe extern "C-unwind" fn copy_rows(
     let mut rows = RowReader::for_table(old_layout.id, snapshot);
     crate::slot::with_slot(old_table, |slot| {
         while let Some((_, row)) = rows.next_row() {
-            // Decoding fills in the missing values, which the rewritten table forgets.
+            // Decoding fills in the missing values, which the rewritten table no longer defines.
             crate::slot::store_row(slot, &old_layout.codec, row, crate::handle::get_placeholder(0));
             let mut new_row = Vec::new();
             old_layout.codec.encode(ffi::Datums::from_slot(slot), &mut new_row);

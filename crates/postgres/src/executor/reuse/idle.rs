@@ -15,12 +15,12 @@ const MAX_IDLE_EXECUTORS: usize = 64;
 static EXECUTORS: BackendLocal<RefCell<Vec<(*mut PlannedStmt, *mut Executor)>>> =
     BackendLocal::new(RefCell::new(Vec::new()));
 
-unsafe extern "C-unwind" fn forget_executor(executor: *mut c_void) {
+unsafe extern "C-unwind" fn unregister_executor(executor: *mut c_void) {
     EXECUTORS.borrow_mut().retain(|&(_, other)| other != executor.cast());
 }
 
 pub unsafe fn register_executor(executor: *mut Executor) {
-    (*executor).callback.func = Some(forget_executor);
+    (*executor).callback.func = Some(unregister_executor);
     (*executor).callback.arg = executor.cast();
     pg_sys::MemoryContextRegisterResetCallback((*(*executor).state).es_query_cxt, &raw mut (*executor).callback);
 }
@@ -28,7 +28,9 @@ pub unsafe fn register_executor(executor: *mut Executor) {
 /// Returns the registered executor that owns `state`.
 pub unsafe fn find_executor(state: *mut EState) -> Option<*mut Executor> {
     std::iter::successors((*(*state).es_query_cxt).reset_cbs.as_ref(), |callback| callback.next.as_ref())
-        .find(|callback| callback.func.is_some_and(|function| function as *const () == forget_executor as *const ()))
+        .find(|callback| {
+            callback.func.is_some_and(|function| function as *const () == unregister_executor as *const ())
+        })
         .map(|callback| callback.arg.cast())
 }
 

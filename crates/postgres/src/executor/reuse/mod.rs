@@ -75,7 +75,7 @@ pub unsafe fn install_hooks() {
 }
 
 /// Prevents the reuse of every executor that is running. A function or node in one of them keeps state for the length
-/// of a query, or has to be announced in each execution.
+/// of a query, or has to be reported in each execution.
 pub fn forbid_reuse() {
     PROHIBITION_COUNT.set(PROHIBITION_COUNT.get() + 1);
 }
