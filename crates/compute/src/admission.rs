@@ -18,7 +18,7 @@ const MIN_LIMIT: usize = 128;
 const INITIAL_LIMIT: usize = 512;
 /// A commit is slow if it takes this many times the fastest one's latency, plus `LATENCY_ALLOWANCE`.
 const LATENCY_FACTOR: u64 = 4;
-const LATENCY_ALLOWANCE: Duration = Duration::from_millis(10);
+const LATENCY_ALLOWANCE: Duration = Duration::from_millis(25);
 /// The fastest latency is that of the last one or two periods of this many intervals.
 const BASELINE_INTERVAL_COUNT: usize = 1200;
 
@@ -101,12 +101,13 @@ impl Admission {
     /// Measures a commit, from now until the result is dropped.
     pub fn time_commit(&self) -> CommitTimer<'_> {
         self.started_commit_count.fetch_add(1, Ordering::Relaxed);
-        CommitTimer { admission: self, start_time: Instant::now() }
+        CommitTimer { admission: self, start_time: Instant::now(), has_succeeded: false }
     }
 
-    fn record_latency(&self, latency: Duration) {
+    /// A commit can fail without a round trip, which says nothing about the fastest possible one.
+    fn record_latency(&self, latency: Duration, has_succeeded: bool) {
         let latency_us = latency.as_micros() as u64;
-        if latency_us < self.min_latency_us.load(Ordering::Relaxed) {
+        if has_succeeded && latency_us < self.min_latency_us.load(Ordering::Relaxed) {
             self.min_latency_us.fetch_min(latency_us, Ordering::Relaxed);
         }
         let is_slow = latency_us > self.slow_latency_us.load(Ordering::Relaxed);
@@ -145,11 +146,12 @@ impl Admission {
 pub struct CommitTimer<'a> {
     admission: &'a Admission,
     start_time: Instant,
+    pub has_succeeded: bool,
 }
 
 impl Drop for CommitTimer<'_> {
     fn drop(&mut self) {
-        self.admission.record_latency(self.start_time.elapsed());
+        self.admission.record_latency(self.start_time.elapsed(), self.has_succeeded);
     }
 }
 
@@ -191,13 +193,14 @@ mod tests {
     /// Returns the limits of a node with 20,000 clients, whose storage commits `capacity` a second in at least 5 ms.
     fn simulate_overload(capacity: f64) -> Vec<usize> {
         let admission = Admission::new();
-        admission.record_latency(Duration::from_millis(5));
-        admission.started_commit_count.store(1, Ordering::Relaxed);
+        admission.record_latency(Duration::ZERO, false);
+        admission.record_latency(Duration::from_millis(5), true);
+        admission.started_commit_count.store(2, Ordering::Relaxed);
         let run_interval = |_| {
             let permits: Vec<_> = (0..20_000).map(|_| admission.request_permit()).collect();
             let running_count = permits.iter().filter(|permit| permit.is_admitted()).count();
             admission.started_commit_count.fetch_add(1, Ordering::Relaxed);
-            admission.record_latency(Duration::from_secs_f64((running_count as f64 / capacity).max(0.005)));
+            admission.record_latency(Duration::from_secs_f64((running_count as f64 / capacity).max(0.005)), true);
             admission.adjust_limit().0
         };
         (0..60).map(run_interval).skip(40).collect()
@@ -207,7 +210,7 @@ mod tests {
     fn limit_settles_where_storage_is_saturated_and_commits_are_not_slow() {
         for capacity in [10_000.0, 200_000.0] {
             let latencies = simulate_overload(capacity).into_iter().map(|limit| limit as f64 / capacity);
-            latencies.for_each(|seconds| assert!((0.02..0.04).contains(&seconds), "{seconds} s at {capacity}"));
+            latencies.for_each(|seconds| assert!((0.03..0.06).contains(&seconds), "{seconds} s at {capacity}"));
         }
     }
 

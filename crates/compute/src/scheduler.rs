@@ -40,7 +40,7 @@ impl Scheduler {
             max_queue_wait_ms: settings.max_queue_wait_ms,
         }));
         tokio::spawn(scheduler.pools.clone().resize_pools());
-        tokio::spawn(scheduler.adjust_admission());
+        tokio::spawn(scheduler.adjust_admission(context.clone()));
         frontend.serve_sessions(scheduler.gateway.client.clone(), move |frontend, login| {
             // Another node's DDL must not wait in a queue behind the transactions that it blocks.
             match pool_size == 0 || login.startup.is_peer() {
@@ -50,12 +50,14 @@ impl Scheduler {
         });
     }
 
-    async fn adjust_admission(&self) {
+    async fn adjust_admission(&self, context: NodeContext) {
         while let Some(admission) = &self.admission {
             tokio::time::sleep(ADJUSTMENT_INTERVAL).await;
             let (limit, waiter_count) = admission.adjust_limit();
             metrics::gauge!("waterline_compute_admission_limit").set(limit as f64);
             metrics::gauge!("waterline_compute_admission_waiters").set(waiter_count as f64);
+            context.status.lock().bottleneck = (waiter_count > 0)
+                .then(|| format!("{waiter_count} clients wait for admission behind {limit} transactions"));
         }
     }
 }

@@ -208,7 +208,7 @@ impl PooledSession {
     async fn run_deferred_commit(&mut self, request: Box<CommitRequest>) -> Result<(), CommitFailure> {
         DEFERRED_COMMITS.increment(1);
         let admission = self.scheduler.admission.as_ref().filter(|_| !request.is_read_only);
-        let _timer = admission.map(|admission| admission.time_commit());
+        let mut timer = admission.map(|admission| admission.time_commit());
         // PostgreSQL does not time a commit, but a speculation's validation stands for a part of its statement.
         let deadline =
             request.validation.as_ref().and_then(|_| Deadline::for_statement(self.state.timeouts.statement_ms));
@@ -216,6 +216,7 @@ impl PooledSession {
         let wait_for_interruption = async { interruption = Some(self.signals.wait_for_interruption(deadline).await) };
         match self.channel.run_deferred_commit(request, wait_for_interruption).await {
             Ok(lsn) => {
+                timer.iter_mut().for_each(|timer| timer.has_succeeded = true);
                 self.state.last_commit_lsn = self.state.last_commit_lsn.max(lsn);
                 Ok(())
             }
