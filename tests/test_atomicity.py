@@ -44,6 +44,15 @@ def test_failed_or_rolled_back_transaction_commits_no_write(oracle: Oracle) -> N
     oracle.check_on_all_nodes("SELECT * FROM accounts")
 
 
+@pytest.mark.parametrize("failure", ["PERFORM lastval()", "PERFORM FROM absent", "RAISE SQLSTATE 'AB123'"])
+def test_later_error_does_not_mask_a_duplicate(oracle: Oracle, failure: str) -> None:
+    oracle.check_statements(
+        f"""CREATE FUNCTION insert_and_fail() RETURNS void LANGUAGE plpgsql AS $$
+            BEGIN INSERT INTO accounts VALUES (1, 0); {failure}; END $$""",
+        *("SELECT insert_and_fail()", "BEGIN", "SELECT insert_and_fail()", "ROLLBACK"),
+    )
+
+
 def test_function_runs_in_the_top_level_transaction(oracle: Oracle) -> None:
     oracle.check_statements(
         "CREATE FUNCTION enter_read_only() RETURNS void LANGUAGE plpgsql AS 'BEGIN SET TRANSACTION READ ONLY; END'",

@@ -95,7 +95,7 @@ unsafe fn run_statement_step(kind: StatementKind, step: impl FnOnce()) {
     drop(scope);
     if let Err(panic) = result {
         // A heap would have reported an earlier duplicate instead of this error.
-        if panic.downcast_ref().is_some_and(is_data_error) {
+        if panic.downcast_ref().is_some_and(is_statement_error) {
             transaction::check_inserts();
         }
         resume_unwind(panic);
@@ -107,12 +107,13 @@ unsafe fn run_statement_step(kind: StatementKind, step: impl FnOnce()) {
     }
 }
 
-/// Returns whether `error` was caused by values, and so left the catalog readable.
-fn is_data_error(error: &CaughtError) -> bool {
+/// Returns whether `error` was caused by the statement, not by a conflict, a signal or the system, and so left the
+/// catalog readable.
+fn is_statement_error(error: &CaughtError) -> bool {
     let CaughtError::PostgresError(report) = error else { return false };
     let code = report.sql_error_code() as isize;
     let class = [0, 6].map(|shift| (code >> shift & 0x3f) as u8 + b'0');
-    matches!(&class, b"21" | b"22" | b"23" | b"44" | b"P0")
+    !matches!(&class, b"08" | b"40" | b"53" | b"57" | b"58" | b"XX")
 }
 
 #[pg_guard]
