@@ -28,6 +28,9 @@ const FIRST_NUMBER: u32 = 2;
 /// missing from it. They ask again after a possible wait for a table lock and, so that a polling loop sees new commits,
 /// after this long.
 const POSITION_REUSE_NS: u64 = 50_000_000;
+/// A speculation reads the newest cached rows, so it may last through a cold read or a sequence's allocation. If it ended
+/// there, its increments would become exclusive locks, and stall every other writer of a hot row.
+const MAX_SPECULATION_NS: u64 = 1_000_000_000;
 
 /// When the log was asked for a position, or a speculation took its first snapshot.
 #[derive(Clone, Copy)]
@@ -45,8 +48,8 @@ impl PositionRequest {
         Self { message_start, time_ns, first_use_ns: time_ns }
     }
 
-    fn is_recent(&self) -> bool {
-        get_monotonic_ns() < self.first_use_ns + POSITION_REUSE_NS
+    fn is_recent(&self, max_age_ns: u64) -> bool {
+        get_monotonic_ns() < self.first_use_ns + max_age_ns
     }
 }
 
@@ -134,7 +137,7 @@ unsafe fn request_position(fetch: impl FnOnce(&mut StorageTransaction) -> Result
 unsafe fn has_recent_position() -> bool {
     if speculation::is_reading_cache() {
         let mut positions = POSITIONS.borrow_mut();
-        return positions.last_request.get_or_insert_with(|| PositionRequest::new()).is_recent();
+        return positions.last_request.get_or_insert_with(|| PositionRequest::new()).is_recent(MAX_SPECULATION_NS);
     }
     accept_prefetched_position();
     let Positions { last_request, is_reuse_disabled, .. } = *POSITIONS.borrow();
@@ -142,7 +145,7 @@ unsafe fn has_recent_position() -> bool {
         && last_request.is_some_and(|request| {
             request.message_start.is_none_or(|start| start == pg_sys::GetCurrentStatementStartTimestamp())
                 && request.time_ns > lock_releases::get_last_release_ns()
-                && request.is_recent()
+                && request.is_recent(POSITION_REUSE_NS)
         })
 }
 

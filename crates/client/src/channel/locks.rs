@@ -303,8 +303,11 @@ impl Channel {
         let (router, id) = (&*client.0.router, transaction.id);
         let create_call = |offset, min_lsn| LockCall { min_lsn, ..LockCall::new(client, id, request_number + offset) };
 
-        // Only a request that reports a conflict needs an owner that has seen every acknowledged commit.
-        let (known_lsn, min_lsn) = (min_lsn, if wait_policy == WaitPolicy::NoWait { min_lsn } else { Lsn::ZERO });
+        // Only a request that reports a conflict needs an owner that has seen every acknowledged commit. One that
+        // lags would also take a row that was inserted under a reservation for absent, which revokes the reservation.
+        let needs_current_owner = wait_policy == WaitPolicy::NoWait
+            || matches!(&targets[..], [target] if client.0.reservations.is_key_claimed(target.table, &target.key));
+        let (known_lsn, min_lsn) = (min_lsn, if needs_current_owner { min_lsn } else { Lsn::ZERO });
         let (check_call, mut target_call) = (
             LockCall { is_insert_check: true, ..create_call(0, Lsn::ZERO) },
             LockCall { accepts_hand_over, ..create_call(1, min_lsn) },

@@ -32,8 +32,8 @@ const MAX_VALUE_COUNT: u32 = 1 << 17;
 /// Fewer inserts into a table may have fallen in a range by chance.
 const MIN_INSERT_COUNT: u32 = 4;
 const MAX_RANGE_COUNT: usize = 256;
-/// Several times the life of a busy sequence's range.
-const CLAIM_PERIOD: Duration = Duration::from_secs(2);
+/// Longer than the life of a busy sequence's range.
+const CLAIM_PERIOD: Duration = Duration::from_secs(10);
 /// The time that the commit of the last claim has to reach the log.
 const COMMIT_PERIOD: Duration = Duration::from_secs(1);
 
@@ -116,6 +116,16 @@ impl Reservations {
             (*state != ValueState::Claimed).then(|| *state = ValueState::Excluded)
         };
         self.update_reservation(holder, exclude_key).flatten().is_some()
+    }
+
+    pub fn is_key_claimed(&self, table: TableId, key: &[u8]) -> bool {
+        let get_state = |value: i64| {
+            let ranges = self.ranges.lock();
+            let range = ranges.iter().find(|range| range.values.contains(&value))?;
+            let (_, reservation) = range.tables.iter().find(|&&(id, _)| id == table)?;
+            reservation.states.get((value - range.values.start) as usize).copied()
+        };
+        decode_first_int(key).and_then(get_state) == Some(ValueState::Claimed)
     }
 
     /// The commit that made `claim` must be known to have failed.

@@ -14,6 +14,9 @@ const SLOT_COUNT: usize = 16381;
 const MAX_GROWN_COUNT: u32 = 1 << 16;
 /// A range that lasted less than this is followed by a larger one.
 const TARGET_DURATION_MICROSECONDS: i64 = 250_000;
+/// From this size on a range should last longer, because each new one stalls its users and needs a key reservation.
+const BUSY_COUNT: u32 = 128;
+const BUSY_TARGET_DURATION_MICROSECONDS: i64 = 3_000_000;
 
 #[derive(Clone, Copy, Default)]
 struct Entry {
@@ -69,7 +72,12 @@ impl RangeCache {
     /// Returns the size of the next range, which growth does not take beyond `max_count`.
     pub fn choose_count(&self, sequence: SequenceId, min_count: u32, max_count: u32, now_microseconds: i64) -> u32 {
         let count = self.get_entry(sequence).map_or(0, |entry| {
-            match (now_microseconds - entry.granted_at_microseconds) / TARGET_DURATION_MICROSECONDS {
+            let target_duration = if entry.granted_count < BUSY_COUNT {
+                TARGET_DURATION_MICROSECONDS
+            } else {
+                BUSY_TARGET_DURATION_MICROSECONDS
+            };
+            match (now_microseconds - entry.granted_at_microseconds) / target_duration {
                 0 => entry.granted_count.saturating_mul(2),
                 periods => (i64::from(entry.granted_count) / periods.max(1)) as u32,
             }
