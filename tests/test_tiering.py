@@ -442,7 +442,7 @@ def test_cold_partitions_are_read_concurrently(cluster: Cluster, external_store,
 
     initial_count = count_reads()
     with ThreadPoolExecutor(1) as executor, cluster.connect_postgres() as connection:
-        connection.execute("SET enable_seqscan = off")
+        connection.execute("SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0")
         query = executor.submit(connection.execute, f"SELECT count(*) FROM visits WHERE {condition}")
         try:
             wait_until(lambda: count_reads() >= initial_count + 11 or query.done(), "the prefetches")

@@ -227,9 +227,9 @@ async fn error_names_an_unreadable_checkpoint_whose_deltas_were_collected() {
     fixture.collect_below(&oldest).await;
     let path = CheckpointName::for_manifest(&oldest).to_path();
     let mut newer_format = encode_object(&oldest).unwrap().to_vec();
-    newer_format[4] = 2;
+    newer_format[4] = 9;
     let other_encoding = encode_object(&"not a manifest").unwrap().to_vec();
-    for (bytes, expected_cause) in [(newer_format, "has format version 2"), (other_encoding, "is malformed")] {
+    for (bytes, expected_cause) in [(newer_format, "has format version 9"), (other_encoding, "is malformed")] {
         fixture.store.put(&path, bytes.into()).await.unwrap();
         let message = fixture.create_reader().load_latest().await.unwrap_err().message;
         assert!(message.contains(&format!("{path} {expected_cause}")), "{message}");
