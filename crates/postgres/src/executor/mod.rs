@@ -110,8 +110,12 @@ unsafe fn run_statement_step(kind: StatementKind, step: impl FnOnce()) {
 /// Returns whether `error` was caused by the statement, not by a conflict, a signal or the system, and so left the
 /// catalog readable.
 fn is_statement_error(error: &CaughtError) -> bool {
-    let CaughtError::PostgresError(report) = error else { return false };
-    let code = report.sql_error_code() as isize;
+    unsafe extern "C" {
+        fn geterrcode() -> c_int;
+    }
+    let CaughtError::PostgresError(_) = error else { return false };
+    // SAFETY: the error is still on PostgreSQL's stack. pgrx's copy has XX000 for a user's own SQLSTATE.
+    let code = unsafe { geterrcode() };
     let class = [0, 6].map(|shift| (code >> shift & 0x3f) as u8 + b'0');
     !matches!(&class, b"08" | b"40" | b"53" | b"57" | b"58" | b"XX")
 }
