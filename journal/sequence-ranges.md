@@ -12,7 +12,8 @@ that on every inserted row, and a COPY could not pass a few thousand rows a seco
   and their tests notice, and a `smallserial` is exhausted at once.
 - **An adaptive range per node (chosen).** It starts at CACHE and doubles while a range lasts under 250 ms, up to 65,536
   values or 1/4096 of the sequence. It shrinks again with idle time. A slowly used sequence is dense and ordered across
-  nodes, and a busy one asks the log about four times a second per node.
+  nodes. From 128 values on, the target is 3 s instead: at four ranges a second, each one stalled all of a node's new orders
+  for a commit's latency, and its key reservation cost a scan on every page server.
 
 Only the last was built; the others were rejected on the reasoning above.
 
