@@ -125,3 +125,20 @@ def test_cluster_of_format_1_opens_whole_and_accepts_writes(old_cluster: Cluster
     old_cluster.start()
     check_all_engines(old_cluster, stock)
     check_pin(old_cluster, pinned_rows)
+
+
+def test_index_of_format_1_never_keeps_an_outdated_entry(old_cluster: Cluster) -> None:
+    with old_cluster.connect_postgres() as connection:
+        connection.execute("SET enable_seqscan = off")
+        for column, reindex in [("arrival", "arrival_days"), ("departure", "CONCURRENTLY early_departures")]:
+            update = f"UPDATE visits SET {column} = '2024-03-05' WHERE id = "
+            connection.execute(f"{update} 1".encode())
+            # In this time zone `get_day` does not give the value that was indexed.
+            shifted_update = f"SET LOCAL TimeZone = 'Asia/Tokyo'; {update} 2"
+            assert run_statement(connection, shifted_update).sqlstate == "55000"
+            connection.execute(f"REINDEX INDEX {reindex}".encode())
+            connection.execute(f"{shifted_update}; {update} 1".encode())
+            query = f"SELECT id FROM visits WHERE get_day({column}) = '2024-01-01'"
+            assert connection.execute(query.encode()).fetchall() == [(3,)]
+    old_cluster.tier()
+    old_cluster.run_command("verify")

@@ -50,6 +50,13 @@ BEFORE_PIN = [
     CREATE TABLE events_high PARTITION OF events DEFAULT;
     INSERT INTO events SELECT n, n * 1.5 FROM generate_series(1, 99) AS n;
 
+    CREATE FUNCTION get_day(timestamptz) RETURNS date LANGUAGE sql IMMUTABLE AS 'SELECT $1::date';
+    CREATE TABLE visits (id int PRIMARY KEY, arrival timestamptz, departure timestamptz);
+    CREATE INDEX arrival_days ON visits (get_day(arrival));
+    CREATE INDEX early_departures ON visits (departure) WHERE get_day(departure) = '2024-01-01';
+    SET LOCAL TimeZone = 'UTC';
+    INSERT INTO visits SELECT generate_series(1, 3), '2024-01-01 23:30', '2024-01-01 23:30';
+
     CREATE TABLE deletions (order_id bigint);
     CREATE FUNCTION record_deletion() RETURNS trigger LANGUAGE plpgsql AS
         'BEGIN INSERT INTO deletions VALUES (OLD.id); RETURN NULL; END';

@@ -44,6 +44,10 @@ pub unsafe extern "C-unwind" fn fill_index(
     _state: *mut pg_sys::ValidateIndexState,
 ) {
     let backfill = Backfill { table, index, layout: IndexLayout::new(index) };
+    store::run_separately(|storage| {
+        backfill.layout.write_marker(storage, COMMAND)?;
+        block_on(storage.commit(ddl::get_schema_lsn()))
+    });
     let mut rows = RowReader::for_table(relation::get_storage_id(table), Snapshot::at(snapshot::fetch_newest_lsn()));
     loop {
         let next_key = || rows.next_row().map(|(key, _)| Bytes::copy_from_slice(key));

@@ -87,6 +87,7 @@ unsafe fn insert_distinct(
 
 unsafe fn write_entries(table: Relation, index: Relation, layout: &IndexLayout, snapshot: Snapshot) -> (u64, u64) {
     let command = get_build_command();
+    transaction::with(|transaction| layout.write_marker(transaction, command));
     let columns = layout.list_referenced_columns();
     visit_rows(table, index, (relation::get_storage_id(table), snapshot), columns, |row, values| {
         let key = layout.encode_values(values);

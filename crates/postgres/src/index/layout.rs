@@ -47,6 +47,7 @@ pub struct IndexLayout {
     /// False while a concurrent build may not have reached every row.
     pub is_complete: bool,
     pub has_reverse_entries: bool,
+    pub has_nondeterministic_predicate: bool,
     /// The index has expressions or a predicate.
     is_computed: bool,
 }
@@ -134,6 +135,7 @@ impl IndexLayout {
             are_nulls_distinct: !definition.indnullsnotdistinct,
             is_complete: definition.indisvalid,
             has_reverse_entries: super::reverse_entries::needs_reverse_entries(index),
+            has_nondeterministic_predicate: super::reverse_entries::has_nondeterministic_predicate(index),
             is_computed: expression_lists.iter().any(|list| !list.is_null()),
         }
     }

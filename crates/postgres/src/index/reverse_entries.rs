@@ -3,6 +3,9 @@
 //! An update or delete must remove exactly the entry that was written. PostgreSQL does not enforce IMMUTABLE: a function
 //! can depend on a setting or a table, or be replaced. So the key is computed again only if the index uses built-in
 //! operations that are known to be deterministic. Any other index stores a *reverse entry* with each entry.
+//!
+//! A build also writes a *marker*, the reverse entry of the empty row key. An index of format version 1 has no marker, and
+//! its old entries have no reverse entries.
 
 use std::ffi::{CStr, c_void};
 
@@ -15,6 +18,7 @@ use waterline_types::schema::REVERSE_ENTRY_PREFIX;
 use waterline_types::{Replaced, Result, RowBuilder, RowReader, Value, error};
 
 use super::layout::IndexLayout;
+use crate::error::Report;
 use crate::transaction::{self, StorageTransaction};
 
 const DETERMINISTIC_FUNCTIONS: [&CStr; 14] = [
@@ -47,15 +51,22 @@ const FIXED_FORMAT_TYPES: [Oid; 8] = [
 
 /// Examines the expressions as stored, before SQL functions are inlined, so the result never changes for an index.
 pub unsafe fn needs_reverse_entries(index: Relation) -> bool {
-    [pg_sys::Anum_pg_index_indexprs, pg_sys::Anum_pg_index_indpred].into_iter().any(|attribute| {
-        let cache = pg_sys::SysCacheIdentifier::INDEXRELID as i32;
-        let mut is_null = false;
-        let text = pg_sys::SysCacheGetAttr(cache, (*index).rd_indextuple, attribute as i16, &mut is_null);
-        !is_null && {
-            let expressions = pg_sys::stringToNode(pg_sys::text_to_cstring(text.cast_mut_ptr()));
-            may_be_nondeterministic(expressions.cast(), std::ptr::null_mut())
-        }
-    })
+    is_attribute_nondeterministic(index, pg_sys::Anum_pg_index_indexprs) || has_nondeterministic_predicate(index)
+}
+
+pub unsafe fn has_nondeterministic_predicate(index: Relation) -> bool {
+    is_attribute_nondeterministic(index, pg_sys::Anum_pg_index_indpred)
+}
+
+/// `attribute` is a column of `pg_index` that holds expressions.
+unsafe fn is_attribute_nondeterministic(index: Relation, attribute: u32) -> bool {
+    let cache = pg_sys::SysCacheIdentifier::INDEXRELID as i32;
+    let mut is_null = false;
+    let text = pg_sys::SysCacheGetAttr(cache, (*index).rd_indextuple, attribute as i16, &mut is_null);
+    !is_null && {
+        let expressions = pg_sys::stringToNode(pg_sys::text_to_cstring(text.cast_mut_ptr()));
+        may_be_nondeterministic(expressions.cast(), std::ptr::null_mut())
+    }
 }
 
 #[pg_guard]
@@ -116,6 +127,25 @@ impl IndexLayout {
         }
         let row = RowBuilder::new().push(Value::Bytes(entry_key)).to_bytes();
         transaction.write(self.id, build_reverse_key(row_key), replaced, Some(row), command)
+    }
+
+    /// Records that each entry of the index has its reverse entry, if it needs one.
+    pub fn write_marker(&self, transaction: &mut StorageTransaction, command: CommandId) -> Result<()> {
+        self.write_reverse_entry(transaction, &[], &[], Replaced::Nothing, command)
+    }
+
+    /// Raises an error unless a row that has no reverse entry is certain to have no entry.
+    pub unsafe fn check_marker(&self) {
+        let marker = transaction::with(|transaction| self.read_reverse_entries(transaction, &[Bytes::new()]));
+        if marker[0].is_none() {
+            let name = CStr::from_ptr(pg_sys::get_rel_name(self.oid)).to_string_lossy();
+            Report::new(
+                "55000",
+                format!("index \"{name}\" has format version 1, and may hold this row under another value"),
+            )
+            .with_hint("REINDEX it.")
+            .raise();
+        }
     }
 
     /// Reads the reverse entries of locked rows with one request, which also puts them in the row cache.

@@ -65,8 +65,16 @@ unsafe fn find_old_key(
     if let Some(entry_key) = index.take_reverse_entry(row_key, command) {
         return Some(index.decode_entry_key(&entry_key));
     }
-    // An index from before reverse entries existed has entries without them.
-    index.compute_key(slot).filter(|key| index.has_entry(&index.build_entry(key, row_key).key.to_vec().into(), row_key))
+    // An index of format version 1 has entries without reverse entries.
+    match index.compute_key(slot) {
+        Some(key) if index.has_entry(&index.build_entry(&key, row_key).key.to_vec().into(), row_key) => {
+            return Some(key);
+        }
+        None if !index.has_nondeterministic_predicate => {}
+        _ if index.is_complete => index.check_marker(),
+        _ => {}
+    }
+    None
 }
 
 unsafe fn delete_entry(index: &IndexLayout, key: &IndexKey, row_key: &[u8], command: CommandId) {
