@@ -82,6 +82,10 @@ impl Channel {
             self.get_or_begin_transaction().1.create_lock_call(&client, request.request_number, &deferred.targets);
         let deferred_locks = async { deferred.check_grant(&client, deferred.try_lock_targets(call).await?) };
         let mut valid_lsn = Lsn::ZERO;
+        let second_request = (request.requires_row && !deferred.targets.is_empty()).then(|| LockRequest {
+            request_number: request.request_number + NUMBERS_PER_LOCK_ATTEMPT,
+            ..request.clone()
+        });
         // A timeout does not cancel the deferred locks.
         let target_locks = self.acquire_locks(request).map(|result| match result {
             Err(error) if error.kind != ErrorKind::LockNotAvailable => Err(error),
@@ -96,7 +100,14 @@ impl Channel {
             self.get_or_begin_transaction().1.renewed_reads =
                 Some(Box::new(RenewedReads { reads: validation.reads, valid_lsn }));
         }
-        self.get_or_begin_transaction().1.record_epochs(&deferred_reply.epochs).and(result)
+        self.get_or_begin_transaction().1.record_epochs(&deferred_reply.epochs)?;
+        match (result?, second_request) {
+            // An absent target was released at once, so the previous holder of a deferred lock may have inserted it since.
+            (Reply::Locked { versions, .. }, Some(request)) if versions.iter().all(Option::is_none) => {
+                Box::pin(self.acquire_locks(request)).await
+            }
+            (reply, _) => Ok(reply),
+        }
     }
 
     /// **Invariant.** The position of the reply covers the commit of each lock's previous holder, so both the validated

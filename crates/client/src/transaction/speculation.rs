@@ -155,6 +155,11 @@ impl<S: Storage> Transaction<S> {
             self.mode = Mode::Cached(remaining);
             self.pending_checks.clear();
         }
-        self.accept_lock_reply(result?, Some(target.table))
+        let versions = self.accept_lock_reply(result?, Some(target.table))?;
+        if requires_row && versions[0].is_none() {
+            // This absence is neither locked nor validated, so it holds only if the earlier locks are exclusive.
+            self.convert_increments(|_| true);
+        }
+        Ok(versions)
     }
 }
