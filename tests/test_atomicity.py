@@ -17,7 +17,7 @@ READ_CACHED_ROW = "PERFORM FROM accounts WHERE id = 1"
 @pytest.fixture
 def oracle(shared_cluster: Cluster) -> Iterator[Oracle]:
     with Oracle.connect(shared_cluster) as oracle:
-        oracle.check_statements(ACCOUNTS, "SELECT * FROM accounts WHERE id = 1", f"PREPARE debit AS {DEBIT}")
+        oracle.check_statements(ACCOUNTS, "SELECT * FROM accounts WHERE id = 1")
         yield oracle
 
 
@@ -30,14 +30,22 @@ def test_failed_or_rolled_back_transaction_commits_no_write(oracle: Oracle) -> N
                 IF should_fail THEN RAISE 'insufficient funds'; END IF;
                 ROLLBACK;
             END $$""",
-        "DO $$ BEGIN EXECUTE 'EXECUTE debit'; RAISE 'abort'; END $$",
         f"DO $$ DECLARE debits CURSOR FOR {DEBIT}; BEGIN OPEN debits; MOVE debits; RAISE 'abort'; END $$",
-        "EXECUTE debit; SELECT 1 / 0",
+        f"{DEBIT}; SELECT 1 / 0",
     )
     connection = oracle.stored
     connection.execute("CALL debit_and_end(%s)", [False])
     with pytest.raises(psycopg.errors.RaiseException):
         connection.execute("CALL debit_and_end(%s)", [True])
+    with pytest.raises(psycopg.errors.DivisionByZero), connection.pipeline():
+        connection.execute(DEBIT)
+        connection.execute("SELECT 1 / %s", [0])
+    # PREPARE comes last, because a session that it has pinned to a backend does not speculate.
+    oracle.check_statements(
+        f"PREPARE debit AS {DEBIT}",
+        "DO $$ BEGIN EXECUTE 'EXECUTE debit'; RAISE 'abort'; END $$",
+        "EXECUTE debit; SELECT 1 / 0",
+    )
     with pytest.raises(psycopg.errors.DivisionByZero), connection.pipeline():
         connection.execute("EXECUTE debit")
         connection.execute("SELECT 1 / %s", [0])
@@ -124,3 +132,14 @@ def test_function_on_a_hot_row_returns_all_its_rows(
         assert sum(executor.map(count_correct_calls, range(client_count))) == client_count * call_count
     balance = oracle.stored.execute("SELECT balance FROM accounts WHERE id = 1").fetchall()
     assert balance == [(100 + client_count * call_count,)]
+
+
+@pytest.mark.parametrize("is_extended", [False, True], ids=["simple", "extended"])
+def test_failed_commit_starts_no_chained_transaction(oracle: Oracle, is_extended: bool) -> None:
+    connection, other = oracle.nodes[:2]
+    connection.execute(f"BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE accounts; {DEBIT}")
+    other.execute("UPDATE accounts SET balance = 1 WHERE id = 2")
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        connection.execute("COMMIT AND CHAIN", binary=is_extended)
+    connection.execute("INSERT INTO accounts VALUES (3, 0)")
+    assert other.execute("TABLE accounts ORDER BY id").fetchall() == [(1, 100), (2, 1), (3, 0)]

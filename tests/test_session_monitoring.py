@@ -193,3 +193,15 @@ def test_server_log_names_the_client(shared_cluster: Cluster):
     log = shared_cluster.read_log("compute-0")
     assert f"<127.0.0.1({port})> LOG:  marker" in log
     assert "host=[local]" not in log and "method=trust" not in log
+
+
+def test_pg_stat_statements_has_the_rows_and_time_of_a_speculative_statement(shared_cluster):
+    with shared_cluster.connect_postgres() as connection:
+        connection.execute(
+            "CREATE EXTENSION IF NOT EXISTS pg_stat_statements; CREATE TABLE counted (id int PRIMARY KEY)"
+        )
+        for key in range(5):
+            connection.execute(f"INSERT INTO counted VALUES ({key})")
+        query = "SELECT calls, rows, total_exec_time > 0 FROM pg_stat_statements WHERE query ^@ 'INSERT INTO counted'"
+        [(call_count, row_count, has_time)] = connection.execute(query).fetchall()
+        assert call_count == row_count >= 5 and has_time

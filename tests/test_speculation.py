@@ -91,6 +91,62 @@ def test_conflicting_statements_take_effect_once(connections: Connections, takes
     assert connections[0].execute("SELECT count(*) FROM tickets").fetchall() == [(len(tickets),)]
 
 
+@pytest.mark.parametrize("sqlstate", ["55P03", "57014", "58030"])
+def test_outdated_read_raises_no_error_of_any_class(connections: Connections, sqlstate: str) -> None:
+    writer, reader = connections[:2]
+    writer.execute(
+        f"""CREATE FUNCTION require_value(expected int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+                IF (SELECT value FROM counters WHERE id = 1) <> expected THEN RAISE SQLSTATE '{sqlstate}'; END IF;
+                RETURN expected;
+            END $$""".encode()
+    )
+    for value in range(20):
+        writer.execute("UPDATE counters SET value = %s WHERE id = 1", [value])
+        assert reader.execute("SELECT require_value(%s)", [value]).fetchall() == [(value,)]
+
+
+def test_outdated_read_causes_no_lock_timeout(connections: Connections) -> None:
+    writer, reader = connections[:2]
+    writer.execute(
+        """INSERT INTO tickets SELECT generate_series(0, 20);
+           CREATE FUNCTION lock_current_ticket() RETURNS int LANGUAGE plpgsql AS $$
+           DECLARE ticket int := (SELECT value FROM counters WHERE id = 1);
+           BEGIN PERFORM FROM tickets WHERE value = ticket FOR UPDATE; RETURN ticket; END $$"""
+    )
+    reader.execute("SET lock_timeout = 90")
+    for value in range(1, 4):
+        writer.execute("UPDATE counters SET value = %s WHERE id = 1", [value + 10])
+        reader.execute("SELECT * FROM counters WHERE id = 1")
+        writer.execute("UPDATE counters SET value = %s WHERE id = 1", [value])
+        with writer.transaction():
+            writer.execute("SELECT FROM tickets WHERE value = %s FOR UPDATE", [value + 10])
+            assert reader.execute("SELECT lock_current_ticket()").fetchall() == [(value,)]
+
+
+@pytest.mark.parametrize("is_in_block", [False, True])
+@pytest.mark.parametrize(("duplicate", "row_bytes"), [(1, 1), (3, 1), (3, 100_000), (9000, 1), (700, 1000)])
+def test_result_ends_before_the_row_that_inserted_a_duplicate(
+    connections: Connections, is_in_block: bool, duplicate: int, row_bytes: int
+) -> None:
+    connection = connections[0]
+    connection.execute("INSERT INTO tickets VALUES (%s)", [duplicate])
+    connection.execute(
+        "CREATE FUNCTION add_ticket(int) RETURNS int LANGUAGE sql AS 'INSERT INTO tickets VALUES ($1) RETURNING value'"
+    )
+    queries = {
+        "SELECT add_ticket(value), repeat('x', %s) FROM generate_series(1, %s::int) AS value": range(1, duplicate),
+        "INSERT INTO tickets SELECT generate_series(least(1, %s), %s::int) RETURNING value": range(0),
+    }
+    for query, expected_values in queries.items():
+        values = []
+        if is_in_block:
+            connection.execute("BEGIN")
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            values.extend(row[0] for row in connection.cursor().stream(query.encode(), [row_bytes, duplicate + 2]))
+        connection.rollback()
+        assert values == list(expected_values)
+
+
 def test_returning_rows_of_a_failed_attempt_are_discarded(connections: Connections) -> None:
     for value in range(1, ROUND_COUNT):
         cursor = connections[value % 2].execute("UPDATE counters SET value = value + 1 WHERE id = 1 RETURNING value")

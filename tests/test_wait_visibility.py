@@ -1,6 +1,7 @@
 """After a transaction has waited for another or conflicted with it, its later snapshots include that commit."""
 
 from collections.abc import Callable, Iterator
+from concurrent.futures import wait
 
 import pytest
 
@@ -19,6 +20,18 @@ REFUND_FUNCTION = """
         IF EXISTS (SELECT FROM refunds WHERE payment_id = payment) THEN RETURN false; END IF;
         INSERT INTO refunds VALUES (refund, payment);
         DELETE FROM payment_locks WHERE id = payment;
+        RETURN true;
+    END $$"""
+# A payment gets either the outcome `id` or the outcome `-id`.
+SETTLEMENT_FUNCTION = """
+    CREATE TABLE payments (id int PRIMARY KEY, amount int);
+    CREATE TABLE outcomes (id int PRIMARY KEY);
+    INSERT INTO payments SELECT generate_series(1, 100), 100;
+    CREATE FUNCTION settle_payment(outcome int) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+        {};
+        PERFORM FROM outcomes WHERE id = -outcome FOR UPDATE;
+        IF FOUND THEN RETURN false; END IF;
+        INSERT INTO outcomes VALUES (outcome);
         RETURN true;
     END $$"""
 MUTEXES = {
@@ -136,3 +149,55 @@ def test_key_share_follows_an_update_under_for_update(
     value = waiter.start_blocked(f"SELECT value FROM items WHERE {condition} FOR KEY SHARE")
     holder.run_checked("UPDATE items SET value = 1 WHERE id = 1; COMMIT")
     assert get_summary(value) == expected
+
+
+@pytest.mark.parametrize(
+    ("strength", "level", "expected"),
+    [
+        ("UPDATE", "READ COMMITTED", "1"),
+        ("UPDATE", "REPEATABLE READ", "40001"),
+        ("NO KEY UPDATE", "READ COMMITTED", "0"),
+        ("NO KEY UPDATE", "REPEATABLE READ", "0"),
+    ],
+)
+def test_key_share_after_a_commit_since_its_snapshot(
+    sessions: list[Session], strength: str, level: str, expected: str
+) -> None:
+    writer, reader, _ = sessions
+    writer.run_checked("CREATE TABLE items (id int PRIMARY KEY, value int); INSERT INTO items VALUES (1, 0)")
+    reader.run_checked(f"BEGIN ISOLATION LEVEL {level}; DECLARE items CURSOR FOR SELECT value FROM items FOR KEY SHARE")
+    writer.run_checked(f"BEGIN; SELECT FROM items WHERE id = 1 FOR {strength}")
+    writer.run_checked("UPDATE items SET value = 1 WHERE id = 1; COMMIT")
+    assert reader.run("FETCH items") == expected
+
+
+def test_increment_orders_reads_of_absent_rows(sessions: list[Session]) -> None:
+    first, second, _ = sessions
+    first.run_checked(SETTLEMENT_FUNCTION.format("UPDATE payments SET amount = amount + 1 WHERE id = abs(outcome)"))
+    for key in range(1, 20):
+        for session in (first, second):
+            session.run_checked(f"SELECT * FROM payments WHERE id = {key}")
+        calls = [first.start(f"SELECT settle_payment({key})"), second.start(f"SELECT settle_payment({-key})")]
+        assert set(map(get_summary, calls)) == {"t", "f"}
+
+
+def test_absent_row_is_read_after_a_deferred_lock(cluster: Cluster) -> None:
+    with open_sessions(cluster, 0, 1) as (holder, waiter):
+        holder.run_checked(SETTLEMENT_FUNCTION.format("PERFORM FROM payments WHERE id = abs(outcome) FOR UPDATE"))
+        holder.run_checked("CREATE TABLE events (id int)")
+        for key in range(1, 16):
+            waiter.run_checked(f"SELECT * FROM payments WHERE id = {key}")
+            holder.run(f"BEGIN; SELECT FROM payments WHERE id = {key} FOR UPDATE")
+            # For some keys this delays the lock of the payment, and not that of its outcome.
+            cluster.pause_node("pageserver-0")
+            # The replay connection becomes readable before the lock request arrives.
+            waiter.start("INSERT INTO events VALUES (1)")
+            calls = [
+                waiter.start(f"SELECT settle_payment({key})"),
+                holder.start(f"SELECT pg_sleep(0.03); INSERT INTO outcomes VALUES ({-key}); COMMIT"),
+            ]
+            wait(calls[1:], timeout=0.15)
+            cluster.resume_node("pageserver-0")
+            assert get_summary(calls[0]) in ("t", "f", "40001")
+            holder.run_checked("ROLLBACK")
+        assert holder.run("SELECT DISTINCT count(*) FROM outcomes GROUP BY abs(id)") == "1"

@@ -72,6 +72,13 @@ pub enum Request {
     RequireLocks(LockProof),
     /// Finds out whether a key was absent between two of its versions, and meanwhile reads a key of another table.
     TraceRow(TraceVersions, (TableId, Bytes), Lsn),
+    /// Returns at least the columns of a row that have changed in `(after, through]`.
+    GetChangedColumns {
+        table: TableId,
+        key: Bytes,
+        after: Lsn,
+        through: Lsn,
+    },
     ListLockWaits,
     ReportWaits(ReportWaits),
     Release(RangeInclusive<u32>),
@@ -117,6 +124,7 @@ pub enum Reply {
     KeySample(KeySample),
     TableSizes(TableSizes),
     LockProof(LockProof),
+    ChangedColumns(ColumnMask),
     RowTrace {
         was_absent: bool,
         version: Option<RowVersion>,

@@ -18,12 +18,14 @@ impl ColumnMask {
     pub const EMPTY: Self = Self(0);
     /// A read of the row version itself, or a write that may have changed anything or deleted the row.
     pub const ALL: Self = Self(u32::MAX);
+    /// Part of an update that was made under FOR UPDATE, and so conflicts with FOR KEY SHARE whatever it changed.
+    pub const EXCLUSIVE_LOCK: Self = Self(1 << (u32::BITS - 1));
     const VERSION_BIT: u32 = 1;
     const EXISTENCE_BIT: u32 = 2;
     const FIRST_COLUMN_SHIFT: usize = 2;
 
     fn get_column_bit(position: usize) -> u32 {
-        1 << (position + Self::FIRST_COLUMN_SHIFT).min(u32::BITS as usize - 1)
+        1 << (position + Self::FIRST_COLUMN_SHIFT).min(u32::BITS as usize - 2)
     }
 
     /// A read of the row's existence and of the values at `positions`.
@@ -108,7 +110,7 @@ mod tests {
             let new_row = encode_row((0..40).map(|position| i64::from(position == changed_position)));
             let update = ColumnMask::for_update(&encode_row([0; 40]), &new_row);
             for position in 0..40 {
-                let expected = position == changed_position || position.min(changed_position) >= 29;
+                let expected = position == changed_position || position.min(changed_position) >= 28;
                 assert_eq!(update.intersects(ColumnMask::for_columns([position])), expected);
             }
         }

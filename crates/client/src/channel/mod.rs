@@ -177,6 +177,11 @@ impl Storage for Channel {
             Request::TraceRow(versions, other_key, lsn) => {
                 Box::pin(self.client.trace_row(versions, other_key, lsn)).await
             }
+            Request::GetChangedColumns { table, key, after, through } => {
+                Box::pin(self.client.fetch_changed_columns(table, &key, after, through))
+                    .await
+                    .map(Reply::ChangedColumns)
+            }
             Request::ListLockWaits => Box::pin(self.client.list_lock_waits()).await.map(Reply::LockWaits),
             Request::ReportWaits(report) => Box::pin(self.client.report_waits(report)).await.map(Reply::Victims),
             Request::Release(request_numbers) => Box::pin(self.release_requests(request_numbers)).await,

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use waterline_protocol::page::TraceVersions;
-use waterline_types::{Lsn, Result, ShardId, ShardSet, TableId};
+use waterline_types::{ColumnMask, Lsn, Result, ShardId, ShardSet, TableId};
 
 use super::{Client, Target};
 use crate::request::Reply;
@@ -26,6 +26,21 @@ impl Client {
             request.lsn = lsn;
         }
         Ok(false)
+    }
+
+    /// Returns `ColumnMask::ALL` if the row cache does not know the changes above `after`.
+    pub(crate) async fn fetch_changed_columns(
+        &self,
+        table: TableId,
+        key: &[u8],
+        after: Lsn,
+        through: Lsn,
+    ) -> Result<ColumnMask> {
+        let Some(writer) = &self.0.row_cache else { return Ok(ColumnMask::ALL) };
+        while writer.cache.get_position() < through {
+            self.fetch_read_position().await?;
+        }
+        Ok(writer.get_changed_columns(table, key, after))
     }
 
     pub(crate) async fn trace_row(

@@ -138,6 +138,11 @@ impl RowCacheWriter {
         keys.iter().all(|key| changes.get_changed_columns(table, hash_table_key(table, key), lsn) == ColumnMask::EMPTY)
     }
 
+    /// Returns at least the columns of `key` that changed above `lsn`, through the cache's position.
+    pub fn get_changed_columns(&self, table: TableId, key: &[u8], lsn: Lsn) -> ColumnMask {
+        self.state.lock().changes.get_changed_columns(table, hash_table_key(table, key), lsn)
+    }
+
     /// Returns a position above which `table` has had no write, through the cache's position.
     pub fn get_last_write_lsn(&self, table: TableId) -> Lsn {
         self.state.lock().changes.get_last_write_lsn(table)

@@ -10,7 +10,7 @@ use super::Transaction;
 use super::mode::{Access, Mode, build_failure_error};
 use crate::request::{CommitRequest, Reply, Request, Validation};
 use crate::write_set::WrittenKey;
-use crate::{CommandId, Storage, WaitPolicy};
+use crate::{CommandId, LockMode, Storage, WaitPolicy};
 
 /// Writes beyond this size go to the log as intents of about this size.
 const INTENT_BYTES: usize = 1024 * 1024;
@@ -164,8 +164,12 @@ impl<S: Storage> Transaction<S> {
             if let Some(increment) = increments.find(|each| each.table == write.table && each.key == write.key) {
                 return Some(ColumnMask::for_updated_columns(increment.changes.iter().map(|change| change.0.into())));
             }
-            let old_version = self.get_locked_version(write.table, &writes.as_bytes().slice_ref(write.key))?;
-            Some(ColumnMask::for_update(&old_version.row, write.row?))
+            let lock = self.get_held_lock(write.table, &writes.as_bytes().slice_ref(write.key), LockMode::Share)?;
+            let mut columns = ColumnMask::for_update(&lock.version.as_ref()?.row, write.row?);
+            if lock.mode >= LockMode::Update {
+                columns |= ColumnMask::EXCLUSIVE_LOCK;
+            }
+            Some(columns)
         };
         let replacing_writes = writes.iter().filter(|write| write.replaced != Replaced::Nothing);
         replacing_writes.map(|write| compare_rows(write).unwrap_or(ColumnMask::ALL)).collect()

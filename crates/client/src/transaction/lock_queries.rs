@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use waterline_protocol::page::{ReportWaits, TraceVersions, WaitEdge};
-use waterline_types::{Lsn, Result, ShardSet, TableId};
+use waterline_types::{ColumnMask, Lsn, Result, ShardSet, TableId};
 
 use super::Transaction;
 use super::mode::Access;
@@ -37,6 +37,14 @@ impl<S: Storage> Transaction<S> {
             |transaction: &mut Self| Request::TraceRow(versions, other_key, transaction.newest_known_lsn.min(max_lsn));
         let reply = self.execute_request(Access::Pessimistic, build_request).await?;
         expect_reply!(reply, Reply::RowTrace { was_absent, version } => Ok((was_absent, version.map(Row::from))))
+    }
+
+    /// Returns whether a commit in `(after, through]` is known to have updated `key` under a lock in mode `Update`.
+    pub async fn has_exclusive_update(&mut self, table: TableId, key: Bytes, after: Lsn, through: Lsn) -> Result<bool> {
+        let request = Request::GetChangedColumns { table, key, after: after.max(self.min_snapshot_lsn), through };
+        let reply = self.execute_request(Access::Pessimistic, |_| request).await?;
+        let columns = expect_reply!(reply, Reply::ChangedColumns(columns) => columns);
+        Ok(columns != ColumnMask::ALL && columns.intersects(ColumnMask::EXCLUSIVE_LOCK))
     }
 
     pub async fn list_lock_waits(&mut self) -> Result<LockWaits> {

@@ -24,8 +24,8 @@ pub struct Violation {
 
 /// A lock under which no other transaction can change the row.
 pub(super) struct HeldLock {
-    mode: LockMode,
-    version: Option<RowVersion>,
+    pub mode: LockMode,
+    pub version: Option<RowVersion>,
     request_number: u32,
 }
 
@@ -43,11 +43,13 @@ impl<S: Storage> Transaction<S> {
         };
         if is_present == Some(true) {
             self.check_inserts().await?;
+            self.passed_check_count = self.check_count;
             return Err(self.report_violation(Violation { table, key: Bytes::copy_from_slice(key) }));
         }
         self.write(table, key, Replaced::Nothing, Some(row.as_ref()), command)?;
         if is_present.is_none() {
             self.pending_checks.push((table, Bytes::copy_from_slice(key)));
+            self.check_count += 1;
             self.start_due_checks().await?;
         }
         Ok(())
@@ -55,6 +57,16 @@ impl<S: Storage> Transaction<S> {
 
     pub fn has_pending_checks(&self) -> bool {
         !self.pending_checks.is_empty()
+    }
+
+    /// Returns the number of inserts so far, in all transactions, that needed a check.
+    pub fn get_check_count(&self) -> u64 {
+        self.check_count
+    }
+
+    /// Returns what `get_check_count` did just before the insert behind the last `UniqueViolation`.
+    pub fn get_passed_check_count(&self) -> u64 {
+        self.passed_check_count
     }
 
     /// Locks the inserted keys and verifies that they were absent.
@@ -283,6 +295,7 @@ impl<S: Storage> Transaction<S> {
     /// Later snapshots see the duplicate, which exists at `applied_lsn`.
     pub(super) fn report_failed_check(&mut self, check_index: usize, applied_lsn: Lsn) -> Error {
         self.observe_lsn(applied_lsn);
+        self.passed_check_count = self.check_count - (self.pending_checks.len() - check_index) as u64;
         let (table, key) = self.pending_checks[check_index].clone();
         self.report_violation(Violation { table, key })
     }

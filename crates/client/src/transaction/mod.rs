@@ -64,6 +64,10 @@ pub struct Transaction<S> {
     writes: WriteSet,
     /// Inserted keys whose absence is not verified yet, in insertion order.
     pending_checks: Vec<(TableId, Bytes)>,
+    /// Counts the checks of all transactions. `pending_checks` are the last ones.
+    check_count: u64,
+    /// The number of checks that precede the insert of the last violation.
+    passed_check_count: u64,
     started_attempt: Option<background_locks::StartedAttempt>,
     violation: Option<Violation>,
     /// A cache: a lock that is missing here is requested again.
@@ -105,6 +109,8 @@ impl<S: Storage> Transaction<S> {
             storage,
             writes: WriteSet::new(),
             pending_checks: Vec::new(),
+            check_count: 0,
+            passed_check_count: 0,
             started_attempt: None,
             violation: None,
             held_locks: HashMap::default(),

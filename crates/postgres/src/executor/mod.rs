@@ -2,6 +2,7 @@
 //! could show that a duplicate was accepted.
 
 mod hints;
+mod result_rows;
 mod reuse;
 
 use std::cell::Cell;
@@ -12,6 +13,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::panic::CaughtError;
 use pgrx::pg_sys::{self, QueryDesc};
 
+pub use self::result_rows::discard_rows_after_duplicate;
 pub use self::reuse::forbid_reuse;
 use crate::local::BackendLocal;
 use crate::{ddl, ffi, parallel, pool, sequence, snapshot, speculation, transaction};
@@ -158,6 +160,7 @@ unsafe extern "C-unwind" fn end_query(query: *mut QueryDesc) {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn run_query(query: *mut QueryDesc, direction: pg_sys::ScanDirection::Type, row_count: u64) {
+    let _interceptor = result_rows::RowInterceptor::install((*query).dest);
     run_statement_step(StatementKind::from_query(query, row_count), || {
         parallel::run_with_position(query, || match NEXT_RUN_HOOK.get() {
             Some(hook) => ffi::call_guarded!(hook(query, direction, row_count)),

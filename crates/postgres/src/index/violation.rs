@@ -15,7 +15,7 @@ use super::layout::Evaluator;
 use crate::error::{Report, raise_error};
 use crate::ffi::{self, Datums};
 use crate::local::BackendLocal;
-use crate::{handle, relation, slot, snapshot, transaction};
+use crate::{executor, handle, relation, slot, snapshot, transaction};
 
 unsafe extern "C-unwind" {
     fn RelidByRelfilenumber(tablespace: Oid, relfilenumber: Oid) -> Oid;
@@ -111,6 +111,7 @@ unsafe fn raise_violation(violation: &Violation, inserted_row: Option<Bytes>) {
 
 /// Returns only if the violation is not in a table or an index of this database.
 pub unsafe fn raise_deferred_violation(violation: Violation) {
+    executor::discard_rows_after_duplicate();
     // COPY would name the line that it has reached, which is not the duplicate's.
     if let Some(context) = pg_sys::error_context_stack.as_ref()
         && context.callback.is_some_and(|callback| callback as *const () == CopyFromErrorCallback as *const ())

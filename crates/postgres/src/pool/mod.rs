@@ -52,6 +52,8 @@ static STATE: BackendLocal<Cell<State>> = BackendLocal::new(Cell::new(State::Ded
 static IS_PINNED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 /// Lasts until the session is outside a transaction.
 static MAY_HAVE_CHANGED_SETTINGS: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+/// The batch's last transaction statement has AND CHAIN, which must begin no transaction if the commit fails.
+static IS_CHAINED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 pub unsafe fn install_hooks() {
     protocol::install_hooks();
@@ -64,6 +66,11 @@ pub fn pin_backend() {
         bind_all_statements();
         IS_PINNED.set(true);
     }
+}
+
+/// Returns whether the client's messages go through `output`.
+pub fn is_pooled() -> bool {
+    STATE.get() != State::Dedicated
 }
 
 fn bind_all_statements() {
@@ -96,6 +103,7 @@ pub unsafe fn is_commit_deferrable() -> bool {
         && pg_sys::ActivePortal.is_null()
         && !IS_PINNED.get()
         && !MAY_HAVE_CHANGED_SETTINGS.get()
+        && !IS_CHAINED.get()
 }
 
 /// Must run before each utility statement.
@@ -103,6 +111,7 @@ pub unsafe fn prepare_utility(plan: &pg_sys::PlannedStmt, text: *const c_char) {
     let statement = plan.utilityStmt;
     match (*statement).type_ {
         NodeTag::T_TransactionStmt => {
+            IS_CHAINED.set((*statement.cast::<pg_sys::TransactionStmt>()).chain);
             // A length of zero means the rest of the text.
             if is_simple_query() && plan.stmt_len > 0 {
                 let rest = text.add((plan.stmt_location + plan.stmt_len) as usize);
@@ -305,6 +314,7 @@ unsafe fn begin_batch(dispatch: Dispatch) {
         sequence::set_session_values(sequences);
     }
     STATE.set(State::Running(dispatch.kind));
+    IS_CHAINED.set(false);
     let has_converted_name = dispatch.statements.iter().any(|binding| may_be_converted(&binding.name));
     if !IS_PINNED.get() && statements::begin_batch(dispatch.statements, is_new_client) {
         bind_all_statements();

@@ -14,6 +14,8 @@ use crate::speculation;
 const MAX_BUFFERED_BYTES: usize = 64 * 1024;
 const PARSE_COMPLETE: u8 = b'1';
 const CLOSE_COMPLETE: u8 = b'3';
+const DATA_ROW: u8 = b'D';
+const COPY_DATA: u8 = b'd';
 const ERROR_RESPONSE: u8 = b'E';
 const COPY_IN_RESPONSE: u8 = b'G';
 const NOTICE_RESPONSE: u8 = b'N';
@@ -22,6 +24,8 @@ struct Output {
     bytes: Vec<u8>,
     /// The length of `bytes` when the speculation began or the commit was deferred.
     valid_byte_count: usize,
+    /// For each row that follows an unchecked insert, the transaction's check count and the row's offset in `bytes`.
+    unchecked_rows: Vec<(u64, usize)>,
     last_message_type: u8,
     /// The replies to the dispatch's prefix are still to come.
     is_in_prefix: bool,
@@ -45,6 +49,7 @@ pub enum Ending {
 static OUTPUT: BackendLocal<RefCell<Output>> = BackendLocal::new(RefCell::new(Output {
     bytes: Vec::new(),
     valid_byte_count: 0,
+    unchecked_rows: Vec::new(),
     last_message_type: 0,
     is_in_prefix: false,
     summary: Summary { parse_count: 0, has_error: false },
@@ -65,6 +70,26 @@ pub fn mark_valid_output() {
 
 pub fn get_valid_byte_count() -> usize {
     OUTPUT.borrow().valid_byte_count
+}
+
+/// Keeps the next row in the buffer, where `discard_rows_after_check` can remove it. Returns false if the buffer is full.
+pub fn try_hold_row(check_count: u64) -> bool {
+    let output = &mut *OUTPUT.borrow_mut();
+    output.unchecked_rows.push((check_count, output.bytes.len()));
+    output.bytes.len() <= MAX_BUFFERED_BYTES
+}
+
+/// The inserts before the held rows must have been checked.
+pub fn release_rows() {
+    OUTPUT.borrow_mut().unchecked_rows.clear();
+}
+
+/// Removes the held rows that follow more than `check_count` checks. An error must end the statement.
+pub fn discard_rows_after_check(check_count: u64) {
+    let output = &mut *OUTPUT.borrow_mut();
+    if let Some((_, offset)) = output.unchecked_rows.drain(..).find(|&(count, _)| count > check_count) {
+        output.bytes.truncate(offset);
+    }
 }
 
 pub fn get_summary() -> Summary {
@@ -114,7 +139,7 @@ fn find_field(body: &[u8], field_type: u8) -> &[u8] {
 
 pub fn put_message(message_type: u8, body: &[u8]) {
     if message_type == ERROR_RESPONSE
-        && speculation::handle_error(find_field(body, b'C'), find_field(body, b'V') != b"ERROR")
+        && speculation::handle_error(find_field(body, b'C'), find_field(body, b'R'), find_field(body, b'V') != b"ERROR")
     {
         discard_unvalidated_output();
     }
@@ -129,12 +154,16 @@ pub fn put_message(message_type: u8, body: &[u8]) {
         }
         _ => {}
     }
+    if !matches!(message_type, DATA_ROW | COPY_DATA) {
+        output.unchecked_rows.clear();
+    }
     output.last_message_type = message_type;
     output.bytes.put_u8(message_type);
     output.bytes.put_u32((size_of::<u32>() + body.len()) as u32);
     output.bytes.put_slice(body);
     // PostgreSQL flushes after these messages.
     if output.bytes.len() > MAX_BUFFERED_BYTES
+        && output.unchecked_rows.is_empty()
         && !matches!(message_type, READY_FOR_QUERY | COPY_IN_RESPONSE | ERROR_RESPONSE)
     {
         drop(output);

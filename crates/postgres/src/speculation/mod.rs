@@ -11,6 +11,7 @@ mod sequences;
 mod side_effects;
 
 use std::cell::{Cell, RefCell};
+use std::ffi::{CStr, c_char};
 
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, CmdType, NodeTag};
@@ -28,6 +29,8 @@ use crate::{ddl, ffi, settings, snapshot, transaction};
 /// A statement that is expected to change more rows than this would exceed the reads that one validation carries.
 const MAX_CHANGED_ROWS: f64 = 16.0;
 const SERIALIZATION_FAILURE: &[u8] = b"40001";
+/// The C function that reports the errors of PL/pgSQL's RAISE.
+const RAISE_ROUTINE: &[u8] = b"exec_stmt_raise";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Mode {
@@ -179,17 +182,17 @@ pub fn try_validate() -> bool {
     is_valid
 }
 
-/// These errors end a wait or the session, and say nothing about the rows that were read.
-fn is_final_error(sqlstate: &[u8]) -> bool {
-    matches!(sqlstate, b"55P03" | [b'5', b'7' | b'8', ..])
+/// These errors end a wait or the session, and say nothing about the rows that were read, unless RAISE chose `sqlstate`.
+fn is_final_error(sqlstate: &[u8], routine: &[u8]) -> bool {
+    matches!(sqlstate, b"55P03" | [b'5', b'7' | b'8', ..]) && routine != RAISE_ROUTINE
 }
 
 /// Must run before an error is sent. Returns whether the output since `mark_valid_output` must be dropped.
-pub fn handle_error(sqlstate: &[u8], is_fatal: bool) -> bool {
+pub fn handle_error(sqlstate: &[u8], routine: &[u8], is_fatal: bool) -> bool {
     let mode = get_mode();
     let is_unvalidated = !matches!(mode, Mode::Direct | Mode::Repeatable(_));
     MODE.set(match mode {
-        _ if !is_unvalidated || is_fatal || is_final_error(sqlstate) => Mode::Direct,
+        _ if !is_unvalidated || is_fatal || is_final_error(sqlstate, routine) => Mode::Direct,
         Mode::Deferred { is_speculative: false } => Mode::Direct,
         // A conflict suggests a hot row, which a waiter that accepts no hand-over would stall for a whole commit.
         _ if sqlstate == SERIALIZATION_FAILURE => Mode::Discarded { next_attempt: Attempt::Locking },
@@ -222,9 +225,10 @@ pub fn abort_transaction() {
 /// Keeps an error that the client will not see out of the server's log.
 #[pg_guard]
 unsafe extern "C-unwind" fn filter_log_entry(entry: *mut pg_sys::ErrorData) {
+    let get_text = |text: *const c_char| if text.is_null() { &[][..] } else { CStr::from_ptr(text).to_bytes() };
     if (*entry).elevel == pg_sys::PGERROR as i32
         && matches!(get_mode(), Mode::Speculative | Mode::Discarded { .. })
-        && !is_final_error(std::ffi::CStr::from_ptr(pg_sys::unpack_sql_state((*entry).sqlerrcode)).to_bytes())
+        && !is_final_error(get_text(pg_sys::unpack_sql_state((*entry).sqlerrcode)), get_text((*entry).funcname))
     {
         (*entry).output_to_server = false;
     } else if let Some(hook) = NEXT_LOG_HOOK.get() {

@@ -16,7 +16,7 @@ use crate::handle::{self, Handle};
 use crate::local::BackendLocal;
 use crate::relation::{self, TableLayout};
 use crate::transaction::{self, StorageTransaction};
-use crate::{ddl, ffi, settings, snapshot};
+use crate::{ddl, ffi, settings, snapshot, speculation};
 
 /// The last version that a scan locked as it read it. The executor's own request for that lock comes next.
 static LOCKED_BY_SCAN: BackendLocal<Cell<Option<(u64, LockMode)>>> = BackendLocal::new(Cell::new(None));
@@ -46,7 +46,11 @@ unsafe fn request_lock(
         Err(error) => match error.kind {
             ErrorKind::KeyInTransition => None,
             ErrorKind::LockNotAvailable if policy == WaitPolicy::NoWait => None,
-            ErrorKind::LockNotAvailable => Report::new("55P03", "canceling statement due to lock timeout").raise(),
+            ErrorKind::LockNotAvailable => {
+                // An outdated read may have chosen the row.
+                speculation::validate();
+                Report::new("55P03", "canceling statement due to lock timeout").raise()
+            }
             _ => transaction::raise_storage_error(error),
         },
     }
@@ -197,12 +201,21 @@ unsafe fn lock_newest_version(
     }
 }
 
+/// Returns whether a version after `snapshot`, up to `newest`, was written under FOR UPDATE.
+unsafe fn has_exclusive_update(newest: &Handle, snapshot: pg_sys::Snapshot) -> bool {
+    let Origin::Committed(lsn) = newest.origin else { return false };
+    let snapshot_lsn = snapshot::resolve(snapshot).lsn;
+    transaction::with(|transaction| {
+        block_on(transaction.has_exclusive_update(newest.table, newest.key.clone(), snapshot_lsn, lsn))
+    })
+}
+
 #[pg_guard]
 #[allow(clippy::too_many_arguments)]
 pub unsafe extern "C-unwind" fn lock_row(
     table: Relation,
     identifier: pg_sys::ItemPointer,
-    _snapshot: pg_sys::Snapshot,
+    snapshot: pg_sys::Snapshot,
     slot: *mut pg_sys::TupleTableSlot,
     command: CommandId,
     mode: LockTupleMode::Type,
@@ -222,10 +235,11 @@ pub unsafe extern "C-unwind" fn lock_row(
     let previous_wait_count = get_wait_count();
     let mut outcome = if is_locked { Outcome::Current } else { lock(&row) };
     // An update that keeps the key columns does not conflict with FOR KEY SHARE, even in REPEATABLE READ, unless its
-    // transaction had locked the row FOR UPDATE, which this request then waited for.
+    // transaction had locked the row FOR UPDATE. Only such a transaction is waited for.
     if let (Outcome::Updated(newest), LockMode::KeyShare) = (&outcome, mode)
         && get_wait_count() == previous_wait_count
         && !ChangedColumns::compare(&row.row, &newest.row).contains_any(&layout.key_columns)
+        && !has_exclusive_update(newest, snapshot)
     {
         outcome = Outcome::Current;
     }
