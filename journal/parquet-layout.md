@@ -79,6 +79,10 @@ Folds write no copies, so their encoding is unchanged. Compaction decodes each f
 of column writers would save the decoding, but needs the page length before the width is known. Rewriting the 3 million orders took
 16.2 s, against 12.9 s for the old build's merge of them: single runs under different loads.
 
+CPU seconds for a bulk load of a million orders, alternating, at a load average near 150: the transcoder took 5.3, 4.6 and 6.2 before and
+6.6, 6.6 and 5.6 after, and the compactor 5.6, 5.4 and 4.6 before and 7.0, 7.1 and 5.8 after. So folds may have become slower: each chunk is
+now copied once more. The folding rate itself was not measured again.
+
 A look-up index with an entry for each page of each column would have about 240 KB for a million orders. With one entry for the pages of
 all value columns it has about a quarter of that (both computed).
 
