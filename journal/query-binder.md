@@ -30,8 +30,8 @@ scalar functions. Its analyzer and expression simplifier are off, and eight logi
 ## What the generator found
 
 In the binder and the functions: `char(n)::bytea` lost its padding; `to_char` took `IW` for `I` and `W`; `regexp_substr` returned a group;
-a float between 10^15 and 2^53 never finished formatting; a `USING` column was another grouping key than its source; `json #>` with
-duplicate keys, and a `RANGE` frame before an infinite date, differed and are now refused.
+a float between 10^15 and 2^53 never finished formatting; a `USING` column was another grouping key than its source;
+`WITH TIES` on a constant key took its ties from a subquery's order; `json #>` with duplicate keys, and a `RANGE` frame before an infinite date, differed and are now refused.
 
 In DataFusion 56, each avoided by the binder or the rule list:
 
@@ -45,6 +45,8 @@ In DataFusion 56, each avoided by the binder or the rule list:
 | The tasks of a failed attempt still hold their memory when the spilling attempt starts | Waiting for their reservations |
 | Grouping merges the floats -0 and 0, which a sort-merge join then does not match | The text of a float as the key of a subquery |
 | A test for existence visits every match: one generated `IN` ran for over 30 minutes | Grouping the subquery by its keys |
+| An outer sort-merge join with a filter breaks the order that it declares, which splits a window's partitions | A `CASE` around its columns |
+| Projection pushdown loses the partitioning of a sort-merge join on expressions, and the plan is rejected | The rule is off when spilling |
 | With one partition it plans hash joins although told not to, so the spilling attempt failed beside another statement | Always two |
 
 ## Blocking

@@ -129,6 +129,15 @@ def test_subquery_sees_the_sign_of_an_outer_zero(cluster: Cluster, join_method: 
         assert cursor.execute(sql).fetchall() == [(1,), (2,)]
 
 
+def test_window_above_a_filtered_outer_merge_join(cluster: Cluster) -> None:
+    sql = """SELECT DISTINCT a.key, count(*) OVER (PARTITION BY a.key ORDER BY b.key NULLS FIRST)
+             FROM (SELECT nullif(n % 7, 5) AS key, n FROM generate_series(1, 9000) AS n) AS a
+             LEFT JOIN (SELECT nullif(n % 5, 4) AS key FROM generate_series(1, 10) AS n) AS b
+             ON a.key = b.key AND n % 11 < 10 ORDER BY 1, 2"""
+    with cluster.connect_query_server(join_method="merge") as connection, connection.cursor() as cursor:
+        assert cursor.execute(sql).fetchall() == cluster.query(sql)
+
+
 def test_case_mapping_of_every_character(cluster: Cluster) -> None:
     sql = """SELECT code, lower(chr(code)), upper(chr(code)), initcap(chr(code)) FROM generate_series(1, 131071) AS code
              WHERE code NOT BETWEEN 55296 AND 57343 AND lower(chr(code)) <> upper(chr(code)) ORDER BY code"""

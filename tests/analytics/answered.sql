@@ -55,3 +55,4 @@ SELECT min(nullif(id, 1)) OVER (ORDER BY id) FROM shop ORDER BY 1 DESC NULLS LAS
 SELECT count(*) FROM fines AS a JOIN fines AS b ON a.amount IS NOT DISTINCT FROM b.amount WHERE a.shop = b.shop;
 SELECT a::text FROM (SELECT DISTINCT ON (1) coalesce(n, n) AS a, coalesce(1.25, 2.5) AS b FROM generate_series(5, 1, -2) AS n
 WHERE coalesce(n, 0) = n) AS numbers ORDER BY b, numbers.a;
+SELECT 0 FROM (SELECT * FROM shop ORDER BY id) AS ordered ORDER BY 1 FETCH FIRST 1 ROW WITH TIES;

@@ -7,8 +7,9 @@ use datafusion::error::Result;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SendableRecordBatchStream, SessionStateBuilder};
 use datafusion::logical_expr::utils::{split_binary_owned, split_conjunction};
-use datafusion::logical_expr::{BinaryExpr, Case, Expr, LogicalPlan, Operator, lit};
+use datafusion::logical_expr::{BinaryExpr, Case, Expr, LogicalPlan, Operator, Projection, lit};
 use datafusion::optimizer::*;
+use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::SessionConfig;
 
@@ -37,9 +38,19 @@ pub async fn start_plan(
     config.options_mut().execution.skip_physical_aggregate_schema_check = true;
     // No scan uses these filters.
     let config = config.set_bool("datafusion.optimizer.enable_dynamic_filter_pushdown", false);
-    let builder = SessionStateBuilder::new().with_config(config).with_runtime_env(environment);
+    let uses_merge_joins = !config.options().optimizer.prefer_hash_join;
+    // This rule can lose the partitioning of a sort-merge join whose keys are expressions.
+    let mut physical_rules = PhysicalOptimizer::new().rules;
+    physical_rules.retain(|rule| !(uses_merge_joins && rule.name() == "ProjectionPushdown"));
+    let builder = SessionStateBuilder::new()
+        .with_physical_optimizer_rules(physical_rules)
+        .with_config(config)
+        .with_runtime_env(environment);
     let state = builder.with_analyzer_rules(Vec::new()).with_optimizer_rules(list_rules()).build();
-    let plan = state.optimize(plan)?.transform_up(rewrite_conditions)?.data;
+    let mut plan = state.optimize(plan)?.transform_up(rewrite_conditions)?.data;
+    if uses_merge_joins {
+        plan = plan.transform_up(hide_join_order)?.data;
+    }
     let physical_plan = state.query_planner().create_physical_plan(&plan, &state).await?;
     execute_stream(add_guards(physical_plan)?, state.task_ctx())
 }
@@ -90,4 +101,19 @@ fn hide_equivalences(condition: &mut Expr) {
     if split_conjunction(condition).into_iter().any(is_equivalence) {
         *condition = std::mem::take(condition).is_true();
     }
+}
+
+/// A sort-merge join with a filter declares its output sorted by key, but may emit unmatched rows out of order.
+/// DataFusion infers no order through a CASE.
+fn hide_join_order(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    if !matches!(&plan, LogicalPlan::Join(join) if join.filter.is_some() && !join.on.is_empty()) {
+        return Ok(Transformed::no(plan));
+    }
+    let copy_column = |column: datafusion::common::Column| {
+        let value = Expr::Column(column.clone());
+        let branch = (value.clone().is_not_null().into(), value.into());
+        Expr::Case(Case::new(None, vec![branch], None)).alias_qualified(column.relation, column.name)
+    };
+    let expressions = plan.schema().columns().into_iter().map(copy_column).collect();
+    Ok(Transformed::yes(LogicalPlan::Projection(Projection::try_new(expressions, plan.into())?)))
 }

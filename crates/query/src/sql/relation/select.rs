@@ -202,7 +202,7 @@ impl Binder<'_> {
         let keys = outputs.order_by.iter().map(|(value, clause)| self.build_sort_expression(value, clause));
         let mut ordering = keys.collect::<Result<Vec<_>>>()?;
         ordering.retain(|key| key.expr.any_column_refs());
-        if ordering.is_empty() {
+        if outputs.order_by.is_empty() {
             ordering = self.get_scope().ordering.clone();
         }
         if !outputs.distinct_on.is_empty() {
