@@ -147,6 +147,7 @@ SEEDING_STATEMENTS = [
 FOLDED_SETTINGS = [
     "bytea_output = escape",
     "extra_float_digits = 0",
+    "standard_conforming_strings = off",
     "transform_null_equals = on",
     "timezone = 'Asia/Tokyo'",
     "datestyle = dmy",
@@ -182,6 +183,7 @@ SCRIPTS = {
     "immutable function that reads the role": [0, "SET ROLE reader", 0, "SELECT fold_user()", 1, "SELECT fold_user()"],
     "compiler option": [
         0, "SET plpgsql.variable_conflict = use_column", 0, "SELECT read_ambiguous(7)", 1, "SELECT read_ambiguous(7)",
+        2, "SET plpgsql.variable_conflict = use_variable", 2, "SELECT read_ambiguous(7)",
     ],
     "string syntax": [
         0, "BEGIN; SET LOCAL standard_conforming_strings = off; SELECT fold_constants(); COMMIT",
@@ -244,7 +246,8 @@ SCRIPTS = {
         0, "CREATE FUNCTION convert() RETURNS text LANGUAGE plpgsql AS 'DECLARE a amount = 1.25; BEGIN RETURN a; END'",
         1, "SET search_path = other, public", 1, run_prepared("s", "SELECT convert() AS own"), 0, "SELECT convert()",
         1, run_prepared("s"), 0, "SELECT convert()", 2, "SET LOCAL search_path = other, public; SELECT convert()",
-        0, "SELECT convert()",
+        0, "CREATE SCHEMA AUTHORIZATION reader; CREATE DOMAIN reader.amount AS numeric(9, 1)", 3, "SET ROLE reader",
+        0, "SELECT convert()", 3, "SELECT convert()", 0, "SELECT convert()",
     ],
     "EXECUTE of a statement from another backend": [0, run_prepared("s", "SELECT 1::int2, 2.5::float8, 'a'"), 1, HOLD,
         0, "EXECUTE s"],

@@ -163,8 +163,7 @@ pub struct Timeouts {
     pub idle_session_ms: u32,
     pub statement_ms: u32,
     pub lock_ms: u32,
-    /// `client_connection_check_interval` is set.
-    pub checks_connection: bool,
+    pub connection_check_ms: u32,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

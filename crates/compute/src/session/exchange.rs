@@ -1,7 +1,7 @@
 //! Dispatches a batch to the session's backend, and serves that backend until it completes the batch.
 
 use bytes::BytesMut;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use waterline_client::gateway::BackendMessage;
 use waterline_client::gateway::dispatch::{BackendEvent, Completion, Dispatch, Instruction, Outcome, SessionState};
 use waterline_client::request::{Reply, Request};
@@ -111,18 +111,10 @@ impl Exchange<'_> {
                 _ = relay.forward_input(self.client, self.input, socket, &mut self.execution.batch) => {}
                 message = link.read_message() => return message,
             }
-        } else if self.state.timeouts.checks_connection {
-            tokio::select! {
-                biased;
-                message = link.read_message() => return message,
-                Ok(0) | Err(_) = self.client.read_buf(self.input), if self.input.is_empty() => {}
-            }
-        } else {
-            return link.read_message().await;
+            // The client has ended its input.
+            *was_signaled = true;
+            let _ = socket.shutdown().await;
         }
-        // The client has ended its input.
-        *was_signaled = true;
-        let _ = socket.shutdown().await;
         link.read_message().await
     }
 

@@ -1,10 +1,12 @@
 //! Acts on cancel requests, termination and timeouts while a session's batch is in progress.
 
+use std::os::fd::{AsFd, AsRawFd};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::process;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::End;
 use crate::frontend::wire::ErrorResponse;
@@ -51,6 +53,27 @@ fn build_termination() -> End {
 impl Signals {
     pub fn new(session: Arc<Session>) -> Self {
         Self { session, is_draining: false, is_terminating: false, has_signaled_backend: false }
+    }
+
+    /// Implements `client_connection_check_interval`: terminates the session once its client has closed `socket`.
+    #[allow(unsafe_code)]
+    pub fn spawn_connection_check(
+        &self,
+        socket: &impl AsFd,
+        interval_ms: u32,
+    ) -> std::io::Result<AbortOnDropHandle<()>> {
+        let socket = socket.as_fd().try_clone_to_owned()?;
+        let session = self.session.clone();
+        Ok(AbortOnDropHandle::new(tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(Duration::from_millis(interval_ms.into())).await;
+                let mut request = libc::pollfd { fd: socket.as_raw_fd(), events: libc::POLLRDHUP, revents: 0 };
+                // SAFETY: `request` is one valid `pollfd`.
+                if unsafe { libc::poll(&mut request, 1, 0) } == 1 {
+                    return session.send_signal(Signal::Terminate);
+                }
+            }
+        })))
     }
 
     /// Must run between batches.

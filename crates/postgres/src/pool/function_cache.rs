@@ -12,15 +12,23 @@ use super::settings::{find_parameter, show_value};
 use crate::ffi::{self, call_guarded};
 use crate::local::BackendLocal;
 
-const PARAMETER_NAMES: [&CStr; 4] =
-    [c"search_path", c"standard_conforming_strings", c"plpgsql.variable_conflict", c"plpgsql.print_strict_params"];
+const PARAMETER_NAMES: [&CStr; 3] =
+    [c"standard_conforming_strings", c"plpgsql.variable_conflict", c"plpgsql.print_strict_params"];
 
 unsafe extern "C-unwind" {
     fn waterline_invalidate_compiled_functions();
 }
 
-/// The values of the parameters under which the functions were compiled.
-static VALUES: BackendLocal<RefCell<Option<[Option<Bytes>; 4]>>> = BackendLocal::new(RefCell::new(None));
+#[derive(Clone, PartialEq, Eq)]
+struct CompilerSettings {
+    /// Through `$user`, they also depend on the role.
+    search_schemas: Vec<pg_sys::Oid>,
+    /// For each of `PARAMETER_NAMES`, its value unless that is the built-in one.
+    parameter_values: [Option<Bytes>; 3],
+}
+
+/// What the functions were compiled under.
+static VALUES: BackendLocal<RefCell<Option<CompilerSettings>>> = BackendLocal::new(RefCell::new(None));
 static NEEDS_CHECK: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 /// A compiled function may be another session's.
 static HAS_FOREIGN_FUNCTIONS: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
@@ -47,10 +55,11 @@ unsafe fn compare_settings() {
         return;
     }
     NEEDS_CHECK.set(false);
-    let values = ffi::with_temporary_context(|| {
-        parameters.map(|parameter| {
+    let values = ffi::with_temporary_context(|| CompilerSettings {
+        search_schemas: ffi::iter_oids((*pg_sys::GetSearchPathMatcher(pg_sys::CurrentMemoryContext)).schemas).collect(),
+        parameter_values: parameters.map(|parameter| {
             parameter.filter(|found| found.source != pg_sys::GucSource::PGC_S_DEFAULT).map(|found| show_value(found))
-        })
+        }),
     });
     if VALUES.replace(Some(values.clone())).is_some_and(|old_values| old_values != values) {
         match HAS_FOREIGN_FUNCTIONS.take() {

@@ -192,7 +192,7 @@ unsafe fn get_timeouts() -> Timeouts {
         idle_session_ms: pg_sys::IdleSessionTimeout as u32,
         statement_ms: pg_sys::StatementTimeout as u32,
         lock_ms: pg_sys::LockTimeout as u32,
-        checks_connection: pg_sys::client_connection_check_interval > 0,
+        connection_check_ms: pg_sys::client_connection_check_interval as u32,
     }
 }
 
