@@ -67,6 +67,7 @@ def run_rust_client(arguments: argparse.Namespace, cluster: Cluster) -> str:
             *(f"--config={cluster.config_path}", f"--orders={arguments.orders}", f"--mix={arguments.mix}"),
             *(f"--threads={thread_count}", f"--concurrency={arguments.clients // thread_count}"),
             *(f"--seconds={arguments.duration}", f"--warmup-seconds={arguments.warmup}"),
+            *(["--no-increments"] if arguments.overload else []),
             *([f"--rate={arguments.rate}"] if arguments.rate else []),
         ).splitlines()
     acknowledged_counts = {name: int(count) for name, count in parse_fields(acknowledged_line).items()}
