@@ -53,7 +53,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--peer", action="store_true", help="alternate with runs on workload/postgres-cdc.sh's servers")
     parser.add_argument("--peer-clients", type=int, default=512, help="the most connections to the peer")
     parser.add_argument("--plot", type=Path, metavar="FILE", help="write a PNG or SVG of rate, latency and lag")
-    parser.add_argument("--overload", action="store_true", help=f"queue on exclusive locks, by default with {OVERLOAD_DEFAULTS}")
+    parser.add_argument(
+        "--overload", action="store_true", help=f"queue on exclusive locks, by default with {OVERLOAD_DEFAULTS}"
+    )
     if parser.parse_args().overload:
         parser.set_defaults(**OVERLOAD_DEFAULTS)
     arguments = parser.parse_args()

@@ -78,3 +78,37 @@ tables and the manifest), which is the design that `page-server-store.md` reject
 Between machines a killed leader cost 1.2 s, which is the timeout for a silent one, against 0.2 s on one machine. Our guess,
 not confirmed there, is that the tunnel accepted the probe's connection on behalf of the dead process. A probe now also
 counts a connection that is closed without a byte.
+
+## Under a second for an unresponsive node
+
+The long timeouts above paused commits for 1.3 to 2.2 s. They are now 0.6 s for a page server and for a session that blocks a row, and
+0.5 to 0.7 s for the leader. [The lock convoy](lock-convoy.md) has the rules that replaced those for replay lag. Two things keep
+the short timeouts from firing falsely:
+
+- A separate thread repeats a busy process's heartbeat for up to 1.5 s, on its own connection.
+- Locks move only to a server whose own heartbeats kept arriving, so a fault at the leader moves nothing.
+
+| What went wrong | Fix |
+|---|---|
+| A paused follower stopped its page servers' replay for 1 s (by reading). | An idle fetch ends after 100 ms, and the reader gives up after 300. |
+| With a paused leader the election took 0.6 s, but the slowest transaction 1.56 s. Readers that the leaderless followers refused waited on the paused node. | They skip a node with an overdue status request: 0.63 and 0.67 s. |
+| A server that had just timed out was still the preferred successor, so its shards began to drain back. | A successor must be responsive. |
+| Two set-ups of the partition tests lost their locks on a heavily loaded machine. 27 repetitions did not. | Both suspects were changed: a repeated heartbeat from a server's start could overtake a newer one, and the tests' proxies stalled, for 0.32 s in the repetitions. |
+
+One run each, development build, at a load average of 115 to 150, with exactly the acknowledged rows afterwards:
+
+| Conditions | Slowest `place_order`, s |
+|---|---|
+| Closed loop, about 16,000 a second; a 10 s pause of the leader, a follower, a page server, the transcoder, the metadata service | 0.74, 0.32, 0.57, 0.11, 0.15 |
+| 12,000 a second on a warm history; a 60 s pause of the object store | 0.83, at an unchanged rate |
+| 3,000 a second through proxies that delay each chunk by 1 ms, 1% of them by 5 ms and 0.1% by 100 ms; three times 20 s | 0.29, 0.56, 0.39, with no failover |
+| The same, with a 3 s partition of the leader, a follower, a page server | 0.83, 0.28, 0.96 |
+
+A returning follower now has 4 appends in flight instead of 64. The guess is that 64 MiB on the leader's link caused the pause
+of 0.9 s between machines. One machine cannot show that.
+
+## A failed sync
+
+Recovery read the last segment and synced it. After a failed write-back Linux keeps the pages as clean, so both succeeded and the node
+acknowledged an entry that no disk held. A test with an ext4 image on a full tmpfs lost that entry. Dropping the cache is only advisory,
+so recovery writes the last segment and the state files again before it reads them.

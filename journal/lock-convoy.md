@@ -1,0 +1,43 @@
+# The lock convoy
+
+**Problem.** With far more clients than rows, the rate fell to a tenth within a minute. Listing wait edges cost waiters x chain²,
+every compute node asked for them each 100 ms, and each release scanned the row's whole queue. All of it ran under the mutex that
+replay needs. The log then delayed the commits that would have released locks, and moved the queue to the next server.
+
+## Changes
+
+They were not timed one by one.
+
+| Change | Why this form |
+|---|---|
+| Waiters are queued by class, and a release examines each class's head | Waiters of one class have the same blockers, except the requests of the head's blocker, which are looked up directly. An early exit from one scan fails as soon as a shared waiter exists. |
+| Holders are indexed by state and mode | A hot parent row has thousands of foreign-key or increment holders. |
+| Edges pass through a vertex for the row | Their number is waiters plus holders. A holder that upgrades would reach itself through it, so such holders are linked in a star. |
+| Edges are collected 128 waiters at a time, on a background thread | The detector already needs an edge in two collections, so no collection has to be atomic. |
+| A lagging owner defers lock requests | Commits release locks and must pass. Deferring only first requests would need the client to say that it holds nothing elsewhere. |
+| Locks move after 2 s without progress, or at a lag of 30 s | Lag from load follows the locks. The second rule is for a server that crawls. |
+| Replay has its own thread and connection | No load of requests can starve it. A release that ends a wait costs one more wake-up. |
+
+A test counts the holders and waiters that nine operations examine. The counts are equal for 20 and 1,500 waiters, and at most 32.
+Three rare operations still scan all locks: a table lock's first poll, a change of epochs, and the search for idle shards in a planned move.
+
+## Measurements
+
+`cargo xtask bench --overload --duration 30 --warmup 1 --computes 1`, development build, on 8 cores of a shared 32-core machine.
+No run moved a shard, and the first three, whose failures were recorded, failed no transaction.
+
+| Load average | Thousands a second, for each sixth of the run |
+|---|---|
+| about 135 | 15, 20, 20, 19, 18, 19 |
+| about 135 | 19, 24, 22, 18, 26, 20 |
+| about 135 | 18, 19, 17, 18, 10, 12 |
+| about 45; 36 s | 69, 78, 67, 79, 67, 69 |
+
+We attribute the third run's drop to other work on its cores, but did not confirm that. With increments instead of exclusive locks,
+two runs at the higher load held 41,000 to 59,000, since nobody queues.
+
+## False deadlocks
+
+A deposed owner keeps its queues until it replays the change, and its edges could close a cycle with the new owner's. An epoch on
+each edge does not fit a table lock, which spans shards. Each server's graph names all its epochs instead, and the detector fetches the
+layout only when it has a cycle to confirm.
