@@ -1,7 +1,6 @@
 """After a transaction has waited for another or conflicted with it, its later snapshots include that commit."""
 
 from collections.abc import Callable, Iterator
-from concurrent.futures import wait
 
 import pytest
 
@@ -26,7 +25,7 @@ REFUND_FUNCTION = """
 SETTLEMENT_FUNCTION = """
     CREATE TABLE payments (id int PRIMARY KEY, amount int);
     CREATE TABLE outcomes (id int PRIMARY KEY);
-    INSERT INTO payments SELECT generate_series(1, 100), 100;
+    INSERT INTO payments SELECT generate_series(1, 300), 100;
     CREATE FUNCTION settle_payment(outcome int) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
         {};
         PERFORM FROM outcomes WHERE id = -outcome FOR UPDATE;
@@ -181,23 +180,16 @@ def test_increment_orders_reads_of_absent_rows(sessions: list[Session]) -> None:
         assert set(map(get_summary, calls)) == {"t", "f"}
 
 
-def test_absent_row_is_read_after_a_deferred_lock(cluster: Cluster) -> None:
-    with open_sessions(cluster, 0, 1) as (holder, waiter):
+def test_absent_row_is_read_after_a_deferred_lock(start_cluster: Callable[..., Cluster]) -> None:
+    # The holder's insert and commit must fit in the delay of one lock request.
+    cluster = start_cluster({"settings.injected_delay_ms": 80})
+    with open_sessions(cluster, 0, *[1] * 30) as (holder, *waiters):
         holder.run_checked(SETTLEMENT_FUNCTION.format("PERFORM FROM payments WHERE id = abs(outcome) FOR UPDATE"))
-        holder.run_checked("CREATE TABLE events (id int)")
-        for key in range(1, 16):
-            waiter.run_checked(f"SELECT * FROM payments WHERE id = {key}")
-            holder.run(f"BEGIN; SELECT FROM payments WHERE id = {key} FOR UPDATE")
-            # For some keys this delays the lock of the payment, and not that of its outcome.
-            cluster.pause_node("pageserver-0")
-            # The replay connection becomes readable before the lock request arrives.
-            waiter.start("INSERT INTO events VALUES (1)")
-            calls = [
-                waiter.start(f"SELECT settle_payment({key})"),
-                holder.start(f"SELECT pg_sleep(0.03); INSERT INTO outcomes VALUES ({-key}); COMMIT"),
-            ]
-            wait(calls[1:], timeout=0.15)
-            cluster.resume_node("pageserver-0")
-            assert get_summary(calls[0]) in ("t", "f", "40001")
-            holder.run_checked("ROLLBACK")
-        assert holder.run("SELECT DISTINCT count(*) FROM outcomes GROUP BY abs(id)") == "1"
+        for first_key in range(1, 300, len(waiters)):
+            keys = tuple(range(first_key, first_key + len(waiters)))
+            waiters[0].run_checked(f"SET enable_seqscan = off; SELECT * FROM payments WHERE id IN {keys}")
+            holder.run_checked(f"BEGIN; SELECT FROM payments WHERE id IN {keys} FOR UPDATE")
+            calls = [waiter.start(f"SELECT settle_payment({key})") for key, waiter in enumerate(waiters, first_key)]
+            insert = f"INSERT INTO outcomes SELECT -generate_series({first_key}, {keys[-1]})"
+            holder.run_checked(f"SELECT pg_sleep(0.01); {insert}; COMMIT")
+            assert set(map(get_summary, calls)) == {"f"}

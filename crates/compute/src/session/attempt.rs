@@ -114,6 +114,7 @@ impl PooledSession {
             Outcome::Final => None,
             Outcome::Discarded { next_attempt } => Some(next_attempt),
             Outcome::Deferred { request, valid_output_bytes, is_speculative } => {
+                assert!(!completion.is_in_transaction, "a deferred commit must be the last action of its batch");
                 let error = match self.run_deferred_commit(request).await {
                     Ok(()) => None,
                     Err(CommitFailure::Storage(error)) if is_speculative && error.kind.get_sqlstate() == "40001" => {
