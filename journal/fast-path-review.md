@@ -7,7 +7,7 @@ of each which interleaving tells it from stock PostgreSQL. Each fault below was 
 |---|---|---|
 | After a failed COMMIT AND CHAIN, autocommit writes were acknowledged and not committed | The backend began the next transaction before the gateway knew the outcome, and the gateway reported an idle session | Such a commit is not deferred |
 | Two transactions that first updated one row both saw that the other's row was absent | Increment locks are shared, and an absent row is neither locked nor a validated read | An absent row converts the increments |
-| The same under FOR UPDATE | The absent key was released before a deferred lock, requested in parallel, was granted | The key is requested again. One run in two found it with delays of 80 ms; delays of 8 ms and a paused page server did not |
+| The same under FOR UPDATE | The absent key was released before a deferred lock, requested in parallel, was granted | The key is requested again. Its test holds one link. Random delays of 80 ms found it in one run of five; those of 8 ms and a paused page server never did |
 | RAISE with 55P03, 57014 or 58030, or a `lock_timeout` under 100 ms, showed an outdated read | The SQLSTATE alone made an error final | RAISE is never final, and a lock timeout validates |
 | An update left a stale entry in a function index of format 1 | A missing entry looked like a row that a partial index omits | Builds write a marker; without it the statement fails with 55000 |
 

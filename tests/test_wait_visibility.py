@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 import pytest
 
 from harness.cluster import Cluster
+from harness.network import create_network
 from harness.sessions import Session, get_summary, open_sessions
 
 RACE_COUNT = 60
@@ -25,7 +26,7 @@ REFUND_FUNCTION = """
 SETTLEMENT_FUNCTION = """
     CREATE TABLE payments (id int PRIMARY KEY, amount int);
     CREATE TABLE outcomes (id int PRIMARY KEY);
-    INSERT INTO payments SELECT generate_series(1, 300), 100;
+    INSERT INTO payments SELECT generate_series(1, 100), 100;
     CREATE FUNCTION settle_payment(outcome int) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
         {};
         PERFORM FROM outcomes WHERE id = -outcome FOR UPDATE;
@@ -180,16 +181,17 @@ def test_increment_orders_reads_of_absent_rows(sessions: list[Session]) -> None:
         assert set(map(get_summary, calls)) == {"t", "f"}
 
 
-def test_absent_row_is_read_after_a_deferred_lock(start_cluster: Callable[..., Cluster]) -> None:
-    # The holder's insert and commit must fit in the delay of one lock request.
-    cluster = start_cluster({"settings.injected_delay_ms": 80})
-    with open_sessions(cluster, 0, *[1] * 30) as (holder, *waiters):
+def test_absent_row_is_read_after_a_deferred_lock(cluster: Cluster) -> None:
+    with create_network(cluster) as network, open_sessions(cluster, 0, *[1] * 8) as (holder, *waiters):
         holder.run_checked(SETTLEMENT_FUNCTION.format("PERFORM FROM payments WHERE id = abs(outcome) FOR UPDATE"))
-        for first_key in range(1, 300, len(waiters)):
+        for first_key in range(1, 32, len(waiters)):
             keys = tuple(range(first_key, first_key + len(waiters)))
             waiters[0].run_checked(f"SET enable_seqscan = off; SELECT * FROM payments WHERE id IN {keys}")
             holder.run_checked(f"BEGIN; SELECT FROM payments WHERE id IN {keys} FOR UPDATE")
+            # For some keys this delays the lock of the payment, and not that of its outcome.
+            network.set_blocked_links([("compute-1", "pageserver-0")])
             calls = [waiter.start(f"SELECT settle_payment({key})") for key, waiter in enumerate(waiters, first_key)]
             insert = f"INSERT INTO outcomes SELECT -generate_series({first_key}, {keys[-1]})"
-            holder.run_checked(f"SELECT pg_sleep(0.01); {insert}; COMMIT")
+            holder.run_checked(f"SELECT pg_sleep(0.03); {insert}; COMMIT; SELECT count(*) FROM outcomes")
+            network.heal()
             assert set(map(get_summary, calls)) == {"f"}
