@@ -1,7 +1,7 @@
 //! One pooled PostgreSQL process.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use tokio::io::AsyncWriteExt;
@@ -34,32 +34,16 @@ pub struct Backend {
 }
 
 /// Tells the pool's manager whether a backend is likely to be using a core.
+#[derive(Default)]
 pub struct Activity {
     /// Odd while the backend executes. It does not while it waits for the gateway.
     step_count: AtomicU64,
-    /// How many backends of the node execute.
-    executing_count: Arc<AtomicUsize>,
-}
-
-impl Drop for Activity {
-    fn drop(&mut self) {
-        self.set_executing(false);
-    }
 }
 
 impl Activity {
-    pub(super) fn new(executing_count: Arc<AtomicUsize>) -> Self {
-        Self { step_count: AtomicU64::new(0), executing_count }
-    }
-
     pub fn set_executing(&self, is_executing: bool) {
         let count = self.step_count.load(Ordering::Relaxed);
         self.step_count.store((count | 1) + 1 + u64::from(is_executing), Ordering::Relaxed);
-        match (count % 2 == 1, is_executing) {
-            (false, true) => _ = self.executing_count.fetch_add(1, Ordering::Relaxed),
-            (true, false) => _ = self.executing_count.fetch_sub(1, Ordering::Relaxed),
-            _ => {}
-        }
     }
 
     /// Returns a number that identifies the step that the backend is executing, if any.

@@ -4,7 +4,6 @@
 //! lock or its client does not count, so such waits cannot exhaust a pool.
 
 use std::collections::HashMap;
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -16,7 +15,7 @@ use waterline_client::gateway::dispatch::{BackendProfile, Settings};
 use waterline_types::Lsn;
 
 use super::backend::Activity;
-use super::{Backend, ExecutionLimit, Pool};
+use super::{Backend, Pool};
 use crate::frontend::wire::{ErrorResponse, HEADER_BYTES, get_error_field};
 use crate::frontend::{Frontend, Startup};
 
@@ -33,7 +32,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct PoolManager {
     frontend: Arc<Frontend>,
     gateway: Arc<Gateway>,
-    limit: Arc<ExecutionLimit>,
+    max_executing_count: usize,
     pub default_settings: Arc<Settings>,
     logins: Mutex<HashMap<Arc<Startup>, Arc<tokio::sync::Mutex<CheckedLogin>>>>,
     pools: Mutex<Vec<ManagedPool>>,
@@ -63,20 +62,19 @@ impl ManagedPool {
         self.backends.iter().filter(|backend| backend.activity.strong_count() > 0).count()
     }
 
-    /// Returns how many are in a short step, and how many in a long one.
-    fn count_executing_backends(&mut self, now: Instant) -> [usize; 2] {
-        let mut counts = [0; 2];
+    fn count_executing_backends(&mut self, now: Instant) -> usize {
+        let mut executing_count = 0;
         self.backends.retain_mut(|backend| {
             let Some(activity) = backend.activity.upgrade() else { return false };
             if let Some(step) = activity.get_executing_step() {
                 if step != backend.step.0 {
                     backend.step = (step, now);
                 }
-                counts[usize::from(now - backend.step.1 >= MAX_SHORT_STEP_TIME)] += 1;
+                executing_count += usize::from(now - backend.step.1 < MAX_SHORT_STEP_TIME);
             }
             true
         });
-        counts
+        executing_count
     }
 }
 
@@ -85,11 +83,7 @@ impl PoolManager {
         Self {
             frontend,
             gateway,
-            limit: Arc::new(ExecutionLimit {
-                max_count: max_executing_count,
-                executing_count: Arc::default(),
-                exempt_count: 0.into(),
-            }),
+            max_executing_count,
             default_settings: Arc::default(),
             logins: Mutex::default(),
             pools: Mutex::default(),
@@ -115,15 +109,8 @@ impl PoolManager {
         let pool = login.pool.upgrade().filter(|pool| pool.profile == profile && pool.greeting == greeting);
         let pool = pool.unwrap_or_else(|| {
             let (startup, has_waiters) = (startup.clone(), self.has_waiters.clone());
-            let pool = Arc::new(Pool {
-                id: rand::random(),
-                startup,
-                profile,
-                greeting,
-                state: Mutex::default(),
-                has_waiters,
-                limit: self.limit.clone(),
-            });
+            let pool =
+                Arc::new(Pool { id: rand::random(), startup, profile, greeting, state: Mutex::default(), has_waiters });
             self.pools.lock().push(ManagedPool { pool: pool.clone(), backends: Vec::new() });
             pool
         });
@@ -152,7 +139,7 @@ impl PoolManager {
             socket: started.socket,
             link,
             key: started.key,
-            activity: Arc::new(Activity::new(self.limit.executing_count.clone())),
+            activity: Arc::default(),
             settings: self.default_settings.clone(),
             pending_login_state: None,
             session_number: 0,
@@ -221,23 +208,17 @@ impl PoolManager {
     /// Returns whether any pool has waiters.
     fn grow_pools(self: &Arc<Self>) -> bool {
         let (mut pools, now) = (self.pools.lock(), Instant::now());
-        let executing_counts: Vec<_> = pools.iter_mut().map(|pool| pool.count_executing_backends(now)).collect();
+        let executing_counts: Vec<usize> = pools.iter_mut().map(|pool| pool.count_executing_backends(now)).collect();
         let mut starting_count: usize = pools.iter().map(|managed| managed.pool.state.lock().starting_count).sum();
-        let [executing_count, exempt_count] =
-            [0, 1].map(|index| executing_counts.iter().map(|counts| counts[index]).sum::<usize>());
-        self.limit.exempt_count.store(exempt_count, Ordering::Relaxed);
+        let executing_count: usize = executing_counts.iter().sum();
         let mut has_waiters = false;
-        for (ManagedPool { pool, .. }, [own_executing_count, _]) in pools.iter().zip(executing_counts) {
+        for (ManagedPool { pool, .. }, own_executing_count) in pools.iter().zip(executing_counts) {
             let mut state = pool.state.lock();
             while state.waiters.pop_front_if(|waiter| waiter.sender.is_closed()).is_some() {}
-            let has_served = own_executing_count == 0 && Pool::serve_first_waiter(&mut state);
-            pool.serve_waiters(&mut state);
             has_waiters |= !state.waiters.is_empty();
-            let is_starved =
-                state.starting_count == 0 && (own_executing_count == 0 && !has_served || state.needs_new_backend);
-            let has_free_core = starting_count < MAX_STARTING_COUNT
-                && executing_count + starting_count < self.limit.max_count
-                && !self.limit.is_reached();
+            let is_starved = state.starting_count == 0 && (own_executing_count == 0 || state.needs_new_backend);
+            let has_free_core =
+                starting_count < MAX_STARTING_COUNT && executing_count + starting_count < self.max_executing_count;
             if state.waiters.len() > state.starting_count
                 && (is_starved || has_free_core)
                 && state.start_failure_time.is_none_or(|time| time.elapsed() > START_RETRY_INTERVAL)
@@ -259,8 +240,6 @@ impl PoolManager {
             managed.backends.retain(|backend| backend.activity.strong_count() > 0);
             Arc::strong_count(&managed.pool) > 1 || !managed.backends.is_empty()
         });
-        let exempt_count = pools.iter_mut().map(|managed| managed.count_executing_backends(now)[1]).sum();
-        self.limit.exempt_count.store(exempt_count, Ordering::Relaxed);
         let backend_count: usize = pools.iter().map(|managed| managed.backends.len()).sum();
         metrics::gauge!("waterline_compute_pooled_backends").set(backend_count as f64);
         drop(pools);

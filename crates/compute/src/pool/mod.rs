@@ -7,7 +7,6 @@ mod manager;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -33,7 +32,6 @@ pub struct Pool {
     pub greeting: Bytes,
     state: Mutex<PoolState>,
     has_waiters: Arc<Notify>,
-    limit: Arc<ExecutionLimit>,
 }
 
 #[derive(Default)]
@@ -52,50 +50,20 @@ struct Waiter {
     sender: oneshot::Sender<BackendResult>,
 }
 
-/// Bounds the backends of all pools that execute at once.
-struct ExecutionLimit {
-    max_count: usize,
-    executing_count: Arc<AtomicUsize>,
-    /// The executing backends that do not count, because the manager has seen them in one step for long.
-    exempt_count: AtomicUsize,
-}
-
-impl ExecutionLimit {
-    fn is_reached(&self) -> bool {
-        self.executing_count.load(Ordering::Relaxed) >= self.max_count + self.exempt_count.load(Ordering::Relaxed)
-    }
-}
-
-impl PoolState {
-    /// The backend counts as executing from here on, because its session is about to use it.
-    fn take_idle_backend(&mut self, settings: &Arc<Settings>) -> Option<Box<Backend>> {
-        loop {
-            let backends = || self.idle_backends.iter().map(|(backend, _)| backend).enumerate().rev();
-            let found = backends().take(AFFINITY_SEARCH_COUNT).find(|(_, backend)| backend.settings == *settings);
-            let (index, _) = found.or_else(|| backends().find(|(_, backend)| backend.can_adopt(settings)))?;
-            let (backend, _) = self.idle_backends.remove(index);
-            if !backend.link.is_closed() {
-                backend.activity.set_executing(true);
-                return Some(backend);
-            }
-        }
-    }
-
-    fn add_idle_backend(&mut self, backend: Box<Backend>) {
-        backend.activity.set_executing(false);
-        self.idle_backends.push((backend, None));
-    }
-}
-
 impl Pool {
     /// Returns an idle backend, or else joins the queue. A backend that arrives as the receiver is dropped ends.
     pub fn acquire_backend(&self, settings: &Arc<Settings>) -> Result<Box<Backend>, oneshot::Receiver<BackendResult>> {
         let mut state = self.state.lock();
-        self.serve_waiters(&mut state);
-        if !self.limit.is_reached()
-            && let Some(backend) = state.take_idle_backend(settings)
-        {
-            return Ok(backend);
+        loop {
+            let backends = || state.idle_backends.iter().map(|(backend, _)| backend).enumerate().rev();
+            let found = backends().take(AFFINITY_SEARCH_COUNT).find(|(_, backend)| backend.settings == *settings);
+            let Some((index, _)) = found.or_else(|| backends().find(|(_, backend)| backend.can_adopt(settings))) else {
+                break;
+            };
+            let (backend, _) = state.idle_backends.remove(index);
+            if !backend.link.is_closed() {
+                return Ok(backend);
+            }
         }
         let (sender, receiver) = oneshot::channel();
         state.waiters.push_back(Waiter { settings: settings.clone(), sender });
@@ -105,39 +73,21 @@ impl Pool {
         Err(receiver)
     }
 
-    pub fn release_backend(&self, backend: Box<Backend>) {
-        if !backend.was_signaled {
-            let mut state = self.state.lock();
-            state.add_idle_backend(backend);
-            self.serve_waiters(&mut state);
+    pub fn release_backend(&self, mut backend: Box<Backend>) {
+        if backend.was_signaled {
+            return;
         }
-    }
-
-    /// Lets a waiter use the core of a backend that has stopped executing and stays with its session.
-    pub fn release_core(&self) {
-        self.serve_waiters(&mut self.state.lock());
-    }
-
-    fn serve_waiters(&self, state: &mut PoolState) {
-        while !self.limit.is_reached() && Self::serve_first_waiter(state) {}
-    }
-
-    /// Returns false if no idle backend can serve any waiter.
-    fn serve_first_waiter(state: &mut PoolState) -> bool {
-        let mut index = 0;
-        while !state.idle_backends.is_empty()
-            && let Some(settings) = state.waiters.get(index).map(|waiter| waiter.settings.clone())
-        {
-            let Some(backend) = state.take_idle_backend(&settings) else {
-                index += 1;
-                continue;
-            };
+        let mut state = self.state.lock();
+        while let Some(index) = state.waiters.iter().position(|waiter| backend.can_adopt(&waiter.settings)) {
             state.needs_new_backend = index > 0;
-            match state.waiters.remove(index).expect("the index was just used").sender.send(Ok(backend)) {
-                Ok(()) => return true,
-                Err(unsent) => state.add_idle_backend(unsent.expect("a backend was sent")),
+            // The waiter is about to use it, and the manager must not count it as blocked meanwhile.
+            backend.activity.set_executing(true);
+            match state.waiters.remove(index).expect("the index was just found").sender.send(Ok(backend)) {
+                Ok(()) => return,
+                Err(unsent) => backend = unsent.expect("a backend was sent"),
             }
         }
-        false
+        backend.activity.set_executing(false);
+        state.idle_backends.push((backend, None));
     }
 }

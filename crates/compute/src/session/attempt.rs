@@ -104,8 +104,6 @@ impl PooledSession {
         self.state.is_pinned = completion.is_pinned;
         if !self.state.needs_backend(unnamed_statement.as_ref()) {
             self.release_backend();
-        } else {
-            self.pool.release_core();
         }
 
         if commit_guard.is_some() && !matches!(completion.outcome, Outcome::Deferred { .. }) {

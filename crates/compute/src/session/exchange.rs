@@ -13,13 +13,12 @@ use super::relay::Relay;
 use super::state::PortableState;
 use super::{End, PooledSession};
 use crate::frontend::ClientStream;
-use crate::pool::{Backend, Pool};
+use crate::pool::Backend;
 use crate::row_queues::Ticket;
 use crate::scheduler::Scheduler;
 
 struct Exchange<'a> {
     scheduler: &'static Scheduler,
-    pool: &'a Pool,
     backend: &'a mut Backend,
     channel: &'a mut Channel,
     client: &'a mut ClientStream,
@@ -65,7 +64,6 @@ impl PooledSession {
         backend.send_instruction(&Instruction::Run(dispatch)).await?;
         let mut exchange = Exchange {
             scheduler: self.scheduler,
-            pool: &self.pool,
             backend,
             channel: &mut self.channel,
             client: &mut self.client,
@@ -123,7 +121,6 @@ impl Exchange<'_> {
     async fn serve_message(&mut self, message: BackendMessage) -> Result<Option<BackendEvent>> {
         let mut _ticket = None;
         if let Some(request) = message.get_request() {
-            self.pool.release_core();
             if let Some(prediction) = &mut self.execution.prediction {
                 prediction.observe_request(request, self.channel);
             }
