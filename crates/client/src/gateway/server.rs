@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use tokio::net::UnixListener;
 use tokio::runtime::{Builder, Handle};
@@ -17,11 +18,15 @@ use super::{BackendLink, Message};
 use crate::request::{Reply, Request};
 use crate::{Channel, Client, Storage};
 
-const CORES_PER_REQUEST_THREAD: usize = 4;
+/// The gateway takes over a third of a compute node's CPU time.
+const CORES_PER_REQUEST_THREAD: usize = 3;
+/// Tokio wakes no worker while another is searching for tasks, so a delay before parking saves wake-ups
+/// (`journal/pool-scheduling.md`).
+const PARK_DELAY: Duration = Duration::from_micros(40);
 /// The row cache and the caches of column files each get this share of the node's memory budget.
 const CACHE_DIVISOR: u64 = 4;
-const ACCEPT_RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
-const BACKEND_START_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const BACKEND_START_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Gateway {
     pub client: Client,
@@ -69,6 +74,7 @@ pub fn run(
         .worker_threads(thread_count)
         .thread_name("gateway")
         .on_thread_start(raise_thread_priority)
+        .on_thread_park(delay_parking)
         .enable_all()
         .build()?;
     let scan_runtime = Builder::new_multi_thread().thread_name("gateway-scan").enable_all().build()?;
@@ -106,6 +112,13 @@ pub fn run(
             }
         }
     })
+}
+
+fn delay_parking() {
+    let start_time = Instant::now();
+    while start_time.elapsed() < PARK_DELAY {
+        std::thread::yield_now();
+    }
 }
 
 async fn connect_client(context: &NodeContext) -> Result<Client> {

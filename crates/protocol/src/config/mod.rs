@@ -119,7 +119,7 @@ pub struct Settings {
     /// The most backends of a compute node; by default 1,000, or `max_connections` up to 10,000 if that is set higher.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_backends: Option<std::num::NonZeroU16>,
-    /// The threads of a compute node that serve clients and backends; by default one for each four cores.
+    /// The threads of a compute node that serve clients and backends; by default one for each three cores.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gateway_threads: Option<std::num::NonZeroUsize>,
     pub enable_admission_control: bool,
