@@ -69,3 +69,10 @@ and seven regression scripts end with a lost connection on the stock server too.
 
 `deadlock-hard` differed in 2 of 7 pooled runs. In the one that was read, another session of the cycle got 40P01. The previous
 release ran it once, and matched.
+
+## The full-size protocol tests
+
+The random sessions pass with 300,000 exchanges. The malformed sessions fail at full size, on two differences that are not fixed:
+
+- A Flush with a body at the start of a batch is ignored, where PostgreSQL reports 08P01.
+- With that fixed in a trial: a truncated Parse inside COPY, followed by the end of the input, gets 08006 instead of 08P01.
