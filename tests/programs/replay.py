@@ -185,7 +185,9 @@ class Replay:
     def handle_message(self, backend: Backend, message: str) -> None:
         is_time_dependent = any(statement.is_time_dependent for statement in backend.request.statements)
         has_snapshot = is_time_dependent or message == EVENT_PREFIX + "snapshot"
-        backend.digest = hash((backend.digest, message, has_snapshot and self.get_commit_digests()))
+        backend.digest = hash(
+            (backend.digest, message, has_snapshot and (backend.statement_snapshot, self.get_commit_digests()))
+        )
         if message.startswith(EVENT_PREFIX):
             kind, _, detail = message.removeprefix(EVENT_PREFIX).partition(" ")
             self.handle_event(backend, kind, detail)

@@ -1,0 +1,90 @@
+# Checking concurrent programs against stock PostgreSQL
+
+At 37e69a6 a payment could be refunded twice under `FOR UPDATE`, a failed procedure could commit its first write, and a
+function's result rows could be dropped, while all 566 cluster tests passed. The isolation test checks dependencies between
+transactions, and all of those histories are legal READ COMMITTED ones, or differ only in messages that it does not record.
+The differential test has one session. The missing property was "stock PostgreSQL could have given these replies".
+
+## The oracle
+
+| Option | Why not, or why |
+|---|---|
+| Invariants of hand-written workloads | They find only the faults that their author expected. |
+| A model of PostgreSQL | It would need EvalPlanQual, foreign keys, triggers, portals and error states, and its own mistakes would be false alarms. |
+| The same schedule on both systems, as `isolationtester` does | It waits until each step ends or blocks, which removes the races. |
+| **Record freely, then search for a schedule on stock PostgreSQL** | Chosen. A valid outcome has a real execution as its witness. |
+
+Only the last was built. The replay's SQL has calls of breakpoint functions, which send a notice and wait for an advisory lock
+that the checker holds. A typical history needs 1.5 executions and 18 ms of CPU time (144 histories of stock PostgreSQL).
+
+| Search | Result |
+|---|---|
+| Depth-first, with visited states | A wrong early choice left 2 of 2,184 histories undecided after 3,600 executions. |
+| First the transitions whose context (the session's state and the commits so far) is new | 0 of 2,448 were undecided, the same seeds included. |
+| Last the transitions whose result is known, and one order for BEGIN and the like | Not measured alone. 4 of 13,176 histories of the later, larger grammar are undecided after 60 s. |
+
+Replays became slower as a run went on, until resetting a session took a second. The probable cause is that a backend keeps
+the plans of dropped functions and scans them at each invalidation. The checker now reconnects every 200 executions.
+
+## Soundness
+
+With stock PostgreSQL as the system under test, every invalid history is the checker's fault. About 50,000 histories in all, and
+the reading of reports on Waterline, showed these:
+
+- A breakpoint after SAVEPOINT took a REPEATABLE READ snapshot early, and one after LOCK TABLE created a transaction block.
+- A deadlock error had no breakpoint at the start of an exception block, or was caught and left no trace.
+- The heap order differed between executions, and a sort put all row breakpoints before the first lock.
+- A commit releases advisory locks after the others, which `pg_try_advisory_xact_lock` can see. The grammar no longer has it.
+- NOWAIT can see a lock between its grant and an error of the same statement.
+- Two states that differed only in which rows SKIP LOCKED had skipped had one hash. So had two REPEATABLE READ snapshots
+  that were taken before and after a wait.
+
+The last run, `--stock --seed 6000 --duration 600`, had one false alarm in 17,000 histories. It remains: several sessions waited
+for one row while its holder replaced a function, and each kept the old function. The replay allows one waiter at a time.
+
+## Finding the known faults
+
+The first grammar had only random weights for each program, and found two of the seven faults in 4,300 programs. A race shows only if one session meets
+another's lock, the holder has written something else, and the waiter reads that afterwards. These general biases found the rest:
+
+| Change | Then found |
+|---|---|
+| Session 0 often runs up to its COMMIT first; faults fall at that point | |
+| Transactions insert a new row, and routines end with a checksum of all tables | The table lock, the insert's wait and the lock of DDL |
+| Some programs omit every construct that leaves the fast paths | The dropped rows |
+| The page servers stall when the other sessions start, after one commit; the first two biases often coincide | The range read. Pauses of up to 40 ms at random times never found it in 15,000 programs. |
+
+One run against 37e69a6, `program-test --default-settings --seed 1 --lanes 20`, on a 32-core machine with a load average of
+150 to 200. Each report was assigned to its fault by reading it.
+
+| Fault | Seed, lane, program | Seconds |
+|---|---|---|
+| An INSERT's wait moves behind a later read | 16-10-0 | 242 |
+| A stale read after a wait for a table lock | 16-17-10 | 242 |
+| A range read after a speculative lock misses the holder's commit | 17-1-2 | 242 |
+| A paused node writes through the table lock of DDL | 23-3-0 | 352 |
+| A stale read after a caught `unique_violation` | 25-3-11 | 371 |
+| Result rows are dropped | 27-3-2 | 429 |
+| A write that was rolled back commits | 39-4-11 | 533 |
+
+Earlier runs also found the old version from FOR KEY SHARE, and a crash of a compute node.
+
+## New findings
+
+| Finding | State |
+|---|---|
+| A deadlock of a row lock and the queue of a table lock was never detected. | Fixed |
+| A duplicate INSERT locked the existing row, so SKIP LOCKED skipped it. | Fixed |
+| A later error of a function replaced a pending duplicate key error, and rows preceded that error. | Fixed |
+| A cursor locked a row that it skipped. | Fixed |
+| PREPARE did not fix a REPEATABLE READ snapshot. | Fixed |
+| A NOWAIT error in a speculative pipeline lost the BindComplete and RowDescription before it. | Open |
+| A FOR KEY SHARE cursor dropped a row that another transaction and then its own had updated. | Open |
+| REPEATABLE READ shows one row for a reinserted key, and a batch takes locks out of order. | Documented |
+| A restarted node reads a table under another's ACCESS EXCLUSIVE lock, and commits a write to a second table. | Documented. It was undecided both times, and may become invalid. |
+| On 37e69a6 a DELETE that had waited for a rewrite of its table missed its row, once. | Not reproduced by a script |
+
+## What it does not cover
+
+SERIALIZABLE, timeouts and cancellation, COPY, partitions, tables without a primary key, and the values of sequences. A 40P01
+is accepted without a check for a cycle. An undecided history can be a real fault: on 37e69a6 several were.
