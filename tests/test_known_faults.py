@@ -2,12 +2,14 @@
 
 import hashlib
 from collections import Counter
+from collections.abc import Callable
 
+import duckdb
 import psycopg
 import pytest
 
 from harness import ENGINES, Cluster, wait_until
-from harness.engines import Row
+from harness.engines import Engine, Row
 from harness.oracle import Oracle
 
 # Each pair of values is one key, in two forms where the type has them.
@@ -37,20 +39,26 @@ EQUAL_KEYS_BY_TYPE = {
     "jsonb": ('{"a":1}', '{"a":1.00}'),
     "numrange": ("[1,2)", "[1.0,2)"),
 }
+# Iceberg cannot hold the keys of these types, so the catalog serves their tables only without the key column.
+REFUSED_KEY_TYPES = {"numeric(10,3)", "date", "time"}
+
+
+def check_engines_across_tiers(cluster: Cluster, check_engine: Callable[[Engine], None]) -> None:
+    """Calls `check_engine` without a requested fold, after a fold and after an eviction. DuckDB sees only folds."""
+    check_engine("postgres")
+    check_engine("query-server")
+    for is_evicted in (False, True):
+        cluster.tier(evict=is_evicted)
+        for engine in ENGINES:
+            check_engine(engine)
 
 
 def check_rows_across_tiers(cluster: Cluster, expected_rows_by_query: dict[str, list[Row]]) -> None:
-    """Runs each query without a requested fold, after a fold and after an eviction. DuckDB sees only folds."""
+    def check_rows(engine: Engine) -> None:
+        for query, expected_rows in expected_rows_by_query.items():
+            assert Counter(cluster.query(query, engine)) == Counter(expected_rows), f"{engine}: {query}"
 
-    def check_engines(engines) -> None:
-        for engine in engines:
-            for query, expected_rows in expected_rows_by_query.items():
-                assert Counter(cluster.query(query, engine)) == Counter(expected_rows), f"{engine}: {query}"
-
-    check_engines(["postgres", "query-server"])
-    for is_evicted in (False, True):
-        cluster.tier(evict=is_evicted)
-        check_engines(ENGINES)
+    check_engines_across_tiers(cluster, check_rows)
 
 
 @pytest.fixture(scope="module")
@@ -119,8 +127,20 @@ def test_hot_version_replaces_the_cold_one_for_every_key_type(cluster):
     cluster.tier(evict=True)
     for table, _, _, new_key in cases:
         cluster.query(f"INSERT INTO {table} VALUES ('{new_key}', 2) ON CONFLICT (id) DO UPDATE SET version = 2")
-    query = " UNION ALL ".join(f"SELECT '{table}' AS name, version FROM {table}" for table, *_ in cases)
-    check_rows_across_tiers(cluster, {query: [(table, 2) for table, *_ in cases]})
+    refused_tables = {table for table, type_name, *_ in cases if type_name in REFUSED_KEY_TYPES}
+
+    def check_versions(engine: Engine) -> None:
+        partial_tables = refused_tables if engine == "duckdb" else set()
+        for table in partial_tables:
+            with pytest.raises(duckdb.Error, match=r"id.* cannot hold"):
+                cluster.query(f"SELECT version FROM {table}", engine)
+        query = " UNION ALL ".join(
+            f"SELECT '{table}' AS name, version FROM {table}{'__partial' if table in partial_tables else ''}"
+            for table, *_ in cases
+        )
+        assert sorted(cluster.query(query, engine)) == sorted((table, 2) for table, *_ in cases), engine
+
+    check_engines_across_tiers(cluster, check_versions)
 
 
 @pytest.mark.parametrize("prefix", ["manifest/", "tables/"])
