@@ -100,6 +100,17 @@ def test_eviction_drops_cached_pages(cluster: Cluster) -> None:
     assert cluster.query(sql, "query-server") == [(500500,)]
 
 
+def test_statement_outlasts_a_stalled_object_store(cluster: Cluster) -> None:
+    cluster.query("CREATE TABLE stalled AS SELECT generate_series(1, 1000) AS value")
+    cluster.tier(evict=True)
+    rule = {"action": "hang", "key_contains": ".parquet", "methods": ["GET"], "count": 2}
+    cluster.set_object_store_faults({"rules": [rule]})
+    try:
+        assert cluster.query("SELECT sum(value) FROM stalled", "query-server") == [(500500,)]
+    finally:
+        cluster.set_object_store_faults({})
+
+
 def test_join_and_sort_larger_than_memory_spill(cluster: Cluster) -> None:
     row_count = 2_000_000
     rows = f"(SELECT value, repeat('x', 100) || value AS padding FROM generate_series(1, {row_count}) AS value)"

@@ -1,16 +1,19 @@
 //! The connection to the object store.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::stream::BoxStream;
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    BackoffConfig, Certificate, ClientOptions, CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload,
-    ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, RetryConfig,
+    BackoffConfig, Certificate, ClientOptions, CopyOptions, GetOptions, GetResult, GetResultPayload, ListResult,
+    MultipartUpload, ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, RetryConfig,
 };
 use waterline_protocol::config::{CredentialSource, ObjectStoreConfig};
 use waterline_types::{Error, Result, error};
@@ -18,10 +21,16 @@ use waterline_types::{Error, Result, error};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const LARGE_UPLOAD_BYTES: usize = 1 << 20;
 /// A statement may be waiting, so an outage must become an error within seconds.
-const DEFAULT_LIMITS: RequestLimits = RequestLimits {
+pub(crate) const DEFAULT_LIMITS: RequestLimits = RequestLimits {
     read_timeout: Duration::from_secs(4),
     max_backoff: Duration::from_millis(400),
     retry_timeout: Duration::from_secs(6),
+};
+/// An analytical statement holds no locks, and a failure discards minutes of its work.
+pub(crate) const SCAN_LIMITS: RequestLimits = RequestLimits {
+    read_timeout: Duration::from_secs(8),
+    max_backoff: Duration::from_secs(1),
+    retry_timeout: Duration::from_secs(30),
 };
 /// The response to a large upload arrives only after the whole body is sent. One failed part discards the whole file,
 /// so a part is sent again after a timeout, and outlasts some seconds of S3's `SlowDown`.
@@ -45,7 +54,7 @@ const CREDENTIAL_OPTIONS: [AmazonS3ConfigKey; 11] = [
     AmazonS3ConfigKey::MetadataEndpoint,
 ];
 
-struct RequestLimits {
+pub(crate) struct RequestLimits {
     /// The longest wait for a response, or for the next bytes of its body.
     read_timeout: Duration,
     max_backoff: Duration,
@@ -53,13 +62,24 @@ struct RequestLimits {
     retry_timeout: Duration,
 }
 
+impl RequestLimits {
+    /// Returns how long a reader waits for another reader's request, which outlasts all attempts of that request.
+    pub(crate) fn get_wait_timeout(&self) -> Duration {
+        self.retry_timeout * 2
+    }
+}
+
 /// Returns the cluster's store, with paths relative to `config.prefix`.
 ///
 /// In an outage a request fails within 10 s, or 150 s for a large upload. Requests are retried, so a conditional put
 /// can report a conflict with its own first attempt.
 pub fn open_object_store(config: &ObjectStoreConfig) -> Result<Arc<dyn ObjectStore>> {
+    open_with_limits(config, DEFAULT_LIMITS)
+}
+
+pub(crate) fn open_with_limits(config: &ObjectStoreConfig, limits: RequestLimits) -> Result<Arc<dyn ObjectStore>> {
     let clients = S3Clients {
-        default_client: build_client(config, DEFAULT_LIMITS)?,
+        default_client: build_client(config, limits)?,
         upload_client: build_client(config, UPLOAD_LIMITS)?,
     };
     let prefix = Path::parse(&config.prefix)
@@ -144,6 +164,45 @@ fn count_request(operation: &'static str) {
     metrics::counter!("waterline_object_store_requests_total", "operation" => operation).increment(1);
 }
 
+/// The body of a GET, whose rest is requested again if it stalls or is cut. The `object_store` crate does that only within
+/// `retry_timeout` of the first request, however much has arrived since.
+struct ResumableBody {
+    client: AmazonS3,
+    path: Path,
+    e_tag: Option<String>,
+    remaining_range: Range<u64>,
+    chunks: BoxStream<'static, object_store::Result<Bytes>>,
+    /// False from a resumption until its first bytes.
+    can_resume: bool,
+}
+
+impl ResumableBody {
+    async fn read_chunk(mut self) -> object_store::Result<Option<(Bytes, Self)>> {
+        loop {
+            match self.chunks.try_next().await {
+                Ok(None) => return Ok(None),
+                Ok(Some(chunk)) => {
+                    self.remaining_range.start += chunk.len() as u64;
+                    self.can_resume |= !chunk.is_empty();
+                    return Ok(Some((chunk, self)));
+                }
+                Err(_) if self.remaining_range.is_empty() => return Ok(None),
+                Err(_) if self.can_resume && self.e_tag.is_some() => {
+                    count_request("get");
+                    let options = GetOptions {
+                        range: Some(self.remaining_range.clone().into()),
+                        if_match: self.e_tag.clone(),
+                        ..GetOptions::default()
+                    };
+                    self.chunks = self.client.get_opts(&self.path, options).await?.into_stream();
+                    self.can_resume = false;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
 #[async_trait]
 impl ObjectStore for S3Clients {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> object_store::Result<PutResult> {
@@ -163,7 +222,19 @@ impl ObjectStore for S3Clients {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> object_store::Result<GetResult> {
         count_request("get");
-        self.default_client.get_opts(path, options).await
+        let mut result = self.default_client.get_opts(path, options).await?;
+        if let GetResultPayload::Stream(chunks) = result.payload {
+            let body = ResumableBody {
+                client: self.default_client.clone(),
+                path: path.clone(),
+                e_tag: result.meta.e_tag.clone(),
+                remaining_range: result.range.clone(),
+                chunks,
+                can_resume: true,
+            };
+            result.payload = GetResultPayload::Stream(stream::try_unfold(body, ResumableBody::read_chunk).boxed());
+        }
+        Ok(result)
     }
 
     fn delete_stream(

@@ -5,8 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::ObjectStore;
+use tokio::runtime::Handle;
+use waterline_protocol::config::ObjectStoreConfig;
 use waterline_types::{Lsn, Result, error};
 
+use crate::bucket::{SCAN_LIMITS, open_with_limits};
 use crate::manifest::{Manifest, ManifestReader};
 use crate::read::disk_cache::DiskCache;
 use crate::{FileReader, View};
@@ -24,6 +27,13 @@ impl ColumnStore {
     /// Does no I/O: the store starts at the empty manifest. `cache_bytes` bounds the caches of column files.
     pub fn new(store: Arc<dyn ObjectStore>, cache_bytes: u64) -> Self {
         Self { manifests: Arc::new(ManifestReader::new(store.clone())), reader: FileReader::new(store, cache_bytes) }
+    }
+
+    /// For analytical scans. Their fetches run on `fetch_runtime`, and are retried for longer than a transaction's.
+    pub fn open_for_scans(config: &ObjectStoreConfig, cache_bytes: u64, fetch_runtime: Handle) -> Result<Self> {
+        let store = open_with_limits(config, SCAN_LIMITS)?;
+        let manifests = Arc::new(ManifestReader::new(store.clone()));
+        Ok(Self { manifests, reader: FileReader::for_scans(store, cache_bytes, fetch_runtime) })
     }
 
     /// Like [`new`](Self::new), with a second cache of `disk_bytes` in `directory` for what look-ups fetch.

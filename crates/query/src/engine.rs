@@ -109,7 +109,7 @@ pub struct Engine {
     pub snapshots: SnapshotSource,
     pub environment: Arc<RuntimeEnv>,
     pub memory_pool: QueryMemoryPool,
-    /// Runs statements, so that they cannot delay the session's heartbeats or the gRPC connections.
+    /// Runs the operators of plans and nothing else, so that they cannot delay I/O or let its timeouts expire.
     pub compute_runtime: Handle,
     pub execution_slots: Arc<Semaphore>,
     pub description_slots: Arc<Semaphore>,
@@ -129,7 +129,7 @@ impl Engine {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> JoinHandle<T> {
         let permit = slots.clone().acquire_owned().await;
-        self.compute_runtime.spawn_blocking(move || {
+        tokio::task::spawn_blocking(move || {
             let _permit = permit;
             work()
         })
@@ -160,7 +160,7 @@ impl Engine {
         let engine = self.clone();
         let execute = move || {
             let started_at = Instant::now();
-            let result = engine.compute_runtime.block_on(async {
+            let result = Handle::current().block_on(async {
                 tokio::select! {
                     biased;
                     () = batch_sender.closed() => Err(wrap_error(error!(Unavailable, "the client has disconnected"))),
@@ -200,7 +200,8 @@ impl Engine {
         let start_statement = async |strategy| {
             let environment =
                 Arc::new(RuntimeEnv { memory_pool: memory_pool.clone(), ..RuntimeEnv::clone(&self.environment) });
-            let mut batches = start_plan(&plan, self.build_session_config(strategy), environment).await?;
+            let config = self.build_session_config(strategy);
+            let mut batches = start_plan(&plan, config, environment, self.compute_runtime.clone()).await?;
             Ok::<_, DataFusionError>((batches.try_next().await?, batches))
         };
         let (mut next_batch, mut batches) = match start_statement(scope.strategy).await {

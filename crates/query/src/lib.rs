@@ -26,8 +26,9 @@ use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::Semaphore;
 use waterline_client::Client;
+use waterline_columnar::ColumnStore;
 use waterline_protocol::NodeContext;
-use waterline_protocol::transport::StreamListener;
+use waterline_protocol::transport::{StreamListener, Transport};
 
 use self::engine::{Engine, MAX_RUNNING_STATEMENT_COUNT};
 use self::memory::QueryMemoryPool;
@@ -46,20 +47,23 @@ pub const JOIN_HEADER: &str = "join-method";
 /// The Flight action behind `waterline tier --evict`. Its bearer token is the cluster secret.
 const DROP_PAGES_ACTION: &str = "drop-cached-pages";
 
-const CONNECTION_THREAD_COUNT: usize = 4;
+const MIN_IO_THREAD_COUNT: usize = 4;
 /// Planning recurses over the depth of a statement, which `sql::limits` bounds. Unused stack takes no memory.
 const THREAD_STACK_BYTES: usize = 256 << 20;
 /// The pages that one partition of a scan fetches ahead.
 const PARTITION_BYTES: u64 = 32 << 20;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+const MANIFEST_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Runs the query role until the process ends.
 pub fn run(context: NodeContext) -> anyhow::Result<()> {
     let build_runtime = |builder: &mut Builder| builder.thread_stack_size(THREAD_STACK_BYTES).enable_all().build();
     let compute_runtime = build_runtime(Builder::new_multi_thread().thread_name("query-compute"))?;
-    let runtime = build_runtime(Builder::new_multi_thread().worker_threads(CONNECTION_THREAD_COUNT))?;
-    runtime.block_on(serve_node(context, compute_runtime.handle().clone()))
+    let io_thread_count = compute_runtime.metrics().num_workers().max(MIN_IO_THREAD_COUNT);
+    let io_runtime =
+        build_runtime(Builder::new_multi_thread().thread_name("query-io").worker_threads(io_thread_count))?;
+    io_runtime.block_on(serve_node(context, compute_runtime.handle().clone()))
 }
 
 async fn serve_node(context: NodeContext, compute_runtime: Handle) -> anyhow::Result<()> {
@@ -75,8 +79,11 @@ async fn serve_node(context: NodeContext, compute_runtime: Handle) -> anyhow::Re
         .with_temp_file_path(spill_directory)
         .with_max_temp_directory_size(node.disk_budget.0)
         .build_arc()?;
+    let transport = Transport::new(config)?;
+    let column_store = ColumnStore::open_for_scans(&config.object_store, cache_bytes, Handle::current())?;
+    column_store.spawn_follower(MANIFEST_POLL_INTERVAL);
     let client = loop {
-        match Client::connect(config, &node.name, cache_bytes).await {
+        match Client::connect_with_transport(config, &node.name, &transport, column_store.clone(), 0).await {
             Ok(client) => break client,
             Err(error) => context.status.lock().problem = Some(format!("cannot open a session: {error}")),
         }

@@ -2,16 +2,19 @@
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::Result;
+use datafusion::execution::SessionStateBuilder;
 use datafusion::execution::runtime_env::RuntimeEnv;
-use datafusion::execution::{SendableRecordBatchStream, SessionStateBuilder};
 use datafusion::logical_expr::utils::{split_binary_owned, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, LogicalPlan, Operator, Projection, lit};
 use datafusion::optimizer::*;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::SessionConfig;
+use futures::{Stream, StreamExt, stream};
+use tokio::runtime::Handle;
 
 use crate::guard::add_guards;
 use crate::sql::is_fallible;
@@ -29,11 +32,13 @@ fn list_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
     ]
 }
 
+/// Planning does its I/O on the caller's runtime. The plan's operators spawn their tasks on `compute_runtime`.
 pub async fn start_plan(
     plan: &LogicalPlan,
     mut config: SessionConfig,
     environment: Arc<RuntimeEnv>,
-) -> Result<SendableRecordBatchStream> {
+    compute_runtime: Handle,
+) -> Result<impl Stream<Item = Result<RecordBatch>> + Unpin + use<>> {
     // The check compares nullability, which the binder does not track.
     config.options_mut().execution.skip_physical_aggregate_schema_check = true;
     // No scan uses these filters.
@@ -52,7 +57,14 @@ pub async fn start_plan(
         plan = plan.transform_up(hide_join_order)?.data;
     }
     let physical_plan = state.query_planner().create_physical_plan(&plan, &state).await?;
-    execute_stream(add_guards(physical_plan)?, state.task_ctx())
+    let mut batches = {
+        let _runtime_guard = compute_runtime.enter();
+        execute_stream(add_guards(physical_plan)?, state.task_ctx())?
+    };
+    Ok(stream::poll_fn(move |context| {
+        let _runtime_guard = compute_runtime.enter();
+        batches.poll_next_unpin(context)
+    }))
 }
 
 fn rewrite_conditions(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {

@@ -13,11 +13,13 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use waterline_types::{Result, ShardId, ShardSet, error};
 
 use super::disk_cache::{Content, DiskCache};
 use super::partition_prefetch::ReadSequences;
+use crate::bucket::{DEFAULT_LIMITS, SCAN_LIMITS};
 use crate::format::directory::{Directory, PageId, PageIndex, decode_section};
 use crate::manifest::Manifest;
 use crate::{Extent, FileId, FileInfo, FileKind, FileName, MAX_WHOLE_FILE_BYTES, convert_store_error};
@@ -29,8 +31,6 @@ const MIRRORED_DELETE_BYTES: RangeInclusive<u64> = 64 << 10..=4 << 20;
 const FILTER_FETCH_LOCK_COUNT: usize = 64;
 const MAX_REQUEST_BYTES: u64 = 8 << 20;
 const MAX_CONCURRENT_REQUESTS: usize = 512;
-/// Keeps requests from queueing without bound behind those that wait for an unresponsive store.
-const REQUEST_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 const CACHE_ENTRY_OVERHEAD_BYTES: usize = 160;
 /// A sweep visits every file of the manifest and every cache entry.
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(2);
@@ -89,6 +89,10 @@ pub struct FileReader(Arc<Shared>);
 struct Shared {
     store: Arc<dyn ObjectStore>,
     request_permits: Semaphore,
+    /// Keeps readers from queueing without bound behind requests to an unresponsive store.
+    wait_timeout: Duration,
+    /// Runs the fetches of unordered scans. `None` is the consumer's runtime.
+    fetch_runtime: Option<Handle>,
     /// One for each KiB that scans may fetch ahead of their consumers.
     prefetch_permits: Arc<Semaphore>,
     request_count: AtomicU64,
@@ -119,6 +123,13 @@ impl FileReader {
         Self(Arc::new(Shared { fetches_whole_packs: true, ..shared }))
     }
 
+    /// For analytical scans, whose consumers may occupy their threads for longer than a request's timeout.
+    pub fn for_scans(store: Arc<dyn ObjectStore>, cache_bytes: u64, fetch_runtime: Handle) -> Self {
+        let shared = Arc::into_inner(Self::new(store, cache_bytes).0).expect("the reader is new");
+        let wait_timeout = SCAN_LIMITS.get_wait_timeout();
+        Self(Arc::new(Shared { wait_timeout, fetch_runtime: Some(fetch_runtime), ..shared }))
+    }
+
     pub(crate) fn with_disk_cache(
         store: Arc<dyn ObjectStore>,
         cache_bytes: u64,
@@ -127,6 +138,8 @@ impl FileReader {
         Self(Arc::new(Shared {
             store,
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
+            wait_timeout: DEFAULT_LIMITS.get_wait_timeout(),
+            fetch_runtime: None,
             prefetch_permits: Arc::new(Semaphore::new((cache_bytes >> 11) as usize)),
             request_count: AtomicU64::new(0),
             fetched_bytes: AtomicU64::new(0),
@@ -143,6 +156,10 @@ impl FileReader {
 
     pub fn get_object_store(&self) -> &Arc<dyn ObjectStore> {
         &self.0.store
+    }
+
+    pub(super) fn get_fetch_runtime(&self) -> Handle {
+        self.0.fetch_runtime.clone().unwrap_or_else(Handle::current)
     }
 
     pub(crate) fn get_disk_cache(&self) -> Option<&Arc<DiskCache>> {
@@ -170,7 +187,7 @@ impl FileReader {
         filter: Extent,
     ) -> Result<tokio::sync::MutexGuard<'_, ()>> {
         let lock = &self.0.filter_fetch_locks[filter.checksum as usize % FILTER_FETCH_LOCK_COUNT];
-        limit_wait(file, async { Ok(lock.lock().await) }).await
+        self.limit_wait(file, async { Ok(lock.lock().await) }).await
     }
 
     pub(super) fn try_reserve_prefetch(&self, size_bytes: u64) -> Option<OwnedSemaphorePermit> {
@@ -252,7 +269,7 @@ impl FileReader {
             return Ok(entry);
         }
         let load = async { decode(self.load_extents(file, &[extent], Content::Indexes).await?.remove(0)) };
-        Box::pin(limit_wait(file, self.0.index_cache.get_or_insert_async(&key, load))).await
+        Box::pin(self.limit_wait(file, self.0.index_cache.get_or_insert_async(&key, load))).await
     }
 
     pub(super) fn get_cached_directory(&self, file: &FileInfo) -> Option<Arc<Directory>> {
@@ -406,7 +423,7 @@ impl FileReader {
             let bytes = self.fetch_range(file, 0..file.size_bytes).await?;
             Ok(CacheEntry::Bytes(Bytes::copy_from_slice(&bytes)))
         };
-        match limit_wait(file, self.0.page_cache.get_or_insert_async(&(file.name.id, 0), load)).await? {
+        match self.limit_wait(file, self.0.page_cache.get_or_insert_async(&(file.name.id, 0), load)).await? {
             CacheEntry::Bytes(bytes) => Ok(bytes),
             _ => unreachable!("offset 0 names a whole file"),
         }
@@ -427,7 +444,7 @@ impl FileReader {
             return self.fetch_object_range(name, range).await;
         }
         let load = async { Ok(CacheEntry::Bytes(self.fetch_object_range(name, 0..object_bytes).await?)) };
-        match Box::pin(limit_wait(file, self.0.page_cache.get_or_insert_async(&(name.id, 0), load))).await? {
+        match Box::pin(self.limit_wait(file, self.0.page_cache.get_or_insert_async(&(name.id, 0), load))).await? {
             CacheEntry::Bytes(pack) => Ok(pack.slice(range.start as usize..range.end as usize)),
             _ => unreachable!("offset 0 names a whole pack"),
         }
@@ -435,7 +452,7 @@ impl FileReader {
 
     async fn fetch_object_range(&self, name: FileName, range: Range<u64>) -> Result<Bytes> {
         let _permit =
-            tokio::time::timeout(REQUEST_QUEUE_TIMEOUT, self.0.request_permits.acquire()).await.map_err(|_| {
+            tokio::time::timeout(self.0.wait_timeout, self.0.request_permits.acquire()).await.map_err(|_| {
                 error!(
                     ObjectStore,
                     "object store is unresponsive: {MAX_CONCURRENT_REQUESTS} requests are ahead of {name}"
@@ -457,13 +474,13 @@ impl FileReader {
         }
         Ok(bytes)
     }
-}
 
-/// Readers of one entry wait for a single load, and retry one by one when it fails. In an outage each attempt takes seconds.
-async fn limit_wait<T>(file: &FileInfo, load: impl Future<Output = Result<T>>) -> Result<T> {
-    const LOAD_TIMEOUT: Duration = Duration::from_secs(12);
-    let result = tokio::time::timeout(LOAD_TIMEOUT, load).await;
-    result.map_err(|_| error!(ObjectStore, "object store did not return {} within {LOAD_TIMEOUT:?}", file.name))?
+    /// Readers of one entry wait for a single load, and retry one by one when it fails. In an outage each attempt takes seconds.
+    async fn limit_wait<T>(&self, file: &FileInfo, load: impl Future<Output = Result<T>>) -> Result<T> {
+        let timeout = self.0.wait_timeout;
+        let result = tokio::time::timeout(timeout, load).await;
+        result.map_err(|_| error!(ObjectStore, "object store did not return {} within {timeout:?}", file.name))?
+    }
 }
 
 /// Returns the range of each request that fetching `extents` takes.

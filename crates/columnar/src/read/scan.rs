@@ -203,7 +203,8 @@ impl PartitionReader {
             if permit.is_none() && !self.fetches.is_empty() {
                 break;
             }
-            let fetch = tokio::spawn(self.plan.clone().fetch_task(self.next_task));
+            let runtime = self.plan.selection.view.get_reader().get_fetch_runtime();
+            let fetch = runtime.spawn(self.plan.clone().fetch_task(self.next_task));
             self.fetches.push_back((AbortOnDropHandle::new(fetch), permit));
             self.next_task += self.plan.partition_count;
         }

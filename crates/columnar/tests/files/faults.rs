@@ -1,8 +1,13 @@
 //! A damaged, missing or unreachable object gives an error, never a wrong row.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::TryStreamExt;
-use object_store::ObjectStoreExt;
+use object_store::{ObjectStore, ObjectStoreExt};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
 use waterline_columnar::{FileName, FileReader, ScanOptions, View, WriterOptions, open_object_store};
 use waterline_protocol::config::{AccessKey, CredentialSource, ObjectStoreConfig, Secret};
 use waterline_types::{ColumnType, ErrorKind, Lsn, Result, Value};
@@ -99,7 +104,7 @@ async fn missing_truncated_or_replaced_file_fails_every_read_until_it_is_restore
     }
 }
 
-async fn read_from_endpoint(endpoint: std::net::SocketAddr) -> waterline_types::Error {
+fn open_endpoint(endpoint: std::net::SocketAddr) -> Arc<dyn ObjectStore> {
     let key = AccessKey { access_key_id: "test".to_owned(), secret_access_key: Secret("test-secret".to_owned()) };
     let config = ObjectStoreConfig {
         ca_certificate: None,
@@ -110,7 +115,11 @@ async fn read_from_endpoint(endpoint: std::net::SocketAddr) -> waterline_types::
         read_write: CredentialSource::Key(key),
         read_only: None,
     };
-    let reader = FileReader::new(open_object_store(&config).unwrap(), CACHE_BYTES);
+    open_object_store(&config).unwrap()
+}
+
+async fn read_from_endpoint(endpoint: std::net::SocketAddr) -> waterline_types::Error {
+    let reader = FileReader::new(open_endpoint(endpoint), CACHE_BYTES);
     let view = View::new(reader, create_database().await.manifest, Lsn::MAX);
     view.get_rows(TABLE, &[encode_key(0)]).await.unwrap_err()
 }
@@ -131,4 +140,62 @@ async fn unresponsive_store_times_out() {
     let error = read_from_endpoint(listener.local_addr().unwrap()).await;
     assert_eq!(error.kind, ErrorKind::ObjectStore);
     assert!(error.message.contains("timed out"), "{error}");
+}
+
+const OBJECT: &[u8] = b"0123456789ab";
+
+/// Answers one GET of `OBJECT`, sends at most `byte_count` bytes of the body, and closes the connection after `stall`.
+async fn send_partial_body(stream: TcpStream, byte_count: usize, stall: Duration) {
+    let mut lines = BufReader::new(stream).lines();
+    let mut start = 0;
+    while let Some(line) = lines.next_line().await.unwrap().filter(|line| !line.is_empty()) {
+        if let Some(range) = line.strip_prefix("range: bytes=") {
+            start = range.split('-').next().unwrap().parse().unwrap();
+        }
+    }
+    let size = OBJECT.len();
+    let header = format!(
+        "HTTP/1.1 206 Partial Content\r\nETag: \"1\"\r\nLast-Modified: Mon, 01 Jan 2024 00:00:00 GMT\r\n\
+         Content-Length: {}\r\nContent-Range: bytes {start}-{}/{size}\r\n\r\n",
+        size - start,
+        size - 1
+    );
+    let response = [header.as_bytes(), &OBJECT[start..size.min(start + byte_count)]].concat();
+    lines.get_mut().write_all(&response).await.unwrap();
+    tokio::time::sleep(stall).await;
+}
+
+async fn read_partial_bodies(byte_count: usize, stall: Duration) -> object_store::Result<Bytes> {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let store = open_endpoint(listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        loop {
+            tokio::spawn(send_partial_body(listener.accept().await.unwrap().0, byte_count, stall));
+        }
+    });
+    store.get_range(&"object".into(), 0..OBJECT.len() as u64).await
+}
+
+#[tokio::test]
+async fn body_that_stalls_or_is_cut_is_resumed_while_it_advances() {
+    let (stalled, cut, empty) = tokio::join!(
+        read_partial_bodies(3, Duration::from_secs(60)),
+        read_partial_bodies(1, Duration::from_secs(1)),
+        read_partial_bodies(0, Duration::from_secs(1)),
+    );
+    assert_eq!(stalled.unwrap(), OBJECT);
+    assert_eq!(cut.unwrap(), OBJECT);
+    empty.unwrap_err();
+}
+
+/// The consumer has no runtime, so a task or a timer on its thread would panic.
+#[test]
+fn analytical_scan_does_no_io_on_the_thread_of_its_consumer() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let database = runtime.block_on(create_database());
+    let reader = FileReader::for_scans(database.objects.clone(), CACHE_BYTES, runtime.handle().clone());
+    let view = View::new(reader, database.manifest.clone(), Lsn(3));
+    let batches = view.plan_scan(TABLE, ScanOptions::default()).read_batches(0, &database.table);
+    let batches: Vec<_> = futures::executor::block_on(batches.try_collect()).unwrap();
+    assert_eq!(batches.iter().map(|batch| batch.num_rows()).sum::<usize>(), database.get_expected_rows(Lsn(3)).len());
 }
