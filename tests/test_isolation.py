@@ -394,6 +394,18 @@ def test_utility_statement_fixes_the_transaction_snapshot(sessions: Sessions, st
     assert first.run("SELECT balance FROM accounts WHERE id = 1") == "100"
 
 
+def test_rollback_of_a_failed_transaction_fixes_no_snapshot(sessions: Sessions) -> None:
+    first, second = sessions
+    first.run_checked(
+        "CREATE TEMPORARY TABLE pins_the_backend (); SET default_transaction_isolation = 'repeatable read'"
+    )
+    first.run_checked("BEGIN")
+    assert first.run("SELECT 1 / (balance - 100) FROM accounts WHERE id = 1") == "22012"
+    first.run_checked("ROLLBACK")
+    second.run_checked("UPDATE accounts SET balance = 7")
+    assert first.run("SELECT balance FROM accounts WHERE id = 1") == "7"
+
+
 def test_expressions_are_not_compiled(sessions: Sessions) -> None:
     """Compiled code would bypass the wrappers of `nextval` and of the advisory locks."""
     messages: list[str] = []

@@ -193,6 +193,7 @@ pub unsafe fn import_position(lsn: Lsn) {
 }
 
 unsafe fn set_transaction_lsn(lsn: Lsn) -> Lsn {
+    assert!(pg_sys::IsTransactionState(), "position {lsn} would outlive its transaction, which has ended");
     POSITIONS.borrow_mut().transaction_lsn = Some(lsn);
     if pg_sys::XactIsoLevel == pg_sys::XACT_SERIALIZABLE as i32 {
         transaction::with_active(|transaction| transaction.set_serializable(lsn));

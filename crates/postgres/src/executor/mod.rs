@@ -214,8 +214,9 @@ unsafe extern "C-unwind" fn run_utility(
     speculation::begin_statement(&*statement);
     pool::prepare_utility(&*statement, text);
     transaction::check_inserts();
-    // A statement that has a snapshot has fixed that of the transaction, even if it reads nothing.
-    if snapshot::uses_transaction_snapshot() && pg_sys::ActiveSnapshotSet() {
+    // A statement that has a snapshot has fixed that of the transaction, even if it reads nothing. In an aborted
+    // transaction the failed statement's snapshot is still active.
+    if snapshot::uses_transaction_snapshot() && pg_sys::ActiveSnapshotSet() && pg_sys::IsTransactionState() {
         snapshot::register_query(pg_sys::GetActiveSnapshot(), false);
     }
     run_statement_step(StatementKind::Utility, || {
