@@ -25,3 +25,5 @@ Found by reading, and by a test that decompresses every object of the bucket and
   descriptors had SQL types is not known, and needs `VACUUM FULL`.
 - Moved keys. Deleting them through the log would need the user rows' locks, so they expire in the manifest, by whole files.
 - Planner statistics, both the current rows and the catalog's history entries. ANALYZE keeps the statistics of an empty table.
+- Page servers' layers kept a dropped column until its row was rewritten. Merges and purges now clear it, in resident copies too. A
+  refreshed copy inherits the oldest purge time of its inputs; otherwise a busy table's copy would never be due.

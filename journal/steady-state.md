@@ -84,3 +84,22 @@ tried: the crate has no feature for it, and its cost at high rates is unknown. S
 
 The test's samples evicted everything, so eviction by budget never ran. It now has a second form with small disks. Its first run
 showed one eviction of 31 of 44 MiB: the bulk load was a single layer. Intents are now split into layers of the usual size.
+
+## The second two-hour run
+
+Resident memory by quarter, before the padding of blocks:
+
+| | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Memory of the metadata service, MiB | 107 | 110 | 110 | 111 |
+| Memory of the compactor, MiB | 240 | 259 | 241 | 250 |
+| Memory of the largest log node, MiB | 211 | 253 | 248 | 249 |
+| Memory of the transcoder, MiB | 126 | 142 | 153 | 157 |
+| Of which its cache | 17 | 17 | 17 | 19 |
+| Memory of the largest page server, MiB | 168 | 228 | 237 | 252 |
+| Of which its cache of column files | 36 | 38 | 39 | 41 |
+
+The counts are level, but the run fails the test's check of memory, which allows 5% and 8 MiB between the second quarter and
+the last. In the third quarter the overloaded machine fell behind, and then caught up at up to 1,069 transactions a second. The
+transcoder's memory rose by about 15 MiB then, and was level before and after. The page servers' memory rose by 11 to 15 MiB in the
+last quarter, and stayed under half their budget.

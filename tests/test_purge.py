@@ -1,5 +1,6 @@
 """Deleted data leaves every object of the bucket."""
 
+import secrets
 from pathlib import Path
 
 import pyarrow
@@ -95,6 +96,28 @@ def test_command_purges_a_table_with_its_partitions_and_indexes(cluster: Cluster
     check_remaining_rows(cluster)
     with pytest.raises(CommandError, match="no table is named"):
         cluster.run_command("purge", "nobody")
+
+
+def test_command_purges_the_layer_files_of_page_servers(start_cluster) -> None:
+    cluster: Cluster = start_cluster(computes=1)
+    # LZ4 stores a random value as it is.
+    dropped_value, deleted_key, kept_value = (secrets.token_urlsafe(12) for _ in range(3))
+    cluster.query("CREATE TABLE notes (id text PRIMARY KEY, secret text, body text)")
+    cluster.query(f"INSERT INTO notes VALUES ('a', '{dropped_value}', '{kept_value}'), ('{deleted_key}', '', '')")
+
+    def list_stored_values() -> list[str]:
+        content = b"".join(path.read_bytes() for path in cluster.directory.glob("pageserver-*/layers/*.layer"))
+        return [value for value in (dropped_value, deleted_key, kept_value) if value[4:].encode() in content]
+
+    wait_until(lambda: len(list_stored_values()) == 3, "a flush", ignored_errors=(FileNotFoundError,))
+    with cluster.connect_postgres() as earlier_reader:
+        cluster.query("ALTER TABLE notes DROP secret")
+        earlier_reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM notes")
+        cluster.query("DELETE FROM notes WHERE id <> 'a'")
+        cluster.run_command("purge", "notes")
+        wait_until(lambda: list_stored_values() == [kept_value], "the deletion", 5, ignored_errors=(FileNotFoundError,))
+        assert set(earlier_reader.execute("TABLE notes")) == {("a", kept_value), (deleted_key, "")}
+    assert cluster.query("TABLE notes") == [("a", kept_value)]
 
 
 def test_deleted_values_leave_the_planner_statistics(start_cluster) -> None:

@@ -8,13 +8,14 @@ use waterline_columnar::manifest::rpc::{MetadataRequest, PurgeTables};
 use waterline_metadata::verify::has_table_name;
 use waterline_protocol::analytics::{Tables, collect_partitions};
 use waterline_protocol::log::GetControlState;
+use waterline_protocol::page::{PageRequest, PurgeLayers};
 use waterline_protocol::singleton::SingletonClient;
-use waterline_protocol::transport::Transport;
+use waterline_protocol::transport::{Peer, Transport};
 use waterline_protocol::{LogClient, Role};
 use waterline_types::{ErrorKind, TableId};
 
 use crate::target::Target;
-use crate::tier::{request_fold, wait_for_catalog};
+use crate::tier::{call_page_servers, request_fold, wait_for_catalog};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -47,6 +48,7 @@ pub async fn purge_table(arguments: &PurgeArguments) -> Result<()> {
     let tables = list_tables(&log.call_leader(&GetControlState).await?.tables, &arguments.table)?;
     let request = PurgeTables { tables, lsn };
     let metadata = SingletonClient::<MetadataRequest>::new(&config, &transport, Role::Metadata);
+    let timeout = Duration::from_secs(arguments.timeout);
     let run_purge = async {
         request_fold(&config, &transport, lsn).await?;
         loop {
@@ -58,9 +60,11 @@ pub async fn purge_table(arguments: &PurgeArguments) -> Result<()> {
         }
         // Only positions above the current watermark are certain to be served from the new files.
         let watermark = request_fold(&config, &transport, log.get_read_position().await?.lsn).await?;
-        wait_for_catalog(&config, watermark).await
+        wait_for_catalog(&config, watermark).await?;
+        let request = PurgeLayers { tables: request.tables.clone(), lsn: watermark };
+        let purge_layers = async |peer: Peer<PageRequest>| peer.call_with_timeout(&request, timeout).await;
+        call_page_servers(&config, &transport, "purge", purge_layers).await
     };
-    let timeout = Duration::from_secs(arguments.timeout);
     tokio::time::timeout(timeout, run_purge)
         .await
         .map_err(|_| anyhow!("the purge is still running after {timeout:?}"))??;

@@ -96,18 +96,30 @@ async fn wait_for_compactions(config: &ClusterConfig, transport: &Transport) -> 
     }
 }
 
-async fn evict_caches(config: &ClusterConfig, transport: &Transport, lsn: Lsn, timeout: Duration) -> Result<()> {
+/// Runs `call` for every page server that answers, and warns of the others. `operation` names it in messages.
+pub async fn call_page_servers(
+    config: &ClusterConfig,
+    transport: &Transport,
+    operation: &str,
+    call: impl AsyncFn(Peer<PageRequest>) -> waterline_types::Result<()>,
+) -> Result<()> {
     let nodes: Vec<_> = config.iter_nodes(Role::Pageserver).collect();
     let reports = StatusClient::new(config)?.fetch_reports(nodes.iter().copied()).await;
-    let evictions = nodes.iter().zip(reports).map(|(node, report)| async move {
+    let calls = nodes.iter().zip(&reports).map(async |(node, report)| {
         if report.is_none() {
-            eprintln!("warning: {} does not answer, so its rows were not evicted", node.name);
+            eprintln!("warning: {} does not answer, so the {operation} skips its rows", node.name);
             return Ok(());
         }
-        let peer = Peer::<PageRequest>::new(transport, &node.address);
-        peer.call_with_timeout(&Evict { lsn }, timeout).await.with_context(|| format!("cannot evict on {}", node.name))
+        call(Peer::new(transport, &node.address))
+            .await
+            .with_context(|| format!("the {operation} failed on {}", node.name))
     });
-    try_join_all(evictions).await?;
+    try_join_all(calls).await.map(drop)
+}
+
+async fn evict_caches(config: &ClusterConfig, transport: &Transport, lsn: Lsn, timeout: Duration) -> Result<()> {
+    let evict_rows = async |peer: Peer<PageRequest>| peer.call_with_timeout(&Evict { lsn }, timeout).await;
+    call_page_servers(config, transport, "eviction", evict_rows).await?;
     for node in config.iter_nodes(Role::Query) {
         if let Err(error) = waterline_query::client::drop_cached_pages(config, node).await {
             eprintln!("warning: the cached pages of {} were not dropped: {error:#}", node.name);

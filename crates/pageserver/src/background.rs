@@ -6,7 +6,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::sleep;
-use waterline_types::{ControlState, Lsn, Result};
+use waterline_protocol::page::PurgeLayers;
+use waterline_types::{ControlState, Lsn, Result, error};
 
 use crate::node::Node;
 use crate::resident::{ResidentLoader, load_resident_tables};
@@ -19,6 +20,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const FAILURE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the log that a restart replays, and the cached rows that it loses.
 const MAX_MEMORY_TABLE_AGE: Duration = Duration::from_secs(10);
+const PURGE_FLUSH_TIMEOUT: Duration = Duration::from_secs(60);
 /// A snapshot has a lease long before it is this old, or half the retention period if that is less.
 const MAX_UNLEASED_SNAPSHOT_AGE: Duration = Duration::from_secs(60);
 /// Bounds the time for which deleted data stays in the layer files.
@@ -122,11 +124,12 @@ async fn merge_layers(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
     loop {
         let max_lsn = server.oldest_snapshot_lsn.lock().unwrap_or(Lsn::MAX).min(server.get_applied_lsn());
         if candidate_time.elapsed() >= delay && candidate.lsn <= max_lsn {
-            limit = HistoryLimit { lsn: candidate.lsn, tables: candidate.tables.keys().copied().collect() };
+            limit = HistoryLimit::from_control(&candidate);
             candidate = get_control();
             candidate_time = Instant::now();
         }
         let rewrite_layers = || -> Result<bool> {
+            let _guard = server.rewrite_lock.lock();
             Ok(server.store.merge_layers(&limit)?
                 || server.store.purge_layer(&limit, SystemTime::now() - PURGE_INTERVAL)?)
         };
@@ -137,6 +140,31 @@ async fn merge_layers(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
         }
         sleep(FAILURE_RETRY_INTERVAL).await;
     }
+}
+
+/// Does not wait for open snapshots. Those below the watermark read the column files from then on, as after an eviction.
+pub async fn purge_layers(server: &Server, request: &PurgeLayers) -> Result<()> {
+    server.wait_until_evictable(request.lsn).await?;
+    let limit = HistoryLimit::from_control(&server.cold.get_newest_view().get_manifest().control);
+    server.wait_until_evictable(limit.lsn).await?;
+    let store = &server.store;
+    store.freeze_memory_table();
+    let deadline = Instant::now() + PURGE_FLUSH_TIMEOUT;
+    while store.get_unflushed_bytes() > 0 {
+        if Instant::now() >= deadline {
+            return Err(error!(Unavailable, "the memory tables were not flushed within {PURGE_FLUSH_TIMEOUT:?}"));
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    let start_time = SystemTime::now();
+    let purge_layer = || {
+        let _guard = server.rewrite_lock.lock();
+        let has_purged = store.purge_layer_of_tables(&limit, start_time, |table| request.tables.contains(&table));
+        release_unused_files(server);
+        has_purged
+    };
+    while block_in_place(purge_layer)? {}
+    Ok(())
 }
 
 /// Replay announces manifests by number, which saves a LIST request. Heartbeats do so when replay is paused.

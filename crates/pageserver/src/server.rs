@@ -12,6 +12,7 @@ use waterline_protocol::page::{
 use waterline_protocol::transport::Responder;
 use waterline_types::{Error, Lsn, Result, error};
 
+use crate::background::purge_layers;
 use crate::cold::ColdReader;
 use crate::deferred_requests::DeferredRequests;
 use crate::locks::{Completion, LockTable};
@@ -33,6 +34,8 @@ pub struct Server {
     pub timeline: u64,
     /// The lowest position that a session has leased.
     pub oldest_snapshot_lsn: Mutex<Option<Lsn>>,
+    /// Held while layers are merged or purged.
+    pub rewrite_lock: Mutex<()>,
     pub cold: ColdReader,
     pub disk_read_limit: ReadLimit,
     pub cold_read_limit: ReadLimit,
@@ -65,6 +68,7 @@ impl Server {
             saved_store: Mutex::default(),
             timeline,
             oldest_snapshot_lsn: Mutex::default(),
+            rewrite_lock: Mutex::default(),
             cold,
             disk_read_limit: ReadLimit::default(),
             cold_read_limit: ReadLimit::default(),
@@ -179,6 +183,10 @@ impl Server {
                 let server = Arc::clone(self);
                 self.background_runtime.spawn(async move { responder.send(server.evict_caches(request.lsn).await) });
             }
+            PageRequest::PurgeLayers(request, responder) => {
+                let server = Arc::clone(self);
+                self.background_runtime.spawn(async move { responder.send(purge_layers(&server, &request).await) });
+            }
             PageRequest::GetBusyTables(_, responder) => responder.send(Ok(self.list_busy_tables())),
             PageRequest::GetWaitEdges(GetWaitEdges { session }, responder) => {
                 let server = Arc::clone(self);
@@ -255,7 +263,7 @@ impl Server {
         }
     }
 
-    async fn evict_caches(&self, lsn: Lsn) -> Result<()> {
+    pub async fn wait_until_evictable(&self, lsn: Lsn) -> Result<()> {
         let wait = async {
             while self.get_evictable_lsn() < lsn {
                 tokio::time::sleep(POLL_INTERVAL).await;
@@ -267,7 +275,11 @@ impl Server {
                 "cannot evict through LSN {lsn}: only LSN {} is tiered and applied",
                 self.get_evictable_lsn()
             )
-        })?;
+        })
+    }
+
+    async fn evict_caches(&self, lsn: Lsn) -> Result<()> {
+        self.wait_until_evictable(lsn).await?;
         self.cold.prefetch_greatest_keys(lsn).await;
         tokio::task::block_in_place(|| self.store.evict_through(lsn));
         self.cold.column_store.drop_caches();
@@ -304,6 +316,7 @@ pub fn reject_request(request: PageRequest, error: Error) {
         PageRequest::ReserveKeys(_, responder) => responder.send(Err(error)),
         PageRequest::Release(_, responder)
         | PageRequest::HandOverRow(_, responder)
+        | PageRequest::PurgeLayers(_, responder)
         | PageRequest::Evict(_, responder) => responder.send(Err(error)),
         PageRequest::GetWaitEdges(_, responder) | PageRequest::ReportWaits(_, responder) => responder.send(Err(error)),
         PageRequest::GetWaitGraph(_, responder) => responder.send(Err(error)),

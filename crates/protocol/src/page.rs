@@ -30,6 +30,7 @@ define_service! {
         TraceVersions -> Lsn,
         GetLayerSummary -> LayerSummary,
         CopyVersions -> VersionPage,
+        PurgeLayers -> (),
     }
 }
 
@@ -322,6 +323,14 @@ pub struct Release {
 /// Waits until the published watermark reaches `lsn`, raises the eviction horizon to it, and drops every cache.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Evict {
+    pub lsn: Lsn,
+}
+
+/// Waits until the published watermark reaches `lsn`, and removes the replaced versions and dropped columns of `tables`
+/// from the layer files.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PurgeLayers {
+    pub tables: Vec<TableId>,
     pub lsn: Lsn,
 }
 

@@ -135,7 +135,14 @@ impl Store {
             }
             entry.row.map_or(Ok(()), |_| writer.push_entry(table, entry)).map(ControlFlow::Continue)
         })?;
-        Ok(StackedLayer::from_file(writer.finish_layer(Lsn::ZERO)?, bounds.shards))
+        let mut layer = writer.finish_layer(Lsn::ZERO)?;
+        // The rows still have their dropped columns.
+        for file in
+            view.iter_all_layers().filter_map(StackedLayer::get_file).filter(|file| file.tables.contains_key(&table))
+        {
+            layer.descriptor.purge_time = layer.descriptor.purge_time.min(file.descriptor.purge_time);
+        }
+        Ok(StackedLayer::from_file(layer, bounds.shards))
     }
 
     /// Drops every version at or below `lsn`, and every cached row and page. The column files must cover `lsn`.

@@ -1,11 +1,11 @@
 //! Flushing, merging and purging. Each step builds its output from a view and then links it, or discards it if its
 //! inputs changed meanwhile, so steps can run concurrently with each other, with eviction, with replay and with reads.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::time::SystemTime;
 
-use waterline_types::{Lsn, Result, ShardId, ShardSet, TableId};
+use waterline_types::{ControlState, Lsn, Result, RowReader, ShardId, ShardSet, TableDescriptor, TableId, Value};
 
 use super::layer::Layer;
 use super::stacked_layer::{StackedLayer, scan_layers};
@@ -23,13 +23,25 @@ const LAYER_BUDGET_DIVISOR: u64 = 16;
 #[derive(Clone, Debug, Default)]
 pub struct HistoryLimit {
     pub lsn: Lsn,
-    /// The tables that exist at `lsn`.
-    pub tables: BTreeSet<TableId>,
+    /// The tables that exist at `lsn`, each with the positions of its dropped columns.
+    pub tables: BTreeMap<TableId, Vec<usize>>,
 }
 
 impl HistoryLimit {
+    pub fn from_control(control: &ControlState) -> Self {
+        let list_dropped_positions = |table: &TableDescriptor| {
+            (0..table.columns.len()).filter(|&position| table.columns[position].is_dropped).collect()
+        };
+        let tables = control.tables.iter().map(|(&id, table)| (id, list_dropped_positions(table))).collect();
+        Self { lsn: control.lsn, tables }
+    }
+
+    fn get_dropped_positions(&self, table: TableId) -> &[usize] {
+        self.tables.get(&table).map_or(&[], Vec::as_slice)
+    }
+
     fn is_dropped(&self, table: TableId, entry: Entry<'_>) -> bool {
-        entry.lsn <= self.lsn && !self.tables.contains(&table)
+        entry.lsn <= self.lsn && !self.tables.contains_key(&table)
     }
 }
 
@@ -58,7 +70,7 @@ impl Store {
             return Ok(false);
         };
         let inputs = [input];
-        let output = self.write_layer(&inputs, Lsn::ZERO, |_, _| Ok(false))?;
+        let output = self.write_layer(&inputs, &HistoryLimit::default(), |_, _| Ok(false))?;
         self.update_view(|view| view.replace_layers(&inputs, output, Lsn::ZERO));
         Ok(true)
     }
@@ -70,23 +82,43 @@ impl Store {
         let Some(inputs) = select_merge_inputs(&self.get_view().layers, max_output_bytes).map(<[_]>::to_vec) else {
             return Ok(false);
         };
-        let output = self.write_layer(&inputs, limit.lsn, |table, entry| Ok(limit.is_dropped(table, entry)))?;
+        let output = self.write_layer(&inputs, limit, |table, entry| Ok(limit.is_dropped(table, entry)))?;
         self.update_view(|view| view.replace_layers(&inputs, output, limit.lsn));
         self.sweep_page_cache();
         Ok(true)
     }
 
     /// Rewrites the oldest layer that was last purged before `min_purge_time`, without the versions that any layer
-    /// replaces at or below `limit` and the deletions that hide nothing. Returns false if no layer is due.
+    /// replaces at or below `limit`, the deletions that hide nothing, and the dropped columns. Returns false if no layer
+    /// is due.
     pub fn purge_layer(&self, limit: &HistoryLimit, min_purge_time: SystemTime) -> Result<bool> {
+        self.purge_layer_of_tables(limit, min_purge_time, |_| true)
+    }
+
+    /// Like [`Self::purge_layer`], among the layers that hold a table for which `is_selected` is true.
+    pub fn purge_layer_of_tables(
+        &self,
+        limit: &HistoryLimit,
+        min_purge_time: SystemTime,
+        is_selected: impl Fn(TableId) -> bool,
+    ) -> Result<bool> {
         let view = self.get_view();
         let is_due = |layer: &StackedLayer| {
-            layer.get_file().is_some_and(|file| file.descriptor.purge_time < min_purge_time) && !layer.is_damaged()
+            layer.get_file().is_some_and(|file| file.descriptor.purge_time < min_purge_time)
+                && !layer.is_damaged()
+                && layer.list_tables().into_iter().any(&is_selected)
         };
-        let Some(index) = view.layers.iter().rposition(is_due) else { return Ok(false) };
+        let Some(index) = view.layers.iter().rposition(is_due) else {
+            let mut copies = view.resident_tables.iter().filter(|(_, resident)| is_due(&resident.layer));
+            let Some((&table, resident)) = copies.find(|(table, _)| !limit.get_dropped_positions(**table).is_empty())
+            else {
+                return Ok(false);
+            };
+            return self.purge_resident_copy(table, &resident.layer, limit).map(|()| true);
+        };
         let inputs = &view.layers[index..=index];
         let mut purged_lsn = Lsn::ZERO;
-        let mut output = self.write_layer(inputs, limit.lsn, |table, entry| {
+        let mut output = self.write_layer(inputs, limit, |table, entry| {
             if limit.is_dropped(table, entry) || entry.lsn > limit.lsn {
                 return Ok(entry.lsn <= limit.lsn);
             }
@@ -109,24 +141,43 @@ impl Store {
         Ok(true)
     }
 
-    /// Writes the versions of `inputs` that are not obsolete. Of a key's versions at or below `history_lsn`, only the
-    /// newest is written.
+    /// Removes the dropped columns. Deleted rows leave a copy when it is refreshed.
+    fn purge_resident_copy(&self, table: TableId, copy: &StackedLayer, limit: &HistoryLimit) -> Result<()> {
+        let mut output = self.write_layer(std::slice::from_ref(copy), limit, |_, _| Ok(false))?;
+        output.descriptor.purge_time = SystemTime::now();
+        self.update_view(|view| {
+            if let Some(current) =
+                view.resident_tables.get_mut(&table).filter(|current| current.layer.is_identical(copy))
+            {
+                current.layer = StackedLayer::from_file(output, copy.visibility.shards);
+                view.history_lsn = view.history_lsn.max(limit.lsn);
+            }
+        });
+        self.sweep_page_cache();
+        Ok(())
+    }
+
+    /// Writes the versions of `inputs` that are not obsolete, without their dropped columns. Of a key's versions at or
+    /// below `limit`, only the newest is written.
     fn write_layer(
         &self,
         inputs: &[StackedLayer],
-        history_lsn: Lsn,
+        limit: &HistoryLimit,
         mut is_obsolete: impl FnMut(TableId, Entry<'_>) -> Result<bool>,
     ) -> Result<Layer> {
         let mut writer = self.create_layer_writer()?;
         let tables: BTreeSet<TableId> = inputs.iter().flat_map(StackedLayer::list_tables).collect();
+        let mut row_buffer = Vec::new();
         for table in tables {
-            let _ =
-                scan_layers(inputs, &ScanBounds::for_table(table, ShardSet::ALL, Lsn::MAX, history_lsn), |entry| {
-                    if !is_obsolete(table, entry)? {
-                        writer.push_entry(table, entry)?;
-                    }
-                    Ok(ControlFlow::Continue(()))
-                })?;
+            let dropped_positions = limit.get_dropped_positions(table);
+            let _ = scan_layers(inputs, &ScanBounds::for_table(table, ShardSet::ALL, Lsn::MAX, limit.lsn), |entry| {
+                if !is_obsolete(table, entry)? {
+                    let row =
+                        entry.row.map(|row| clear_columns(row, dropped_positions, &mut row_buffer)).transpose()?;
+                    writer.push_entry(table, Entry { row, ..entry })?;
+                }
+                Ok(ControlFlow::Continue(()))
+            })?;
         }
         let mut layer = writer.finish_layer(Lsn::ZERO)?;
         for input in inputs {
@@ -172,6 +223,18 @@ impl View {
         }
         Ok((false, false))
     }
+}
+
+/// Returns `row` with NULL at `positions`.
+fn clear_columns<'a>(row: &'a [u8], positions: &[usize], buffer: &'a mut Vec<u8>) -> Result<&'a [u8]> {
+    if positions.is_empty() {
+        return Ok(row);
+    }
+    buffer.clear();
+    for (position, value) in RowReader::new(row).enumerate() {
+        if positions.contains(&position) { Value::Null } else { value? }.encode(buffer);
+    }
+    Ok(buffer)
 }
 
 /// Returns the smallest run of intact files in which no file is most of the bytes, which keeps the number of times

@@ -209,7 +209,7 @@ impl Fixture {
     }
 
     pub fn get_history_limit(&self) -> HistoryLimit {
-        HistoryLimit { lsn: self.watermark, tables: self.versions.keys().map(|key| key.0).collect() }
+        HistoryLimit { lsn: self.watermark, tables: self.versions.keys().map(|key| (key.0, Vec::new())).collect() }
     }
 
     pub fn save_checkpoint(&self) {

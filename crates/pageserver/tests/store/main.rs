@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use waterline_pageserver::store::{DiskAccess, Entry, HistoryLimit, Lookup, ScanBounds};
-use waterline_types::{Direction, ErrorKind, KeyRange, Lsn, Replaced, ShardSet, TableId, Write};
+use waterline_types::{Direction, ErrorKind, KeyRange, Lsn, Replaced, RowBuilder, ShardSet, TableId, Value, Write};
 
 use crate::fixture::{Fixture, build_key, build_read};
 
@@ -247,11 +247,42 @@ fn purge_removes_deleted_rows_their_keys_and_dropped_tables_from_the_files() {
     assert_eq!(count_stored_texts(&fixture), 3);
 
     let start_time = SystemTime::now();
-    while fixture.store.purge_layer(&HistoryLimit { lsn: fixture.lsn, tables: [TABLE].into() }, start_time).unwrap() {}
+    let limit = HistoryLimit { lsn: fixture.lsn, tables: [(TABLE, Vec::new())].into() };
+    while fixture.store.purge_layer(&limit, start_time).unwrap() {}
     fixture.store.delete_unused_files();
     assert_eq!(count_stored_texts(&fixture), 0);
     assert_eq!(count_local_rows(&fixture, 0..10), 10);
     assert!(fixture.store.get_view().get_resident_lsn(TABLE, &ShardSet::ALL).is_some());
+}
+
+#[test]
+fn purge_removes_a_dropped_column_from_layers_and_resident_copies() {
+    const SECRET: &[u8] = b"jumpy-dropped-value";
+    let mut fixture = Fixture::new(10, 1 << 30);
+    let build_row = |value| RowBuilder::new().push(Value::Int(1)).push(value).push(Value::Bytes(b"kept")).to_bytes();
+    fixture.commit_rows([((TABLE, build_key(1)), Some(build_row(Value::Bytes(SECRET))))].into(), true);
+    fixture.watermark = fixture.lsn;
+    fixture.load_resident_table(TABLE);
+    let count_marked_files = |fixture: &Fixture| {
+        let contents = fixture.list_layer_files().into_iter().map(|path| std::fs::read(path).unwrap());
+        contents.filter(|bytes| bytes.windows(SECRET.len()).any(|window| window == SECRET)).count()
+    };
+    assert_eq!(count_marked_files(&fixture), 2);
+
+    let start_time = SystemTime::now();
+    let limit = HistoryLimit { lsn: fixture.lsn, tables: [(TABLE, vec![1])].into() };
+    while fixture.store.purge_layer(&limit, start_time).unwrap() {}
+    fixture.store.delete_unused_files();
+    assert_eq!(count_marked_files(&fixture), 0);
+    assert!(fixture.store.evict_oldest_layer(fixture.lsn));
+    let mut rows = Vec::new();
+    let bounds = ScanBounds::for_table(TABLE, ShardSet::ALL, fixture.lsn, fixture.lsn);
+    let collect_row = |entry: Entry<'_>| {
+        rows.extend(entry.row.map(Bytes::copy_from_slice));
+        ControlFlow::Continue(())
+    };
+    fixture.store.get_view().scan_rows(&bounds, Lsn::ZERO, collect_row).unwrap();
+    assert_eq!(rows, [build_row(Value::Null)]);
 }
 
 #[test]
