@@ -33,8 +33,9 @@ def test_status_gives_working_connection_settings(shared_cluster):
     assert all(node["name"].startswith(node["role"]) for node in status["nodes"])
     assert status["iceberg"]["uri"] == shared_cluster.get_catalog_uri()
     assert len(status["postgres_urls"]) == 2
+    password = shared_cluster.get_config()["credentials"]["postgres_password"]
     for url in status["postgres_urls"]:
-        with psycopg.connect(url) as connection:
+        with psycopg.connect(url, password=password) as connection:
             assert connection.execute("SELECT waterline.current_lsn()").fetchone()[0] >= status["commit_lsn"]
     assert shared_cluster.run_command("status").startswith("The cluster is healthy.")
 
@@ -47,6 +48,7 @@ def test_defaults_keep_secrets_private_and_listeners_on_loopback(shared_cluster)
     texts = [" ".join(process.cmdline()) for process in processes if not has_exited(process)]
     texts += [shared_cluster.read_log(name) for name in shared_cluster.get_node_names()]
     texts.append(shared_cluster.send_request(config["node"][0]["admin_address"], "/cluster"))
+    texts.append(shared_cluster.run_command("status", "--json"))
     assert not any(secret in text for secret in secrets for text in texts)
     assert stat.S_IMODE(shared_cluster.config_path.stat().st_mode) == 0o600
 

@@ -12,7 +12,7 @@ const PATH_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remo
 pub const CHANGED_PASSWORD_MESSAGE: &str =
     "postgres_password is out of date: use the password that the role postgres had at its last ALTER ROLE";
 
-/// How clients connect.
+/// How clients connect, without credentials.
 #[derive(Serialize)]
 pub struct Endpoints {
     postgres_urls: Vec<String>,
@@ -27,7 +27,6 @@ pub struct Endpoints {
 pub struct IcebergEndpoint {
     pub uri: String,
     warehouse: &'static str,
-    token: Option<String>,
 }
 
 fn format_postgres_url(config: &ClusterConfig, node: &NodeConfig, password: Option<&str>) -> String {
@@ -40,30 +39,18 @@ fn format_postgres_url(config: &ClusterConfig, node: &NodeConfig, password: Opti
 }
 
 /// Where one node of several is named, it is the first for which `is_running` holds.
-///
-/// Credentials are included only without TLS, which is a trial on loopback. A deployment's status gets pasted and logged.
 pub fn list_endpoints(config: &ClusterConfig, is_running: impl Fn(&str) -> bool) -> Endpoints {
-    let credentials = config.tls.is_none().then_some(&config.credentials);
     let (http_scheme, flight_scheme) =
         (config.get_http_scheme(), if config.tls.is_some() { "grpc+tls" } else { "grpc" });
     let find_node = |role| config.iter_nodes(role).min_by_key(|node| !is_running(&node.name));
     let format_flight_sql_uri = |node: &NodeConfig| format!("{flight_scheme}://{}", node.address);
     Endpoints {
-        postgres_urls: config
-            .iter_nodes(Role::Compute)
-            .map(|node| {
-                format_postgres_url(config, node, credentials.map(|credentials| &*credentials.postgres_password.0))
-            })
-            .collect(),
+        postgres_urls: config.iter_nodes(Role::Compute).map(|node| format_postgres_url(config, node, None)).collect(),
         flight_sql_uris: config.iter_nodes(Role::Query).map(format_flight_sql_uri).collect(),
         preferred_flight_sql_uri: find_node(Role::Query).map(format_flight_sql_uri),
-        iceberg: find_node(Role::Metadata).and_then(|node| node.catalog_address.as_ref()).map(|address| {
-            IcebergEndpoint {
-                uri: format!("{http_scheme}://{address}"),
-                warehouse: DEFAULT_DATABASE,
-                token: credentials.map(|credentials| credentials.analytics_token.0.clone()),
-            }
-        }),
+        iceberg: find_node(Role::Metadata)
+            .and_then(|node| node.catalog_address.as_ref())
+            .map(|address| IcebergEndpoint { uri: format!("{http_scheme}://{address}"), warehouse: DEFAULT_DATABASE }),
         status_page_url: find_node(Role::Log).map(|node| format!("{http_scheme}://{}/", node.admin_address)),
     }
 }
@@ -80,16 +67,23 @@ pub fn is_password_rejected(config: &ClusterConfig) -> bool {
     psql.output().is_ok_and(|output| String::from_utf8_lossy(&output.stderr).contains("password authentication failed"))
 }
 
+/// Includes credentials only without TLS, which is a trial on loopback. A deployment's status gets pasted and logged.
 pub fn format_endpoints(config: &ClusterConfig, endpoints: &Endpoints) -> String {
     let mut postgres_lines = endpoints.postgres_urls.clone();
-    if config.tls.is_none() && is_password_rejected(config) {
-        let urls = config.iter_nodes(Role::Compute).map(|node| format_postgres_url(config, node, None));
-        postgres_lines = urls.chain([CHANGED_PASSWORD_MESSAGE.to_owned()]).collect();
+    let credentials = config.tls.is_none().then_some(&config.credentials);
+    match credentials {
+        Some(_) if is_password_rejected(config) => postgres_lines.push(CHANGED_PASSWORD_MESSAGE.to_owned()),
+        Some(credentials) => {
+            let format_url = |node| format_postgres_url(config, node, Some(&credentials.postgres_password.0));
+            postgres_lines = config.iter_nodes(Role::Compute).map(format_url).collect();
+        }
+        None => {}
     }
     let mut lines: Vec<_> = postgres_lines.iter().map(|line| format!("PostgreSQL   {line}")).collect();
     lines.extend(endpoints.flight_sql_uris.iter().map(|uri| format!("Flight SQL   {uri}")));
     if let Some(iceberg) = &endpoints.iceberg {
-        let token = iceberg.token.as_ref().map_or(String::new(), |token| format!(", token {token}"));
+        let token =
+            credentials.map_or(String::new(), |credentials| format!(", token {}", credentials.analytics_token.0));
         lines.push(format!("Iceberg      {} (warehouse {}{token})", iceberg.uri, iceberg.warehouse));
     }
     lines.extend(endpoints.status_page_url.iter().map(|url| format!("Status page  {url}")));
