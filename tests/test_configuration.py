@@ -57,6 +57,7 @@ data_directory = "metadata"
 MISTAKES = [
     ("fold_interval_ms", "fold_interval", "line 14, settings.fold_interval: unknown field"),
     ("= 1000", '= "1s"', "line 14, settings.fold_interval_ms: invalid type"),
+    ("= 1000", "=\u00a01000", "replace the line's U+00A0 with a plain space"),
     ("= 1000", "= 0", "line 14, settings.fold_interval_ms: must be greater than 0"),
     ("fold_interval_ms = 1000", "max_scan_seconds = 50000", "line 14, settings.max_scan_seconds: vended credentials"),
     ("\nbucket =", '\nprefix = "a*"\nbucket =', "object_store.prefix: *, ? and $ are special"),

@@ -27,7 +27,12 @@ pub fn parse_config(text: &str) -> Result<ClusterConfig> {
         let line = get_line(span.start);
         let preceding_keys = keys.iter().filter(|(_, offset)| *offset <= span.start && get_line(*offset) == line);
         let key = preceding_keys.max_by_key(|(_, offset)| offset).or(keys.iter().find(|key| get_line(key.1) == line));
-        anyhow!("line {line}{}: {}", key.map(|(path, _)| format!(", {path}")).unwrap_or_default(), error.message())
+        let key = key.map(|(path, _)| format!(", {path}")).unwrap_or_default();
+        let mut characters = text.lines().nth(line - 1).unwrap_or_default().chars();
+        let hint = characters
+            .find(|character| character.is_whitespace() && !character.is_ascii())
+            .map(|space| format!("; replace the line's U+{:04X} with a plain space", u32::from(space)));
+        anyhow!("line {line}{key}: {}{}", error.message(), hint.unwrap_or_default())
     })?;
     check_config(&config).map_err(|(path, message)| {
         // An absent key is reported at its table.
