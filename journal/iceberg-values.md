@@ -24,7 +24,16 @@ could multiply two such columns without a cast, but quotients and Python's float
 
 The manifest marks each file's columns, so the refusal ends only when the file is rewritten, not when the row is updated.
 
-Intervals, enums and the like remain strings and compare as their text. Iceberg has no type with their order.
+An interval was a string at first, so DuckDB gave `9 days` as the maximum of 9 and 10 days, and compared `span > '1 day'` as text.
+
+| For `interval` | Verdict |
+|---|---|
+| A struct of months, days and microseconds | Exact, but engines order it by field, so `1 mon` would exceed `40 days`. |
+| Seconds as in `extract(epoch ...)` | A year has 365.25 days there and 360 in comparisons, so the order would differ. |
+| Seconds, and refuse a table with months | It would refuse every table of billing periods. |
+| **The seconds by which PostgreSQL compares** | Chosen. Equality and order are PostgreSQL's, and a comparison with an interval literal is an error. |
+
+Enums and the like remain strings: the label is the value, and no engine would take it for a number. Iceberg has no type with their order.
 
 ## Spark and Trino
 

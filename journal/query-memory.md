@@ -20,3 +20,9 @@ merging its batches, whose cursors were refused at the same limit. The 10 MB tha
 test's 128 MiB pool. Operators that can spill now stop at half of the pool, and the others at seven eighths. Three attempts to
 reproduce the failure with `generate_series` inputs failed. With tables of 3.5 million orders and 7 million lines and a budget of 512 MiB,
 the old pool failed two runs of three, and the new one none. That is too large for the test suite, which checks the pool's limits instead.
+
+**Reads that timed out.** On separate machines under load, two of four runs had statements fail with an object-store timeout. Reading the
+code showed two causes; the runs did not tell them apart. Scans spawned their fetches on the runtime that executes joins, so a 4 s read timer
+could expire while the response sat in the socket. And the `object_store` crate requests a failed body again only within `retry_timeout` of
+the first request. Its `SpawnedReqwestConnector` would have moved the HTTP calls, but not the reader's own timers or the page-server calls,
+so all planning and fetching moved to the I/O runtime instead.

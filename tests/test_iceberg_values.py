@@ -21,6 +21,7 @@ UNREPRESENTABLE_VALUES = [
     ("timestamp", "-infinity"),
     ("timestamptz", "294276-01-01"),
     ("time", "24:00"),
+    ("interval", "infinity"),
 ]
 SCHEMA = """
 CREATE DOMAIN price AS numeric;
@@ -81,6 +82,18 @@ def test_unbounded_numeric_is_a_decimal_and_char_has_no_padding(cluster: Cluster
         for condition in ("id > 0", "amount > 10", "code = 'ab'", "unit = 'kg'"):
             expected = cluster.query(f"SELECT {columns} FROM fees WHERE {condition} ORDER BY id")
             assert expected and sorted(reader.read_rows("fees", condition)) == expected, condition
+
+
+def test_interval_is_a_number_with_the_order_of_postgres(cluster: Cluster) -> None:
+    values = "{9 days,10 days,240 hours,1 mon,30 days,-00:00:00.5,1 year -1 day,NULL}"
+    cluster.query(f"CREATE TABLE waits AS SELECT * FROM unnest('{values}'::interval[]) WITH ORDINALITY AS _ (span, id)")
+    cluster.tier()
+    sql = "SELECT id, rank() OVER (ORDER BY span NULLS LAST) FROM waits ORDER BY id"
+    assert cluster.query(sql, "duckdb") == cluster.query(sql)
+    assert cluster.query("SELECT min(span), max(span) FROM waits", "duckdb") == [(-0.5, 359 * 86_400)]
+    for literal in ("'1 day'", "interval '1 day'"):
+        with pytest.raises(duckdb.Error):
+            cluster.query(f"SELECT id FROM waits WHERE span > {literal}", "duckdb")
 
 
 def test_unrepresentable_value_is_refused_until_it_is_purged(cluster: Cluster) -> None:

@@ -5,7 +5,7 @@ from random import Random
 from analytics.values import COLUMNS, TABLE_NAMES
 
 # The other kinds are strings in Iceberg, and have only their text to compare.
-TYPED_KINDS = ("bool", "int", "float", "numeric", "text", "date", "time", "timestamp", "uuid", "bytea")
+TYPED_KINDS = ("bool", "int", "float", "numeric", "text", "date", "time", "timestamp", "interval", "uuid", "bytea")
 CONSTANTS = {
     "bool": ["true"],
     "int": ["0", "2", "-40"],
@@ -26,14 +26,17 @@ def generate_catalog_query(random: Random) -> str:
     kind = COLUMNS[name].kind
     if kind not in TYPED_KINDS:
         return f"SELECT id, {name}::text FROM {table}"
-    condition = f"{name} {random.choice(['=', '<>', '<', '>='])} {random.choice(CONSTANTS[kind])}"
     queries = [
-        f"SELECT id FROM {table} WHERE {condition}",
         f"SELECT id FROM {table} WHERE {name} IS NULL",
         f"SELECT id, rank() OVER (ORDER BY {name} NULLS LAST) FROM {table}",
         f"SELECT min(id), count(*) FROM {table} GROUP BY {name}",
         f"SELECT a.id, b.id FROM {table} AS a JOIN details AS b USING ({name})",
     ]
+    # An interval is a number of seconds in Iceberg, so it shares no constant or output with PostgreSQL's.
+    if kind == "interval":
+        return random.choice(queries)
+    operator = random.choice(["=", "<>", "<", ">="])
+    queries.append(f"SELECT id FROM {table} WHERE {name} {operator} {random.choice(CONSTANTS[kind])}")
     if kind in ("date", "timestamp"):
         queries.append(f"SELECT id, {name}::date - date '1970-01-01' FROM {table} WHERE isfinite({name})")
     else:

@@ -155,7 +155,13 @@ COLUMNS = {
     "bits": ColumnType("other", "varbit", ("101", "")),
 }
 # The catalog refuses a table with such a value.
-NON_ICEBERG_PATTERNS = {"numeric": r"NaN|Inf|e|^'-?\d{19}", "date": "inf", "timestamp": "inf", "time": "^'24"}
+NON_ICEBERG_PATTERNS = {
+    "numeric": r"NaN|Inf|e|^'-?\d{19}",
+    "date": "inf",
+    "timestamp": "inf",
+    "time": "^'24",
+    "interval": "inf",
+}
 TABLE_NAMES = ("facts", "details", "few")
 
 

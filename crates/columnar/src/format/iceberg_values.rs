@@ -9,11 +9,13 @@ use waterline_types::{Column, ColumnType, Value};
 const XID_OID: u32 = 28;
 const CID_OID: u32 = 29;
 const BPCHAR_OID: u32 = 1042;
+const INTERVAL_OID: u32 = 1186;
 const NUMERIC_OID: u32 = 1700;
 const XID8_OID: u32 = 5069;
 const PRECISION: u8 = 38;
 /// PostgreSQL's division gives a quotient between 0.0001 and 1 this scale.
 const MAX_SCALE: u8 = 20;
+const MICROSECOND_SCALE: u8 = 6;
 
 /// Stored by variant index: append only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +24,8 @@ pub enum Derivation {
     Decimal { scale: u8 },
     /// Removes the padding of a `char(n)`, as PostgreSQL's cast to `text` does.
     TrimmedText,
+    /// The length by which PostgreSQL compares an interval.
+    IntervalSeconds,
 }
 
 impl Derivation {
@@ -30,6 +34,7 @@ impl Derivation {
             column.sql_type.as_ref().filter(|_| column.column_type == ColumnType::Text && !column.is_dropped)?;
         match sql_type.oid {
             BPCHAR_OID => Some(Self::TrimmedText),
+            INTERVAL_OID => Some(Self::IntervalSeconds),
             XID_OID | CID_OID | XID8_OID => Some(Self::Decimal { scale: 0 }),
             NUMERIC_OID if sql_type.modifier < 0 => Some(Self::Decimal { scale: MAX_SCALE }),
             NUMERIC_OID => {
@@ -44,6 +49,7 @@ impl Derivation {
         match self {
             Self::Decimal { scale } => ColumnType::Decimal { precision: PRECISION, scale },
             Self::TrimmedText => ColumnType::Text,
+            Self::IntervalSeconds => ColumnType::Decimal { precision: PRECISION, scale: MICROSECOND_SCALE },
         }
     }
 
@@ -52,6 +58,7 @@ impl Derivation {
         match (self, value) {
             (_, Value::Null) => Some(Value::Null),
             (Self::Decimal { scale }, Value::Bytes(text)) => parse_mantissa(text, scale).map(Value::WideInt),
+            (Self::IntervalSeconds, Value::Bytes(text)) => parse_interval_microseconds(text).map(Value::WideInt),
             (Self::TrimmedText, Value::Bytes(text)) => {
                 Some(Value::Bytes(&text[..text.iter().rposition(|&byte| byte != b' ').map_or(0, |index| index + 1)]))
             }
@@ -92,9 +99,49 @@ fn parse_mantissa(text: &[u8], scale: u8) -> Option<i128> {
     (mantissa < 10i128.pow(PRECISION.into())).then_some(if text.starts_with('-') { -mantissa } else { mantissa })
 }
 
+/// Parses the output of `IntervalStyle = postgres`, such as `1 year -2 days +03:04:05.6`. Returns `None` for an infinity.
+fn parse_interval_microseconds(text: &[u8]) -> Option<i128> {
+    const SECOND: i128 = 10i128.pow(MICROSECOND_SCALE as u32);
+    let mut words = str::from_utf8(text).ok()?.split(' ');
+    let mut microseconds = 0;
+    while let Some(word) = words.next() {
+        microseconds += if let Some((hours, rest)) = word.trim_start_matches(['+', '-']).split_once(':') {
+            let (minutes, seconds) = rest.split_once(':')?;
+            let minute_count = i128::from(hours.parse::<u32>().ok()?) * 60 + i128::from(minutes.parse::<u8>().ok()?);
+            let magnitude = minute_count * 60 * SECOND + parse_mantissa(seconds.as_bytes(), MICROSECOND_SCALE)?;
+            if word.starts_with('-') { -magnitude } else { magnitude }
+        } else {
+            let unit_day_count = match words.next()?.trim_end_matches('s') {
+                "year" => 360,
+                "mon" => 30,
+                "day" => 1,
+                _ => return None,
+            };
+            i128::from(word.parse::<i32>().ok()?) * unit_day_count * 86_400 * SECOND
+        };
+    }
+    Some(microseconds)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn interval_is_its_length_in_comparisons() {
+        const DAY: i128 = 86_400_000_000;
+        for (text, expected) in [
+            ("00:00:00", Some(0)),
+            ("-00:00:00.000001", Some(-1)),
+            ("1 year 2 mons -3 days +00:01:02.5", Some(417 * DAY + 62_500_000)),
+            ("-1 mons +1 day -48:00:00", Some(-31 * DAY)),
+            ("-2562047788:00:54.775808", Some(i64::MIN.into())),
+            ("infinity", None),
+            ("-infinity", None),
+        ] {
+            assert_eq!(parse_interval_microseconds(text.as_bytes()), expected, "{text}");
+        }
+    }
 
     #[test]
     fn mantissa_is_exact_or_absent() {
