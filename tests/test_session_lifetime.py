@@ -37,6 +37,18 @@ def test_timeout_ends_only_its_session(shared_cluster: Cluster, sql, sqlstate):
         assert other_client.exchange_messages(wire.build_query("SELECT 1"))[-1] == (b"Z", b"I")
 
 
+def test_timeout_after_the_last_check_for_interrupts_fails_no_later_statement(shared_cluster: Cluster):
+    """Neither `md5` nor the rest of the FETCH checks for interrupts."""
+    with wire.WireClient(shared_cluster.get_postgres_url()) as client:
+        client.log_in()
+        client.exchange_messages(
+            wire.build_query("BEGIN; DECLARE slow CURSOR FOR SELECT md5(repeat('x', 100000000) || now())")
+        )
+        fetch = wire.build_query("SET LOCAL statement_timeout = 20; FETCH 1 FROM slow")
+        assert client.exchange_messages(fetch)[-1][0] == b"Z"
+        assert client.exchange_messages(wire.build_query("ROLLBACK")) == [(b"C", b"ROLLBACK\0"), (b"Z", b"I")]
+
+
 @pytest.mark.parametrize("sql", ["SELECT pg_sleep(600)", "UPDATE {table} SET id = id"])
 def test_lost_client_ends_its_statement_if_connections_are_checked(shared_cluster: Cluster, sql):
     table = f"locked_{sql.split()[0]}"

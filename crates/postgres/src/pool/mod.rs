@@ -30,11 +30,14 @@ use crate::local::BackendLocal;
 use crate::{ddl, sequence, sessions, snapshot, speculation, transaction};
 
 /// In PostgreSQL's `TimeoutId`.
+const LOCK_TIMEOUT: c_int = 2;
+const STATEMENT_TIMEOUT: c_int = 3;
 const IDLE_SESSION_TIMEOUT: c_int = 9;
 
 unsafe extern "C" {
-    /// Raises no error, and so needs no guard.
+    // These raise no error, and so need no guard.
     fn disable_timeout(id: c_int, keeps_indicator: bool);
+    fn get_timeout_indicator(id: c_int, resets_indicator: bool) -> bool;
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -279,6 +282,9 @@ unsafe fn complete_batch(streamed_names: Vec<Bytes>) {
 
 unsafe fn wait_for_batch() {
     STATE.set(State::Parked);
+    // PostgreSQL would report a timeout that followed the batch's last check for interrupts to the next batch's client.
+    get_timeout_indicator(LOCK_TIMEOUT, true);
+    get_timeout_indicator(STATEMENT_TIMEOUT, true);
     // The gateway times the session. This timer would end a backend that other sessions use.
     if pg_sys::IdleSessionTimeout > 0 {
         disable_timeout(IDLE_SESSION_TIMEOUT, false);
