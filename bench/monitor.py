@@ -1,6 +1,7 @@
 """What runs beside the transactions: the lag sampler and the analysts."""
 
 import itertools
+import math
 import threading
 import time
 from collections.abc import Iterator
@@ -8,6 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 
+import adbc_driver_manager
+import duckdb
 import numpy
 
 from harness import Cluster, Engine
@@ -26,6 +29,7 @@ class LagSample:
 @dataclass
 class Observations:
     lag_samples: list[LagSample] = field(default_factory=list)
+    # NaN stands for a query that failed.
     query_durations: list[float] = field(default_factory=list)
 
     def select_seconds(self, start_unix_second: int, end_unix_second: int) -> "Observations":
@@ -37,7 +41,8 @@ class Observations:
             median, p99, maximum = numpy.percentile(lags, [50, 99, 100])
             yield f"  analytics lag: median {median:.1f} s, p99 {p99:.1f} s, maximum {maximum:.1f} s"
         if durations := self.query_durations:
-            yield f"  analyst queries: {len(durations)}, median {numpy.median(durations):.2f} s"
+            failure_count, median = numpy.isnan(durations).sum(), numpy.nanmedian(durations)
+            yield f"  analyst queries: {len(durations)}, of which {failure_count} failed; median {median:.2f} s"
 
 
 @contextmanager
@@ -96,7 +101,13 @@ def run_analyst(cluster: Cluster, stop_event: threading.Event, engine: Engine) -
         if stop_event.is_set():
             break
         start_time = time.monotonic()
-        rows = cluster.query(statement, engine)
+        try:
+            rows = cluster.query(statement, engine)
+        except (duckdb.Error, adbc_driver_manager.Error, OSError) as error:
+            print(f"  {engine} failed: {error}", flush=True)
+            durations.append(math.nan)
+            stop_event.wait(SAMPLE_INTERVAL_SECONDS)
+            continue
         durations.append(time.monotonic() - start_time)
         if statement in INVARIANTS and rows != [(0,)]:
             raise AssertionError(f"{engine} returned {rows}, expected 0, for:\n{statement}")
