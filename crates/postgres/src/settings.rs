@@ -15,6 +15,8 @@ static TRANSACTION_MEMORY_KIB: GucSetting<i32> = GucSetting::<i32>::new(64 * 102
 static ANALYZE_ROW_LIMIT: GucSetting<i32> = GucSetting::<i32>::new(1_000_000);
 static IS_POOLED: GucSetting<bool> = GucSetting::<bool>::new(false);
 static IS_DEFERRED_COMMIT_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
+static IS_DEFERRED_BEGIN_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
+static ARE_DEFERRED_CHECKS_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static IS_SPECULATION_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static ARE_INCREMENTS_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static IS_EXECUTOR_REUSE_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
@@ -63,6 +65,22 @@ pub unsafe fn define_settings() {
         c"Leaves a commit to the gateway, so that the backend can serve another session meanwhile.",
         c"The client is answered once the commit is durable.",
         &IS_DEFERRED_COMMIT_ENABLED,
+        GucContext::Userset,
+        GucFlags::default(),
+    );
+    GucRegistry::define_bool_guc(
+        c"waterline.enable_deferred_begin",
+        c"Lets the gateway answer BEGIN, so that a transaction block gets its backend with its first statement.",
+        c"",
+        &IS_DEFERRED_BEGIN_ENABLED,
+        GucContext::Userset,
+        GucFlags::default(),
+    );
+    GucRegistry::define_bool_guc(
+        c"waterline.enable_deferred_checks",
+        c"Leaves the duplicate checks of a statement in a transaction block to the gateway.",
+        c"The client is answered once they have passed.",
+        &ARE_DEFERRED_CHECKS_ENABLED,
         GucContext::Userset,
         GucFlags::default(),
     );
@@ -151,6 +169,14 @@ pub fn is_speculation_enabled() -> bool {
 
 pub fn is_deferred_commit_enabled() -> bool {
     IS_DEFERRED_COMMIT_ENABLED.get()
+}
+
+pub fn is_deferred_begin_enabled() -> bool {
+    IS_DEFERRED_BEGIN_ENABLED.get()
+}
+
+pub fn are_deferred_checks_enabled() -> bool {
+    ARE_DEFERRED_CHECKS_ENABLED.get()
 }
 
 pub fn is_executor_reuse_enabled() -> bool {

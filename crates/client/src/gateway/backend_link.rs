@@ -3,14 +3,21 @@
 //! The session that has the backend serves its storage requests, on a channel of its own. So the transaction can
 //! outlive the backend's part in it.
 
-use waterline_types::Result;
+use std::time::Duration;
+
+use waterline_types::{Lsn, Result};
 
 use super::Message;
 use super::deferred_commits::DeferredCommitGuard;
 use super::dispatch::BackendEvent;
 use super::server::{Gateway, serve_message};
 use super::stream::MessageStream;
-use crate::Channel;
+use crate::fast_path::FastPath;
+use crate::request::{LockRequest, Reply, Request};
+use crate::{Channel, Storage};
+
+/// A longer wait is left to the backend, where it is visible and obeys signals and timeouts.
+const DEFERRED_CHECK_TIMEOUT: Duration = Duration::from_millis(50);
 
 pub struct BackendLink(pub(super) MessageStream);
 
@@ -18,7 +25,7 @@ pub struct BackendLink(pub(super) MessageStream);
 pub struct BackendMessage(Message);
 
 impl BackendMessage {
-    pub fn get_request(&self) -> Option<&crate::request::Request> {
+    pub fn get_request(&self) -> Option<&Request> {
         if let Message::Execute(request) = &self.0 { Some(request) } else { None }
     }
 }
@@ -54,6 +61,15 @@ impl BackendLink {
             Message::Backend(event) => Ok(Some(event)),
             message => Box::pin(serve_message(gateway, channel, message, &mut self.0)).await.map(|()| None),
         }
+    }
+
+    /// Executes the request of `Outcome::Unchecked`. Returns the position of its reply if it has succeeded.
+    pub async fn run_deferred_checks(&self, channel: &mut Channel, request: LockRequest) -> Option<Lsn> {
+        let reply = tokio::time::timeout(DEFERRED_CHECK_TIMEOUT, channel.execute(Request::Lock(request))).await;
+        let Ok(Ok(Reply::Locked { applied_lsn, .. })) = reply else { return None };
+        FastPath::DeferredChecks.count_use();
+        self.0.get_mailbox().release_claim();
+        Some(applied_lsn)
     }
 
     /// Must follow each completion. Returns the guard of its commit, if the backend has deferred one.

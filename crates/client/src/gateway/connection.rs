@@ -192,6 +192,11 @@ impl Connection {
         Ok(instruction.inspect(|_| self.mailbox.release_claim()))
     }
 
+    /// Keeps the backend from waiting on its socket until the gateway releases the claim or sends an instruction.
+    pub fn claim_backend(&self) {
+        self.mailbox.claim_backend();
+    }
+
     /// Must run before the backend releases the table locks of a transaction whose commit it leaves to the gateway.
     pub fn record_deferred_commit(&mut self) {
         self.has_reads = false;

@@ -10,13 +10,15 @@ use smallvec::SmallVec;
 use waterline_protocol::log::ReadPosition;
 use waterline_types::Lsn;
 
-use crate::request::CommitRequest;
+use crate::request::{CommitRequest, LockRequest};
 
 /// What an idle backend waits for.
 #[derive(Debug, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant)]
 pub enum Instruction {
     Run(Dispatch),
+    /// The request of `Outcome::Unchecked` has not succeeded. The backend makes it itself, and completes the batch again.
+    CheckInserts,
     /// The gateway has closed the socket.
     Exit,
 }
@@ -28,10 +30,10 @@ pub struct Dispatch {
     pub input: Bytes,
     pub kind: BatchKind,
     pub attempt: Attempt,
-    /// Covers the session's commits.
+    /// Covers the session's commits and insert checks.
     pub known_lsn: Lsn,
     pub position: Option<PrefetchedPosition>,
-    /// `None` inside a transaction.
+    /// `None` if the backend is inside a transaction.
     pub session: Option<SessionState>,
     /// The named statements that `input` refers to.
     pub statements: SmallVec<[StatementBinding; 1]>,
@@ -76,6 +78,16 @@ pub struct SessionState {
     /// `None` if the backend has the same ones.
     pub settings: Option<Settings>,
     pub sequences: SessionSequences,
+    pub begin: Option<DeferredBegin>,
+}
+
+/// A transaction block that the gateway has begun without a backend.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DeferredBegin {
+    /// Microseconds since the Unix epoch.
+    pub start_time: i64,
+    /// A batch has failed in a queue since.
+    pub is_aborted: bool,
 }
 
 /// The parameters that a session has set.
@@ -161,6 +173,7 @@ pub struct BackendProfile {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Timeouts {
     pub idle_session_ms: u32,
+    pub idle_transaction_ms: u32,
     pub statement_ms: u32,
     pub lock_ms: u32,
     pub connection_check_ms: u32,
@@ -176,6 +189,10 @@ pub struct Completion {
     /// The number of Parse messages that succeeded.
     pub parse_count: u32,
     pub is_in_transaction: bool,
+    /// The batch has run a BEGIN without options, and `output` is its whole output.
+    pub has_plain_begin: bool,
+    /// No setting of the session needs a backend to run such a BEGIN.
+    pub can_defer_begin: bool,
     /// The backend has state that cannot follow the session.
     pub is_pinned: bool,
     pub timeouts: Timeouts,
@@ -196,6 +213,9 @@ pub enum Outcome {
     Discarded {
         next_attempt: Attempt,
     },
+    /// The completion is valid once this request for the last statement's insert checks has succeeded. The backend
+    /// stays claimed until the gateway releases it or sends `Instruction::CheckInserts`.
+    Unchecked(Box<LockRequest>),
     /// PostgreSQL has committed, and the completion is valid once `request` has succeeded.
     Deferred {
         request: Box<CommitRequest>,

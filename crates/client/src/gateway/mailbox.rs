@@ -80,7 +80,7 @@ impl Mailbox {
         self.0.get_words()[IDLE_STATE_INDEX].fetch_update(Ordering::SeqCst, Ordering::SeqCst, park).is_ok()
     }
 
-    /// Must follow the receipt of an instruction.
+    /// Must follow the receipt of an instruction, or the decision to send none.
     pub fn release_claim(&self) {
         self.0.get_words()[IDLE_STATE_INDEX].store(IdleState::OnMailbox as u64, Ordering::Release);
     }

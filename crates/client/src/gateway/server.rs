@@ -21,7 +21,7 @@ use crate::{Channel, Client, Storage};
 /// The gateway takes over a third of a compute node's CPU time.
 const CORES_PER_REQUEST_THREAD: usize = 3;
 /// Tokio wakes no worker while another is searching for tasks, so a delay before parking saves wake-ups
-/// (`journal/pool-scheduling.md`).
+/// (`journal/interactive-transactions.md`).
 const PARK_DELAY: Duration = Duration::from_micros(40);
 /// The row cache and the caches of column files each get this share of the node's memory budget.
 const CACHE_DIVISOR: u64 = 4;

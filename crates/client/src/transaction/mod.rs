@@ -5,6 +5,7 @@
 mod background_locks;
 mod backoff;
 mod commit;
+mod deferred_checks;
 mod first_read;
 mod increments;
 mod lock_queries;

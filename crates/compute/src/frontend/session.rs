@@ -119,8 +119,8 @@ impl Session {
         std::future::poll_fn(|context| self.poll_signal(context))
     }
 
-    /// Marks the session as active. Without `query`, the previous text stays.
-    pub fn begin_statement(&self, query: Option<&[u8]>) {
+    /// Marks the session as active. Without `query`, the previous text stays. Returns the statement's start time.
+    pub fn begin_statement(&self, query: Option<&[u8]>) -> i64 {
         let time = get_current_time();
         let mut activity = self.activity.lock();
         activity.state = SessionState::Active;
@@ -131,6 +131,7 @@ impl Session {
             activity.query.clear();
             activity.query.extend_from_slice(&query[..query.len().min(self.max_query_bytes)]);
         }
+        time
     }
 
     /// `transaction_status` is the body of the ReadyForQuery message that the client gets.

@@ -6,6 +6,7 @@ use std::sync::LazyLock;
 
 use bytes::{BufMut, Bytes};
 use metrics::Counter;
+use waterline_client::Storage;
 use waterline_client::gateway::dispatch::{Attempt, BatchKind, Completion, Outcome, SequenceValueList};
 use waterline_client::request::CommitRequest;
 use waterline_types::{Error, ErrorKind};
@@ -14,10 +15,11 @@ use super::batch::Batch;
 use super::signals::{Deadline, Interruption, build_cancellation};
 use super::state::PortableState;
 use super::{End, PooledSession, READY_FOR_QUERY};
-use crate::admission::Permit;
 use crate::frontend::wire::ErrorResponse;
 use crate::prefetch::Prediction;
 use crate::row_queues::Ticket;
+
+const READY_IN_FAILED_TRANSACTION: &[u8] = b"Z\0\0\0\x05E";
 
 static DISCARDED_ATTEMPTS: LazyLock<Counter> =
     LazyLock::new(|| metrics::counter!("waterline_compute_discarded_attempts_total"));
@@ -44,39 +46,14 @@ enum CommitFailure {
     Interrupted(Interruption),
 }
 
-fn build_failure_output(valid_output: &[u8], error: &ErrorResponse) -> Bytes {
-    let mut output = valid_output.to_vec();
-    error.put(&mut output);
-    output.put_slice(READY_FOR_QUERY);
-    output.into()
-}
-
 impl PooledSession {
     pub(super) async fn run_batch(&mut self, batch: Batch) -> Result<(), End> {
-        let calls = || batch.iter_calls(|name| self.state.get_statement_text(name));
-        self.session.begin_statement(calls().last().map(|call| call.text));
-        let prediction =
-            self.scheduler.prefetcher.as_ref().map(|prefetcher| prefetcher.predict_reads(self.pool.id, calls()));
-        self.statement_deadline = Deadline::for_statement(self.state.timeouts.statement_ms);
-        let mut execution = Execution {
-            attempt: if self.state.can_repeat(&batch) { Attempt::Cached } else { Attempt::Final },
-            batch,
-            unused_sequence_values: SequenceValueList::new(),
-            prediction,
-            row_ticket: None,
-            has_waited_for_row: false,
-            was_canceled: false,
+        let last_call = batch.iter_calls(|name| self.state.get_statement_text(name)).last();
+        let start_time = self.session.begin_statement(last_call.map(|call| call.text));
+        let output = match self.try_defer_begin(&batch, start_time) {
+            Some(output) => output,
+            None => self.run_attempts(batch).await?,
         };
-        let output = loop {
-            match self.run_attempt(&mut execution).await {
-                Ok(Some(output)) => break output,
-                Ok(None) if execution.was_canceled => break build_failure_output(&[], &build_cancellation()),
-                Ok(None) => DISCARDED_ATTEMPTS.increment(1),
-                Err(Interruption::Error(error)) => break build_failure_output(&[], &error),
-                Err(Interruption::End(end)) => return Err(end),
-            }
-        };
-        drop(execution);
         if !self.state.needs_backend(None) {
             self.release_backend();
         }
@@ -89,9 +66,52 @@ impl PooledSession {
         }
     }
 
+    async fn run_attempts(&mut self, batch: Batch) -> Result<Bytes, End> {
+        let calls = batch.iter_calls(|name| self.state.get_statement_text(name));
+        let prediction =
+            self.scheduler.prefetcher.as_ref().map(|prefetcher| prefetcher.predict_reads(self.pool.id, calls));
+        self.statement_deadline = Deadline::for_statement(self.state.timeouts.statement_ms);
+        let mut execution = Execution {
+            attempt: if self.state.can_repeat(&batch) { Attempt::Cached } else { Attempt::Final },
+            batch,
+            unused_sequence_values: SequenceValueList::new(),
+            prediction,
+            row_ticket: None,
+            has_waited_for_row: false,
+            was_canceled: false,
+        };
+        loop {
+            let result = self.run_attempt(&mut execution).await;
+            if !self.state.has_backend_transaction() {
+                self.permit = None;
+            }
+            match result {
+                Ok(Some(output)) => return Ok(output),
+                Ok(None) if execution.was_canceled => return Ok(self.fail_batch(&[], &build_cancellation())),
+                Ok(None) => DISCARDED_ATTEMPTS.increment(1),
+                Err(Interruption::Error(error)) => return Ok(self.fail_batch(&[], &error)),
+                Err(Interruption::End(end)) => return Err(end),
+            }
+        }
+    }
+
+    /// Returns the output of a batch that fails while no backend has its transaction.
+    fn fail_batch(&mut self, valid_output: &[u8], error: &ErrorResponse) -> Bytes {
+        let mut output = valid_output.to_vec();
+        error.put(&mut output);
+        match &mut self.state.deferred_begin {
+            Some(begin) => {
+                begin.is_aborted = true;
+                output.put_slice(READY_IN_FAILED_TRANSACTION);
+            }
+            None => output.put_slice(READY_FOR_QUERY),
+        }
+        output.into()
+    }
+
     /// Returns the output, or `None` if the batch must run again.
     async fn run_attempt(&mut self, execution: &mut Execution) -> Result<Option<Bytes>, Interruption> {
-        let _permit = self.prepare_attempt(execution).await?;
+        self.prepare_attempt(execution).await?;
         let mut completion = self.execute_batch(execution).await?;
 
         let backend = self.backend.as_mut().expect("the batch ran on it");
@@ -110,8 +130,13 @@ impl PooledSession {
             // PostgreSQL failed after it had deferred the commit. Dropping the channel rolls back.
             *self.channel = self.scheduler.gateway.open_channel();
         }
+        if !completion.is_in_transaction && commit_guard.is_none() {
+            // A backend that made no request does not know that the prefetched position is held.
+            self.channel.end_reads();
+        }
         let next_attempt = match std::mem::replace(&mut completion.outcome, Outcome::Final) {
             Outcome::Final => None,
+            Outcome::Unchecked(_) => unreachable!("the exchange has run the checks"),
             Outcome::Discarded { next_attempt } => Some(next_attempt),
             Outcome::Deferred { request, valid_output_bytes, is_speculative } => {
                 assert!(!completion.is_in_transaction, "a deferred commit must be the last action of its batch");
@@ -125,7 +150,7 @@ impl PooledSession {
                     Err(CommitFailure::Interrupted(end)) => return Err(end),
                 };
                 if let Some(error) = error {
-                    completion.output = build_failure_output(&completion.output[..valid_output_bytes], &error);
+                    completion.output = self.fail_batch(&completion.output[..valid_output_bytes], &error);
                 }
                 None
             }
@@ -133,6 +158,7 @@ impl PooledSession {
         if let Some(next_attempt) = next_attempt {
             return Ok(execution.discard_attempt(completion, next_attempt));
         }
+        self.learn_begin(&execution.batch, &completion);
         if let Some(settings) = settings {
             self.state.settings = settings;
             self.publish_application_name();
@@ -147,7 +173,7 @@ impl PooledSession {
     }
 
     /// Waits for the batch's row, its admission, its predicted reads and a backend.
-    async fn prepare_attempt(&mut self, execution: &mut Execution) -> Result<Option<Permit<'static>>, Interruption> {
+    async fn prepare_attempt(&mut self, execution: &mut Execution) -> Result<(), Interruption> {
         let (scheduler, kind) = (self.scheduler, execution.batch.kind);
         if let Some(ticket) = execution.row_ticket.as_mut().filter(|ticket| ticket.is_queued()) {
             execution.has_waited_for_row = true;
@@ -156,7 +182,7 @@ impl PooledSession {
         let mut queue_deadline = None;
         let mut get_deadline =
             || *queue_deadline.get_or_insert_with(|| Deadline::for_queue(scheduler.max_queue_wait_ms));
-        let admission = scheduler.admission.as_ref().filter(|_| !self.state.is_in_transaction);
+        let admission = scheduler.admission.as_ref().filter(|_| !self.state.has_backend_transaction());
         let mut permit = admission.map(|admission| admission.request_permit());
         if let Some(permit) = permit.as_mut().filter(|permit| !permit.is_admitted()) {
             self.wait_in_queue(kind, get_deadline(), permit.wait_for_admission()).await?;
@@ -174,7 +200,8 @@ impl PooledSession {
                     .map_err(End)?,
             });
         }
-        Ok(permit)
+        self.permit = permit.or(self.permit.take());
+        Ok(())
     }
 
     async fn wait_in_queue<T>(
@@ -218,7 +245,7 @@ impl PooledSession {
         match self.channel.run_deferred_commit(request, wait_for_interruption).await {
             Ok(lsn) => {
                 timer.iter_mut().for_each(|timer| timer.has_succeeded = true);
-                self.state.last_commit_lsn = self.state.last_commit_lsn.max(lsn);
+                self.state.known_lsn = self.state.known_lsn.max(lsn);
                 Ok(())
             }
             Err(error) => {

@@ -6,7 +6,7 @@ use waterline_client::gateway::BackendMessage;
 use waterline_client::gateway::dispatch::{BackendEvent, Completion, Dispatch, Instruction, Outcome, SessionState};
 use waterline_client::request::{Reply, Request};
 use waterline_client::{Channel, WaitPolicy};
-use waterline_types::{Result, error};
+use waterline_types::{Lsn, Result, error};
 
 use super::attempt::Execution;
 use super::relay::Relay;
@@ -26,15 +26,19 @@ struct Exchange<'a> {
     state: &'a PortableState,
     execution: &'a mut Execution,
     relay: Option<Relay>,
+    /// The position at which the gateway has checked the batch's inserts.
+    checked_lsn: Lsn,
 }
 
 impl PooledSession {
     pub(super) async fn execute_batch(&mut self, execution: &mut Execution) -> Result<Completion, End> {
         let backend = self.backend.as_deref_mut().expect("the attempt has a backend");
+        let needs_session_state = !self.state.has_backend_transaction();
+        let begin = self.state.deferred_begin.take();
         let (state, batch, pid) = (&self.state, &execution.batch, backend.key.pid);
         self.session.set_backend(Some(pid));
         self.channel.set_process(pid);
-        let session = (!state.is_in_transaction).then(|| {
+        let session = needs_session_state.then(|| {
             let is_new_client =
                 std::mem::replace(&mut backend.session_number, self.session.number) != self.session.number;
             let settings = (backend.settings != state.settings).then(|| {
@@ -47,6 +51,7 @@ impl PooledSession {
                 login_state: backend.pending_login_state.take(),
                 settings,
                 sequences: state.sequences.clone(),
+                begin,
             }
         });
         let dispatch = Dispatch {
@@ -54,7 +59,7 @@ impl PooledSession {
             input: batch.input.clone(),
             kind: batch.kind,
             attempt: execution.attempt,
-            known_lsn: state.last_commit_lsn,
+            known_lsn: state.known_lsn,
             position: execution.prediction.as_ref().and_then(|prediction| prediction.position),
             session,
             statements: state.iter_bindings(batch).collect(),
@@ -70,19 +75,21 @@ impl PooledSession {
             input: &mut self.input,
             state,
             relay: None,
+            checked_lsn: Lsn::ZERO,
             execution,
         };
         let completion = tokio::select! {
             biased;
-            completion = exchange.serve_backend() => completion?,
+            completion = exchange.wait_for_completion() => completion?,
             end = self.signals.forward_signals(pid) => return Err(end),
         };
         exchange.backend.is_running = false;
+        self.state.known_lsn = self.state.known_lsn.max(exchange.checked_lsn);
         if let (Some(prefetcher), Some(mut prediction)) = (&self.scheduler.prefetcher, execution.prediction.take()) {
             if let Outcome::Deferred { request, .. } = &completion.outcome {
                 prediction.observe_commit(request);
             }
-            let calls = execution.batch.iter_calls(|name| state.get_statement_text(name));
+            let calls = execution.batch.iter_calls(|name| self.state.get_statement_text(name));
             prefetcher.learn_reads(self.pool.id, calls, prediction, completion.has_speculated);
         }
         Ok(completion)
@@ -90,6 +97,24 @@ impl PooledSession {
 }
 
 impl Exchange<'_> {
+    async fn wait_for_completion(&mut self) -> Result<Completion, End> {
+        let mut completion = self.serve_backend().await?;
+        match std::mem::replace(&mut completion.outcome, Outcome::Final) {
+            Outcome::Unchecked(request) => {
+                match Box::pin(self.backend.link.run_deferred_checks(self.channel, *request)).await {
+                    Some(lsn) => self.checked_lsn = lsn,
+                    None => {
+                        self.backend.send_instruction(&Instruction::CheckInserts).await?;
+                        let statements = completion.statements;
+                        completion = Completion { statements, ..Box::pin(self.serve_backend()).await? };
+                    }
+                }
+            }
+            outcome => completion.outcome = outcome,
+        }
+        Ok(completion)
+    }
+
     async fn serve_backend(&mut self) -> Result<Completion, End> {
         loop {
             let message = self.read_message().await?;

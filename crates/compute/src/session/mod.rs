@@ -2,6 +2,7 @@
 
 mod attempt;
 mod batch;
+mod begin;
 mod call;
 mod exchange;
 mod relay;
@@ -19,9 +20,11 @@ use waterline_client::gateway::BackendMessage;
 use waterline_client::gateway::dispatch::{BackendEvent, Instruction};
 
 use self::batch::{Batch, BatchSplitter, Boundary};
+use self::begin::KnownBegin;
 pub use self::call::Call;
 use self::signals::{Deadline, Signals};
 use self::state::PortableState;
+use crate::admission::Permit;
 use crate::frontend::wire::{ErrorResponse, iter_messages};
 use crate::frontend::{ClientStream, Login, SessionGuard};
 use crate::pool::{Backend, Pool};
@@ -44,6 +47,9 @@ struct PooledSession {
     /// Present during an execution, and while `state.needs_backend()`.
     backend: Option<Box<Backend>>,
     channel: Box<Channel>,
+    /// Lasts as long as the transaction.
+    permit: Option<Permit<'static>>,
+    known_begins: Vec<KnownBegin>,
     /// Bounds the time of the current batch in all queues.
     statement_deadline: Option<Deadline>,
 }
@@ -91,11 +97,13 @@ pub async fn serve_pooled_session(scheduler: &'static Scheduler, login: Login) {
         pool,
         backend,
         statement_deadline: None,
+        permit: None,
+        known_begins: Vec::new(),
         channel: Box::new(scheduler.gateway.open_channel()),
     };
     let Err(End(last_message)) = session.serve_batches().await;
     Box::pin(session.end_backend()).await;
-    drop((session.session, session.channel));
+    drop((session.session, session.channel, session.permit));
     session.client.close_with(&last_message).await;
 }
 
@@ -141,13 +149,14 @@ impl PooledSession {
                     splitter.should_stream = !self.wait_for_input(Some(BATCH_TIMEOUT)).await?;
                 }
                 Boundary::Incomplete => {
-                    let timeout_ms = if self.state.is_in_transaction { 0 } else { self.state.timeouts.idle_session_ms };
+                    let (timeout_ms, sqlstate, name) = match self.state.deferred_begin {
+                        Some(_) => (self.state.timeouts.idle_transaction_ms, "25P03", "idle-in-transaction"),
+                        None if self.state.is_in_transaction => (0, "", ""),
+                        None => (self.state.timeouts.idle_session_ms, "57P05", "idle-session"),
+                    };
                     if !self.wait_for_input((timeout_ms > 0).then(|| Duration::from_millis(timeout_ms.into()))).await? {
-                        return Err(ErrorResponse::fatal(
-                            "57P05",
-                            "terminating connection due to idle-session timeout",
-                        )
-                        .into());
+                        let message = format!("terminating connection due to {name} timeout");
+                        return Err(ErrorResponse::fatal(sqlstate, message).into());
                     }
                 }
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use waterline_client::gateway::dispatch::{
-    BatchKind, Completion, SessionSequences, Settings, StatementBinding, Timeouts,
+    BatchKind, Completion, DeferredBegin, SessionSequences, Settings, StatementBinding, Timeouts,
 };
 use waterline_types::Lsn;
 
@@ -22,8 +22,11 @@ pub struct PortableState {
     /// Definitions by name.
     pub statements: HashMap<Bytes, Bytes>,
     pub unnamed_statement: UnnamedStatement,
-    pub last_commit_lsn: Lsn,
+    /// Covers the session's commits and insert checks.
+    pub known_lsn: Lsn,
     pub is_in_transaction: bool,
+    /// Present while the transaction has no backend.
+    pub deferred_begin: Option<DeferredBegin>,
     pub is_pinned: bool,
 }
 
@@ -45,7 +48,8 @@ impl PortableState {
             timeouts,
             statements: HashMap::default(),
             unnamed_statement: UnnamedStatement::Absent,
-            last_commit_lsn: Lsn::ZERO,
+            known_lsn: Lsn::ZERO,
+            deferred_begin: None,
             is_in_transaction: false,
             is_pinned,
         }
@@ -55,6 +59,10 @@ impl PortableState {
     pub fn needs_backend(&self, next_unnamed_statement: Option<&UnnamedStatement>) -> bool {
         let unnamed_statement = next_unnamed_statement.unwrap_or(&self.unnamed_statement);
         self.is_in_transaction || self.is_pinned || matches!(unnamed_statement, UnnamedStatement::InBackend(_))
+    }
+
+    pub fn has_backend_transaction(&self) -> bool {
+        self.is_in_transaction && self.deferred_begin.is_none()
     }
 
     /// Returns whether another backend could run `batch` again.

@@ -90,8 +90,8 @@ impl Drop for StatementScope {
 /// Runs a step of a statement, and checks its inserts unless a later check is indistinguishable.
 ///
 /// Inside a function the outer statement checks them, unless an exception handler could catch the error in between.
-/// A speculation leaves them to its validation, which precedes its output.
-unsafe fn run_statement_step(kind: StatementKind, step: impl FnOnce()) {
+/// A speculation leaves them to its validation, which precedes its output. `query` is null for a utility statement.
+unsafe fn run_statement_step(kind: StatementKind, query: *const QueryDesc, step: impl FnOnce()) {
     let scope = StatementScope::enter(kind);
     let result = catch_unwind(AssertUnwindSafe(step));
     drop(scope);
@@ -103,7 +103,10 @@ unsafe fn run_statement_step(kind: StatementKind, step: impl FnOnce()) {
         resume_unwind(panic);
     }
     pool::check_changed_settings();
-    let defers_checks = || transaction::with_active(|transaction| transaction.can_defer_checks()) == Some(true);
+    let defers_checks = || {
+        transaction::with_active(|transaction| transaction.can_defer_checks()) == Some(true)
+            || query.as_ref().is_some_and(|query| pool::checks::try_defer_checks(query))
+    };
     if transaction::is_in_subtransaction() || QUERY_DEPTH.get() == 0 && !defers_checks() {
         transaction::check_inserts();
     }
@@ -161,7 +164,7 @@ unsafe extern "C-unwind" fn end_query(query: *mut QueryDesc) {
 #[pg_guard]
 unsafe extern "C-unwind" fn run_query(query: *mut QueryDesc, direction: pg_sys::ScanDirection::Type, row_count: u64) {
     let _interceptor = result_rows::RowInterceptor::install((*query).dest);
-    run_statement_step(StatementKind::from_query(query, row_count), || {
+    run_statement_step(StatementKind::from_query(query, row_count), query, || {
         parallel::run_with_position(query, || match NEXT_RUN_HOOK.get() {
             Some(hook) => ffi::call_guarded!(hook(query, direction, row_count)),
             None => pg_sys::standard_ExecutorRun(query, direction, row_count),
@@ -171,7 +174,7 @@ unsafe extern "C-unwind" fn run_query(query: *mut QueryDesc, direction: pg_sys::
 
 #[pg_guard]
 unsafe extern "C-unwind" fn finish_query(query: *mut QueryDesc) {
-    run_statement_step(StatementKind::Query, || match NEXT_FINISH_HOOK.get() {
+    run_statement_step(StatementKind::Query, query, || match NEXT_FINISH_HOOK.get() {
         Some(hook) => ffi::call_guarded!(hook(query)),
         None => pg_sys::standard_ExecutorFinish(query),
     });
@@ -219,7 +222,7 @@ unsafe extern "C-unwind" fn run_utility(
     if snapshot::uses_transaction_snapshot() && pg_sys::ActiveSnapshotSet() && pg_sys::IsTransactionState() {
         snapshot::register_query(pg_sys::GetActiveSnapshot(), false);
     }
-    run_statement_step(StatementKind::Utility, || {
+    run_statement_step(StatementKind::Utility, std::ptr::null(), || {
         if !sequence::run_copy(statement, text, environment, completion) {
             ddl::run_utility(statement, is_read_only_tree, context, run_statement);
         }

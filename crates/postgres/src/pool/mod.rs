@@ -5,6 +5,8 @@
 //! **Invariant.** When the backend completes a batch outside a transaction, the completion has all the state of the
 //! session, or else says that the session is pinned to this backend.
 
+mod begin;
+pub mod checks;
 mod defaults;
 pub mod function_cache;
 pub mod output;
@@ -21,13 +23,14 @@ use bytes::Bytes;
 use pgrx::pg_sys::{self, NodeTag};
 use serde::de::DeserializeOwned;
 use waterline_client::gateway::dispatch::{
-    Attempt, BackendEvent, BackendProfile, BatchKind, Completion, Dispatch, Instruction, SessionState, Timeouts,
+    Attempt, BackendEvent, BackendProfile, BatchKind, Completion, Dispatch, Instruction, Outcome, SessionState,
+    Timeouts,
 };
 use waterline_types::Result;
 
 use self::output::Ending;
 use crate::local::BackendLocal;
-use crate::{ddl, sequence, sessions, snapshot, speculation, transaction};
+use crate::{ddl, ffi, sequence, sessions, snapshot, speculation, transaction};
 
 /// In PostgreSQL's `TimeoutId`.
 const LOCK_TIMEOUT: c_int = 2;
@@ -57,6 +60,10 @@ static IS_PINNED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false))
 static MAY_HAVE_CHANGED_SETTINGS: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 /// The batch's last transaction statement has AND CHAIN, which must begin no transaction if the commit fails.
 static IS_CHAINED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+/// The batch has begun in a transaction block, and has run no transaction statement.
+static IS_WITHIN_BLOCK: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+/// The batch's last transaction statement is a BEGIN without options.
+static HAS_PLAIN_BEGIN: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 pub unsafe fn install_hooks() {
     protocol::install_hooks();
@@ -109,12 +116,37 @@ pub unsafe fn is_commit_deferrable() -> bool {
         && !IS_CHAINED.get()
 }
 
+/// Also returns false for a semicolon in a literal or a comment. A plan's location would not do, since a rule's action has none.
+fn is_single_statement(text: &[u8]) -> bool {
+    !text.trim_ascii_end().split_last().is_some_and(|(_, start)| start.contains(&b';'))
+}
+
+/// Returns whether `query` is a whole statement of the client, after which the batch ends and its block continues.
+unsafe fn is_last_statement_in_block(query: &pg_sys::QueryDesc) -> bool {
+    let is_whole_portal = |portal: &pg_sys::PortalData| ffi::iter_pointers(portal.stmts).eq([query.plannedstmt]);
+    IS_WITHIN_BLOCK.get()
+        && pg_sys::ActivePortal.as_ref().is_some_and(is_whole_portal)
+        && match STATE.get() {
+            State::Running(BatchKind::Extended) => protocol::count_unread_bytes() <= protocol::SYNC_BYTES,
+            State::Running(BatchKind::Simple) => {
+                let text = query.sourceText;
+                text == pg_sys::debug_query_string && is_single_statement(CStr::from_ptr(text).to_bytes())
+            }
+            _ => false,
+        }
+}
+
 /// Must run before each utility statement.
 pub unsafe fn prepare_utility(plan: &pg_sys::PlannedStmt, text: *const c_char) {
     let statement = plan.utilityStmt;
     match (*statement).type_ {
         NodeTag::T_TransactionStmt => {
-            IS_CHAINED.set((*statement.cast::<pg_sys::TransactionStmt>()).chain);
+            use pg_sys::TransactionStmtKind::{TRANS_STMT_BEGIN, TRANS_STMT_START};
+            let statement = &*statement.cast::<pg_sys::TransactionStmt>();
+            IS_CHAINED.set(statement.chain);
+            IS_WITHIN_BLOCK.set(false);
+            HAS_PLAIN_BEGIN
+                .set(matches!(statement.kind, TRANS_STMT_BEGIN | TRANS_STMT_START) && statement.options.is_null());
             // A length of zero means the rest of the text.
             if is_simple_query() && plan.stmt_len > 0 {
                 let rest = text.add((plan.stmt_location + plan.stmt_len) as usize);
@@ -193,6 +225,7 @@ fn request_reply<T: DeserializeOwned>(event: BackendEvent) -> T {
 unsafe fn get_timeouts() -> Timeouts {
     Timeouts {
         idle_session_ms: pg_sys::IdleSessionTimeout as u32,
+        idle_transaction_ms: pg_sys::IdleInTransactionSessionTimeout as u32,
         statement_ms: pg_sys::StatementTimeout as u32,
         lock_ms: pg_sys::LockTimeout as u32,
         connection_check_ms: pg_sys::client_connection_check_interval as u32,
@@ -257,18 +290,21 @@ unsafe fn complete_batch(streamed_names: Vec<Bytes>) {
             pin_backend();
         }
         let settings = has_final_settings.then(|| settings::capture_changes()).flatten();
-        let output::Summary { parse_count, has_error } = output::get_summary();
+        let output::Summary { parse_count, has_error, is_split } = output::get_summary();
         let (outcome, taken_sequence_values) = speculation::end_batch();
         if !is_in_transaction && !IS_PINNED.get() {
             sessions::set_client(None);
         }
+        let output = output::take_bytes();
         send_event(BackendEvent::Completed(Completion {
-            output: output::take_bytes(),
-            outcome,
+            outcome: checks::take_request(&output).map_or(outcome, Outcome::Unchecked),
+            output,
             has_error,
             has_speculated: speculation::has_speculated(),
             parse_count,
             is_in_transaction,
+            has_plain_begin: HAS_PLAIN_BEGIN.get() && !is_split,
+            can_defer_begin: begin::can_defer_begin(),
             is_pinned: IS_PINNED.get(),
             timeouts: get_timeouts(),
             settings,
@@ -296,14 +332,20 @@ unsafe fn wait_for_batch() {
     pg_sys::my_wait_event_info.write_volatile(0);
     match instruction {
         Some(Instruction::Run(dispatch)) => with_fatal_errors(|| begin_batch(dispatch)),
+        Some(Instruction::CheckInserts) => {
+            STATE.set(State::Running(BatchKind::Extended));
+            checks::repeat_checks();
+            complete_batch(Vec::new());
+        }
         Some(Instruction::Exit) | None => {}
     }
 }
 
 unsafe fn begin_batch(dispatch: Dispatch) {
     ddl::wait_for_catalog_lease();
+    checks::accept_checks();
     let is_new_client = dispatch.session.as_ref().is_some_and(|session| session.is_new_client);
-    if let Some(SessionState { client, login_state, settings, sequences, .. }) = dispatch.session {
+    if let Some(SessionState { client, login_state, settings, sequences, begin, .. }) = dispatch.session {
         sessions::set_client(Some(client));
         if is_new_client {
             plan_cache::switch_client();
@@ -318,9 +360,14 @@ unsafe fn begin_batch(dispatch: Dispatch) {
             plan_cache::check_plan_settings();
         }
         sequence::set_session_values(sequences);
+        if let Some(begin) = begin {
+            begin::begin_block(begin);
+        }
     }
     STATE.set(State::Running(dispatch.kind));
     IS_CHAINED.set(false);
+    IS_WITHIN_BLOCK.set(pg_sys::IsTransactionBlock());
+    HAS_PLAIN_BEGIN.set(false);
     let has_converted_name = dispatch.statements.iter().any(|binding| may_be_converted(&binding.name));
     if !IS_PINNED.get() && statements::begin_batch(dispatch.statements, is_new_client) {
         bind_all_statements();

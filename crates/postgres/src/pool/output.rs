@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use bytes::{BufMut, Bytes};
 use waterline_client::gateway::dispatch::BackendEvent;
 
+use super::checks;
 use super::protocol::READY_FOR_QUERY;
 use crate::local::BackendLocal;
 use crate::speculation;
@@ -22,7 +23,7 @@ const NOTICE_RESPONSE: u8 = b'N';
 
 struct Output {
     bytes: Vec<u8>,
-    /// The length of `bytes` when the speculation began or the commit was deferred.
+    /// The length of `bytes` when the speculation began, or the commit or the insert checks were deferred.
     valid_byte_count: usize,
     /// For each row that follows an unchecked insert, the transaction's check count and the row's offset in `bytes`.
     unchecked_rows: Vec<(u64, usize)>,
@@ -36,6 +37,8 @@ struct Output {
 pub struct Summary {
     pub parse_count: u32,
     pub has_error: bool,
+    /// A part of the output has left before the end of the batch.
+    pub is_split: bool,
 }
 
 /// What the buffer ends with.
@@ -52,7 +55,7 @@ static OUTPUT: BackendLocal<RefCell<Output>> = BackendLocal::new(RefCell::new(Ou
     unchecked_rows: Vec::new(),
     last_message_type: 0,
     is_in_prefix: false,
-    summary: Summary { parse_count: 0, has_error: false },
+    summary: Summary { parse_count: 0, has_error: false, is_split: false },
 }));
 
 pub fn begin_batch(has_prefix: bool) {
@@ -116,12 +119,18 @@ pub fn take_bytes() -> Bytes {
     bytes
 }
 
+/// Appends messages that `take_bytes` has returned.
+pub fn restore_bytes(bytes: &[u8]) {
+    OUTPUT.borrow_mut().bytes.put_slice(bytes);
+}
+
 /// Sends the buffer in the middle of a batch, after validating the speculation.
 pub fn send_early() {
-    if speculation::has_deferred_commit() {
+    if speculation::has_deferred_commit() || checks::are_deferred() {
         return;
     }
     if speculation::try_validate() {
+        OUTPUT.borrow_mut().summary.is_split = true;
         super::send_event(BackendEvent::Output(take_bytes()));
     } else {
         discard_unvalidated_output();
@@ -140,6 +149,7 @@ fn find_field(body: &[u8], field_type: u8) -> &[u8] {
 pub fn put_message(message_type: u8, body: &[u8]) {
     if message_type == ERROR_RESPONSE
         && speculation::handle_error(find_field(body, b'C'), find_field(body, b'R'), find_field(body, b'V') != b"ERROR")
+            | checks::handle_error()
     {
         discard_unvalidated_output();
     }

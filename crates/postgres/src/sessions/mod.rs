@@ -15,6 +15,7 @@ use std::ffi::{CStr, c_char};
 use pgrx::{pg_guard, pg_sys};
 
 pub use self::client::set_client;
+pub use self::login_catalog::POSTGRES_EPOCH_MICROSECONDS;
 use crate::builtin::{BuiltinFunction, replace_function};
 use crate::error::OrRaise;
 

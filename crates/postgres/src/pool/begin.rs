@@ -1,0 +1,30 @@
+//! Begins the transaction block whose BEGIN the gateway has answered.
+
+use pgrx::pg_sys;
+use waterline_client::gateway::dispatch::DeferredBegin;
+
+use crate::sessions::POSTGRES_EPOCH_MICROSECONDS;
+use crate::{ffi, settings};
+
+/// Returns false if BEGIN would start a timer or might be logged.
+pub unsafe fn can_defer_begin() -> bool {
+    settings::is_deferred_begin_enabled()
+        && pg_sys::TransactionTimeout == 0
+        && pg_sys::log_statement != pg_sys::LogStmtLevel::LOGSTMT_ALL as i32
+        && pg_sys::log_min_duration_statement != 0
+        && !pg_sys::log_duration
+        && pg_sys::log_xact_sample_rate == 0.0
+}
+
+pub unsafe fn begin_block(begin: DeferredBegin) {
+    let _switch = ffi::ContextSwitch::new(pg_sys::CurrentMemoryContext);
+    // A transaction takes its start time from the current statement, and only this function can set that.
+    let start_time = begin.start_time - POSTGRES_EPOCH_MICROSECONDS;
+    pg_sys::SetParallelStartTimestamps(start_time, start_time);
+    pg_sys::StartTransactionCommand();
+    pg_sys::BeginTransactionBlock();
+    pg_sys::CommitTransactionCommand();
+    if begin.is_aborted {
+        pg_sys::AbortCurrentTransaction();
+    }
+}
