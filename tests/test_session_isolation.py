@@ -163,6 +163,21 @@ LOGIN_TRIGGER = """
 REVOKE_ACCESS = """
     REVOKE ALL ON DATABASE {name} FROM PUBLIC; ALTER ROLE {name} NOLOGIN NOSUPERUSER CONNECTION LIMIT 0"""
 LOGIN_STATE = "SELECT current_setting('app.login', true), count(*) FROM copied"
+SLOW_FUNCTION = """CREATE FUNCTION spin() RETURNS int LANGUAGE plpgsql AS $$
+    BEGIN PERFORM FROM items WHERE id = 1; LOOP END LOOP; END $$"""
+DESCRIBE_PORTAL = build_message(b"D", b"P\0")
+DESCRIBED_SPIN = build_parse("", "SELECT spin()") + build_bind("") + DESCRIBE_PORTAL + build_execute() + SYNC
+# The absent row takes the speculation off the row cache.
+NOWAIT_PIPELINE = (
+    b"".join(
+        build_parse("", sql) + build_bind("") + DESCRIBE_PORTAL + build_execute()
+        for sql in (
+            "UPDATE items SET value = (SELECT count(*) FROM items WHERE id = -1) WHERE id = 2 RETURNING value",
+            "SELECT id FROM items WHERE id = 1 FOR UPDATE NOWAIT",
+        )
+    )
+    + SYNC
+)
 # Each script alternates clients' numbers and their batches. `None` disconnects. After "BEGIN; SELECT 1" a client holds
 # its backend, so the next one gets another.
 HOLD = "BEGIN; SELECT 1"
@@ -256,6 +271,23 @@ SCRIPTS = {
         0, "BEGIN; INSERT INTO pairs VALUES (2)", 0, "COMMIT AND CHAIN", 1, "SELECT count(*) FROM pairs",
         0, "INSERT INTO pairs VALUES (1)", 0, "COMMIT AND CHAIN", 0, "SELECT count(*) FROM pairs",
     ],
+    "unnamed statement after an error": [
+        0, run_prepared("", "SELECT 'kept'"), 0, build_bind("missing") + run_prepared("", "SELECT 'skipped'"), 1, HOLD,
+        0, run_prepared(""), 0, build_bind("missing") + build_message(b"C", b"S\0") + SYNC, 0, run_prepared(""),
+        0, run_prepared("", "SELECT 1 / value FROM items")[:-len(SYNC)] + run_prepared("", "SELECT 'skipped'"),
+        2, HOLD, 0, run_prepared(""), 0, run_prepared("", "SELEC"), 0, run_prepared(""),
+    ],
+    "timeout in a speculation": [
+        0, SLOW_FUNCTION, 0, "SET statement_timeout = 300", 0, "SELECT spin()", 0, DESCRIBED_SPIN, 0, DESCRIBED_SPIN,
+    ],
+    "NOWAIT in a speculation": [
+        1, "BEGIN; SELECT FROM items WHERE id = 1 FOR UPDATE", 0, NOWAIT_PIPELINE, 0, NOWAIT_PIPELINE,
+        0, run_prepared(""),
+    ],
+    "table lock timeout in a speculation": [
+        1, "BEGIN; LOCK copied", 0, "SET lock_timeout = 50", 0, "SELECT * FROM items WHERE id = 2",
+        0, "UPDATE items SET value = 1 WHERE id = 2 RETURNING value; TABLE copied",
+    ],
     "large statement": [
         0, run_prepared("", f"SELECT length('{'x' * 2_000_000}')"), 1, run_prepared(""), 0, run_prepared(""),
         0, run_prepared("s", f"SELECT length('{'x' * 2_000_000}')"), 0, "SELECT 1", 1, HOLD, 0, run_prepared("s"),
@@ -307,9 +339,7 @@ def generate_sql(generator: random.Random, client_index: int) -> str:
     return generator.choice(rare_choices if generator.random() < 0.015 else common_choices)
 
 
-def generate_batch(generator: random.Random, client_index: int, may_reuse_unnamed: bool = False) -> bytes:
-    """The gateway may drop the unnamed statement when an error skips a message that would have replaced it."""
-
+def generate_batch(generator: random.Random, client_index: int) -> bytes:
     def generate_messages():
         statement = generator.choice(["", "", "a", "b", "n" * 63 + generator.choice("xy")])
         portal = generator.choice(["", "", "", "c"])
@@ -339,23 +369,20 @@ def generate_batch(generator: random.Random, client_index: int, may_reuse_unname
         return build_query("COPY copied FROM STDIN") + build_message(b"d", generator.choice([b"1\n", b"x\n"])) + ending
     if generator.random() < 0.5:
         return build_query("; ".join(generate_sql(generator, client_index) for _ in range(count)))
-    prefix = b"" if may_reuse_unnamed else build_message(b"C", b"S\0")
-    return prefix + b"".join(generate_messages() for _ in range(count)) + SYNC
+    return b"".join(generate_messages() for _ in range(count)) + SYNC
 
 
 @pytest.mark.parametrize("seed", range(3))
 def test_random_sessions(server_urls, is_full_size, seed):
     generator = random.Random(seed)
     histories = [[] for _ in range(20)]
-    has_succeeded = [True] * len(histories)
     with open_clients(server_urls) as (clients, _):
         for _ in range(100_000 if is_full_size else 2000):
             client_index = generator.randrange(len(histories))
-            batches = [generate_batch(generator, client_index, has_succeeded[client_index])]
+            batches = [generate_batch(generator, client_index)]
             batches += [generate_batch(generator, client_index) for _ in range(generator.choice([0, 0, 0, 2]))]
             histories[client_index].append(batches)
-            messages = clients.send_batches(client_index, batches, histories[client_index][-10:])
-            has_succeeded[client_index] = all(message[0] != b"E" for message in messages)
+            clients.send_batches(client_index, batches, histories[client_index][-10:])
             if generator.random() < 0.03:
                 clients.disconnect_after(client_index, generator.choice([b"", build_message(b"X")]))
                 histories[client_index].clear()
@@ -367,6 +394,19 @@ def pad_last_header(data: bytes) -> bytes:
     while offset + 5 <= len(data):
         offset += 1 + max(4, int.from_bytes(data[offset + 1 : offset + 5]))
     return data.ljust(offset + 5, b"\0") if offset < len(data) else data
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        build_message(b"H", b"x") + run_prepared("", "SELECT 1"),
+        build_query("COPY copied FROM STDIN") + build_parse("", "SELECT 1")[:-3],
+    ],
+    ids=["Flush with a body", "truncated Parse during COPY"],
+)
+def test_malformed_message(server_urls, data):
+    with open_clients(server_urls) as (clients, _):
+        clients.disconnect_after(0, data)
 
 
 def test_malformed_sessions(server_urls, is_full_size):

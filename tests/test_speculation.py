@@ -330,3 +330,22 @@ def test_timeout_during_the_commit_fails_no_statement(cluster: Cluster) -> None:
         expected = 1 if isinstance(paused_update.exception(), psycopg.errors.QueryCanceled) else 2
         connection.execute("RESET statement_timeout")
         assert connection.execute("SELECT value FROM counters WHERE id = 1").fetchall() == [(expected,)]
+
+
+@pytest.mark.parametrize("change", ["value + 1", "value * 2", "0"])
+@pytest.mark.parametrize("held_lock", ["UPDATE counters SET value = 5 WHERE id = 1", "LOCK counters IN SHARE MODE"])
+def test_lock_timeout_is_not_repeated_by_another_attempt(connections: Connections, held_lock: str, change: str) -> None:
+    holder, waiter = connections[:2]
+    timeout_seconds = 1.5
+    waiter.execute(
+        f"""CREATE FUNCTION change_value() RETURNS void LANGUAGE plpgsql AS
+            'BEGIN UPDATE counters SET value = {change} WHERE id = 1; END';
+            SET lock_timeout = '{timeout_seconds}s'""".encode()
+    )
+    waiter.execute("SELECT change_value()")
+    with holder.transaction():
+        holder.execute(held_lock.encode())
+        start_time = time.monotonic()
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            waiter.execute("SELECT change_value()")
+        assert timeout_seconds <= time.monotonic() - start_time < 1.5 * timeout_seconds

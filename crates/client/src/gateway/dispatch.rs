@@ -179,15 +179,46 @@ pub struct Timeouts {
     pub connection_check_ms: u32,
 }
 
+/// Identifies a message of the extended protocol within its batch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MessagePosition {
+    /// The number of Sync messages before it.
+    pub sync_count: u32,
+    /// The number of Parse, Bind, Describe, Execute and Close messages between the last Sync and it.
+    pub index: u32,
+}
+
+impl MessagePosition {
+    pub const FIRST: Self = Self { sync_count: 0, index: 0 };
+
+    #[inline]
+    pub fn advance_past_request(&mut self, message_type: u8) {
+        match message_type {
+            b'P' | b'B' | b'D' | b'E' | b'C' => self.index += 1,
+            b'S' => *self = Self { sync_count: self.sync_count + 1, index: 0 },
+            _ => {}
+        }
+    }
+
+    /// Advances if `message_type` is the last reply to a request that succeeded, or ReadyForQuery.
+    #[inline]
+    pub fn advance_past_reply(&mut self, message_type: u8) {
+        match message_type {
+            b'1' | b'2' | b'3' | b'T' | b'n' | b'C' | b'I' | b's' => self.index += 1,
+            b'Z' => self.advance_past_request(b'S'),
+            _ => {}
+        }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Completion {
     /// Ends with ReadyForQuery.
     pub output: Bytes,
     pub outcome: Outcome,
-    pub has_error: bool,
+    /// The message that caused each error.
+    pub failed_messages: Vec<MessagePosition>,
     pub has_speculated: bool,
-    /// The number of Parse messages that succeeded.
-    pub parse_count: u32,
     pub is_in_transaction: bool,
     /// The batch has run a BEGIN without options, and `output` is its whole output.
     pub has_plain_begin: bool,

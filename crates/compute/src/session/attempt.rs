@@ -7,7 +7,9 @@ use std::sync::LazyLock;
 use bytes::{BufMut, Bytes};
 use metrics::Counter;
 use waterline_client::Storage;
-use waterline_client::gateway::dispatch::{Attempt, BatchKind, Completion, Outcome, SequenceValueList};
+use waterline_client::gateway::dispatch::{
+    Attempt, BatchKind, Completion, MessagePosition, Outcome, SequenceValueList,
+};
 use waterline_client::request::CommitRequest;
 use waterline_types::{Error, ErrorKind};
 
@@ -15,7 +17,7 @@ use super::batch::Batch;
 use super::signals::{Deadline, Interruption, build_cancellation};
 use super::state::PortableState;
 use super::{End, PooledSession, READY_FOR_QUERY};
-use crate::frontend::wire::ErrorResponse;
+use crate::frontend::wire::{ErrorResponse, iter_messages};
 use crate::prefetch::Prediction;
 use crate::row_queues::Ticket;
 
@@ -87,9 +89,11 @@ impl PooledSession {
             }
             match result {
                 Ok(Some(output)) => return Ok(output),
-                Ok(None) if execution.was_canceled => return Ok(self.fail_batch(&[], &build_cancellation())),
+                Ok(None) if execution.was_canceled => {
+                    return Ok(self.fail_first_message(&execution.batch, &build_cancellation()));
+                }
                 Ok(None) => DISCARDED_ATTEMPTS.increment(1),
-                Err(Interruption::Error(error)) => return Ok(self.fail_batch(&[], &error)),
+                Err(Interruption::Error(error)) => return Ok(self.fail_first_message(&execution.batch, &error)),
                 Err(Interruption::End(end)) => return Err(end),
             }
         }
@@ -109,6 +113,14 @@ impl PooledSession {
         output.into()
     }
 
+    /// Returns the output for an error in the first message of `batch`.
+    fn fail_first_message(&mut self, batch: &Batch, error: &ErrorResponse) -> Bytes {
+        if let Some(statement) = self.state.get_next_unnamed_statement(batch, &[MessagePosition::FIRST]) {
+            self.state.unnamed_statement = statement;
+        }
+        self.fail_batch(&[], error)
+    }
+
     /// Returns the output, or `None` if the batch must run again.
     async fn run_attempt(&mut self, execution: &mut Execution) -> Result<Option<Bytes>, Interruption> {
         self.prepare_attempt(execution).await?;
@@ -117,7 +129,8 @@ impl PooledSession {
         let backend = self.backend.as_mut().expect("the batch ran on it");
         let commit_guard = backend.link.register_deferred_commit(&self.scheduler.gateway);
         let settings = PortableState::update_backend(&execution.batch, &mut completion, backend);
-        let unnamed_statement = self.state.get_next_unnamed_statement(&execution.batch, completion.parse_count);
+        let mut unnamed_statement =
+            self.state.get_next_unnamed_statement(&execution.batch, &completion.failed_messages);
         execution.was_canceled = std::mem::take(&mut self.signals.has_signaled_backend);
         backend.was_signaled |= execution.was_canceled;
         self.state.is_in_transaction = completion.is_in_transaction;
@@ -150,7 +163,13 @@ impl PooledSession {
                     Err(CommitFailure::Interrupted(end)) => return Err(end),
                 };
                 if let Some(error) = error {
-                    completion.output = self.fail_batch(&completion.output[..valid_output_bytes], &error);
+                    let valid_output = &completion.output[..valid_output_bytes];
+                    if is_speculative {
+                        let mut position = MessagePosition::FIRST;
+                        iter_messages(valid_output).for_each(|message| position.advance_past_reply(message.tag));
+                        unnamed_statement = self.state.get_next_unnamed_statement(&execution.batch, &[position]);
+                    }
+                    completion.output = self.fail_batch(valid_output, &error);
                 }
                 None
             }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use waterline_client::gateway::dispatch::BatchKind;
+use waterline_client::gateway::dispatch::{BatchKind, MessagePosition};
 
 use super::Call;
 use crate::frontend::wire::{Bind, HEADER_BYTES, Parse, iter_messages, split_string};
@@ -46,7 +46,9 @@ impl BatchSplitter {
                 b'X' if start == 0 => return Boundary::Terminate,
                 // PostgreSQL rejects a length that is too small.
                 _ if input[start + 1..][..4] < [0, 0, 0, 4][..] => return Boundary::Batch(BatchKind::Streamed, start),
-                b'd' | b'c' | b'f' | b'H' if start == 0 => return Boundary::Ignored(length),
+                b'd' | b'c' | b'f' if start == 0 => return Boundary::Ignored(length),
+                // A Flush with a body is an error.
+                b'H' if start == 0 && length == HEADER_BYTES => return Boundary::Ignored(length),
                 _ if end > MAX_BATCH_BYTES => return Boundary::Batch(BatchKind::Streamed, start),
                 b'P' | b'B' | b'D' | b'E' | b'C' | b'H' | b'S' | b'Q' if end > input.len() => break,
                 b'Q' if start == 0 => return Boundary::Batch(BatchKind::Simple, end),
@@ -86,14 +88,11 @@ pub fn find_statement(message: &[u8]) -> Option<(StatementAccess, &[u8])> {
     Some((access, name))
 }
 
-/// The last change that a batch makes to the unnamed statement.
-pub enum UnnamedChange {
-    Close,
-    Parse {
-        message: Bytes,
-        /// Among the batch's Parse messages.
-        index: u32,
-    },
+/// A message that replaces or closes the unnamed statement.
+pub struct UnnamedChange {
+    pub position: MessagePosition,
+    /// `None` closes the statement. An empty message stands for any change that the gateway has not kept.
+    pub parse_message: Option<Bytes>,
 }
 
 pub struct Batch {
@@ -105,12 +104,15 @@ pub struct Batch {
     pub needs_unnamed: bool,
     /// Its first message replaces the unnamed statement.
     pub replaces_unnamed_first: bool,
-    pub unnamed_change: Option<UnnamedChange>,
+    /// Of streamed messages, only the last one and the first after each Sync are listed.
+    pub unnamed_changes: SmallVec<[UnnamedChange; 1]>,
     /// An Execute follows the last change of the unnamed statement.
     pub ends_with_execute: bool,
     /// A statement is parsed or closed after an Execute. Such a change could not be undone with that execution's output.
     pub has_late_change: bool,
-    pub parse_count: u32,
+    pub next_position: MessagePosition,
+    /// It has streamed a Query, a FunctionCall or COPY data, after which requests and replies count positions differently.
+    pub has_inexact_positions: bool,
 }
 
 impl Batch {
@@ -121,10 +123,11 @@ impl Batch {
             names: SmallVec::new(),
             needs_unnamed: false,
             replaces_unnamed_first: false,
-            unnamed_change: None,
+            unnamed_changes: SmallVec::new(),
             ends_with_execute: false,
             has_late_change: false,
-            parse_count: 0,
+            next_position: MessagePosition::FIRST,
+            has_inexact_positions: false,
         };
         let mut has_execute = false;
         for (index, message) in iter_messages(&input).map(|message| message.bytes).enumerate() {
@@ -134,28 +137,58 @@ impl Batch {
                     batch.ends_with_execute = true;
                 }
                 None => {}
-                Some((StatementAccess::Use, [])) => batch.needs_unnamed |= batch.unnamed_change.is_none(),
+                Some((StatementAccess::Use, [])) => batch.needs_unnamed |= batch.unnamed_changes.is_empty(),
                 Some((access, [])) => {
                     batch.replaces_unnamed_first |= index == 0;
-                    batch.ends_with_execute = false;
-                    batch.unnamed_change = Some(match access {
-                        StatementAccess::Parse => {
-                            UnnamedChange::Parse { message: input.slice_ref(message), index: batch.parse_count }
-                        }
-                        _ => UnnamedChange::Close,
-                    });
+                    batch.add_unnamed_change((access == StatementAccess::Parse).then(|| input.slice_ref(message)));
                 }
                 Some((access, name)) => {
                     batch.has_late_change |= has_execute && access != StatementAccess::Use;
                     batch.names.push((input.slice_ref(name), access != StatementAccess::Use));
                 }
             }
-            batch.parse_count += u32::from(message[0] == b'P');
+            batch.next_position.advance_past_request(message[0]);
         }
         // A changing access sorts first, and is the one that stays.
         batch.names.sort_unstable_by(|left, right| right.cmp(left));
         batch.names.dedup_by(|later, earlier| later.0 == earlier.0);
         Self { input, ..batch }
+    }
+
+    fn add_unnamed_change(&mut self, parse_message: Option<Bytes>) {
+        self.ends_with_execute = false;
+        self.unnamed_changes.push(UnnamedChange { position: self.next_position, parse_message });
+    }
+
+    /// Drops the previous change's message, because a stream has any number of them.
+    pub fn add_streamed_change(&mut self, parse_message: Option<Bytes>) {
+        if let [.., earlier, last] = &self.unnamed_changes[..]
+            && earlier.position.sync_count == last.position.sync_count
+        {
+            self.unnamed_changes.pop();
+        }
+        if let Some(last) = self.unnamed_changes.last_mut() {
+            last.parse_message = Some(Bytes::new());
+        }
+        self.add_unnamed_change(parse_message);
+    }
+
+    /// Returns the `parse_message` of the last change that no error has skipped. `failed_messages` ascend.
+    pub fn find_executed_change(&self, failed_messages: &[MessagePosition]) -> Option<Option<Bytes>> {
+        let find_failed_index = |change: &UnnamedChange| {
+            let found = failed_messages.binary_search_by_key(&change.position.sync_count, |failed| failed.sync_count);
+            found.ok().map(|index| failed_messages[index].index)
+        };
+        let is_executed =
+            |change: &&UnnamedChange| find_failed_index(change).is_none_or(|index| index >= change.position.index);
+        let change = self.unnamed_changes.iter().rfind(is_executed)?;
+        let is_first_message = self.unnamed_changes.len() == 1 && change.position == MessagePosition::FIRST;
+        Some(if self.has_inexact_positions && !failed_messages.is_empty() && !is_first_message {
+            Some(Bytes::new())
+        } else {
+            // A Parse drops the old statement before it can fail.
+            change.parse_message.clone().filter(|_| find_failed_index(change) != Some(change.position.index))
+        })
     }
 
     /// `get_text` returns the text of a statement that an earlier batch prepared.

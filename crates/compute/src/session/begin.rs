@@ -59,7 +59,7 @@ impl PooledSession {
             return None;
         }
         DEFERRED_BEGINS.increment(1);
-        if let Some(statement) = self.state.get_next_unnamed_statement(batch, batch.parse_count) {
+        if let Some(statement) = self.state.get_next_unnamed_statement(batch, &[]) {
             self.state.unnamed_statement = statement;
         }
         self.state.is_in_transaction = true;

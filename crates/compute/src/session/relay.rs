@@ -8,7 +8,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 
-use super::batch::{Batch, MAX_NAME_BYTES, StatementAccess, UnnamedChange, find_statement, get_message_length};
+use super::batch::{Batch, MAX_NAME_BYTES, StatementAccess, find_statement, get_message_length};
 use crate::frontend::ClientStream;
 use crate::frontend::wire::HEADER_BYTES;
 
@@ -44,7 +44,11 @@ impl Relay {
             }
             input.reserve(READ_BYTES);
             if client.read_buf(input).await? == 0 {
-                return Ok(());
+                // PostgreSQL can reject a truncated message by its type.
+                self.inspected_bytes = input.len();
+                if input.is_empty() {
+                    return Ok(());
+                }
             }
         }
     }
@@ -57,15 +61,14 @@ impl Relay {
         {
             match find_statement(start) {
                 None | Some((StatementAccess::Use, _)) => batch.ends_with_execute |= start[0] == b'E',
-                Some((StatementAccess::Close, [])) => batch.unnamed_change = Some(UnnamedChange::Close),
+                Some((StatementAccess::Close, [])) => batch.add_streamed_change(None),
                 Some((StatementAccess::Parse, [])) => {
-                    let message = Bytes::copy_from_slice(rest.get(..length).unwrap_or_default());
-                    batch.unnamed_change = Some(UnnamedChange::Parse { message, index: batch.parse_count });
-                    batch.ends_with_execute = false;
+                    batch.add_streamed_change(Some(Bytes::copy_from_slice(rest.get(..length).unwrap_or_default())));
                 }
                 Some((_, name)) => self.changed_names.push(Bytes::copy_from_slice(name)),
             }
-            batch.parse_count += u32::from(start[0] == b'P');
+            batch.next_position.advance_past_request(start[0]);
+            batch.has_inexact_positions |= matches!(start[0], b'Q' | b'F' | b'd' | b'c' | b'f');
             self.inspected_bytes += length;
         }
     }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use waterline_client::gateway::dispatch::{
-    BatchKind, Completion, DeferredBegin, SessionSequences, Settings, StatementBinding, Timeouts,
+    BatchKind, Completion, DeferredBegin, MessagePosition, SessionSequences, Settings, StatementBinding, Timeouts,
 };
 use waterline_types::Lsn;
 
-use super::batch::{Batch, UnnamedChange};
+use super::batch::Batch;
 use crate::frontend::wire::{HEADER_BYTES, Parse, split_string};
 use crate::pool::Backend;
 
@@ -113,12 +113,11 @@ impl PortableState {
     /// Records what `batch` has left in `backend`, whether or not its completion turns out to be valid. Returns the
     /// settings if they have changed.
     pub fn update_backend(batch: &Batch, completion: &mut Completion, backend: &mut Backend) -> Option<Arc<Settings>> {
-        match &batch.unnamed_change {
-            _ if completion.has_error && (batch.unnamed_change.is_some() || batch.needs_unnamed) => {
+        match batch.unnamed_changes.last() {
+            change if !completion.failed_messages.is_empty() && (change.is_some() || batch.needs_unnamed) => {
                 backend.unnamed_statement = Some(Bytes::new());
             }
-            Some(UnnamedChange::Close) => backend.unnamed_statement = None,
-            Some(UnnamedChange::Parse { message, .. }) => backend.unnamed_statement = Some(message.clone()),
+            Some(change) => backend.unnamed_statement = change.parse_message.clone(),
             None => {}
         }
         backend.settings = Arc::new(completion.settings.take()?);
@@ -126,16 +125,24 @@ impl PortableState {
     }
 
     /// Returns the unnamed statement after `batch`, if it differs.
-    pub fn get_next_unnamed_statement(&self, batch: &Batch, parse_count: u32) -> Option<UnnamedStatement> {
-        let message = match (&batch.unnamed_change, &self.unnamed_statement) {
-            (Some(UnnamedChange::Parse { message, index }), _) if *index < parse_count => message,
-            (Some(_), _) => return Some(UnnamedStatement::Absent),
-            (None, UnnamedStatement::InBackend(message)) if batch.needs_unnamed && !message.is_empty() => message,
+    pub fn get_next_unnamed_statement(
+        &self,
+        batch: &Batch,
+        failed_messages: &[MessagePosition],
+    ) -> Option<UnnamedStatement> {
+        // The backend may have run a change whose reply was then discarded with a speculation's output.
+        let is_backend_uncertain = !failed_messages.is_empty() && !batch.unnamed_changes.is_empty();
+        let message = match (batch.find_executed_change(failed_messages), &self.unnamed_statement) {
+            (Some(Some(message)), _) => message,
+            (Some(None), _) => return Some(UnnamedStatement::Absent),
+            (None, UnnamedStatement::InBackend(message)) if batch.needs_unnamed || is_backend_uncertain => {
+                message.clone()
+            }
             (None, _) => return None,
         };
-        Some(match batch.ends_with_execute && !message.is_empty() {
-            true => UnnamedStatement::Portable(message.clone()),
-            false => UnnamedStatement::InBackend(message.clone()),
+        Some(match (batch.ends_with_execute || is_backend_uncertain) && !message.is_empty() {
+            true => UnnamedStatement::Portable(message),
+            false => UnnamedStatement::InBackend(message),
         })
     }
 

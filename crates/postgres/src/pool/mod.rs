@@ -290,7 +290,6 @@ unsafe fn complete_batch(streamed_names: Vec<Bytes>) {
             pin_backend();
         }
         let settings = has_final_settings.then(|| settings::capture_changes()).flatten();
-        let output::Summary { parse_count, has_error, is_split } = output::get_summary();
         let (outcome, taken_sequence_values) = speculation::end_batch();
         if !is_in_transaction && !IS_PINNED.get() {
             sessions::set_client(None);
@@ -299,11 +298,10 @@ unsafe fn complete_batch(streamed_names: Vec<Bytes>) {
         send_event(BackendEvent::Completed(Completion {
             outcome: checks::take_request(&output).map_or(outcome, Outcome::Unchecked),
             output,
-            has_error,
+            failed_messages: output::take_failed_messages(),
             has_speculated: speculation::has_speculated(),
-            parse_count,
             is_in_transaction,
-            has_plain_begin: HAS_PLAIN_BEGIN.get() && !is_split,
+            has_plain_begin: HAS_PLAIN_BEGIN.get() && !output::is_split(),
             can_defer_begin: begin::can_defer_begin(),
             is_pinned: IS_PINNED.get(),
             timeouts: get_timeouts(),

@@ -5,7 +5,7 @@
 use std::cell::RefCell;
 
 use bytes::{BufMut, Bytes};
-use waterline_client::gateway::dispatch::BackendEvent;
+use waterline_client::gateway::dispatch::{BackendEvent, MessagePosition};
 
 use super::checks;
 use super::protocol::READY_FOR_QUERY;
@@ -14,7 +14,11 @@ use crate::speculation;
 
 const MAX_BUFFERED_BYTES: usize = 64 * 1024;
 const PARSE_COMPLETE: u8 = b'1';
+const BIND_COMPLETE: u8 = b'2';
 const CLOSE_COMPLETE: u8 = b'3';
+const ROW_DESCRIPTION: u8 = b'T';
+const PARAMETER_DESCRIPTION: u8 = b't';
+const NO_DATA: u8 = b'n';
 const DATA_ROW: u8 = b'D';
 const COPY_DATA: u8 = b'd';
 const ERROR_RESPONSE: u8 = b'E';
@@ -23,22 +27,29 @@ const NOTICE_RESPONSE: u8 = b'N';
 
 struct Output {
     bytes: Vec<u8>,
-    /// The length of `bytes` when the speculation began, or the commit or the insert checks were deferred.
+    /// The length of `bytes` before a speculation's first result, or when the commit or the insert checks were deferred.
     valid_byte_count: usize,
+    /// The value of `position` at `valid_byte_count`.
+    valid_position: MessagePosition,
+    /// Every message since `begin_speculative_output` is within `valid_byte_count`.
+    is_all_valid: bool,
     /// For each row that follows an unchecked insert, the transaction's check count and the row's offset in `bytes`.
     unchecked_rows: Vec<(u64, usize)>,
     last_message_type: u8,
     /// The replies to the dispatch's prefix are still to come.
     is_in_prefix: bool,
-    summary: Summary,
+    /// The client's message that the next reply answers.
+    position: MessagePosition,
+    failed_messages: Vec<MessagePosition>,
+    /// A part of the output has left before the end of the batch.
+    is_split: bool,
 }
 
-#[derive(Clone, Copy, Default)]
-pub struct Summary {
-    pub parse_count: u32,
-    pub has_error: bool,
-    /// A part of the output has left before the end of the batch.
-    pub is_split: bool,
+impl Output {
+    fn mark_valid(&mut self) {
+        self.valid_byte_count = self.bytes.len();
+        self.valid_position = self.position;
+    }
 }
 
 /// What the buffer ends with.
@@ -52,23 +63,38 @@ pub enum Ending {
 static OUTPUT: BackendLocal<RefCell<Output>> = BackendLocal::new(RefCell::new(Output {
     bytes: Vec::new(),
     valid_byte_count: 0,
+    valid_position: MessagePosition::FIRST,
+    is_all_valid: false,
     unchecked_rows: Vec::new(),
     last_message_type: 0,
     is_in_prefix: false,
-    summary: Summary { parse_count: 0, has_error: false, is_split: false },
+    position: MessagePosition::FIRST,
+    failed_messages: Vec::new(),
+    is_split: false,
 }));
 
 pub fn begin_batch(has_prefix: bool) {
     let mut output = OUTPUT.borrow_mut();
     output.bytes.clear();
     output.is_in_prefix = has_prefix;
-    output.summary = Summary::default();
+    output.position = MessagePosition::FIRST;
+    output.failed_messages.clear();
+    output.is_split = false;
 }
 
 /// Marks the end of the output that is valid whatever becomes of the transaction.
 pub fn mark_valid_output() {
     let mut output = OUTPUT.borrow_mut();
-    output.valid_byte_count = output.bytes.len();
+    output.mark_valid();
+    output.is_all_valid = false;
+}
+
+/// Like `mark_valid_output`, but includes the next replies that carry no result. An error that replaces the rest is then
+/// one of the current statement's execution.
+pub fn begin_speculative_output() {
+    let mut output = OUTPUT.borrow_mut();
+    output.mark_valid();
+    output.is_all_valid = true;
 }
 
 pub fn get_valid_byte_count() -> usize {
@@ -95,8 +121,12 @@ pub fn discard_rows_after_check(check_count: u64) {
     }
 }
 
-pub fn get_summary() -> Summary {
-    OUTPUT.borrow().summary
+pub fn is_split() -> bool {
+    OUTPUT.borrow().is_split
+}
+
+pub fn take_failed_messages() -> Vec<MessagePosition> {
+    std::mem::take(&mut OUTPUT.borrow_mut().failed_messages)
 }
 
 pub fn get_ending() -> Ending {
@@ -119,9 +149,11 @@ pub fn take_bytes() -> Bytes {
     bytes
 }
 
-/// Appends messages that `take_bytes` has returned.
+/// Appends messages that `take_bytes` has returned. An error may follow only those up to `valid_byte_count`.
 pub fn restore_bytes(bytes: &[u8]) {
-    OUTPUT.borrow_mut().bytes.put_slice(bytes);
+    let output = &mut *OUTPUT.borrow_mut();
+    output.bytes.put_slice(bytes);
+    output.position = output.valid_position;
 }
 
 /// Sends the buffer in the middle of a batch, after validating the speculation.
@@ -130,7 +162,7 @@ pub fn send_early() {
         return;
     }
     if speculation::try_validate() {
-        OUTPUT.borrow_mut().summary.is_split = true;
+        OUTPUT.borrow_mut().is_split = true;
         super::send_event(BackendEvent::Output(take_bytes()));
     } else {
         discard_unvalidated_output();
@@ -140,6 +172,7 @@ pub fn send_early() {
 fn discard_unvalidated_output() {
     let output = &mut *OUTPUT.borrow_mut();
     output.bytes.truncate(output.valid_byte_count);
+    output.position = output.valid_position;
 }
 
 fn find_field(body: &[u8], field_type: u8) -> &[u8] {
@@ -154,15 +187,15 @@ pub fn put_message(message_type: u8, body: &[u8]) {
         discard_unvalidated_output();
     }
     let mut output = OUTPUT.borrow_mut();
+    let position = output.position;
     match message_type {
         NOTICE_RESPONSE if output.is_in_prefix => return,
         PARSE_COMPLETE | CLOSE_COMPLETE if std::mem::take(&mut output.is_in_prefix) => return,
-        PARSE_COMPLETE => output.summary.parse_count += 1,
         ERROR_RESPONSE => {
             output.is_in_prefix = false;
-            output.summary.has_error = true;
+            output.failed_messages.push(position);
         }
-        _ => {}
+        _ => output.position.advance_past_reply(message_type),
     }
     if !matches!(message_type, DATA_ROW | COPY_DATA) {
         output.unchecked_rows.clear();
@@ -171,6 +204,14 @@ pub fn put_message(message_type: u8, body: &[u8]) {
     output.bytes.put_u8(message_type);
     output.bytes.put_u32((size_of::<u32>() + body.len()) as u32);
     output.bytes.put_slice(body);
+    match message_type {
+        PARSE_COMPLETE | BIND_COMPLETE | CLOSE_COMPLETE | ROW_DESCRIPTION | PARAMETER_DESCRIPTION | NO_DATA
+            if output.is_all_valid =>
+        {
+            output.mark_valid()
+        }
+        _ => output.is_all_valid = false,
+    }
     // PostgreSQL flushes after these messages.
     if output.bytes.len() > MAX_BUFFERED_BYTES
         && output.unchecked_rows.is_empty()

@@ -19,7 +19,7 @@ use waterline_client::gateway::block_on;
 use waterline_client::gateway::dispatch::{Attempt, Outcome, SequenceValueList};
 use waterline_client::request::CommitRequest;
 
-pub use self::sequences::{discard_sequence_values, take_sequence_value};
+pub use self::sequences::{discard_sequence_values, discard_values_of_sequence, take_sequence_value};
 pub use self::side_effects::{check_result_relations, is_stateless_function};
 use crate::error::Report;
 use crate::local::BackendLocal;
@@ -29,6 +29,7 @@ use crate::{ddl, ffi, settings, snapshot, transaction};
 /// A statement that is expected to change more rows than this would exceed the reads that one validation carries.
 const MAX_CHANGED_ROWS: f64 = 16.0;
 const SERIALIZATION_FAILURE: &[u8] = b"40001";
+const LOCK_NOT_AVAILABLE: &[u8] = b"55P03";
 /// The C function that reports the errors of PL/pgSQL's RAISE.
 const RAISE_ROUTINE: &[u8] = b"exec_stmt_raise";
 
@@ -135,7 +136,7 @@ unsafe fn begin_speculation(statement: &pg_sys::PlannedStmt, attempt: Attempt) {
     {
         return;
     }
-    output::mark_valid_output();
+    output::begin_speculative_output();
     snapshot::discard_position();
     HAS_SPECULATED.set(true);
     if attempt == Attempt::Locking {
@@ -184,11 +185,24 @@ pub fn try_validate() -> bool {
 
 /// These errors end a wait or the session, and say nothing about the rows that were read, unless RAISE chose `sqlstate`.
 fn is_final_error(sqlstate: &[u8], routine: &[u8]) -> bool {
-    matches!(sqlstate, b"55P03" | [b'5', b'7' | b'8', ..]) && routine != RAISE_ROUTINE
+    matches!(sqlstate, LOCK_NOT_AVAILABLE | [b'5', b'7' | b'8', ..]) && routine != RAISE_ROUTINE
 }
 
 /// Must run before an error is sent. Returns whether the output since `mark_valid_output` must be dropped.
 pub fn handle_error(sqlstate: &[u8], routine: &[u8], is_fatal: bool) -> bool {
+    if !is_fatal
+        && is_final_error(sqlstate, routine)
+        && matches!(get_mode(), Mode::Speculative | Mode::Discarded { .. })
+    {
+        // An outdated read may have chosen the lock, and the statements before the one that failed must show their results.
+        if sqlstate == LOCK_NOT_AVAILABLE {
+            return !try_validate();
+        }
+        // Only cached reads need a request for their validation, which would outlast the timeout or cancellation.
+        if !is_reading_cache() && try_validate() {
+            return false;
+        }
+    }
     let mode = get_mode();
     let is_unvalidated = !matches!(mode, Mode::Direct | Mode::Repeatable(_));
     MODE.set(match mode {

@@ -44,6 +44,10 @@ pub fn discard_sequence_values() {
     VALUES.borrow_mut().clear();
 }
 
+pub fn discard_values_of_sequence(sequence: Oid) {
+    VALUES.borrow_mut().retain(|recorded| recorded.sequence != sequence);
+}
+
 pub(super) fn set_unused_values(values: SequenceValueList) {
     let to_recorded =
         |(sequence, value): (u32, i64)| RecordedValue { sequence: sequence.into(), value, is_used: false };
