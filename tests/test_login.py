@@ -10,6 +10,7 @@ import pytest
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from harness import Cluster, wait_until, wire
+from harness.network import create_network
 from harness.stock_postgres import run_stock_postgres
 from harness.wire import WireClient, build_message, build_packet, build_sasl_start, build_startup
 
@@ -233,7 +234,7 @@ def test_limits_count_sessions_and_silent_clients_time_out(start_cluster):
         assert silent_client.read_until() == []
 
 
-def test_login_works_without_the_log_and_a_resumed_node_catches_up(cluster: Cluster):
+def test_resumed_node_catches_up_and_only_an_operator_logs_in_without_the_log(cluster: Cluster):
     cluster.query("CREATE USER app PASSWORD 'old'")
     assert try_login(cluster, 1, user="app", password="old") is None
     cluster.pause_node("compute-1")
@@ -241,5 +242,16 @@ def test_login_works_without_the_log_and_a_resumed_node_catches_up(cluster: Clus
     cluster.resume_node("compute-1")
     assert "password authentication failed" in try_login(cluster, 1, user="app", password="old")
     cluster.pause_node(*cluster.get_node_names("log"))
-    assert "password authentication failed" in try_login(cluster, user="app", password="old")
-    assert try_login(cluster, user="app", password="new") is None
+    assert try_login(cluster) is None
+    assert "password authentication failed" in try_login(cluster, password="wrong")
+    assert "cannot reach the log" in try_login(cluster, user="app", password="new")
+
+
+def test_node_that_is_cut_off_accepts_no_revoked_password(cluster: Cluster):
+    cluster.query("CREATE USER app PASSWORD 'old'")
+    with create_network(cluster) as network:
+        assert try_login(cluster, 1, user="app", password="old") is None
+        others = [*cluster.get_node_names("log"), "compute-0"]
+        network.set_blocked_links([link for name in others for link in (("compute-1", name), (name, "compute-1"))])
+        cluster.query("ALTER USER app PASSWORD 'new'")
+        assert "cannot reach the log" in try_login(cluster, 1, user="app", password="old")

@@ -47,7 +47,7 @@ impl Frontend {
         if is_login || !result.as_ref().is_err_and(is_unknown_role) {
             return result;
         }
-        let catalog = self.fetch_login_catalog(false).await?;
+        let catalog = self.fetch_session_catalog().await?;
         let Some(renamed_role) = catalog.roles.iter().find(|role| role.oid == startup.role_oid) else { return result };
         self.start_backend_for(&Startup { user: renamed_role.name.clone(), ..startup.clone() }, false, None).await
     }

@@ -12,10 +12,14 @@ use waterline_client::sessions::LoginCatalog;
 use waterline_types::Lsn;
 
 use super::Frontend;
+use super::startup::PEER_ROLE;
+use super::wire::ErrorResponse;
 
-/// After this long without a read position, a login is checked against the node's own catalog, so that an operator
-/// can connect while the log is unavailable. DDL updates that catalog before it returns, unless the node is cut off.
-const POSITION_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this long without a read position, a superuser on the node's own machine is checked against the node's own
+/// catalog, so that an operator can connect while the log is unavailable.
+const OPERATOR_POSITION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Any other login is refused after this long, which outlasts an election.
+const POSITION_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct CatalogCache {
@@ -36,13 +40,36 @@ impl CatalogCache {
 }
 
 impl Frontend {
-    /// Returns a catalog with every change that was acknowledged before the call. The error is an ErrorResponse.
-    ///
-    /// Another compute node gets the local catalog as it is, because catching up may depend on that node's transaction.
-    pub(super) async fn fetch_login_catalog(&self, is_peer: bool) -> Result<Arc<LoginCatalog>, Bytes> {
+    /// Returns the catalog that a login of `user` is checked against. It has every change that was acknowledged before the
+    /// call, unless `user` is a peer or an operator. The error is an ErrorResponse.
+    pub(super) async fn fetch_login_catalog(&self, user: &[u8], is_loopback: bool) -> Result<Arc<LoginCatalog>, Bytes> {
+        if user == PEER_ROLE {
+            // Catching up may depend on the transaction of the node that is logging in.
+            return self.fetch_catalog(&self.peer_catalog, None).await;
+        }
+        let mut schema_lsn = self.fetch_schema_lsn(OPERATOR_POSITION_TIMEOUT).await;
+        if schema_lsn.is_none() {
+            let catalog = self.fetch_catalog(&self.catalog, None).await?;
+            if is_loopback && catalog.roles.iter().any(|role| role.is_superuser && role.name == user) {
+                return Ok(catalog);
+            }
+            schema_lsn = self.fetch_schema_lsn(POSITION_TIMEOUT).await;
+        }
+        if schema_lsn.is_none() {
+            let message = "the password cannot be verified because the compute node cannot reach the log";
+            return Err(ErrorResponse::fatal("57P03", message).into());
+        }
+        self.fetch_catalog(&self.catalog, schema_lsn).await
+    }
+
+    /// Returns the newest catalog that the node can get, for a session that has already logged in.
+    pub(super) async fn fetch_session_catalog(&self) -> Result<Arc<LoginCatalog>, Bytes> {
+        self.fetch_catalog(&self.catalog, self.fetch_schema_lsn(OPERATOR_POSITION_TIMEOUT).await).await
+    }
+
+    /// Without `schema_lsn`, returns the local catalog as it is.
+    async fn fetch_catalog(&self, cache: &CatalogCache, schema_lsn: Option<Lsn>) -> Result<Arc<LoginCatalog>, Bytes> {
         let call_time = Instant::now();
-        let cache = if is_peer { &self.peer_catalog } else { &self.catalog };
-        let schema_lsn = if is_peer { None } else { self.fetch_schema_lsn().await };
         let find_current = || {
             let (catalog, read_time) = cache.newest.lock().clone()?;
             schema_lsn.map_or(read_time > call_time, |lsn| catalog.schema_lsn >= lsn).then_some(catalog)
@@ -67,8 +94,8 @@ impl Frontend {
         result
     }
 
-    async fn fetch_schema_lsn(&self) -> Option<Lsn> {
+    async fn fetch_schema_lsn(&self, timeout: Duration) -> Option<Lsn> {
         let position = self.service.get()?.client.fetch_read_position();
-        Some(tokio::time::timeout(POSITION_TIMEOUT, position).await.ok()?.ok()?.schema_lsn)
+        Some(tokio::time::timeout(timeout, position).await.ok()?.ok()?.schema_lsn)
     }
 }

@@ -12,7 +12,7 @@ use waterline_client::sessions::{LoginCatalog, Role, ScramKeys};
 use super::registry::get_current_time;
 use super::scram::{self, Exchange, Verifier};
 use super::startup::{
-    CANCEL_REQUEST_CODE, GSS_REQUEST_CODE, MAX_PACKET_BYTES, PEER_ROLE, PROTOCOL_3_2, StartupPacket, TLS_REQUEST_CODE,
+    CANCEL_REQUEST_CODE, GSS_REQUEST_CODE, MAX_PACKET_BYTES, PROTOCOL_3_2, StartupPacket, TLS_REQUEST_CODE,
 };
 use super::tls::ALPN_PROTOCOL;
 use super::wire::{self, ErrorResponse, PROTOCOL_VIOLATION, put_message, put_string};
@@ -180,7 +180,8 @@ impl Handshake<'_> {
         if let ClientStream::Tcp(_) = self.stream {
             check_unencrypted_connection(self.client_address.ip(), &packet)?;
         }
-        let catalog = self.frontend.fetch_login_catalog(packet.user == PEER_ROLE).await.map_err(Failure::Refused)?;
+        let is_loopback = self.client_address.ip().is_loopback();
+        let catalog = self.frontend.fetch_login_catalog(&packet.user, is_loopback).await.map_err(Failure::Refused)?;
         let (role, scram_keys) = self.authenticate_role(&packet.user, &catalog).await?;
         self.put_authentication(AUTHENTICATION_OK, &[]);
 
