@@ -1,6 +1,6 @@
 """Excess load and the waiters of a hot row queue in the gateway, without a backend each."""
 
-import time
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
@@ -94,24 +94,36 @@ def test_statement_that_waits_too_long_for_a_backend_can_be_retried(start_cluste
 def test_table_lock_waits_for_commits_that_have_left_their_backends(start_cluster, locker_index: int) -> None:
     cluster = start_cluster({"settings.injected_delay_ms": 20})
     cluster.query(SCHEMA)
-    end_time = time.monotonic() + 5
+    is_done = threading.Event()
 
     def insert_rows(writer_index: int) -> int:
         with cluster.connect_postgres() as connection:
             row_count = 0
-            while time.monotonic() < end_time:
+            while not is_done.is_set():
                 row_count += 1
                 connection.execute("INSERT INTO counters VALUES (%s, 1)", [10 * row_count + writer_index])
             return row_count
 
+    def wait_for_deferred_commit() -> None:
+        """No commit is deferred while a conflicting table lock is held or requested."""
+
+        def count_deferred_commits() -> float:
+            return cluster.get_metrics("compute-0").get("waterline_compute_deferred_commits_total", 0)
+
+        initial_count = count_deferred_commits()
+        wait_until(lambda: count_deferred_commits() > initial_count)
+
     with ThreadPoolExecutor(4) as executor, cluster.connect_postgres(locker_index) as locker:
         row_counts = executor.map(insert_rows, range(4))
-        while time.monotonic() < end_time:
-            with locker.transaction():
-                locker.execute("LOCK TABLE counters IN SHARE MODE")
-                totals = [
-                    locker.execute("SELECT sum(value), pg_sleep(0.03) FROM counters").fetchall() for _ in range(2)
-                ]
-                assert totals[0] == totals[1]
+        try:
+            for _ in range(20):
+                wait_for_deferred_commit()
+                with locker.transaction():
+                    locker.execute("LOCK TABLE counters IN SHARE MODE")
+                    totals = [
+                        locker.execute("SELECT sum(value), pg_sleep(0.03) FROM counters").fetchall() for _ in range(2)
+                    ]
+                    assert totals[0] == totals[1]
+        finally:
+            is_done.set()
         assert [(sum(row_counts),)] == cluster.query("SELECT sum(value) FROM counters")
-    assert cluster.get_metrics("compute-0")["waterline_compute_deferred_commits_total"] > 0
