@@ -30,5 +30,5 @@ PostgreSQL follows an update that was made under FOR UPDATE, and ignores any oth
 
 ## Left
 
-`nextval` and `clock_timestamp` run before a deferred lock is granted, and a second attempt reuses its sequence values. So their order
-need not be that of the lock's holders, even on one node. This was found by reading and not run.
+`nextval` and `clock_timestamp` ran before a deferred lock was granted, so their order was not that of the lock's holders.
+[The remaining caveats](remaining-caveats.md) has that fix, and the one for the unknown cases of FOR KEY SHARE.

@@ -78,11 +78,14 @@ Earlier runs also found the old version from FOR KEY SHARE, and a crash of a com
 | A later error of a function replaced a pending duplicate key error, and rows preceded that error. | Fixed |
 | A cursor locked a row that it skipped. | Fixed |
 | PREPARE did not fix a REPEATABLE READ snapshot. | Fixed |
-| A NOWAIT error in a speculative pipeline lost the BindComplete and RowDescription before it. | Open |
-| A FOR KEY SHARE cursor dropped a row that another transaction and then its own had updated. | Open |
-| REPEATABLE READ shows one row for a reinserted key, and a batch takes locks out of order. | Documented |
-| A restarted node reads a table under another's ACCESS EXCLUSIVE lock, and commits a write to a second table. | Documented. It was undecided both times, and may become invalid. |
+| A NOWAIT error in a speculative pipeline lost the BindComplete and RowDescription before it. | Fixed |
+| A FOR KEY SHARE cursor dropped a row that another transaction and then its own had updated. | Fixed |
+| REPEATABLE READ shows one row for a reinserted key. | Fixed: the read fails with 40001, and the checker no longer stops there |
+| A batch takes locks out of order. | Documented |
+| A restarted node reads a table under another's ACCESS EXCLUSIVE lock, and commits a write to a second table. | Fixed, and the checker no longer allows it |
 | On 37e69a6 a DELETE that had waited for a rewrite of its table missed its row, once. | Not reproduced by a script |
+
+[The remaining caveats](remaining-caveats.md) has the designs of the last fixes.
 
 ## What it does not cover
 

@@ -94,3 +94,23 @@ def test_reader_of_an_older_state_does_not_rewind_an_altered_sequence(shared_clu
             blocker.run_checked(f"SELECT pg_advisory_unlock({key})")
             assert request.result().sqlstate is None
         assert admin.run("SELECT nextval('numbers')") == "2"
+
+
+def test_values_that_one_node_takes_under_row_locks_have_no_gaps(shared_cluster: Cluster):
+    with open_sessions(shared_cluster, 0) as (session,):
+        session.run_checked("CREATE TABLE entries (id serial PRIMARY KEY, n int); INSERT INTO entries (n) VALUES (0)")
+        for _ in range(10):
+            session.run_checked("INSERT INTO entries (n) SELECT generate_series(1, 5)")
+            session.run_checked("UPDATE entries SET n = n + 1 WHERE id = 1; INSERT INTO entries DEFAULT VALUES")
+        assert session.run("SELECT count(*), max(id) FROM entries") == "61,61"
+
+
+@pytest.mark.parametrize("lock", ["SELECT pg_advisory_xact_lock(7)", "LOCK entries IN EXCLUSIVE MODE"])
+def test_values_ascend_with_the_holders_of_a_lock(shared_cluster: Cluster, lock: str):
+    with open_sessions(shared_cluster, 0, 1) as sessions:
+        sessions[0].run_checked("CREATE TABLE entries (id serial PRIMARY KEY, n int)")
+        for session in sessions:
+            session.run_checked("SELECT max(nextval('entries_id_seq')) FROM generate_series(1, 100)")
+        for index in range(6):
+            sessions[index % 2].run_checked(f"BEGIN; {lock}; INSERT INTO entries (n) VALUES ({index}); COMMIT")
+        assert sessions[0].run("SELECT n FROM entries ORDER BY id") == "0 1 2 3 4 5"

@@ -1,6 +1,7 @@
 """After a transaction has waited for another or conflicted with it, its later snapshots include that commit."""
 
 from collections.abc import Callable, Iterator
+from decimal import Decimal
 
 import pytest
 
@@ -160,15 +161,94 @@ def test_key_share_follows_an_update_under_for_update(
         ("NO KEY UPDATE", "REPEATABLE READ", "0"),
     ],
 )
+@pytest.mark.parametrize("note_bytes", [0, 10_000])
 def test_key_share_after_a_commit_since_its_snapshot(
-    sessions: list[Session], strength: str, level: str, expected: str
+    sessions: list[Session], strength: str, level: str, expected: str, note_bytes: int
 ) -> None:
     writer, reader, _ = sessions
-    writer.run_checked("CREATE TABLE items (id int PRIMARY KEY, value int); INSERT INTO items VALUES (1, 0)")
+    writer.run_checked("CREATE TABLE items (id int PRIMARY KEY, value int, note text)")
+    writer.run_checked(f"INSERT INTO items VALUES (1, 0, repeat('x', {note_bytes}))")
     reader.run_checked(f"BEGIN ISOLATION LEVEL {level}; DECLARE items CURSOR FOR SELECT value FROM items FOR KEY SHARE")
     writer.run_checked(f"BEGIN; SELECT FROM items WHERE id = 1 FOR {strength}")
     writer.run_checked("UPDATE items SET value = 1 WHERE id = 1; COMMIT")
     assert reader.run("FETCH items") == expected
+
+
+def test_key_share_fails_if_the_lock_mode_of_an_update_is_unknown(sessions: list[Session]) -> None:
+    writer, reader, inserter = sessions
+    writer.run_checked(
+        """CREATE TABLE items (id int PRIMARY KEY, value int, note text);
+           CREATE TABLE children (id int REFERENCES items);
+           INSERT INTO items SELECT generate_series(1, 3000), 0, repeat('x', 1000)"""
+    )
+    reader.run_checked("BEGIN; DECLARE items CURSOR FOR SELECT value FROM items WHERE id = 1 FOR KEY SHARE")
+    inserter.run_checked("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM items WHERE id = 1")
+    writer.run_checked("BEGIN; SELECT FROM items WHERE id = 1 FOR UPDATE; UPDATE items SET value = 1; COMMIT")
+    assert reader.run("FETCH items") in ("1", "40001")
+    inserter.run_checked("INSERT INTO children VALUES (2); COMMIT")
+
+
+@pytest.mark.parametrize(
+    ("other_change", "own_change", "expected"),
+    [
+        ("UPDATE items SET value = 1", "UPDATE items SET value = 2", "0"),
+        ("UPDATE items SET value = 1", "UPDATE items SET value = 2; UPDATE items SET value = 3", "0"),
+        ("UPDATE items SET value = 1", "DELETE FROM items", "0"),
+        ("SELECT 1", "UPDATE items SET value = 2; UPDATE items SET value = 3", "FETCH 0"),
+        ("SELECT FROM items FOR UPDATE; UPDATE items SET value = 1", "UPDATE items SET value = 2", "FETCH 0"),
+        ("DELETE FROM items; INSERT INTO items VALUES (1, 1)", "UPDATE items SET value = 2", "FETCH 0"),
+        ("DELETE FROM items", "INSERT INTO items VALUES (1, 2)", "FETCH 0"),
+    ],
+)
+def test_key_share_cursor_after_another_and_an_own_change(
+    sessions: list[Session], other_change: str, own_change: str, expected: str
+) -> None:
+    writer, reader, _ = sessions
+    writer.run_checked("CREATE TABLE items (id int PRIMARY KEY, value int); INSERT INTO items VALUES (1, 0)")
+    reader.run_checked("BEGIN; DECLARE items CURSOR FOR SELECT value FROM items FOR KEY SHARE")
+    writer.run_checked(other_change)
+    reader.run_checked(own_change)
+    assert reader.run("FETCH items") == expected
+
+
+@pytest.mark.parametrize("condition", ["true", "id = 1", "id IN (1, 3)", "code = 1", "code = 3", "value = 1"])
+def test_snapshot_does_not_hide_a_deleted_row_behind_an_own_insert(sessions: list[Session], condition: str) -> None:
+    """PostgreSQL returns the snapshot's row beside the own one."""
+    writer, reader, _ = sessions
+    writer.run_checked(
+        """CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE, value int); CREATE INDEX ON items (value);
+           INSERT INTO items VALUES (1, 1, 1), (2, 2, 2), (3, 3, 3)"""
+    )
+    reader.run_checked("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM items")
+    writer.run_checked("DELETE FROM items WHERE id IN (1, 3)")
+    reader.run_checked("DELETE FROM items WHERE id = 2; INSERT INTO items VALUES (1, 10, 10), (2, 2, 20), (4, 3, 40)")
+    assert reader.run("SELECT value FROM items WHERE id IN (2, 4) ORDER BY id") == "20 40"
+    assert reader.run(f"SELECT * FROM items WHERE {condition}") == "40001"
+
+
+@pytest.mark.parametrize("expression", ["nextval('numbers')", "extract(epoch FROM clock_timestamp())"])
+@pytest.mark.parametrize(
+    "lock", ["PERFORM FROM accounts WHERE id = 1 FOR UPDATE", "UPDATE accounts SET n = n + 1 WHERE id = 1"]
+)
+def test_generated_values_ascend_with_the_holders_of_a_row_lock(
+    sessions: list[Session], expression: str, lock: str
+) -> None:
+    sessions[0].run_checked(
+        f"""CREATE TABLE accounts (id int PRIMARY KEY, n int); INSERT INTO accounts VALUES (1, 0);
+            CREATE SEQUENCE numbers;
+            CREATE FUNCTION generate_value() RETURNS numeric LANGUAGE plpgsql AS $$
+            BEGIN {lock}; RETURN {expression}; END $$"""
+    )
+    for index in range(12):
+        holder, waiter = sessions[index % 3], sessions[(index + 1) % 3]
+        waiter.run_checked("SELECT * FROM accounts WHERE id = 1")
+        for session in waiter, holder:
+            session.run_checked("SELECT max(nextval('numbers')) FROM generate_series(1, 10)")
+        holder.run_checked("BEGIN; SELECT FROM accounts WHERE id = 1 FOR UPDATE")
+        later_value = waiter.start("SELECT generate_value()")
+        earlier_value = holder.run("SELECT generate_value() FROM pg_sleep(0.002)")
+        holder.run_checked("COMMIT")
+        assert Decimal(earlier_value) < Decimal(get_summary(later_value))
 
 
 def test_increment_orders_reads_of_absent_rows(sessions: list[Session]) -> None:

@@ -4,7 +4,6 @@ They respect real time: a request starts after every request whose reply arrived
 documented differences from PostgreSQL.
 """
 
-import itertools
 import re
 from dataclasses import replace
 from enum import Enum, auto
@@ -44,8 +43,6 @@ def drop_unconfirmed_output(reply: list[str]) -> list[str]:
 class ExpectedReply:
     def __init__(self, operation: Operation, allows_serialization_failure: bool) -> None:
         self.operation = operation
-        # Requests that were sent after this time must follow the operation.
-        self.end_time = operation.end_time
         self.messages = [ROLLBACK_ERROR.sub(r"\g<1>40001", message) for message in operation.reply or []]
         if "E 23505" in self.messages:
             self.messages = drop_unconfirmed_output(self.messages)
@@ -101,11 +98,6 @@ def list_expected_replies(operations: list[Operation], history: History) -> list
         is_repeatable_read |= any("REPEATABLE READ" in statement.sql for statement in operation.request.statements)
         replies.append(ExpectedReply(operation, is_repeatable_read or history.allows_serialization_failure))
         is_repeatable_read &= "Z I" not in (operation.reply or [])
-    if history.allows_lock_loss:
-        # A table lock does not block the readers of a faulty node, as if it were taken later in its transaction.
-        for later, earlier in itertools.pairwise(reversed(replies)):
-            if "Z I" not in earlier.messages:
-                earlier.end_time = later.end_time
     return replies
 
 
@@ -174,7 +166,7 @@ class Execution:
     def list_transitions(self) -> list[Transition]:
         """Returns the possible transitions, with those of the earliest reply first."""
         end_times = sorted((queue[0].operation.end_time, index) for index, queue in enumerate(self.queues) if queue)
-        min_end_time = min(queue[0].end_time for queue in self.queues if queue)
+        min_end_time = end_times[0][0]
         transitions = []
         for _, index in end_times:
             backend = self.replay.backends[index]
@@ -213,10 +205,6 @@ class Execution:
         else:
             flags = {Action.FAIL: Flag.RAISE_SERIALIZATION_FAILURE, Action.REPORT_CONFLICT: Flag.REPORT_CONFLICT}
             self.replay.resume_backend(backend, flags.get(action))
-        if any(backend.has_repeated_key for backend in self.replay.backends):
-            # Waterline shows only the transaction's own row, so the rest of the history cannot be compared.
-            self.queues = []
-            return True
         return all(self.check_backend(index) for index in sorted(self.active_indexes))
 
     def check_backend(self, index: int) -> bool:

@@ -56,8 +56,6 @@ class Backend:
     has_written: bool = False
     # The digest at the end of the last transaction that wrote.
     commit_digest: int = 0
-    # Its snapshot has both a row that another transaction deleted and its own row with that primary key.
-    has_repeated_key: bool = False
 
     def end_transaction(self) -> None:
         if self.has_written:
@@ -209,8 +207,6 @@ class Replay:
     def handle_event(self, backend: Backend, kind: str, detail: str) -> None:
         if kind == "write":
             backend.has_written = True
-        elif kind == "repeated_key":
-            backend.has_repeated_key = True
         elif kind == "end":
             backend.end_transaction()
         elif kind != "snapshot":

@@ -54,16 +54,8 @@ END $$;
 
 -- The advisory lock tells the controller that an open transaction has removed one of the row's keys.
 CREATE FUNCTION replay.report_write() RETURNS trigger LANGUAGE plpgsql AS $$
-DECLARE
-    version_count int;
 BEGIN
     RAISE NOTICE 'replay write % % %', TG_TABLE_NAME, OLD, NEW;
-    IF NEW.id IS DISTINCT FROM OLD.id AND current_setting('transaction_isolation') = 'repeatable read' THEN
-        EXECUTE format('SELECT count(*) FROM %I WHERE id = $1', TG_TABLE_NAME) INTO version_count USING NEW.id;
-        IF version_count > 1 THEN
-            RAISE NOTICE 'replay repeated_key';
-        END IF;
-    END IF;
     IF TG_OP <> 'INSERT' AND (OLD.id, OLD.link) IS DISTINCT FROM (NEW.id, NEW.link) THEN
         PERFORM pg_advisory_xact_lock_shared(-1, hashtext(TG_TABLE_NAME || 'link' || OLD.link));
         PERFORM pg_advisory_xact_lock_shared(-1, hashtext(TG_TABLE_NAME || 'id' || OLD.id))

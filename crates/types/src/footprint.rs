@@ -20,6 +20,8 @@ impl ColumnMask {
     pub const ALL: Self = Self(u32::MAX);
     /// Part of an update that was made under FOR UPDATE, and so conflicts with FOR KEY SHARE whatever it changed.
     pub const EXCLUSIVE_LOCK: Self = Self(1 << (u32::BITS - 1));
+    /// An update that may have changed any column.
+    pub const ANY_UPDATE: Self = Self(!(Self::EXCLUSIVE_LOCK.0 | Self::EXISTENCE_BIT));
     const VERSION_BIT: u32 = 1;
     const EXISTENCE_BIT: u32 = 2;
     const FIRST_COLUMN_SHIFT: usize = 2;

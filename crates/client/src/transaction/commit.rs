@@ -164,9 +164,14 @@ impl<S: Storage> Transaction<S> {
             if let Some(increment) = increments.find(|each| each.table == write.table && each.key == write.key) {
                 return Some(ColumnMask::for_updated_columns(increment.changes.iter().map(|change| change.0.into())));
             }
-            let lock = self.get_held_lock(write.table, &writes.as_bytes().slice_ref(write.key), LockMode::Share)?;
-            let mut columns = ColumnMask::for_update(&lock.version.as_ref()?.row, write.row?);
-            if lock.mode >= LockMode::Update {
+            let row = write.row?;
+            let lock = self.get_held_lock(write.table, &writes.as_bytes().slice_ref(write.key), LockMode::Share);
+            let mut columns = match (lock, write.replaced) {
+                (Some(lock), _) => ColumnMask::for_update(&lock.version.as_ref()?.row, row),
+                (None, Replaced::Version(_)) => ColumnMask::ANY_UPDATE,
+                (None, _) => return None,
+            };
+            if self.exclusive_locks.contains_key(write.table, write.key)? {
                 columns |= ColumnMask::EXCLUSIVE_LOCK;
             }
             Some(columns)
@@ -181,6 +186,9 @@ impl<S: Storage> Transaction<S> {
         self.started_attempt = None;
         self.held_locks.clear();
         self.locked_versions = None;
+        self.exclusive_locks.clear();
+        self.row_lock_count = 0;
+        self.repeatable_insert_lsn = None;
         self.prefetched_range = None;
         self.first_reply = None;
         self.new_tables.clear();

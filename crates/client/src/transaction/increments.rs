@@ -81,6 +81,7 @@ impl<S: Storage> Transaction<S> {
         let target = LockTarget { table, key: key.clone(), mode: LockMode::Increment, returns_row: true };
         validation.locks.push(DeferredLock { target, expected_lsn: base_lsn });
         validation.increments.push(DeferredIncrement { table, key: key.clone(), base_lsn, changes, lock_timeout });
+        self.record_row_lock(table, key, LockMode::Increment);
         self.write(table, &key[..], Replaced::Version(base_lsn), Some(row), command).map(|()| true)
     }
 

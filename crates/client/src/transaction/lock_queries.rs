@@ -39,12 +39,19 @@ impl<S: Storage> Transaction<S> {
         expect_reply!(reply, Reply::RowTrace { was_absent, version } => Ok((was_absent, version.map(Row::from))))
     }
 
-    /// Returns whether a commit in `(after, through]` is known to have updated `key` under a lock in mode `Update`.
-    pub async fn has_exclusive_update(&mut self, table: TableId, key: Bytes, after: Lsn, through: Lsn) -> Result<bool> {
+    /// Returns whether a commit in `(after, through]` updated `key` under a lock in mode `Update`, or `None` if
+    /// that is not known.
+    pub async fn has_exclusive_update(
+        &mut self,
+        table: TableId,
+        key: Bytes,
+        after: Lsn,
+        through: Lsn,
+    ) -> Result<Option<bool>> {
         let request = Request::GetChangedColumns { table, key, after: after.max(self.min_snapshot_lsn), through };
         let reply = self.execute_request(Access::Pessimistic, |_| request).await?;
         let columns = expect_reply!(reply, Reply::ChangedColumns(columns) => columns);
-        Ok(columns != ColumnMask::ALL && columns.intersects(ColumnMask::EXCLUSIVE_LOCK))
+        Ok((columns != ColumnMask::ALL).then(|| columns.intersects(ColumnMask::EXCLUSIVE_LOCK)))
     }
 
     pub async fn list_lock_waits(&mut self) -> Result<LockWaits> {

@@ -236,6 +236,7 @@ impl<S: Storage> Transaction<S> {
         }
         self.prefetched_range = None;
         self.locked_versions.take_if(|batch| batch.request_number >= *request_numbers.start());
+        self.exclusive_locks.release_locks(|request_number| request_numbers.contains(&request_number));
         self.held_locks.retain(|_, lock| !request_numbers.contains(&lock.request_number));
         self.execute_request(Access::Independent, |_| Request::Release(request_numbers)).await.map(drop)
     }
@@ -263,7 +264,24 @@ impl<S: Storage> Transaction<S> {
         self.held_locks.clear();
     }
 
+    /// Returns a number that grows whenever the transaction locks an existing row against its writers, and is 0 until then.
+    pub fn get_row_lock_count(&self) -> u64 {
+        self.row_lock_count
+    }
+
+    /// Must be called for each existing row that is locked.
+    #[inline]
+    pub(super) fn record_row_lock(&mut self, table: TableId, key: &[u8], mode: LockMode) {
+        self.row_lock_count += u64::from(mode >= LockMode::Share);
+        if mode >= LockMode::Update {
+            self.exclusive_locks.record_lock(table, key, self.request_number);
+        }
+    }
+
     fn cache_lock(&mut self, table: TableId, key: &Bytes, mode: LockMode, version: &Option<RowVersion>) {
+        if version.is_some() {
+            self.record_row_lock(table, key, mode);
+        }
         if mode <= LockMode::KeyShare
             || version.as_ref().is_some_and(|version| version.row.len() > MAX_CACHED_ROW_BYTES)
         {

@@ -6,6 +6,7 @@ mod background_locks;
 mod backoff;
 mod commit;
 mod deferred_checks;
+mod exclusive_locks;
 mod first_read;
 mod increments;
 mod lock_queries;
@@ -13,6 +14,7 @@ mod locks;
 mod mode;
 mod prefetch;
 mod read_set;
+mod reinserted_keys;
 mod scan;
 mod speculation;
 mod version_locks;
@@ -77,6 +79,11 @@ pub struct Transaction<S> {
     request_number: u32,
     /// Also a cache.
     locked_versions: Option<version_locks::LockedVersions>,
+    exclusive_locks: exclusive_locks::ExclusiveLocks,
+    /// Grows whenever the transaction locks existing rows against their writers.
+    row_lock_count: u64,
+    /// See `detect_reinserted_keys`.
+    repeatable_insert_lsn: Option<Lsn>,
     new_tables: HashSet<TableId>,
     catalog_changes: Vec<CatalogChange>,
     catalog_lsn: Option<Lsn>,
@@ -117,6 +124,9 @@ impl<S: Storage> Transaction<S> {
             held_locks: HashMap::default(),
             request_number: 0,
             locked_versions: None,
+            exclusive_locks: Default::default(),
+            row_lock_count: 0,
+            repeatable_insert_lsn: None,
             new_tables: HashSet::default(),
             catalog_changes: Vec::new(),
             catalog_lsn: None,
@@ -248,7 +258,27 @@ impl<S: Storage> Transaction<S> {
         if let Some(row) = self.get_local_row(table, key, columns, snapshot)? {
             return Ok(row);
         }
-        Ok(self.fetch_versions(table, vec![key.clone()], columns, snapshot.lsn).await?.pop().flatten().map(Row::from))
+        let version = self.fetch_versions(table, vec![key.clone()], columns, snapshot.lsn).await?.pop().flatten();
+        self.overlay_own_insert(table, key, version, snapshot).await
+    }
+
+    /// Returns the row of `key`, given the committed `version` that was fetched because `get_local_row` had no answer.
+    #[inline]
+    async fn overlay_own_insert(
+        &mut self,
+        table: TableId,
+        key: &[u8],
+        version: Option<RowVersion>,
+        snapshot: Snapshot,
+    ) -> Result<Option<Row>> {
+        if self.repeatable_insert_lsn.is_none() {
+            return Ok(version.map(Row::from));
+        }
+        match (self.writes.get(table, key, snapshot.command)?, version) {
+            (None, version) => Ok(version.map(Row::from)),
+            (Some(write), None) => Ok(write.into_row()),
+            (Some(_), Some(_)) => self.fail_reinserted_read().await,
+        }
     }
 
     /// Returns `None` if the read needs a request.
@@ -262,7 +292,7 @@ impl<S: Storage> Transaction<S> {
     ) -> Result<Option<Option<Row>>> {
         if let Some(write) = self.writes.get(table, key, snapshot.command)? {
             self.convert_increment(table, key);
-            return Ok(Some(write.into_row()));
+            return Ok((!self.may_be_reinserted(table, key, snapshot.lsn)?).then(|| write.into_row()));
         }
         if self.new_tables.contains(&table) {
             return Ok(Some(None));
@@ -294,10 +324,10 @@ impl<S: Storage> Transaction<S> {
             }
         }
         if !remote_indexes.is_empty() {
-            let keys = remote_indexes.iter().map(|&index| keys[index].clone()).collect();
-            let versions = self.fetch_versions(table, keys, columns, snapshot.lsn).await?;
+            let remote_keys = remote_indexes.iter().map(|&index| keys[index].clone()).collect();
+            let versions = self.fetch_versions(table, remote_keys, columns, snapshot.lsn).await?;
             for (index, version) in remote_indexes.into_iter().zip(versions) {
-                rows[index] = version.map(Row::from);
+                rows[index] = self.overlay_own_insert(table, &keys[index], version, snapshot).await?;
             }
         }
         Ok(rows)
@@ -334,6 +364,18 @@ impl<S: Storage> Transaction<S> {
     pub fn has_replaced_version(&mut self, table: TableId, key: &[u8], origin: Origin) -> Result<bool> {
         let replaced = self.writes.get(table, key, CommandId::MAX)?.map(|write| write.replaced);
         Ok(matches!(origin, Origin::Committed(lsn) if replaced == Some(Replaced::Version(lsn))))
+    }
+
+    /// Returns the committed version of `key` that the transaction's first write replaced, if it is newer than `origin`.
+    pub async fn fetch_replaced_version(&mut self, table: TableId, key: &Bytes, origin: Origin) -> Result<Option<Row>> {
+        match (self.writes.get_first_replaced(table, key)?, origin) {
+            (Some(Replaced::Version(lsn)), Origin::Committed(origin_lsn)) if lsn > origin_lsn => {
+                self.validate_speculation().await?;
+                // The row is locked, so it has that version at every later position.
+                self.get(table, key, Snapshot { lsn: lsn.max(self.newest_known_lsn), command: 0 }).await
+            }
+            _ => Ok(None),
+        }
     }
 
     /// Buffers a write; `None` deletes the key. Only the `replaced` of a key's first write counts.

@@ -3,14 +3,14 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waterline_types::key::get_successor;
-use waterline_types::{Direction, KeyRange, Lsn, Result, TableId};
+use waterline_types::{Direction, KeyRange, Lsn, Replaced, Result, TableId};
 
 use super::mode::Access;
 use super::{Snapshot, Transaction};
 use crate::request::{CursorId, Reply, Request, ScanBatch, ScanSpec, SharedScanId, expect_reply};
 use crate::row_batch::RowBatchBuilder;
 use crate::write_set::WrittenKey;
-use crate::{ColumnRange, CommandId, Origin, RowBatch, RowRef, Storage};
+use crate::{ColumnRange, Origin, RowBatch, RowRef, Storage};
 
 const MAX_OWN_KEYS_PER_BATCH: usize = 4096;
 const MAX_OWN_BYTES_PER_BATCH: usize = 4 * 1024 * 1024;
@@ -42,7 +42,7 @@ pub struct Scan {
     /// The keys that have not been returned.
     range: KeyRange,
     direction: Direction,
-    command: CommandId,
+    snapshot: Snapshot,
     source: Source,
     committed_rows: RowBatch,
 }
@@ -77,14 +77,7 @@ impl<S: Storage> Transaction<S> {
             self.track_read(table, snapshot.lsn, || range.clone());
             Source::Unopened(ScanSpec { table, range: range.clone(), lsn: snapshot.lsn, options })
         };
-        Scan {
-            table,
-            range,
-            direction,
-            command: snapshot.command,
-            source,
-            committed_rows: prefetched_rows.unwrap_or_default(),
-        }
+        Scan { table, range, direction, snapshot, source, committed_rows: prefetched_rows.unwrap_or_default() }
     }
 
     /// Frees the resources of an unfinished scan. The end of the transaction does so too.
@@ -118,7 +111,7 @@ impl<S: Storage> Transaction<S> {
             if scan.committed_rows.is_empty() {
                 self.fetch_committed_rows(scan).await?;
             }
-            let batch = self.overlay_own_writes(scan)?;
+            let Some(batch) = self.overlay_own_writes(scan)? else { return self.fail_reinserted_read().await };
             if !batch.is_empty() {
                 return Ok(Some(batch));
             }
@@ -153,7 +146,8 @@ impl<S: Storage> Transaction<S> {
     }
 
     /// Returns the rows of the leading part of `scan.range` for which both sources are known, and advances past it.
-    fn overlay_own_writes(&mut self, scan: &mut Scan) -> Result<RowBatch> {
+    /// Returns `None` if that part has a reinserted key.
+    fn overlay_own_writes(&mut self, scan: &mut Scan) -> Result<Option<RowBatch>> {
         let mut known_range = scan.range.clone();
         if let (Source::Open(_), Some(last_row)) = (&scan.source, scan.committed_rows.get_last_row()) {
             match scan.direction {
@@ -164,12 +158,14 @@ impl<S: Storage> Transaction<S> {
         let mut builder = RowBatchBuilder::default();
         let (mut key_count, mut byte_count) = (0, 0);
         let mut cursor = self.writes.open_cursor(scan.table, &known_range, scan.direction)?;
-        while let Some(WrittenKey { key, visible_write, .. }) = cursor.next_key(scan.command)? {
+        while let Some(WrittenKey { key, replaced, visible_write }) = cursor.next_key(scan.snapshot.command)? {
             while let Some(row) = scan.committed_rows.peek_row()
                 && scan.direction.compare_keys(row.key, key).is_le()
             {
                 if row.key != key || visible_write.is_none() {
                     builder.push(row);
+                } else if replaced == Replaced::Nothing && self.repeatable_insert_lsn == Some(scan.snapshot.lsn) {
+                    return Ok(None);
                 }
                 scan.committed_rows.next_row();
             }
@@ -180,7 +176,7 @@ impl<S: Storage> Transaction<S> {
             key_count += 1;
             if key_count == MAX_OWN_KEYS_PER_BATCH || byte_count >= MAX_OWN_BYTES_PER_BATCH {
                 scan.range.advance_past(key, scan.direction);
-                return Ok(builder.finish());
+                return Ok(Some(builder.finish()));
             }
         }
         match scan.direction {
@@ -189,11 +185,11 @@ impl<S: Storage> Transaction<S> {
         }
         let mut remaining_rows = std::mem::take(&mut scan.committed_rows);
         if key_count == 0 {
-            return Ok(remaining_rows);
+            return Ok(Some(remaining_rows));
         }
         while let Some(row) = remaining_rows.next_row() {
             builder.push(row);
         }
-        Ok(builder.finish())
+        Ok(Some(builder.finish()))
     }
 }

@@ -38,6 +38,7 @@ impl<S: Storage> Transaction<S> {
         for (target, version) in targets.into_iter().zip(versions) {
             let lsns = tables.iter_mut().find(|(table, _)| *table == target.table);
             if let Some(((_, lsns), version)) = lsns.zip(version) {
+                self.record_row_lock(target.table, &target.key, mode);
                 lsns.insert(target.key, version.lsn);
             }
         }

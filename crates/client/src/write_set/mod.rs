@@ -172,6 +172,12 @@ impl WriteSet {
         Ok(found)
     }
 
+    /// Returns what the first write of `key` replaced.
+    pub fn get_first_replaced(&mut self, table: TableId, key: &[u8]) -> Result<Option<Replaced>> {
+        let range = KeyRange::for_key(key);
+        Ok(self.open_cursor(table, &range, Direction::Forward)?.next_key(0)?.map(|written| written.replaced))
+    }
+
     /// Returns a cursor over the keys in `range` that have a write that is not undone.
     pub fn open_cursor<'a>(
         &'a mut self,

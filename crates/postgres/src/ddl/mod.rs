@@ -20,7 +20,8 @@
 //! - No statement reads at a position whose schema changes the node has not applied (`wait_for_schema`).
 //! - The log rejects a write to a table that changed above the node's `get_schema_lsn`.
 //! - The log rejects every transaction that was open on a node while it missed a change or a table lock (`freshness`).
-//! - A lock that excludes writers is also held in storage, against the nodes that do not hold it (`fence`).
+//! - A lock that excludes writers is also held in storage, against the nodes that do not hold it (`fence`). So is one
+//!   that excludes readers (`readers`).
 //!
 //! The local catalog is disposable. After a crash or any doubt, the supervisor rebuilds it from storage.
 

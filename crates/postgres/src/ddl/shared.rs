@@ -9,6 +9,7 @@ use waterline_types::Lsn;
 
 use crate::ddl::apply::freshness::{Freshness, TransactionStart};
 use crate::ddl::catalog::object_ids::ObjectIdLease;
+use crate::ddl::locks::readers::MissedLocks;
 use crate::ffi::call_guarded;
 use crate::local::BackendLocal;
 use crate::sequence::RangeCache;
@@ -30,6 +31,7 @@ pub struct SharedState {
     pub visible_schema_lsn: AtomicU64,
     pub has_catalog: AtomicBool,
     pub freshness: Freshness,
+    pub missed_locks: MissedLocks,
     /// The process that is applying history, or 0.
     pub applier_pid: AtomicI32,
     pub launcher_latch: AtomicPtr<pg_sys::Latch>,

@@ -131,7 +131,11 @@ pub unsafe fn insert_unique_key(table: TableId, key: &[u8], row: &[u8], command:
         transaction::check_inserts();
         INSERTING_USER.set(user);
     }
-    let result = transaction::try_with(|transaction| block_on(transaction.insert(table, key, row, command)));
+    let snapshot_lsn = snapshot::uses_transaction_snapshot().then(snapshot::get_fixed_lsn).flatten();
+    let result = transaction::try_with(|transaction| {
+        snapshot_lsn.into_iter().for_each(|lsn| transaction.detect_reinserted_keys(lsn));
+        block_on(transaction.insert(table, key, row, command))
+    });
     let Err(error) = result else { return };
     if error.kind == ErrorKind::UniqueViolation
         && let Some(violation) = transaction::with_active(|transaction| transaction.take_violation()).flatten()

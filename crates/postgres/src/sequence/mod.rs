@@ -5,6 +5,7 @@
 //! whose storage the current transaction created, is visible to one session only and stays with PostgreSQL's own code.
 
 mod identity;
+mod lock_order;
 mod page;
 mod ranges;
 
@@ -69,7 +70,7 @@ pub unsafe fn initialize() {
         (pg_sys::F_PG_SEQUENCE_LAST_VALUE, c"pg_sequence_last_value", inspect_state),
         (pg_sys::F_PG_GET_SEQUENCE_DATA, c"pg_get_sequence_data", inspect_state),
     ];
-    for (oid, name, replacement) in replacements {
+    for (oid, name, replacement) in replacements.into_iter().chain(lock_order::CLOCK_FUNCTIONS) {
         ORIGINALS.borrow_mut().insert(oid, replace_function(oid, name, replacement).or_raise());
     }
     NEXT_PERMISSION_HOOK = pg_sys::ExecutorCheckPerms_hook;
@@ -151,9 +152,15 @@ unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
         }
         forget_cluster_state();
         let id = get_sequence_id(sequence.0);
-        crate::speculation::take_sequence_value(id.0.into(), || {
-            get_state().sequence_ranges.take_value(id).unwrap_or_else(|| refill_range(sequence.0))
-        })
+        if lock_order::needs_new_range(sequence.0) {
+            crate::speculation::validate();
+            crate::speculation::discard_values_of_sequence(id.0.into());
+            refill_range(sequence.0, Some(pg_sys::GetCurrentTimestamp()))
+        } else {
+            crate::speculation::take_sequence_value(id.0.into(), || {
+                get_state().sequence_ranges.take_value(id).unwrap_or_else(|| refill_range(sequence.0, None))
+            })
+        }
     } else {
         crate::speculation::validate();
         call_guarded!(nextval_internal(oid, checks_permissions))
@@ -163,9 +170,10 @@ unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
     value.into()
 }
 
-/// One backend at a time asks the log, so that the node's values ascend. Returns the next value.
+/// One backend at a time asks the log, so that the node's values ascend. Returns the next value, which exceeds all that
+/// any node had returned by `min_request_time`.
 #[cold]
-unsafe fn refill_range(relation: pg_sys::Relation) -> i64 {
+unsafe fn refill_range(relation: pg_sys::Relation, mut min_request_time: Option<pg_sys::TimestampTz>) -> i64 {
     let (sequence, ranges) = (get_sequence_id(relation), &get_state().sequence_ranges);
     let (definition, cache_size) = get_definition(relation);
     let span = i128::from(definition.max_value) - i128::from(definition.min_value);
@@ -173,12 +181,17 @@ unsafe fn refill_range(relation: pg_sys::Relation) -> i64 {
     let lock = HeldLock::for_local_purpose(REFILL_LOCK_PURPOSE, sequence.0);
     lock.acquire();
     loop {
-        if let Some(value) = ranges.take_value(sequence) {
+        let used_count = min_request_time.take().and_then(|time| ranges.count_used_if_older(sequence, time));
+        if used_count.is_none()
+            && let Some(value) = ranges.take_value(sequence)
+        {
             lock.release();
             return value;
         }
         let now = pg_sys::GetCurrentTimestamp();
-        let count = ranges.choose_count(sequence, cache_size, max_count, now);
+        // Doubling a range that is replaced before its end would use up the sequence.
+        let count =
+            used_count.map_or_else(|| ranges.choose_count(sequence, cache_size, max_count, now), |count| count.max(1));
         let record = Record::AllocateSequence { sequence, definition, count };
         match store::try_run_separately(|storage| block_on(storage.submit_record(record))) {
             Ok(receipt) => {

@@ -69,6 +69,12 @@ impl RangeCache {
         })
     }
 
+    /// Returns `None` if the range was requested after `time_microseconds`, and otherwise how many of its values are used.
+    pub fn count_used_if_older(&self, sequence: SequenceId, time_microseconds: i64) -> Option<u32> {
+        let entry = self.get_entry(sequence).unwrap_or_default();
+        (entry.granted_at_microseconds <= time_microseconds).then(|| entry.granted_count - entry.remaining_count)
+    }
+
     /// Returns the size of the next range, which growth does not take beyond `max_count`.
     pub fn choose_count(&self, sequence: SequenceId, min_count: u32, max_count: u32, now_microseconds: i64) -> u32 {
         let count = self.get_entry(sequence).map_or(0, |entry| {
@@ -85,7 +91,8 @@ impl RangeCache {
         count.min(max_count).min(MAX_GROWN_COUNT).max(min_count)
     }
 
-    /// Stores the range that the record at `lsn` granted, unless the sequence may have been reset since.
+    /// Stores the range that the record at `lsn` granted, unless the sequence may have been reset since. The unused values
+    /// are kept only if `range` directly follows them.
     pub fn store_range(
         &self,
         sequence: SequenceId,
@@ -96,6 +103,13 @@ impl RangeCache {
     ) {
         self.with_slot(sequence, |entry| {
             if entry.reset_lsn < lsn {
+                let end = entry.next_value.wrapping_add(entry.increment.wrapping_mul(entry.remaining_count.into()));
+                let range = match entry.remaining_count.checked_add(range.count) {
+                    Some(count) if (entry.sequence, entry.increment, end) == (sequence, increment, range.first) => {
+                        SequenceRange { first: entry.next_value, count }
+                    }
+                    _ => range,
+                };
                 *entry = Entry {
                     sequence,
                     next_value: range.first,

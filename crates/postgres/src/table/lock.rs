@@ -6,7 +6,7 @@ use bytes::Bytes;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, ItemPointerData, LockTupleMode, LockWaitPolicy, Relation, TM_FailureData, TM_Result};
 use waterline_client::gateway::block_on;
-use waterline_client::{CommandId, LockMode, Origin, Row, WaitPolicy};
+use waterline_client::{CommandId, LockMode, Origin, Row, RowRef, WaitPolicy};
 use waterline_types::{ErrorKind, Result, TableId};
 
 use super::modify::ChangedColumns;
@@ -201,13 +201,37 @@ unsafe fn lock_newest_version(
     }
 }
 
-/// Returns whether a version after `snapshot`, up to `newest`, was written under FOR UPDATE.
-unsafe fn has_exclusive_update(newest: &Handle, snapshot: pg_sys::Snapshot) -> bool {
-    let Origin::Committed(lsn) = newest.origin else { return false };
+/// Returns whether the updates from `row` to the committed version `newest` do not conflict with FOR KEY SHARE: they kept
+/// the key columns, and none was made under FOR UPDATE.
+unsafe fn are_updates_compatible(
+    layout: &TableLayout,
+    row: &Handle,
+    newest: RowRef<'_>,
+    snapshot: pg_sys::Snapshot,
+) -> bool {
+    if ChangedColumns::compare(&row.row, newest.row).contains_any(&layout.key_columns) {
+        return false;
+    }
+    let Origin::Committed(lsn) = newest.origin else { return true };
     let snapshot_lsn = snapshot::resolve(snapshot).lsn;
-    transaction::with(|transaction| {
-        block_on(transaction.has_exclusive_update(newest.table, newest.key.clone(), snapshot_lsn, lsn))
-    })
+    let has_exclusive_update = transaction::with(|transaction| {
+        block_on(transaction.has_exclusive_update(row.table, row.key.clone(), snapshot_lsn, lsn))
+    });
+    match has_exclusive_update {
+        Some(has_exclusive_update) => !has_exclusive_update,
+        // A foreign key check reads only the key columns, which both versions share.
+        None if pg_sys::InNoForceRLSOperation() => true,
+        None => Report::new("40001", "could not serialize access due to concurrent update")
+            .with_detail(format!("The lock mode of an update at or below LSN {lsn} is not known."))
+            .raise(),
+    }
+}
+
+/// Returns the committed version that an own write replaced, if other transactions updated `row` to that version.
+unsafe fn find_replaced_descendant(row: &Handle) -> Option<Row> {
+    let replaced =
+        transaction::with(|transaction| block_on(transaction.fetch_replaced_version(row.table, &row.key, row.origin)))?;
+    moves::find_committed_move(row, Some(&replaced)).is_none().then_some(replaced)
 }
 
 #[pg_guard]
@@ -236,12 +260,17 @@ pub unsafe extern "C-unwind" fn lock_row(
     let mut outcome = if is_locked { Outcome::Current } else { lock(&row) };
     // An update that keeps the key columns does not conflict with FOR KEY SHARE, even in REPEATABLE READ, unless its
     // transaction had locked the row FOR UPDATE. Only such a transaction is waited for.
-    if let (Outcome::Updated(newest), LockMode::KeyShare) = (&outcome, mode)
-        && get_wait_count() == previous_wait_count
-        && !ChangedColumns::compare(&row.row, &newest.row).contains_any(&layout.key_columns)
-        && !has_exclusive_update(newest, snapshot)
-    {
-        outcome = Outcome::Current;
+    if mode == LockMode::KeyShare && get_wait_count() == previous_wait_count {
+        let is_compatible = match &outcome {
+            Outcome::Updated(newest) => are_updates_compatible(&layout, &row, newest.as_row(), snapshot),
+            Outcome::ChangedBySelf(_) => find_replaced_descendant(&row).is_some_and(|Row { origin, row: new_row }| {
+                are_updates_compatible(&layout, &row, RowRef { key: &row.key, origin, row: &new_row }, snapshot)
+            }),
+            _ => false,
+        };
+        if is_compatible {
+            outcome = Outcome::Current;
+        }
     }
     (*failure).traversed = false;
     if u32::from(flags) & pg_sys::TUPLE_LOCK_FLAG_FIND_LAST_VERSION != 0 {

@@ -117,7 +117,10 @@ impl Freshness {
 
     /// Must be called before the change becomes visible.
     pub fn record_missed_change(&self, lsn: Lsn) {
-        self.missed_change_lsn.fetch_max(lsn.0, SeqCst);
+        if lsn.0 > self.missed_change_lsn.load(SeqCst) {
+            get_state().missed_locks.record_event();
+            self.missed_change_lsn.store(lsn.0, SeqCst);
+        }
     }
 
     /// Records that backends see every change at or below `lsn`, a position requested at `request_time_ms`.

@@ -147,7 +147,8 @@ impl Launcher {
             state.freshness.set_synchronized_lsn(position.schema_lsn);
             state.mark_visible(version, position.schema_lsn);
         }
-        membership_result
+        membership_result?;
+        state.missed_locks.try_clear()
     }
 
     unsafe fn check_membership(&mut self) -> Result<()> {

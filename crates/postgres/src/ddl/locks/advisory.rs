@@ -147,7 +147,13 @@ unsafe extern "C-unwind" fn call_function(call: FunctionCallInfo) -> Datum {
     // The next statement must see what the previous holder committed.
     crate::snapshot::discard_position();
     crate::ddl::release::register_callback();
+    super::count_cluster_lock();
     result
+}
+
+#[inline]
+pub(super) fn holds_lock() -> bool {
+    SESSION.borrow().as_ref().is_some_and(|session| !session.locks.is_empty())
 }
 
 /// Makes the commit of a transaction that wrote fail if a failover takes the session's locks before it.

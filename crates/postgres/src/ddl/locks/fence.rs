@@ -12,6 +12,7 @@ use waterline_types::record::CatalogChange;
 
 use crate::ddl::catalog::store::{self, LOCKS};
 use crate::ddl::catalog::{OpenRelation, get_form, has_new_storage};
+use crate::ddl::locks::readers;
 use crate::ddl::publish::capture;
 use crate::ddl::{locks, peers, statements};
 use crate::local::BackendLocal;
@@ -23,6 +24,7 @@ pub enum LockKind {
     Relation,
     Statistics,
     Advisory,
+    Readers,
 }
 
 /// The tables whose writers the current transaction has excluded.
@@ -31,6 +33,7 @@ static FENCED_TABLES: BackendLocal<RefCell<BTreeSet<TableId>>> = BackendLocal::n
 /// Must run when a transaction or subtransaction releases its locks.
 pub fn clear_fenced_tables() {
     FENCED_TABLES.borrow_mut().clear();
+    readers::clear_locked_tables();
 }
 
 pub fn get_wait_policy() -> WaitPolicy {
@@ -51,6 +54,7 @@ pub unsafe fn lock_relation(oid: Oid, wait_policy: WaitPolicy) {
 /// nodes and returns true; the caller must then read at a new position.
 #[inline]
 pub unsafe fn fence_writers(relation: pg_sys::Relation) -> bool {
+    readers::check_missed_locks(relation);
     (statements::is_running_ddl() || statements::is_maintenance()) && fence_scanned_relation(relation)
 }
 
@@ -86,6 +90,8 @@ pub unsafe fn acquire_cluster_locks_within(timeout: Option<Duration>) {
     if peers::acquire_locks_within(&cluster_locks, timeout) {
         snapshot::discard_position();
     }
+    let reader_locks = cluster_locks.iter().filter(|lock| lock.excludes_readers());
+    readers::exclude_readers(reader_locks.filter_map(|lock| find_committed_storage(lock.get_relation_oid()?.into())));
     let writer_locks = cluster_locks.iter().filter(|lock| lock.excludes_writers());
     let tables = writer_locks.filter_map(|lock| find_committed_storage(lock.get_relation_oid()?.into()));
     let new_tables: BTreeSet<_> = tables.filter(|table| !FENCED_TABLES.borrow().contains(table)).collect();
@@ -103,6 +109,7 @@ pub unsafe fn acquire_cluster_locks_within(timeout: Option<Duration>) {
     });
     snapshot::discard_position();
     FENCED_TABLES.borrow_mut().extend(new_tables);
+    locks::count_cluster_lock();
 }
 
 /// Returns the storage in which other transactions write the table `oid`, even if this one has replaced or dropped it.

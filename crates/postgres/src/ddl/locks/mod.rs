@@ -6,8 +6,9 @@
 pub mod advisory;
 pub mod dependencies;
 pub mod fence;
+pub mod readers;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
@@ -15,6 +16,7 @@ use pgrx::pg_sys::{self, LockTagType};
 use serde::{Deserialize, Serialize};
 
 use crate::ddl::catalog::{FIRST_USER_OID, NAMESPACE};
+use crate::ddl::peers;
 use crate::ddl::publish::local_objects::is_local_object;
 use crate::local::BackendLocal;
 
@@ -35,6 +37,19 @@ static CREATED_OIDS: BackendLocal<RefCell<BTreeSet<u32>>> = BackendLocal::new(Re
 
 static BARRIER_HOLDERS: BackendLocal<RefCell<BTreeMap<HeldLock, Vec<pg_sys::VirtualTransactionId>>>> =
     BackendLocal::new(RefCell::new(BTreeMap::new()));
+
+/// Counts the advisory and table locks that this backend has extended to the cluster.
+static CLUSTER_LOCK_COUNT: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0));
+
+fn count_cluster_lock() {
+    CLUSTER_LOCK_COUNT.set(CLUSTER_LOCK_COUNT.get() + 1);
+}
+
+/// Returns a number that grows with each advisory lock and each table lock that excludes writers, or 0 if none is held.
+#[inline]
+pub fn get_cluster_lock_count() -> u64 {
+    if advisory::holds_lock() || peers::holds_writer_lock() { CLUSTER_LOCK_COUNT.get() } else { 0 }
+}
 
 pub fn record_created_object(oid: u32) {
     CREATED_OIDS.borrow_mut().insert(oid);
@@ -77,6 +92,10 @@ impl HeldLock {
 
     pub fn excludes_writers(&self) -> bool {
         self.mode >= pg_sys::ShareLock && !self.is_barrier
+    }
+
+    pub fn excludes_readers(&self) -> bool {
+        self.mode == pg_sys::AccessExclusiveLock && !self.is_barrier
     }
 
     pub fn get_relation_oid(&self) -> Option<u32> {

@@ -360,14 +360,25 @@ pub unsafe fn broadcast_committed_change(request: &PeerRequest, affects_results:
     current_nodes
 }
 
-/// Covers a node that the change's own commit exempted, but that has not confirmed the change.
-unsafe fn commit_invalidation() {
+unsafe fn try_commit_invalidation() -> waterline_types::Result<Lsn> {
     let changes = [build_invalidation(), CatalogChange::Touch];
-    let result = store::try_run_separately(|storage| {
+    store::try_run_separately(|storage| {
         changes.into_iter().for_each(|change| storage.add_catalog_change(change));
         store::commit(storage)
-    });
-    if let Err(error) = result {
+    })
+}
+
+/// Tells the registered nodes that lack the current transaction's locks that they have missed a change.
+pub unsafe fn invalidate_skipped_nodes() {
+    let locking_nodes = list_locking_nodes();
+    if nodes::list_other_nodes().or_raise().iter().any(|node| !locking_nodes.contains(&node.name)) {
+        try_commit_invalidation().or_raise();
+    }
+}
+
+/// Covers a node that the change's own commit exempted, but that has not confirmed the change.
+unsafe fn commit_invalidation() {
+    if let Err(error) = try_commit_invalidation() {
         // An ERROR would report a rollback, and success would claim that the change is in force.
         let message = format!("the change is committed, but may not be in force on every compute node yet: {error}");
         pgrx::ereport!(FATAL, pgrx::PgSqlErrorCode::ERRCODE_TRANSACTION_RESOLUTION_UNKNOWN, message);

@@ -65,6 +65,10 @@ pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
 
 pub unsafe fn end_transaction() {
     if IS_SERVING.take() {
+        if pg_sys::proc_exit_inprogress {
+            // The other node's transaction may go on without these locks.
+            get_state().missed_locks.record_event();
+        }
         IS_ENTRY_WRITTEN.set(false);
         nodes::end_peer_transaction();
     }
