@@ -8,7 +8,7 @@ import re
 from dataclasses import replace
 from enum import Enum, auto
 
-from programs.model import History, Operation, Program, Request, Statement
+from programs.model import ConnectionHistory, History, Operation, Program, Request, Statement
 from programs.replay import Flag, Replay, Status
 
 TRACE = re.compile(r"(#\d+:)[^~]*")
@@ -91,12 +91,19 @@ class ExpectedReply:
         return replace(request, statements=statements)
 
 
-def list_expected_replies(operations: list[Operation], history: History) -> list[ExpectedReply]:
+def requests_repeatable_read(request: Request) -> bool:
+    return any("REPEATABLE READ" in statement.sql for statement in request.statements)
+
+
+def list_expected_replies(connection: ConnectionHistory, history: History) -> list[ExpectedReply]:
     replies = []
+    may_always_fail = history.allows_serialization_failure or any(
+        map(requests_repeatable_read, connection.session.setup)
+    )
     is_repeatable_read = False
-    for operation in operations:
-        is_repeatable_read |= any("REPEATABLE READ" in statement.sql for statement in operation.request.statements)
-        replies.append(ExpectedReply(operation, is_repeatable_read or history.allows_serialization_failure))
+    for operation in connection.operations:
+        is_repeatable_read |= requests_repeatable_read(operation.request)
+        replies.append(ExpectedReply(operation, is_repeatable_read or may_always_fail))
         is_repeatable_read &= "Z I" not in (operation.reply or [])
     return replies
 
@@ -113,7 +120,7 @@ class Execution:
         self.program = program
         self.history = history
         self.is_exhaustive = is_exhaustive
-        self.expected = [list_expected_replies(connection.operations, history) for connection in history.connections]
+        self.expected = [list_expected_replies(connection, history) for connection in history.connections]
         # For each connection, the requests that have not completed.
         self.queues: list[list[ExpectedReply]] = []
         self.active_indexes: set[int] = set()

@@ -1,6 +1,7 @@
 """The grammar of sessions and of their interleaving."""
 
 import itertools
+import random
 from collections.abc import Iterator
 from dataclasses import replace
 
@@ -15,6 +16,7 @@ SLOW_PATH_FLAGS = (
     *("advisory lock", "batch", "checksum first", "DO", "exception block", "named statement", "no wait", "raise"),
     *("range lock", "routine cursor", "session lock", "session state", "table lock", "transaction block"),
 )
+DEFAULT_LEVEL_REQUEST = Request((Statement("SET default_transaction_isolation = 'REPEATABLE READ'"),))
 STEP_TIMEOUTS_SECONDS = (0, 0, 0.001, 0.004, 0.01, 0.02, 0.04)
 
 
@@ -43,6 +45,8 @@ class ProgramGrammar:
         self.new_keys = itertools.count(1000)
         self.setup: list[Request] = []
         self.protocol_statement_names: list[str] = []
+        # Whether the session that is being generated has `DEFAULT_LEVEL_REQUEST`.
+        self.is_repeatable_by_default = False
 
     def add_definitions(self) -> None:
         for name in ("first", "second"):
@@ -129,7 +133,9 @@ class ProgramGrammar:
             ending = chooser.choice(("ROLLBACK TO first", "ROLLBACK TO first", "RELEASE first"))
             self.insert_in_order(body, [Statement("SAVEPOINT first"), Statement(ending)])
         beginning = "BEGIN READ ONLY" if chooser.choose_flag("read only", 0.05) else "BEGIN"
-        if chooser.choose_flag("repeatable read", 0.2):
+        if self.is_repeatable_by_default:
+            body = mark_transaction_snapshot(body)
+        elif chooser.choose_flag("repeatable read", 0.2):
             beginning += " ISOLATION LEVEL REPEATABLE READ"
             body = mark_transaction_snapshot(body)
         ending = "ROLLBACK" if chooser.choose_flag("rollback", 0.3, 0.4) else "COMMIT"
@@ -137,7 +143,8 @@ class ProgramGrammar:
 
     def generate_transaction(self, is_block: bool, has_ddl: bool) -> list[Request]:
         chooser = self.chooser
-        if is_block or chooser.choose_flag("transaction block", 0.7):
+        # The breakpoint after a routine's COMMIT would take the next REPEATABLE READ snapshot.
+        if is_block or self.is_repeatable_by_default or chooser.choose_flag("transaction block", 0.7):
             statements = self.generate_transaction_block(has_ddl)
         else:
             statement_count = chooser.randint(2, 3) if chooser.choose_flag("batch", 0.3) else 1
@@ -228,10 +235,20 @@ def generate_program(
     grammar = ProgramGrammar(chooser, name_prefix, chooser.choice(timeout_factors))
     grammar.add_definitions()
     session_count = chooser.choice((3, 4) if shape == "short transactions" else (2, 2, 3, 3, 4))
-    sessions = tuple(grammar.generate_session(node_indexes, index) for index in range(session_count))
+    sessions = [grammar.generate_session(node_indexes, index) for index in range(session_count)]
+    level_generator = random.Random(f"{seed} default level")
+    # RESET ALL and a new connection would restore READ COMMITTED.
+    varies_default_level = not (has_ddl or has_node_fault) and level_generator.random() < 0.12
+    if varies_default_level:
+        chooser.disable_flags("session state")
     queues = []
     for index in range(session_count):
         transaction_count = chooser.randint(1, 4 if shape == "short transactions" else 6 // session_count)
+        grammar.is_repeatable_by_default = varies_default_level and level_generator.random() < 0.7
+        if grammar.is_repeatable_by_default:
+            sessions[index] = replace(sessions[index], setup=(*sessions[index].setup, DEFAULT_LEVEL_REQUEST))
+            # A position that one transaction leaves behind shows only in the next.
+            transaction_count = max(transaction_count, 2)
         is_block = index == 0 and (has_ddl or shape == "open transaction")
         queues.append(grammar.generate_steps(index, transaction_count, is_block, is_block and has_ddl))
     steps: list[Step | Barrier] = []
@@ -247,4 +264,4 @@ def generate_program(
         steps.insert(first_step_count, Barrier.START_FAULT)
         steps.append(Barrier.END_FAULT)
     routines = tuple(routine.definition for routine in grammar.routines.routines)
-    return Program(routines, generate_initial_rows(chooser), sessions, tuple(steps), has_ddl)
+    return Program(routines, generate_initial_rows(chooser), tuple(sessions), tuple(steps), has_ddl)
