@@ -32,7 +32,12 @@ impl Scheduler {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let pool_size = settings.backend_pool_size.unwrap_or(core_count);
         let scheduler: &Self = Box::leak(Box::new(Self {
-            pools: Arc::new(PoolManager::new(frontend.clone(), gateway.clone(), pool_size)),
+            pools: Arc::new(PoolManager::new(
+                frontend.clone(),
+                gateway.clone(),
+                pool_size,
+                settings.backend_queue_depth,
+            )),
             gateway,
             admission: settings.enable_admission_control.then(Admission::new),
             row_queues: RowQueues::new(frontend.max_backend_count / ROW_WAITER_DIVISOR),

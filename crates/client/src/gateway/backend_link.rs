@@ -3,15 +3,17 @@
 //! The session that has the backend serves its storage requests, on a channel of its own. So the transaction can
 //! outlive the backend's part in it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use waterline_types::{Lsn, Result};
 
 use super::Message;
 use super::deferred_commits::DeferredCommitGuard;
-use super::dispatch::BackendEvent;
+use super::dispatch::{BackendEvent, Completion};
+use super::dispatch_queue::DispatchQueue;
 use super::server::{Gateway, serve_message};
-use super::stream::MessageStream;
+use super::stream::{Endpoint, MessageStream};
 use crate::fast_path::FastPath;
 use crate::request::{LockRequest, Reply, Request};
 use crate::{Channel, Storage};
@@ -20,6 +22,15 @@ use crate::{Channel, Storage};
 const DEFERRED_CHECK_TIMEOUT: Duration = Duration::from_millis(50);
 
 pub struct BackendLink(pub(super) MessageStream);
+
+/// Reaches a backend's dispatch queue while another session has its link.
+pub struct QueueHandle(Arc<Endpoint>);
+
+impl QueueHandle {
+    pub fn get_queue(&self) -> DispatchQueue<'_> {
+        self.0.mailbox.get_dispatch_queue()
+    }
+}
 
 /// An event or a storage request.
 pub struct BackendMessage(Message);
@@ -31,6 +42,10 @@ impl BackendMessage {
 }
 
 impl BackendLink {
+    pub fn create_queue_handle(&self) -> QueueHandle {
+        QueueHandle(self.0.endpoint.clone())
+    }
+
     pub fn is_closed(&self) -> bool {
         self.0.is_closed()
     }
@@ -73,7 +88,7 @@ impl BackendLink {
     }
 
     /// Must follow each completion. Returns the guard of its commit, if the backend has deferred one.
-    pub fn register_deferred_commit(&self, gateway: &Gateway) -> Option<DeferredCommitGuard> {
-        self.0.adopt_deferred_commit(|| gateway.deferred_commits.register_commit())
+    pub fn register_deferred_commit(&self, gateway: &Gateway, completion: &Completion) -> Option<DeferredCommitGuard> {
+        self.0.adopt_deferred_commit(completion.deferred_commit_count, || gateway.deferred_commits.register_commit())
     }
 }

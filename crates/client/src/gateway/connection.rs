@@ -12,7 +12,7 @@ use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recv, re
 use serde::de::DeserializeOwned;
 use waterline_types::{Error, ErrorKind, Result, error};
 
-use super::dispatch::{BackendEvent, Instruction};
+use super::dispatch::{BackendEvent, Dispatch, Instruction};
 use super::doorbell::Doorbell;
 use super::mailbox::Mailbox;
 use super::{Message, SHARED_FILE_COUNT, encode_frame, get_payload};
@@ -115,10 +115,13 @@ impl Connection {
         if self.is_closed {
             return Err(error!(Unavailable, "connection closed"));
         }
+        if !matches!(message, Message::Backend(BackendEvent::Completed(_))) {
+            self.mailbox.get_dispatch_queue().close();
+        }
         encode_frame(&mut self.output, message)?;
         let (requests, mut rest) = (self.mailbox.get_requests(), &self.output[..]);
         while !rest.is_empty() {
-            if requests.try_write(&mut rest) {
+            if requests.try_append(&mut rest) {
                 self.doorbell.ring(self.client_index)?;
             } else if !requests.wait_until_writable(INTERRUPT_POLL_INTERVAL) {
                 self.check_gateway_alive()?;
@@ -190,6 +193,19 @@ impl Connection {
         }
         let instruction = self.receive_message(|connection| Ok(!connection.mailbox.try_park_backend()))?;
         Ok(instruction.inspect(|_| self.mailbox.release_claim()))
+    }
+
+    /// Must precede each completion. Returns the dispatch that the backend must run next, without an instruction.
+    pub fn take_queued_dispatch(&mut self, can_serve_another_session: bool) -> Result<Option<Dispatch>> {
+        let queue = self.mailbox.get_dispatch_queue();
+        if !can_serve_another_session {
+            queue.close();
+        }
+        Ok(queue.take_or_close(&mut self.output).then(|| postcard::from_bytes(&self.output)).transpose()?)
+    }
+
+    pub fn get_deferred_commit_count(&self) -> u64 {
+        self.mailbox.get_deferred_commit_count().load(std::sync::atomic::Ordering::Relaxed)
     }
 
     /// Keeps the backend from waiting on its socket until the gateway releases the claim or sends an instruction.

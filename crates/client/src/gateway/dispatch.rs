@@ -219,6 +219,10 @@ pub struct Completion {
     /// The message that caused each error.
     pub failed_messages: Vec<MessagePosition>,
     pub has_speculated: bool,
+    /// The batch took so little time that others could have waited behind it.
+    pub is_short: bool,
+    /// In all of the backend's batches.
+    pub deferred_commit_count: u64,
     pub is_in_transaction: bool,
     /// The batch has run a BEGIN without options, and `output` is its whole output.
     pub has_plain_begin: bool,

@@ -9,13 +9,14 @@ use std::time::Duration;
 use rustix::thread::futex;
 use waterline_types::Result;
 
+use super::dispatch_queue::{DispatchQueue, QUEUE_WORDS};
 use crate::shared_memory::{SharedMemory, WORD_BYTES, append_words, iter_padded_words};
 
 const END_OF_READS_INDEX: usize = 0;
 /// An `IdleState`.
 const IDLE_STATE_INDEX: usize = 1;
 const DEFERRED_COMMIT_COUNT_INDEX: usize = 2;
-/// The two directions follow the header.
+/// The two directions and the dispatch queue follow the header.
 const HEADER_WORDS: usize = 8;
 /// A state word, then the chunk.
 const DIRECTION_WORDS: usize = 32 * 1024;
@@ -43,7 +44,7 @@ pub(super) struct Direction<'a> {
 
 impl Mailbox {
     pub fn create_file() -> Result<File> {
-        SharedMemory::create_file("waterline-mailbox", HEADER_WORDS + 2 * DIRECTION_WORDS)
+        SharedMemory::create_file("waterline-mailbox", HEADER_WORDS + 2 * DIRECTION_WORDS + QUEUE_WORDS)
     }
 
     pub fn map_file(file: &File) -> Result<Self> {
@@ -55,7 +56,11 @@ impl Mailbox {
     }
 
     pub fn get_replies(&self) -> Direction<'_> {
-        Direction::new(&self.0.get_words()[HEADER_WORDS + DIRECTION_WORDS..])
+        Direction::new(&self.0.get_words()[HEADER_WORDS + DIRECTION_WORDS..][..DIRECTION_WORDS])
+    }
+
+    pub fn get_dispatch_queue(&self) -> DispatchQueue<'_> {
+        DispatchQueue(&self.0.get_words()[HEADER_WORDS + 2 * DIRECTION_WORDS..])
     }
 
     /// The client must have no request open. The gateway sees the signal before it executes the next one.
@@ -110,11 +115,31 @@ impl<'a> Direction<'a> {
         true
     }
 
+    /// Like `try_write`, but extends an unread chunk if all of `input` fits.
+    pub fn try_append(self, input: &mut &[u8]) -> bool {
+        let state = self.state.load(Ordering::Acquire);
+        let (start, end) = (state as usize, state as usize + input.len());
+        if start > 0 && start.is_multiple_of(WORD_BYTES) && end <= MAX_CHUNK_BYTES {
+            let targets = &self.chunk[start / WORD_BYTES..];
+            iter_padded_words(input).zip(targets).for_each(|(word, target)| target.store(word, Ordering::Relaxed));
+            if self.state.compare_exchange(state, end as u32, Ordering::SeqCst, Ordering::Relaxed).is_ok() {
+                *input = &[];
+                return true;
+            }
+        }
+        self.try_write(input)
+    }
+
     /// Appends the unread chunk to `output`, and returns whether the writer must be notified. `None` if there is none.
     pub fn try_read(self, output: &mut Vec<u8>) -> Option<bool> {
-        let byte_count = std::num::NonZero::new(self.state.load(Ordering::SeqCst) & !WRITER_WAITS)?.get() as usize;
-        append_words(output, self.chunk.iter().map(|word| word.load(Ordering::Relaxed)), byte_count);
-        Some(self.state.swap(0, Ordering::SeqCst) & WRITER_WAITS != 0)
+        let mut start = 0;
+        let copy_chunk = |state| {
+            let end = std::num::NonZero::new(state & !WRITER_WAITS)?.get() as usize;
+            let words = self.chunk[start / WORD_BYTES..].iter().map(|word| word.load(Ordering::Relaxed));
+            append_words(output, words, end - std::mem::replace(&mut start, end));
+            Some(0)
+        };
+        Some(self.state.fetch_update(Ordering::SeqCst, Ordering::SeqCst, copy_chunk).ok()? & WRITER_WAITS != 0)
     }
 
     /// Blocks after a failed `try_read`. Returns false on a signal or after `timeout`.
@@ -159,7 +184,7 @@ mod tests {
             scope.spawn(|| {
                 for mut rest in messages.iter().map(Vec::as_slice) {
                     while !rest.is_empty() {
-                        match output.try_write(&mut rest) {
+                        match output.try_append(&mut rest) {
                             true => output.wake_blocked_peer(),
                             false => assert!(output.wait_until_writable(timeout), "the writer missed a notification"),
                         }

@@ -1,7 +1,8 @@
 //! Shares one client among the single-threaded processes of a machine, such as PostgreSQL's backends.
 //!
 //! Each process has a blocking [`Connection`]. The gateway executes its requests, and batches them with those of all
-//! other processes on one TCP connection per server. A frame is a little-endian `u32` length and a postcard payload.
+//! other processes on one TCP connection per server. A frame is a little-endian `u32` length and a postcard payload,
+//! padded to whole words.
 //!
 //! Frames travel through shared memory. A Unix socket controls access by its permissions, carries the descriptors of
 //! that memory, and shows each side when the other has ended.
@@ -10,6 +11,7 @@ mod backend_link;
 mod connection;
 mod deferred_commits;
 pub mod dispatch;
+mod dispatch_queue;
 mod doorbell;
 mod mailbox;
 mod prefetch;
@@ -19,9 +21,10 @@ mod stream;
 use serde::{Deserialize, Serialize};
 use waterline_types::Result;
 
-pub use self::backend_link::{BackendLink, BackendMessage};
+pub use self::backend_link::{BackendLink, BackendMessage, QueueHandle};
 pub use self::connection::{Connection, block_on};
 pub use self::deferred_commits::DeferredCommitGuard;
+pub use self::dispatch_queue::MAX_QUEUED_DISPATCH_COUNT;
 pub use self::prefetch::get_monotonic_ns;
 pub use self::server::{Gateway, run};
 use crate::request::Request;
@@ -47,6 +50,7 @@ fn encode_frame(output: &mut Vec<u8>, payload: &impl Serialize) -> Result<()> {
     output.clear();
     output.extend([0; HEADER_BYTES]);
     postcard::to_io(payload, &mut *output)?;
+    output.resize(output.len().next_multiple_of(crate::shared_memory::WORD_BYTES), 0);
     let length = u32::try_from(output.len() - HEADER_BYTES)
         .map_err(|_| waterline_types::error!(LimitExceeded, "message of {} bytes is too large", output.len()))?;
     output[..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());

@@ -26,8 +26,8 @@ const MAX_RETAINED_BYTES: usize = 64 * 1024;
 const DOORBELL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What the dispatcher shares with a stream.
-struct Endpoint {
-    mailbox: Mailbox,
+pub(super) struct Endpoint {
+    pub mailbox: Mailbox,
     has_rung: Notify,
     is_closed: AtomicBool,
     /// How many of the mailbox's deferred commits are registered.
@@ -101,7 +101,7 @@ impl Dispatcher {
 /// Dropping it closes the client's socket.
 pub(super) struct MessageStream {
     pub client_pid: i32,
-    endpoint: Arc<Endpoint>,
+    pub endpoint: Arc<Endpoint>,
     input: Vec<u8>,
     output: Vec<u8>,
     _socket_watcher: tokio_util::task::AbortOnDropHandle<()>,
@@ -151,9 +151,8 @@ impl MessageStream {
         self.endpoint.is_closed.load(Ordering::Acquire)
     }
 
-    /// Calls `register_commit` if the client has deferred a commit since the last call.
-    pub fn adopt_deferred_commit<T>(&self, register_commit: impl FnOnce() -> T) -> Option<T> {
-        let deferred_count = self.endpoint.mailbox.get_deferred_commit_count().load(Ordering::Acquire);
+    /// Calls `register_commit` if the client's `deferred_count` of commits has risen since the last call.
+    pub fn adopt_deferred_commit<T>(&self, deferred_count: u64, register_commit: impl FnOnce() -> T) -> Option<T> {
         let guard = (self.endpoint.adopted_commit_count.load(Ordering::Relaxed) < deferred_count).then(register_commit);
         self.endpoint.adopted_commit_count.store(deferred_count, Ordering::Release);
         guard

@@ -10,6 +10,7 @@ use waterline_client::gateway::BackendLink;
 use waterline_client::gateway::dispatch::{Instruction, Settings};
 use waterline_types::Result;
 
+use super::queue::OwnedQueue;
 use crate::frontend::BackendKey;
 
 const FLUSH_MESSAGE: &[u8] = b"H\0\0\0\x04";
@@ -18,6 +19,7 @@ const FLUSH_MESSAGE: &[u8] = b"H\0\0\0\x04";
 pub struct Backend {
     pub socket: UnixStream,
     pub link: BackendLink,
+    pub queue: OwnedQueue,
     pub key: BackendKey,
     pub activity: Arc<Activity>,
     pub settings: Arc<Settings>,

@@ -10,11 +10,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use waterline_client::gateway::Gateway;
 use waterline_client::gateway::dispatch::{BackendProfile, Settings};
+use waterline_client::gateway::{Gateway, MAX_QUEUED_DISPATCH_COUNT};
 use waterline_types::Lsn;
 
 use super::backend::Activity;
+use super::queue::OwnedQueue;
 use super::{Backend, Pool};
 use crate::frontend::wire::{ErrorResponse, HEADER_BYTES, get_error_field};
 use crate::frontend::{Frontend, Startup};
@@ -33,6 +34,7 @@ pub struct PoolManager {
     frontend: Arc<Frontend>,
     gateway: Arc<Gateway>,
     max_executing_count: usize,
+    queue_depth: usize,
     pub default_settings: Arc<Settings>,
     logins: Mutex<HashMap<Arc<Startup>, Arc<tokio::sync::Mutex<CheckedLogin>>>>,
     pools: Mutex<Vec<ManagedPool>>,
@@ -79,11 +81,12 @@ impl ManagedPool {
 }
 
 impl PoolManager {
-    pub fn new(frontend: Arc<Frontend>, gateway: Arc<Gateway>, max_executing_count: usize) -> Self {
+    pub fn new(frontend: Arc<Frontend>, gateway: Arc<Gateway>, max_executing_count: usize, queue_depth: usize) -> Self {
         Self {
             frontend,
             gateway,
             max_executing_count,
+            queue_depth: queue_depth.min(MAX_QUEUED_DISPATCH_COUNT),
             default_settings: Arc::default(),
             logins: Mutex::default(),
             pools: Mutex::default(),
@@ -109,8 +112,15 @@ impl PoolManager {
         let pool = login.pool.upgrade().filter(|pool| pool.profile == profile && pool.greeting == greeting);
         let pool = pool.unwrap_or_else(|| {
             let (startup, has_waiters) = (startup.clone(), self.has_waiters.clone());
-            let pool =
-                Arc::new(Pool { id: rand::random(), startup, profile, greeting, state: Mutex::default(), has_waiters });
+            let pool = Arc::new(Pool {
+                id: rand::random(),
+                startup,
+                profile,
+                greeting,
+                queue_depth: self.queue_depth,
+                state: Mutex::default(),
+                has_waiters,
+            });
             self.pools.lock().push(ManagedPool { pool: pool.clone(), backends: Vec::new() });
             pool
         });
@@ -137,6 +147,7 @@ impl PoolManager {
         metrics::counter!("waterline_compute_backend_starts_total").increment(1);
         let backend = Backend {
             socket: started.socket,
+            queue: OwnedQueue::new(link.create_queue_handle()),
             link,
             key: started.key,
             activity: Arc::default(),
@@ -205,7 +216,7 @@ impl PoolManager {
         }
     }
 
-    /// Returns whether any pool has waiters.
+    /// Returns whether any pool has waiters or followers.
     fn grow_pools(self: &Arc<Self>) -> bool {
         let (mut pools, now) = (self.pools.lock(), Instant::now());
         let executing_counts: Vec<usize> = pools.iter_mut().map(|pool| pool.count_executing_backends(now)).collect();
@@ -216,6 +227,8 @@ impl PoolManager {
             let mut state = pool.state.lock();
             while state.waiters.pop_front_if(|waiter| waiter.sender.is_closed()).is_some() {}
             has_waiters |= !state.waiters.is_empty();
+            state.open_queues.retain(|queue| queue.handle.get_queue().load_state().is_open());
+            state.open_queues.iter().for_each(|queue| has_waiters |= queue.close_if_stalled(now));
             let is_starved = state.starting_count == 0 && (own_executing_count == 0 || state.needs_new_backend);
             let has_free_core =
                 starting_count < MAX_STARTING_COUNT && executing_count + starting_count < self.max_executing_count;

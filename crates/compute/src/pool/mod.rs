@@ -4,6 +4,7 @@
 
 mod backend;
 mod manager;
+mod queue;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,17 +13,25 @@ use std::time::Instant;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use waterline_client::gateway::dispatch::{BackendProfile, Settings};
+use waterline_client::gateway::dispatch::{BackendProfile, Dispatch, Settings};
 
 pub use self::backend::Backend;
 pub use self::manager::PoolManager;
+pub use self::queue::BatchQueue;
+use self::queue::FollowerReceiver;
 use crate::frontend::Startup;
 
 /// How many of the most recently used backends are searched for one with the session's settings.
 const AFFINITY_SEARCH_COUNT: usize = 8;
 
+pub enum Grant {
+    Backend(Box<Backend>),
+    /// The queue of a running backend. It may have been closed since.
+    Queue(Arc<BatchQueue>),
+}
+
 /// The error is PostgreSQL's message for a backend that cannot start.
-type BackendResult = Result<Box<Backend>, Bytes>;
+type GrantResult = Result<Grant, Bytes>;
 
 pub struct Pool {
     pub id: u64,
@@ -30,6 +39,7 @@ pub struct Pool {
     pub profile: BackendProfile,
     /// The messages that a backend sends after the authentication.
     pub greeting: Bytes,
+    pub queue_depth: usize,
     state: Mutex<PoolState>,
     has_waiters: Arc<Notify>,
 }
@@ -38,6 +48,8 @@ pub struct Pool {
 struct PoolState {
     /// The least recently used comes first. The manager sets the time when it first sees a backend here.
     idle_backends: Vec<(Box<Backend>, Option<Instant>)>,
+    /// The oldest comes first. Those that were closed are removed later.
+    open_queues: Vec<Arc<BatchQueue>>,
     waiters: VecDeque<Waiter>,
     starting_count: usize,
     /// A released backend could not serve the first waiter.
@@ -47,13 +59,29 @@ struct PoolState {
 
 struct Waiter {
     settings: Arc<Settings>,
-    sender: oneshot::Sender<BackendResult>,
+    can_follow: bool,
+    sender: oneshot::Sender<GrantResult>,
 }
 
 impl Pool {
-    /// Returns an idle backend, or else joins the queue. A backend that arrives as the receiver is dropped ends.
-    pub fn acquire_backend(&self, settings: &Arc<Settings>) -> Result<Box<Backend>, oneshot::Receiver<BackendResult>> {
+    /// Returns a running backend's queue or an idle backend, or else waits for one. A backend that arrives as the receiver
+    /// is dropped ends.
+    pub fn acquire_backend(
+        &self,
+        settings: &Arc<Settings>,
+        can_follow: bool,
+    ) -> Result<Grant, oneshot::Receiver<GrantResult>> {
         let mut state = self.state.lock();
+        // Followers could keep a backend from the waiters forever.
+        if can_follow && state.waiters.is_empty() {
+            let has_capacity = |queue: &&Arc<BatchQueue>| {
+                let queue_state = queue.handle.get_queue().load_state();
+                queue_state.is_open() && queue_state.count_entries() < self.queue_depth && queue.has_settings(settings)
+            };
+            if let Some(queue) = state.open_queues.iter().find(has_capacity) {
+                return Ok(Grant::Queue(queue.clone()));
+            }
+        }
         loop {
             let backends = || state.idle_backends.iter().map(|(backend, _)| backend).enumerate().rev();
             let found = backends().take(AFFINITY_SEARCH_COUNT).find(|(_, backend)| backend.settings == *settings);
@@ -62,18 +90,45 @@ impl Pool {
             };
             let (backend, _) = state.idle_backends.remove(index);
             if !backend.link.is_closed() {
-                return Ok(backend);
+                return Ok(Grant::Backend(backend));
             }
         }
         let (sender, receiver) = oneshot::channel();
-        state.waiters.push_back(Waiter { settings: settings.clone(), sender });
+        state.waiters.push_back(Waiter { settings: settings.clone(), can_follow, sender });
         if state.waiters.len() == 1 {
             self.has_waiters.notify_one();
         }
         Err(receiver)
     }
 
+    /// Lets other sessions follow the batch that `backend` is about to run, which leaves `unnamed_statement` in it.
+    pub fn open_queue(&self, backend: &mut Backend, unnamed_statement: Option<Bytes>) {
+        backend.queue.open(&backend.settings, unnamed_statement);
+        let (mut state, queue) = (self.state.lock(), &backend.queue.shared);
+        state.open_queues.retain(|other| !Arc::ptr_eq(other, queue) && other.handle.get_queue().load_state().is_open());
+        state.open_queues.push(queue.clone());
+        let can_follow = |waiter: &mut Waiter| waiter.can_follow && waiter.settings == backend.settings;
+        let waiters = std::iter::from_fn(|| state.waiters.pop_front_if(can_follow));
+        waiters.take(self.queue_depth).for_each(|waiter| drop(waiter.sender.send(Ok(Grant::Queue(queue.clone())))));
+    }
+
+    /// See [`BatchQueue::try_follow`].
+    pub fn try_follow(
+        &self,
+        queue: &BatchQueue,
+        settings: &Arc<Settings>,
+        build_dispatch: impl FnOnce(&mut Option<Bytes>) -> Dispatch,
+    ) -> Option<FollowerReceiver> {
+        // The manager watches for stalled queues.
+        queue.try_follow(settings, build_dispatch).inspect(|_| self.has_waiters.notify_one())
+    }
+
     pub fn release_backend(&self, mut backend: Box<Backend>) {
+        if let Some(follower) = backend.queue.take_follower() {
+            backend.is_running = true;
+            backend.activity.set_executing(true);
+            return drop(follower.send(Some(backend)));
+        }
         if backend.was_signaled {
             return;
         }
@@ -82,9 +137,15 @@ impl Pool {
             state.needs_new_backend = index > 0;
             // The waiter is about to use it, and the manager must not count it as blocked meanwhile.
             backend.activity.set_executing(true);
-            match state.waiters.remove(index).expect("the index was just found").sender.send(Ok(backend)) {
-                Ok(()) => return,
-                Err(unsent) => backend = unsent.expect("a backend was sent"),
+            match state
+                .waiters
+                .remove(index)
+                .expect("the index was just found")
+                .sender
+                .send(Ok(Grant::Backend(backend)))
+            {
+                Err(Ok(Grant::Backend(unsent))) => backend = unsent,
+                _ => return,
             }
         }
         backend.activity.set_executing(false);

@@ -18,9 +18,12 @@ use super::signals::{Deadline, Interruption, build_cancellation};
 use super::state::PortableState;
 use super::{End, PooledSession, READY_FOR_QUERY};
 use crate::frontend::wire::{ErrorResponse, iter_messages};
+use crate::pool::Grant;
 use crate::prefetch::Prediction;
 use crate::row_queues::Ticket;
 
+/// Each can delay a batch behind a long one.
+const MAX_TRIED_QUEUE_COUNT: usize = 2;
 const READY_IN_FAILED_TRANSACTION: &[u8] = b"Z\0\0\0\x05E";
 
 static DISCARDED_ATTEMPTS: LazyLock<Counter> =
@@ -127,12 +130,12 @@ impl PooledSession {
         let mut completion = self.execute_batch(execution).await?;
 
         let backend = self.backend.as_mut().expect("the batch ran on it");
-        let commit_guard = backend.link.register_deferred_commit(&self.scheduler.gateway);
+        let commit_guard = backend.link.register_deferred_commit(&self.scheduler.gateway, &completion);
         let settings = PortableState::update_backend(&execution.batch, &mut completion, backend);
         let mut unnamed_statement =
             self.state.get_next_unnamed_statement(&execution.batch, &completion.failed_messages);
-        execution.was_canceled = std::mem::take(&mut self.signals.has_signaled_backend);
-        backend.was_signaled |= execution.was_canceled;
+        execution.was_canceled = std::mem::take(&mut self.signals.was_canceled);
+        backend.was_signaled |= std::mem::take(&mut self.signals.has_signaled_backend);
         self.state.is_in_transaction = completion.is_in_transaction;
         self.state.is_pinned = completion.is_pinned;
         if !self.state.needs_backend(unnamed_statement.as_ref()) {
@@ -209,15 +212,23 @@ impl PooledSession {
         if let Some(prediction) = &mut execution.prediction {
             prediction.fetch_reads(&scheduler.gateway, &mut self.channel).await;
         }
-        if self.backend.is_none() {
-            self.backend = Some(match self.pool.acquire_backend(&self.state.settings) {
-                Ok(backend) => backend,
+        let mut remaining_queue_count = if self.can_queue(&execution.batch) { MAX_TRIED_QUEUE_COUNT } else { 0 };
+        while self.backend.is_none() {
+            let grant = match self.pool.acquire_backend(&self.state.settings, remaining_queue_count > 0) {
+                Ok(grant) => grant,
                 Err(receiver) => self
                     .wait_in_queue(kind, get_deadline(), receiver)
                     .await?
                     .expect("a pool answers its waiters")
                     .map_err(End)?,
-            });
+            };
+            match grant {
+                Grant::Backend(backend) => self.backend = Some(backend),
+                Grant::Queue(queue) => {
+                    remaining_queue_count -= 1;
+                    self.follow_queue(&queue, execution).await?;
+                }
+            }
         }
         self.permit = permit.or(self.permit.take());
         Ok(())

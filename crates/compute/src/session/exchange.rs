@@ -1,6 +1,6 @@
 //! Dispatches a batch to the session's backend, and serves that backend until it completes the batch.
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use tokio::io::AsyncWriteExt;
 use waterline_client::gateway::BackendMessage;
 use waterline_client::gateway::dispatch::{BackendEvent, Completion, Dispatch, Instruction, Outcome, SessionState};
@@ -9,6 +9,7 @@ use waterline_client::{Channel, WaitPolicy};
 use waterline_types::{Lsn, Result, error};
 
 use super::attempt::Execution;
+use super::follow::predict_unnamed_statement;
 use super::relay::Relay;
 use super::state::PortableState;
 use super::{End, PooledSession};
@@ -28,62 +29,95 @@ struct Exchange<'a> {
     relay: Option<Relay>,
     /// The position at which the gateway has checked the batch's inserts.
     checked_lsn: Lsn,
+    message_count: usize,
 }
 
 impl PooledSession {
-    pub(super) async fn execute_batch(&mut self, execution: &mut Execution) -> Result<Completion, End> {
-        let backend = self.backend.as_deref_mut().expect("the attempt has a backend");
-        let needs_session_state = !self.state.has_backend_transaction();
-        let begin = self.state.deferred_begin.take();
-        let (state, batch, pid) = (&self.state, &execution.batch, backend.key.pid);
-        self.session.set_backend(Some(pid));
-        self.channel.set_process(pid);
-        let session = needs_session_state.then(|| {
-            let is_new_client =
-                std::mem::replace(&mut backend.session_number, self.session.number) != self.session.number;
-            let settings = (backend.settings != state.settings).then(|| {
-                backend.settings = state.settings.clone();
-                (*state.settings).clone()
-            });
-            SessionState {
-                client: self.session.identity,
-                is_new_client,
-                login_state: backend.pending_login_state.take(),
-                settings,
-                sequences: state.sequences.clone(),
-                begin,
-            }
-        });
-        let dispatch = Dispatch {
-            prefix: state.restore_unnamed_statement(batch, backend),
-            input: batch.input.clone(),
-            kind: batch.kind,
+    /// Returns the state for a backend that already has the session's settings.
+    pub(super) fn build_session_state(&self) -> SessionState {
+        SessionState {
+            client: self.session.identity,
+            is_new_client: false,
+            login_state: None,
+            settings: None,
+            sequences: self.state.sequences.clone(),
+            begin: self.state.deferred_begin,
+        }
+    }
+
+    pub(super) fn build_dispatch(
+        &self,
+        execution: &Execution,
+        prefix: Bytes,
+        session: Option<SessionState>,
+    ) -> Dispatch {
+        Dispatch {
+            prefix,
+            input: execution.batch.input.clone(),
+            kind: execution.batch.kind,
             attempt: execution.attempt,
-            known_lsn: state.known_lsn,
+            known_lsn: self.state.known_lsn,
             position: execution.prediction.as_ref().and_then(|prediction| prediction.position),
             session,
-            statements: state.iter_bindings(batch).collect(),
-            unused_sequence_values: std::mem::take(&mut execution.unused_sequence_values),
-        };
+            statements: self.state.iter_bindings(&execution.batch).collect(),
+            unused_sequence_values: execution.unused_sequence_values.clone(),
+        }
+    }
+
+    async fn send_dispatch(&mut self, execution: &Execution) -> Result<()> {
+        let mut session = (!self.state.has_backend_transaction()).then(|| self.build_session_state());
+        let can_queue = self.can_queue(&execution.batch);
+        self.state.deferred_begin = None;
+        let backend = self.backend.as_deref_mut().expect("the attempt has a backend");
+        if let Some(session) = &mut session {
+            session.is_new_client =
+                std::mem::replace(&mut backend.session_number, self.session.number) != self.session.number;
+            session.login_state = backend.pending_login_state.take();
+            if backend.settings != self.state.settings {
+                backend.settings = self.state.settings.clone();
+                session.settings = Some((*self.state.settings).clone());
+            }
+        }
+        let prefix = self.state.restore_unnamed_statement(&execution.batch, &mut backend.unnamed_statement);
+        if can_queue {
+            let unnamed_statement = predict_unnamed_statement(&execution.batch, &backend.unnamed_statement);
+            self.pool.open_queue(backend, unnamed_statement);
+        }
         backend.is_running = true;
-        backend.send_instruction(&Instruction::Run(dispatch)).await?;
+        let instruction = Instruction::Run(self.build_dispatch(execution, prefix, session));
+        self.backend.as_mut().expect("the attempt has a backend").send_instruction(&instruction).await
+    }
+
+    pub(super) async fn execute_batch(&mut self, execution: &mut Execution) -> Result<Completion, End> {
+        let backend = self.backend.as_deref().expect("the attempt has a backend");
+        let (pid, queue, was_in_transaction) =
+            (backend.key.pid, backend.queue.shared.clone(), self.state.is_in_transaction);
+        self.session.set_backend(Some(pid));
+        self.channel.set_process(pid);
+        // A backend from a queue is already running the batch.
+        if !backend.is_running {
+            self.send_dispatch(execution).await?;
+        }
         let mut exchange = Exchange {
             scheduler: self.scheduler,
-            backend,
+            backend: self.backend.as_deref_mut().expect("the attempt has a backend"),
             channel: &mut self.channel,
             client: &mut self.client,
             input: &mut self.input,
-            state,
+            state: &self.state,
             relay: None,
             checked_lsn: Lsn::ZERO,
+            message_count: 0,
             execution,
         };
         let completion = tokio::select! {
             biased;
             completion = exchange.wait_for_completion() => completion?,
-            end = self.signals.forward_signals(pid) => return Err(end),
+            end = self.signals.forward_signals(pid, &queue) => return Err(end),
         };
         exchange.backend.is_running = false;
+        self.has_short_batches =
+            completion.is_short && exchange.message_count == 1 && !was_in_transaction && !completion.is_in_transaction;
         self.state.known_lsn = self.state.known_lsn.max(exchange.checked_lsn);
         if let (Some(prefetcher), Some(mut prediction)) = (&self.scheduler.prefetcher, execution.prediction.take()) {
             if let Outcome::Deferred { request, .. } = &completion.outcome {
@@ -118,7 +152,10 @@ impl Exchange<'_> {
     async fn serve_backend(&mut self) -> Result<Completion, End> {
         loop {
             let message = self.read_message().await?;
-            self.backend.activity.set_executing(false);
+            self.message_count += 1;
+            if !self.backend.queue.settle() {
+                self.backend.activity.set_executing(false);
+            }
             match self.serve_message(message).await? {
                 None => {}
                 Some(BackendEvent::Completed(completion)) => return Ok(completion),

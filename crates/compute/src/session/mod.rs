@@ -5,6 +5,7 @@ mod batch;
 mod begin;
 mod call;
 mod exchange;
+mod follow;
 mod relay;
 mod signals;
 mod state;
@@ -50,6 +51,8 @@ struct PooledSession {
     /// Lasts as long as the transaction.
     permit: Option<Permit<'static>>,
     known_begins: Vec<KnownBegin>,
+    /// The last batch was short, made no storage request, and was a whole transaction. The next is expected to be alike.
+    has_short_batches: bool,
     /// Bounds the time of the current batch in all queues.
     statement_deadline: Option<Deadline>,
 }
@@ -99,6 +102,7 @@ pub async fn serve_pooled_session(scheduler: &'static Scheduler, login: Login) {
         statement_deadline: None,
         permit: None,
         known_begins: Vec::new(),
+        has_short_batches: false,
         channel: Box::new(scheduler.gateway.open_channel()),
     };
     let Err(End(last_message)) = session.serve_batches().await;

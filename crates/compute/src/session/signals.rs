@@ -11,6 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::End;
 use crate::frontend::wire::ErrorResponse;
 use crate::frontend::{Session, Signal, build_drain_error};
+use crate::pool::BatchQueue;
 
 /// How long a terminated backend has to send its last message.
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -21,6 +22,8 @@ pub struct Signals {
     is_terminating: bool,
     /// The attached backend was sent a signal.
     pub has_signaled_backend: bool,
+    /// A signal arrived while the session had a running backend.
+    pub was_canceled: bool,
 }
 
 /// Why a batch ends without a completion.
@@ -52,7 +55,7 @@ fn build_termination() -> End {
 
 impl Signals {
     pub fn new(session: Arc<Session>) -> Self {
-        Self { session, is_draining: false, is_terminating: false, has_signaled_backend: false }
+        Self { session, is_draining: false, is_terminating: false, has_signaled_backend: false, was_canceled: false }
     }
 
     /// Implements `client_connection_check_interval`: terminates the session once its client has closed `socket`.
@@ -94,7 +97,7 @@ impl Signals {
     }
 
     /// Forwards the signals to the backend `pid`. Returns only if the session must end without waiting for it.
-    pub async fn forward_signals(&mut self, pid: i32) -> End {
+    pub async fn forward_signals(&mut self, pid: i32, queue: &BatchQueue) -> End {
         while !self.is_terminating {
             let number = match self.wait_for_signal().await {
                 Ok(Signal::Cancel) => process::Signal::INT,
@@ -102,6 +105,11 @@ impl Signals {
                 Ok(_) => continue,
                 Err(end) => return end,
             };
+            self.was_canceled = true;
+            // The session's batch is complete, and the signal would reach the next one.
+            if queue.close() {
+                continue;
+            }
             self.has_signaled_backend = true;
             // This fails only if the backend has exited.
             let _ = process::Pid::from_raw(pid).map(|pid| process::kill_process(pid, number));

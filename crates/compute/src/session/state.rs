@@ -97,16 +97,17 @@ impl PortableState {
         })
     }
 
-    /// Returns the message after which `batch` finds the session's unnamed statement in `backend`, or none at all.
-    pub fn restore_unnamed_statement(&self, batch: &Batch, backend: &mut Backend) -> Bytes {
-        match (&self.unnamed_statement, &backend.unnamed_statement) {
+    /// Returns the message after which `batch` finds the session's unnamed statement in a backend that has
+    /// `backend_statement`, or none at all.
+    pub fn restore_unnamed_statement(&self, batch: &Batch, backend_statement: &mut Option<Bytes>) -> Bytes {
+        match (&self.unnamed_statement, &*backend_statement) {
             _ if batch.replaces_unnamed_first || self.is_pinned && !batch.needs_unnamed => Bytes::new(),
             (UnnamedStatement::InBackend(_), _) => Bytes::new(),
             (UnnamedStatement::Portable(own), Some(other)) if own.as_ptr() == other.as_ptr() => Bytes::new(),
             (UnnamedStatement::Portable(own), _) if batch.needs_unnamed => {
-                backend.unnamed_statement.insert(own.clone()).clone()
+                backend_statement.insert(own.clone()).clone()
             }
-            _ => backend.unnamed_statement.take().map_or(Bytes::new(), |_| CLOSE_UNNAMED_MESSAGE.into()),
+            _ => backend_statement.take().map_or(Bytes::new(), |_| CLOSE_UNNAMED_MESSAGE.into()),
         }
     }
 

@@ -14,7 +14,7 @@ use pgrx::pg_sys::{self, BackendState, QueryDesc, ResultRelInfo};
 use waterline_client::gateway::block_on;
 use waterline_client::request::LockRequest;
 
-use super::{disable_timeout, output};
+use super::{STATEMENT_TIMEOUT, disable_timeout, output};
 use crate::local::BackendLocal;
 use crate::{ffi, settings, transaction};
 
@@ -23,7 +23,6 @@ const MAX_ROW_COUNT: u64 = 64;
 /// A shorter timeout could expire during the gateway's request, where PostgreSQL takes the session for idle.
 const MIN_TIMEOUT_MS: c_int = 1000;
 /// In PostgreSQL's `TimeoutId`.
-const STATEMENT_TIMEOUT: c_int = 3;
 const IDLE_IN_TRANSACTION_TIMEOUT: c_int = 7;
 
 unsafe extern "C" {

@@ -26,6 +26,7 @@ use waterline_client::gateway::dispatch::{
     Attempt, BackendEvent, BackendProfile, BatchKind, Completion, Dispatch, Instruction, Outcome, SessionState,
     Timeouts,
 };
+use waterline_client::gateway::get_monotonic_ns;
 use waterline_types::Result;
 
 use self::output::Ending;
@@ -36,6 +37,7 @@ use crate::{ddl, ffi, sequence, sessions, snapshot, speculation, transaction};
 const LOCK_TIMEOUT: c_int = 2;
 const STATEMENT_TIMEOUT: c_int = 3;
 const IDLE_SESSION_TIMEOUT: c_int = 9;
+const MAX_SHORT_BATCH_NS: u64 = 1_000_000;
 
 unsafe extern "C" {
     // These raise no error, and so need no guard.
@@ -64,6 +66,7 @@ static IS_CHAINED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false)
 static IS_WITHIN_BLOCK: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 /// The batch's last transaction statement is a BEGIN without options.
 static HAS_PLAIN_BEGIN: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+static BATCH_START_NS: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0));
 
 pub unsafe fn install_hooks() {
     protocol::install_hooks();
@@ -273,7 +276,7 @@ fn may_be_converted(name: &Bytes) -> bool {
 }
 
 unsafe fn complete_batch(streamed_names: Vec<Bytes>) {
-    with_fatal_errors(|| {
+    let next_dispatch = with_fatal_errors(|| {
         assert_eq!(protocol::count_unread_bytes(), 0, "only the end of a batch leads to ReadyForQuery");
         if streamed_names.iter().any(may_be_converted) {
             pin_backend();
@@ -294,12 +297,19 @@ unsafe fn complete_batch(streamed_names: Vec<Bytes>) {
         if !is_in_transaction && !IS_PINNED.get() {
             sessions::set_client(None);
         }
+        // A queued dispatch assumes the settings that this batch began with.
+        let is_free = !is_in_transaction && !IS_PINNED.get() && settings.is_none() && !has_signal();
+        let (next_dispatch, deferred_commit_count) = or_exit(transaction::with_connection(|connection| {
+            Ok((connection.take_queued_dispatch(is_free)?, connection.get_deferred_commit_count()))
+        }));
         let output = output::take_bytes();
         send_event(BackendEvent::Completed(Completion {
             outcome: checks::take_request(&output).map_or(outcome, Outcome::Unchecked),
             output,
             failed_messages: output::take_failed_messages(),
             has_speculated: speculation::has_speculated(),
+            is_short: get_monotonic_ns() < BATCH_START_NS.get() + MAX_SHORT_BATCH_NS,
+            deferred_commit_count,
             is_in_transaction,
             has_plain_begin: HAS_PLAIN_BEGIN.get() && !output::is_split(),
             can_defer_begin: begin::can_defer_begin(),
@@ -310,12 +320,22 @@ unsafe fn complete_batch(streamed_names: Vec<Bytes>) {
             statements,
             taken_sequence_values,
         }));
+        next_dispatch
     });
-    wait_for_batch();
+    match next_dispatch {
+        Some(dispatch) => {
+            clear_timeouts();
+            with_fatal_errors(|| begin_batch(dispatch));
+        }
+        None => wait_for_batch(),
+    }
 }
 
-unsafe fn wait_for_batch() {
-    STATE.set(State::Parked);
+unsafe fn has_signal() -> bool {
+    (&raw const (*pg_sys::MyLatch).is_set).read_volatile() != 0
+}
+
+unsafe fn clear_timeouts() {
     // PostgreSQL would report a timeout that followed the batch's last check for interrupts to the next batch's client.
     get_timeout_indicator(LOCK_TIMEOUT, true);
     get_timeout_indicator(STATEMENT_TIMEOUT, true);
@@ -324,9 +344,13 @@ unsafe fn wait_for_batch() {
         disable_timeout(IDLE_SESSION_TIMEOUT, false);
         pg_sys::IdleSessionTimeoutPending = 0;
     }
-    let has_signal = (&raw const (*pg_sys::MyLatch).is_set).read_volatile() != 0;
+}
+
+unsafe fn wait_for_batch() {
+    STATE.set(State::Parked);
+    clear_timeouts();
     pg_sys::my_wait_event_info.write_volatile(pg_sys::WaitEventClient::WAIT_EVENT_CLIENT_READ);
-    let instruction = or_exit(transaction::with_connection(|connection| connection.receive_instruction(has_signal)));
+    let instruction = or_exit(transaction::with_connection(|connection| connection.receive_instruction(has_signal())));
     pg_sys::my_wait_event_info.write_volatile(0);
     match instruction {
         Some(Instruction::Run(dispatch)) => with_fatal_errors(|| begin_batch(dispatch)),
@@ -340,6 +364,7 @@ unsafe fn wait_for_batch() {
 }
 
 unsafe fn begin_batch(dispatch: Dispatch) {
+    BATCH_START_NS.set(get_monotonic_ns());
     ddl::wait_for_catalog_lease();
     checks::accept_checks();
     let is_new_client = dispatch.session.as_ref().is_some_and(|session| session.is_new_client);

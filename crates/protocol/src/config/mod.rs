@@ -122,6 +122,8 @@ pub struct Settings {
     /// The threads of a compute node that serve clients and backends; by default one for each three cores.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gateway_threads: Option<std::num::NonZeroUsize>,
+    /// How many short batches may wait for a running backend, instead of waking another.
+    pub backend_queue_depth: usize,
     pub enable_admission_control: bool,
     /// The gateway fetches the position and rows that a statement is expected to read.
     pub enable_prefetch: bool,
@@ -167,6 +169,7 @@ impl Default for Settings {
             backend_pool_size: None,
             max_backends: None,
             gateway_threads: None,
+            backend_queue_depth: 16,
             enable_admission_control: true,
             enable_prefetch: true,
             max_queue_wait_ms: 30_000,
