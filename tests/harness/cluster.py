@@ -48,6 +48,8 @@ def format_settings(settings: Settings) -> list[str]:
 
 
 class Cluster:
+    binary = WATERLINE_BINARY
+
     def __init__(self, directory: Path, config_path: Path | None = None) -> None:
         """Refers to the local cluster in `directory`, or to the deployed cluster that `config_path` describes."""
         self.directory = directory
@@ -83,12 +85,12 @@ class Cluster:
         self.run_local("start", *flags, *(f"--set={assignment}" for assignment in format_settings(settings)))
 
     def run_local(self, action: str, *arguments: object) -> str:
-        return run_process(WATERLINE_BINARY, "local", action, "--dir", self.directory, *arguments)
+        return run_process(self.binary, "local", action, "--dir", self.directory, *arguments)
 
     def run_command(self, command: str, *arguments: object) -> str:
         """Runs `waterline COMMAND` against this cluster and returns its standard output."""
         target = ("--dir", self.directory) if self.is_local else ("--config", self.config_path)
-        return run_process(WATERLINE_BINARY, *command.split(), *target, *arguments)
+        return run_process(self.binary, *command.split(), *target, *arguments)
 
     def stop(self) -> None:
         self.run_local("stop")

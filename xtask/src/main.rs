@@ -33,6 +33,10 @@ enum Command {
     BenchColdTier(Forwarded),
     /// Time other shapes of work against stock PostgreSQL; see `cargo xtask bench-shapes --help`
     BenchShapes(Forwarded),
+    /// Run TPC-B, sysbench, an ORM's checkout and reads by key; see `cargo xtask bench-suites --help`
+    BenchSuites(Forwarded),
+    /// Connect thousands of clients under load; see `cargo xtask bench-logins --help`
+    BenchLogins(Forwarded),
     /// Inject faults under load and check the promises; see `cargo xtask fault-test --help`
     FaultTest(Forwarded),
     /// Check concurrent transactions for anomalies; see `cargo xtask isolation-test --help`
@@ -96,6 +100,12 @@ fn main() -> Result<()> {
         }
         Command::BenchShapes(forwarded) => {
             run_python_module(shell, Profile::Release, "bench.shapes", &forwarded.arguments)
+        }
+        Command::BenchSuites(forwarded) => {
+            run_python_module(shell, Profile::Release, "bench.suites", &forwarded.arguments)
+        }
+        Command::BenchLogins(forwarded) => {
+            run_python_module(shell, Profile::Release, "bench.logins", &forwarded.arguments)
         }
         Command::FaultTest(forwarded) => run_python_module(shell, Profile::Dev, "faults", &forwarded.arguments),
         Command::IsolationTest(forwarded) => run_python_module(shell, Profile::Dev, "histories", &forwarded.arguments),

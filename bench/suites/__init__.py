@@ -1,0 +1,1 @@
+"""Workloads that Waterline was not tuned on."""
