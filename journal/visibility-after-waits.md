@@ -28,3 +28,10 @@ the snapshot and the lock request.
 The old entry's key was computed again, and IMMUTABLE is not enforced. Verifying the computed entry cannot work for a partial index,
 whose predicate may now be false, and repairing a miss scans the index. Evaluating under fixed settings changes the answers. So
 an index that is not known to be deterministic maps each row key to its entry key, in its own storage, where DROP removes it too.
+
+## A position that outlived its transaction
+
+The fix that made PREPARE take a REPEATABLE READ snapshot tested only whether a snapshot was active. The snapshot of a failed statement
+stays active until its ROLLBACK, which runs after the abort's callback. So that ROLLBACK fixed a position, and the backend's next transaction
+read at it. The program test missed it, because its sessions set the level only in BEGIN; the isolation test failed at once. Fixing a
+position now asserts that a transaction is in progress.

@@ -6,8 +6,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 PORT_BLOCK_SIZE = 100
-# Below Linux's ephemeral range, so that an outgoing connection cannot take the port of a stopped node.
-BASE_PORTS = range(20000, 32700, PORT_BLOCK_SIZE)
+# Below the ephemeral range, which can start at 16384, so that no outgoing connection takes the port of a stopped node.
+BASE_PORTS = range(7000, 15400, PORT_BLOCK_SIZE)
 
 
 def is_port_free(port: int) -> bool:
