@@ -22,6 +22,9 @@ MIXES = {
     "standard": {"place_order": 70, "update_status": 25, "refund": 5},
     "returns": {"place_order": 65, "update_status": 25, "old_refund": 10},
     "flash-sale": {"flash_sale": 1},
+    # pgbench ends a client at a failed cold read, so a test of an outage runs these two as separate loads.
+    "hot": {"place_order": 70, "update_status": 25},
+    "old-refunds": {"old_refund": 1},
 }
 SCRIPT_NAMES = tuple(dict.fromkeys(name for weights in MIXES.values() for name in weights))
 INSERTED_TABLES = {"place_order": "orders", "flash_sale": "orders", "refund": "refunds", "old_refund": "refunds"}
