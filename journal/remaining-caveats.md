@@ -49,8 +49,10 @@ With CACHE above 1, PostgreSQL's sessions have ranges too, so any order is legal
 and `FOR UPDATE` followed by an insert with a serial key is a common way to order a row's events.
 
 Validating the speculation first fixes one node. Across nodes the value must also come from a range that was requested under the lock.
-That costs two round trips, and such a transaction loses its increments. Three details keep the sequence usable:
+That costs two round trips, and such a transaction loses its increments. These details keep the sequence usable:
 
+- A transaction that got its lock by hand-over is not validated. The first version did that, which failed every such hand-over; the
+  fault test noticed, because it waits for each fast path.
 - A range that directly follows the node's own extends it, so one node leaves no gaps.
 - The new range has the size of what was used of the last. Doubling it would discard 65,536 values at each lock.
 - Only a command's first value is ordered, because a bulk upsert locks a row between any two values.

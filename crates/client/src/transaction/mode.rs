@@ -86,6 +86,11 @@ impl<S: Storage> Transaction<S> {
         matches!(self.mode, Mode::Cached(_))
     }
 
+    /// Returns whether a lock was handed over by a transaction whose commit is submitted and not yet decided.
+    pub fn is_dependent(&self) -> bool {
+        matches!(self.mode, Mode::Dependent { .. })
+    }
+
     /// Returns whether insert checks may stay pending past the end of their statement, because a duplicate would fail the
     /// speculation instead of being reported.
     pub fn can_defer_checks(&self) -> bool {

@@ -59,6 +59,14 @@ pub unsafe fn needs_new_range(relation: pg_sys::Relation) -> bool {
     is_due
 }
 
+/// Also ends the speculation, because another attempt could not reuse the value. After a hand-over that would fail it, and
+/// the previous holder has already taken its values.
+pub fn take_deferred_locks() {
+    if transaction::with_active(|transaction| transaction.is_dependent()) != Some(true) {
+        speculation::validate();
+    }
+}
+
 /// Owns nothing that needs dropping, so an error may jump over it.
 unsafe extern "C-unwind" fn read_clock<const OID: u32>(call: FunctionCallInfo) -> Datum {
     call_after_locks(OID, call)

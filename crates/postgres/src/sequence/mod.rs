@@ -153,7 +153,7 @@ unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
         forget_cluster_state();
         let id = get_sequence_id(sequence.0);
         if lock_order::needs_new_range(sequence.0) {
-            crate::speculation::validate();
+            lock_order::take_deferred_locks();
             crate::speculation::discard_values_of_sequence(id.0.into());
             refill_range(sequence.0, Some(pg_sys::GetCurrentTimestamp()))
         } else {
