@@ -56,3 +56,8 @@ That costs two round trips, and such a transaction loses its increments. These d
 - A range that directly follows the node's own extends it, so one node leaves no gaps.
 - The new range has the size of what was used of the last. Doubling it would discard 65,536 values at each lock.
 - Only a command's first value is ordered, because a bulk upsert locks a row between any two values.
+
+## Logins without the log
+
+A node that was cut off accepted a revoked password after 1 s. The first fix still let a superuser in over loopback, for operators. That
+is the most valuable password, and such a session can read no table, so the exemption was removed.

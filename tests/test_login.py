@@ -234,7 +234,7 @@ def test_limits_count_sessions_and_silent_clients_time_out(start_cluster):
         assert silent_client.read_until() == []
 
 
-def test_resumed_node_catches_up_and_only_an_operator_logs_in_without_the_log(cluster: Cluster):
+def test_resumed_node_catches_up_and_nobody_logs_in_without_the_log(cluster: Cluster):
     cluster.query("CREATE USER app PASSWORD 'old'")
     assert try_login(cluster, 1, user="app", password="old") is None
     cluster.pause_node("compute-1")
@@ -242,8 +242,7 @@ def test_resumed_node_catches_up_and_only_an_operator_logs_in_without_the_log(cl
     cluster.resume_node("compute-1")
     assert "password authentication failed" in try_login(cluster, 1, user="app", password="old")
     cluster.pause_node(*cluster.get_node_names("log"))
-    assert try_login(cluster) is None
-    assert "password authentication failed" in try_login(cluster, password="wrong")
+    assert "cannot reach the log" in try_login(cluster)
     assert "cannot reach the log" in try_login(cluster, user="app", password="new")
 
 

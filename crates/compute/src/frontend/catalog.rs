@@ -15,11 +15,10 @@ use super::Frontend;
 use super::startup::PEER_ROLE;
 use super::wire::ErrorResponse;
 
-/// After this long without a read position, a superuser on the node's own machine is checked against the node's own
-/// catalog, so that an operator can connect while the log is unavailable.
-const OPERATOR_POSITION_TIMEOUT: Duration = Duration::from_secs(1);
-/// Any other login is refused after this long, which outlasts an election.
-const POSITION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A login is refused after this long without a read position, which outlasts an election.
+const LOGIN_POSITION_TIMEOUT: Duration = Duration::from_secs(10);
+/// After this long a session that has logged in uses the node's own catalog.
+const SESSION_POSITION_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct CatalogCache {
@@ -41,20 +40,13 @@ impl CatalogCache {
 
 impl Frontend {
     /// Returns the catalog that a login of `user` is checked against. It has every change that was acknowledged before the
-    /// call, unless `user` is a peer or an operator. The error is an ErrorResponse.
-    pub(super) async fn fetch_login_catalog(&self, user: &[u8], is_loopback: bool) -> Result<Arc<LoginCatalog>, Bytes> {
+    /// call, unless `user` is a peer. The error is an ErrorResponse.
+    pub(super) async fn fetch_login_catalog(&self, user: &[u8]) -> Result<Arc<LoginCatalog>, Bytes> {
         if user == PEER_ROLE {
             // Catching up may depend on the transaction of the node that is logging in.
             return self.fetch_catalog(&self.peer_catalog, None).await;
         }
-        let mut schema_lsn = self.fetch_schema_lsn(OPERATOR_POSITION_TIMEOUT).await;
-        if schema_lsn.is_none() {
-            let catalog = self.fetch_catalog(&self.catalog, None).await?;
-            if is_loopback && catalog.roles.iter().any(|role| role.is_superuser && role.name == user) {
-                return Ok(catalog);
-            }
-            schema_lsn = self.fetch_schema_lsn(POSITION_TIMEOUT).await;
-        }
+        let schema_lsn = self.fetch_schema_lsn(LOGIN_POSITION_TIMEOUT).await;
         if schema_lsn.is_none() {
             let message = "the password cannot be verified because the compute node cannot reach the log";
             return Err(ErrorResponse::fatal("57P03", message).into());
@@ -64,7 +56,7 @@ impl Frontend {
 
     /// Returns the newest catalog that the node can get, for a session that has already logged in.
     pub(super) async fn fetch_session_catalog(&self) -> Result<Arc<LoginCatalog>, Bytes> {
-        self.fetch_catalog(&self.catalog, self.fetch_schema_lsn(OPERATOR_POSITION_TIMEOUT).await).await
+        self.fetch_catalog(&self.catalog, self.fetch_schema_lsn(SESSION_POSITION_TIMEOUT).await).await
     }
 
     /// Without `schema_lsn`, returns the local catalog as it is.

@@ -180,8 +180,7 @@ impl Handshake<'_> {
         if let ClientStream::Tcp(_) = self.stream {
             check_unencrypted_connection(self.client_address.ip(), &packet)?;
         }
-        let is_loopback = self.client_address.ip().is_loopback();
-        let catalog = self.frontend.fetch_login_catalog(&packet.user, is_loopback).await.map_err(Failure::Refused)?;
+        let catalog = self.frontend.fetch_login_catalog(&packet.user).await.map_err(Failure::Refused)?;
         let (role, scram_keys) = self.authenticate_role(&packet.user, &catalog).await?;
         self.put_authentication(AUTHENTICATION_OK, &[]);
 
