@@ -118,3 +118,27 @@ def test_cancel_requests_that_race_with_completions_reach_only_their_target(shar
         for _ in range(300):
             replies = run_round(clients, [cancel] + [build_query("SELECT 1")] * (CLIENT_COUNT - 1))
             assert all(b"E" not in dict(reply) for index, reply in enumerate(replies) if index % 4 != 1)
+
+
+def test_sessions_with_different_names_for_a_statement_share_its_plan(shared_cluster: Cluster):
+    with ExitStack() as stack:
+        holder, *clients = connect_clients(stack, shared_cluster.get_postgres_url())[:4]
+        # The planner evaluates this function, so each notice is a new plan.
+        clients[0].exchange_messages(
+            build_query("""CREATE FUNCTION report_planning() RETURNS int IMMUTABLE LANGUAGE plpgsql AS
+                $$ BEGIN RAISE NOTICE 'planning'; RETURN 1; END $$""")
+        )
+        for index, client in enumerate(clients):
+            client.exchange_messages(build_parse(f"name{index}", "SELECT report_planning()") + SYNC)
+        # The backend that has parsed the statements is no longer available.
+        holder.exchange_messages(build_query("BEGIN; SELECT"))
+
+        def call_statement(client_index: int, name_index: int):
+            return dict(
+                run_round([clients[client_index]], [build_bind(f"name{name_index}") + build_execute() + SYNC])[0]
+            )
+
+        replies = [call_statement(index % 3, index % 3) for index in range(9)]
+        assert all(b"D" in reply for reply in replies)
+        assert sum(b"N" in reply for reply in replies) < 3
+        assert call_statement(0, 2)[b"E"] == "26000"

@@ -1,4 +1,4 @@
-"""The gateway answers BEGIN and runs a block's insert checks, and clients get the same messages as from stock PostgreSQL."""
+"""The gateway answers BEGIN and runs a block's insert checks, with the same messages as stock PostgreSQL."""
 
 import random
 import time

@@ -1,4 +1,4 @@
-"""Runs standard workloads on a temporary cluster with one compute node, alternately with other systems, and checks the tables.
+"""Runs standard workloads on a temporary cluster with one compute node, and checks the tables.
 
 Prints the transactions per second of each run as a Markdown table.
 """

@@ -52,6 +52,8 @@ struct Statements {
     definitions: HashMap<Bytes, Bytes>,
     /// By definition, the plans whose name was bound otherwise since.
     unnamed_plans: HashMap<Bytes, *mut CachedPlanSource>,
+    /// By definition, the name that a batch bound to it last. That name may have changed since.
+    last_names: HashMap<Bytes, Bytes>,
     /// The names that the batch refers to.
     bindings: SmallVec<[StatementBinding; 1]>,
     /// PostgreSQL's table has exactly the session's statements, and SQL may have changed any of them.
@@ -179,6 +181,21 @@ impl Statements {
         }
     }
 
+    /// Frees the plan of `binding` from another name that the batch does not use. Drivers generate names that differ between
+    /// sessions, each of which would otherwise be parsed and planned again in each backend.
+    unsafe fn unbind_other_name(&mut self, binding: &StatementBinding, bindings: &[StatementBinding]) {
+        let Some(definition) = &binding.definition else { return };
+        if self.last_names.len() >= 2 * MAX_RETAINED_COUNT {
+            self.last_names.clear();
+        }
+        if let Some(name) = self.last_names.insert(definition.clone(), binding.name.clone())
+            && self.definitions.get(&name) == Some(definition)
+            && bindings.iter().all(|other| other.name != name)
+        {
+            self.bind_name(&name, None);
+        }
+    }
+
     /// Binds every name that the batch does not refer to as in `session_definitions`.
     unsafe fn bind_other_names(&mut self, session_definitions: &HashMap<Bytes, Bytes>) {
         let names: Vec<Bytes> = self.definitions.keys().chain(session_definitions.keys()).cloned().collect();
@@ -194,7 +211,12 @@ impl Statements {
 pub unsafe fn begin_batch(bindings: SmallVec<[StatementBinding; 1]>, is_new_client: bool) -> bool {
     let mut statements = STATEMENTS.borrow_mut();
     let statements = statements.get_or_insert_default();
-    bindings.iter().for_each(|binding| statements.bind_name(&binding.name, binding.definition.as_ref()));
+    for binding in &bindings {
+        if statements.definitions.get(&binding.name) != binding.definition.as_ref() {
+            statements.unbind_other_name(binding, &bindings);
+            statements.bind_name(&binding.name, binding.definition.as_ref());
+        }
+    }
     statements.bindings = bindings;
     statements.is_complete = false;
     if is_new_client && statements.definitions.len() > MAX_RETAINED_COUNT {
