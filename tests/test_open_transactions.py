@@ -2,14 +2,17 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psutil
+import psycopg
 import pyarrow
 import pyarrow.compute
 import pyarrow.parquet
 import pytest
 
 from harness import ENGINES
+from harness.sessions import get_process_id
 
 SCHEMA = """
     CREATE TABLE items (id bigint PRIMARY KEY, label text NOT NULL, padding text NOT NULL);
@@ -119,6 +122,42 @@ def sample_peak_memory(cluster, stop_event):
             used_bytes = sum(map(get_anonymous_bytes, [process, *process.children(recursive=True)]))
             peak_bytes[name] = max(peak_bytes[name], used_bytes)
     return peak_bytes
+
+
+def test_temporary_files_of_all_sessions_share_the_disk_budget(start_cluster):
+    cluster = start_cluster({"compute.disk_budget": "32MiB"}, computes=1)
+    cluster.query("CREATE TABLE items (id int PRIMARY KEY, padding text)")
+
+    def format_insert(first_id: int) -> str:
+        """Spills 20 MB."""
+        rows = f"SELECT id, repeat('x', 10000) FROM generate_series({first_id}, {first_id + 1999}) AS id"
+        return f"SET LOCAL waterline.transaction_memory = '1MB'; INSERT INTO items {rows}"
+
+    with cluster.connect_postgres() as first, cluster.connect_postgres() as second:
+        first.execute(f"BEGIN; {format_insert(0)}")
+        with pytest.raises(psycopg.errors.DiskFull, match="disk_budget of 32 MiB"):
+            second.execute(format_insert(2000))
+        first.execute("COMMIT")
+        second.execute(format_insert(2000))
+        with pytest.raises(psycopg.errors.DiskFull, match="disk_budget of 32 MiB"):
+            second.execute("SELECT FROM items FOR SHARE; SELECT FROM items FOR UPDATE")
+        with pytest.raises(psycopg.errors.ConfigurationLimitExceeded, match="temp_file_limit"):
+            second.execute("SELECT count(*) FROM generate_series(1, 10000000)")
+    assert cluster.query("SELECT count(*) FROM items") == [(4000,)]
+
+
+def test_versions_of_one_row_are_not_all_in_memory_at_the_commit(cluster):
+    cluster.query("CREATE TABLE counter (id int PRIMARY KEY, total int, padding text)")
+    cluster.query("INSERT INTO counter VALUES (1, 0, repeat('x', 10000))")
+    with cluster.connect_postgres() as connection:
+        connection.execute("BEGIN; SET LOCAL waterline.transaction_memory = '4MB'")
+        status_path = Path(f"/proc/{get_process_id(connection)}/status")
+        connection.execute(
+            "DO $$ BEGIN FOR n IN 1..20000 LOOP UPDATE counter SET total = n WHERE id = 1; END LOOP; END $$"
+        )
+        connection.execute("COMMIT")
+        assert int(status_path.read_text().split("VmHWM:")[1].split()[0]) * 1024 < 150 * MIB
+    assert cluster.query("SELECT total FROM counter") == [(20000,)]
 
 
 def test_large_transaction_commits_in_bounded_memory(start_cluster, is_full_size):

@@ -1,5 +1,9 @@
 """The requests and the work of range reads: over deleted keys, on resident tables and on cold rows."""
 
+import statistics
+import time
+from pathlib import Path
+
 import pytest
 
 from harness import Cluster, wait_until
@@ -47,6 +51,29 @@ def test_dequeue_does_not_pay_for_finished_jobs(start_cluster, is_full_size, is_
     assert deletion_count <= 32 * scan_count
     cluster.query("INSERT INTO jobs VALUES (12345)")
     assert cluster.query("SELECT min(id), count(*) FROM jobs") == [(12345, DEQUEUE_COUNT + 2)]
+
+
+def test_dequeue_after_a_million_jobs_takes_at_most_twice_as_long(cluster, is_full_size):
+    if not is_full_size:
+        pytest.skip("compares times, which needs an idle machine")
+    with cluster.connect_postgres() as connection:
+
+        def time_dequeue(table: str) -> float:
+            start_time = time.monotonic()
+            assert connection.execute(DEQUEUE.replace("jobs", table)).rowcount == 1
+            return time.monotonic() - start_time
+
+        connection.execute("CREATE TABLE jobs (id bigserial PRIMARY KEY); CREATE TABLE fresh (id bigint PRIMARY KEY)")
+        connection.execute(f"INSERT INTO jobs SELECT FROM generate_series(1, {DEQUEUE_COUNT})")
+        for last_id in range(1000, 1_000_001, 1000):
+            connection.execute("INSERT INTO jobs SELECT FROM generate_series(1, 1000)")
+            connection.execute(f"DELETE FROM jobs WHERE id < {last_id}")
+            time_dequeue("jobs")
+        connection.execute(f"INSERT INTO fresh SELECT generate_series(1, {DEQUEUE_COUNT})")
+        runs = [(time_dequeue("jobs"), time_dequeue("fresh")) for _ in range(DEQUEUE_COUNT)]
+    seconds, fresh_seconds = map(statistics.median, zip(*runs, strict=True))
+    print(f"{1000 * seconds:.2f} ms after a million jobs, {1000 * fresh_seconds:.2f} ms in a new queue")
+    assert seconds <= 2 * fresh_seconds
 
 
 def test_range_of_a_resident_table_is_read_without_column_files(start_cluster):
@@ -117,3 +144,61 @@ def test_wide_rows_are_read_and_locked_in_bounded_replies(start_cluster, is_full
             rows = connection.execute(f"SELECT id, octet_length(body) FROM documents WHERE {condition}").fetchall()
             assert sorted(rows) == expected_rows
     assert sum(get_metric(cluster, "divided_reads_total")) > 0
+
+
+def get_compute_memory_bytes(cluster: Cluster, field_name: str) -> int:
+    """Returns a field of the compute node's /proc/PID/status, which excludes PostgreSQL."""
+    status = Path(f"/proc/{cluster.get_node_status('compute-0')['pid']}/status").read_text()
+    return int(status.split(f"{field_name}:")[1].split()[0]) * 1024
+
+
+def test_statement_holds_few_of_its_wide_rows_at_once(start_cluster):
+    cluster = start_cluster(computes=1, page_servers=2)
+    row_count, row_bytes = 300, 1_000_000
+    cluster.query("CREATE TABLE documents (id integer PRIMARY KEY, kind integer, code integer UNIQUE, body text)")
+    cluster.query("CREATE INDEX ON documents (kind)")
+    for start in range(0, row_count, 10):
+        ids = f"generate_series({start}, {start + 9}) AS id"
+        cluster.query(f"INSERT INTO documents SELECT id, 1, id, repeat('x', {row_bytes} + id) FROM {ids}")
+    cluster.restart_node("compute-0")
+    old_peak_bytes = get_compute_memory_bytes(cluster, "VmHWM")
+    values = f"ANY (ARRAY{list(range(-5, row_count))})"
+    with cluster.connect_postgres() as connection:
+        connection.execute("SET enable_seqscan = off; BEGIN; DELETE FROM documents WHERE id = 70")
+        connection.execute("UPDATE documents SET body = '' WHERE id = 100")
+        expected = [(row_id, 0 if row_id == 100 else row_bytes + row_id) for row_id in range(row_count) if row_id != 70]
+        for condition in ("kind = 1", f"id = {values}", f"code = {values}", "kind = 1 FOR UPDATE"):
+            rows = connection.execute(f"SELECT id, octet_length(body) FROM documents WHERE {condition}").fetchall()
+            assert rows == expected, condition
+    growth_bytes = get_compute_memory_bytes(cluster, "VmHWM") - old_peak_bytes
+    print(f"peak memory grew by {growth_bytes >> 20} MiB")
+    assert growth_bytes < row_count * row_bytes
+
+
+def test_cursors_beyond_the_budget_hold_no_buffers_and_keep_their_snapshot(start_cluster):
+    cluster = start_cluster({"compute.memory_budget": "128MiB"}, computes=1)
+    row_count, cursor_count = 120_000, 150
+    cluster.query("CREATE TABLE events (id integer PRIMARY KEY, body text)")
+    cluster.query(f"INSERT INTO events SELECT id, md5(id::text) FROM generate_series(1, {row_count}) AS id")
+    cluster.tier(evict=True)
+    cluster.query("DELETE FROM events WHERE id % 11 = 0; UPDATE events SET body = '' WHERE id % 7 = 0")
+    expected = cluster.query("SELECT * FROM events ORDER BY id")
+    with cluster.connect_postgres() as connection:
+
+        def open_cursors(indexes: range) -> int:
+            for index in indexes:
+                query = f"SELECT * FROM events ORDER BY id {'DESC' if index % 2 else ''}"
+                connection.execute(f"DECLARE cursor_{index} CURSOR FOR {query}; MOVE 20000 cursor_{index}")
+            return get_compute_memory_bytes(cluster, "RssAnon")
+
+        connection.execute("BEGIN")
+        old_bytes = open_cursors(range(50))
+        growth_bytes = open_cursors(range(50, cursor_count)) - old_bytes
+        print(f"100 further cursors took {growth_bytes >> 20} MiB")
+        assert growth_bytes < 50 << 20
+        cluster.query("DELETE FROM events WHERE id % 2 = 0")
+        for index in (0, 1, cursor_count - 2, cursor_count - 1):
+            rows = connection.execute(f"FETCH 40000 cursor_{index}").fetchall()
+            cluster.tier(evict=index == cursor_count - 2)
+            rows += connection.execute(f"FETCH ALL cursor_{index}").fetchall()
+            assert rows == (expected[::-1] if index % 2 else expected)[20000:]

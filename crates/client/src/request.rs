@@ -37,6 +37,7 @@ pub enum Request {
     GetPositionAndRead(FirstRead),
     /// Checks that a past position is retained, and keeps it so until the transaction ends.
     LeaseHistory(Lsn),
+    /// The reply may cover only the leading keys, if their rows are large.
     Read {
         table: TableId,
         keys: Vec<Bytes>,

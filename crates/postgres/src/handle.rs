@@ -17,7 +17,7 @@ use waterline_types::{Lsn, Result, TableId};
 
 use crate::error::{OrRaise, raise_unsupported};
 use crate::local::BackendLocal;
-use crate::transaction::SPILL_DIRECTORY;
+use crate::spill;
 
 const MAX_BUFFERED_BYTES: usize = 8 * 1024 * 1024;
 const READ_WINDOW_BYTES: usize = 4096;
@@ -82,9 +82,10 @@ impl HandleStore {
             self.start_position = MIN_POSITION + random_number % (MAX_START_POSITION - MIN_POSITION);
         }
         if self.buffer.len() >= MAX_BUFFERED_BYTES {
+            spill::reserve_disk_space(self.buffer.len())?;
             let file = match &self.file {
                 Some(file) => file,
-                None => self.file.insert(tempfile::tempfile_in(SPILL_DIRECTORY)?),
+                None => self.file.insert(tempfile::tempfile_in(spill::DIRECTORY)?),
             };
             file.write_all_at(&self.buffer, self.file_length)?;
             self.file_length += self.buffer.len() as u64;

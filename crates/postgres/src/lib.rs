@@ -29,6 +29,7 @@ mod settings;
 mod slot;
 mod snapshot;
 mod speculation;
+mod spill;
 mod table;
 mod transaction;
 mod waits;
@@ -45,6 +46,7 @@ pub unsafe extern "C-unwind" fn _PG_init() {
     huge_pages::align_heap();
     settings::define_settings();
     parallel::define_settings();
+    spill::initialize();
     slot::initialize_operations();
     table::initialize_routine();
     table::install_hooks();

@@ -13,10 +13,9 @@ use waterline_types::{Error, ErrorKind, Lsn, Result};
 
 use crate::error::{OrRaise, Report, raise_error, raise_unsupported};
 use crate::local::BackendLocal;
-use crate::{ddl, handle, index, lock_releases, pool, scan, settings, snapshot, speculation, table};
+use crate::{ddl, handle, index, lock_releases, pool, scan, settings, snapshot, speculation, spill, table};
 
 /// Relative to the data directory, which is a backend's working directory.
-pub const SPILL_DIRECTORY: &str = "base";
 const TOP_NESTING_LEVEL: i32 = 1;
 
 pub type StorageTransaction = Transaction<Connection>;
@@ -85,7 +84,11 @@ impl Session {
         if !self.is_active {
             self.is_active = true;
             self.transaction.set_catalog_lsn(ddl::get_transaction_catalog_lsn());
-            self.transaction.configure_spilling(SPILL_DIRECTORY.into(), settings::get_transaction_memory_bytes());
+            self.transaction.configure_spilling(
+                spill::DIRECTORY.into(),
+                settings::get_transaction_memory_bytes(),
+                spill::reserve_disk_space,
+            );
         }
         if self.get_savepoint_level() < NESTING_LEVEL.get() {
             let savepoint = self.create_savepoint()?;
@@ -222,6 +225,7 @@ unsafe fn end_transaction() {
     crate::huge_pages::count_transaction();
     NESTING_LEVEL.set(TOP_NESTING_LEVEL);
     roll_back();
+    spill::release_disk_space();
 }
 
 /// Rolls back whatever was not committed. Never raises: closing the connection rolls back too.
@@ -255,6 +259,9 @@ unsafe extern "C-unwind" fn handle_transaction_event(event: pg_sys::XactEvent::T
         }
         XACT_EVENT_PRE_PREPARE => raise_unsupported("PREPARE TRANSACTION", "Use COMMIT."),
         XACT_EVENT_COMMIT => end_transaction(),
+        pg_sys::XactEvent::XACT_EVENT_PARALLEL_COMMIT | pg_sys::XactEvent::XACT_EVENT_PARALLEL_ABORT => {
+            spill::release_disk_space()
+        }
         XACT_EVENT_ABORT => {
             speculation::abort_transaction();
             end_transaction();

@@ -53,7 +53,7 @@ async fn reads_at_every_position_equal_the_model() {
     let mut history = vec![(cluster.schema_lsn, Model::new())];
     for round in 0..150 {
         let mut transaction = clients[random.random_range(0..2)].open_transaction();
-        transaction.configure_spilling(cluster.directory.path().into(), random.random_range(1..20_000));
+        transaction.configure_spilling(cluster.directory.path().into(), random.random_range(1..20_000), |_| Ok(()));
         let mut model = history.last().unwrap().1.clone();
         let snapshot_lsn = transaction.fetch_read_position().await.unwrap().lsn;
         write_random_rows(&mut transaction, &mut model, &mut random).await;

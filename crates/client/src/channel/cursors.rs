@@ -84,7 +84,7 @@ impl Cursors {
 
     fn register_cursor(&mut self, id: CursorId, (rows, source): Batch, starts_prefetch: bool) -> ScanBatch {
         let Some(source) = source else { return ScanBatch { rows, cursor: None } };
-        let cursor = if starts_prefetch {
+        let cursor = if starts_prefetch && !matches!(&source, Source::Own(scan) if !scan.can_read_ahead()) {
             Cursor::Prefetching(spawn_task(&self.runtime, read_batch(source)))
         } else {
             Cursor::Idle(source)

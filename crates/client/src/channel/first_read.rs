@@ -50,7 +50,7 @@ impl Channel {
         let known_lsn = writer.cache.get_position();
         let (position, reply) = match read {
             FirstRead::Keys(table, keys) => {
-                let read_rows = |lsn| client.read_rows(table, &keys, lsn);
+                let read_rows = |lsn| client.read_leading_rows(table, &keys, lsn);
                 // Inserts are not listed by key, so an absent key needs a table without any write.
                 let is_current = |lsn, result: &Result<Vec<Option<_>>>| {
                     writer.get_last_write_lsn(table) <= lsn

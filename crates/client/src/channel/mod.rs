@@ -150,7 +150,7 @@ impl Storage for Channel {
             }
             Request::Read { table, keys, lsn } => {
                 self.snapshot_guard.hold(lsn);
-                self.client.read_rows(table, &keys, lsn).await.map(Reply::Versions)
+                self.client.read_leading_rows(table, &keys, lsn).await.map(Reply::Versions)
             }
             Request::OpenScans { specs, closed_cursors } => {
                 specs.iter().for_each(|spec| self.snapshot_guard.hold(spec.lsn));

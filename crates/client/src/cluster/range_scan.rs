@@ -9,6 +9,7 @@ use std::cmp::Ordering;
 
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
+use tokio::sync::OwnedSemaphorePermit;
 use waterline_columnar::{OrderedScanOptions, Projection, SortedRows};
 use waterline_protocol::change_batch::{Change, ChangeBatch};
 use waterline_protocol::page::GetChanges;
@@ -23,6 +24,8 @@ use crate::{Origin, RowBatch, RowRef, ScanOptions};
 
 const MAX_BATCH_ROWS: u32 = 16 * 1024;
 const MAX_BATCH_BYTES: usize = 1024 * 1024;
+/// A scan with smaller batches keeps its buffers without a permit.
+const MIN_BUDGETED_BATCH_BYTES: usize = 64 * 1024;
 const DEFAULT_FIRST_BATCH_ROWS: u32 = 1024;
 /// A scan of at least this many tiered rows reads them from the column files even if they are hot.
 const LARGE_SCAN_ROWS: u64 = 100_000;
@@ -40,6 +43,8 @@ pub(crate) struct RangeScan {
     batch_rows: u32,
     /// Holds the position of the column files, which may be below the scan's.
     view_guard: Option<SnapshotGuard>,
+    buffer_permit: Option<OwnedSemaphorePermit>,
+    has_released_buffers: bool,
 }
 
 enum ColdSource {
@@ -86,6 +91,8 @@ impl RangeScan {
             cold_rows: SortedRows::default(),
             cold_index: 0,
             view_guard: None,
+            buffer_permit: None,
+            has_released_buffers: false,
             batch_rows: row_count_hint
                 .unwrap_or(if reads_ahead { MAX_BATCH_ROWS } else { DEFAULT_FIRST_BATCH_ROWS })
                 .clamp(16, MAX_BATCH_ROWS),
@@ -97,6 +104,11 @@ impl RangeScan {
             && matches!(self.cold_source, ColdSource::Exhausted)
             && self.changes.is_empty()
             && !self.has_cold_rows()
+    }
+
+    /// Returns whether the process's budget lets the scan hold a batch that its caller has not asked for.
+    pub fn can_read_ahead(&self) -> bool {
+        !self.has_released_buffers
     }
 
     fn has_cold_rows(&self) -> bool {
@@ -129,7 +141,29 @@ impl RangeScan {
             self.merge_buffered_rows(&mut builder, MAX_BATCH_ROWS);
         }
         self.batch_rows = (self.batch_rows * 4).min(MAX_BATCH_ROWS);
-        Ok(builder.finish())
+        let batch = builder.finish();
+        self.has_released_buffers = false;
+        if self.buffer_permit.is_none() && batch.as_bytes().len() >= MIN_BUDGETED_BATCH_BYTES && !self.is_complete() {
+            self.buffer_permit = self.client.get_column_store().get_reader().try_reserve_open_scan();
+            if self.buffer_permit.is_none() {
+                self.release_buffers(batch.get_last_row().expect("the batch is not empty").key);
+            }
+        }
+        Ok(batch)
+    }
+
+    /// Drops what was read beyond `last_key`, so that the next batch opens both sources again.
+    fn release_buffers(&mut self, last_key: &[u8]) {
+        self.request.range = self.cold_options.key_range.clone();
+        self.request.range.advance_past(last_key, self.request.direction);
+        self.request.max_count = 0;
+        self.changes = ChangeBatch::default();
+        self.has_more_changes = true;
+        self.cold_source = ColdSource::Unopened;
+        self.cold_rows = SortedRows::default();
+        // Reads ahead would be dropped unused.
+        self.cold_options.is_long = false;
+        self.has_released_buffers = true;
     }
 
     /// Merges until a source must be refilled or `builder` is full. Returns the number of rows added.

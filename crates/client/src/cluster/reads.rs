@@ -14,6 +14,20 @@ pub(super) const MAX_CHANGES_PER_REQUEST: u32 = 8192;
 impl Client {
     /// Returns the live version of each key at `lsn`.
     pub async fn read_rows(&self, table: TableId, keys: &[Bytes], lsn: Lsn) -> Result<Vec<Option<RowVersion>>> {
+        let mut versions = self.read_leading_rows(table, keys, lsn).await?;
+        while versions.len() < keys.len() {
+            versions.extend(Box::pin(self.read_leading_rows(table, &keys[versions.len()..], lsn)).await?);
+        }
+        Ok(versions)
+    }
+
+    /// Like `read_rows` for as many leading keys as fit in one reply of each page server, and at least one.
+    pub(crate) async fn read_leading_rows(
+        &self,
+        table: TableId,
+        keys: &[Bytes],
+        lsn: Lsn,
+    ) -> Result<Vec<Option<RowVersion>>> {
         let versions = self.fetch_rows(table, keys, lsn).await?;
         if let Some(cache) = &self.0.row_cache {
             for (key, version) in keys.iter().zip(&versions).filter_map(|(key, version)| Some((key, version.as_ref()?)))
@@ -46,11 +60,8 @@ impl Client {
                 self.get_column_store().view_at(lsn).await?.get_rows(table, keys).await
             }
             Err(error) if error.kind == ErrorKind::LimitExceeded && keys.len() > 1 => {
-                versions.clear();
-                for half in keys.chunks(keys.len().div_ceil(2)) {
-                    versions.extend(Box::pin(self.fetch_rows(table, half, lsn)).await?);
-                }
-                Ok(versions)
+                drop(versions);
+                Box::pin(self.fetch_rows(table, &keys[..keys.len() / 2], lsn)).await
             }
             result => result.map(|()| versions),
         }

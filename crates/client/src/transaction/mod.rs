@@ -24,6 +24,7 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use waterline_protocol::log::{ReadPosition, Receipt};
+use waterline_protocol::page::MAX_REPLY_ROW_BYTES;
 use waterline_types::key::MAX_KEY_BYTES;
 use waterline_types::record::CatalogChange;
 use waterline_types::row::MAX_ROW_BYTES;
@@ -147,7 +148,13 @@ impl<S: Storage> Transaction<S> {
     }
 
     /// Sets where writes beyond `memory_limit_bytes` go. The default is the system's temporary directory and 64 MiB.
-    pub fn configure_spilling(&mut self, directory: PathBuf, memory_limit_bytes: usize) {
+    pub fn configure_spilling(
+        &mut self,
+        directory: PathBuf,
+        memory_limit_bytes: usize,
+        reserve_disk_space: fn(usize) -> Result<()>,
+    ) {
+        self.writes.reserve_disk_space = reserve_disk_space;
         self.writes.spill_directory = directory;
         self.writes.memory_limit_bytes = memory_limit_bytes;
     }
@@ -314,18 +321,42 @@ impl<S: Storage> Transaction<S> {
         columns: ColumnMask,
         snapshot: Snapshot,
     ) -> Result<Vec<Option<Row>>> {
+        let mut rows = self.get_leading_columns(table, keys, columns, snapshot).await?;
+        while rows.len() < keys.len() {
+            rows.extend(Box::pin(self.get_leading_columns(table, &keys[rows.len()..], columns, snapshot)).await?);
+        }
+        Ok(rows)
+    }
+
+    /// Like `get_columns` for at least the first key. It stops early if the rows are large.
+    pub async fn get_leading_columns(
+        &mut self,
+        table: TableId,
+        keys: &[Bytes],
+        columns: ColumnMask,
+        snapshot: Snapshot,
+    ) -> Result<Vec<Option<Row>>> {
         self.prepare_point_reads(table, keys).await?;
         let mut rows = vec![None; keys.len()];
         let mut remote_indexes = Vec::new();
+        let mut local_bytes = 0;
         for (index, key) in keys.iter().enumerate() {
+            if local_bytes > MAX_REPLY_ROW_BYTES {
+                rows.truncate(index);
+                break;
+            }
             match self.get_local_row(table, key, columns, snapshot)? {
-                Some(row) => rows[index] = row,
+                Some(row) => {
+                    local_bytes += row.as_ref().map_or(0, |row| row.row.len());
+                    rows[index] = row;
+                }
                 None => remote_indexes.push(index),
             }
         }
         if !remote_indexes.is_empty() {
             let remote_keys = remote_indexes.iter().map(|&index| keys[index].clone()).collect();
             let versions = self.fetch_versions(table, remote_keys, columns, snapshot.lsn).await?;
+            rows.truncate(remote_indexes.get(versions.len()).copied().unwrap_or(rows.len()));
             for (index, version) in remote_indexes.into_iter().zip(versions) {
                 rows[index] = self.overlay_own_insert(table, &keys[index], version, snapshot).await?;
             }

@@ -76,7 +76,7 @@ impl<S: Storage> Transaction<S> {
         Some(version)
     }
 
-    /// Reads `keys` from the page servers. Returns `None` unless the mode is `Cached` and all of them exist: inserts
+    /// Reads leading `keys` from the page servers. Returns `None` unless the mode is `Cached` and all of them exist: inserts
     /// invalidate nothing, so the absence of a key cannot be validated.
     pub(super) async fn fetch_versions_speculatively(
         &mut self,
@@ -91,7 +91,7 @@ impl<S: Storage> Transaction<S> {
         let versions = expect_reply!(reply.await?, Reply::Versions(versions) => versions);
         match &mut self.mode {
             Mode::Cached(validation) if versions.iter().all(Option::is_some) => {
-                keys.iter().for_each(|key| validation.add_read(table, key, columns, lsn));
+                keys[..versions.len()].iter().for_each(|key| validation.add_read(table, key, columns, lsn));
                 Ok(Some(versions))
             }
             _ => Ok(None),

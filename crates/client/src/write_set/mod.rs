@@ -73,6 +73,8 @@ pub(crate) struct WriteSet {
     undone_writes: UndoneWrites,
     pub memory_limit_bytes: usize,
     pub spill_directory: PathBuf,
+    /// Called with the size of each spill, which its error prevents.
+    pub reserve_disk_space: fn(usize) -> Result<()>,
     spill_file: Option<Arc<File>>,
 }
 
@@ -87,6 +89,7 @@ impl WriteSet {
             undone_writes: UndoneWrites::default(),
             memory_limit_bytes: DEFAULT_MEMORY_LIMIT_BYTES,
             spill_directory: std::env::temp_dir(),
+            reserve_disk_space: |_| Ok(()),
             spill_file: None,
         }
     }
@@ -199,6 +202,7 @@ impl WriteSet {
     }
 
     fn spill_to_disk(&mut self) -> Result<()> {
+        (self.reserve_disk_space)(self.arena.len())?;
         let file = match &self.spill_file {
             Some(file) => file,
             None => self.spill_file.insert(Arc::new(tempfile::tempfile_in(&self.spill_directory)?)),

@@ -17,7 +17,7 @@ const BLOCK_BYTES: usize = 8 * 1024;
 const WRITE_BUFFER_BYTES: usize = 256 * 1024;
 const FILTER_FALSE_POSITIVE_RATE: f64 = 0.002;
 
-/// All writes of a key are in one block.
+/// The writes of a key may continue in the next block.
 struct BlockLocation {
     last_key: Box<[u8]>,
     offsets: Range<u64>,
@@ -50,7 +50,7 @@ impl Run {
             buffer.extend_from_slice(&arena[entry.offset..end_offset]);
             block_bytes += end_offset - entry.offset;
             let next_entry = entries.get(index + 1);
-            if next_entry.is_none_or(|next| block_bytes >= BLOCK_BYTES && next.get_key(arena) != record.key) {
+            if next_entry.is_none() || block_bytes >= BLOCK_BYTES {
                 let block_end = block_start + std::mem::take(&mut block_bytes) as u64;
                 blocks.push(BlockLocation { last_key: record.key.into(), offsets: block_start..block_end });
                 block_start = block_end;
@@ -76,10 +76,16 @@ impl Run {
             return Ok(None);
         }
         let mut block = Block::default();
-        self.read_block(self.find_block(key), &mut block)?;
-        let entries = &block.entries[count_keys_below(&block.entries, &block.bytes, key)..];
-        let records = entries.iter().map(|entry| entry.get_record(&block.bytes));
-        Ok(records.take_while(|record| record.key == key).filter(is_visible).last().map(OwnWrite::from))
+        let last_index = self.blocks.partition_point(|block| &block.last_key[..] <= key).min(self.blocks.len() - 1);
+        for block_index in (self.find_block(key)..=last_index).rev() {
+            self.read_block(block_index, &mut block)?;
+            let entries = &block.entries[count_keys_below(&block.entries, &block.bytes, key)..];
+            let records = entries.iter().map(|entry| entry.get_record(&block.bytes));
+            if let Some(record) = records.take_while(|record| record.key == key).filter(&is_visible).last() {
+                return Ok(Some(record.into()));
+            }
+        }
+        Ok(None)
     }
 
     fn build_filter(&self) -> Result<BloomFilter> {

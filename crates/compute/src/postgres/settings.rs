@@ -65,6 +65,8 @@ pub fn render_settings(
         ("cluster_name", context.node.name.to_string()),
         ("log_line_prefix", format!("{} %m [%p] ", context.node.name)),
         ("work_mem", format!("{work_memory_kib}kB")),
+        ("temp_file_limit", (context.node.disk_budget.as_u64() >> 10).min(i32::MAX as u64).to_string()),
+        ("waterline.disk_budget", (context.node.disk_budget.as_u64() >> 20).min(i32::MAX as u64).to_string()),
         ("dynamic_library_path", format!("$libdir:{}", library_directory.display())),
         ("waterline.gateway_socket", format!("../{GATEWAY_SOCKET_FILE}")),
         ("waterline.max_purge_delay", context.config.settings.max_purge_delay_seconds.min(i32::MAX as u64).to_string()),

@@ -70,6 +70,8 @@ pub struct RowReader {
     /// Rows or index entries from the current scan.
     batch: RowBatch,
     keys_per_read: usize,
+    /// Index entries whose rows did not fit in the last read.
+    unread_entries: VecDeque<FetchedRow>,
     fetched_rows: VecDeque<FetchedRow>,
     current_row: Option<FetchedRow>,
 }
@@ -100,6 +102,7 @@ impl RowReader {
             scans_per_request: MIN_SCANS_PER_REQUEST,
             batch: RowBatch::default(),
             keys_per_read: expected_row_count.clamp(MIN_KEYS_PER_READ, MAX_KEYS_PER_READ),
+            unread_entries: VecDeque::new(),
             fetched_rows: VecDeque::new(),
             current_row: None,
         }
@@ -235,21 +238,31 @@ impl RowReader {
         });
     }
 
-    fn read_keys(&self, table: TableId, keys: &[Bytes], columns: ColumnMask) -> Vec<Option<Row>> {
-        transaction::with(|transaction| block_on(transaction.get_columns(table, keys, columns, self.snapshot)))
+    /// Returns the rows of the leading `keys`. If those fill a reply, the next read asks for no more.
+    fn read_keys(&mut self, table: TableId, keys: &[Bytes], columns: ColumnMask) -> Vec<Option<Row>> {
+        let rows = transaction::with(|transaction| {
+            block_on(transaction.get_leading_columns(table, keys, columns, self.snapshot))
+        });
+        if rows.len() < keys.len() {
+            self.keys_per_read = rows.len();
+        }
+        rows
     }
 
     /// Reads the next points or index entries into `fetched_rows`. Returns false if none were left.
     fn fetch_rows(&mut self) -> bool {
         let key_count = self.keys_per_read;
         self.keys_per_read = (2 * key_count).min(MAX_KEYS_PER_READ);
-        if self.keys.are_points {
-            let ranges = std::iter::from_fn(|| self.keys.ranges.pop()).take(key_count);
-            let keys: SmallVec<[Bytes; 1]> = ranges.map(|range| range.start).collect();
+        if !self.unread_entries.is_empty() {
+            self.fetched_rows.extend(self.unread_entries.drain(..key_count.min(self.unread_entries.len())));
+        } else if self.keys.are_points {
+            let ranges = self.keys.ranges.iter().rev().take(key_count);
+            let keys: SmallVec<[Bytes; 1]> = ranges.map(|range| range.start.clone()).collect();
             if keys.is_empty() {
                 return false;
             }
             let rows = self.read_keys(self.get_scanned_table(), &keys, self.get_scanned_columns());
+            self.keys.ranges.truncate(self.keys.ranges.len() - rows.len());
             let found_rows = keys.into_iter().zip(rows).filter_map(|(key, row)| Some((key, row?)));
             self.fetched_rows.extend(found_rows.map(|(key, row)| FetchedRow { scan_key: key.clone(), key, row }));
         } else if self.fill_batch() {
@@ -270,10 +283,11 @@ impl RowReader {
     }
 
     fn replace_entries_with_rows(&mut self) {
-        let Some(index) = &self.index else { return };
+        let Some(index) = self.index.clone() else { return };
         let mut entries = std::mem::take(&mut self.fetched_rows);
         let keys: Vec<Bytes> = entries.iter().map(|entry| index.get_row_key(&entry.scan_key, &entry.row.row)).collect();
         let rows = self.read_keys(self.table, &keys, self.read_columns);
+        entries.drain(rows.len()..).rev().for_each(|entry| self.unread_entries.push_front(entry));
         for ((entry, key), row) in entries.iter_mut().zip(keys).zip(rows) {
             entry.row = row.unwrap_or_else(|| {
                 raise_error(error!(

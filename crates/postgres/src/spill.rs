@@ -1,0 +1,67 @@
+//! Keeps the temporary files of all transactions of the node, for their writes and their row handles, within its disk budget.
+
+use std::cell::Cell;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard, pg_sys};
+use waterline_types::{Result, error};
+
+use crate::ffi::call_guarded;
+use crate::local::BackendLocal;
+
+pub const DIRECTORY: &str = "base";
+
+static DISK_BUDGET_MIB: GucSetting<i32> = GucSetting::<i32>::new(i32::MAX);
+/// In shared memory.
+static NODE_BYTES: BackendLocal<Cell<Option<&AtomicUsize>>> = BackendLocal::new(Cell::new(None));
+static OWN_BYTES: BackendLocal<Cell<usize>> = BackendLocal::new(Cell::new(0));
+static NEXT_STARTUP_HOOK: BackendLocal<Cell<pg_sys::shmem_startup_hook_type>> = BackendLocal::new(Cell::new(None));
+
+pub unsafe fn initialize() {
+    GucRegistry::define_int_guc(
+        c"waterline.disk_budget",
+        c"Disk space for the temporary files of all open transactions.",
+        c"The node sets it to its disk_budget.",
+        &DISK_BUDGET_MIB,
+        1,
+        i32::MAX,
+        GucContext::Postmaster,
+        GucFlags::UNIT_MB,
+    );
+    NEXT_STARTUP_HOOK.set((&raw mut pg_sys::shmem_startup_hook).replace(Some(attach_memory)));
+}
+
+/// One counter fits in the 100 kB that PostgreSQL keeps for allocations that were not requested.
+#[pg_guard]
+unsafe extern "C-unwind" fn attach_memory() {
+    if let Some(next_hook) = NEXT_STARTUP_HOOK.get() {
+        call_guarded!(next_hook());
+    }
+    let counter = pg_sys::ShmemInitStruct(c"waterline spill".as_ptr(), size_of::<AtomicUsize>(), &mut false);
+    counter.cast::<AtomicUsize>().write(AtomicUsize::new(0));
+    NODE_BYTES.set(counter.cast::<AtomicUsize>().as_ref());
+}
+
+fn get_node_bytes() -> &'static AtomicUsize {
+    NODE_BYTES.get().expect("shared memory is attached before the first transaction")
+}
+
+/// Must precede each write to a temporary file. The reservation lasts until `release_disk_space`.
+pub fn reserve_disk_space(byte_count: usize) -> Result<()> {
+    let budget_mib = DISK_BUDGET_MIB.get() as usize;
+    let add_bytes = |used_bytes| Some(used_bytes + byte_count).filter(|&total: &usize| total <= budget_mib << 20);
+    get_node_bytes().fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes).map_err(|_| {
+        error!(
+            DiskFull,
+            "the temporary files of open transactions exceed the compute node's disk_budget of {budget_mib} MiB"
+        )
+    })?;
+    OWN_BYTES.set(OWN_BYTES.get() + byte_count);
+    Ok(())
+}
+
+pub fn release_disk_space() {
+    if let byte_count @ 1.. = OWN_BYTES.take() {
+        get_node_bytes().fetch_sub(byte_count, Ordering::Relaxed);
+    }
+}
