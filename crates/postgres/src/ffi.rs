@@ -24,6 +24,10 @@ pub unsafe fn iter_oids(list: *const pg_sys::List) -> impl Iterator<Item = pg_sy
     get_cells(list).iter().map(|cell| cell.oid_value)
 }
 
+pub unsafe fn iter_integers(list: *const pg_sys::List) -> impl Iterator<Item = i32> {
+    get_cells(list).iter().map(|cell| cell.int_value)
+}
+
 /// Iterates over the attribute numbers in a set that `pull_varattnos` built.
 pub unsafe fn iter_attribute_numbers(set: *const pg_sys::Bitmapset) -> impl Iterator<Item = i32> {
     let get_next = move |member| Some(pg_sys::bms_next_member(set, member)).filter(|&next| next >= 0);

@@ -176,11 +176,66 @@ unsafe extern "C-unwind" fn adjust_paths(
             (*path).pathtype = NodeTag::T_IndexScan;
         }
     }
+    add_union_paths(root, info);
     // The planner lets a scan output all columns unless a system column is needed. Then its target list would not show
     // which columns to fetch.
 
     let needed_by = (*info).attr_needed.add((pg_sys::TableOidAttributeNumber - i32::from((*info).min_attr)) as usize);
     *needed_by = pg_sys::bms_add_member(*needed_by, 0);
+}
+
+/// Adds the bitmap paths that combine indexes by OR. No other bitmap scan is supported, or would beat an index scan.
+unsafe fn add_union_paths(root: *mut PlannerInfo, info: *mut RelOptInfo) {
+    let mut conditions = ffi::iter_pointers((*info).baserestrictinfo).chain(ffi::iter_pointers((*info).joininfo));
+    let has_scan = ffi::iter_pointers::<pg_sys::Path>((*info).pathlist)
+        .any(|path| matches!((*path).pathtype, NodeTag::T_SeqScan | NodeTag::T_IndexScan));
+    if !has_scan || !conditions.any(|condition| pg_sys::restriction_is_or_clause(condition)) {
+        return;
+    }
+    let set_scan_method = move |uses_bitmaps: bool| {
+        for index in ffi::iter_pointers::<IndexOptInfo>((*info).indexlist) {
+            ((*index).amhasgetbitmap, (*index).amhasgettuple) = (uses_bitmaps, !uses_bitmaps);
+        }
+    };
+    let other_paths = std::mem::take(&mut (*info).pathlist);
+    let partial_paths = std::mem::take(&mut (*info).partial_pathlist);
+    set_scan_method(true);
+    pg_sys::create_index_paths(root, info);
+    set_scan_method(false);
+    (*info).partial_pathlist = partial_paths;
+    let bitmap_paths = std::mem::replace(&mut (*info).pathlist, other_paths);
+    for path in ffi::iter_pointers::<pg_sys::BitmapHeapPath>(bitmap_paths) {
+        let bitmap = remove_intersections((*path).bitmapqual);
+        if (*bitmap).type_ == NodeTag::T_BitmapOrPath {
+            let (mut index_cost, mut selectivity) = (0.0, 0.0);
+            pg_sys::cost_bitmap_tree_node(bitmap, &raw mut index_cost, &raw mut selectivity);
+            let row_cost = pg_sys::cpu_tuple_cost + (*info).baserestrictcost.per_tuple;
+            (*path).bitmapqual = bitmap;
+            // Unlike a heap's, the scan returns its first rows before it has read the other branches.
+            (*path).path.startup_cost = RANGE_START_COST.min(index_cost) + pg_sys::random_page_cost;
+            (*path).path.total_cost = index_cost + pg_sys::random_page_cost + row_cost * selectivity * (*info).tuples;
+            pg_sys::add_path(info, path.cast());
+        }
+    }
+}
+
+/// Replaces each BitmapAnd by one of its inputs, if possible a BitmapOr. The conditions of the others become filters.
+unsafe fn remove_intersections(path: *mut pg_sys::Path) -> *mut pg_sys::Path {
+    match (*path).type_ {
+        NodeTag::T_BitmapAndPath => {
+            let inputs = ffi::iter_pointers::<pg_sys::Path>((*path.cast::<pg_sys::BitmapAndPath>()).bitmapquals);
+            let input = inputs.min_by_key(|&input| (*input).type_ != NodeTag::T_BitmapOrPath);
+            remove_intersections(input.expect("a BitmapAnd has inputs"))
+        }
+        NodeTag::T_BitmapOrPath => {
+            let union = &mut *path.cast::<pg_sys::BitmapOrPath>();
+            let branches = ffi::iter_pointers(union.bitmapquals).map(|branch| remove_intersections(branch));
+            union.bitmapquals =
+                branches.fold(std::ptr::null_mut(), |list, branch| pg_sys::lappend(list, branch.cast()));
+            path
+        }
+        _ => path,
+    }
 }
 
 /// Returns whether `expression` compares the order of a `tid` with a value from the client, who expects it to name pages.

@@ -19,7 +19,7 @@ use crate::{executor, ffi};
 pub struct ScanHints {
     /// Null outside a query.
     pub node: *mut pg_sys::ScanState,
-    /// The nested loop whose inner side the scan is, or null.
+    /// The nested loop whose inner side the scan is, the node that runs its correlated subplan, or null.
     pub join: *mut pg_sys::PlanState,
     /// The executor does not come back to the rows.
     pub skips_handles: bool,

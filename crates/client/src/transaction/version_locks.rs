@@ -16,11 +16,13 @@ pub(super) struct LockedVersions {
 }
 
 impl<S: Storage> Transaction<S> {
-    /// Locks `keys` in no particular order, or fails with `LockNotAvailable` at once. `mode` must exclude writers.
-    pub async fn lock_versions(&mut self, table: TableId, mut keys: Vec<Bytes>, mode: LockMode) -> Result<()> {
+    /// Locks `keys` in no particular order, or fails with `LockNotAvailable` at once. `mode` must exclude writers,
+    /// and the keys of a table must be consecutive.
+    pub async fn lock_versions(&mut self, mut keys: Vec<(TableId, Bytes)>, mode: LockMode) -> Result<()> {
         self.validate_speculation().await?;
-        keys.retain(|key| self.get_held_lock(table, key, mode).is_none());
-        let targets: Vec<_> = keys.into_iter().map(|key| LockTarget { table, key, mode, returns_row: false }).collect();
+        keys.retain(|(table, key)| self.get_held_lock(*table, key, mode).is_none());
+        let targets: Vec<_> =
+            keys.into_iter().map(|(table, key)| LockTarget { table, key, mode, returns_row: false }).collect();
         if !targets.is_empty() {
             let versions = self.request_locks(targets.clone(), WaitPolicy::NoWait, false).await?;
             self.cache_locked_versions(targets, versions);

@@ -25,8 +25,42 @@ pub unsafe fn annotate_plan(query: *mut QueryDesc, flags: c_int, is_cursor: bool
     for subplan in ffi::iter_pointers((*(*query).estate).es_subplanstates) {
         set_hints(subplan, HintContext { is_cursor_position: false, ..context });
     }
-    if !is_cursor && (*(*query).plannedstmt).subplans.is_null() {
+    let has_subplans = !(*(*query).plannedstmt).subplans.is_null();
+    if has_subplans {
+        link_correlated_subplans((*query).planstate, std::ptr::null_mut());
+    }
+    if is_cursor {
+        return;
+    }
+    if !has_subplans {
         set_lock_hints((*query).planstate);
+    } else if !scan::has_unstable_subplan((*query).estate) {
+        let subplans = ffi::iter_pointers::<PlanState>((*(*query).estate).es_subplanstates);
+        subplans
+            .filter(|subplan| !subplan.is_null())
+            .chain([(*query).planstate])
+            .for_each(|root| install_lookahead(root));
+    }
+}
+
+/// Tells the index scan of each correlated subplan which node runs it, as if that were a nested loop.
+#[pg_guard]
+unsafe extern "C-unwind" fn link_correlated_subplans(node: *mut PlanState, context: *mut c_void) -> bool {
+    for subplan in ffi::iter_pointers::<pg_sys::SubPlanState>((*node).subPlan) {
+        let mut inner = (*subplan).planstate;
+        while !(*inner).lefttree.is_null() {
+            inner = (*inner).lefttree;
+        }
+        set_outer_node(inner, node);
+    }
+    pg_sys::planstate_tree_walker(node, Some(link_correlated_subplans), context)
+}
+
+unsafe fn set_outer_node(inner: *mut PlanState, outer: *mut PlanState) {
+    if (*inner).type_ == NodeTag::T_IndexScanState
+        && let Some(slot) = slot::as_row_slot((*inner.cast::<pg_sys::ScanState>()).ss_ScanTupleSlot)
+    {
+        slot.hints.join = outer;
     }
 }
 
@@ -57,19 +91,19 @@ unsafe fn outputs_identifier(plan: *mut pg_sys::Plan) -> bool {
 unsafe fn set_hints(node: *mut PlanState, mut context: HintContext) {
     let Some(state) = node.as_ref() else { return };
     match state.type_ {
-        NodeTag::T_SeqScanState | NodeTag::T_IndexScanState => {
+        NodeTag::T_SeqScanState | NodeTag::T_IndexScanState | NodeTag::T_BitmapHeapScanState => {
             let Some(slot) = slot::as_row_slot((*node.cast::<pg_sys::ScanState>()).ss_ScanTupleSlot) else { return };
             let skips_handles =
                 !context.needs_handles && !context.is_cursor_position && !outputs_identifier(state.plan);
             // A filter hides how many rows the scan reads for those that it returns.
             let is_bounded =
-                state.type_ == NodeTag::T_IndexScanState || context.row_limit.is_finite() && state.qual.is_null();
+                state.type_ != NodeTag::T_SeqScanState || context.row_limit.is_finite() && state.qual.is_null();
             let row_count = (*state.plan).plan_rows.min(context.row_limit);
             slot.hints = ScanHints {
                 node: node.cast(),
                 skips_handles,
                 read_only_node: if skips_handles { state.plan.cast() } else { std::ptr::null_mut() },
-                read_columns: (skips_handles && state.type_ == NodeTag::T_IndexScanState)
+                read_columns: (skips_handles && state.type_ != NodeTag::T_SeqScanState)
                     .then(|| scan::get_needed_columns(state.plan.cast()))
                     .flatten()
                     .map(|positions| ColumnMask::for_columns(positions.into_iter().map(usize::from))),
@@ -97,11 +131,7 @@ unsafe fn set_hints(node: *mut PlanState, mut context: HintContext) {
     if state.type_ == NodeTag::T_NestLoopState {
         let inner = state.righttree;
         let inner = if (*inner).type_ == NodeTag::T_MemoizeState { (*inner).lefttree } else { inner };
-        if (*inner).type_ == NodeTag::T_IndexScanState
-            && let Some(slot) = slot::as_row_slot((*inner.cast::<pg_sys::ScanState>()).ss_ScanTupleSlot)
-        {
-            slot.hints.join = node;
-        }
+        set_outer_node(inner, node);
     }
 }
 
@@ -111,18 +141,24 @@ unsafe extern "C-unwind" fn set_child_hints(node: *mut PlanState, context: *mut 
     false
 }
 
+/// Makes the input of `root` run ahead, if `root` changes or locks its rows.
+unsafe fn install_lookahead(root: *mut PlanState) {
+    if (*root).type_ == NodeTag::T_ModifyTableState {
+        scan::install_input_lookahead(root.cast(), get_lock_mode(root));
+    } else if let Some(mode) = get_lock_mode(root).filter(|&mode| mode != LockMode::KeyShare) {
+        scan::install_lock_lookahead(root.cast(), mode);
+    }
+}
+
 /// Lets a scan take row locks itself if its parent would lock every row that it returns.
 unsafe fn set_lock_hints(root: *mut PlanState) {
     let node = (*root).lefttree.cast::<pg_sys::ScanState>();
     let is_scan =
         node.as_ref().is_some_and(|node| matches!(node.ps.type_, NodeTag::T_IndexScanState | NodeTag::T_SeqScanState));
-    if (*root).type_ == NodeTag::T_ModifyTableState && !(is_scan && get_lock_mode(root).is_some()) {
-        return scan::install_input_lookahead(root.cast(), get_lock_mode(root));
+    if !is_scan || get_lock_mode(root).is_none() {
+        return install_lookahead(root);
     }
-    if !is_scan && let Some(mode) = get_lock_mode(root).filter(|&mode| mode != LockMode::KeyShare) {
-        return scan::install_lock_lookahead(root.cast(), mode);
-    }
-    let Some(slot) = is_scan.then(|| slot::as_row_slot((*node).ss_ScanTupleSlot)).flatten() else { return };
+    let Some(slot) = slot::as_row_slot((*node).ss_ScanTupleSlot) else { return };
     let Some(mode) = get_lock_mode(root).filter(|_| !slot.hints.skips_handles) else { return };
     // A row that has moved to another partition must be found by the snapshot, to raise an error.
     let reads_newest =

@@ -71,7 +71,7 @@ unsafe extern "C-unwind" fn bind_routine(index: Relation) -> *const IndexAmRouti
             amrescan: Some(scan::restart_scan),
             amgettuple: Some(scan::advance_scan),
             amendscan: Some(scan::end_scan),
-            amgetbitmap: None,
+            amgetbitmap: Some(scan::add_bitmap_branch),
             ammarkpos: None,
             amrestrpos: None,
             amcanparallel: false,

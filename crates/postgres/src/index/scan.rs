@@ -80,8 +80,8 @@ pub unsafe extern "C-unwind" fn end_scan(descriptor: IndexScanDesc) {
     pg_sys::pfree((*descriptor).opaque);
 }
 
-unsafe fn start_scan(descriptor: &mut pg_sys::IndexScanDescData) -> IndexScan {
-    let layout = relation::get_layout(descriptor.heapRelation);
+unsafe fn start_scan(descriptor: &mut pg_sys::IndexScanDescData, table: Relation) -> IndexScan {
+    let layout = relation::get_layout(table);
     let index = layout.get_index((*descriptor.indexRelation).rd_id).clone();
     let conditions = match descriptor.numberOfKeys {
         0 => &[],
@@ -105,11 +105,20 @@ unsafe fn start_scan(descriptor: &mut pg_sys::IndexScanDescData) -> IndexScan {
 
 #[pg_guard]
 pub unsafe extern "C-unwind" fn advance_scan(descriptor: IndexScanDesc, direction: ScanDirection::Type) -> bool {
-    let scan = get_state(descriptor).get_or_insert_with(|| start_scan(&mut *descriptor));
+    let scan = get_state(descriptor).get_or_insert_with(|| start_scan(&mut *descriptor, (*descriptor).heapRelation));
     scan.direction = direction;
     (*(*descriptor).xs_heapfetch.cast::<FetchDescriptor>()).scan = descriptor;
     (*descriptor).xs_heaptid = handle::get_placeholder(0);
     !std::mem::take(&mut scan.has_reached_end) && !scan.is_answered
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn add_bitmap_branch(descriptor: IndexScanDesc, bitmap: *mut pg_sys::TIDBitmap) -> i64 {
+    let table = relation::open_relation((*(*(*descriptor).indexRelation).rd_index).indrelid);
+    let mut branch = start_scan(&mut *descriptor, table.as_ptr()).rows;
+    branch.probes = None;
+    crate::scan::add_union_branch(bitmap, branch);
+    0
 }
 
 impl IndexScan {

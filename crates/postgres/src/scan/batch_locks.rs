@@ -70,6 +70,18 @@ pub fn lock_if_free(table: TableId, keys: &[Bytes], mode: LockMode) -> Option<Ve
     try_lock(async |transaction| transaction.lock_many(table, keys, mode, WaitPolicy::NoWait, false).await.map(Some))
 }
 
+/// Like `lock_if_free` for keys of several tables, with one request for each table.
+pub fn lock_tables_if_free(keys: &[(TableId, Bytes)], mode: LockMode) -> Option<Vec<Option<Row>>> {
+    try_lock(async |transaction| {
+        let mut rows = Vec::with_capacity(keys.len());
+        for group in keys.chunk_by(|left, right| left.0 == right.0) {
+            let table_keys: Vec<_> = group.iter().map(|(_, key)| key.clone()).collect();
+            rows.extend(transaction.lock_many(group[0].0, &table_keys, mode, WaitPolicy::NoWait, false).await?);
+        }
+        Ok(Some(rows))
+    })
+}
+
 /// Locks the keys that INSERT ... ON CONFLICT will look for, or returns false at a conflict. With DO NOTHING only absent
 /// keys may stay locked.
 pub fn lock_conflict_keys(table: TableId, mut keys: Vec<Bytes>, updates_rows: bool) -> bool {
@@ -90,6 +102,9 @@ pub fn lock_conflict_keys(table: TableId, mut keys: Vec<Bytes>, updates_rows: bo
     true
 }
 
+/// Rows of one table.
+pub type RowGroup<'a> = (Relation, &'a [ItemPointerData]);
+
 /// Why the executor locks each row of its input, and in which mode.
 #[derive(Clone, Copy)]
 pub enum RowLocking {
@@ -106,12 +121,13 @@ impl RowLocking {
             || executor::get_statement_kind() != StatementKind::PartialQuery && !speculation::is_reading_cache()
     }
 
-    /// Returns false if another transaction holds one of the locks.
-    pub unsafe fn lock_rows(self, table: Relation, identifiers: &[ItemPointerData]) -> bool {
+    /// Locks the given rows of each table. Returns false if another transaction holds one of the locks.
+    pub unsafe fn lock_rows(self, groups: &[RowGroup<'_>]) -> bool {
         match self {
-            Self::Change(mode) => lock_target_rows(table, identifiers, mode),
+            Self::Change(mode) => lock_target_rows(groups, mode),
             // These locks are cached with their rows, for the statements that usually follow.
             Self::Select(mode) => {
+                let &[(table, identifiers)] = groups else { unreachable!("a SELECT locks ahead in only one table") };
                 let copy_key = |&identifier| handle::visit_handle(identifier, |_, row| Bytes::copy_from_slice(row.key));
                 transaction::with_active(|transaction| transaction.reserve_cached_locks(identifiers.len()));
                 let keys: Vec<_> = identifiers.iter().map(copy_key).collect();
@@ -169,21 +185,24 @@ pub unsafe fn start_target_locks(table: Relation, identifiers: &[ItemPointerData
 }
 
 /// Locks rows that the statement will update or delete. A deletion also locks its entries in unique indexes.
-unsafe fn lock_target_rows(table: Relation, identifiers: &[ItemPointerData], mode: LockMode) -> bool {
-    let layout = relation::get_layout(table);
-    let mut indexes = iter_locked_indexes(&layout, mode);
-    let mut committed_keys = Vec::with_capacity(identifiers.len());
-    for &identifier in identifiers {
-        handle::visit_handle(identifier, |_, row| {
-            committed_keys.extend(matches!(row.origin, Origin::Committed(_)).then(|| Bytes::copy_from_slice(row.key)));
+unsafe fn lock_target_rows(groups: &[RowGroup<'_>], mode: LockMode) -> bool {
+    let mut committed_keys = Vec::new();
+    for &identifier in groups.iter().flat_map(|(_, identifiers)| *identifiers) {
+        handle::visit_handle(identifier, |table, row| {
+            committed_keys
+                .extend(matches!(row.origin, Origin::Committed(_)).then(|| (table, Bytes::copy_from_slice(row.key))));
         });
     }
-    let lock_versions = async |transaction: &mut StorageTransaction| {
-        transaction.lock_versions(layout.id, committed_keys, mode).await.map(Some)
-    };
-    if try_lock(lock_versions).is_none() {
-        return false;
-    }
+    let lock_versions =
+        async |transaction: &mut StorageTransaction| transaction.lock_versions(committed_keys, mode).await.map(Some);
+    try_lock(lock_versions).is_some()
+        && groups.iter().all(|&(table, identifiers)| lock_dependent_keys(table, identifiers, mode))
+}
+
+/// Fetches and locks what the change of rows needs beyond the locks on their versions.
+unsafe fn lock_dependent_keys(table: Relation, identifiers: &[ItemPointerData], mode: LockMode) -> bool {
+    let layout = relation::get_layout(table);
+    let mut indexes = iter_locked_indexes(&layout, mode);
     prefetch_reverse_entries(&layout, identifiers);
     // The executor asks for the newest version of a row that has changed, or that this transaction wrote.
     let (mut current_identifiers, mut other_keys) = (Vec::new(), Vec::new());

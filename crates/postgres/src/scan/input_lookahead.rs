@@ -1,18 +1,20 @@
-//! Locks in batches the rows of an UPDATE or DELETE with a join or of a sorted locking SELECT, and the keys of
+//! Locks in batches the rows of an UPDATE, DELETE or locking SELECT whose input is more than one scan, and the keys of
 //! INSERT ... ON CONFLICT, by running the statement's input ahead of its changes.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ffi::c_void;
 
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, ItemPointerData, NodeTag, PlanState, TupleTableSlot};
 use waterline_client::LockMode;
+use waterline_types::TableId;
 
 use super::batch_locks::{LockWindow, MAX_BATCH_BYTES, MAX_BATCH_ROWS, RowLocking, lock_conflict_keys};
 use crate::ffi::{self, Datums};
 use crate::index::IndexKind;
 use crate::local::BackendLocal;
-use crate::{relation, slot};
+use crate::{handle, relation, slot};
 
 type NodeFunction = unsafe extern "C-unwind" fn(*mut PlanState) -> *mut TupleTableSlot;
 
@@ -31,7 +33,8 @@ struct InputLookahead {
     reset_callback: pg_sys::MemoryContextCallback,
     node: *mut PlanState,
     run_node: NodeFunction,
-    table: pg_sys::Relation,
+    /// The tables whose rows the input returns, ascending by storage id.
+    tables: &'static [(TableId, pg_sys::Relation)],
     purpose: Purpose,
     slots: [*mut TupleTableSlot; MAX_BATCH_ROWS],
     slot_context: pg_sys::MemoryContext,
@@ -45,29 +48,28 @@ static LOOKAHEADS: BackendLocal<RefCell<Vec<*mut InputLookahead>>> = BackendLoca
 
 /// Makes the input of `statement` run ahead, if that cannot change its rows. An UPDATE or DELETE locks each in `mode`.
 pub unsafe fn install_input_lookahead(statement: *mut pg_sys::ModifyTableState, mode: Option<LockMode>) {
-    let (node, target) = ((*statement).ps.lefttree, &*(*statement).resultRelInfo);
-    if (*statement).mt_nrels == 1 {
-        install_lookahead(node, target.ri_RelationDesc, || match mode {
-            Some(mode) => Some(Purpose::LockRows(RowLocking::Change(mode), target.ri_RowIdAttNo)),
-            None => describe_upsert(statement),
-        });
-    }
+    let targets = std::slice::from_raw_parts((*statement).resultRelInfo, (*statement).mt_nrels as usize);
+    let tables = targets.iter().map(|target| target.ri_RelationDesc);
+    install_lookahead((*statement).ps.lefttree, tables, || match mode {
+        Some(mode) => Some(Purpose::LockRows(RowLocking::Change(mode), targets.first()?.ri_RowIdAttNo)),
+        None => describe_upsert(statement),
+    });
 }
 
 /// Does the same for a node that locks the rows of one table in `mode`.
 pub unsafe fn install_lock_lookahead(node: *mut pg_sys::LockRowsState, mode: LockMode) {
     if let Some(mark) = ffi::iter_pointers::<pg_sys::ExecAuxRowMark>((*node).lr_arowMarks).next() {
         let purpose = Purpose::LockRows(RowLocking::Select(mode), (*mark).ctidAttNo);
-        install_lookahead((*node).ps.lefttree, (*(*mark).rowmark).relation, || Some(purpose));
+        install_lookahead((*node).ps.lefttree, std::iter::once((*(*mark).rowmark).relation), || Some(purpose));
     }
 }
 
 unsafe fn install_lookahead(
     node: *mut PlanState,
-    table: pg_sys::Relation,
+    tables: impl Iterator<Item = pg_sys::Relation> + Clone,
     get_purpose: impl FnOnce() -> Option<Purpose>,
 ) {
-    if (*(*node).plan).plan_rows < 2.0 || !relation::is_stored(table) {
+    if (*(*node).plan).plan_rows < 2.0 || !tables.clone().all(|table| relation::is_stored(table)) {
         return;
     }
     let Some(purpose) = get_purpose().filter(|_| !may_see_changes(node, std::ptr::null_mut())) else { return };
@@ -77,7 +79,11 @@ unsafe fn install_lookahead(
     let run_node = (*node).ExecProcNodeReal.replace(return_next_row).expect("an initialized node can run");
     (&raw mut (*lookahead).run_node).write(run_node);
     (&raw mut (*lookahead).purpose).write(purpose);
-    ((*lookahead).node, (*lookahead).table) = (node, table);
+    let mut tables: Vec<_> = tables.map(|table| (relation::get_storage_id(table), table)).collect();
+    tables.sort_unstable();
+    let _switch = ffi::ContextSwitch::new(context);
+    (&raw mut (*lookahead).tables).write(ffi::copy_slice(&tables));
+    (*lookahead).node = node;
     (*lookahead).slot_context = ffi::create_context(context, c"Waterline lookahead");
     (*lookahead).reset_callback.func = Some(unregister_lookahead);
     (*lookahead).reset_callback.arg = lookahead.cast();
@@ -104,16 +110,49 @@ unsafe extern "C-unwind" fn unregister_lookahead(lookahead: *mut c_void) {
     LOOKAHEADS.borrow_mut().retain(|&other| other != lookahead.cast());
 }
 
+/// Returns whether running a subplan of `state` earlier could change its result. Those that change rows are excepted,
+/// since only a scan of their output runs them early.
+pub unsafe fn has_unstable_subplan(state: *mut pg_sys::EState) -> bool {
+    ffi::iter_pointers::<PlanState>((*state).es_subplanstates)
+        .filter(|&subplan| !subplan.is_null() && (*subplan).type_ != NodeTag::T_ModifyTableState)
+        .any(|subplan| may_see_changes(subplan, std::ptr::null_mut()))
+}
+
 /// A volatile function sees the rows that the statement has already changed. An unlisted kind of node may call one.
 #[pg_guard]
 unsafe extern "C-unwind" fn may_see_changes(node: *mut PlanState, _context: *mut c_void) -> bool {
     let plan = (*node).plan;
-    let other_expressions = match (*plan).type_ {
-        NodeTag::T_NestLoop | NodeTag::T_HashJoin | NodeTag::T_MergeJoin => (*plan.cast::<pg_sys::Join>()).joinqual,
-        NodeTag::T_ValuesScan => (*plan.cast::<pg_sys::ValuesScan>()).values_lists,
-        NodeTag::T_FunctionScan => (*plan.cast::<pg_sys::FunctionScan>()).functions,
-        NodeTag::T_Result => (*plan.cast::<pg_sys::Result>()).resconstantqual.cast(),
+    let is_volatile = |expression| pg_sys::contain_volatile_functions(expression);
+    let is_node_volatile = match (*plan).type_ {
+        NodeTag::T_NestLoop | NodeTag::T_HashJoin | NodeTag::T_MergeJoin => {
+            is_volatile((*plan.cast::<pg_sys::Join>()).joinqual.cast())
+        }
+        NodeTag::T_ValuesScan => is_volatile((*plan.cast::<pg_sys::ValuesScan>()).values_lists.cast()),
+        NodeTag::T_FunctionScan => is_volatile((*plan.cast::<pg_sys::FunctionScan>()).functions.cast()),
+        NodeTag::T_Result => is_volatile((*plan.cast::<pg_sys::Result>()).resconstantqual),
+        NodeTag::T_Limit => {
+            let limit = &*plan.cast::<pg_sys::Limit>();
+            is_volatile(limit.limitOffset) || is_volatile(limit.limitCount)
+        }
+        NodeTag::T_WindowAgg => {
+            let window = &*plan.cast::<pg_sys::WindowAgg>();
+            is_volatile(window.startOffset) || is_volatile(window.endOffset)
+        }
+        NodeTag::T_CteScan => {
+            (*(*node.cast::<pg_sys::CteScanState>()).cteplanstate).type_ == NodeTag::T_ModifyTableState
+        }
         NodeTag::T_SeqScan
+        | NodeTag::T_Append
+        | NodeTag::T_MergeAppend
+        | NodeTag::T_BitmapHeapScan
+        | NodeTag::T_BitmapIndexScan
+        | NodeTag::T_BitmapOr
+        | NodeTag::T_Group
+        | NodeTag::T_IncrementalSort
+        | NodeTag::T_NamedTuplestoreScan
+        | NodeTag::T_RecursiveUnion
+        | NodeTag::T_SetOp
+        | NodeTag::T_WorkTableScan
         | NodeTag::T_ProjectSet
         | NodeTag::T_IndexScan
         | NodeTag::T_SubqueryScan
@@ -122,11 +161,12 @@ unsafe extern "C-unwind" fn may_see_changes(node: *mut PlanState, _context: *mut
         | NodeTag::T_Agg
         | NodeTag::T_Unique
         | NodeTag::T_Material
-        | NodeTag::T_Memoize => std::ptr::null_mut(),
-        _ => return true,
+        | NodeTag::T_Memoize => false,
+        _ => true,
     };
-    let is_volatile = |expressions: &*mut pg_sys::List| pg_sys::contain_volatile_functions(expressions.cast());
-    [(*plan).targetlist, (*plan).qual, other_expressions].iter().any(is_volatile)
+    is_node_volatile
+        || is_volatile((*plan).targetlist.cast())
+        || is_volatile((*plan).qual.cast())
         || pg_sys::planstate_tree_walker(node, Some(may_see_changes), std::ptr::null_mut())
 }
 
@@ -140,9 +180,9 @@ unsafe extern "C-unwind" fn return_next_row(node: *mut PlanState) -> *mut TupleT
     if lookahead.buffered_count == 0 {
         return std::ptr::null_mut();
     }
-    let InputLookahead { table, purpose, ref slots, returned_count, buffered_count, ref mut window, .. } = *lookahead;
+    let InputLookahead { tables, purpose, ref slots, returned_count, buffered_count, ref mut window, .. } = *lookahead;
     let slots = &slots[returned_count..buffered_count];
-    window.advance(slots.len(), |row_count| purpose.lock_rows(table, &slots[..row_count]));
+    window.advance(slots.len(), |row_count| purpose.lock_rows(tables, &slots[..row_count]));
     lookahead.returned_count += 1;
     lookahead.slots[lookahead.returned_count - 1]
 }
@@ -168,7 +208,8 @@ impl InputLookahead {
                 let _switch = ffi::ContextSwitch::new(self.slot_context);
                 *slot = pg_sys::ExecInitExtraTupleSlot((*node).state, (*row).tts_tupleDescriptor, (*row).tts_ops);
             }
-            let (slot, copy_row) = (*slot, (*(*row).tts_ops).copyslot.expect("every slot can be copied"));
+            // The children of an Append may return different kinds of slot.
+            let (slot, copy_row) = (*slot, (*(**slot).tts_ops).copyslot.expect("every slot can be copied"));
             ffi::call_guarded!(copy_row(slot, row));
             self.buffered_count += 1;
         }
@@ -177,16 +218,27 @@ impl InputLookahead {
 
 impl Purpose {
     /// Returns false if another transaction holds one of the locks.
-    unsafe fn lock_rows(self, table: pg_sys::Relation, slots: &[*mut TupleTableSlot]) -> bool {
+    unsafe fn lock_rows(self, tables: &[(TableId, pg_sys::Relation)], slots: &[*mut TupleTableSlot]) -> bool {
         let rows = slots.iter().map(|&slot| Datums::from_slot(slot));
         match self {
             Purpose::LockRows(locking, column_number) => {
                 let identifiers = rows.filter_map(|row| row.get(column_number as usize - 1));
-                let identifiers: Vec<ItemPointerData> = identifiers.map(|datum| *datum.cast_mut_ptr()).collect();
-                locking.lock_rows(table, &identifiers)
+                let mut identifiers_by_table = BTreeMap::<TableId, Vec<ItemPointerData>>::new();
+                for identifier in identifiers.map(|datum| *datum.cast_mut_ptr()) {
+                    identifiers_by_table
+                        .entry(handle::visit_handle(identifier, |table, _| table))
+                        .or_default()
+                        .push(identifier);
+                }
+                let groups = identifiers_by_table.iter().map(|(id, identifiers)| {
+                    let index =
+                        tables.binary_search_by_key(id, |(id, _)| *id).expect("the input returns rows of its targets");
+                    (tables[index].1, &identifiers[..])
+                });
+                identifiers_by_table.is_empty() || locking.lock_rows(&groups.collect::<Vec<_>>())
             }
             Purpose::Upsert { updates_rows } => {
-                let layout = relation::get_layout(table);
+                let layout = relation::get_layout(tables[0].1);
                 let primary_key = layout.primary_key.as_ref().expect("the statement's arbiter is the primary key");
                 // A generated column is still null, and so is left to the executor.
                 let keys = ffi::with_temporary_context(|| {

@@ -51,7 +51,7 @@ impl Lookahead {
         }
         let identifiers = self.batch.as_slice();
         identifiers.first()?;
-        self.window.advance(identifiers.len(), |row_count| locking.lock_rows(relation, &identifiers[..row_count]));
+        self.window.advance(identifiers.len(), |row_count| locking.lock_rows(&[(relation, &identifiers[..row_count])]));
         if let RowLocking::Change(mode) = locking
             && is_new_batch
             && !self.next_batch.is_empty()

@@ -2,6 +2,7 @@
 
 mod batch_locks;
 mod filters;
+mod index_union;
 mod input_lookahead;
 mod lookahead;
 mod probes;
@@ -16,8 +17,9 @@ use waterline_client::request::SharedScanId;
 use waterline_client::{ScanOptions, Snapshot};
 use waterline_types::{ColumnMask, Direction, KeyRange, Lsn};
 
-pub use self::batch_locks::{RowLocking, lock_if_free};
-pub use self::input_lookahead::{install_input_lookahead, install_lock_lookahead};
+pub use self::batch_locks::{RowLocking, lock_if_free, lock_tables_if_free};
+pub use self::index_union::{IndexUnion, add_union_branch};
+pub use self::input_lookahead::{has_unstable_subplan, install_input_lookahead, install_lock_lookahead};
 use self::lookahead::Lookahead;
 pub use self::probes::Probes;
 pub use self::reader::{KeySet, RowReader};
@@ -69,6 +71,7 @@ struct Pass {
 pub unsafe fn get_needed_columns(node: *mut pg_sys::Scan) -> Option<Vec<u16>> {
     let index_conditions = match (*node).plan.type_ {
         pg_sys::NodeTag::T_IndexScan => (*node.cast::<pg_sys::IndexScan>()).indexqualorig,
+        pg_sys::NodeTag::T_BitmapHeapScan => (*node.cast::<pg_sys::BitmapHeapScan>()).bitmapqualorig,
         _ => std::ptr::null_mut(),
     };
     ffi::with_temporary_context(|| {
@@ -163,6 +166,19 @@ impl SlotScan {
         direction: ScanDirection::Type,
         slot: *mut TupleTableSlot,
     ) -> bool {
+        self.store_next_selected_row(table, snapshot, direction, slot, |_| true)
+    }
+
+    /// Like `store_next_row`, but a scan that locks no rows skips those for whose key `is_selected` returns false.
+    #[inline]
+    unsafe fn store_next_selected_row(
+        &mut self,
+        table: Relation,
+        snapshot: pg_sys::Snapshot,
+        direction: ScanDirection::Type,
+        slot: *mut TupleTableSlot,
+        mut is_selected: impl FnMut(&[u8]) -> bool,
+    ) -> bool {
         let is_backward = direction == ScanDirection::BackwardScanDirection;
         let direction = if is_backward { Direction::Backward } else { Direction::Forward };
         let pass = match &mut self.pass {
@@ -183,7 +199,12 @@ impl SlotScan {
             }
             return identifier.is_some();
         }
-        let next_row = pass.reader.next_row();
+        let next_row = loop {
+            match pass.reader.next_row() {
+                Some((_, row)) if !is_selected(row.key) => {}
+                next_row => break next_row,
+            }
+        };
         if pass.hints.can_reverse {
             pass.current_key = next_row.map(|(scan_key, _)| scan_key.to_vec());
         }

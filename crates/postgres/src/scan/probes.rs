@@ -1,4 +1,4 @@
-//! Reads the inner rows of a nested loop for many outer rows at once, instead of waiting for each probe.
+//! Reads the inner rows of a nested loop or a correlated subplan for many outer rows at once, instead of waiting for each probe.
 //!
 //! The keys of later probes are predicted from the rows that the outer scan or sort has buffered. Nothing is evaluated ahead of
 //! the executor, and a probe is answered only by a read of exactly its own key, so a wrong prediction costs only time.
@@ -64,6 +64,28 @@ unsafe fn trace_column(node: *mut PlanState, number: i16) -> Option<(*mut pg_sys
     }
 }
 
+/// Follows `parameter`, which `join` sets for its inner side or for a subplan, to the scan or sort that returns its value.
+unsafe fn trace_parameter(
+    join: *mut PlanState,
+    parameter: &pg_sys::Param,
+) -> Option<(*mut pg_sys::ScanState, *mut Var)> {
+    (parameter.paramkind == pg_sys::ParamKind::PARAM_EXEC).then_some(())?;
+    let nested_loop = cast_node::<pg_sys::NestLoop>((*join).plan.cast(), NodeTag::T_NestLoop);
+    let loop_sources =
+        nested_loop.into_iter().flat_map(|plan| ffi::iter_pointers::<pg_sys::NestLoopParam>((*plan).nestParams));
+    let subplan_sources = ffi::iter_pointers::<pg_sys::SubPlanState>((*join).subPlan).flat_map(|state| {
+        ffi::iter_integers((*(*state).subplan).parParam).zip(ffi::iter_pointers::<Node>((*(*state).subplan).args))
+    });
+    let mut sources = loop_sources.map(|source| ((*source).paramno, (*source).paramval.cast())).chain(subplan_sources);
+    let (_, source) = sources.find(|(id, _)| *id == parameter.paramid)?;
+    let column = cast_node::<Var>(source, NodeTag::T_Var).filter(|&column| (*column).varattno > 0)?;
+    match (*join).type_ {
+        NodeTag::T_SeqScanState | NodeTag::T_IndexScanState => Some((join.cast(), column)),
+        _ if (*column).varno == pg_sys::OUTER_VAR => trace_column((*join).lefttree, (*column).varattno),
+        _ => None,
+    }
+}
+
 /// Looks through a conversion that keeps the bytes.
 unsafe fn cast_node<T>(node: *mut Node, tag: NodeTag) -> Option<*mut T> {
     match (*node).type_ {
@@ -83,12 +105,7 @@ impl PredictedProbes {
             let mut arguments = ffi::iter_pointers((*cast_node::<pg_sys::OpExpr>(condition, NodeTag::T_OpExpr)?).args);
             cast_node::<Var>(arguments.next()?, NodeTag::T_Var).filter(|&column| (*column).varattno == number)?;
             let parameter = &*cast_node::<pg_sys::Param>(arguments.next()?, NodeTag::T_Param)?;
-            let source =
-                ffi::iter_pointers::<pg_sys::NestLoopParam>((*(*join).plan.cast::<pg_sys::NestLoop>()).nestParams)
-                    .find(|&source| {
-                        parameter.paramkind == pg_sys::ParamKind::PARAM_EXEC && (*source).paramno == parameter.paramid
-                    })?;
-            let (node, column) = trace_column((*join).lefttree, (*(*source).paramval).varattno)?;
+            let (node, column) = trace_parameter(join, parameter)?;
             (*outer_node.get_or_insert(node) == node).then_some(())?;
             positions.push((*column).varattno as usize - 1);
         }

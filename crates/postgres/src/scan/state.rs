@@ -48,6 +48,7 @@ impl<T: 'static> StateBox<T> {
 }
 
 pub fn free_all_states() {
+    super::index_union::clear_branches();
     let mut registry = REGISTRY.borrow_mut();
     registry.free_indexes.clear();
     for state in registry.states.drain(..).flatten() {

@@ -33,7 +33,7 @@ pub fn get_routine() -> *const TableAmRoutine {
     ROUTINE.as_ptr().cast()
 }
 
-/// The entry points that are left out belong to bitmap and TID range scans, TOAST tables and btree pages,
+/// The entry points that are left out belong to TID range scans, TOAST tables and btree pages,
 /// none of which a stored table has.
 pub fn initialize_routine() {
     ROUTINE.set(MaybeUninit::new(TableAmRoutine {
@@ -48,6 +48,7 @@ pub fn initialize_routine() {
         parallelscan_reinitialize: Some(scan::restart_shared_scan),
         scan_analyze_next_block: Some(analyze::start_next_block),
         scan_analyze_next_tuple: Some(analyze::supply_next_row),
+        scan_bitmap_next_tuple: Some(scan::store_next_bitmap_row),
         scan_sample_next_block: Some(scan::refuse_sampling),
         index_fetch_begin: Some(fetch::begin_index_fetch),
         index_fetch_reset: Some(fetch::reset_index_fetch),

@@ -1,4 +1,4 @@
-//! Sequential scans.
+//! Sequential scans and bitmap scans.
 
 use std::ffi::c_int;
 
@@ -9,7 +9,7 @@ use waterline_client::request::SharedScanId;
 
 use super::analyze::Sampler;
 use crate::error::raise_unsupported;
-use crate::scan::{SharedScanState, SlotScan, StateBox};
+use crate::scan::{IndexUnion, SharedScanState, SlotScan, StateBox};
 use crate::{ffi, parallel, transaction};
 
 #[repr(C)]
@@ -22,6 +22,8 @@ pub struct ScanState {
     rows: SlotScan,
     /// Takes the place of `rows` in ANALYZE.
     pub sampler: Option<Sampler>,
+    /// Takes the place of `rows` in a bitmap scan, from its first row.
+    index_union: Option<IndexUnion>,
     /// In the leader of a parallel scan, the first id. Shared memory is gone when the scan ends.
     created_id: Option<SharedScanId>,
 }
@@ -54,7 +56,10 @@ pub unsafe extern "C-unwind" fn begin_scan(
         ffi::count_scan(table);
     }
     let descriptor = ffi::allocate_zeroed::<ScanDescriptor>();
-    descriptor.write(ScanDescriptor { base, state: StateBox::new(ScanState { rows, sampler: None, created_id }) });
+    descriptor.write(ScanDescriptor {
+        base,
+        state: StateBox::new(ScanState { rows, sampler: None, index_union: None, created_id }),
+    });
     descriptor.cast()
 }
 
@@ -82,6 +87,7 @@ pub unsafe extern "C-unwind" fn restart_scan(
 ) {
     let ScanDescriptor { base, state } = &*descriptor.cast::<ScanDescriptor>();
     state.get().rows = SlotScan::for_table(base.rs_rd, base.rs_parallel.cast(), true);
+    state.get().index_union = None;
 }
 
 pub unsafe extern "C-unwind" fn get_shared_state_size(_table: Relation) -> usize {
@@ -112,6 +118,20 @@ pub unsafe extern "C-unwind" fn store_next_row(
 ) -> bool {
     let ScanDescriptor { base, state } = &*descriptor.cast::<ScanDescriptor>();
     state.get().rows.store_next_row(base.rs_rd, base.rs_snapshot, direction, slot)
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn store_next_bitmap_row(
+    descriptor: TableScanDesc,
+    slot: *mut TupleTableSlot,
+    needs_recheck: *mut bool,
+    _lossy_page_count: *mut u64,
+    _exact_page_count: *mut u64,
+) -> bool {
+    let ScanDescriptor { base, state } = &mut *descriptor.cast::<ScanDescriptor>();
+    *needs_recheck = true;
+    let read_bitmap = || IndexUnion::from_bitmap(&raw mut base.st.rs_tbmiterator);
+    state.get().index_union.get_or_insert_with(read_bitmap).store_next_row(base, slot)
 }
 
 #[pg_guard]

@@ -81,17 +81,16 @@ unsafe extern "C-unwind" fn handle_deleted_row(call: FunctionCallInfo) -> Datum 
     result
 }
 
-/// Returns the handles after the trigger's own whose rows this transaction has deleted. They are created in runs.
+/// Returns the handles after the trigger's own whose rows this transaction has deleted.
 unsafe fn list_next_parents(trigger: &TriggerData) -> Vec<(u64, Handle)> {
     let mut handles = handle::iter_handles_from((*trigger.tg_trigslot).tts_tid);
     let Some((first_position, Handle { table, .. })) = handles.next() else { return Vec::new() };
     let is_deleted = |row: &Handle| {
         matches!(transaction::with(|transaction| transaction.get_own_write(table, &row.key)), Some((_, None)))
     };
-    let handles = handles.take_while(|(position, row)| {
-        position - first_position < MAX_BATCH_BYTES && row.table == table && is_deleted(row)
-    });
-    handles.take(MAX_BATCH_PARENTS).collect()
+    // The rows that a filter or a join rejected, and those of other partitions, lie between them.
+    let handles = handles.take_while(|(position, _)| position - first_position < MAX_BATCH_BYTES);
+    handles.filter(|(_, row)| row.table == table && is_deleted(row)).take(MAX_BATCH_PARENTS).collect()
 }
 
 /// Returns the children's table, and an index of it that starts with the referring columns and is scanned by range.

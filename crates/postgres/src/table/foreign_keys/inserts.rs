@@ -8,15 +8,17 @@ use std::cell::{OnceCell, RefCell};
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use foldhash::HashSet;
-use pgrx::pg_guard;
+use foldhash::{HashMap, HashSet};
 use pgrx::pg_sys::{self, Datum, Oid, Relation, TriggerData};
+use pgrx::{PgRelation, pg_guard};
 use waterline_client::{LockMode, Origin};
 use waterline_types::{KeyBuilder, TableId};
 
+use super::partitions::find_partition;
 use super::{MAX_BATCH_BYTES, get_batchable_trigger, read_column_pairs};
 use crate::builtin::{self, BuiltinFunction};
 use crate::error::OrRaise;
+use crate::ffi::Datums;
 use crate::handle::{self, Handle};
 use crate::index::{KeyColumn, KeyProjection};
 use crate::local::BackendLocal;
@@ -26,17 +28,19 @@ use crate::{ffi, relation, scan, slot, transaction};
 const ROWS_BEFORE_RETRY: usize = 256;
 const MAX_LOCKED_PARENTS: usize = 256 * 1024;
 
+/// A key in the referenced table or in one of its partitions.
+type ParentKey = (TableId, Bytes);
+
 /// The checks of one constraint.
 struct Checks {
     constraint: Oid,
-    parent_table: TableId,
     /// The command that inserted the rows. The schema may change between commands.
     origin: Origin,
     /// The handle position of the last row that was considered.
     last_position: u64,
     /// The handle positions of the rows whose parent is locked, ascending, with the parent's key.
-    passed_rows: VecDeque<(u64, Bytes)>,
-    locked_parents: HashSet<Bytes>,
+    passed_rows: VecDeque<(u64, ParentKey)>,
+    locked_parents: HashSet<ParentKey>,
 }
 
 static ORIGINAL_TRIGGER: BackendLocal<OnceCell<BuiltinFunction>> = BackendLocal::new(OnceCell::new());
@@ -73,9 +77,9 @@ unsafe fn has_passed(trigger: &TriggerData) -> bool {
         return false;
     };
     while checks.passed_rows.pop_front_if(|row| row.0 < position).is_some() {}
-    let Some((_, key)) = checks.passed_rows.pop_front_if(|row| row.0 == position) else { return false };
+    let Some((_, (table, key))) = checks.passed_rows.pop_front_if(|row| row.0 == position) else { return false };
     // The lock does not stop this transaction's own triggers from deleting the parent.
-    let own_write = transaction::with_active(|transaction| transaction.get_own_write(checks.parent_table, &key));
+    let own_write = transaction::with_active(|transaction| transaction.get_own_write(table, &key));
     matches!(own_write, Some(Ok(None | Some((_, Some(_))))))
 }
 
@@ -99,21 +103,18 @@ unsafe fn check_next_rows(trigger: &TriggerData) {
     let locked_parents = previous
         .filter(|checks| checks.origin == origin && checks.locked_parents.len() < MAX_LOCKED_PARENTS)
         .map_or_else(HashSet::default, |checks| checks.locked_parents);
-    let (parent_table, passed_rows) = (TableId(0), VecDeque::new());
-    let mut checks = Checks { constraint, parent_table, origin, last_position, passed_rows, locked_parents };
-    if let Some(reference) = Reference::describe(trigger) {
-        checks.parent_table = reference.parent_table;
-        checks.lock_parents(reference.build_keys(trigger.tg_relation, &rows));
-    }
+    let mut checks = Checks { constraint, origin, last_position, passed_rows: VecDeque::new(), locked_parents };
+    checks.lock_parents(build_parent_keys(trigger, &rows));
     all_checks.push(checks);
     CHECKS.replace(all_checks);
 }
 
 impl Checks {
-    fn lock_parents(&mut self, rows: Vec<(u64, Bytes)>) {
+    fn lock_parents(&mut self, rows: Vec<(u64, ParentKey)>) {
         let new_keys = rows.iter().map(|(_, key)| key).filter(|&key| !self.locked_parents.contains(key));
-        let new_keys: Vec<Bytes> = new_keys.cloned().collect::<HashSet<_>>().into_iter().collect();
-        let parents = scan::lock_if_free(self.parent_table, &new_keys, LockMode::KeyShare).unwrap_or_else(|| {
+        let mut new_keys: Vec<ParentKey> = new_keys.cloned().collect::<HashSet<_>>().into_iter().collect();
+        new_keys.sort_unstable_by_key(|(table, _)| *table);
+        let parents = scan::lock_tables_if_free(&new_keys, LockMode::KeyShare).unwrap_or_else(|| {
             self.last_position = rows.get(ROWS_BEFORE_RETRY).map_or(self.last_position, |row| row.0);
             Vec::new()
         });
@@ -122,36 +123,79 @@ impl Checks {
     }
 }
 
-/// A foreign key to the primary key of a stored table.
-struct Reference {
-    parent_table: TableId,
-    projection: KeyProjection,
+/// The referenced table or one of its partitions.
+struct Parent {
+    table: PgRelation,
+    /// The positions of each referring column and of the column of `table` that it refers to.
+    column_pairs: Vec<(usize, usize)>,
+    /// `None` if `table` is partitioned.
+    projection: Option<KeyProjection>,
+    /// Those that rows have referred to. `None` stands for one that cannot be checked in batches.
+    partitions: HashMap<Oid, Option<Parent>>,
 }
 
-impl Reference {
-    /// Returns `None` if the parent's key cannot be computed from the referring columns' bytes.
-    unsafe fn describe(trigger: &TriggerData) -> Option<Self> {
-        let definition = &*trigger.tg_trigger;
+impl Parent {
+    /// Returns `None` if `table` cannot be locked at once, or if its primary key cannot be computed from the referring
+    /// columns' bytes. `list_column_pairs` is called under the lock.
+    unsafe fn open(oid: Oid, child: Relation, list_column_pairs: impl FnOnce() -> Vec<(usize, usize)>) -> Option<Self> {
         // The original trigger takes this lock too, unless its row was already deleted.
-        pg_sys::LockRelationOid(definition.tgconstrrelid, pg_sys::RowShareLock as pg_sys::LOCKMODE);
-        let parent = relation::open_relation(definition.tgconstrrelid);
-        let layout = relation::is_stored(parent.as_ptr()).then(|| relation::get_layout(parent.as_ptr()))?;
-        let primary_key = layout.primary_key.as_ref().filter(|index| index.oid == definition.tgconstrindid)?;
-        let pairs = read_column_pairs(definition.tgconstraint);
-        let find_position = |column: &KeyColumn| Some(pairs.iter().find(|pair| Some(pair.1) == column.position)?.0);
-        let positions: Vec<_> = primary_key.columns.iter().map(find_position).collect::<Option<_>>()?;
-        let projection = KeyProjection::new((*trigger.tg_relation).rd_att, &positions, parent.as_ptr(), primary_key)?;
-        Some(Self { parent_table: layout.id, projection })
+        pg_sys::ConditionalLockRelationOid(oid, pg_sys::RowShareLock as pg_sys::LOCKMODE).then_some(())?;
+        let table = relation::open_relation(oid);
+        let column_pairs = list_column_pairs();
+        let mut projection = None;
+        if (*table.rd_rel).relkind as u8 != pg_sys::RELKIND_PARTITIONED_TABLE {
+            let layout = relation::is_stored(table.as_ptr()).then(|| relation::get_layout(table.as_ptr()))?;
+            let primary_key = layout.primary_key.as_ref().filter(|index| index.columns.len() == column_pairs.len())?;
+            let find_position =
+                |column: &KeyColumn| Some(column_pairs.iter().find(|pair| Some(pair.1) == column.position)?.0);
+            let positions: Vec<_> = primary_key.columns.iter().map(find_position).collect::<Option<_>>()?;
+            projection = Some(KeyProjection::new((*child).rd_att, &positions, table.as_ptr(), primary_key)?);
+        }
+        Some(Self { table, column_pairs, projection, partitions: HashMap::default() })
     }
 
-    /// Returns the position and the parent's key of each row that has no null in the referring columns.
-    unsafe fn build_keys(&self, table: Relation, rows: &[(u64, Handle)]) -> Vec<(u64, Bytes)> {
-        let (codec, mut buffer) = (self.projection.get_row_codec(table), KeyBuilder::new());
-        slot::with_slot(table, |slot| {
-            let build_key = |(position, row): &(u64, Handle)| {
-                Some((*position, self.projection.build_key(slot, &codec, row.as_row(), &mut buffer)?))
+    /// Returns `None` if a referring column of `row` is null, or if the original trigger has to check it.
+    unsafe fn build_key(&mut self, child: Relation, row: Datums, buffer: &mut KeyBuilder) -> Option<ParentKey> {
+        let Self { table, column_pairs, projection, partitions } = self;
+        if let Some(projection) = projection {
+            let key = projection.encode_key(|position| row.get(position), buffer)?;
+            return Some((relation::get_storage_id(table.as_ptr()), key));
+        }
+        let oid = find_partition(table.as_ptr(), |parent_position, parent_type| {
+            let (position, _) = column_pairs.iter().find(|pair| pair.1 == parent_position)?;
+            let child_type = ffi::get_attributes((*child).rd_att)[*position].atttypid;
+            // A `Datum` holds a sign-extended integer.
+            let has_parent_type =
+                child_type == parent_type || (child_type, parent_type) == (pg_sys::INT4OID, pg_sys::INT8OID);
+            row.get(*position).filter(|_| has_parent_type)
+        })?;
+        let list_column_pairs = || {
+            let convert_pair = |&(position, parent_position): &(usize, usize)| {
+                let name = ffi::get_attributes(table.rd_att)[parent_position].attname.data.as_ptr();
+                (position, pg_sys::get_attnum(oid, name) as usize - 1)
             };
-            rows.iter().filter_map(build_key).collect()
-        })
+            column_pairs.iter().map(convert_pair).collect()
+        };
+        let partition = partitions.entry(oid).or_insert_with(|| Self::open(oid, child, list_column_pairs));
+        partition.as_mut()?.build_key(child, row, buffer)
     }
+}
+
+/// Returns the position and the parent's key of each row whose parent is found by its primary key.
+unsafe fn build_parent_keys(trigger: &TriggerData, rows: &[(u64, Handle)]) -> Vec<(u64, ParentKey)> {
+    let (definition, child) = (&*trigger.tg_trigger, trigger.tg_relation);
+    let parent = Parent::open(definition.tgconstrrelid, child, || read_column_pairs(definition.tgconstraint));
+    let refers_to_primary_key =
+        |parent: &Parent| pg_sys::RelationGetPrimaryKeyIndex(parent.table.as_ptr(), false) == definition.tgconstrindid;
+    let Some(mut parent) = parent.filter(refers_to_primary_key) else { return Vec::new() };
+    let positions: Vec<_> = parent.column_pairs.iter().map(|pair| pair.0 as u16).collect();
+    let codec = relation::get_layout(child).codec.project(Some(&positions));
+    let mut buffer = KeyBuilder::new();
+    slot::with_slot(child, |slot| {
+        let build_key = |(position, row): &(u64, Handle)| {
+            slot::store_row(slot, &codec, row.as_row(), handle::get_placeholder(0));
+            Some((*position, parent.build_key(child, Datums::from_slot(slot), &mut buffer)?))
+        };
+        rows.iter().filter_map(build_key).collect()
+    })
 }

@@ -5,6 +5,7 @@
 
 mod deletes;
 mod inserts;
+mod partitions;
 
 use std::ffi::c_void;
 
