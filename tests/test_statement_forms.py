@@ -93,15 +93,25 @@ def oracle(shared_cluster: Cluster) -> Iterator[Oracle]:
         yield oracle
 
 
-def test_changes_match_heap_with_few_requests(shared_cluster: Cluster, oracle: Oracle) -> None:
-    def count_requests() -> float:
-        return shared_cluster.get_metrics("compute-0")["waterline_client_requests_total"]
+def count_requests(cluster: Cluster) -> float:
+    return cluster.get_metrics("compute-0")["waterline_client_requests_total"]
 
+
+def test_changes_match_heap_with_few_requests(shared_cluster: Cluster, oracle: Oracle) -> None:
     for name, (statement, _) in CHANGES.items():
-        old_count = count_requests()
+        old_count = count_requests(shared_cluster)
         oracle.check_statements("BEGIN", statement)
-        assert count_requests() - old_count < ROW_COUNT / 10, name
+        assert count_requests(shared_cluster) - old_count < ROW_COUNT / 10, name
         oracle.check_statements(*TABLE_QUERIES, "ROLLBACK")
+
+
+def test_switches_turn_the_lookahead_and_the_union_off(shared_cluster: Cluster, oracle: Oracle) -> None:
+    oracle.stored.execute("SET waterline.enable_input_lookahead = off; SET enable_bitmapscan = off")
+    query = OR_STATEMENTS[0].format(table="items")
+    assert "Bitmap" not in str(oracle.stored.execute(f"EXPLAIN {query}".encode()).fetchall())
+    old_count = count_requests(shared_cluster)
+    oracle.check_statements(query, "UPDATE parts SET amount = 1 WHERE owner_id < 50 RETURNING *")
+    assert count_requests(shared_cluster) - old_count >= 199
 
 
 def test_changes_that_depend_on_their_own_progress_match_heap(oracle: Oracle) -> None:
@@ -193,7 +203,7 @@ def test_statement_behind_a_concurrent_writer_matches_heap(
 
         expected = run_behind_writer(oracle.heap, writer, statement, ending, has_heap_waiter)
     actual = run_behind_writer(oracle.stored, oracle.nodes[1], statement, ending, has_stored_waiter)
-    # Which of the changed rows comes first, and so whether the message names an update or a deletion, depends on the plan.
+    # The message names an update or a deletion, whichever the plan reaches first.
     if expected[0].sqlstate == actual[0].sqlstate == "40001":
         actual[0].message = expected[0].message
     assert actual == expected

@@ -20,6 +20,7 @@ static ARE_DEFERRED_CHECKS_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(t
 static IS_SPECULATION_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static ARE_INCREMENTS_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static IS_EXECUTOR_REUSE_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
+static IS_INPUT_LOOKAHEAD_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static READ_LSN_TEXT: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(Some(c""));
 static READ_LSN: BackendLocal<Cell<Option<Lsn>>> = BackendLocal::new(Cell::new(None));
 
@@ -81,6 +82,14 @@ pub unsafe fn define_settings() {
         c"Leaves the duplicate checks of a statement in a transaction block to the gateway.",
         c"The client is answered once they have passed.",
         &ARE_DEFERRED_CHECKS_ENABLED,
+        GucContext::Userset,
+        GucFlags::default(),
+    );
+    GucRegistry::define_bool_guc(
+        c"waterline.enable_input_lookahead",
+        c"Runs the input of a change or a locking SELECT ahead, to lock its rows in batches.",
+        c"A plain scan of one table locks in batches regardless.",
+        &IS_INPUT_LOOKAHEAD_ENABLED,
         GucContext::Userset,
         GucFlags::default(),
     );
@@ -177,6 +186,10 @@ pub fn is_deferred_begin_enabled() -> bool {
 
 pub fn are_deferred_checks_enabled() -> bool {
     ARE_DEFERRED_CHECKS_ENABLED.get()
+}
+
+pub fn is_input_lookahead_enabled() -> bool {
+    IS_INPUT_LOOKAHEAD_ENABLED.get()
 }
 
 pub fn is_executor_reuse_enabled() -> bool {

@@ -14,7 +14,7 @@ use super::batch_locks::{LockWindow, MAX_BATCH_BYTES, MAX_BATCH_ROWS, RowLocking
 use crate::ffi::{self, Datums};
 use crate::index::IndexKind;
 use crate::local::BackendLocal;
-use crate::{handle, relation, slot};
+use crate::{handle, relation, settings, slot};
 
 type NodeFunction = unsafe extern "C-unwind" fn(*mut PlanState) -> *mut TupleTableSlot;
 
@@ -69,7 +69,10 @@ unsafe fn install_lookahead(
     tables: impl Iterator<Item = pg_sys::Relation> + Clone,
     get_purpose: impl FnOnce() -> Option<Purpose>,
 ) {
-    if (*(*node).plan).plan_rows < 2.0 || !tables.clone().all(|table| relation::is_stored(table)) {
+    if (*(*node).plan).plan_rows < 2.0
+        || !settings::is_input_lookahead_enabled()
+        || !tables.clone().all(|table| relation::is_stored(table))
+    {
         return;
     }
     let Some(purpose) = get_purpose().filter(|_| !may_see_changes(node, std::ptr::null_mut())) else { return };
