@@ -3,6 +3,7 @@
 import re
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from decimal import Decimal
 from pathlib import Path
 
@@ -165,6 +166,18 @@ def test_endless_statement_blocks_no_other_and_ends_with_its_client(cluster: Clu
         finally:
             client.kill()
     wait_until(lambda: is_query_server_idle(cluster), "the statement to stop")
+
+
+def test_status_names_a_query_server_whose_statements_wait(cluster: Cluster) -> None:
+    def is_named() -> bool:
+        return "query-0 limits the rate: 8 statements" in str(cluster.get_status()["bottlenecks"])
+
+    command = [WATERLINE_BINARY, "query", "--dir", cluster.directory, ENDLESS_QUERIES["scan"]]
+    with ExitStack() as stack:
+        for _ in range(8):
+            stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        wait_until(is_named, "the bottleneck")
+    wait_until(lambda: not is_named() and is_query_server_idle(cluster), "the statements to stop")
 
 
 def test_large_statements_are_answered_or_refused(cluster: Cluster) -> None:

@@ -54,6 +54,7 @@ const THREAD_STACK_BYTES: usize = 256 << 20;
 const PARTITION_BYTES: u64 = 32 << 20;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 const MANIFEST_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Runs the query role until the process ends.
@@ -64,6 +65,17 @@ pub fn run(context: NodeContext) -> anyhow::Result<()> {
     let io_runtime =
         build_runtime(Builder::new_multi_thread().thread_name("query-io").worker_threads(io_thread_count))?;
     io_runtime.block_on(serve_node(context, compute_runtime.handle().clone()))
+}
+
+async fn report_saturation(context: NodeContext, execution_slots: Arc<Semaphore>) {
+    loop {
+        context.status.lock().bottleneck = (execution_slots.available_permits() == 0).then(|| {
+            format!(
+                "{MAX_RUNNING_STATEMENT_COUNT} statements are running, so others wait. Cancel some, or add a query node"
+            )
+        });
+        tokio::time::sleep(STATUS_INTERVAL).await;
+    }
 }
 
 async fn serve_node(context: NodeContext, compute_runtime: Handle) -> anyhow::Result<()> {
@@ -103,6 +115,7 @@ async fn serve_node(context: NodeContext, compute_runtime: Handle) -> anyhow::Re
         let mut status = context.status.lock();
         (status.is_ready, status.problem) = (true, None);
     }
+    tokio::spawn(report_saturation(context.clone(), engine.execution_slots.clone()));
     let connections = futures::stream::unfold(listener, async |mut listener| {
         let (stream, _) = listener.accept_stream().await;
         Some((Ok::<_, std::io::Error>(connection::Connection(stream)), listener))
