@@ -78,6 +78,30 @@ def test_transaction_blocks_on_one_row_leave_backends_to_others(start_cluster) -
         assert cluster.query("SELECT value FROM counters WHERE id = 1") == [(sqlstates.count(None),)]
 
 
+def test_retry_of_a_refused_block_waits_without_a_backend(start_cluster) -> None:
+    cluster = start_cluster({"settings.max_backends": 60}, computes=1)
+    with ExitStack() as stack, cluster.connect_postgres() as holder, cluster.connect_postgres() as client:
+        holder.execute(SCHEMA)
+        with holder.transaction():
+            holder.execute("SELECT FROM counters WHERE id = 1 FOR UPDATE")
+            waiters = send_queries(stack, cluster, f"BEGIN; {INCREMENT}; COMMIT", 8 + 60 // 2)
+            wait_until(lambda: f"{len(waiters)} transactions wait" in cluster.run_command("status"), "a full queue")
+            client.execute("SET statement_timeout = 400")
+
+            def run_block(sql: str) -> str | None:
+                try:
+                    client.execute(f"BEGIN; {sql}; COMMIT", prepare=False)
+                except psycopg.Error as error:
+                    client.execute("ROLLBACK")
+                    return error.sqlstate
+                return None
+
+            # The retry's delay exceeds the timeout, and another transaction has no delay.
+            outcomes = map(run_block, [INCREMENT, INCREMENT, INCREMENT, INCREMENT.replace("id = 1", "id = 2")])
+            assert list(outcomes) == ["40001", "57014", "40001", None]
+        assert sorted(int(receive_outcome(waiter) or 0) for waiter in waiters) == list(range(1, len(waiters) + 1))
+
+
 def test_statement_that_waits_too_long_for_a_backend_can_be_retried(start_cluster) -> None:
     cluster = start_cluster({"settings.max_queue_wait_ms": 3000, "settings.max_backends": 10}, computes=1)
     with ExitStack() as stack:

@@ -37,6 +37,8 @@ enum Command {
     BenchSuites(Forwarded),
     /// Connect thousands of clients under load; see `cargo xtask bench-logins --help`
     BenchLogins(Forwarded),
+    /// Queue many clients on one row beside a load; see `cargo xtask bench-hot-row --help`
+    BenchHotRow(Forwarded),
     /// Inject faults under load and check the promises; see `cargo xtask fault-test --help`
     FaultTest(Forwarded),
     /// Check concurrent transactions for anomalies; see `cargo xtask isolation-test --help`
@@ -106,6 +108,9 @@ fn main() -> Result<()> {
         }
         Command::BenchLogins(forwarded) => {
             run_python_module(shell, Profile::Release, "bench.logins", &forwarded.arguments)
+        }
+        Command::BenchHotRow(forwarded) => {
+            run_python_module(shell, Profile::Release, "bench.hot_row", &forwarded.arguments)
         }
         Command::FaultTest(forwarded) => run_python_module(shell, Profile::Dev, "faults", &forwarded.arguments),
         Command::IsolationTest(forwarded) => run_python_module(shell, Profile::Dev, "histories", &forwarded.arguments),

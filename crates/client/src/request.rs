@@ -212,6 +212,8 @@ pub struct LockRequest {
     pub requires_absence: bool,
     /// The version of a single target may be uncommitted, which the LSN `Lsn::MAX` shows.
     pub accepts_hand_over: bool,
+    /// A serialization failure makes the caller run the transaction again.
+    pub is_speculative: bool,
     pub min_lsn: Lsn,
     /// The statement has taken a read position, so the routes already show which owners were deposed before it.
     pub has_read_position: bool,

@@ -305,6 +305,7 @@ impl<S: Storage> Transaction<S> {
             requires_row: false,
             requires_absence: false,
             accepts_hand_over: false,
+            is_speculative: self.is_speculating(),
             min_lsn: self.newest_known_lsn,
             has_read_position: matches!(self.mode, Mode::Uncached { has_read_position: true }),
         }

@@ -20,7 +20,7 @@ use super::{End, PooledSession, READY_FOR_QUERY};
 use crate::frontend::wire::{ErrorResponse, iter_messages};
 use crate::pool::Grant;
 use crate::prefetch::Prediction;
-use crate::row_queues::Ticket;
+use crate::row_queues::{RowLock, Ticket};
 
 /// Each can delay a batch behind a long one.
 const MAX_TRIED_QUEUE_COUNT: usize = 2;
@@ -40,7 +40,8 @@ pub struct Execution {
     pub prediction: Option<Prediction>,
     /// Queued if the last attempt was refused a row's lock, and granted once the batch has waited for that row.
     pub row_ticket: Option<Ticket<'static>>,
-    pub has_waited_for_row: bool,
+    /// The row that the batch has waited for. Each later attempt waits for it again, since the last cannot be discarded.
+    pub contended_lock: Option<RowLock>,
     /// A cancel request arrived during the last execution.
     was_canceled: bool,
 }
@@ -76,13 +77,22 @@ impl PooledSession {
         let prediction =
             self.scheduler.prefetcher.as_ref().map(|prefetcher| prefetcher.predict_reads(self.pool.id, calls));
         self.statement_deadline = Deadline::for_statement(self.state.timeouts.statement_ms);
+        if !self.state.has_backend_transaction()
+            && let Some(retry_time) = self.retry_throttle.begin_transaction(&batch)
+        {
+            match Box::pin(self.wait_in_queue(batch.kind, None, tokio::time::sleep_until(retry_time))).await {
+                Ok(()) => {}
+                Err(Interruption::Error(error)) => return Ok(self.fail_first_message(&batch, &error)),
+                Err(Interruption::End(end)) => return Err(end),
+            }
+        }
         let mut execution = Execution {
             attempt: if self.state.can_repeat(&batch) { Attempt::Cached } else { Attempt::Final },
             batch,
             unused_sequence_values: SequenceValueList::new(),
             prediction,
             row_ticket: None,
-            has_waited_for_row: false,
+            contended_lock: None,
             was_canceled: false,
         };
         loop {
@@ -197,8 +207,11 @@ impl PooledSession {
     /// Waits for the batch's row, its admission, its predicted reads and a backend.
     async fn prepare_attempt(&mut self, execution: &mut Execution) -> Result<(), Interruption> {
         let (scheduler, kind) = (self.scheduler, execution.batch.kind);
+        if execution.row_ticket.is_none() {
+            execution.row_ticket = execution.contended_lock.clone().map(|lock| scheduler.row_queues.take_ticket(lock));
+        }
         if let Some(ticket) = execution.row_ticket.as_mut().filter(|ticket| ticket.is_queued()) {
-            execution.has_waited_for_row = true;
+            execution.contended_lock = Some(ticket.lock.clone());
             self.wait_in_queue(kind, Deadline::for_lock(self.state.timeouts.lock_ms), ticket.wait_for_grant()).await?;
         }
         let mut queue_deadline = None;

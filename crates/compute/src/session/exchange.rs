@@ -11,6 +11,7 @@ use waterline_types::{Lsn, Result, error};
 use super::attempt::Execution;
 use super::follow::predict_unnamed_statement;
 use super::relay::Relay;
+use super::retry::RetryThrottle;
 use super::state::PortableState;
 use super::{End, PooledSession};
 use crate::frontend::ClientStream;
@@ -26,6 +27,7 @@ struct Exchange<'a> {
     input: &'a mut BytesMut,
     state: &'a PortableState,
     execution: &'a mut Execution,
+    retry_throttle: &'a mut RetryThrottle,
     relay: Option<Relay>,
     /// The position at which the gateway has checked the batch's inserts.
     checked_lsn: Lsn,
@@ -105,6 +107,7 @@ impl PooledSession {
             client: &mut self.client,
             input: &mut self.input,
             state: &self.state,
+            retry_throttle: &mut self.retry_throttle,
             relay: None,
             checked_lsn: Lsn::ZERO,
             message_count: 0,
@@ -196,19 +199,17 @@ impl Exchange<'_> {
 
     /// Returns the ticket under which `request` may wait for a row, if it is such a request.
     fn admit_lock_request(&mut self, request: &Request) -> Result<Option<Ticket<'static>>> {
-        let (locks, is_repeatable) = match request {
-            Request::LockInSpeculation(_, locks) => (locks, true),
-            Request::Lock(locks) => (locks, locks.accepts_hand_over),
-            _ => return Ok(None),
-        };
+        let (Request::LockInSpeculation(_, locks) | Request::Lock(locks)) = request else { return Ok(None) };
         let ([target], false) = (&locks.targets[..], locks.wait_policy == WaitPolicy::NoWait) else { return Ok(None) };
         let lock = (target.table, target.key.clone(), std::mem::discriminant(&target.mode));
         let own_ticket = self.execution.row_ticket.take_if(|ticket| ticket.lock == lock);
         let mut ticket = own_ticket.unwrap_or_else(|| self.scheduler.row_queues.take_ticket(lock));
-        if ticket.is_queued() && is_repeatable && !self.execution.has_waited_for_row {
+        let is_repeatable = locks.is_speculative || matches!(request, Request::LockInSpeculation(..));
+        if ticket.is_queued() && is_repeatable && self.execution.contended_lock.is_none() {
             self.execution.row_ticket = Some(ticket);
             Err(error!(SerializationFailure, "the batch will wait for the row without a backend"))
         } else if ticket.is_queued() && !ticket.try_overflow() {
+            self.retry_throttle.record_refusal();
             Err(error!(
                 Overloaded,
                 "too many transactions of this compute node wait for one row of table {}", target.table

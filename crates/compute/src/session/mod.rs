@@ -7,6 +7,7 @@ mod call;
 mod exchange;
 mod follow;
 mod relay;
+mod retry;
 mod signals;
 mod state;
 
@@ -23,6 +24,7 @@ use waterline_client::gateway::dispatch::{BackendEvent, Instruction};
 use self::batch::{Batch, BatchSplitter, Boundary};
 use self::begin::KnownBegin;
 pub use self::call::Call;
+use self::retry::RetryThrottle;
 use self::signals::{Deadline, Signals};
 use self::state::PortableState;
 use crate::admission::Permit;
@@ -51,6 +53,7 @@ struct PooledSession {
     /// Lasts as long as the transaction.
     permit: Option<Permit<'static>>,
     known_begins: Vec<KnownBegin>,
+    retry_throttle: RetryThrottle,
     /// The last batch was short, made no storage request, and was a whole transaction. The next is expected to be alike.
     has_short_batches: bool,
     /// Bounds the time of the current batch in all queues.
@@ -102,6 +105,7 @@ pub async fn serve_pooled_session(scheduler: &'static Scheduler, login: Login) {
         statement_deadline: None,
         permit: None,
         known_begins: Vec::new(),
+        retry_throttle: RetryThrottle::default(),
         has_short_batches: false,
         channel: Box::new(scheduler.gateway.open_channel()),
     };
