@@ -46,9 +46,10 @@ def list_endpoints(cluster: Cluster) -> list[dict[str, str]]:
 
 
 def start_waiters(cluster: Cluster, script_path: Path, client_count: int) -> list[subprocess.Popen[str]]:
+    """pgbench would prepare statements synchronously, and so wait for a backend that its own open blocks hold."""
     endpoints = list_endpoints(cluster)
     command = [
-        *(str(POSTGRES_BIN_DIRECTORY / "pgbench"), "--no-vacuum", "--protocol=prepared", "--max-tries=0", "--jobs=8"),
+        *(str(POSTGRES_BIN_DIRECTORY / "pgbench"), "--no-vacuum", "--protocol=extended", "--max-tries=0", "--jobs=8"),
         f"--client={-(-client_count // len(endpoints))}",
         f"--time={MAX_CONNECT_SECONDS + ONSET_SECONDS + PERIOD_SECONDS}",
         f"--file={script_path}",

@@ -84,20 +84,20 @@ def test_retry_of_a_refused_block_waits_without_a_backend(start_cluster) -> None
         holder.execute(SCHEMA)
         with holder.transaction():
             holder.execute("SELECT FROM counters WHERE id = 1 FOR UPDATE")
-            waiters = send_queries(stack, cluster, f"BEGIN; {INCREMENT}; COMMIT", 8 + 60 // 2)
+            waiters = send_queries(stack, cluster, b"BEGIN; %s; COMMIT" % INCREMENT, 8 + 60 // 2)
             wait_until(lambda: f"{len(waiters)} transactions wait" in cluster.run_command("status"), "a full queue")
             client.execute("SET statement_timeout = 400")
 
-            def run_block(sql: str) -> str | None:
+            def run_block(sql: bytes) -> str | None:
                 try:
-                    client.execute(f"BEGIN; {sql}; COMMIT", prepare=False)
+                    client.execute(b"BEGIN; %s; COMMIT" % sql, prepare=False)
                 except psycopg.Error as error:
                     client.execute("ROLLBACK")
                     return error.sqlstate
                 return None
 
             # The retry's delay exceeds the timeout, and another transaction has no delay.
-            outcomes = map(run_block, [INCREMENT, INCREMENT, INCREMENT, INCREMENT.replace("id = 1", "id = 2")])
+            outcomes = map(run_block, [INCREMENT, INCREMENT, INCREMENT, INCREMENT.replace(b"id = 1", b"id = 2")])
             assert list(outcomes) == ["40001", "57014", "40001", None]
         assert sorted(int(receive_outcome(waiter) or 0) for waiter in waiters) == list(range(1, len(waiters) + 1))
 
