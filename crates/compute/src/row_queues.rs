@@ -19,8 +19,7 @@ pub type RowLock = (TableId, Bytes, std::mem::Discriminant<LockMode>);
 
 pub struct RowQueues {
     queues: Mutex<HashMap<RowLock, Queue>>,
-    /// How many more backends may wait for a row, because their transactions cannot be repeated.
-    max_overflow_count: usize,
+    max_backend_count: usize,
 }
 
 struct Queue {
@@ -42,8 +41,15 @@ enum TicketState {
 }
 
 impl RowQueues {
-    pub fn new(max_overflow_count: usize) -> Self {
-        Self { queues: Mutex::default(), max_overflow_count }
+    pub fn new(max_backend_count: usize) -> Self {
+        Self { queues: Mutex::default(), max_backend_count }
+    }
+
+    /// Returns how many more backends may wait for a row, because their transactions cannot be repeated. Each is taken
+    /// from the other clients until the pool has started another, so a node with more clients than backends allows fewer.
+    fn compute_overflow_limit(&self, client_count: usize) -> usize {
+        let backend_count = self.max_backend_count;
+        backend_count.saturating_sub(client_count / 2).clamp(backend_count / 16, backend_count / 2)
     }
 
     pub fn take_ticket(&self, lock: RowLock) -> Ticket<'_> {
@@ -75,10 +81,10 @@ impl Ticket<'_> {
     }
 
     /// Lets a queued request go to the lock owner after all. Returns false if too many have.
-    pub fn try_overflow(&mut self) -> bool {
+    pub fn try_overflow(&mut self, client_count: usize) -> bool {
         let mut queues = self.queues.queues.lock();
         let queue = queues.get_mut(&self.lock).expect("a ticket's queue exists");
-        if queue.overflow_count < self.queues.max_overflow_count {
+        if queue.overflow_count < self.queues.compute_overflow_limit(client_count) {
             queue.overflow_count += 1;
             self.state = TicketState::Overflow;
         }

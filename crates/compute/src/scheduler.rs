@@ -13,14 +13,12 @@ use crate::prefetch::Prefetcher;
 use crate::row_queues::RowQueues;
 use crate::session::serve_pooled_session;
 
-/// The transactions that wait for one row get at most this fraction of the backends.
-const ROW_WAITER_DIVISOR: usize = 2;
-
 pub struct Scheduler {
     pub gateway: Arc<Gateway>,
     pub pools: Arc<PoolManager>,
     pub admission: Option<Admission>,
     pub row_queues: RowQueues,
+    pub frontend: Arc<Frontend>,
     pub prefetcher: Option<Prefetcher>,
     pub max_queue_wait_ms: u64,
 }
@@ -40,7 +38,8 @@ impl Scheduler {
             )),
             gateway,
             admission: settings.enable_admission_control.then(Admission::new),
-            row_queues: RowQueues::new(frontend.max_backend_count / ROW_WAITER_DIVISOR),
+            row_queues: RowQueues::new(frontend.max_backend_count),
+            frontend: frontend.clone(),
             prefetcher: settings.enable_prefetch.then(Prefetcher::new),
             max_queue_wait_ms: settings.max_queue_wait_ms,
         }));

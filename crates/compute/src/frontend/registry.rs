@@ -38,6 +38,10 @@ pub fn get_current_time() -> i64 {
 }
 
 impl Registry {
+    pub fn count_clients(&self) -> usize {
+        self.state.lock().client_count
+    }
+
     pub(super) fn new(max_session_count: usize) -> Self {
         // A number that a client noted before a restart is unlikely to name another session after it.
         let last_number = rand::random_range(FIRST_SESSION_NUMBER..9 * FIRST_SESSION_NUMBER);

@@ -208,7 +208,7 @@ impl Exchange<'_> {
         if ticket.is_queued() && is_repeatable && self.execution.contended_lock.is_none() {
             self.execution.row_ticket = Some(ticket);
             Err(error!(SerializationFailure, "the batch will wait for the row without a backend"))
-        } else if ticket.is_queued() && !ticket.try_overflow() {
+        } else if ticket.is_queued() && !ticket.try_overflow(self.scheduler.frontend.sessions.count_clients()) {
             self.retry_throttle.record_refusal();
             Err(error!(
                 Overloaded,

@@ -9,13 +9,16 @@ use tokio::time::Instant;
 
 use super::batch::Batch;
 
-const MEAN_DELAY: Duration = Duration::from_secs(1);
+const FIRST_MEAN_DELAY: Duration = Duration::from_secs(1);
+const MAX_MEAN_DELAY: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct RetryThrottle {
     /// Of the first batch that the last transaction sent to a backend.
     batch_hash: u64,
     retry_time: Option<Instant>,
+    /// Doubles with each consecutive refusal.
+    mean_delay: Duration,
 }
 
 impl RetryThrottle {
@@ -23,10 +26,15 @@ impl RetryThrottle {
     pub fn begin_transaction(&mut self, batch: &Batch) -> Option<Instant> {
         let hash = foldhash::fast::FixedState::default().hash_one(&batch.input);
         let is_retry = std::mem::replace(&mut self.batch_hash, hash) == hash;
-        self.retry_time.take().filter(|_| is_retry)
+        let retry_time = self.retry_time.take().filter(|_| is_retry);
+        if retry_time.is_none() {
+            self.mean_delay = Duration::ZERO;
+        }
+        retry_time
     }
 
     pub fn record_refusal(&mut self) {
-        self.retry_time = Some(Instant::now() + MEAN_DELAY.mul_f64(rand::random_range(0.5..1.5)));
+        self.mean_delay = (2 * self.mean_delay).clamp(FIRST_MEAN_DELAY, MAX_MEAN_DELAY);
+        self.retry_time = Some(Instant::now() + self.mean_delay.mul_f64(rand::random_range(0.5..1.5)));
     }
 }
