@@ -76,3 +76,16 @@ def test_checker_decides_a_call_beside_a_writer(reference_url, first_sql, start_
     program = Program((routine,), INITIAL_ROWS_SQL, (), ())
     outcome, mismatch = check_history(runner.get_replay(reference_url), SCHEMA_SQL, program, history)
     assert outcome == expected, mismatch
+
+
+@pytest.mark.parametrize(("is_allowed", "expected"), [(True, Outcome.VALID), (False, Outcome.INVALID)])
+def test_checker_decides_a_failed_commit_at_the_end_of_a_pipeline(reference_url, is_allowed, expected):
+    sqls = ("BEGIN", "REVOKE ALL ON parents FROM PUBLIC", "INSERT INTO parents VALUES (2, 2, 0)", "COMMIT")
+    results = ("C BEGIN", "C REVOKE", "C INSERT 0 1", "E 40001")
+    messages = [*(message for result in results for message in ("1", "2", "n", result)), "Z I"]
+    statements = tuple(Statement(sql, allows_breakpoint=sql not in ("BEGIN", "COMMIT")) for sql in sqls)
+    operation = Operation(Request(statements, is_extended=True), 1, 2, messages)
+    history = History([ConnectionHistory(Session(0), [operation])], allows_serialization_failure=is_allowed)
+    program = Program((), INITIAL_ROWS_SQL, (), ())
+    outcome, mismatch = check_history(runner.get_replay(reference_url), SCHEMA_SQL, program, history)
+    assert outcome == expected, mismatch

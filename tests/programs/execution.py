@@ -124,6 +124,8 @@ class Execution:
         # For each connection, the requests that have not completed.
         self.queues: list[list[ExpectedReply]] = []
         self.active_indexes: set[int] = set()
+        # The connections whose current request was replaced by one that fails.
+        self.failing_indexes: set[int] = set()
         # The mismatch that left the fewest requests, and their count.
         self.closest_mismatch = (sum(map(len, self.expected)) + 1, "")
 
@@ -132,10 +134,13 @@ class Execution:
         self.replay.restart_program(self.schema_sql, self.program, sessions, self.is_exhaustive)
         self.queues = [list(replies) for replies in self.expected]
         self.active_indexes = set()
+        self.failing_indexes = set()
 
     def get_state(self) -> State:
-        pairs = zip(self.replay.backends, self.queues, strict=False)
-        return tuple(hash((item.status, item.digest, item.statement_snapshot, len(queue))) for item, queue in pairs)
+        return tuple(
+            hash((item.status, item.digest, item.statement_snapshot, len(queue), index in self.failing_indexes))
+            for index, (item, queue) in enumerate(zip(self.replay.backends, self.queues, strict=False))
+        )
 
     def observes_locks(self) -> bool:
         """Returns whether a statement's result can depend on the locks that others hold."""
@@ -203,10 +208,13 @@ class Execution:
         if action == Action.ABORT:
             del self.queues[index][: self.count_aborted_requests(index)]
             self.active_indexes.discard(index)
+            self.failing_indexes.discard(index)
             self.replay.abort_backends([backend])
             self.replay.wait_for_backends()
         elif backend.status == Status.IDLE:
             self.active_indexes.add(index)
+            if action == Action.FAIL:
+                self.failing_indexes.add(index)
             request = expected.create_failing_request() if action == Action.FAIL else expected.operation.request
             self.replay.start_request(backend, request)
         else:
@@ -224,6 +232,7 @@ class Execution:
             return self.record_mismatch(index, f"replies {backend.reply[:40]}")
         if backend.status == Status.IDLE:
             self.active_indexes.remove(index)
+            self.failing_indexes.discard(index)
             del self.queues[index][0]
         # A lock wait is nearly equivalent to a wait at the previous breakpoint. Two waiters would race when they wake.
         if backend.status == Status.RUNNING and self.count_waiters() > int(self.is_exhaustive):

@@ -95,11 +95,16 @@ pub(super) unsafe fn exclude_readers(tables: impl Iterator<Item = TableId>) {
     LOCKED_TABLES.borrow_mut().extend(new_tables);
 }
 
+#[inline]
+pub fn may_have_missed_locks() -> bool {
+    !get_state().missed_locks.is_cleared()
+}
+
 /// Must run before `relation` is read. Waits for a lock that the node has missed, and then fails, because the statement's
 /// snapshot and plan are from before the wait.
 #[inline]
 pub unsafe fn check_missed_locks(relation: pg_sys::Relation) {
-    if !get_state().missed_locks.is_cleared() && pg_sys::IsUnderPostmaster && !parallel::is_worker() {
+    if may_have_missed_locks() && pg_sys::IsUnderPostmaster && !parallel::is_worker() {
         probe_table(relation);
     }
 }
