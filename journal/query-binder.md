@@ -48,6 +48,11 @@ In DataFusion 56, each avoided by the binder or the rule list:
 | An outer sort-merge join with a filter breaks the order that it declares, which splits a window's partitions | A `CASE` around its columns |
 | Projection pushdown loses the partitioning of a sort-merge join on expressions, and the plan is rejected | The rule is off when spilling |
 | With one partition it plans hash joins although told not to, so the spilling attempt failed beside another statement | Always two |
+| A sort is pushed into the branches of a union, each drops its constant keys, and the plan is rejected | An operator above each union that declares no order (`union.rs`); the cost in speed was not measured |
+| A materialized plan's scan declares a column nullable and its batches do not, which a nested loop join rejects | A guard gives the build side's batches the declared schema |
+
+The last two were the three internal errors in a run of 160,000 queries (seeds 634636046, 908605587 and 698367730). The first guess for the
+schema error, `EXCEPT ALL` under `WITH TIES`, was wrong: printing both schemas and the join's input showed the materialized scan.
 
 ## Blocking
 

@@ -56,3 +56,11 @@ SELECT count(*) FROM fines AS a JOIN fines AS b ON a.amount IS NOT DISTINCT FROM
 SELECT a::text FROM (SELECT DISTINCT ON (1) coalesce(n, n) AS a, coalesce(1.25, 2.5) AS b FROM generate_series(5, 1, -2) AS n
 WHERE coalesce(n, 0) = n) AS numbers ORDER BY b, numbers.a;
 SELECT 0 FROM (SELECT * FROM shop ORDER BY id) AS ordered ORDER BY 1 FETCH FIRST 1 ROW WITH TIES;
+SELECT id, factor::text FROM (SELECT id, factor, factor AS copy FROM rates UNION ALL SELECT 2, amount, amount + 1 FROM prices
+ORDER BY 3 DESC, 1 NULLS FIRST, 2 DESC OFFSET 1) AS operands ORDER BY 1, 2;
+SELECT id, city FROM (SELECT id, 0::float8, city FROM shop UNION ALL SELECT 5, amount::float8, amount::text FROM fines
+ORDER BY 1 DESC, 3, 2 DESC FETCH FIRST 2 ROWS WITH TIES) AS operands ORDER BY 1, 2;
+SELECT id, city FROM shop GROUP BY GROUPING SETS (id, city) HAVING (2, city) IN (SELECT n % 3, coalesce('Oslo', 'Lima')
+FROM (SELECT coalesce(count(DISTINCT amount), 3) FROM fines GROUP BY shop
+EXCEPT ALL SELECT coalesce(count(DISTINCT city), 3) FROM shop GROUP BY id
+ORDER BY 1 DESC NULLS LAST FETCH FIRST 2 ROWS WITH TIES) AS counts(n) WHERE id = n OR true) ORDER BY 1;

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::MemoryConsumer;
@@ -40,6 +40,9 @@ enum Guard {
     CountRows(RowCounts),
     /// Copies strings out of shared buffers, which a sort would count in full for every batch that refers to them.
     Compact,
+    /// Gives each batch the declared schema, which a nested loop join requires of its build side. The batches of a
+    /// materialized plan can differ from it in nullability.
+    SetSchema,
 }
 
 pub fn add_guards(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
@@ -49,7 +52,8 @@ pub fn add_guards(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>
         let needs_yield = children.is_empty() || node.name().contains("Join") || node.name() == "RecursiveQueryExec";
         let mut output_guard = needs_yield.then_some(Guard::Yield);
         let input_guards = match node.name() {
-            "HashJoinExec" | "NestedLoopJoinExec" => vec![(1, Guard::Slice)],
+            "HashJoinExec" => vec![(1, Guard::Slice)],
+            "NestedLoopJoinExec" => vec![(0, Guard::SetSchema), (1, Guard::Slice)],
             "SortMergeJoinExec" => vec![(0, Guard::Slice), (1, Guard::Slice)],
             "SortExec" => vec![(0, Guard::Compact)],
             "WindowAggExec" | "BoundedWindowAggExec" => {
@@ -131,6 +135,13 @@ fn compact_batch(batch: RecordBatch) -> Result<RecordBatch> {
     )?)
 }
 
+/// Unlike `RecordBatch::with_schema`, also accepts a `schema` in which a nullable column without NULLs is not nullable.
+fn replace_schema(batch: RecordBatch, schema: SchemaRef) -> Result<RecordBatch> {
+    let (_, columns, row_count) = batch.into_parts();
+    let options = RecordBatchOptions::new().with_row_count(Some(row_count));
+    Ok(RecordBatch::try_new_with_options(schema, columns, &options)?)
+}
+
 #[derive(Debug)]
 struct GuardExec {
     input: Arc<dyn ExecutionPlan>,
@@ -195,6 +206,10 @@ impl ExecutionPlan for GuardExec {
                 input.inspect_ok(move |batch| _ = row_counts[partition].fetch_add(batch.num_rows(), Relaxed)).boxed()
             }
             Guard::Compact => input.map(|batch| compact_batch(batch?)).boxed(),
+            Guard::SetSchema => {
+                let schema = self.schema();
+                input.map(move |batch| replace_schema(batch?, schema.clone())).boxed()
+            }
         };
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), yield_periodically(batches).fuse())))
     }

@@ -17,6 +17,7 @@ mod snapshot;
 mod sql;
 mod statement;
 mod status;
+mod union;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -18,6 +18,7 @@ use tokio::runtime::Handle;
 
 use crate::guard::add_guards;
 use crate::sql::is_fallible;
+use crate::union::HideUnionOrder;
 
 fn list_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
     vec![
@@ -47,6 +48,7 @@ pub async fn start_plan(
     // This rule can lose the partitioning of a sort-merge join whose keys are expressions.
     let mut physical_rules = PhysicalOptimizer::new().rules;
     physical_rules.retain(|rule| !(uses_merge_joins && rule.name() == "ProjectionPushdown"));
+    physical_rules.insert(0, Arc::new(HideUnionOrder));
     let builder = SessionStateBuilder::new()
         .with_physical_optimizer_rules(physical_rules)
         .with_config(config)
