@@ -95,8 +95,8 @@ def measure_form(cluster: Cluster, directory: Path, form: str, arguments: argpar
         ]
     )
     return (
-        f"{form}: {commit_count} updates of the row. The load's p99: {usual_ms:.1f} ms before, {onset_ms:.1f} ms in the "
-        f"first {ONSET_SECONDS} s, then {queued_ms:.1f} ms"
+        f"{form}: {commit_count} updates of the row. The load's p99: {usual_ms:.1f} ms before, {onset_ms:.1f} ms "
+        f"in the first {ONSET_SECONDS} s, then {queued_ms:.1f} ms"
     )
 
 

@@ -6,7 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, wait_until
+from harness.engines import Row
 from harness.oracle import run_statement
 from harness.sessions import get_summary, open_sessions
 
@@ -160,3 +161,24 @@ def test_row_type_in_a_temporary_table_of_another_node_keeps_its_types(shared_cl
         assert second.run("TABLE destinations") == "(Main,1000000)"
         second.run_checked("DROP TABLE destinations")
         first.run_checked("ALTER TYPE address ALTER ATTRIBUTE zip TYPE text")
+
+
+def test_other_node_locks_a_table_before_its_index(cluster: Cluster) -> None:
+    cluster.query("CREATE TABLE takes_the_lower_oid_range ()")
+    cluster.query("CREATE TABLE parcels (id int PRIMARY KEY, weight int)", compute_index=1)
+    cluster.query("CREATE INDEX by_weight ON parcels (weight)")
+    assert cluster.query("SELECT 'by_weight'::regclass < 'parcels'::regclass") == [(True,)]
+    locks_sql = """
+        SELECT relation::regclass::text, granted FROM pg_locks
+        WHERE mode = 'AccessExclusiveLock' AND relation IN ('parcels'::regclass, 'by_weight'::regclass)"""
+    with ThreadPoolExecutor() as executor, cluster.connect_postgres(1, autocommit=False) as reader:
+        reader.execute("LOCK TABLE parcels IN ACCESS SHARE MODE")
+        drop = executor.submit(cluster.query, "DROP INDEX by_weight")
+
+        def list_locks_during_wait() -> list[Row]:
+            locks = cluster.query(locks_sql, compute_index=1)
+            return locks if ("parcels", False) in locks else []
+
+        assert wait_until(list_locks_during_wait, "the wait for the table") == [("parcels", False)]
+        reader.rollback()
+        drop.result()

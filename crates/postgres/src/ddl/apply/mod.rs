@@ -14,7 +14,7 @@ use waterline_types::{Lsn, error};
 
 use crate::ddl::catalog::store::{self, HistoryEntry};
 use crate::ddl::catalog::{self, Catalog, FIRST_USER_OID, OpenRelation, RowChange, get_form};
-use crate::ddl::locks::APPLY_LOCK;
+use crate::ddl::locks::{APPLY_LOCK, acquire_locks};
 use crate::ddl::shared::get_state;
 use crate::ddl::statements::databases;
 use crate::ddl::statements::type_changes::check_temporary_values;
@@ -44,7 +44,7 @@ pub unsafe fn apply_entry(version: u64, lsn: Lsn, is_last_at_lsn: bool) -> bool 
 }
 
 pub unsafe fn apply_changes(entry: &HistoryEntry) {
-    entry.locks.iter().for_each(|lock| lock.acquire());
+    acquire_locks(entry.locks.clone());
     pg_sys::AcceptInvalidationMessages();
     for change in entry.changes.iter().filter(|change| change.catalog == catalog::DATABASE) {
         databases::apply_change(change, entry.template_name.as_deref());

@@ -154,6 +154,18 @@ impl HeldLock {
     }
 }
 
+/// Takes another node's locks in the order of a query, which would otherwise deadlock with them: tables, partitions, indexes.
+pub unsafe fn acquire_locks(mut locks: Vec<HeldLock>) {
+    locks.sort_by_cached_key(|lock| {
+        lock.get_relation_oid().map(pg_sys::Oid::from).map(|oid| {
+            let kind = pg_sys::get_rel_relkind(oid) as u8;
+            let is_index = matches!(kind, pg_sys::RELKIND_INDEX | pg_sys::RELKIND_PARTITIONED_INDEX);
+            (is_index, pg_sys::get_rel_relispartition(oid))
+        })
+    });
+    locks.into_iter().for_each(|lock| lock.acquire());
+}
+
 pub unsafe fn list_ddl_locks() -> Vec<HeldLock> {
     list_held_locks(pg_sys::ShareUpdateExclusiveLock..=pg_sys::AccessExclusiveLock)
 }

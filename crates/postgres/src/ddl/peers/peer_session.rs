@@ -9,7 +9,7 @@ use super::nodes;
 use crate::ddl::apply;
 use crate::ddl::apply::progress;
 use crate::ddl::catalog::store;
-use crate::ddl::locks::APPLY_LOCK;
+use crate::ddl::locks::{APPLY_LOCK, acquire_locks};
 use crate::ddl::peers::PeerRequest;
 use crate::ddl::shared::get_state;
 use crate::error::OrRaise;
@@ -29,7 +29,7 @@ pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
             IS_SERVING.set(true);
         }
         PeerRequest::Lock { locks } => {
-            locks.into_iter().for_each(|lock| lock.acquire());
+            acquire_locks(locks);
             crate::transaction::wait_for_deferred_commits();
         }
         PeerRequest::Unlock { locks } => {
