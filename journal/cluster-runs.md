@@ -85,3 +85,25 @@ is unknown; a page server's first merge of six layers falls at about that time. 
 1. Let a compute node keep the locks of the rows that it wrote last, and of the key ranges that its sequences gave it. That removes a
    round trip, and most of the page servers' packets.
 2. Send an update such as `n = n + $1` to the row's owner, so that a hot row costs no round trip per transaction.
+
+## With the backend pool
+
+The collapse was a [lock convoy](lock-convoy.md). The runs above and their figures are those of 37e69a6, which held 40,000 a second on 25
+servers at a p99 of 75 ms and 668 µs of compute time.
+
+- **The burst**, one run at 34fee0b on 31 servers, held 181,724 a second until its leader was killed, and 126,470 afterwards. The new leader's
+  machine lost much time to its host, which is the suspect and was not confirmed. In a closed loop, 5,040 connections ran at 148,000 a second
+  with idle cores everywhere: at a round trip of 3 to 6 ms, 200,000 a second needs more connections or fewer round trips. Followers that
+  acknowledge to the gateway, which would save half of one, are not built.
+- **The query server timed out on the object store** in two of four runs. It did not resume a stalled body, and its queries could starve its I/O.
+  No query failed in the runs after that fix.
+- **A false recovery problem.** In all three overload runs, the p99 of a light load was 100 ms from 8 to 23 s after the overload. The guesses were
+  the expiry of key reservations and ANALYZE. In a fourth run, half of that load came from another machine. Its p99 was normal after 3 s, while
+  the machines that had generated the overload showed the same rise. They had just processed their logs of 15 million transactions.
+- **A failover costs more than its pause.** A killed leader pauses commits for 0.15 s, but at 80% of the peak the latency reaches 2 s, and is normal
+  after 10 s. Not traced. The new leader has no recent changes to validate cached reads against, which is the first thing to check.
+- **The daily peak's p99 is that of its worst minutes.** Most five-minute periods have 46 to 69 ms. The others have single episodes of up to 3.5 s,
+  and one run fell to 28,000 a second in its last 10 s. None was traced; some machines lost 20 to 48% of their time to their host.
+
+The bound for the daily peak: a new order takes four round trips, a sync and about 1.5 ms of batching. At this network's 2.3 to 4 ms that is 11 to 18 ms,
+and the medians were 17 to 18. The round trip's own p99 was 6 to 10 ms, and a cluster with 1,500 transactions a second had a p99 of 17 to 31 ms.

@@ -41,3 +41,17 @@ two runs at the higher load held 41,000 to 59,000, since nobody queues.
 A deposed owner keeps its queues until it replays the change, and its edges could close a cycle with the new owner's. An epoch on
 each edge does not fit a table lock, which spans shards. Each server's graph names all its epochs instead, and the detector fetches the
 layout only when it has a cycle to confirm.
+
+## 5,000 clients on one row
+
+The queue in the gateway passed its test with 500 clients, and held on two of three clusters with 5,000. On the third, and on one with
+transaction blocks, an unrelated load's p99 rose from 30 ms to between 6 and 12 s. There were four causes.
+
+| Cause | Fix |
+|---|---|
+| A speculation counted as repeatable only if it accepted a hand-over, and only once. After a backoff or a failed attempt it waited with its backend, which broke more hand-overs. This was found by reading, from 120,000 refusals in one node's log. | Any speculation can be queued, and each later attempt waits in the gateway again. |
+| A refused block keeps its backend until its ROLLBACK, and clients retried at once. | A retry waits 1 to 4 s without a backend. |
+| 500 waiters took the pool's backends faster than it started new ones. With only the first two fixes the p99 was still 2.3 s after 5 s. | Fewer may wait on a node with more clients than backends. A lower limit for all would fail TPC-B at scale 1, where PostgreSQL fails nothing. |
+| `pgbench -M prepared` prepares synchronously, so its threads waited for backends that their own open blocks held. | None; it is documented. The benchmark uses the extended protocol. |
+
+The first second is still slow, because each session's first BEGIN takes a backend.

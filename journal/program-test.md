@@ -87,10 +87,12 @@ Earlier runs also found the old version from FOR KEY SHARE, and a crash of a com
 
 [The remaining caveats](remaining-caveats.md) has the designs of the last fixes.
 
-Two runs on an 8-core machine, of 24 and 30 minutes with 29,000 histories, reported two more:
+Two runs on an 8-core machine, of 24 and 43 minutes with 36,000 histories, reported three more:
 
 - A restarted node locked a row by its key under another node's ACCESS EXCLUSIVE lock. That path takes no snapshot, and so skipped the probe
   for missed locks. Fixed.
+- A resumed node's DELETE by key returned a row of a truncated table, and then failed at its commit. The same fix took that program from
+  4 invalid histories of 72 to none.
 - A false alarm, for a 40001 at the COMMIT of a pipeline. The request and its failing variant had the same state up to that COMMIT, so the
   search tried only the first. The recorded history is valid now that the state includes the variant.
 
