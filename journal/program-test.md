@@ -96,6 +96,9 @@ Two runs on an 8-core machine, of 24 and 43 minutes with 36,000 histories, repor
 - A false alarm, for a 40001 at the COMMIT of a pipeline. The request and its failing variant had the same state up to that COMMIT, so the
   search tried only the first. The recorded history is valid now that the state includes the variant.
 
+The next 20,000 histories had the first of those again, for an INSERT that found a duplicate. Fixing one path had been the mistake: every
+query now probes for all its tables when it starts.
+
 ## What it does not cover
 
 SERIALIZABLE, timeouts and cancellation, COPY, partitions, tables without a primary key, and the values of sequences. A 40P01

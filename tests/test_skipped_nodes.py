@@ -193,6 +193,7 @@ def test_table_lock_blocks_the_readers_of_a_node_without_it(cluster: Cluster, fa
     )
     queries = ["SELECT max(id) FROM public.orders", "SELECT count(*) + 1 FROM public.orders WHERE id = 2"]
     queries.append("SELECT id + 1 FROM public.orders WHERE id = 1 FOR SHARE")
+    queries.append("WITH skipped AS (INSERT INTO public.orders VALUES (1) ON CONFLICT DO NOTHING) SELECT 2")
     with open_sessions(cluster, 0) as (holder,):
         if fault == "pause":
             cluster.pause_node("compute-1")
@@ -204,10 +205,10 @@ def test_table_lock_blocks_the_readers_of_a_node_without_it(cluster: Cluster, fa
             cluster.query(f"SELECT pg_terminate_backend({peer_pid}, 10000)", compute_index=1)
         else:
             (cluster.resume_node if fault == "pause" else cluster.restart_node)("compute-1")
-        with open_sessions(cluster, 1, 1, 1, 1) as (other_reader, *readers):
+        with open_sessions(cluster, 1, 1, 1, 1, 1) as (other_reader, *readers):
             reads = [reader.start_blocked(query) for reader, query in zip(readers, queries, strict=True)]
             assert other_reader.run("SELECT count(*) FROM public.other") == "0"
             holder.run_checked("INSERT INTO public.orders VALUES (2); COMMIT")
             assert set(map(get_summary, reads)) <= {"2", "40001"}
             wait_until(lambda: other_reader.run(queries[0]) != "40001")
-            assert [reader.run(query) for reader, query in zip(readers, queries, strict=True)] == ["2"] * 3
+            assert [reader.run(query) for reader, query in zip(readers, queries, strict=True)] == ["2"] * 4

@@ -52,7 +52,7 @@ use self::apply::{build_checks, freshness, launcher, progress};
 pub use self::catalog::store;
 pub use self::locks::dependencies::lock_stored_types;
 pub use self::locks::fence::{fence_writers, get_wait_policy};
-pub use self::locks::readers::may_have_missed_locks;
+pub use self::locks::readers::{check_query_locks, may_have_missed_locks};
 use self::locks::{advisory, dependencies, fence};
 pub use self::past::exists_at;
 use self::peers::peer_session;

@@ -146,6 +146,7 @@ unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
         return;
     }
     ddl::check_lease(&*(*query).plannedstmt);
+    ddl::check_query_locks(&*(*query).plannedstmt);
     snapshot::register_query((*query).snapshot, is_cursor);
     speculation::check_result_relations((*query).estate);
     if !may_reuse {

@@ -109,6 +109,25 @@ pub unsafe fn check_missed_locks(relation: pg_sys::Relation) {
     }
 }
 
+/// Must run when a query starts, because it may use a table without scanning it, as the check of a duplicate key does.
+#[inline]
+pub unsafe fn check_query_locks(statement: &pg_sys::PlannedStmt) {
+    if may_have_missed_locks() {
+        probe_query_tables(statement);
+    }
+}
+
+#[cold]
+unsafe fn probe_query_tables(statement: &pg_sys::PlannedStmt) {
+    let entries = ffi::iter_pointers::<pg_sys::RangeTblEntry>(statement.rtable).map(|entry| &*entry);
+    for entry in entries.filter(|entry| entry.rtekind == pg_sys::RTEKind::RTE_RELATION) {
+        let table = relation::open_relation(entry.relid);
+        if relation::is_stored(table.as_ptr()) {
+            check_missed_locks(table.as_ptr());
+        }
+    }
+}
+
 #[cold]
 unsafe fn probe_table(relation: pg_sys::Relation) {
     let (table, start_time) = (relation::get_storage_id(relation), pg_sys::GetCurrentStatementStartTimestamp());
