@@ -97,7 +97,8 @@ Two runs on an 8-core machine, of 24 and 43 minutes with 36,000 histories, repor
   search tried only the first. The recorded history is valid now that the state includes the variant.
 
 The next 20,000 histories had the first of those again, for an INSERT that found a duplicate. Fixing one path had been the mistake: every
-query now probes for all its tables when it starts.
+query now probes for all its tables when it starts. They also had a `lastval` that showed a `nextval` after a duplicate key, which
+PostgreSQL never reaches. A check before each `nextval` would end the batching of inserts, so the session's values are restored instead.
 
 ## What it does not cover
 

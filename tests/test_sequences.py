@@ -114,3 +114,16 @@ def test_values_ascend_with_the_holders_of_a_lock(shared_cluster: Cluster, lock:
         for index in range(6):
             sessions[index % 2].run_checked(f"BEGIN; {lock}; INSERT INTO entries (n) VALUES ({index}); COMMIT")
         assert sessions[0].run("SELECT n FROM entries ORDER BY id") == "0 1 2 3 4 5"
+
+
+@pytest.mark.parametrize("prefix", ["", "BEGIN; "])
+def test_currval_does_not_show_a_value_after_a_duplicate_key(shared_cluster: Cluster, prefix: str):
+    with shared_cluster.connect_postgres() as connection:
+        connection.execute(
+            """DROP TABLE IF EXISTS coupons; CREATE TABLE coupons (id int PRIMARY KEY, number serial);
+            INSERT INTO coupons VALUES (2, 0)"""
+        )
+        with pytest.raises(errors.UniqueViolation):
+            connection.execute(f"{prefix}INSERT INTO coupons SELECT generate_series(1, 40)")
+        connection.execute("ROLLBACK")
+        assert fetch_value(connection, "SELECT currval('coupons_number_seq')") == 2

@@ -222,6 +222,7 @@ unsafe fn end_transaction() {
     handle::clear_handles();
     table::clear_new_storage();
     snapshot::end_transaction();
+    crate::sequence::clear_old_values();
     crate::huge_pages::count_transaction();
     NESTING_LEVEL.set(TOP_NESTING_LEVEL);
     roll_back();

@@ -112,6 +112,7 @@ unsafe fn raise_violation(violation: &Violation, inserted_row: Option<Bytes>) {
 /// Returns only if the violation is not in a table or an index of this database.
 pub unsafe fn raise_deferred_violation(violation: Violation) {
     executor::discard_rows_after_duplicate();
+    crate::sequence::restore_values_before_duplicate();
     // COPY would name the line that it has reached, which is not the duplicate's.
     if let Some(context) = pg_sys::error_context_stack.as_ref()
         && context.callback.is_some_and(|callback| callback as *const () == CopyFromErrorCallback as *const ())

@@ -8,6 +8,7 @@ mod identity;
 mod lock_order;
 mod page;
 mod ranges;
+mod unchecked;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ use waterline_types::{ErrorKind, Record, SequenceId};
 pub use self::identity::{replace_identity_values, run_copy};
 pub use self::page::{create_page, forget_cluster_state, read_page, refresh_page};
 pub use self::ranges::RangeCache;
+pub use self::unchecked::{clear_old_values, restore_values_before_duplicate};
 use crate::builtin::{BuiltinFunction, replace_function};
 use crate::ddl::catalog::{OpenRelation, get_form, has_new_storage};
 use crate::ddl::locks::HeldLock;
@@ -165,6 +167,7 @@ unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
         crate::speculation::validate();
         call_guarded!(nextval_internal(oid, checks_permissions))
     };
+    unchecked::save_values();
     SESSION_VALUES.borrow_mut().set_value(oid.into(), value);
     SESSION_VALUES.borrow_mut().last_used_oid = oid.into();
     value.into()
