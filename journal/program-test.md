@@ -100,6 +100,9 @@ The next 20,000 histories had the first of those again, for an INSERT that found
 query now probes for all its tables when it starts. They also had a `lastval` that showed a `nextval` after a duplicate key, which
 PostgreSQL never reaches. A check before each `nextval` would end the batching of inserts, so the session's values are restored instead.
 
+The next 5,000 had P0004 in place of 23505. That error carries a duplicate past an exception block to the statement that inserted it, which
+checked the key again, just after another session had deleted the row. The first result is now kept.
+
 ## What it does not cover
 
 SERIALIZABLE, timeouts and cancellation, COPY, partitions, tables without a primary key, and the values of sequences. A 40P01

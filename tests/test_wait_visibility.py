@@ -1,12 +1,15 @@
 """After a transaction has waited for another or conflicted with it, its later snapshots include that commit."""
 
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
+import psycopg
 import pytest
 
 from harness.cluster import Cluster
 from harness.network import create_network
+from harness.polling import wait_until
 from harness.sessions import Session, get_summary, open_sessions
 
 RACE_COUNT = 60
@@ -275,3 +278,19 @@ def test_absent_row_is_read_after_a_deferred_lock(cluster: Cluster) -> None:
             holder.run_checked(f"SELECT pg_sleep(0.03); {insert}; COMMIT; SELECT count(*) FROM outcomes")
             network.heal()
             assert set(map(get_summary, calls)) == {"f"}
+
+
+def test_duplicate_that_an_exception_block_found_is_reported_after_its_deletion(shared_cluster: Cluster) -> None:
+    shared_cluster.query("CREATE TABLE claims (id int PRIMARY KEY); INSERT INTO claims VALUES (1)")
+    shared_cluster.query(
+        """CREATE FUNCTION claim() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+            INSERT INTO claims VALUES (1);
+            BEGIN PERFORM FROM claims; EXCEPTION WHEN assert_failure THEN PERFORM pg_sleep(3); END;
+        END $$"""
+    )
+    with ThreadPoolExecutor() as executor, shared_cluster.connect_postgres(autocommit=False) as connection:
+        call = executor.submit(connection.execute, "SELECT claim()")
+        sleeper_sql = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+        wait_until(lambda: call.done() or shared_cluster.query(sleeper_sql), "the exception handler")
+        shared_cluster.query("DELETE FROM claims")
+        assert isinstance(call.exception(), psycopg.errors.UniqueViolation)

@@ -29,6 +29,8 @@ struct Session {
     is_pooled: bool,
     /// The state at the start of each subtransaction that has used storage, with its nesting level.
     savepoints: Vec<(i32, Savepoint)>,
+    /// A duplicate that a subtransaction found for the enclosing statement. It may be deleted before that one checks again.
+    enclosing_violation: Option<Error>,
 }
 
 static SESSION: BackendLocal<RefCell<Option<Session>>> = BackendLocal::new(RefCell::new(None));
@@ -72,6 +74,7 @@ impl Session {
             has_connection_error: false,
             is_pooled: false,
             savepoints: Vec::new(),
+            enclosing_violation: None,
         })
     }
 
@@ -94,7 +97,7 @@ impl Session {
             let savepoint = self.create_savepoint()?;
             self.savepoints.push((NESTING_LEVEL.get(), savepoint));
         }
-        Ok(())
+        self.enclosing_violation.take().map_or(Ok(()), Err)
     }
 
     /// This validates the speculation and the inserts of the enclosing statement. Their failure is not for the
@@ -102,9 +105,11 @@ impl Session {
     /// `WHEN OTHERS` does not catch. The enclosing statement then runs again, or reports its duplicate.
     #[cold]
     fn create_savepoint(&mut self) -> Result<Savepoint> {
-        block_on(self.transaction.create_savepoint()).inspect_err(|error| {
+        let result = self.enclosing_violation.take().map_or_else(|| block_on(self.transaction.create_savepoint()), Err);
+        result.inspect_err(|error| {
+            self.enclosing_violation = (error.kind == ErrorKind::UniqueViolation).then(|| error.clone());
             if matches!(error.kind, ErrorKind::SerializationFailure) && self.transaction.is_speculating()
-                || error.kind == ErrorKind::UniqueViolation
+                || self.enclosing_violation.is_some()
             {
                 Report::new("P0004", format!("a statement before this exception block has failed: {error}")).raise();
             }
@@ -234,6 +239,7 @@ fn roll_back() {
     let Ok(mut current) = SESSION.try_borrow_mut() else { return };
     let Some(session) = &mut *current else { return };
     session.savepoints.clear();
+    session.enclosing_violation = None;
     let has_failed = std::mem::take(&mut session.is_active) && block_on(session.transaction.rollback()).is_err();
     if (has_failed || session.has_connection_error) && !session.is_pooled {
         *current = None;
@@ -291,6 +297,7 @@ unsafe extern "C-unwind" fn handle_subtransaction_event(
         return;
     };
     if event == SUBXACT_EVENT_ABORT_SUB {
+        session.enclosing_violation = None;
         // If releasing the locks fails, they are held until the transaction ends, which is safe.
         let _ = block_on(session.transaction.rollback_to(savepoint));
     } else if session.get_savepoint_level() < level - 1 {
