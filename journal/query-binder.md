@@ -72,3 +72,6 @@ average above 100. Three alternating runs, each the mean of three executions.
 |---|---|---|---|---|---|---|
 | 37e69a6 | 0.21-0.24 | 0.04-0.05 | 1.01-1.15 | 0.33-0.36 | 0.11-0.14 | 1.89, 1.76, 1.86 |
 | Binder | 0.21-0.27 | 0.03-0.05 | 0.99-1.15 | 0.26-0.34 | 0.13-0.14 | 1.95, 1.66, 1.77 |
+
+A later run of 72,000 queries had one wrong answer. PostgreSQL matches an implicit cast in the select list with a grouping key that is the
+same cast, so such grouping sets were already refused. A column that USING had merged hid that cast, and now counts as its definition.

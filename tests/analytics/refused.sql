@@ -30,3 +30,6 @@ SELECT count(*) OVER (ORDER BY valid_to RANGE BETWEEN '2 days' PRECEDING AND '1 
 SELECT string_agg(city, '' ORDER BY id), string_agg(city, '' ORDER BY city) FROM shop;
 -- the function trunc(unknown)
 SELECT trunc('1');
+-- a key that is computed from the others
+SELECT CASE WHEN true THEN shop.id ELSE id END FROM (SELECT shop::bigint AS id FROM fines) AS fined RIGHT JOIN shop USING (id)
+GROUP BY CUBE (id, shop.id);

@@ -62,6 +62,8 @@ struct Binder<'a> {
     /// The visible WITH queries, outermost first.
     common_tables: Vec<CommonTable>,
     shared_plans: SharedPlans,
+    /// The expression behind each column that USING has merged.
+    merged_definitions: HashMap<datafusion::logical_expr::Expr, datafusion::logical_expr::Expr>,
     collations: Collations,
     /// The names of the types of the tables' columns.
     type_names: HashMap<Type, Arc<str>>,
@@ -82,6 +84,7 @@ pub fn bind_statement(
         scopes: Vec::new(),
         common_tables: Vec::new(),
         shared_plans: SharedPlans::default(),
+        merged_definitions: HashMap::default(),
         collations: Collations::new(catalog.find_uncollatable_type()),
         type_names: HashMap::new(),
         budget: Budget::default(),

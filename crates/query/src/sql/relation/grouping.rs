@@ -126,7 +126,8 @@ impl Binder<'_> {
         // The select list is matched with the keys after binding, when an implicit cast looks like an explicit one.
         let count_keys = |expression: &Expr| values.iter().filter(|value| value.expression == *expression).count();
         let is_ambiguous = |Value { expression, .. }: &Value| {
-            let mut columns = expression.column_refs().into_iter().cloned().map(Expr::Column);
+            let definition = self.merged_definitions.get(expression).unwrap_or(expression);
+            let mut columns = definition.column_refs().into_iter().cloned().map(Expr::Column);
             count_keys(expression) > 1 || columns.all(|column| column != *expression && count_keys(&column) > 0)
         };
         if sets.len() > 1 && values.iter().any(is_ambiguous) {

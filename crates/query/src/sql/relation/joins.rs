@@ -126,7 +126,10 @@ impl Binder<'_> {
             merged_columns.push(NamedValue { name: name.to_owned(), value });
         }
         self.update_plan(|left| join_plans(left, right.plan, join_type, conditions))?;
+        let definitions: Vec<_> = merged_columns.iter().map(|column| column.value.expression.clone()).collect();
         self.compute_columns(&mut merged_columns, |value| value)?;
+        let columns = merged_columns.iter().map(|column| column.value.expression.clone());
+        self.merged_definitions.extend(columns.zip(definitions).filter(|(column, definition)| column != definition));
         let namespace = &mut self.get_scope().namespace;
         namespace.append_names(right.namespace)?;
         if let Some(alias) = &join.join_using_alias {
