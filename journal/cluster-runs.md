@@ -3,7 +3,7 @@
 Up to 64 virtual machines of 8 cores, over TLS, with 30 ms of object-store latency. Their network is tunnelled through the
 machines' own cores. Its round trip was 1.3 to 3 ms idle and up to 7 ms at a busy machine, against the 0.92 ms that the targets
 assume, and some machines lost 10 to 40% of their time to their host. Each figure is one run of 15 to 50 s, so the steps below
-are observations, not measured gains. `docs/performance.md` has the final runs.
+are observations, not measured gains.
 
 | Step | Compute nodes, connections | Per second | p50, p99 ms |
 |---|---|---|---|
@@ -86,6 +86,28 @@ is unknown; a page server's first merge of six layers falls at about that time. 
    round trip, and most of the page servers' packets.
 2. Send an update such as `n = n + $1` to the row's owner, so that a hot row costs no round trip per transaction.
 
+## Analysts and refunds at 37e69a6
+
+16 compute machines and 2,080 connections in a closed loop. 50 analysts on 8 machines of their own ran reports and invariants for 45 s,
+half of them in DuckDB and half on the query server. All 186 queries were served, in a median of 15 s.
+
+| | Before | With the analysts | After |
+|---|---|---|---|
+| Transactions per second | 89,803 | 83,324, or 7% fewer; the target is 10% | 88,756 |
+| Hot p99 | 52 ms | 73 ms | 57 ms |
+
+The returns mix ran at 10,032 a second for 8 s, with a hot p99 of 52 ms and a p99 of 128 ms for old refunds. Their median of 19 ms
+shows that most found their pages cached, so this is not a test of cold reads; [sizing](../docs/sizing.md) has one.
+
+## Compute machines at 37e69a6
+
+Closed loop, 120 connections each, the mean of seven seconds:
+
+| Machines | 1 | 2 | 4 | 8 | 16 |
+|---|---|---|---|---|---|
+| Transactions per second | 7,623 | 14,101 | 25,752 | 49,445 | 77,451 |
+| Share of linear; the target is 80% | 100% | 92% | 84% | 81% | 64% |
+
 ## With the backend pool
 
 The collapse was a [lock convoy](lock-convoy.md). The runs above and their figures are those of 37e69a6, which held 40,000 a second on 25
@@ -102,8 +124,9 @@ servers at a p99 of 75 ms and 668 µs of compute time.
   the machines that had generated the overload showed the same rise. They had just processed their logs of 15 million transactions.
 - **A failover costs more than its pause.** A killed leader pauses commits for 0.15 s, but at 80% of the peak the latency reaches 2 s, and is normal
   after 10 s. Not traced. The new leader has no recent changes to validate cached reads against, which is the first thing to check.
-- **The daily peak's p99 is that of its worst minutes.** Most five-minute periods have 46 to 69 ms. The others have single episodes of up to 3.5 s,
-  and one run fell to 28,000 a second in its last 10 s. None was traced; some machines lost 20 to 48% of their time to their host.
+- **The daily peak's p99 is that of its worst minutes.** In two runs most five-minute periods have 46 to 69 ms. The others have episodes of up to 3.5 s,
+  and one run fell to 28,000 a second in its last 10 s. In the third, a page server's machine lost 48% of its time to its host when it was sampled,
+  and no period was under 245 ms. No episode was traced. Locks move for lack of progress, not for slowness, so a slow owner keeps them.
 
 The bound for the daily peak: a new order takes four round trips, a sync and about 1.5 ms of batching. At this network's 2.3 to 4 ms that is 11 to 18 ms,
-and the medians were 17 to 18. The round trip's own p99 was 6 to 10 ms, and a cluster with 1,500 transactions a second had a p99 of 17 to 31 ms.
+and the medians were 17, 18 and 25. The round trip's own p99 was 6 to 10 ms, and a cluster with 1,500 transactions a second had a p99 of 17 to 31 ms.

@@ -38,7 +38,7 @@ the 56% of commits that do not concern it (computed for eight servers); it is no
 
 ## The standard mix through the Rust client
 
-The target is 500,000 a second on 32 cores, which is 64 µs for each transaction in all processes together. One run each on an
+At 37e69a6 the rate was 191,000 to 194,000. The target is 500,000 a second on 32 cores, which is 64 µs for each transaction in all processes together. One run each on an
 idle 32-core AMD EPYC virtual machine, release builds, a million orders, 5 s:
 
 | Build | Page servers, client threads, clients, log threads | Rate | p99 ms | CPU µs: client, log, page servers, transcoder |

@@ -103,3 +103,9 @@ The counts are level, but the run fails the test's check of memory, which allows
 the last. In the third quarter the overloaded machine fell behind, and then caught up at up to 1,069 transactions a second. The
 transcoder's memory rose by about 15 MiB then, and was level before and after. The page servers' memory rose by 11 to 15 MiB in the
 last quarter, and stayed under half their budget.
+
+## The third two-hour run
+
+Both forms ran at 6a907d9, each alone on a 4-core virtual machine. The form that evicts by budget passed. The one that evicts by command failed the check of
+memory by 2 MiB, on one page server of three. Its medians for each ten minutes were 79, 91, 100, 102, 118, 129, 131, 136, 139, 139, 136 and 136 MiB. The other two ended
+at 103 and 105. So it is one step between minutes 40 and 70, and no trend; what took that memory is unknown. The check was left as it is.
