@@ -103,6 +103,15 @@ PostgreSQL never reaches. A check before each `nextval` would end the batching o
 The next 5,000 had P0004 in place of 23505. That error carries a duplicate past an exception block to the statement that inserted it, which
 checked the key again, just after another session had deleted the row. The first result is now kept.
 
+## Open findings
+
+The last hour, at 26b406f on six machines for ten minutes each, had 30,946 valid histories, 11 undecided and 3 invalid. Only their reports were read.
+
+| Seed, lane, program | Report |
+|---|---|
+| 445461040-10-0, 847541526-11-0 | On a restarted node, a MERGE that changes no row does not wait for the SHARE lock of another node's CREATE INDEX or ALTER DOMAIN. Only row writes meet that lock at the page servers, and only ACCESS EXCLUSIVE locks have a key that queries probe. The likely fix is a second key for locks that exclude writers, probed for a query's result relations. |
+| 554752092-1-0 | The documented 40001 for reading a reinserted key, after a RowDescription. Probably a false alarm: the checker's failing statement is a DO, which sends NoData. |
+
 ## What it does not cover
 
 SERIALIZABLE, timeouts and cancellation, COPY, partitions, tables without a primary key, and the values of sequences. A 40P01
