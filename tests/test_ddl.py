@@ -13,6 +13,7 @@ from psycopg import errors
 
 from harness import Cluster, wait_until
 from harness.engines import Engine
+from harness.sessions import get_summary, open_sessions
 
 
 @pytest.fixture
@@ -364,11 +365,26 @@ def test_concurrent_index_build_covers_changing_rows(shared_cluster, first, seco
         first.execute("CREATE UNIQUE INDEX CONCURRENTLY ON churn (abs(code % 19999))")
 
 
-def test_rewrite_fails_if_a_node_without_the_lock_writes(cluster: Cluster):
+def test_rewrite_blocks_the_insert_of_a_node_without_the_lock(cluster: Cluster):
+    cluster.query("CREATE TABLE readings (value int); INSERT INTO readings VALUES (0)")
+    cluster.kill_node("compute-1")
+    insert_sql = "INSERT INTO public.readings VALUES (1)"
+    with open_sessions(cluster, 0) as (holder,):
+        holder.run_checked("BEGIN; ALTER TABLE public.readings ALTER value TYPE bigint")
+        cluster.restart_node("compute-1")
+        with open_sessions(cluster, 1) as (writer,):
+            insert = writer.start_blocked(insert_sql)
+            holder.run_checked("COMMIT")
+            if get_summary(insert) == "40001":
+                wait_until(lambda: writer.run(insert_sql) != "40001")
+    assert cluster.query("TABLE readings ORDER BY value") == [(0,), (1,)]
+
+
+def test_index_build_fails_if_a_node_without_the_lock_writes(cluster: Cluster):
     cluster.query("CREATE TABLE readings (value int)")
     cluster.kill_node("compute-1")
     with cluster.connect_postgres(0) as connection:
-        connection.execute("BEGIN; ALTER TABLE readings ALTER value TYPE bigint")
+        connection.execute("BEGIN; CREATE INDEX ON readings (value)")
         cluster.restart_node("compute-1")
         cluster.query("INSERT INTO readings VALUES (1)", compute_index=1)
         with pytest.raises(errors.SerializationFailure):
