@@ -42,11 +42,12 @@ def connections(shared_cluster: Cluster) -> Iterator[Connections]:
         yield [writer, reader]
 
 
-def count_uses(cluster: Cluster, reader: psycopg.Connection[Row], sql: str, key: int, path: str) -> list[float]:
-    """Returns the number of requests of backends, and of uses of the fast path, while `sql` ran."""
+def count_uses(cluster: Cluster, reader: psycopg.Connection[Row], sql: str, keys: range, path: str) -> list[float]:
+    """Returns the number of requests of backends, and of uses of the fast path, while `sql` ran for each key."""
     names = ["waterline_client_requests_total", f'waterline_client_fast_paths_total{{path="{path}"}}']
     old_metrics = cluster.get_metrics("compute-1")
-    reader.execute(sql.encode(), {"key": key} if "%" in sql else None)
+    for key in keys:
+        reader.execute(sql.format(key=key).encode(), {"key": key} if "%" in sql else None)
     new_metrics = cluster.get_metrics("compute-1")
     return [new_metrics.get(name, 0) - old_metrics.get(name, 0) for name in names]
 
@@ -74,7 +75,7 @@ def test_uncached_read_takes_one_request(shared_cluster: Cluster, connections: C
         key = next(keys)
         # The gateway has no prediction for a statement that it has not seen.
         sql = f"SELECT value AS value_{key} FROM items WHERE {condition}"
-        return count_uses(shared_cluster, connections[1], sql, key, "read_with_position") == [1, 1]
+        return count_uses(shared_cluster, connections[1], sql, range(key, key + 1), "read_with_position") == [1, 1]
 
     # A fold or the node's background work can add a request.
     wait_until(has_read_with_one_request)
@@ -85,12 +86,15 @@ def test_predicted_read_takes_no_request(shared_cluster: Cluster, connections: C
     table = f"predicted_{uuid.uuid4().hex}"
     connections[0].execute(f"CREATE TABLE {table} (id int PRIMARY KEY)")
     connections[0].execute(f"INSERT INTO {table} SELECT generate_series(1, {ROW_COUNT})")
-    keys = iter(range(1, ROW_COUNT))
+    sql, read_count = f"SELECT id FROM {table} WHERE id = {placeholder}", 100
+    first_keys = iter(range(1, ROW_COUNT, read_count))
 
     def has_read_without_request() -> bool:
-        key = next(keys)
-        sql = f"SELECT id FROM {table} WHERE id = {placeholder.format(key=key)}"
-        return count_uses(shared_cluster, connections[1], sql, key, "prefetch") == [0, 1]
+        key = next(first_keys)
+        keys = range(key, key + read_count)
+        request_count, use_count = count_uses(shared_cluster, connections[1], sql, keys, "prefetch")
+        # The counter includes the node's periodic requests. Without the fast path, each read adds at least one.
+        return use_count == read_count and request_count < read_count / 2
 
     wait_until(has_read_without_request)
 
