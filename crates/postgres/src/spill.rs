@@ -9,6 +9,7 @@ use waterline_types::{Result, error};
 use crate::ffi::call_guarded;
 use crate::local::BackendLocal;
 
+/// Relative to the data directory, which is a backend's working directory.
 pub const DIRECTORY: &str = "base";
 
 static DISK_BUDGET_MIB: GucSetting<i32> = GucSetting::<i32>::new(i32::MAX);

@@ -15,7 +15,6 @@ use crate::error::{OrRaise, Report, raise_error, raise_unsupported};
 use crate::local::BackendLocal;
 use crate::{ddl, handle, index, lock_releases, pool, scan, settings, snapshot, speculation, spill, table};
 
-/// Relative to the data directory, which is a backend's working directory.
 const TOP_NESTING_LEVEL: i32 = 1;
 
 pub type StorageTransaction = Transaction<Connection>;
@@ -175,6 +174,12 @@ pub fn raise_storage_error(error: Error) -> ! {
         unsafe { index::raise_deferred_violation(violation) };
     }
     raise_error(error)
+}
+
+/// Returns the transaction's check count if any of its checks is pending.
+#[inline]
+pub fn get_pending_check_count() -> Option<u64> {
+    with_active(|transaction| transaction.has_pending_checks().then(|| transaction.get_check_count())).flatten()
 }
 
 /// Verifies the keys that were inserted without waiting, and raises the first duplicate.

@@ -45,9 +45,7 @@ unsafe extern "C-unwind" fn receive_row(slot: *mut TupleTableSlot, receiver: *mu
 
 #[pg_guard]
 unsafe extern "C-unwind" fn prepare_row() {
-    let check_count =
-        transaction::with_active(|transaction| transaction.has_pending_checks().then(|| transaction.get_check_count()));
-    if !check_count.flatten().is_some_and(|count| pool::is_pooled() && output::try_hold_row(count)) {
+    if !transaction::get_pending_check_count().is_some_and(|count| pool::is_pooled() && output::try_hold_row(count)) {
         transaction::check_inserts();
         output::release_rows();
     }

@@ -8,7 +8,7 @@ use std::ffi::CString;
 use bytes::Bytes;
 use pgrx::pg_sys::{self, GucSource};
 
-use super::settings::{find_parameter, show_value, visit_parameters};
+use super::settings::{find_parameter, show_value, to_c_string, visit_parameters};
 use crate::local::BackendLocal;
 
 /// A parameter's name and value, and the source of that value.
@@ -18,7 +18,6 @@ type Assignment = (CString, CString, GucSource::Type);
 static SERVER_ASSIGNMENTS: BackendLocal<RefCell<Vec<Assignment>>> = BackendLocal::new(RefCell::new(Vec::new()));
 
 unsafe fn list_assignments(sources: std::ops::RangeInclusive<GucSource::Type>) -> Vec<Assignment> {
-    let to_c_string = |text: &[u8]| CString::new(text).expect("the text came from a C string");
     let mut assignments = Vec::new();
     visit_parameters(|name, parameter| {
         if sources.contains(&parameter.source) && parameter.context >= pg_sys::GucContext::PGC_SUSET {

@@ -282,9 +282,7 @@ unsafe fn complete_batch(streamed_names: Vec<Bytes>) {
             pin_backend();
         }
         let is_in_transaction = pg_sys::IsTransactionOrTransactionBlock();
-        if MAY_HAVE_CHANGED_SETTINGS.get() {
-            plan_cache::check_plan_settings();
-        }
+        check_changed_settings();
         let has_final_settings = !is_in_transaction && MAY_HAVE_CHANGED_SETTINGS.take() && !IS_PINNED.get();
         let statements = if IS_PINNED.get() { Vec::new() } else { statements::take_changes(streamed_names) };
         let (mut temporary_schema, mut toast_schema) = (pg_sys::Oid::INVALID, pg_sys::Oid::INVALID);

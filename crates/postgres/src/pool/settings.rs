@@ -80,9 +80,12 @@ pub unsafe fn capture_changes() -> Option<Settings> {
     (SETTINGS.replace(settings.clone()) != settings).then_some(settings)
 }
 
+pub(super) fn to_c_string(text: &[u8]) -> CString {
+    CString::new(text).expect("the text came from a C string")
+}
+
 /// `None` resets the parameter.
 unsafe fn set_parameter(name: &[u8], value: Option<&SettingValue>) {
-    let to_c_string = |text: &[u8]| CString::new(text).expect("the text came from a C string");
     let text = value.map(|value| to_c_string(&value.text));
     let unchecked_role = value.and_then(|value| value.unchecked_role);
     // This backend may have loaded the library of a custom parameter. Loading it drops a value that is not acceptable.

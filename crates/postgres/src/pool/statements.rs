@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use waterline_client::gateway::dispatch::{BackendEvent, StatementBinding};
 
+use super::settings::to_c_string;
 use crate::ffi;
 use crate::local::BackendLocal;
 
@@ -61,10 +62,6 @@ struct Statements {
 }
 
 static STATEMENTS: BackendLocal<RefCell<Option<Statements>>> = BackendLocal::new(RefCell::new(None));
-
-fn to_c_string(name: &[u8]) -> CString {
-    CString::new(name).expect("a statement's name has no zero byte")
-}
 
 unsafe fn encode_definition(plan: &CachedPlanSource) -> Bytes {
     let describe_column = |column: &pg_sys::FormData_pg_attribute| Column {

@@ -22,10 +22,8 @@ pub fn clear_old_values() {
 /// Must run before `nextval` changes the session's values.
 #[inline]
 pub(super) fn save_values() {
-    let check_count =
-        transaction::with_active(|transaction| transaction.has_pending_checks().then(|| transaction.get_check_count()));
     let mut entries = OLD_VALUES.borrow_mut();
-    if let Some(check_count) = check_count.flatten()
+    if let Some(check_count) = transaction::get_pending_check_count()
         && entries.back().is_none_or(|&(last_count, _)| last_count != check_count)
     {
         if entries.len() == MAX_ENTRY_COUNT {
