@@ -55,3 +55,16 @@ transaction blocks, an unrelated load's p99 rose from 30 ms to between 6 and 12 
 | `pgbench -M prepared` prepares synchronously, so its threads waited for backends that their own open blocks held. | None; it is documented. The benchmark uses the extended protocol. |
 
 The first second is still slow, because each session's first BEGIN takes a backend.
+
+## Open finding: a dip after 30 seconds
+
+`cargo xtask bench --overload --duration 60`, release build of edcfbbb, on an idle 32-core machine. No shard moved.
+
+| Thousands a second, for each 10 s | Slowest, as a share of the first |
+|---|---|
+| 83, 83, 86, 80, 84, 86 | 96% |
+| 88, 89, 85, 72, 74, 80 | 82% |
+| 91, 90, 89, 81, 91, 89 | 89% |
+
+Three earlier runs gave 100%, 78% and 83%, so four of six miss the target of 90%. In the table the slowest period is always the
+fourth, which suggests periodic work and not noise. The cause has not been traced.
