@@ -17,8 +17,10 @@ from bench.measurement import Measurement, Usage, get_cluster_usage, subtract_us
 from bench.monitor import Observations, observe_cluster, run_analysts
 from bench.options import add_load_arguments, build_load_options
 from bench.plots import plot_measurements
+from bench.reconnecting_load import run_reconnecting_load
 from harness import Cluster, workload
 from harness.command import run_main
+from harness.large_history import KEY_TYPES, LargeHistory, load_large_history
 from harness.workload import LoadOptions, PgbenchRun
 
 USAGE_INTERVAL_SECONDS = 5
@@ -46,9 +48,17 @@ class ObserverRecord:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser("cargo xtask bench-distributed", description=__doc__)
     commands = parser.add_subparsers(required=True)
+    history = commands.add_parser("load-history", help="load a history through all compute nodes, or resume that")
+    history.add_argument("--config", type=Path, required=True, help="the configuration file of the cluster")
+    history.add_argument("--orders", type=int, required=True, help="orders in the history")
+    history.add_argument("--customers", type=int, required=True, help="customers in the history")
+    history.add_argument("--keys", choices=KEY_TYPES, default="bigint", help="uuid adds a unique e-mail index")
+    history.add_argument("--sessions", type=int, default=16, help="connections, over all compute nodes")
+    history.set_defaults(run=run_history_load)
     load = commands.add_parser("load", help="run pgbench against some compute nodes of a loaded cluster")
     add_load_arguments(load)
     load.add_argument("--computes", type=int, nargs="+", required=True, help="indexes of the compute nodes")
+    load.add_argument("--reconnect-seconds", type=int, help="reconnect this often, so that compute nodes may restart")
     load.set_defaults(run=run_load)
     observe = commands.add_parser("observe", help="record lag and CPU time, and check the result")
     observe.add_argument("--duration", type=int, required=True, help="seconds until every load has ended")
@@ -79,14 +89,24 @@ def write_record(record: LoadRecord | ObserverRecord | Observations, path: Path)
     path.write_bytes(gzip.compress(pickle.dumps(record), compresslevel=6))
 
 
+def run_history_load(arguments: argparse.Namespace) -> None:
+    start_time = time.monotonic()
+    history = LargeHistory(arguments.orders, arguments.customers, arguments.keys)
+    load_large_history(Cluster(arguments.config.parent, arguments.config), history, arguments.sessions)
+    print(f"Loaded {history} in {time.monotonic() - start_time:.0f} s")
+
+
 def run_load(arguments: argparse.Namespace) -> None:
     cluster = Cluster(arguments.config.parent, arguments.config)
     options = dataclasses.replace(build_load_options(arguments), extra_arguments=RETRY_ARGUMENTS)
     endpoints = [cluster.get_postgres_environment(index) for index in arguments.computes]
     sleep_until(arguments.start_time)
-    with PgbenchRun(endpoints, options) as run:
-        errors = run.wait_for_errors()
-        histogram = Histogram.from_log(run.read_transactions(), list(workload.MIXES[options.mix]))
+    if arguments.reconnect_seconds:
+        histogram, errors = run_reconnecting_load(endpoints, options, arguments.reconnect_seconds)
+    else:
+        with PgbenchRun(endpoints, options) as run:
+            errors = run.wait_for_errors()
+            histogram = Histogram.from_log(run.read_transactions(), list(workload.MIXES[options.mix]))
     write_record(LoadRecord(options, histogram, errors), arguments.output)
 
 

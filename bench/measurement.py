@@ -2,13 +2,11 @@
 
 import dataclasses
 import math
-import re
 import resource
 import time
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
-from pathlib import Path
 
 import psutil
 
@@ -115,6 +113,6 @@ def format_peak_memory(cluster: Cluster) -> str:
     """Gives the largest peak among the nodes of each role, which must be on this machine. PostgreSQL is left out."""
     peaks_mib: dict[str, int] = {}
     for node in cluster.get_status()["nodes"]:
-        peak_kib = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[0]
-        peaks_mib[node["role"]] = max(peaks_mib.get(node["role"], 0), int(peak_kib) // 1024)
+        peak_mib = cluster.get_peak_memory_bytes(node["name"]) >> 20
+        peaks_mib[node["role"]] = max(peaks_mib.get(node["role"], 0), peak_mib)
     return "Peak resident memory: " + ", ".join(f"{role} {peak_mib} MiB" for role, peak_mib in peaks_mib.items())

@@ -103,14 +103,29 @@ PostgreSQL never reaches. A check before each `nextval` would end the batching o
 The next 5,000 had P0004 in place of 23505. That error carries a duplicate past an exception block to the statement that inserted it, which
 checked the key again, just after another session had deleted the row. The first result is now kept.
 
-## Open findings
-
-The last hour, at 26b406f on six machines for ten minutes each, had 30,946 valid histories, 11 undecided and 3 invalid. Only their reports were read.
+An hour at 26b406f, on six machines for ten minutes each, had 30,946 valid histories, 11 undecided and 3 invalid:
 
 | Seed, lane, program | Report |
 |---|---|
-| 445461040-10-0, 847541526-11-0 | On a restarted node, a MERGE that changes no row does not wait for the SHARE lock of another node's CREATE INDEX or ALTER DOMAIN. Only row writes meet that lock at the page servers, and only ACCESS EXCLUSIVE locks have a key that queries probe. The likely fix is a second key for locks that exclude writers, probed for a query's result relations. |
-| 554752092-1-0 | The documented 40001 for reading a reinserted key, after a RowDescription. Probably a false alarm: the checker's failing statement is a DO, which sends NoData. |
+| 445461040-10-0, 847541526-11-0 | On a restarted node, a MERGE that changed no row did not wait for the SHARE lock of another node's CREATE INDEX or ALTER DOMAIN. [Every mode is now held in storage](skipped-nodes.md#every-lock-mode). |
+| 554752092-1-0 | A false alarm: the documented 40001 came after a RowDescription, and the checker's failing statement is a DO, which sends NoData. The replay now describes the real statement first, so that message is compared too. |
+
+With every lock mode in storage, 55 machine-minutes at d577102 had 22,662 valid histories, 12 undecided and none invalid. A model read those 12, and
+found a schedule for each. Most have four sessions that queue on one row, under REPEATABLE READ or inside functions.
+
+That run missed a [stale read after a Flush](pipelines.md#found-on-the-way), which the grammar did not have. The first version of the Flush gave a false
+alarm, because PostgreSQL reports a changed parameter only at a Sync.
+
+## Open findings
+
+The last hour, at 7f0efb5 on twelve machines for five minutes each, had 30,195 valid histories, 17 undecided and 4 invalid. The invalid ones were
+read and not reproduced. The undecided ones were not read.
+
+| Seed, lane, program | Report |
+|---|---|
+| 812646194-5-0, 812646204-7-0 | A transaction waits for a row lock of one that has also run REVOKE. Its next statement, on a table that it has already locked, still has the privilege. PostgreSQL does that too until it next processes invalidations, but in the checker's schedule it refused one statement earlier. In the second, the REVOKE's COMMIT had not been acknowledged yet. To decide: whether any schedule of stock PostgreSQL allows it. |
+| 865074794-1-4 | With `enable_deferred_commit` off, a COMMIT after a batch of SELECT FOR UPDATE failed with 40001, "the owner of shard 58 changed", under the stall fault. That is the documented error of a failover. The checker now accepts 40001 only with certain messages, and the page server's log was not kept. |
+| 92536565-0-0 | A REPEATABLE READ transaction's first statement, sent at 209 ms, waited behind a LOCK TABLE that was queued and not yet granted, and returned the rows from before its wait. PostgreSQL also takes that snapshot before it waits, but there the other node's UPDATE, sent at 200 ms, could not have overtaken the same queued lock. Queues of table locks are ordered on each node, not across nodes. |
 
 ## What it does not cover
 

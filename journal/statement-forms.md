@@ -44,4 +44,4 @@ unique value, it holds rows that PostgreSQL would not hold yet, which can deadlo
 Such a scan opens its files again for each batch of 1 MiB; that cost was not measured. Releasing only idle scans would avoid it, but needs a timer for
 each, and would not bound a burst of new cursors.
 
-One row of 250 MB still takes a log node to 2.9 GiB, the transcoder to 2.3 GiB and a page server to 1.3 GiB.
+[Wide rows](wide-rows.md) has the case of a single very large row.

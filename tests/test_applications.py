@@ -1,5 +1,6 @@
 """Stock tools and frameworks run unchanged, and data moves in and out with pg_dump."""
 
+import re
 import sys
 from collections.abc import Iterator
 from pathlib import Path
@@ -11,7 +12,7 @@ from alembic.operations import Operations
 from sqlalchemy import Column, ForeignKey, Integer, Numeric, String, orm
 from sqlalchemy.ext.automap import automap_base
 
-from harness import POSTGRES_BIN_DIRECTORY, Cluster, wait_until
+from harness import POSTGRES_BIN_DIRECTORY, REPOSITORY_DIRECTORY, Cluster, wait_until
 from harness.cluster import run_process
 from harness.stock_postgres import run_stock_postgres
 
@@ -136,3 +137,12 @@ def test_imported_snapshot_reads_at_the_exported_position(shared_cluster: Cluste
         shared_cluster.query("INSERT INTO exported VALUES (2)")
         importer.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{identifier}'")
         assert importer.execute("TABLE exported").fetchall() == [(1,)]
+
+
+def test_query_of_the_migration_guide_finds_a_refused_call_in_a_trigger(cluster):
+    guide = (REPOSITORY_DIRECTORY / "docs/migration.md").read_text()
+    [query] = re.findall(r"SELECT oid::regprocedure .*?;", guide, re.DOTALL)
+    for name, statement in (("announce", "PERFORM pg_notify('orders', NEW.id::text)"), ("stamp", "NEW.at := now()")):
+        body = f"BEGIN {statement}; RETURN NEW; END"
+        cluster.query(f"CREATE FUNCTION {name}() RETURNS trigger LANGUAGE plpgsql AS $${body}$$")
+    assert cluster.query(query) == [("announce()",)]

@@ -52,6 +52,17 @@ def test_failed_or_rolled_back_transaction_commits_no_write(oracle: Oracle) -> N
     oracle.check_on_all_nodes("SELECT * FROM accounts")
 
 
+def test_statement_timeout_applies_after_a_nested_write(oracle: Oracle) -> None:
+    oracle.check_statements(
+        "SET statement_timeout = 2000",
+        f"DO $$ DECLARE debits CURSOR FOR {DEBIT}; BEGIN OPEN debits; MOVE debits; PERFORM pg_sleep(20); END $$",
+        f"PREPARE debit AS {DEBIT}",
+        "DO $$ BEGIN EXECUTE 'EXECUTE debit'; PERFORM pg_sleep(20); END $$",
+        "RESET statement_timeout",
+    )
+    oracle.check_on_all_nodes("SELECT * FROM accounts")
+
+
 @pytest.mark.parametrize("failure", ["PERFORM lastval()", "PERFORM FROM absent", "RAISE SQLSTATE 'AB123'"])
 def test_later_error_does_not_mask_a_duplicate(oracle: Oracle, failure: str) -> None:
     oracle.check_statements(

@@ -120,9 +120,11 @@ def test_cancel_requests_that_race_with_completions_reach_only_their_target(shar
             assert all(b"E" not in dict(reply) for index, reply in enumerate(replies) if index % 4 != 1)
 
 
-def test_sessions_with_different_names_for_a_statement_share_its_plan(shared_cluster: Cluster):
+def test_sessions_with_different_names_for_a_statement_share_its_plan(start_cluster):
+    # Each event loop prefers its own backends, and each backend has its own plans.
+    cluster = start_cluster({"settings.backend_pool_size": 2, "settings.gateway_threads": 1}, computes=1)
     with ExitStack() as stack:
-        holder, *clients = connect_clients(stack, shared_cluster.get_postgres_url())[:4]
+        holder, *clients = connect_clients(stack, cluster.get_postgres_url())[:4]
         # The planner evaluates this function, so each notice is a new plan.
         clients[0].exchange_messages(
             build_query("""CREATE FUNCTION report_planning() RETURNS int IMMUTABLE LANGUAGE plpgsql AS

@@ -107,3 +107,23 @@ def test_row_cache_follows_the_log_across_changes_of_leader(cluster: Cluster) ->
             check_reads()
             start_node(leader)
             check_reads()
+
+
+def test_new_leader_invalidates_only_the_changed_rows(cluster: Cluster) -> None:
+    with cluster.connect_postgres(0) as writer, cluster.connect_postgres(1) as reader:
+
+        def read_value(key: int) -> list[Row]:
+            return reader.execute("SELECT value FROM source WHERE id = %s", [key]).fetchall()
+
+        writer.execute(SCHEMA)
+        reader.execute("SET enable_seqscan = off; SET statement_timeout = '20s'")
+        assert read_value(1) == read_value(2) == [(0,)]
+        # The reader's node can get this change only from the next leader.
+        cluster.pause_node("compute-1")
+        writer.execute("UPDATE source SET value = 1 WHERE id = 1")
+        cluster.kill_node(str(cluster.get_leader()))
+        writer.execute("INSERT INTO target (value) VALUES (0)")
+        cluster.resume_node("compute-1")
+        assert read_value(1) == [(1,)]
+        cluster.pause_node(*cluster.get_node_names("pageserver"))
+        assert read_value(2) == [(0,)]

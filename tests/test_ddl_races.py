@@ -164,9 +164,11 @@ def test_row_type_in_a_temporary_table_of_another_node_keeps_its_types(shared_cl
 
 
 def test_other_node_locks_a_table_before_its_index(cluster: Cluster) -> None:
-    cluster.query("CREATE TABLE takes_the_lower_oid_range ()")
-    cluster.query("CREATE TABLE parcels (id int PRIMARY KEY, weight int)", compute_index=1)
-    cluster.query("CREATE INDEX by_weight ON parcels (weight)")
+    for index in (0, 1):
+        cluster.query(f"CREATE TABLE probe_{index} ()", compute_index=index)
+    [(lower_node,)] = cluster.query("SELECT ('probe_1'::regclass < 'probe_0'::regclass)::int")
+    cluster.query("CREATE TABLE parcels (id int PRIMARY KEY, weight int)", compute_index=1 - lower_node)
+    cluster.query("CREATE INDEX by_weight ON parcels (weight)", compute_index=lower_node)
     assert cluster.query("SELECT 'by_weight'::regclass < 'parcels'::regclass") == [(True,)]
     locks_sql = """
         SELECT relation::regclass::text, granted FROM pg_locks

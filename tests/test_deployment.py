@@ -36,8 +36,9 @@ def is_healthy(cluster):
     return cluster.get_status()["problems"] == []
 
 
-def start_machine(cluster, host):
-    return subprocess.Popen([WATERLINE_BINARY, "machine", "--config", cluster.config_path, "--host", host])
+def start_machine(cluster, host, stderr=None):
+    command = [WATERLINE_BINARY, "machine", "--config", cluster.config_path, "--host", host]
+    return subprocess.Popen(command, stderr=stderr)
 
 
 def stop_machines(machines):
@@ -81,6 +82,17 @@ def test_main_job_runs_over_tls_and_nodes_are_restarted(deployment):
     assert not psutil.wait_procs(children, timeout=30)[1]
     assert "log-2 does not answer" in " ".join(cluster.get_status()["problems"])
     workload.check_invariants(cluster, "postgres")
+
+
+def test_machine_runs_while_its_messages_cannot_be_written(deployment):
+    cluster, machines = deployment
+    stop_machines(machines[:1])
+    with open("/dev/full", "w") as full_device:
+        machines[0] = start_machine(cluster, HOSTS[0], full_device)
+    wait_until(lambda: machines[0].poll() is not None or is_healthy(cluster), "the restarted machine")
+    assert machines[0].poll() is None
+    cluster.query("CREATE TABLE t AS SELECT 1 AS id")
+    cluster.tier()
 
 
 def test_stress_test_checks_the_records_of_two_client_machines(deployment):

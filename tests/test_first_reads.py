@@ -2,12 +2,15 @@
 
 import uuid
 from collections.abc import Iterator
+from contextlib import closing
 
 import psycopg
 import pytest
 
 from harness import Cluster, wait_until
 from harness.engines import Row
+from harness.wire import FLUSH, SYNC, build_bind, build_execute, build_parse
+from programs.wire import Connection
 
 Connections = list[psycopg.Connection[Row]]
 ROW_COUNT = 2000
@@ -42,12 +45,11 @@ def connections(shared_cluster: Cluster) -> Iterator[Connections]:
         yield [writer, reader]
 
 
-def count_uses(cluster: Cluster, reader: psycopg.Connection[Row], sql: str, keys: range, path: str) -> list[float]:
-    """Returns the number of requests of backends, and of uses of the fast path, while `sql` ran for each key."""
-    names = ["waterline_client_requests_total", f'waterline_client_fast_paths_total{{path="{path}"}}']
+def count_uses(cluster: Cluster, reader: psycopg.Connection[Row], sql: str, key: int, path: str) -> list[float]:
+    """Returns the number of requests of pooled backends, and of uses of the fast path, while `sql` ran."""
+    names = ["waterline_client_pooled_requests_total", f'waterline_client_fast_paths_total{{path="{path}"}}']
     old_metrics = cluster.get_metrics("compute-1")
-    for key in keys:
-        reader.execute(sql.format(key=key).encode(), {"key": key} if "%" in sql else None)
+    reader.execute(sql.encode(), {"key": key} if "%" in sql else None)
     new_metrics = cluster.get_metrics("compute-1")
     return [new_metrics.get(name, 0) - old_metrics.get(name, 0) for name in names]
 
@@ -75,9 +77,9 @@ def test_uncached_read_takes_one_request(shared_cluster: Cluster, connections: C
         key = next(keys)
         # The gateway has no prediction for a statement that it has not seen.
         sql = f"SELECT value AS value_{key} FROM items WHERE {condition}"
-        return count_uses(shared_cluster, connections[1], sql, range(key, key + 1), "read_with_position") == [1, 1]
+        return count_uses(shared_cluster, connections[1], sql, key, "read_with_position") == [1, 1]
 
-    # A fold or the node's background work can add a request.
+    # A fold can add a request.
     wait_until(has_read_with_one_request)
 
 
@@ -86,17 +88,30 @@ def test_predicted_read_takes_no_request(shared_cluster: Cluster, connections: C
     table = f"predicted_{uuid.uuid4().hex}"
     connections[0].execute(f"CREATE TABLE {table} (id int PRIMARY KEY)")
     connections[0].execute(f"INSERT INTO {table} SELECT generate_series(1, {ROW_COUNT})")
-    sql, read_count = f"SELECT id FROM {table} WHERE id = {placeholder}", 100
-    first_keys = iter(range(1, ROW_COUNT, read_count))
+    keys = iter(range(1, ROW_COUNT))
 
     def has_read_without_request() -> bool:
-        key = next(first_keys)
-        keys = range(key, key + read_count)
-        request_count, use_count = count_uses(shared_cluster, connections[1], sql, keys, "prefetch")
-        # The counter includes the node's periodic requests. Without the fast path, each read adds at least one.
-        return use_count == read_count and request_count < read_count / 2
+        key = next(keys)
+        sql = f"SELECT id FROM {table} WHERE id = {placeholder.format(key=key)}"
+        return count_uses(shared_cluster, connections[1], sql, key, "prefetch") == [0, 1]
 
     wait_until(has_read_without_request)
+
+
+def test_read_that_follows_a_flush_sees_the_write_acknowledged_before_it(
+    shared_cluster: Cluster, connections: Connections
+) -> None:
+    """The position that the gateway prefetches does not cover the messages that arrive later in the same batch."""
+    writer, read = connections[0], build_bind("read", "1") + build_execute()
+    writer.execute("CREATE TABLE flushed (id int PRIMARY KEY, value int); INSERT INTO flushed VALUES (1, 0)")
+    with closing(Connection(shared_cluster.get_postgres_url(1))) as reader:
+        reader.run_requests(build_parse("read", "SELECT value FROM flushed WHERE id = $1") + SYNC)
+        for value in range(1, ROUND_COUNT):
+            reader.socket.sendall(read + FLUSH)
+            while "C SELECT 1" not in reader.receive_messages():
+                pass
+            writer.execute("UPDATE flushed SET value = %s WHERE id = 1", [value])
+            assert reader.run_requests(read + SYNC) == [str(value)]
 
 
 def test_underestimated_range_continues_at_its_snapshot(connections: Connections) -> None:

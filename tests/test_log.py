@@ -282,7 +282,8 @@ def test_refused_commits_take_no_space_in_the_log(start_cluster):
 
 
 def test_a_very_large_record_commits_unless_it_exceeds_the_budget(start_cluster):
-    cluster = start_cluster({"log.disk_budget": "256MiB"}, **SMALL_CLUSTER)
+    budgets = {f"{role}.memory_budget": "4GiB" for role in ("compute", "pageserver", "transcoder")}
+    cluster = start_cluster({"log.disk_budget": "256MiB", **budgets}, **SMALL_CLUSTER)
     writer = Writer(cluster, body_size=200 << 20)
     with pytest.raises(psycopg.errors.DiskFull, match="too small for the writes"):
         writer.insert_items(1)

@@ -4,6 +4,7 @@ import re
 import shutil
 import subprocess
 
+import psycopg
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
@@ -48,6 +49,32 @@ def test_status_page_follows_the_cluster(cluster, page):
     cluster.stop()
     expect(page.get_by_role("status")).to_contain_text("This node does not answer")
     assert script_errors == []
+
+
+def test_status_page_shows_a_full_disk_an_outage_and_a_silent_node_on_a_phone(start_cluster, page):
+    cluster = start_cluster({"log.disk_budget": "16MiB"}, computes=1, page_servers=2)
+    cluster.query("CREATE TABLE items (body text)")
+    cluster.replace_config(cluster.config_path.read_text().replace('"16MiB"', '"1GiB"'))
+    page.set_viewport_size({"width": 360, "height": 740})
+    page.goto(cluster.get_status()["status_page_url"])
+    expect(page.get_by_role("row", name="log-0")).to_contain_text("of 16.0 MiB")
+    expect(page.locator("meter[high]")).to_have_count(0)
+
+    cluster.set_object_store_faults({"rules": [{"action": "fail"}]})
+    expect(page.get_by_role("status")).to_contain_text("The object store does not serve")
+    with pytest.raises(psycopg.errors.DiskFull):
+        for _ in range(100):
+            cluster.query("INSERT INTO items SELECT md5(random()::text) FROM generate_series(1, 10000)")
+    expect(page.get_by_role("status")).to_contain_text("writes are refused")
+    expect(page.locator("meter[high]")).to_have_count(len(cluster.get_node_names("log")))
+    cluster.pause_node("pageserver-1")
+    expect(page.get_by_role("row", name="pageserver-1")).to_contain_text("unreachable")
+    expect(page.locator("#page-bytes")).to_have_text("\N{EN DASH}")
+    assert page.evaluate("document.documentElement.scrollWidth") <= 360
+    cluster.resume_node("pageserver-1")
+    cluster.set_object_store_faults({})
+    expect(page.get_by_role("status")).to_have_text("The cluster is healthy.")
+    expect(page.locator("meter[high]")).to_have_count(0)
 
 
 @pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not on PATH")

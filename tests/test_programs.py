@@ -89,3 +89,24 @@ def test_checker_decides_a_failed_commit_at_the_end_of_a_pipeline(reference_url,
     program = Program((), INITIAL_ROWS_SQL, (), ())
     outcome, mismatch = check_history(runner.get_replay(reference_url), SCHEMA_SQL, program, history)
     assert outcome == expected, mismatch
+
+
+@pytest.mark.parametrize(
+    ("level", "description", "expected"),
+    [
+        ("REPEATABLE READ", "T id:23", Outcome.VALID),
+        ("REPEATABLE READ", "T id:25", Outcome.INVALID),
+        ("READ COMMITTED", "T id:23", Outcome.INVALID),
+    ],
+)
+def test_checker_decides_a_failure_after_a_row_description(reference_url, level, description, expected):
+    beginning = Statement(f"BEGIN ISOLATION LEVEL {level}", allows_breakpoint=False)
+    read = Request((Statement("SELECT id FROM parents WHERE id = 1"),), is_extended=True)
+    operations = [
+        Operation(Request((beginning,)), 1, 2, ["C BEGIN", "Z T"]),
+        Operation(read, 3, 4, ["1", "2", description, "E 40001", "Z E"]),
+        Operation(Request((Statement("ROLLBACK", allows_breakpoint=False),)), 5, 6, ["C ROLLBACK", "Z I"]),
+    ]
+    history, program = History([ConnectionHistory(Session(0), operations)]), Program((), INITIAL_ROWS_SQL, (), ())
+    outcome, mismatch = check_history(runner.get_replay(reference_url), SCHEMA_SQL, program, history)
+    assert outcome == expected, mismatch

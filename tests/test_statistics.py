@@ -57,3 +57,19 @@ def test_statistics_reach_a_node_that_was_paused(cluster: Cluster) -> None:
     cluster.query("ANALYZE missed")
     cluster.resume_node("compute-1")
     wait_until(lambda: cluster.query("SELECT 1 FROM pg_stats WHERE tablename = 'missed'", compute_index=1))
+
+
+def test_runs_do_not_hide_the_values_of_a_leading_key_column(shared_cluster: Cluster) -> None:
+    shared_cluster.query(f"""
+        CREATE TABLE lines (line int, parent int, PRIMARY KEY (parent, line));
+        CREATE TABLE visits (tenant int, id int, PRIMARY KEY (tenant, id));
+        INSERT INTO lines SELECT id % 4, id / 4 FROM generate_series(0, {ROW_COUNT} - 1) AS id;
+        INSERT INTO visits SELECT line, parent FROM lines""")
+    shared_cluster.tier()
+    shared_cluster.query(f"SET waterline.analyze_row_limit = {ROW_COUNT // 20}; ANALYZE lines, visits")
+    query = "SELECT n_distinct FROM pg_stats WHERE attname IN ('parent', 'tenant') ORDER BY attname"
+    [(parent_count,), (tenant_count,)] = wait_until(
+        lambda: len(rows := shared_cluster.query(query, compute_index=1)) == 2 and rows, "the statistics"
+    )
+    assert parent_count == pytest.approx(-0.25, abs=0.02)
+    assert 1 <= tenant_count <= 4

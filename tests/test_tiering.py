@@ -195,7 +195,7 @@ def hold_next_request(cluster: Cluster, action: str, method: str, key: str) -> N
 
 
 def is_request_held(cluster: Cluster) -> bool:
-    return bool(json.loads(cluster.send_object_store_request("/_faults"))["rules"][0]["count"] == 0)
+    return bool(json.loads(cluster.send_object_store_request("object-store", "/_faults"))["rules"][0]["count"] == 0)
 
 
 def interrupt_compaction(cluster: Cluster, node_name: str, action: str, method: str, key: str) -> bool:

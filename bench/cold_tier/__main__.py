@@ -1,12 +1,13 @@
-"""Measures the cold tier of a local cluster, and writes to its bucket.
+"""Measures the cold tier of a running cluster, and writes to its bucket.
 
-`long-history` needs `load-long-history` first, and `many-tables` an empty cluster. The others need the history that
-`cargo xtask bench --dir` loads.
+`long-history` needs `load-long-history` first, `cold-reads` needs `cargo xtask bench-distributed load-history`, and
+`many-tables` an empty cluster. The others need the history that `cargo xtask bench --dir` loads.
 """
 
 import argparse
 from pathlib import Path
 
+from bench.cold_tier.cold_reads import measure_cold_reads
 from bench.cold_tier.common import run_tool
 from bench.cold_tier.large_manifest import measure_large_manifest
 from bench.cold_tier.layouts import compare_layouts
@@ -17,6 +18,7 @@ from bench.cold_tier.reports import compare_reports
 from bench.cold_tier.written_bytes import compare_written_bytes
 from harness import Cluster
 from harness.command import run_main
+from harness.large_history import LargeHistory
 from harness.workload import LoadOptions
 
 MEASUREMENTS = [
@@ -29,6 +31,7 @@ MEASUREMENTS = [
     "load-long-history",
     "long-history",
     "many-tables",
+    "cold-reads",
 ]
 
 
@@ -51,8 +54,13 @@ def print_storage(cluster: Cluster) -> None:
 def run_measurement() -> None:
     parser = argparse.ArgumentParser("cargo xtask bench-cold-tier", description=__doc__)
     parser.add_argument("measurement", choices=MEASUREMENTS)
-    parser.add_argument("--dir", type=Path, required=True, help="the directory of a running local cluster")
+    target = parser.add_mutually_exclusive_group(required=True)
+    target.add_argument("--dir", type=Path, help="the directory of a running local cluster")
+    target.add_argument("--config", type=Path, help="the configuration file of a cluster, for storage and cold-reads")
     parser.add_argument("--orders", type=int, default=1_000_000, help="orders in the history")
+    parser.add_argument("--customers", type=int, default=100_000, help="customers in the history, for cold-reads")
+    parser.add_argument("--reads", type=int, default=3000, help="reads in each run of cold-reads")
+    parser.add_argument("--sessions", type=int, default=128, help="connections of cold-reads")
     parser.add_argument("--max-load-seconds", type=int, default=86_400, help="ends load-long-history early")
     parser.add_argument("--runs", type=int, default=3, help="figures are the median and range of this many runs")
     parser.add_argument("--percent", type=float, default=1, help="the share of the orders that refund changes")
@@ -60,7 +68,7 @@ def run_measurement() -> None:
     parser.add_argument("--duration", type=int, default=30, help="seconds per run of written-bytes and many-tables")
     parser.add_argument("--tables", type=int, default=2000, help="tables for many-tables, which updates 500 rows/s")
     arguments = parser.parse_args()
-    cluster = Cluster(arguments.dir)
+    cluster = Cluster(arguments.dir or arguments.config.parent, arguments.config)
     match arguments.measurement:
         case "refund":
             refund_history(cluster, arguments.orders, arguments.percent)
@@ -81,6 +89,9 @@ def run_measurement() -> None:
             measure_history(cluster)
         case "many-tables":
             measure_many_tables(cluster, arguments.tables, arguments.rate or 500, arguments.duration)
+        case "cold-reads":
+            history = LargeHistory(arguments.orders, arguments.customers)
+            measure_cold_reads(cluster, history, arguments.reads, arguments.sessions)
 
 
 run_main(run_measurement)

@@ -21,6 +21,8 @@ fn quick_seeds_keep_every_promise() {
         "commits after a cached read",
         "aborts after a hand-over",
         "validations before the commit",
+        "deferred checks",
+        "repeated deferred checks",
         "duplicate keys",
         "increments",
         "positions without a read index",

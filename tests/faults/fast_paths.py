@@ -6,13 +6,17 @@ from collections.abc import Sequence, Set
 
 from harness import Cluster, wait_until
 
-# The values of `path` in `waterline_client_fast_paths_total`.
+# The names that `METRIC_PATTERN` captures.
 FAST_PATHS = (
     *("cached_read_commit", "statement_validation", "hand_over_commit", "read_with_position"),
     *("increment_commit", "reserved_increment_commit", "reserved_insert_commit"),
     *("background_checks", "background_locks", "lock_batch", "intent", "range_batch", "column_scan", "parallel_scan"),
+    *("prefetch", "deferred_begins", "deferred_checks", "deferred_commits"),
 )
-METRIC_PATTERN = r'waterline_client_fast_paths_total\{.*path="(\w+)".*|waterline_transport_(\w+_writes)_total.*'
+METRIC_PATTERN = (
+    r'waterline_client_fast_paths_total\{.*path="(\w+)".*|waterline_transport_(\w+_writes)_total.*'
+    r"|waterline_compute_(deferred_\w+|queued_batches)_total.*"
+)
 
 
 class FastPathMeter:
@@ -24,7 +28,7 @@ class FastPathMeter:
     def read_counters(self, node_name: str) -> Counter[str]:
         samples = self.cluster.get_metrics(node_name).items()
         matches = ((re.fullmatch(METRIC_PATTERN, name), value) for name, value in samples)
-        return Counter({match[1] or match[2]: int(value) for match, value in matches if match})
+        return Counter({match[1] or match[2] or match[3]: int(value) for match, value in matches if match})
 
     def start_interval(self, faulty_names: Set[str]) -> None:
         names = set(self.cluster.get_node_names("compute")) - faulty_names

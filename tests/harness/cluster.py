@@ -185,6 +185,11 @@ class Cluster:
         samples = (line.rsplit(" ", 1) for line in text.splitlines() if line and not line.startswith("#"))
         return {name: float(value) for name, value in samples}
 
+    def get_peak_memory_bytes(self, node_name: str) -> int:
+        """Returns the peak resident memory of a node on this machine, without PostgreSQL's."""
+        status = Path(f"/proc/{self.get_node_status(node_name)['pid']}/status").read_text()
+        return int(status.split("VmHWM:")[1].split()[0]) * 1024
+
     def read_log(self, node_name: str) -> str:
         path = self.directory / "logs" / f"{node_name}.log"
         return path.read_text(errors="replace") if path.exists() else ""
@@ -210,14 +215,15 @@ class Cluster:
 
     def set_object_store_faults(self, faults: Mapping[str, object]) -> None:
         """Replaces the injected faults, for example with `{"rules": [{"action": "fail"}]}`. `{}` clears them."""
-        self.send_object_store_request("/_faults", faults)
+        for node_name in self.get_node_names("object-store"):
+            self.send_object_store_request(node_name, "/_faults", faults)
 
     def get_object_store_statistics(self) -> Any:
-        return json.loads(self.send_object_store_request("/_statistics"))
+        return json.loads(self.send_object_store_request("object-store", "/_statistics"))
 
-    def send_object_store_request(self, path: str, body: object = None) -> str:
+    def send_object_store_request(self, node_name: str, path: str, body: object = None) -> str:
         secret = self.get_config()["object_store"]["read_write"]["secret_access_key"]
-        return self.send_request(self.get_node_config("object-store")["address"], path, secret, body)
+        return self.send_request(self.get_node_config(node_name)["address"], path, secret, body)
 
     # Clients
 

@@ -3,7 +3,7 @@
 import json
 import os
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -33,7 +33,10 @@ class MinioCluster(Cluster):
         paths = (Path(path) for path, _, file_names in os.walk(self.object_directory) if "xl.meta" in file_names)
         return sorted(path for path in paths if path.match(pattern))
 
-    def send_object_store_request(self, path: str, body: object = None) -> str:
+    def set_object_store_faults(self, faults: Mapping[str, object]) -> None:
+        pytest.skip("MinIO injects no faults")
+
+    def send_object_store_request(self, node_name: str, path: str, body: object = None) -> str:
         pytest.skip(f"MinIO has no {path}")
 
 

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from types import TracebackType
 from typing import Self
+from uuid import UUID
 
 import pyarrow
 import pyarrow.csv
@@ -53,15 +54,21 @@ def check_invariants(cluster: Cluster, engine: Engine, compute_index: int = 0) -
             raise AssertionError(f"{engine} returned {rows}, expected 0, for:\n{statement}")
 
 
+def query_report(cluster: Cluster, statement: str, engine: Engine) -> list[Row]:
+    """Returns each UUID as bytes, as the query server does."""
+    rows = cluster.query(statement, engine)
+    return [tuple(value.bytes if isinstance(value, UUID) else value for value in row) for row in rows]
+
+
 def compare_reports(cluster: Cluster, engines: Sequence[Engine] = ENGINES) -> list[list[Row]]:
     """Returns the reports of an idle, tiered cluster, after checking that all engines agree on them."""
     reports = []
     for statement in REPORTS:
-        expected_rows = cluster.query(statement, engines[0])
+        expected_rows = query_report(cluster, statement, engines[0])
         if not expected_rows:
             raise AssertionError(f"{engines[0]} returned no rows for:\n{statement}")
         for engine in engines[1:]:
-            rows = cluster.query(statement, engine)
+            rows = query_report(cluster, statement, engine)
             if rows != expected_rows:
                 difference = sorted(set(rows) ^ set(expected_rows), key=repr)[:6]
                 raise AssertionError(f"{engine} and {engines[0]} differ in {difference} for:\n{statement}")
@@ -88,6 +95,8 @@ class LoadOptions:
     extra_arguments: Sequence[str] = field(default_factory=tuple)
     # Benchmarks run this much longer, and leave it out of their figures.
     warmup_seconds: int = 0
+    # By default a tenth of `order_count`, as in load.sql.
+    customer_count: int | None = None
 
 
 class PgbenchRun:
@@ -105,6 +114,7 @@ class PgbenchRun:
             f"--jobs={min(8, (client_count + 31) // 32)}",
             f"--time={options.duration_seconds}",
             f"--define=order_count={options.order_count}",
+            f"--scale={options.customer_count or 1}",
             *([f"--rate={options.rate / len(endpoints)}"] if options.rate else []),
             *(f"--file={scripts / name}.sql@{weight}" for name, weight in MIXES[options.mix].items()),
             *options.extra_arguments,

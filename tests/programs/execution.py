@@ -32,6 +32,8 @@ class Action(Enum):
 Transition = tuple[int, Action]
 # A hash for each connection.
 State = tuple[int, ...]
+# That of the one documented 40001 under READ COMMITTED without DDL or a fault.
+KEY_CHANGE_MESSAGE = "had its primary key changed twice"
 
 
 def drop_unconfirmed_output(reply: list[str]) -> list[str]:
@@ -47,6 +49,7 @@ class ExpectedReply:
         if "E 23505" in self.messages:
             self.messages = drop_unconfirmed_output(self.messages)
         codes = {match[2] for message in operation.reply or [] for match in ROLLBACK_ERROR.finditer(message)}
+        allows_serialization_failure |= KEY_CHANGE_MESSAGE in operation.error_text
         self.allows_failure = "40P01" in codes or (bool(codes) and allows_serialization_failure)
         matches = [match for message in self.messages if (match := TRACE.search(message))]
         self.traces = {match[1]: match[0] for match in sorted(matches, key=lambda match: len(match[0]))}
@@ -87,8 +90,11 @@ class ExpectedReply:
         completed_count = sum(message[0] in "Cs" for message in self.messages)
         rollback = (Statement("ROLLBACK", allows_breakpoint=False),)
         is_commit = [statement.sql for statement in request.statements[completed_count:]] == ["COMMIT"]
-        statements = (*request.statements[:completed_count], *(rollback if is_commit else ()), FAILING_STATEMENT)
-        return replace(request, statements=statements)
+        statements = (*request.statements[:completed_count], *(rollback if is_commit else ()))
+        if request.is_extended and self.messages[-3:][0].startswith("T "):
+            # The error came after the statement's RowDescription, which FAILING_STATEMENT does not send.
+            statements += (replace(request.statements[completed_count], is_executed=False, allows_breakpoint=False),)
+        return replace(request, statements=(*statements, FAILING_STATEMENT))
 
 
 def requests_repeatable_read(request: Request) -> bool:

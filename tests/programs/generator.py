@@ -8,7 +8,7 @@ from dataclasses import replace
 from programs.model import Barrier, Fault, Program, Request, Session, Statement, Step
 from programs.routines import RoutineGrammar
 from programs.schema import ROLE, generate_ddl, generate_initial_rows
-from programs.statements import CHECKSUM_SQL, Chooser, StatementGrammar
+from programs.statements import CHECKSUM_SQL, KEYS, Chooser, StatementGrammar
 
 COMMANDS_WITHOUT_SNAPSHOT = ("LOCK", "RELEASE", "RESET", "ROLLBACK", "SAVEPOINT", "SET", "SHOW")
 # The constructs that keep most transactions off the fast paths.
@@ -160,6 +160,20 @@ class ProgramGrammar:
                 batches.append([statement])
         return [self.create_request(batch) for batch in batches]
 
+    def generate_driver_batch(self, session_index: int) -> list[Step]:
+        """Repeats one or two statements often enough that their keys are predicted. Half of the keys are absent."""
+        chooser, statements = self.chooser, self.statements
+        productions = (*[statements.generate_change] * 4, statements.generate_row_lock, statements.generate_read)
+        sqls = [chooser.choice(productions)().format_with_result() for _ in range(chooser.choice((1, 1, 2)))]
+        keys = chooser.sample(range(1, 2 * len(KEYS) + 1), chooser.randint(6, 8))
+        keys = sorted(keys) if chooser.random() < 0.5 else keys
+        calls = tuple(Statement(sql, key) for key in keys for sql in sqls)
+        requests = [Request(calls, is_extended=chooser.random() < 0.8)]
+        if chooser.random() < 0.8:
+            beginning, ending = (Request((create_command(sql),)) for sql in ("BEGIN", "COMMIT"))
+            requests = [beginning, *requests, Request((Statement(CHECKSUM_SQL),)), ending]
+        return [Step(session_index, (request,), chooser.choice(self.timeouts_seconds)) for request in requests]
+
     def create_request(self, statements: list[Statement]) -> Request:
         is_extended = any(statement.statement_name or statement.portal_name for statement in statements)
         return Request(tuple(statements), is_extended or self.chooser.choose_flag("extended protocol", 0.6, 0.8))
@@ -251,6 +265,17 @@ def generate_program(
             transaction_count = max(transaction_count, 2)
         is_block = index == 0 and (has_ddl or shape == "open transaction")
         queues.append(grammar.generate_steps(index, transaction_count, is_block, is_block and has_ddl))
+    batch_chooser = Chooser(f"{seed} driver batch")
+    if not varies_default_level and batch_chooser.random() < 0.25:
+        batch_chooser.weights = dict(chooser.weights)
+        batch_chooser.enable_flags("key variable")
+        batch_grammar = ProgramGrammar(batch_chooser, name_prefix, batch_chooser.choice(timeout_factors))
+        batch_grammar.statements.key_variable_probability = 1
+        # Session 0 may have to start with an open transaction.
+        for index in batch_chooser.sample(range(1, session_count), batch_chooser.randint(1, min(2, session_count - 1))):
+            queues[index][:0] = batch_grammar.generate_driver_batch(index)
+    if batch_chooser.random() < 0.25:
+        queues = [[replace(step, prefers_flush=batch_chooser.random() < 0.7) for step in queue] for queue in queues]
     steps: list[Step | Barrier] = []
     while shape == "open transaction" and not is_commit(queues[0][0]):
         steps.append(replace(queues[0].pop(0), timeout_seconds=1))

@@ -27,6 +27,8 @@ class Statement:
     allows_breakpoint: bool = True
     # True if later requests can depend on when this statement ran: it opens a snapshot or changes the catalog.
     is_time_dependent: bool = False
+    # False omits the Execute message.
+    is_executed: bool = True
 
 
 @dataclass(frozen=True)
@@ -45,6 +47,8 @@ class Step:
     session_index: int
     requests: tuple[Request, ...]
     timeout_seconds: float
+    # Inside a transaction block, a Flush then stands for the Sync of a request that succeeds.
+    prefers_flush: bool = False
 
 
 @dataclass(frozen=True)
@@ -105,7 +109,7 @@ class ConnectionHistory:
 @dataclass
 class History:
     connections: list[ConnectionHistory]
-    # Concurrent DDL, node faults and changed primary keys can fail a transaction with 40001.
+    # Concurrent DDL and node faults can fail any transaction with 40001.
     allows_serialization_failure: bool = False
     # A node fault can take a transaction's locks before its client gets the error.
     allows_lock_loss: bool = False

@@ -69,6 +69,7 @@ class StatementGrammar:
         self.key_variable = key_variable
         self.amount_variable = amount_variable
         self.previous_kind = ""
+        self.key_variable_probability = 0.5
 
     def choose_table(self, purpose: str) -> str:
         is_separate = self.chooser.choose_flag(f"separate table to {purpose}", 0.4, 0.9)
@@ -78,7 +79,8 @@ class StatementGrammar:
         return self.chooser.choose_option("key", KEYS)
 
     def generate_key(self) -> str:
-        return self.key_variable if self.chooser.choose_flag("key variable", 0.7) else str(self.choose_key())
+        is_variable = self.chooser.choose_flag("key variable", 0.7, self.key_variable_probability)
+        return self.key_variable if is_variable else str(self.choose_key())
 
     def generate_amount(self) -> str:
         if self.chooser.choose_flag("amount function", 0.15):

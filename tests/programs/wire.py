@@ -28,7 +28,8 @@ def encode_extended(statement: Statement, is_replay: bool) -> Iterator[bytes]:
         arguments = struct.pack("!hhhii", 1, 1, 1, 4, statement.argument) if has_argument else bytes(4)
         yield build_message(b"B", portal + name + arguments + bytes(2))
         yield build_message(b"D", b"P" + portal)
-    yield build_execute(statement.portal_name, statement.row_limit)
+    if statement.is_executed:
+        yield build_execute(statement.portal_name, statement.row_limit)
 
 
 def encode_request(request: Request, is_replay: bool = False) -> bytes:
@@ -77,6 +78,8 @@ class Connection:
         self.buffer = bytearray()
         self.transaction_status = "I"
         self.last_error = ""
+        # Those of the errors that `receive_messages` last returned.
+        self.error_texts: list[str] = []
 
     def fileno(self) -> int:
         return self.socket.fileno()
@@ -90,7 +93,7 @@ class Connection:
         if not (data := self.socket.recv(1 << 16)):
             raise ConnectionResetError(f"the server closed the connection; last error: {self.last_error}")
         self.buffer += data
-        messages = []
+        messages, self.error_texts = [], []
         while len(self.buffer) >= 5 and len(self.buffer) >= (end := 1 + int.from_bytes(self.buffer[1:5])):
             kind = chr(self.buffer[0])
             body = bytes(self.buffer[5:end])
@@ -99,6 +102,7 @@ class Connection:
                 self.transaction_status = body.decode()
             elif kind == "E":
                 self.last_error = parse_error(body)["M"]
+                self.error_texts.append(self.last_error)
             messages.append(decode_message(kind, body))
         return messages
 

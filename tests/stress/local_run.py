@@ -30,6 +30,9 @@ STRESS_SETTINGS = CLUSTER_SETTINGS | {
     "settings.page_server_request_threads": 3,
 }
 
+# Backend queues need this test's rate. The fault test requires the other paths.
+REQUIRED_PATHS = ("queued_batches", "deferred_commits", "prefetch")
+
 
 class LoadMonitor:
     """Implements `faults.injector.ServiceMonitor`."""
@@ -68,6 +71,8 @@ def record_under_faults(
             for faults in injector.generate_rounds(schedule):
                 injector.run_round(faults)
             print(injector.fast_paths.format_counts())
+            if unused_paths := [path for path in REQUIRED_PATHS if not injector.fast_paths.counts[path]]:
+                raise AssertionError(f"the fast paths {unused_paths} did not run during any fault")
             wait_until(
                 lambda: len(list(directory.glob("*.snapshots.json"))) == len(READERS),
                 "a snapshot from every reader",

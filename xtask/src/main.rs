@@ -33,6 +33,8 @@ enum Command {
     BenchColdTier(Forwarded),
     /// Time other shapes of work against stock PostgreSQL; see `cargo xtask bench-shapes --help`
     BenchShapes(Forwarded),
+    /// Time drivers' batches against stock PostgreSQL; see `cargo xtask bench-pipelines --help`
+    BenchPipelines(Forwarded),
     /// Run TPC-B, sysbench, an ORM's checkout and reads by key; see `cargo xtask bench-suites --help`
     BenchSuites(Forwarded),
     /// Connect thousands of clients under load; see `cargo xtask bench-logins --help`
@@ -102,6 +104,9 @@ fn main() -> Result<()> {
         }
         Command::BenchShapes(forwarded) => {
             run_python_module(shell, Profile::Release, "bench.shapes", &forwarded.arguments)
+        }
+        Command::BenchPipelines(forwarded) => {
+            run_python_module(shell, Profile::Release, "bench.pipelines", &forwarded.arguments)
         }
         Command::BenchSuites(forwarded) => {
             run_python_module(shell, Profile::Release, "bench.suites", &forwarded.arguments)

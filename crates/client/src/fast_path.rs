@@ -25,6 +25,7 @@ pub(crate) enum FastPath {
     ReservedIncrementCommit,
     ReservedInsertCommit,
     StatementValidation,
+    TentativeLocks,
 }
 
 /// In the order of the variants.
@@ -46,6 +47,7 @@ const LABELS: &[&str] = &[
     "reserved_increment_commit",
     "reserved_insert_commit",
     "statement_validation",
+    "tentative_locks",
 ];
 
 impl FastPath {
@@ -58,6 +60,7 @@ impl FastPath {
             Request::CreateSharedScan { .. } => Some(Self::ParallelScan),
             Request::OpenScans { specs, .. } if specs.len() > 1 => Some(Self::RangeBatch),
             Request::Validate(..) => Some(Self::StatementValidation),
+            Request::ConfirmLocks { .. } => Some(Self::TentativeLocks),
             _ => None,
         }
     }

@@ -28,6 +28,11 @@ pub trait Storage {
     fn end_reads(&mut self);
 
     fn get_row_cache(&self) -> Option<&RowCache>;
+
+    /// Returns false if the tentative locks have expired. Otherwise the one at `index` outlasts their expiry if `is_kept`.
+    fn use_tentative_lock(&self, _index: usize, _is_kept: bool) -> bool {
+        true
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -83,7 +88,13 @@ pub enum Request {
     ListLockWaits,
     ReportWaits(ReportWaits),
     Release(RangeInclusive<u32>),
+    ConfirmLocks {
+        last_request_number: u32,
+        unused_locks: Vec<LockTarget>,
+    },
     WriteIntent(WriteBatch),
+    /// Precedes the fragments of a wide row, so that one which cannot commit takes no space in the log.
+    CheckRowSize(u64),
     Commit(Box<CommitRequest>),
     Rollback,
     /// Appends a record that is not part of the transaction.
@@ -191,8 +202,20 @@ pub enum WaitPolicy {
     NoWait,
     /// As `Block` or `Timeout`, but fails with `KeyInTransition` instead of waiting for an insert or a delete.
     WhileKeyIsStable(Option<Duration>),
+    /// As `NoWait`, for locks that `Request::ConfirmLocks` will keep or release. `first_index` is the number of such
+    /// locks that the transaction already has.
+    Tentative {
+        first_index: usize,
+    },
 }
 
+impl WaitPolicy {
+    pub fn can_wait(self) -> bool {
+        !matches!(self, Self::NoWait | Self::Tentative { .. })
+    }
+}
+
+pub(crate) const MAX_TENTATIVE_LOCK_COUNT: usize = 64 * 1024;
 /// One attempt of a lock request may use this many request numbers.
 pub(crate) const NUMBERS_PER_LOCK_ATTEMPT: u32 = 4;
 /// A lock request may use this many request numbers, from its own.

@@ -57,11 +57,11 @@ impl ColumnStore {
                 tokio::time::sleep(DISK_SWEEP_INTERVAL).await;
             }
         });
-        Ok(Self { manifests, reader: FileReader::with_disk_cache(store, cache_bytes, Some(cache)) })
+        Ok(Self { manifests, reader: FileReader::with_disk_cache(store, cache_bytes, cache) })
     }
 
     pub fn get_disk_cache_bytes(&self) -> u64 {
-        self.reader.get_disk_cache().map_or(0, |cache| cache.get_used_bytes())
+        self.reader.get_disk_cache_bytes()
     }
 
     pub fn get_reader(&self) -> &FileReader {

@@ -9,34 +9,72 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use waterline_client::gateway::Gateway;
 use waterline_client::gateway::dispatch::PrefetchedPosition;
+use waterline_client::gateway::{Call, Gateway};
 use waterline_client::request::{CommitRequest, FirstRead, Request};
-use waterline_client::{CachedRowState, Channel, Storage};
+use waterline_client::{ArgumentEncoding, CachedRowState, Channel, Storage};
+use waterline_types::TableId;
 use waterline_types::key::hash_table_key;
-use waterline_types::{KeyBuilder, SortOrder, TableId};
-
-use crate::session::Call;
 
 const PROFILE_COUNT: usize = 4096;
 const MAX_RULE_COUNT: usize = 4;
 const MAX_ARGUMENT_COUNT: usize = 64;
 const MAX_PREFETCHED_ROWS: usize = 1024;
 const MAX_OBSERVED_READS: usize = 8;
-/// A profile is learned again after this many uses, so an outdated rule does not last.
-const MAX_USE_COUNT: u32 = 4096;
+/// One call in this many gets no prediction, which shows whether its hints are still needed.
+const SAMPLE_INTERVAL: u32 = 256;
+/// A hint expires after a period of this many calls in which no backend needed it. Hints that are needed must not lapse:
+/// each batch that arrived meanwhile would block a backend, and the queue behind those delays the learning.
+const CALLS_PER_PERIOD: u32 = 128 * SAMPLE_INTERVAL;
 /// After this long the backend makes the requests itself, under the session's timeouts.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Statement profiles by hash. One replaces another that has the same slot.
 pub struct Prefetcher(Box<[Mutex<Profile>]>);
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Profile {
     statement_hash: u64,
-    use_count: u32,
+    call_count: u32,
+    /// Learned in the current or the previous period.
+    hints: Hints,
+    /// Learned in the current period.
+    recent_hints: Hints,
+}
+
+#[derive(Clone, Default)]
+struct Hints {
     needs_position: bool,
     rules: SmallVec<[Rule; MAX_RULE_COUNT]>,
+}
+
+impl Profile {
+    /// Returns the hints for one more call.
+    fn select_hints(&mut self) -> Hints {
+        self.call_count = (self.call_count + 1) % CALLS_PER_PERIOD;
+        if self.call_count == 0 {
+            self.hints = std::mem::take(&mut self.recent_hints);
+        }
+        if self.call_count.is_multiple_of(SAMPLE_INTERVAL) { Hints::default() } else { self.hints.clone() }
+    }
+
+    fn add_hints(&mut self, new_hints: &Hints) {
+        for hints in [&mut self.hints, &mut self.recent_hints] {
+            hints.needs_position |= new_hints.needs_position;
+            new_hints.rules.iter().for_each(|&rule| hints.add_rule(rule));
+        }
+    }
+}
+
+impl Hints {
+    fn add_rule(&mut self, rule: Rule) {
+        let is_same_row = |other: &&mut Rule| (other.table, other.argument_index) == (rule.table, rule.argument_index);
+        if let Some(known_rule) = self.rules.iter_mut().find(is_same_row) {
+            *known_rule = Rule { cached_state: rule.cached_state.max(known_rule.cached_state), ..rule };
+        } else if self.rules.len() < MAX_RULE_COUNT {
+            self.rules.push(rule);
+        }
+    }
 }
 
 /// The statement reads the row of `table` whose key is one of its arguments.
@@ -44,41 +82,10 @@ struct Profile {
 struct Rule {
     table: TableId,
     argument_index: usize,
-    encoding: Encoding,
+    encoding: ArgumentEncoding,
     /// The state of the cache in which the backend asked for the row.
     cached_state: CachedRowState,
     is_incremented: bool,
-}
-
-/// How an argument becomes a key.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Encoding {
-    DecimalInteger,
-    BinaryInteger,
-    Bytes,
-    TextUuid,
-}
-
-impl Encoding {
-    const ALL: [Self; 4] = [Self::DecimalInteger, Self::BinaryInteger, Self::Bytes, Self::TextUuid];
-
-    fn encode_key(self, argument: &[u8]) -> Option<KeyBuilder> {
-        let (mut key, order) = (KeyBuilder::new(), SortOrder::ASCENDING);
-        match (self, argument) {
-            (Self::DecimalInteger, _) => key.push_int(str::from_utf8(argument).ok()?.parse().ok()?, order),
-            (Self::BinaryInteger, [first, rest @ ..]) if rest.len() < size_of::<i64>() => key.push_int(
-                rest.iter().fold(i64::from(*first as i8), |value, &byte| value << 8 | i64::from(byte)),
-                order,
-            ),
-            (Self::Bytes, _) if argument.len() <= u8::MAX.into() => key.push_bytes(argument, order),
-            (Self::TextUuid, _) if argument.len() <= 36 => {
-                let digits = str::from_utf8(argument).ok()?.replace('-', "");
-                key.push_bytes(&u128::from_str_radix(&digits, 16).ok()?.to_be_bytes(), order)
-            }
-            _ => return None,
-        };
-        Some(key)
-    }
 }
 
 /// What a batch is expected to read, and then what its backend asked for all the same.
@@ -111,9 +118,7 @@ impl Prefetcher {
             if profile.statement_hash != hash {
                 continue;
             }
-            profile.use_count += 1;
-            let Profile { needs_position, rules, .. } =
-                if profile.use_count < MAX_USE_COUNT { profile.clone() } else { std::mem::take(&mut *profile) };
+            let Hints { needs_position, rules } = profile.select_hints();
             drop(profile);
             prediction.needs_position |= needs_position;
             prediction.rows.extend(rules.iter().filter_map(|rule| {
@@ -143,13 +148,10 @@ impl Prefetcher {
         while let Some(call) = calls.next() {
             let find_rule = |&(table, ref key, cached_state): &(TableId, Bytes, CachedRowState)| {
                 call.iter_arguments().take(MAX_ARGUMENT_COUNT).enumerate().find_map(|(argument_index, argument)| {
-                    let gives_key = |encoding: &Encoding| {
-                        encoding.encode_key(argument).is_some_and(|other| other.as_bytes() == key)
-                    };
                     Some(Rule {
                         table,
                         argument_index,
-                        encoding: Encoding::ALL.into_iter().find(gives_key)?,
+                        encoding: ArgumentEncoding::find(argument, key)?,
                         cached_state,
                         is_incremented: observed.incremented_hashes.contains(&hash_table_key(table, key)),
                     })
@@ -161,16 +163,7 @@ impl Prefetcher {
             if profile.statement_hash != statement_hash {
                 *profile = Profile { statement_hash, ..Profile::default() };
             }
-            profile.needs_position |= needs_position && calls.peek().is_none();
-            for rule in rules {
-                let is_same_row =
-                    |other: &&mut Rule| (other.table, other.argument_index) == (rule.table, rule.argument_index);
-                if let Some(known_rule) = profile.rules.iter_mut().find(is_same_row) {
-                    *known_rule = Rule { cached_state: rule.cached_state.max(known_rule.cached_state), ..rule };
-                } else if profile.rules.len() < MAX_RULE_COUNT {
-                    profile.rules.push(rule);
-                }
-            }
+            profile.add_hints(&Hints { needs_position: needs_position && calls.peek().is_none(), rules });
         }
     }
 }
@@ -219,5 +212,35 @@ impl Prediction {
             let free_count = MAX_OBSERVED_READS - self.rows.len();
             self.rows.extend(rows.take(free_count).filter(|(_, _, state)| *state != CachedRowState::Current));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns how many of `call_count` calls get no hint. A backend needs it if `is_needed`, and reports that late.
+    fn count_unpredicted_calls(profile: &mut Profile, call_count: u32, is_needed: bool) -> u32 {
+        const QUEUE_LENGTH: usize = 2000;
+        let mut running_calls = std::collections::VecDeque::from([true; QUEUE_LENGTH]);
+        let run_call = |_: &u32| {
+            let is_predicted = profile.select_hints().needs_position;
+            running_calls.push_back(is_predicted);
+            if running_calls.pop_front() == Some(false) && is_needed {
+                profile.add_hints(&Hints { needs_position: true, ..Hints::default() });
+            }
+            !is_predicted
+        };
+        (0..call_count).filter(run_call).count() as u32
+    }
+
+    #[test]
+    fn a_hint_lasts_exactly_while_it_is_needed() {
+        let mut profile = Profile::default();
+        profile.add_hints(&Hints { needs_position: true, ..Hints::default() });
+        let call_count = 4 * CALLS_PER_PERIOD;
+        assert_eq!(count_unpredicted_calls(&mut profile, call_count, true), call_count / SAMPLE_INTERVAL);
+        count_unpredicted_calls(&mut profile, CALLS_PER_PERIOD, false);
+        assert_eq!(count_unpredicted_calls(&mut profile, call_count, false), call_count);
     }
 }

@@ -8,7 +8,7 @@ use waterline_protocol::NodeContext;
 
 use crate::admission::{ADJUSTMENT_INTERVAL, Admission};
 use crate::frontend::{Frontend, serve_dedicated_session};
-use crate::pool::PoolManager;
+use crate::pool::{PoolManager, bind_light_backends};
 use crate::prefetch::Prefetcher;
 use crate::row_queues::RowQueues;
 use crate::session::serve_pooled_session;
@@ -44,8 +44,11 @@ impl Scheduler {
             max_queue_wait_ms: settings.max_queue_wait_ms,
         }));
         tokio::spawn(scheduler.pools.clone().resize_pools());
+        if settings.enable_backend_affinity {
+            tokio::task::spawn_blocking(|| bind_light_backends(|| scheduler.pools.list_backend_pids()));
+        }
         tokio::spawn(scheduler.adjust_admission(context.clone()));
-        frontend.serve_sessions(scheduler.gateway.client.clone(), move |frontend, login| {
+        frontend.serve_sessions(&scheduler.gateway, move |frontend, login| {
             // Another node's DDL must not wait in a queue behind the transactions that it blocks.
             match pool_size == 0 || login.startup.is_peer() {
                 true => serve_dedicated_session(frontend, login).boxed(),

@@ -11,7 +11,7 @@ use tokio::task::block_in_place;
 use waterline_protocol::change_batch::{Change, ChangeBatchBuilder};
 use waterline_protocol::page::{CopyVersions, GetLayerSummary, LayerSummary, PageRequest, VersionPage};
 use waterline_protocol::transport::Peer;
-use waterline_types::{KeyRange, Lsn, Result, ShardSet, error};
+use waterline_types::{ErrorKind, KeyRange, Lsn, Result, ShardSet, error};
 
 use crate::server::Server;
 use crate::store::{CopiedVersions, Entry, ScanBounds, SplitWriter};
@@ -68,7 +68,18 @@ impl ReplicaCopy<'_> {
         if self.summary.horizon > Lsn::ZERO {
             self.copy_interval(None, self.summary.horizon).await?;
         }
-        self.copy_versions(self.summary.horizon).await
+        match self.copy_versions(self.summary.horizon).await {
+            // The replica has evicted its oldest layers since the summary.
+            Err(error) if error.kind == ErrorKind::BelowHorizon && !self.has_uncopied_versions().await? => Ok(()),
+            result => result,
+        }
+    }
+
+    async fn has_uncopied_versions(&self) -> Result<bool> {
+        let shards = self.summary.shards;
+        let lsn = self.server.store.get_view().get_horizon(&shards)?;
+        let request = GetLayerSummary { timeline: self.server.timeline, shards, lsn };
+        Ok(self.peer.call_with_timeout(&request, SUMMARY_TIMEOUT).await?.horizon < lsn)
     }
 
     /// Copies the versions above `base_lsn`, in intervals that end where the replica's layers end.

@@ -8,7 +8,7 @@ use futures::TryStreamExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::block_in_place;
-use waterline_columnar::Projection;
+use waterline_columnar::{OrderedScanOptions, Projection};
 use waterline_types::{
     ControlState, Direction, KeyRange, Lsn, Result, SHARD_COUNT, ShardId, ShardSet, TableDescriptor, TableId,
 };
@@ -221,14 +221,14 @@ async fn load_table(
     max_bytes: u64,
 ) -> Result<bool> {
     let start = Instant::now();
-    let mut batches = files.scan_rows(table, KeyRange::ALL, Direction::Forward, Projection::All);
+    let options = OrderedScanOptions::new(KeyRange::ALL, Direction::Forward, Projection::All);
+    let mut batches = files.scan_sorted_rows(table, OrderedScanOptions { is_long: true, ..options });
     let mut writer = server.store.create_layer_writer()?;
     while let Some(rows) = batches.try_next().await? {
         block_in_place(|| {
-            let mut rows = rows.iter().filter(|row| shards.contains(ShardId::for_key(&row.key)));
-            rows.try_for_each(|row| {
-                writer.push_entry(table, Entry { key: &row.key, lsn: row.lsn, row: Some(&row.row) })
-            })
+            let rows = (0..).map_while(|index| rows.get_row(index));
+            let mut rows = rows.filter(|(key, ..)| shards.contains(ShardId::for_key(key)));
+            rows.try_for_each(|(key, lsn, row)| writer.push_entry(table, Entry { key, lsn, row: Some(row) }))
         })?;
         if writer.get_byte_count() > max_bytes {
             return Ok(false);

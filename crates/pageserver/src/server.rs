@@ -175,6 +175,10 @@ impl Server {
                 self.update_locks(|locks| locks.release_locks(&request));
                 responder.send(Ok(()));
             }
+            PageRequest::ConfirmLocks(request, responder) => {
+                self.update_locks(|locks| locks.confirm_locks(&request));
+                responder.send(Ok(()));
+            }
             PageRequest::HandOverRow(request, responder) => {
                 self.update_locks(|locks| locks.hand_over_row(request));
                 responder.send(Ok(()));
@@ -303,6 +307,7 @@ pub fn get_required_lsn(request: &PageRequest) -> Lsn {
         PageRequest::ValidateReads(request, _) => request.snapshot_lsn.max(Lsn(request.transaction.session.0)),
         PageRequest::ReserveKeys(request, _) => Lsn(request.transaction.session.0),
         PageRequest::Release(request, _) => Lsn(request.transaction.session.0),
+        PageRequest::ConfirmLocks(request, _) => Lsn(request.transaction.session.0),
         _ => Lsn::ZERO,
     }
 }
@@ -315,6 +320,7 @@ pub fn reject_request(request: PageRequest, error: Error) {
         PageRequest::ValidateReads(_, responder) => responder.send(Err(error)),
         PageRequest::ReserveKeys(_, responder) => responder.send(Err(error)),
         PageRequest::Release(_, responder)
+        | PageRequest::ConfirmLocks(_, responder)
         | PageRequest::HandOverRow(_, responder)
         | PageRequest::PurgeLayers(_, responder)
         | PageRequest::Evict(_, responder) => responder.send(Err(error)),

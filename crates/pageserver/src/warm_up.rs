@@ -34,6 +34,8 @@ pub async fn warm_up_shards(node: Arc<Node>, server: Arc<Server>, loader: Arc<Re
             sleep(CHECK_INTERVAL).await;
             continue;
         }
+        // A server is asked only about the shards whose locks it owns, until it takes over from another.
+        server.cold.column_store.get_reader().add_expected_shards(&new_shards);
         let deadline = tokio::time::Instant::now() + WARM_UP_TIMEOUT;
         let finished_shards = Mutex::new(ShardSet::EMPTY);
         let publish_finished_shards = async {

@@ -11,8 +11,8 @@ use waterline_protocol::page::LockMode::{
     self, Increment, InsertOrDelete, KeyShare, NoKeyUpdate, Probe, Share, Update,
 };
 use waterline_protocol::page::{
-    Contention, HandOverRow, Lock, LockTarget, LockWait, Participant, Release, ValidateReads, WaitEdge, WaitGraph,
-    get_commit_lock_table,
+    ConfirmLocks, Contention, HandOverRow, Lock, LockTarget, LockWait, Participant, Release, TENTATIVE_LOCK_MESSAGE,
+    ValidateReads, WaitEdge, WaitGraph, get_commit_lock_table,
 };
 use waterline_types::{
     Epoch, ErrorKind, KeyBuilder, KeyRange, Lsn, SHARD_COUNT, SessionId, ShardId, ShardSet, SortOrder, TableId,
@@ -127,6 +127,49 @@ fn modes_conflict_as_in_postgresql() {
             assert_eq!(outcome, if expected == 'X' { Some(Err(ErrorKind::LockNotAvailable)) } else { GRANTED });
         }
     }
+}
+
+#[test]
+fn confirmation_releases_only_the_unused_tentative_locks() {
+    let mut owner = Owner::with_limits(100, 1000);
+    let build_tentative_request =
+        |number, ids| Lock { wait: LockWait::Tentative, ..build_request(1, number, ids, Update) };
+    let confirm_locks = |owner: &mut Owner| {
+        let unused_locks = build_request(1, 0, [0, 2, 200], Update).targets;
+        owner.0.confirm_locks(&ConfirmLocks { transaction: get_transaction(1), last_request_number: 2, unused_locks });
+    };
+    // `None` if the row is free, and otherwise whether its lock is tentative.
+    let probe_row = |owner: &mut Owner, id| {
+        let completion = owner.0.acquire_locks(Lock { wait: LockWait::Never, ..build_request(2, 1, [id], Share) }, ());
+        completion.unwrap().result.err().map(|error| error.message == TENTATIVE_LOCK_MESSAGE)
+    };
+    assert_eq!(owner.lock_row(1, 1, 0, Update), GRANTED);
+    // These are more rows than escalation allows.
+    assert_eq!(owner.send_request(build_tentative_request(2, 0..150)), GRANTED);
+    assert_eq!([0, 1, 2].map(|id| probe_row(&mut owner, id)), [Some(false), Some(true), Some(true)]);
+    assert_eq!(owner.lock_row(3, 1, 2, Share), None);
+    confirm_locks(&mut owner);
+    assert_eq!(owner.take_outcomes(), [(3, Ok(()))]);
+    assert_eq!([0, 1, 2].map(|id| probe_row(&mut owner, id)), [Some(false), Some(false), None]);
+
+    // Late copies of both requests have no effect.
+    assert_eq!(owner.send_request(build_tentative_request(2, 0..150)), Some(Err(ErrorKind::Canceled)));
+    assert_eq!(owner.send_request(build_tentative_request(3, 200..201)), GRANTED);
+    confirm_locks(&mut owner);
+    assert_eq!(probe_row(&mut owner, 200), Some(true));
+}
+
+#[test]
+fn wait_for_a_tentative_lock_has_no_edge_to_its_holder_until_the_confirmation() {
+    let (mut owner, transaction) = (Owner::new(), get_transaction(1));
+    let has_edge = |owner: &Owner| {
+        owner.list_wait_edges(None).iter().any(|edge| edge.holder == Participant::Transaction(transaction))
+    };
+    assert_eq!(owner.send_request(Lock { wait: LockWait::Tentative, ..build_request(1, 1, [5], Update) }), GRANTED);
+    assert_eq!(owner.lock_row(2, 1, 5, Update), None);
+    assert!(!has_edge(&owner));
+    owner.0.confirm_locks(&ConfirmLocks { transaction, last_request_number: 1, unused_locks: Vec::new() });
+    assert!(has_edge(&owner));
 }
 
 #[test]

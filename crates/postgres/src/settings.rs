@@ -21,6 +21,7 @@ static IS_SPECULATION_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static ARE_INCREMENTS_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static IS_EXECUTOR_REUSE_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static IS_INPUT_LOOKAHEAD_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
+static IS_PIPELINE_LOOKAHEAD_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static READ_LSN_TEXT: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(Some(c""));
 static READ_LSN: BackendLocal<Cell<Option<Lsn>>> = BackendLocal::new(Cell::new(None));
 
@@ -90,6 +91,14 @@ pub unsafe fn define_settings() {
         c"Runs the input of a change or a locking SELECT ahead, to lock its rows in batches.",
         c"A plain scan of one table locks in batches regardless.",
         &IS_INPUT_LOOKAHEAD_ENABLED,
+        GucContext::Userset,
+        GucFlags::default(),
+    );
+    GucRegistry::define_bool_guc(
+        c"waterline.enable_pipeline_lookahead",
+        c"Locks and reads the rows of a pipeline's later statements together with those of the running one.",
+        c"Their keys are predicted from their arguments.",
+        &IS_PIPELINE_LOOKAHEAD_ENABLED,
         GucContext::Userset,
         GucFlags::default(),
     );
@@ -186,6 +195,10 @@ pub fn is_deferred_begin_enabled() -> bool {
 
 pub fn are_deferred_checks_enabled() -> bool {
     ARE_DEFERRED_CHECKS_ENABLED.get()
+}
+
+pub fn is_pipeline_lookahead_enabled() -> bool {
+    IS_PIPELINE_LOOKAHEAD_ENABLED.get()
 }
 
 pub fn is_input_lookahead_enabled() -> bool {

@@ -17,7 +17,7 @@ use waterline_types::{ColumnMask, Lsn, Result, TableId};
 use crate::error::Report;
 use crate::local::BackendLocal;
 use crate::transaction::StorageTransaction;
-use crate::{ddl, ffi, lock_releases, parallel, settings, speculation, transaction};
+use crate::{ddl, ffi, lock_releases, parallel, pool, settings, speculation, transaction};
 
 const UNNUMBERED: u32 = 0;
 /// Marks `GetLatestSnapshot`'s static, and so its copies until they are numbered.
@@ -25,7 +25,7 @@ const LATEST: u32 = 1;
 const FIRST_NUMBER: u32 = 2;
 
 /// The snapshots of one client message share a read position, since no commit that the client has heard of can be
-/// missing from it. They ask again after a possible wait for a table lock and, so that a polling loop sees new commits,
+/// missing from it. So do those of the messages that had arrived when it was requested. They ask again after a possible wait for a table lock and, so that a polling loop sees new commits,
 /// after this long.
 const POSITION_REUSE_NS: u64 = 50_000_000;
 /// A speculation reads the newest cached rows, so it may last through a cold read or a sequence's allocation. If it ended
@@ -143,7 +143,8 @@ unsafe fn has_recent_position() -> bool {
     let Positions { last_request, is_reuse_disabled, .. } = *POSITIONS.borrow();
     !is_reuse_disabled
         && last_request.is_some_and(|request| {
-            request.message_start.is_none_or(|start| start == pg_sys::GetCurrentStatementStartTimestamp())
+            (request.message_start.is_none_or(|start| start == pg_sys::GetCurrentStatementStartTimestamp())
+                || pool::pipeline::get_receipt_time_ns().is_some_and(|time_ns| time_ns < request.time_ns))
                 && request.time_ns > lock_releases::get_last_release_ns()
                 && request.is_recent(POSITION_REUSE_NS)
         })

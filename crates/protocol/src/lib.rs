@@ -13,6 +13,7 @@ pub mod node;
 pub mod page;
 pub mod priority;
 pub mod rate;
+mod row_joiner;
 pub mod singleton;
 pub mod transport;
 pub mod utilization;

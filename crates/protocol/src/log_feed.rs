@@ -11,6 +11,7 @@ use crate::LogClient;
 use crate::batch::decode_batch;
 use crate::log::{FeedFilter, Fetch, FetchReply, LogRequest, MAX_FETCH_IDLE_TIME, RecordBatch};
 use crate::log_client::{MAX_CONNECTION_TIMEOUT, RETRY_INTERVAL};
+use crate::row_joiner::RowJoiner;
 use crate::transport::{Peer, ReplyStream};
 
 /// No lock is released while a page server waits for an unresponsive node, and trying the next one costs little.
@@ -34,6 +35,7 @@ pub struct LogFeed {
     replies: Option<ReplyStream<FetchReply>>,
     /// Until then the feed stays with the leader, because the followers failed it.
     follower_retry_time: Instant,
+    row_joiner: RowJoiner,
 }
 
 impl LogFeed {
@@ -48,6 +50,7 @@ impl LogFeed {
             node_index: None,
             replies: None,
             follower_retry_time: Instant::now(),
+            row_joiner: RowJoiner::default(),
         }
     }
 
@@ -139,6 +142,7 @@ impl LogFeed {
             byte_count += append_reply(&mut batch, &reply)?;
         }
         (self.request.after, self.replies) = (batch.through_lsn, (!reply.is_last).then_some(replies));
+        batch.records.iter_mut().for_each(|(_, record)| self.row_joiner.process_record(record));
         Ok(batch)
     }
 }

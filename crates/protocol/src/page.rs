@@ -31,6 +31,7 @@ define_service! {
         GetLayerSummary -> LayerSummary,
         CopyVersions -> VersionPage,
         PurgeLayers -> (),
+        ConfirmLocks -> (),
     }
 }
 
@@ -147,7 +148,7 @@ pub struct TraceVersions {
 }
 
 /// PostgreSQL's four row-lock modes and three more, weakest first. `Share` and `Increment` are not comparable.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum LockMode {
     /// Only waits until it is certain whether the key exists. It is never held.
     Probe,
@@ -199,7 +200,11 @@ pub enum LockWait {
     /// Reserves the rows for increments instead of locking them: a later grant that conflicts with `Increment` names the
     /// transaction. If a row has a conflicting holder or a waiter, the reply has the versions but no epochs.
     Revocable,
+    /// As `Never`. Until [`ConfirmLocks`], a request that fails only for these locks has `TENTATIVE_LOCK_MESSAGE`.
+    Tentative,
 }
+
+pub const TENTATIVE_LOCK_MESSAGE: &str = "another transaction has locked the row tentatively";
 
 /// Locks keys, present or absent, and returns their newest committed versions. Locking a held key again is harmless.
 ///
@@ -318,6 +323,15 @@ pub struct Release {
     /// The range must reach the last request that was sent, because a later request may rely on an earlier one's lock.
     /// `None` ends the transaction.
     pub request_numbers: Option<std::ops::RangeInclusive<u32>>,
+}
+
+/// Releases `unused_locks`, if they are tentative, and makes the other tentative locks ordinary ones.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConfirmLocks {
+    pub transaction: TransactionId,
+    /// Later requests are not affected. This one and earlier ones are rejected if they arrive later.
+    pub last_request_number: u32,
+    pub unused_locks: Vec<LockTarget>,
 }
 
 /// Waits until the published watermark reaches `lsn`, raises the eviction horizon to it, and drops every cache.

@@ -5,6 +5,7 @@ mod access;
 mod body;
 mod checksums;
 mod faults;
+mod members;
 mod multipart;
 mod operations;
 mod server;
@@ -13,11 +14,12 @@ mod storage;
 
 use std::path::PathBuf;
 
-use waterline_columnar::{ICEBERG_PREFIX, SYSTEM_TABLES_PREFIX, TABLES_PREFIX};
-use waterline_protocol::NodeContext;
+use waterline_columnar::{ICEBERG_PREFIX, SYSTEM_TABLES_PREFIX, TABLES_PREFIX, create_client_options};
 use waterline_protocol::transport::StreamListener;
+use waterline_protocol::{NodeContext, Role};
 
 pub use faults::{FaultAction, FaultRule, Faults, Latency};
+pub use members::Membership;
 pub use server::Server;
 
 #[derive(Clone)]
@@ -43,6 +45,7 @@ pub struct ServerOptions {
     pub restricted_key: Option<RestrictedKey>,
     /// Added to every request; see [`Latency::with_default_tail`].
     pub latency_ms: u64,
+    pub membership: Membership,
 }
 
 /// Serves the bucket of the cluster's configuration, with TLS if its endpoint is an `https` URL.
@@ -61,6 +64,13 @@ pub fn run(context: NodeContext) -> anyhow::Result<()> {
     });
     let (read_write_key, read_only_key) =
         store.read_write.get_key().zip(store.read_only.as_ref()).expect("a valid configuration has both access keys");
+    let tls = context.config.tls.as_ref().filter(|_| store.endpoint.starts_with("https://"));
+    let members = || context.config.iter_nodes(Role::ObjectStore);
+    let membership = Membership {
+        urls: members().map(|node| format!("{}://{}", tls.map_or("http", |_| "https"), node.address)).collect(),
+        own_index: members().position(|node| node.name == context.node.name).expect("the node is configured"),
+        client_options: create_client_options(store)?,
+    };
     let server = Server::open(ServerOptions {
         data_directory: context.node.data_directory.clone(),
         bucket: store.bucket.clone(),
@@ -68,8 +78,8 @@ pub fn run(context: NodeContext) -> anyhow::Result<()> {
         read_only_key: convert_key(read_only_key),
         restricted_key,
         latency_ms: context.node.injected_latency_ms,
+        membership,
     })?;
-    let tls = context.config.tls.as_ref().filter(|_| store.endpoint.starts_with("https://"));
     tokio::runtime::Runtime::new()?.block_on(async {
         let listener = StreamListener::bind(context.node.get_listen_address(), tls, "http/1.1").await?;
         context.status.lock().is_ready = true;

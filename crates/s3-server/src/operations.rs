@@ -8,8 +8,9 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
 use crate::body::{receive_body, run_blocking, send_range};
 use crate::faults::FaultAction;
+use crate::members::Members;
 use crate::multipart::Uploads;
-use crate::storage::{Storage, WriteCondition, convert_io_error};
+use crate::storage::{ListingPage, ListingRequest, Storage, WriteCondition, convert_io_error};
 
 /// S3's limit for a listing page and for a batch delete.
 const MAX_KEYS_PER_REQUEST: i32 = 1000;
@@ -18,11 +19,17 @@ const ESCAPED_IN_LISTING: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-'
 pub struct Operations {
     pub storage: Arc<Storage>,
     pub uploads: Arc<Uploads>,
+    pub members: Arc<Members>,
     /// Reads with this key are not checked. Waterline's roles verify what they read, and must tell damage from an outage.
     pub read_write_key_id: String,
 }
 
 type Reply<T> = S3Result<S3Response<T>>;
+
+pub async fn delete_local_objects(storage: &Arc<Storage>, keys: Vec<String>) -> S3Result<()> {
+    let storage = storage.clone();
+    run_blocking(move || keys.iter().try_for_each(|key| storage.delete_object(key))).await
+}
 
 #[async_trait::async_trait]
 impl S3 for Operations {
@@ -80,8 +87,7 @@ impl S3 for Operations {
     }
 
     async fn delete_object(&self, request: S3Request<DeleteObjectInput>) -> Reply<DeleteObjectOutput> {
-        let storage = self.storage.clone();
-        run_blocking(move || storage.delete_object(&request.input.key)).await?;
+        delete_local_objects(&self.storage, vec![request.input.key]).await?;
         Ok(S3Response::new(DeleteObjectOutput::default()))
     }
 
@@ -90,13 +96,11 @@ impl S3 for Operations {
         if objects.len() > MAX_KEYS_PER_REQUEST as usize {
             return Err(s3_error!(MalformedXML, "a batch delete takes at most {MAX_KEYS_PER_REQUEST} keys"));
         }
-        let storage = self.storage.clone();
-        let delete_object = move |object: ObjectIdentifier| {
-            storage.delete_object(&object.key)?;
-            Ok(DeletedObject { key: Some(object.key), ..Default::default() })
-        };
-        let deleted: Vec<_> = run_blocking(move || objects.into_iter().map(delete_object).collect()).await?;
-        let deleted = (quiet != Some(true)).then_some(deleted);
+        let keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
+        delete_local_objects(&self.storage, keys.clone()).await?;
+        self.members.delete_remote_objects(&keys).await?;
+        let deleted = keys.into_iter().map(|key| DeletedObject { key: Some(key), ..Default::default() });
+        let deleted = (quiet != Some(true)).then(|| deleted.collect());
         Ok(S3Response::new(DeleteObjectsOutput { deleted, ..Default::default() }))
     }
 
@@ -107,9 +111,15 @@ impl S3 for Operations {
             Some(token) => percent_encoding::percent_decode_str(token).decode_utf8_lossy().into_owned(),
             None => input.start_after.clone().unwrap_or_default(),
         };
-        let prefix = input.prefix.as_deref().unwrap_or_default();
-        let delimiter = input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty());
-        let page = self.storage.list_objects(prefix, delimiter, &start_after, max_keys as usize);
+        let listing = ListingRequest {
+            prefix: input.prefix.clone().unwrap_or_default(),
+            delimiter: input.delimiter.clone().filter(|delimiter| !delimiter.is_empty()),
+            start_after,
+            limit: max_keys as usize,
+        };
+        let mut pages = self.members.list_remote_objects(&listing).await?;
+        pages.push(self.storage.list_objects(&listing));
+        let page = ListingPage::merge_pages(pages, &listing);
         let escape = |text: String| utf8_percent_encode(&text, ESCAPED_IN_LISTING).to_string();
         let encode = |text: String| if input.encoding_type.is_some() { escape(text) } else { text };
         let key_count = page.objects.len() + page.common_prefixes.len();

@@ -23,8 +23,9 @@ use waterline_protocol::transport::StreamListener;
 use crate::ServerOptions;
 use crate::access::AccessControl;
 use crate::faults::{FaultAction, Faults, Latency};
+use crate::members::{DELETE_PATH, LIST_PATH, Members};
 use crate::multipart::Uploads;
-use crate::operations::Operations;
+use crate::operations::{Operations, delete_local_objects};
 use crate::storage::Storage;
 
 const MAX_CONTROL_BODY_BYTES: usize = 1 << 20;
@@ -41,7 +42,9 @@ struct MethodStatistics {
 pub struct Server {
     options: Arc<ServerOptions>,
     service: S3Service,
+    storage: Arc<Storage>,
     uploads: Arc<Uploads>,
+    members: Arc<Members>,
     faults: Mutex<Faults>,
     faults_replaced: Notify,
     statistics: Mutex<BTreeMap<&'static str, MethodStatistics>>,
@@ -52,9 +55,12 @@ impl Server {
         let options = Arc::new(options);
         let storage = Storage::open(&options.data_directory, &options.bucket)
             .with_context(|| format!("cannot open the object store in {}", options.data_directory.display()))?;
+        let storage = Arc::new(storage);
         let uploads = Arc::new(Uploads::default());
+        let members = Arc::new(Members::new(options.membership.clone(), &options.read_write_key.secret)?);
         let mut builder = S3ServiceBuilder::new(Operations {
-            storage: Arc::new(storage),
+            storage: storage.clone(),
+            members: members.clone(),
             uploads: uploads.clone(),
             read_write_key_id: options.read_write_key.id.clone(),
         });
@@ -65,7 +71,9 @@ impl Server {
         Ok(Arc::new(Self {
             options,
             service: builder.build(),
+            storage,
             uploads,
+            members,
             faults: Mutex::default(),
             faults_replaced: Notify::new(),
             statistics: Mutex::default(),
@@ -105,6 +113,9 @@ impl Server {
         // A bucket name cannot start with an underscore.
         if request.uri().path().starts_with("/_") {
             return Ok(self.handle_control_request(request).await);
+        }
+        if let Some(owner_url) = self.members.find_remote_owner(request.uri().path()) {
+            return self.members.forward_request(owner_url, request).await;
         }
         let faults_replaced = self.faults_replaced.notified();
         let (latency, fault) = {
@@ -178,6 +189,15 @@ impl Server {
             }
             (&Method::GET, "/_faults", _) => serde_json::to_string(&*self.faults.lock()),
             (&Method::GET, "/_statistics", _) => serde_json::to_string(&*self.statistics.lock()),
+            (&Method::POST, LIST_PATH, Ok(body)) => serde_json::from_slice(&body)
+                .and_then(|listing| serde_json::to_string(&self.storage.list_objects(&listing))),
+            (&Method::POST, DELETE_PATH, Ok(body)) => match serde_json::from_slice(&body) {
+                Ok(keys) => match delete_local_objects(&self.storage, keys).await {
+                    Ok(()) => serde_json::to_string(&()),
+                    Err(error) => return build_reply(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()),
+                },
+                Err(error) => Err(error),
+            },
             _ => return build_reply(StatusCode::NOT_FOUND, "the control endpoints are /_faults and /_statistics"),
         };
         match result {

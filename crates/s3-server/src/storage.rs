@@ -15,6 +15,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use s3s::dto::{ETag, ETagCondition};
 use s3s::{S3Error, S3Result, s3_error};
+use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 use crate::checksums::{BlockChecksums, ObjectReader, remove_checksums_durably};
@@ -22,7 +23,7 @@ use crate::checksums::{BlockChecksums, ObjectReader, remove_checksums_durably};
 const KEY_LOCK_COUNT: usize = 1024;
 const MAX_KEY_SEGMENT_BYTES: usize = 255;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectVersion {
     pub size_bytes: u64,
     pub modified_at: SystemTime,
@@ -69,12 +70,50 @@ impl WriteCondition {
     }
 }
 
-#[derive(Default)]
+#[derive(Serialize, Deserialize)]
+pub struct ListingRequest {
+    pub prefix: String,
+    pub delimiter: Option<String>,
+    pub start_after: String,
+    pub limit: usize,
+}
+
+#[derive(Default, Serialize, Deserialize)]
 pub struct ListingPage {
     pub objects: Vec<(String, ObjectVersion)>,
     pub common_prefixes: Vec<String>,
     /// Set if the listing is truncated: the `start_after` of the next page.
     pub next_start_after: Option<String>,
+}
+
+impl ListingPage {
+    /// Returns the first `request.limit` entries of `pages`, which several servers returned for `request`.
+    pub fn merge_pages(pages: Vec<Self>, request: &ListingRequest) -> Self {
+        let mut entries = BTreeMap::new();
+        let mut is_truncated = false;
+        for page in pages {
+            is_truncated |= page.next_start_after.is_some();
+            entries.extend(page.objects.into_iter().map(|(key, version)| (key, Some(version))));
+            entries.extend(page.common_prefixes.into_iter().map(|prefix| (prefix, None)));
+        }
+        is_truncated |= entries.len() > request.limit;
+        let mut merged = Self::default();
+        let mut cursor = request.start_after.clone();
+        for (name, version) in entries.into_iter().take(request.limit) {
+            cursor = merged.push_entry(name, version);
+        }
+        Self { next_start_after: is_truncated.then_some(cursor), ..merged }
+    }
+
+    /// Adds an object, or a common prefix if `version` is `None`. Returns the `start_after` of the next entry.
+    fn push_entry(&mut self, name: String, version: Option<ObjectVersion>) -> String {
+        match version {
+            Some(version) => self.objects.push((name.clone(), version)),
+            None => self.common_prefixes.push(name.clone()),
+        }
+        // Sorts after every key with this common prefix, since `resolve_path` refuses the character.
+        if version.is_some() { name } else { format!("{name}{}", char::MAX) }
+    }
 }
 
 pub struct Storage {
@@ -212,28 +251,25 @@ impl Storage {
         File::open(directory).and_then(|directory| directory.sync_all()).map_err(convert_io_error)
     }
 
-    pub fn list_objects(&self, prefix: &str, delimiter: Option<&str>, start_after: &str, limit: usize) -> ListingPage {
+    pub fn list_objects(&self, request: &ListingRequest) -> ListingPage {
+        let (prefix, delimiter) = (request.prefix.as_str(), request.delimiter.as_deref());
         let index = self.index.read();
         let mut page = ListingPage::default();
-        let mut cursor = start_after.to_owned();
+        let mut cursor = request.start_after.clone();
         loop {
             let lower = if *cursor < *prefix { Bound::Included(prefix) } else { Bound::Excluded(&*cursor) };
             let next = index.range::<str, _>((lower, Bound::Unbounded)).next();
             let Some((key, version)) = next.filter(|(key, _)| key.starts_with(prefix)) else { return page };
-            if page.objects.len() + page.common_prefixes.len() == limit {
+            if page.objects.len() + page.common_prefixes.len() == request.limit {
                 page.next_start_after = Some(cursor);
                 return page;
             }
             let common_prefix_length = delimiter
                 .and_then(|delimiter| Some(prefix.len() + key[prefix.len()..].find(delimiter)? + delimiter.len()));
-            if let Some(length) = common_prefix_length {
-                page.common_prefixes.push(key[..length].to_owned());
-                // Sorts after every key with this common prefix, since `resolve_path` refuses the character.
-                cursor = format!("{}{}", &key[..length], char::MAX);
-            } else {
-                page.objects.push((key.clone(), *version));
-                cursor.clone_from(key);
-            }
+            cursor = match common_prefix_length {
+                Some(length) => page.push_entry(key[..length].to_owned(), None),
+                None => page.push_entry(key.clone(), Some(*version)),
+            };
         }
     }
 

@@ -8,7 +8,7 @@ use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion};
 use tempfile::TempDir;
-use waterline_s3_server::{AccessKey, Server, ServerOptions};
+use waterline_s3_server::{AccessKey, Membership, Server, ServerOptions};
 
 struct Fixture {
     server: Arc<Server>,
@@ -26,6 +26,7 @@ fn build_options(directory: &TempDir) -> ServerOptions {
         read_only_key: build_key("reader"),
         restricted_key: None,
         latency_ms: 0,
+        membership: Membership::default(),
     }
 }
 
@@ -163,4 +164,43 @@ async fn injected_faults_decide_whether_a_failed_put_lands() {
         }
     };
     tokio::time::timeout(Duration::from_secs(60), wait_until_stored).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn members_serve_one_bucket() {
+    let listeners = join_all([(); 3].map(|()| tokio::net::TcpListener::bind("127.0.0.1:0"))).await;
+    let listeners: Vec<_> = listeners.into_iter().map(Result::unwrap).collect();
+    let urls: Vec<_> = listeners.iter().map(|listener| format!("http://{}", listener.local_addr().unwrap())).collect();
+    let directories = [(); 3].map(|()| TempDir::new().unwrap());
+    for (own_index, listener) in listeners.into_iter().enumerate() {
+        let membership = Membership { urls: urls.clone(), own_index, ..Membership::default() };
+        let server = Server::open(ServerOptions { membership, ..build_options(&directories[own_index]) }).unwrap();
+        tokio::spawn(server.serve_connections(listener));
+    }
+    let clients: Vec<_> =
+        urls.iter().map(|url| configure_client(url, "writer", "writer-secret").build().unwrap()).collect();
+    // More than one page of a listing.
+    let keys: Vec<_> =
+        (0..1100).map(|index| Path::from(format!("tables/{}/{index:04}.parquet", index / 550))).collect();
+    let puts = keys.iter().enumerate().map(|(index, key)| clients[index % 3].put(key, key.to_string().into()));
+    stream::iter(puts).buffer_unordered(32).try_collect::<Vec<_>>().await.unwrap();
+
+    let manifest_key = Path::from("manifest/1");
+    for (index, client) in clients.iter().enumerate().rev() {
+        let file_count = std::fs::read_dir(directories[index].path().join("objects/bucket/tables/0")).unwrap().count();
+        assert!((120..250).contains(&file_count), "member {index} has {file_count} of 550 files");
+        assert_eq!(client.get_range(&keys[7], 9..13).await.unwrap(), "0007");
+        let listed_keys: Vec<_> =
+            client.list(Some(&"tables".into())).map_ok(|meta| meta.location).try_collect().await.unwrap();
+        assert_eq!(listed_keys, keys);
+        let listing = client.list_with_delimiter(Some(&"tables".into())).await.unwrap();
+        assert_eq!(listing.common_prefixes, ["tables/0", "tables/1"].map(Path::from));
+        assert_eq!(client.put_opts(&manifest_key, "x".into(), PutMode::Create.into()).await.is_ok(), index == 2);
+        let intruder = configure_client(&urls[index], "writer", "wrong-secret").build().unwrap();
+        assert!(matches!(intruder.get(&keys[7]).await, Err(Error::PermissionDenied { .. })));
+    }
+
+    clients[1].delete_stream(stream::iter(keys).map(Ok).boxed()).try_collect::<Vec<_>>().await.unwrap();
+    let remaining_keys: Vec<_> = clients[2].list(None).map_ok(|meta| meta.location).try_collect().await.unwrap();
+    assert_eq!(remaining_keys, [manifest_key]);
 }

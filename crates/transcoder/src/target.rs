@@ -32,6 +32,11 @@ impl TargetStore {
         Ok(Self::new(open_object_store(config)?, get_root_uri(config), cache_bytes))
     }
 
+    #[must_use]
+    pub fn with_reader(self, files: FileReader) -> Self {
+        Self { files, ..self }
+    }
+
     /// Returns a target whose new files stay in memory until [`pack_files`](Self::pack_files).
     pub fn create_staging(&self) -> Self {
         Self { store: Arc::new(InMemory::new()), ..self.clone() }
@@ -49,7 +54,9 @@ impl TargetStore {
 
     /// Evicts the cache entries of files that have been replaced.
     pub fn sweep_caches(&self) {
-        self.files.sweep_caches(&self.manifests.get_cached_latest());
+        let manifest = self.manifests.get_cached_latest();
+        self.files.sweep_caches(&manifest);
+        self.files.sweep_disk_cache(&manifest);
     }
 
     /// Writes `deletes`, which are sorted, to one file. Returns `None` if there are none.

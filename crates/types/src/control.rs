@@ -393,3 +393,16 @@ fn get_sequence_range(
     let count = u32::try_from(available_count.min(count.into())).ok().filter(|&count| count > 0)?;
     Some(SequenceRange { first: first as i64, count })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn table_must_be_unwritten_only_above_the_position_of_its_lock() {
+        let state = ControlState { write_lsns: [(TableId(100), Lsn(7))].into(), ..ControlState::default() };
+        let is_refused = |table, lsn| state.check_precondition(&CatalogChange::RequireUnwritten(table, lsn)).is_some();
+        assert!(is_refused(TableId(100), Lsn(6)));
+        assert!(!is_refused(TableId(100), Lsn(7)) && !is_refused(TableId(101), Lsn(6)));
+    }
+}

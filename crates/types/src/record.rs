@@ -109,7 +109,7 @@ impl Commit {
 }
 
 /// Part of the writes of a large transaction. They take effect at the LSN of its commit, or never.
-/// Across a transaction's intents, (table, key) is strictly ascending.
+/// Across a transaction's intents, (table, key) is strictly ascending, apart from the fragments of a wide row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Intent {
     pub transaction: TransactionId,

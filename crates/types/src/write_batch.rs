@@ -10,6 +10,10 @@ use crate::{Error, Lsn, Result, ShardId, ShardSet, TableId, error, varint};
 const FLAG_HAS_ROW: u8 = 1;
 const FLAG_REPLACES_VERSION: u8 = 2;
 const FLAG_REPLACES_UNKNOWN: u8 = 4;
+/// The write is alone in its intent, and its row continues in the transaction's next intent.
+const FLAG_IS_CONTINUED: u8 = 8;
+/// The position of the first write's flags in a batch.
+const FLAGS_OFFSET: usize = 1;
 
 /// The committed version that a write supersedes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +46,7 @@ impl<'a> Write<'a> {
         let flags = *input.split_off_first()?;
         let table = TableId(varint::read_u64(input)?.try_into().ok()?);
         let key = varint::read_bytes(input)?;
-        let replaced = match flags & !FLAG_HAS_ROW {
+        let replaced = match flags & !(FLAG_HAS_ROW | FLAG_IS_CONTINUED) {
             0 => Replaced::Nothing,
             FLAG_REPLACES_VERSION => Replaced::Version(Lsn(varint::read_u64(input)?)),
             FLAG_REPLACES_UNKNOWN => Replaced::Unknown,
@@ -84,6 +88,37 @@ impl WriteBatch {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Returns one batch for each `fragment_bytes` of the row of `write`.
+    pub fn split_write(write: Write<'_>, fragment_bytes: usize) -> impl Iterator<Item = Self> {
+        let fragments = write.row.unwrap_or_default().chunks(fragment_bytes);
+        let fragment_count = fragments.len();
+        fragments.enumerate().map(move |(index, fragment)| {
+            let mut builder = WriteBatchBuilder::default();
+            builder.push(Write { row: Some(fragment), ..write });
+            builder.bytes[FLAGS_OFFSET] |= if index + 1 < fragment_count { FLAG_IS_CONTINUED } else { 0 };
+            builder.finish()
+        })
+    }
+
+    /// Returns whether this is a result of [`Self::split_write`] other than the last.
+    pub fn is_continued(&self) -> bool {
+        self.0.get(FLAGS_OFFSET).is_some_and(|flags| flags & FLAG_IS_CONTINUED != 0)
+    }
+
+    /// The inverse of [`Self::split_write`].
+    pub fn join_fragments(fragments: &[Self]) -> Self {
+        let mut builder = WriteBatchBuilder::with_capacity(fragments.iter().map(|batch| batch.0.len()).sum());
+        let writes = || fragments.iter().flat_map(Self::iter);
+        let parts = || writes().filter_map(|write| write.row);
+        if let Some(write) = writes().next() {
+            builder.push(Write { row: None, ..write });
+            builder.bytes[FLAGS_OFFSET] |= FLAG_HAS_ROW;
+            varint::write_u64(&mut builder.bytes, parts().map(|part| part.len() as u64).sum());
+            parts().for_each(|part| builder.bytes.extend_from_slice(part));
+        }
+        builder.finish()
     }
 
     #[must_use]

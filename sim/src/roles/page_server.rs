@@ -140,6 +140,10 @@ impl PageServer {
                 self.locks.release_locks(&release);
                 responder.send(Ok(()));
             }
+            PageRequest::ConfirmLocks(request, responder) => {
+                self.locks.confirm_locks(&request);
+                responder.send(Ok(()));
+            }
             PageRequest::ReserveKeys(request, responder) => responder.send(self.locks.reserve_keys(&request)),
             PageRequest::GetChanges(request, responder) => {
                 let model = self.host.world.model.borrow();

@@ -48,6 +48,8 @@ impl axum::serve::Listener for AdminListener {
 pub async fn spawn_listener(context: &NodeContext) -> Result<()> {
     let listener = StreamListener::bind(&context.node.admin_address, context.config.tls.as_ref(), "http/1.1").await?;
     let state = AdminState { context: context.clone(), metrics: PrometheusBuilder::new().install_recorder()? };
+    gauge!(DISK_BUDGET_METRIC).set(context.node.disk_budget.as_u64() as f64);
+    gauge!("waterline_node_memory_budget_bytes").set(context.node.memory_budget.as_u64() as f64);
     if let Some(tls) = &context.config.tls {
         gauge!(CERTIFICATE_EXPIRY_METRIC).set(NodeCertificate::load(&tls.certificate)?.get_expiry_time()? as f64);
     }
@@ -127,8 +129,6 @@ async fn render_metrics(State(state): State<AdminState>) -> String {
         gauge!("waterline_analytics_lag_seconds").set(lag_seconds);
     }
     gauge!("waterline_node_disk_used_bytes").set(status.disk_used_bytes as f64);
-    gauge!(DISK_BUDGET_METRIC).set(node.disk_budget.as_u64() as f64);
-    gauge!("waterline_node_memory_budget_bytes").set(node.memory_budget.as_u64() as f64);
     if let Ok(resource_use) = Process::from_pid(std::process::id()).and_then(|process| process.measure_tree()) {
         gauge!("process_cpu_seconds_total").set(resource_use.cpu_seconds);
         gauge!("process_written_bytes_total").set(resource_use.written_bytes as f64);

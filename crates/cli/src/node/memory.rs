@@ -9,15 +9,19 @@ use waterline_protocol::{NodeConfig, Role};
 const MIN_HUGE_PAGE_BUDGET_BYTES: u64 = 2 << 30;
 /// The allocator keeps freed memory for a while, which is over 100 MB in a process that replays at a high rate.
 const MIN_DELAYED_PURGE_BUDGET_BYTES: u64 = 1 << 30;
+/// A page server with 1 GiB exceeded it by 6% after it had loaded a large resident table.
+const MIN_PAGE_SERVER_DELAYED_PURGE_BUDGET_BYTES: u64 = 2 << 30;
 const PURGE_DELAY_VARIABLE: &str = "MIMALLOC_PURGE_DELAY";
 
 /// May execute the program again, since the allocator reads its options only at the start.
 pub(super) fn configure_allocation(node: &NodeConfig) {
     let budget_bytes = node.memory_budget.as_u64();
-    if budget_bytes < MIN_DELAYED_PURGE_BUDGET_BYTES
-        && matches!(node.role, Role::Pageserver | Role::Transcoder | Role::Compactor)
-        && std::env::var_os(PURGE_DELAY_VARIABLE).is_none()
-    {
+    let min_delayed_purge_bytes = match node.role {
+        Role::Pageserver => MIN_PAGE_SERVER_DELAYED_PURGE_BUDGET_BYTES,
+        Role::Transcoder | Role::Compactor => MIN_DELAYED_PURGE_BUDGET_BYTES,
+        _ => 0,
+    };
+    if budget_bytes < min_delayed_purge_bytes && std::env::var_os(PURGE_DELAY_VARIABLE).is_none() {
         let mut arguments = std::env::args_os();
         let program_name = arguments.next().unwrap_or_default();
         let error = std::env::current_exe().map_or_else(

@@ -32,7 +32,8 @@ function showProblems(problems) {
 function createNodeRow(node, problems) {
   const { disk_used_bytes: usedBytes, disk_budget_bytes: budgetBytes } = node;
   // Cached rows fill a healthy page server, so the color shows whether the log meters writes by this disk.
-  const limitsWrites = problems.some((text) => text.includes(`disk budget of ${node.name}:`));
+  const limitsWrites = problems.some((text) =>
+    text.includes(`disk budget of ${node.name}:`) || text.startsWith(`${node.name} uses `));
   const thresholds = limitsWrites ? { low: 1, high: 1, optimum: 0 } : {};
   const meter = createElement("meter", { max: budgetBytes, value: usedBytes, ...thresholds });
   const diskUse = usedBytes ? [meter, `${formatBytes(usedBytes)} of ${formatBytes(budgetBytes)}`] : [];
@@ -41,7 +42,7 @@ function createNodeRow(node, problems) {
     { className: node.state },
     createElement("td", { textContent: node.name }),
     createElement("td", { className: "state", textContent: node.state + (node.leader ? ", leader" : "") }),
-    createElement("td", { textContent: node.address }),
+    createElement("td", { className: "address", textContent: node.address }),
     createElement("td", {}, ...diskUse),
   );
 }

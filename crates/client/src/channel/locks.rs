@@ -1,18 +1,46 @@
 //! Lock requests to the owners of shards.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use smallvec::SmallVec;
-use waterline_protocol::page::{Contention, Lock, LockMode, LockReply, LockTarget, LockWait, Release, ShardEpochs};
+use waterline_protocol::page::{
+    ConfirmLocks, Contention, Lock, LockMode, LockReply, LockTarget, LockWait, Release, ShardEpochs,
+};
 use waterline_types::{ErrorKind, Lsn, Result, RowVersion, ShardId, ShardSet, TableId, TransactionId, error};
 
 use super::{Channel, OpenTransaction};
 use crate::cluster::{Router, Target};
 use crate::fast_path::FastPath;
-use crate::request::{LockRequest, NUMBERS_PER_LOCK_ATTEMPT, Reply};
-use crate::{Client, WaitPolicy};
+use crate::request::{LockRequest, NUMBERS_PER_LOCK_ATTEMPT, Reply, Request};
+use crate::{Client, Storage, WaitPolicy};
+
+/// A longer wait is left to the backend, where it is visible and obeys signals and timeouts.
+const DEFERRED_CHECK_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// Ends the tentative locks that a transaction has requested so far, without its channel.
+pub(crate) struct LockConfirmer {
+    client: Client,
+    transaction: TransactionId,
+    requested_shards: ShardSet,
+}
+
+impl LockConfirmer {
+    pub async fn confirm_locks(&self, last_request_number: u32, unused_locks: &[LockTarget]) -> Result<()> {
+        let build_request = |shards: &ShardSet| {
+            let locks = unused_locks.iter().filter(|lock| shards.contains(ShardId::for_key(&lock.key)));
+            ConfirmLocks { transaction: self.transaction, last_request_number, unused_locks: locks.cloned().collect() }
+        };
+        self.client
+            .0
+            .router
+            .call_shards(self.requested_shards, Target::LockOwner, build_request, |_, ()| Ok(()))
+            .await
+            .map(drop)
+    }
+}
 
 /// One numbered request, which may span several owners.
 #[derive(Clone, Copy)]
@@ -125,6 +153,7 @@ impl<'a> LockCall<'a> {
                 WaitPolicy::WhileKeyIsStable(_) => LockWait::WhileKeyIsStable,
                 WaitPolicy::NoWait if self.is_insert_check => LockWait::NeverAndOnlyIfAbsent,
                 WaitPolicy::NoWait => LockWait::Never,
+                WaitPolicy::Tentative { .. } => LockWait::Tentative,
             },
             accepts_hand_over: self.accepts_hand_over && targets.len() == 1,
             min_lsn: self.min_lsn.max(router.get_schema_lsn()),
@@ -248,6 +277,14 @@ enum CheckFailure {
 }
 
 impl Channel {
+    /// Executes the request of `Transaction::take_check_request`. Returns the position of its reply if it has succeeded.
+    pub async fn run_deferred_checks(&mut self, request: LockRequest) -> Option<Lsn> {
+        let reply = tokio::time::timeout(DEFERRED_CHECK_TIMEOUT, self.execute(Request::Lock(request))).await;
+        let Ok(Ok(Reply::Locked { applied_lsn, .. })) = reply else { return None };
+        FastPath::DeferredChecks.count_use();
+        Some(applied_lsn)
+    }
+
     /// **Invariant.** Nothing from a lock owner is returned until its epoch is known to be current at a position taken
     /// after the statement began. A deposed owner would return a stale row.
     pub(super) async fn acquire_confirmed_locks(&mut self, request: LockRequest) -> Result<Reply> {
@@ -305,7 +342,7 @@ impl Channel {
 
         // Only a request that reports a conflict needs an owner that has seen every acknowledged commit. One that
         // lags would also take a row that was inserted under a reservation for absent, which revokes the reservation.
-        let needs_current_owner = wait_policy == WaitPolicy::NoWait
+        let needs_current_owner = !wait_policy.can_wait()
             || matches!(&targets[..], [target] if client.0.reservations.is_key_claimed(target.table, &target.key));
         let (known_lsn, min_lsn) = (min_lsn, if needs_current_owner { min_lsn } else { Lsn::ZERO });
         let (check_call, mut target_call) = (
@@ -375,6 +412,22 @@ impl Channel {
         }
         let has_waited = reply.contention == Contention::Current;
         Ok(Reply::Locked { versions: reply.versions, applied_lsn: applied_lsn.max(reply.applied_lsn), has_waited })
+    }
+
+    pub(super) async fn confirm_locks(
+        &mut self,
+        last_request_number: u32,
+        unused_locks: Vec<LockTarget>,
+    ) -> Result<Reply> {
+        if let Some(confirmer) = self.create_lock_confirmer() {
+            confirmer.confirm_locks(last_request_number, &unused_locks).await?;
+        }
+        Ok(Reply::Done)
+    }
+
+    pub(crate) fn create_lock_confirmer(&self) -> Option<LockConfirmer> {
+        let &OpenTransaction { id, requested_shards, .. } = self.open_transaction.as_ref()?;
+        Some(LockConfirmer { client: self.client.clone(), transaction: id, requested_shards })
     }
 
     pub(super) async fn release_requests(&mut self, request_numbers: RangeInclusive<u32>) -> Result<Reply> {

@@ -185,7 +185,11 @@ impl Storage for Channel {
             Request::ListLockWaits => Box::pin(self.client.list_lock_waits()).await.map(Reply::LockWaits),
             Request::ReportWaits(report) => Box::pin(self.client.report_waits(report)).await.map(Reply::Victims),
             Request::Release(request_numbers) => Box::pin(self.release_requests(request_numbers)).await,
+            Request::ConfirmLocks { last_request_number, unused_locks } => {
+                Box::pin(self.confirm_locks(last_request_number, unused_locks)).await
+            }
             Request::WriteIntent(writes) => Box::pin(self.write_intent(writes)).await,
+            Request::CheckRowSize(byte_count) => self.client.0.row_limits.check_size(byte_count).map(|()| Reply::Done),
             Request::Commit(request) => {
                 let prepared = self.prepare_commit(request).await?;
                 self.submit_commit(prepared).await

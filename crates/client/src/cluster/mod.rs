@@ -7,6 +7,7 @@ mod read_index;
 mod reads;
 mod reservations;
 mod router;
+mod row_limits;
 mod row_trace;
 mod sampling;
 mod session;
@@ -30,6 +31,7 @@ pub(crate) use self::range_scan::RangeScan;
 use self::read_index::ReadIndex;
 pub(crate) use self::reservations::{Claim, Reservations};
 pub(crate) use self::router::{Router, Target};
+use self::row_limits::RowLimits;
 pub(crate) use self::session::{Session, Slot};
 pub(crate) use self::shared_scan::SharedScan;
 use crate::row_cache::RowCacheWriter;
@@ -48,10 +50,18 @@ pub(crate) struct Shared {
     pub runtime: tokio::runtime::Handle,
     pub row_cache: Option<Arc<RowCacheWriter>>,
     pub reservations: Reservations,
+    pub row_limits: RowLimits,
     read_index: Arc<ReadIndex>,
     leases: Arc<Leases>,
     column_store: ColumnStore,
     _background_tasks: JoinSet<()>,
+}
+
+/// The current runtime keeps the store's manifest up to date.
+pub(crate) fn open_column_store(config: &ClusterConfig, cache_bytes: u64) -> Result<ColumnStore> {
+    let column_store = ColumnStore::new(open_object_store(&config.object_store)?, cache_bytes);
+    column_store.spawn_follower(MANIFEST_POLL_INTERVAL);
+    Ok(column_store)
 }
 
 impl Client {
@@ -69,8 +79,7 @@ impl Client {
         row_cache_bytes: u64,
     ) -> Result<Self> {
         let transport = Transport::new(config)?;
-        let column_store = ColumnStore::new(open_object_store(&config.object_store)?, cache_bytes);
-        column_store.spawn_follower(MANIFEST_POLL_INTERVAL);
+        let column_store = open_column_store(config, cache_bytes)?;
         Self::connect_with_transport(config, name, &transport, column_store, row_cache_bytes).await
     }
 
@@ -105,6 +114,7 @@ impl Client {
             runtime,
             row_cache,
             reservations: Reservations::new(config.settings.key_reservations),
+            row_limits: RowLimits::new(config),
             read_index,
             leases,
             column_store,

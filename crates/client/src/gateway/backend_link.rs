@@ -3,9 +3,9 @@
 //! The session that has the backend serves its storage requests, on a channel of its own. So the transaction can
 //! outlive the backend's part in it.
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, LazyLock};
 
+use metrics::Counter;
 use waterline_types::{Lsn, Result};
 
 use super::Message;
@@ -14,12 +14,11 @@ use super::dispatch::{BackendEvent, Completion};
 use super::dispatch_queue::DispatchQueue;
 use super::server::{Gateway, serve_message};
 use super::stream::{Endpoint, MessageStream};
-use crate::fast_path::FastPath;
-use crate::request::{LockRequest, Reply, Request};
-use crate::{Channel, Storage};
+use crate::Channel;
+use crate::request::{LockRequest, Request};
 
-/// A longer wait is left to the backend, where it is visible and obeys signals and timeouts.
-const DEFERRED_CHECK_TIMEOUT: Duration = Duration::from_millis(50);
+static POOLED_REQUESTS: LazyLock<Counter> =
+    LazyLock::new(|| metrics::counter!("waterline_client_pooled_requests_total"));
 
 pub struct BackendLink(pub(super) MessageStream);
 
@@ -27,6 +26,10 @@ pub struct BackendLink(pub(super) MessageStream);
 pub struct QueueHandle(Arc<Endpoint>);
 
 impl QueueHandle {
+    pub fn get_loop_index(&self) -> usize {
+        self.0.mailbox.get_loop_index()
+    }
+
     pub fn get_queue(&self) -> DispatchQueue<'_> {
         self.0.mailbox.get_dispatch_queue()
     }
@@ -44,6 +47,11 @@ impl BackendMessage {
 impl BackendLink {
     pub fn create_queue_handle(&self) -> QueueHandle {
         QueueHandle(self.0.endpoint.clone())
+    }
+
+    /// Returns the event loop that sent the backend its last message.
+    pub fn get_loop_index(&self) -> usize {
+        self.0.get_mailbox().get_loop_index()
     }
 
     pub fn is_closed(&self) -> bool {
@@ -72,6 +80,9 @@ impl BackendLink {
         channel: &mut Channel,
         message: BackendMessage,
     ) -> Result<Option<BackendEvent>> {
+        if message.get_request().is_some() {
+            POOLED_REQUESTS.increment(1);
+        }
         match message.0 {
             Message::Backend(event) => Ok(Some(event)),
             message => Box::pin(serve_message(gateway, channel, message, &mut self.0)).await.map(|()| None),
@@ -80,9 +91,7 @@ impl BackendLink {
 
     /// Executes the request of `Outcome::Unchecked`. Returns the position of its reply if it has succeeded.
     pub async fn run_deferred_checks(&self, channel: &mut Channel, request: LockRequest) -> Option<Lsn> {
-        let reply = tokio::time::timeout(DEFERRED_CHECK_TIMEOUT, channel.execute(Request::Lock(request))).await;
-        let Ok(Ok(Reply::Locked { applied_lsn, .. })) = reply else { return None };
-        FastPath::DeferredChecks.count_use();
+        let applied_lsn = channel.run_deferred_checks(request).await?;
         self.0.get_mailbox().release_claim();
         Some(applied_lsn)
     }

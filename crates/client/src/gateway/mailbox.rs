@@ -10,13 +10,16 @@ use rustix::thread::futex;
 use waterline_types::Result;
 
 use super::dispatch_queue::{DispatchQueue, QUEUE_WORDS};
+use super::lock_expiry::{LOCK_MARK_WORDS, LockMarks};
 use crate::shared_memory::{SharedMemory, WORD_BYTES, append_words, iter_padded_words};
 
 const END_OF_READS_INDEX: usize = 0;
 /// An `IdleState`.
 const IDLE_STATE_INDEX: usize = 1;
 const DEFERRED_COMMIT_COUNT_INDEX: usize = 2;
-/// The two directions and the dispatch queue follow the header.
+/// The event loop that last wrote to the client. Any loop may be rung, but the others must wake this one.
+const LOOP_INDEX_INDEX: usize = 3;
+/// The two directions, the dispatch queue and the lock marks follow the header.
 const HEADER_WORDS: usize = 8;
 /// A state word, then the chunk.
 const DIRECTION_WORDS: usize = 32 * 1024;
@@ -44,7 +47,10 @@ pub(super) struct Direction<'a> {
 
 impl Mailbox {
     pub fn create_file() -> Result<File> {
-        SharedMemory::create_file("waterline-mailbox", HEADER_WORDS + 2 * DIRECTION_WORDS + QUEUE_WORDS)
+        SharedMemory::create_file(
+            "waterline-mailbox",
+            HEADER_WORDS + 2 * DIRECTION_WORDS + QUEUE_WORDS + LOCK_MARK_WORDS,
+        )
     }
 
     pub fn map_file(file: &File) -> Result<Self> {
@@ -60,7 +66,11 @@ impl Mailbox {
     }
 
     pub fn get_dispatch_queue(&self) -> DispatchQueue<'_> {
-        DispatchQueue(&self.0.get_words()[HEADER_WORDS + 2 * DIRECTION_WORDS..])
+        DispatchQueue(&self.0.get_words()[HEADER_WORDS + 2 * DIRECTION_WORDS..][..QUEUE_WORDS])
+    }
+
+    pub fn get_lock_marks(&self) -> LockMarks<'_> {
+        LockMarks(&self.0.get_words()[HEADER_WORDS + 2 * DIRECTION_WORDS + QUEUE_WORDS..])
     }
 
     /// The client must have no request open. The gateway sees the signal before it executes the next one.
@@ -88,6 +98,14 @@ impl Mailbox {
     /// Must follow the receipt of an instruction, or the decision to send none.
     pub fn release_claim(&self) {
         self.0.get_words()[IDLE_STATE_INDEX].store(IdleState::OnMailbox as u64, Ordering::Release);
+    }
+
+    pub fn get_loop_index(&self) -> usize {
+        self.0.get_words()[LOOP_INDEX_INDEX].load(Ordering::Relaxed) as usize
+    }
+
+    pub fn set_loop_index(&self, loop_index: usize) {
+        self.0.get_words()[LOOP_INDEX_INDEX].store(loop_index as u64, Ordering::Relaxed);
     }
 
     pub fn get_deferred_commit_count(&self) -> &AtomicU64 {

@@ -8,30 +8,37 @@
 //! that memory, and shows each side when the other has ended.
 
 mod backend_link;
+mod call;
 mod connection;
 mod deferred_commits;
 pub mod dispatch;
 mod dispatch_queue;
 mod doorbell;
+mod event_loops;
+mod lock_expiry;
 mod mailbox;
 mod prefetch;
 mod server;
 mod stream;
+pub mod wire;
 
 use serde::{Deserialize, Serialize};
 use waterline_types::Result;
 
 pub use self::backend_link::{BackendLink, BackendMessage, QueueHandle};
+pub use self::call::Call;
 pub use self::connection::{Connection, block_on};
 pub use self::deferred_commits::DeferredCommitGuard;
 pub use self::dispatch_queue::MAX_QUEUED_DISPATCH_COUNT;
+pub use self::event_loops::{EventLoops, get_loop_index};
 pub use self::prefetch::get_monotonic_ns;
 pub use self::server::{Gateway, run};
 use crate::request::Request;
 
 const HEADER_BYTES: usize = size_of::<u32>();
-/// The row cache, the mailbox, and the doorbell's memory and event.
-const SHARED_FILE_COUNT: usize = 4;
+/// The row cache, the mailbox, the doorbells' memory and each one's event.
+const MAX_SHARED_FILE_COUNT: usize = 3 + MAX_LOOP_COUNT;
+const MAX_LOOP_COUNT: usize = 64;
 
 #[derive(Debug, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant)]

@@ -84,8 +84,10 @@ impl<S: Storage> Transaction<S> {
         }
     }
 
-    /// Waits for an attempt at checks, or cancels one at versions. Returns false if checks did not pass.
+    /// Must precede each lock request that is not tentative. Waits for an attempt at checks, or cancels one at versions.
+    /// Returns false if checks did not pass.
     pub(super) async fn end_attempt(&mut self) -> Result<bool> {
+        self.confirm_tentative_locks().await?;
         let Some(StartedAttempt { request_numbers, purpose }) = self.take_attempt(|_| true) else { return Ok(true) };
         let Purpose::Checks(check_count) = purpose else {
             return self.release_locks(request_numbers).await.map(|()| true);

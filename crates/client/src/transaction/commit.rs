@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 use waterline_types::record::CatalogChange;
+use waterline_types::row::MAX_UNSPLIT_ROW_BYTES;
 use waterline_types::{
     ColumnMask, Direction, KeyRange, Lsn, Replaced, Result, TableId, Write, WriteBatch, WriteBatchBuilder, error,
 };
@@ -140,7 +141,9 @@ impl<S: Storage> Transaction<S> {
                 if replaced == Replaced::Nothing && row.is_none() {
                     continue;
                 }
-                if builder.get_byte_count() >= INTENT_BYTES {
+                let row_bytes = row.map_or(0, <[u8]>::len);
+                let is_split = row_bytes > MAX_UNSPLIT_ROW_BYTES;
+                if builder.get_byte_count() >= if is_split { 1 } else { INTENT_BYTES } {
                     has_intents = true;
                     self.storage.execute(Request::WriteIntent(builder.finish())).await?;
                     builder = WriteBatchBuilder::with_capacity(INTENT_BYTES + INTENT_BYTES / 8);
@@ -148,7 +151,16 @@ impl<S: Storage> Transaction<S> {
                 if tables.last() != Some(&table) {
                     tables.push(table);
                 }
-                builder.push(Write::new(table, key, replaced, row));
+                let write = Write::new(table, key, replaced, row);
+                if !is_split {
+                    builder.push(write);
+                    continue;
+                }
+                has_intents = true;
+                self.storage.execute(Request::CheckRowSize(row_bytes as u64)).await?;
+                for fragment in WriteBatch::split_write(write, INTENT_BYTES) {
+                    self.storage.execute(Request::WriteIntent(fragment)).await?;
+                }
             }
         }
         if has_intents {
@@ -189,8 +201,8 @@ impl<S: Storage> Transaction<S> {
         self.exclusive_locks.clear();
         self.row_lock_count = 0;
         self.repeatable_insert_lsn = None;
-        self.prefetched_range = None;
-        self.first_reply = None;
+        self.prefetched.clear(&mut self.closed_cursors);
+        self.pipeline.clear();
         self.new_tables.clear();
         self.catalog_changes.clear();
         self.closed_cursors.clear();

@@ -12,6 +12,7 @@ impl<S: Storage> Transaction<S> {
         (1..=MAX_DEFERRED_CHECK_COUNT).contains(&self.pending_checks.len())
             && !self.is_speculating()
             && self.started_attempt.is_none()
+            && !self.pipeline.has_tentative_locks()
     }
 
     /// Returns the request that `check_inserts` would make. Before any other use of the transaction, the caller must call

@@ -120,8 +120,11 @@ impl<S: Storage> Transaction<S> {
             return self.lock(table, key, mode, wait_policy, false).await;
         }
         self.validate_speculation().await?;
-        self.end_attempt().await?;
         let targets = vec![LockTarget { table, key: key.clone(), mode, returns_row: true }];
+        if let Some(mut versions) = self.lock_in_pipeline(&targets, |is_present| !is_present).await? {
+            return Ok(versions.pop().flatten().map(Row::from));
+        }
+        self.end_attempt().await?;
         let request = LockRequest { requires_absence: true, ..self.build_lock_request(targets, wait_policy) };
         let reply = self.execute_request(Access::Pessimistic, |_| Request::Lock(request)).await?;
         Ok(self.accept_lock_reply(reply, None)?.pop().flatten().map(Row::from))
@@ -212,6 +215,7 @@ impl<S: Storage> Transaction<S> {
     pub async fn lock_tables(&mut self, tables: Vec<TableId>, exempt_clients: Vec<String>) -> Result<()> {
         self.validate_speculation().await?;
         self.check_inserts().await?;
+        self.confirm_tentative_locks().await?;
         self.request_number += 1;
         let request = Request::LockTables { tables, request_number: self.request_number, exempt_clients };
         let reply = self.execute_request(Access::Pessimistic, |_| request).await?;
@@ -234,7 +238,8 @@ impl<S: Storage> Transaction<S> {
         if request_numbers.is_empty() {
             return Ok(());
         }
-        self.prefetched_range = None;
+        self.prefetched.remove_locked_range();
+        self.pipeline.release_locks(&request_numbers);
         self.locked_versions.take_if(|batch| batch.request_number >= *request_numbers.start());
         self.exclusive_locks.release_locks(|request_number| request_numbers.contains(&request_number));
         self.held_locks.retain(|_, lock| !request_numbers.contains(&lock.request_number));
@@ -249,7 +254,7 @@ impl<S: Storage> Transaction<S> {
         if self.held_locks.is_empty() {
             return None;
         }
-        self.held_locks.get(&(table, key.clone())).filter(|lock| lock.mode >= mode)
+        self.held_locks.get(&(table, key.clone())).filter(|lock| lock.mode.implies_mode(mode))
     }
 
     /// Frees capacity, so that the next `lock_count` locks do not displace each other and have to be requested again.
@@ -325,6 +330,12 @@ impl<S: Storage> Transaction<S> {
         wait_policy: WaitPolicy,
         requires_row: bool,
     ) -> Result<Vec<Option<RowVersion>>> {
+        // A caller that does not wait may release its locks by request number.
+        if wait_policy != WaitPolicy::NoWait
+            && let Some(versions) = self.lock_in_pipeline(&targets, |is_present| is_present || !requires_row).await?
+        {
+            return Ok(versions);
+        }
         self.end_attempt().await?;
         let table = targets.first().map(|target| target.table);
         let build_request = |transaction: &mut Self| {

@@ -7,11 +7,11 @@ mod backoff;
 mod commit;
 mod deferred_checks;
 mod exclusive_locks;
-mod first_read;
 mod increments;
 mod lock_queries;
 mod locks;
 mod mode;
+mod pipeline;
 mod prefetch;
 mod read_set;
 mod reinserted_keys;
@@ -35,6 +35,8 @@ use self::backoff::TableBackoffs;
 use self::locks::HeldLock;
 pub use self::locks::Violation;
 use self::mode::{Access, Mode};
+use self::pipeline::KeyUse;
+pub use self::pipeline::{ArgumentEncoding, MIN_PREDICTED_CALL_COUNT, PipelineCall};
 pub use self::prefetch::PrefetchedRange;
 use self::read_set::ReadTracker;
 pub use self::scan::{Scan, ScanOptions};
@@ -89,8 +91,8 @@ pub struct Transaction<S> {
     catalog_changes: Vec<CatalogChange>,
     catalog_lsn: Option<Lsn>,
     serializable_reads: Option<ReadTracker>,
-    prefetched_range: Option<PrefetchedRange>,
-    first_reply: Option<first_read::FirstReply>,
+    prefetched: prefetch::PrefetchCache,
+    pipeline: pipeline::Pipeline,
     closed_cursors: Vec<CursorId>,
     closed_shared_scans: Vec<SharedScanId>,
     newest_known_lsn: Lsn,
@@ -132,8 +134,8 @@ impl<S: Storage> Transaction<S> {
             catalog_changes: Vec::new(),
             catalog_lsn: None,
             serializable_reads: None,
-            prefetched_range: None,
-            first_reply: None,
+            prefetched: Default::default(),
+            pipeline: Default::default(),
             closed_cursors: Vec::new(),
             closed_shared_scans: Vec::new(),
             newest_known_lsn: Lsn::ZERO,
@@ -305,7 +307,14 @@ impl<S: Storage> Transaction<S> {
             return Ok(Some(None));
         }
         self.track_read(table, snapshot.lsn, || KeyRange::for_key(key));
-        Ok(self.get_local_version(table, key, columns, snapshot.lsn).map(|version| Some(version.into())))
+        let version = match self.prefetched.take_version(table, key, snapshot.lsn.max(self.min_snapshot_lsn)) {
+            None => self.get_local_version(table, key, columns, snapshot.lsn).map(Some),
+            prefetched => {
+                self.pipeline.record_hit(table, KeyUse::Read);
+                prefetched
+            }
+        };
+        Ok(version.map(|version| version.map(Row::from)))
     }
 
     /// Reads `keys` with at most one request.
@@ -373,6 +382,12 @@ impl<S: Storage> Transaction<S> {
     ) -> Result<Vec<Option<RowVersion>>> {
         if let Some(versions) = self.fetch_versions_speculatively(table, &keys, columns).await? {
             return Ok(versions);
+        }
+        self.prefetched.check_failure(table, lsn.max(self.min_snapshot_lsn))?;
+        if let [key] = &keys[..]
+            && let Some(version) = self.read_in_pipeline(table, key, lsn.max(self.min_snapshot_lsn)).await?
+        {
+            return Ok(vec![version]);
         }
         let build_request =
             |transaction: &mut Self| Request::Read { table, keys, lsn: lsn.max(transaction.min_snapshot_lsn) };
@@ -454,6 +469,7 @@ impl<S: Storage> Transaction<S> {
     pub async fn create_savepoint(&mut self) -> Result<Savepoint> {
         self.validate_speculation().await?;
         self.check_inserts().await?;
+        self.confirm_tentative_locks().await?;
         Ok(Savepoint {
             write_count: self.writes.get_write_count(),
             request_number: self.request_number,

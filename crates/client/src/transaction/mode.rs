@@ -111,10 +111,7 @@ impl<S: Storage> Transaction<S> {
     ) -> Result<Reply> {
         self.prepare_access(access).await?;
         let request = build_request(self);
-        match self.take_first_reply(&request) {
-            Some(reply) => reply,
-            None => self.storage.execute(request).await,
-        }
+        self.storage.execute(request).await
     }
 
     /// Changes to a mode that permits `access`, or fails.

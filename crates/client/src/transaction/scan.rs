@@ -6,6 +6,7 @@ use waterline_types::key::get_successor;
 use waterline_types::{Direction, KeyRange, Lsn, Replaced, Result, TableId};
 
 use super::mode::Access;
+use super::pipeline::KeyUse;
 use super::{Snapshot, Transaction};
 use crate::request::{CursorId, Reply, Request, ScanBatch, ScanSpec, SharedScanId, expect_reply};
 use crate::row_batch::RowBatchBuilder;
@@ -70,14 +71,13 @@ impl<S: Storage> Transaction<S> {
     /// Makes no request until the first `next_batch`.
     pub fn open_scan(&mut self, table: TableId, range: KeyRange, snapshot: Snapshot, options: ScanOptions) -> Scan {
         let direction = options.direction;
-        let prefetched_rows = self.take_prefetched_rows(table, &range, snapshot.lsn, direction);
-        let source = if prefetched_rows.is_some() || range.is_empty() || self.new_tables.contains(&table) {
+        let source = if range.is_empty() || self.new_tables.contains(&table) {
             Source::Exhausted
         } else {
             self.track_read(table, snapshot.lsn, || range.clone());
             Source::Unopened(ScanSpec { table, range: range.clone(), lsn: snapshot.lsn, options })
         };
-        Scan { table, range, direction, snapshot, source, committed_rows: prefetched_rows.unwrap_or_default() }
+        Scan { table, range, direction, snapshot, source, committed_rows: RowBatch::default() }
     }
 
     /// Frees the resources of an unfinished scan. The end of the transaction does so too.
@@ -124,6 +124,11 @@ impl<S: Storage> Transaction<S> {
         if !scans.iter().any(Scan::is_unopened) {
             return Ok(());
         }
+        if let [Scan { source: Source::Unopened(spec), .. }] = scans
+            && let Some(batch) = self.start_only_scan(spec).await?
+        {
+            return store_batches(Reply::Rows([batch].into()), scans.iter_mut());
+        }
         let build_request = |transaction: &mut Self| {
             let min_lsn = transaction.min_snapshot_lsn;
             let specs = scans.iter().filter_map(|scan| match &scan.source {
@@ -137,6 +142,18 @@ impl<S: Storage> Transaction<S> {
         };
         let reply = self.execute_request(Access::Pessimistic, build_request).await?;
         store_batches(reply, scans.iter_mut().filter(|scan| scan.is_unopened()))
+    }
+
+    /// Returns the first batch of `spec`, if it was prefetched or is read with those of later calls.
+    async fn start_only_scan(&mut self, spec: &ScanSpec) -> Result<Option<ScanBatch>> {
+        self.prepare_access(Access::Pessimistic).await?;
+        let lsn = spec.lsn.max(self.min_snapshot_lsn);
+        if let Some(batch) = self.prefetched.take_scan(spec, lsn) {
+            self.pipeline.record_hit(spec.table, KeyUse::Scan);
+            return Ok(Some(batch));
+        }
+        self.prefetched.check_failure(spec.table, lsn)?;
+        self.scan_in_pipeline(spec, lsn).await
     }
 
     async fn fetch_committed_rows(&mut self, scan: &mut Scan) -> Result<()> {

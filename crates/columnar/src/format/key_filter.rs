@@ -4,6 +4,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waterline_types::ShardId;
 use waterline_types::shard::SHARD_COUNT;
@@ -12,13 +13,19 @@ use crate::FileId;
 
 /// Gives about 0.5% false positives.
 const BITS_PER_KEY: usize = 12;
+/// Gives about 0.1%. A false positive in a large file costs a request, and a transaction checks several new keys.
+const SLICED_BITS_PER_KEY: usize = 16;
 const BLOCK_BYTES: usize = 64;
 const PROBE_COUNT: u32 = 7;
 const CHECKSUM_BYTES: usize = 8;
 pub(crate) const MAX_WHOLE_FILTER_BYTES: usize = 128 << 10;
 
 pub(crate) fn get_filter_size(key_count: usize) -> usize {
-    (key_count * BITS_PER_KEY).div_ceil(8 * BLOCK_BYTES).max(1) * BLOCK_BYTES
+    round_to_blocks(key_count * BITS_PER_KEY)
+}
+
+fn round_to_blocks(bit_count: usize) -> usize {
+    bit_count.div_ceil(8 * BLOCK_BYTES).max(1) * BLOCK_BYTES
 }
 
 /// Returns the byte offset and mask of each bit of `key`. All are in one cache line.
@@ -76,7 +83,7 @@ impl FilterLayout {
 }
 
 /// `bits` is a whole filter or the slice of `key`.
-fn check_bits(bits: &[u8], key: &[u8]) -> bool {
+pub(crate) fn check_bits(bits: &[u8], key: &[u8]) -> bool {
     iter_probes(key, bits.len()).all(|(offset, mask)| bits[offset] & mask != 0)
 }
 
@@ -85,10 +92,10 @@ fn compute_slice_checksum(bits: &[u8], file: FileId, offset: u64) -> [u8; CHECKS
     xxhash_rust::xxh3::xxh3_64_with_seed(bits, file.0 as u64 ^ offset).to_le_bytes()
 }
 
-/// Returns whether the slice of `key` may contain it, or `None` if `slice` is not the one at `offset` of `file`.
-pub(crate) fn check_slice(slice: &[u8], file: FileId, offset: u64, key: &[u8]) -> Option<bool> {
+/// Returns the bits of `slice`, or `None` if it is not the one at `offset` of `file`.
+pub(crate) fn verify_slice(slice: Bytes, file: FileId, offset: u64) -> Option<Bytes> {
     let (bits, checksum) = slice.split_last_chunk()?;
-    (*checksum == compute_slice_checksum(bits, file, offset)).then(|| check_bits(bits, key))
+    (*checksum == compute_slice_checksum(bits, file, offset)).then(|| slice.slice_ref(bits))
 }
 
 /// Returns the filter that is to be stored at `offset` of `file`.
@@ -99,7 +106,7 @@ pub(crate) fn build_filter<'a>(
     offset: u64,
 ) -> (FilterLayout, Vec<u8>) {
     let layout = FilterLayout::choose_for(keys.clone(), key_count);
-    let slice_size = get_filter_size(key_count / SHARD_COUNT) + CHECKSUM_BYTES;
+    let slice_size = round_to_blocks(key_count * SLICED_BITS_PER_KEY / SHARD_COUNT) + CHECKSUM_BYTES;
     let mut filter =
         vec![0; if layout == FilterLayout::Whole { get_filter_size(key_count) } else { slice_size * SHARD_COUNT }];
     for key in keys {
@@ -135,7 +142,8 @@ mod tests {
             assert_eq!(layout, expected_layout);
             assert!(present.iter().all(|key| layout.may_contain_key(&filter, key)));
             let false_positive_count = absent.iter().filter(|key| layout.may_contain_key(&filter, key)).count();
-            assert!(false_positive_count < 600, "{false_positive_count} false positives in 100,000");
+            let limit = if layout == Whole { 600 } else { 150 };
+            assert!(false_positive_count < limit, "{false_positive_count} false positives in 100,000");
         }
     }
 }

@@ -5,15 +5,18 @@
 //! therefore has no index, no format of its own and no sync, and it survives a restart.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use rustix::io::{ReadWriteFlags, preadv2};
 use waterline_types::TableId;
 
 use crate::FileId;
@@ -24,6 +27,7 @@ const FILE_SYSTEM_BLOCK_BYTES: u64 = 4096;
 const EVICTION_DIVISOR: u64 = 16;
 /// The pages of a table that exceeds the capacity by more would be written far more often than they are hit.
 const MAX_TABLE_TO_CAPACITY_RATIO: u64 = 2;
+const MAX_OPEN_FILE_COUNT: usize = 1024;
 
 /// In the order of eviction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -39,7 +43,7 @@ impl Content {
     }
 }
 
-type LocalFile = (FileId, Content);
+pub(crate) type LocalFile = (FileId, Content);
 
 struct Usage {
     size_bytes: u64,
@@ -60,13 +64,14 @@ impl State {
     }
 }
 
-/// Its methods block on the disk.
+/// Its methods block on the disk, unless they say otherwise.
 pub(crate) struct DiskCache {
     directory: PathBuf,
     capacity_bytes: u64,
     state: Mutex<State>,
     /// Held while files grow or are removed, which keeps their sum within the capacity.
     write_lock: Mutex<()>,
+    open_files: Cache<LocalFile, Arc<File>>,
 }
 
 fn parse_file_name(name: &str) -> Option<LocalFile> {
@@ -86,7 +91,9 @@ impl DiskCache {
                 state.set_size(file, entry.metadata()?.blocks() * 512);
             }
         }
-        let cache = Self { directory, capacity_bytes, state: Mutex::new(state), write_lock: Mutex::new(()) };
+        let open_files = Cache::new(MAX_OPEN_FILE_COUNT);
+        let cache =
+            Self { directory, capacity_bytes, state: Mutex::new(state), write_lock: Mutex::new(()), open_files };
         cache.free_space(0, Content::Indexes);
         Ok(cache)
     }
@@ -111,8 +118,31 @@ impl DiskCache {
     /// The caller must verify the result.
     pub fn read_range(&self, file: LocalFile, range: Range<u64>) -> Option<Bytes> {
         let mut buffer = vec![0; (range.end - range.start) as usize];
-        File::open(self.get_path(file)).ok()?.read_exact_at(&mut buffer, range.start).ok()?;
+        self.open_file(file)?.read_exact_at(&mut buffer, range.start).ok()?;
         Some(buffer.into())
+    }
+
+    /// Like [`Self::read_range`], but does not block: the file must be open, and the operating system must have cached
+    /// the range.
+    pub fn read_cached_range(&self, file: LocalFile, range: Range<u64>) -> Option<Bytes> {
+        let image = self.open_files.get(&file)?;
+        let mut buffer = vec![0; (range.end - range.start) as usize];
+        let length = preadv2(&*image, &mut [IoSliceMut::new(&mut buffer)], range.start, ReadWriteFlags::NOWAIT).ok()?;
+        (length == buffer.len()).then(|| buffer.into())
+    }
+
+    fn open_file(&self, file: LocalFile) -> Option<Arc<File>> {
+        self.open_files.get(&file).or_else(|| {
+            let image = Arc::new(File::open(self.get_path(file)).ok()?);
+            // Reading ahead would fill the operating system's cache with the holes of the image.
+            let _ = rustix::fs::fadvise(&*image, 0, None, rustix::fs::Advice::Random);
+            self.open_files.insert(file, image.clone());
+            // A removal since the `open` call did not see this descriptor, which would keep the file's blocks allocated.
+            if image.metadata().map_or(true, |metadata| metadata.nlink() == 0) {
+                self.open_files.remove(&file);
+            }
+            Some(image)
+        })
     }
 
     /// Stores `parts`, each at its offset, unless the cache or the disk is full.
@@ -162,6 +192,7 @@ impl DiskCache {
                 tracing::warn!(%error, path = %self.get_path(file).display(), "cannot remove a cached file");
             }
             _ => {
+                self.open_files.remove(&file);
                 let mut state = self.state.lock();
                 state.used_bytes -= state.files.remove(&file).map_or(0, |usage| usage.size_bytes);
             }

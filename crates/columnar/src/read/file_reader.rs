@@ -1,6 +1,7 @@
 //! Fetches verified byte ranges of column files, and caches what is decoded from them.
 
 use std::ops::{Range, RangeInclusive};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -8,7 +9,7 @@ use std::time::{Duration, Instant};
 use arrow::array::ArrayRef;
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, WeakShared, try_join_all};
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
@@ -30,6 +31,8 @@ const MAX_GAP_BYTES: u64 = 64 << 10;
 const MIRRORED_DELETE_BYTES: RangeInclusive<u64> = 64 << 10..=4 << 20;
 const FILTER_FETCH_LOCK_COUNT: usize = 64;
 const MAX_REQUEST_BYTES: u64 = 8 << 20;
+const MIN_LARGE_READ_BYTES: u64 = 256 << 10;
+const MAX_SHARED_REQUEST_BYTES: u64 = 256 << 10;
 const MAX_CONCURRENT_REQUESTS: usize = 512;
 /// About what an open ordered scan holds apart from its reads ahead.
 const OPEN_SCAN_BYTES: u64 = 3 << 20;
@@ -40,6 +43,8 @@ const SWEEP_INTERVAL_PER_ITEM: Duration = Duration::from_micros(100);
 
 /// A file and the offset of a section or page in it. Offset 0 stands for the whole file.
 type CacheKey = (FileId, u64);
+
+type SharedFetch = WeakShared<BoxFuture<'static, Result<Bytes>>>;
 
 /// The offset of a page names its stored bytes, so a decoded page takes one of the offsets inside them.
 fn get_decoded_page_key(file: &FileInfo, index: &PageIndex, (column, page): PageId) -> CacheKey {
@@ -108,37 +113,18 @@ struct Shared {
     fetches_whole_packs: bool,
     read_sequences: ReadSequences,
     disk_cache: Option<Arc<DiskCache>>,
-    /// The shards of all keys that were looked up.
+    keeps_only_large_reads: bool,
+    /// The shards of all keys that were looked up or are expected to be.
     probed_shards: Mutex<ShardSet>,
+    /// The requests of look-ups, some of which may have ended.
+    shared_fetches: Cache<(FileId, Range<u64>), SharedFetch>,
     /// Concurrent look-ups fetch a filter once, and the number of locks bounds the memory of those fetches.
     filter_fetch_locks: [tokio::sync::Mutex<()>; FILTER_FETCH_LOCK_COUNT],
 }
 
-impl FileReader {
-    /// `cache_bytes` bounds all caches together. Unordered scans prefetch up to half as much again.
-    pub fn new(store: Arc<dyn ObjectStore>, cache_bytes: u64) -> Self {
-        Self::with_disk_cache(store, cache_bytes, None)
-    }
-
-    /// For a process that reads most files of each pack that it touches.
-    pub fn for_whole_packs(store: Arc<dyn ObjectStore>, cache_bytes: u64) -> Self {
-        let shared = Arc::into_inner(Self::new(store, cache_bytes).0).expect("the reader is new");
-        Self(Arc::new(Shared { fetches_whole_packs: true, ..shared }))
-    }
-
-    /// For analytical scans, whose consumers may occupy their threads for longer than a request's timeout.
-    pub fn for_scans(store: Arc<dyn ObjectStore>, cache_bytes: u64, fetch_runtime: Handle) -> Self {
-        let shared = Arc::into_inner(Self::new(store, cache_bytes).0).expect("the reader is new");
-        let wait_timeout = SCAN_LIMITS.get_wait_timeout();
-        Self(Arc::new(Shared { wait_timeout, fetch_runtime: Some(fetch_runtime), ..shared }))
-    }
-
-    pub(crate) fn with_disk_cache(
-        store: Arc<dyn ObjectStore>,
-        cache_bytes: u64,
-        disk_cache: Option<Arc<DiskCache>>,
-    ) -> Self {
-        Self(Arc::new(Shared {
+impl Shared {
+    fn new(store: Arc<dyn ObjectStore>, cache_bytes: u64) -> Self {
+        Self {
             store,
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
             wait_timeout: DEFAULT_LIMITS.get_wait_timeout(),
@@ -152,10 +138,52 @@ impl FileReader {
             next_sweep_time: Mutex::new(Instant::now()),
             fetches_whole_packs: false,
             read_sequences: ReadSequences::default(),
-            disk_cache,
+            disk_cache: None,
+            keeps_only_large_reads: false,
             probed_shards: Mutex::new(ShardSet::EMPTY),
+            shared_fetches: Cache::new(2 * MAX_CONCURRENT_REQUESTS),
             filter_fetch_locks: std::array::from_fn(|_| Default::default()),
-        }))
+        }
+    }
+}
+
+impl FileReader {
+    /// `cache_bytes` bounds all caches together. Unordered scans prefetch up to half as much again.
+    pub fn new(store: Arc<dyn ObjectStore>, cache_bytes: u64) -> Self {
+        Self(Arc::new(Shared::new(store, cache_bytes)))
+    }
+
+    /// For a process that reads most files of each pack that it touches.
+    pub fn for_whole_packs(store: Arc<dyn ObjectStore>, cache_bytes: u64) -> Self {
+        Self(Arc::new(Shared { fetches_whole_packs: true, ..Shared::new(store, cache_bytes) }))
+    }
+
+    /// For a process that locates many rows in each fold. Random keys then touch most key pages of their table, so
+    /// large reads are kept in `directory`, which starts empty.
+    pub fn for_folds(
+        store: Arc<dyn ObjectStore>,
+        cache_bytes: u64,
+        directory: PathBuf,
+        disk_bytes: u64,
+    ) -> Result<Self> {
+        let reader = Self(Arc::new(Shared {
+            fetches_whole_packs: true,
+            disk_cache: Some(Arc::new(DiskCache::open(directory, disk_bytes)?)),
+            keeps_only_large_reads: true,
+            ..Shared::new(store, cache_bytes)
+        }));
+        reader.sweep_disk_cache(&Manifest::default());
+        Ok(reader)
+    }
+
+    /// For analytical scans, whose consumers may occupy their threads for longer than a request's timeout.
+    pub fn for_scans(store: Arc<dyn ObjectStore>, cache_bytes: u64, fetch_runtime: Handle) -> Self {
+        let wait_timeout = SCAN_LIMITS.get_wait_timeout();
+        Self(Arc::new(Shared { wait_timeout, fetch_runtime: Some(fetch_runtime), ..Shared::new(store, cache_bytes) }))
+    }
+
+    pub(crate) fn with_disk_cache(store: Arc<dyn ObjectStore>, cache_bytes: u64, disk_cache: Arc<DiskCache>) -> Self {
+        Self(Arc::new(Shared { disk_cache: Some(disk_cache), ..Shared::new(store, cache_bytes) }))
     }
 
     pub fn get_object_store(&self) -> &Arc<dyn ObjectStore> {
@@ -179,6 +207,12 @@ impl FileReader {
             let mut shards = self.0.probed_shards.lock();
             keys.for_each(|key| shards.insert(ShardId::for_key(key)));
         }
+    }
+
+    /// Keeps the filter slices of `shards` on the disk too, although no key of theirs has been looked up yet.
+    pub fn add_expected_shards(&self, shards: &ShardSet) {
+        let mut probed_shards = self.0.probed_shards.lock();
+        shards.iter().for_each(|shard| probed_shards.insert(shard));
     }
 
     pub(super) fn get_probed_shards(&self) -> ShardSet {
@@ -216,6 +250,15 @@ impl FileReader {
     pub fn drop_pages(&self) {
         self.0.page_cache.clear();
         self.0.disk_cache.iter().for_each(|cache| cache.drop_pages());
+    }
+
+    /// Removes the local copies of files that `newest_manifest` does not name. Blocks on the disk.
+    pub fn sweep_disk_cache(&self, newest_manifest: &Manifest) {
+        self.0.disk_cache.iter().for_each(|cache| cache.sweep_files(newest_manifest));
+    }
+
+    pub fn get_disk_cache_bytes(&self) -> u64 {
+        self.0.disk_cache.as_ref().map_or(0, |cache| cache.get_used_bytes())
     }
 
     /// Returns the number of cache entries and their size in bytes.
@@ -353,9 +396,12 @@ impl FileReader {
         let is_delete_file = file.name.kind == FileKind::Delete;
         let content = if is_delete_file { Content::Indexes } else { content };
         let min_file_bytes = if is_delete_file { *MIRRORED_DELETE_BYTES.start() } else { MAX_WHOLE_FILE_BYTES };
-        let Some(cache) = self.get_disk_cache().filter(|cache| {
-            file.size_bytes > min_file_bytes && (content == Content::Indexes || cache.admits_pages_of(file.name.table))
-        }) else {
+        let is_admitted = |cache: &DiskCache| match self.0.keeps_only_large_reads {
+            true => extents.iter().map(|extent| u64::from(extent.length)).sum::<u64>() >= MIN_LARGE_READ_BYTES,
+            false => content == Content::Indexes || cache.admits_pages_of(file.name.table),
+        };
+        let Some(cache) = self.get_disk_cache().filter(|cache| file.size_bytes > min_file_bytes && is_admitted(cache))
+        else {
             return self.fetch_extents(file, extents).await;
         };
         let local_file = (file.name.id, content);
@@ -405,8 +451,23 @@ impl FileReader {
             return Ok(vec![(0, self.load_whole_file(file).await?)]);
         }
         let ranges = coalesce_extents(extents);
-        let buffers = try_join_all(ranges.iter().map(|range| self.fetch_range(file, range.clone()))).await?;
+        let buffers = try_join_all(ranges.iter().map(|range| self.fetch_shared_range(file, range.clone()))).await?;
         Ok(ranges.iter().map(|range| range.start).zip(buffers).collect())
+    }
+
+    /// A client that gives up on a slow read repeats it, which must not add to the load of a slow store.
+    async fn fetch_shared_range(&self, file: &FileInfo, range: Range<u64>) -> Result<Bytes> {
+        if range.end - range.start > MAX_SHARED_REQUEST_BYTES {
+            return self.fetch_range(file, range).await;
+        }
+        let key = (file.name.id, range.clone());
+        let fetch = self.0.shared_fetches.get(&key).and_then(|fetch| fetch.upgrade()).unwrap_or_else(|| {
+            let (reader, file) = (self.clone(), file.clone());
+            let fetch = async move { reader.fetch_range(&file, range).await }.boxed().shared();
+            self.0.shared_fetches.insert(key, fetch.downgrade().expect("the future has not been polled"));
+            fetch
+        });
+        fetch.await
     }
 
     fn extract_extents(&self, file: &FileInfo, extents: &[Extent], parts: &[(u64, Bytes)]) -> Result<Vec<Bytes>> {

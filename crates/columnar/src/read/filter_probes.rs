@@ -1,13 +1,19 @@
 //! Probes key filters where they are: in memory, on the local disk or in the object store.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use bytes::Bytes;
 use waterline_types::shard::SHARD_COUNT;
 use waterline_types::{Result, ShardId};
 
 use super::FileReader;
-use super::disk_cache::Content;
-use crate::format::key_filter::{FilterLayout, check_slice};
+use super::disk_cache::{Content, DiskCache, LocalFile};
+use crate::format::key_filter::{FilterLayout, check_bits, verify_slice};
 use crate::{Extent, FileInfo};
+
+/// Each key may take a read of some microseconds.
+const MAX_NON_BLOCKING_KEY_COUNT: usize = 16;
 
 /// The key filter of one row group.
 #[derive(Clone, Copy)]
@@ -23,30 +29,31 @@ impl StoredFilter<'_> {
         keys.iter().map(|key| self.layout.may_contain_key(filter, key)).collect()
     }
 
-    /// Returns for each key whether the row group may contain it, or `None` if that takes a request.
-    pub async fn probe_locally(&self, keys: &[&[u8]]) -> Option<Vec<bool>> {
-        let Self { reader, file, extent, layout } = *self;
-        if let Some(filter) = reader.get_cached_extent(file, extent) {
+    /// Returns for each key whether the row group may contain it, or `None` if that needs the disk or a request.
+    pub fn probe_without_blocking(&self, keys: &[&[u8]]) -> Option<Vec<bool>> {
+        if let Some(filter) = self.reader.get_cached_extent(self.file, self.extent) {
             return Some(self.check_keys(&filter, keys));
         }
-        let local_file = (file.name.id, Content::Indexes);
-        let cache = reader
-            .get_disk_cache()
-            .filter(|cache| layout != FilterLayout::Whole && cache.contains_file(local_file))?
-            .clone();
-        let slice_bytes = u64::from(extent.length) / SHARD_COUNT as u64;
+        let image = self.find_local_image().filter(|_| keys.len() <= MAX_NON_BLOCKING_KEY_COUNT)?;
+        image.probe_slices(keys, DiskCache::read_cached_range)
+    }
+
+    /// Returns for each key whether the row group may contain it, or `None` if that takes a request.
+    pub async fn probe_locally(&self, keys: &[&[u8]]) -> Option<Vec<bool>> {
+        if let Some(results) = self.probe_without_blocking(keys) {
+            return Some(results);
+        }
+        let image = self.find_local_image()?;
         let keys: Vec<_> = keys.iter().map(|key| key.to_vec()).collect();
-        let probe_slices = move || {
-            let mut slices = foldhash::HashMap::default();
-            let probe_key = |key: &Vec<u8>| {
-                let offset = extent.offset + layout.find_slice(key)? as u64 * slice_bytes;
-                let slice =
-                    slices.entry(offset).or_insert_with(|| cache.read_range(local_file, offset..offset + slice_bytes));
-                check_slice(slice.as_ref()?, local_file.0, offset, key)
-            };
-            keys.iter().map(probe_key).collect()
-        };
-        tokio::task::spawn_blocking(probe_slices).await.ok()?
+        tokio::task::spawn_blocking(move || image.probe_slices(&keys, DiskCache::read_range)).await.ok()?
+    }
+
+    fn find_local_image(&self) -> Option<LocalImage> {
+        let Self { reader, file, extent, layout } = *self;
+        let file = (file.name.id, Content::Indexes);
+        let cache =
+            reader.get_disk_cache().filter(|cache| layout != FilterLayout::Whole && cache.contains_file(file))?;
+        Some(LocalImage { cache: cache.clone(), file, extent, layout })
     }
 
     pub async fn probe_in_memory(&self, keys: &[&[u8]]) -> Result<Vec<bool>> {
@@ -70,5 +77,33 @@ impl StoredFilter<'_> {
         let parts = ShardId::iter_all().filter(is_needed).map(to_part).collect();
         self.reader.store_on_disk(self.file, Content::Indexes, parts).await;
         Ok(self.check_keys(&filter, keys))
+    }
+}
+
+/// The location of a sliced filter in the disk cache, which may hold any subset of its slices.
+struct LocalImage {
+    cache: Arc<DiskCache>,
+    file: LocalFile,
+    extent: Extent,
+    layout: FilterLayout,
+}
+
+impl LocalImage {
+    /// Returns `None` if a slice is missing or damaged.
+    fn probe_slices(
+        &self,
+        keys: &[impl AsRef<[u8]>],
+        read_range: fn(&DiskCache, LocalFile, Range<u64>) -> Option<Bytes>,
+    ) -> Option<Vec<bool>> {
+        let slice_bytes = u64::from(self.extent.length) / SHARD_COUNT as u64;
+        let mut slices = foldhash::HashMap::default();
+        let mut probe_key = |key: &[u8]| {
+            let offset = self.extent.offset + self.layout.find_slice(key)? as u64 * slice_bytes;
+            let slice = slices.entry(offset).or_insert_with(|| {
+                verify_slice(read_range(&self.cache, self.file, offset..offset + slice_bytes)?, self.file.0, offset)
+            });
+            Some(check_bits(slice.as_ref()?, key))
+        };
+        keys.iter().map(|key| probe_key(key.as_ref())).collect()
     }
 }

@@ -5,6 +5,7 @@ use futures::future::try_join_all;
 use waterline_types::{Direction, KeyRange, Result, TableId};
 
 use super::View;
+use super::filter_probes::StoredFilter;
 use super::row_group::{Access, RowGroupReader, find_key};
 use crate::DataFile;
 use crate::format::schema::HiddenColumn;
@@ -16,7 +17,7 @@ const MAX_PREFETCH_FILE_COUNT: usize = 64;
 const MAX_PREFETCH_KEY_BYTES: u64 = 2 << 20;
 
 impl View {
-    /// Returns false if key bounds and cached filters and pages show that `key` has no visible version. Does no I/O.
+    /// Returns false if key bounds and cached filters and pages show that `key` has no visible version. Does not block.
     pub fn may_contain_key(&self, table: TableId, key: &[u8]) -> bool {
         let Some(files) = self.get_table_files(table) else { return false };
         let mut is_possible = self.iter_history_files(table).any(|file| file.min_key <= key && file.max_key >= key);
@@ -33,8 +34,8 @@ impl View {
         let Some(group) = directory.find_row_group(key).map(|index| &directory.row_groups[index]) else {
             return Some(false);
         };
-        let filter = group.key_filter.and_then(|extent| reader.get_cached_extent(file, extent));
-        if filter.is_some_and(|filter| !group.filter_layout.may_contain_key(&filter, key)) {
+        let filter = group.key_filter.map(|extent| StoredFilter { reader, file, extent, layout: group.filter_layout });
+        if filter.and_then(|filter| filter.probe_without_blocking(&[key])).is_some_and(|results| !results[0]) {
             return Some(false);
         }
         let keys = [group.page_index].into_iter().chain(group.lookup_index).find_map(|extent| {

@@ -33,6 +33,8 @@ const MAX_CONCURRENT_ROW_GROUPS: usize = 16;
 const MAX_KEY_PAGES_PER_ROUND: usize = 32;
 /// More keys of one row group are located in its contiguous key pages.
 const MAX_SPARSE_PROBE_COUNT: usize = 16;
+/// Random keys do not compress, so fetching this many of them costs about as much as a request for one.
+const RANDOM_KEYS_PER_REQUEST: usize = 16 << 10;
 
 #[derive(Clone, Copy)]
 struct Probe<'a> {
@@ -283,14 +285,24 @@ impl Search<'_> {
     ) -> Result<Matches> {
         let reader = self.view.get_reader();
         let (probes, is_filtered) = self.filter_probes(file, &directory.row_groups[group_index], probes).await?;
-        // A key that passes a filter is nearly always there.
-        self.expects_absence &= !is_filtered || self.purpose == Purpose::Existence;
+        // A key that passes a filter is nearly always there. Keys without a filter are dense, so an absent one lies in
+        // a gap that a single key page spans, which is soon cached.
+        let is_dense = directory.row_groups[group_index].key_filter.is_none() && !file.is_rewrite;
+        self.expects_absence &= !(is_filtered || is_dense) || self.purpose == Purpose::Existence;
         if probes.is_empty() {
             return Ok(Vec::new());
         }
+        // The prefetched key pages of a table's greatest keys are those of the scan index.
+        let has_scan_index =
+            || reader.get_cached_page_index(&file.info, directory.row_groups[group_index].page_index).is_some();
+        let group = &directory.row_groups[group_index];
+        let has_random_keys = group.key_filter.is_some() && !file.is_rewrite;
+        let max_sparse_count = if has_random_keys { group.row_count / RANDOM_KEYS_PER_REQUEST } else { 0 };
+        let is_sparse = probes.len() <= MAX_SPARSE_PROBE_COUNT.max(max_sparse_count);
         let access = match self.purpose {
             Purpose::Rows => Access::Lookup,
-            Purpose::Locations if probes.len() <= MAX_SPARSE_PROBE_COUNT => Access::Lookup,
+            Purpose::Locations if is_sparse => Access::Lookup,
+            Purpose::Existence if is_sparse && is_filtered && !has_scan_index() => Access::Lookup,
             _ => Access::Scan,
         };
         let group = RowGroupReader::open(reader, &file.info, directory, group_index, access).await?;

@@ -43,7 +43,7 @@ pub struct OrderedScanOptions {
 }
 
 impl OrderedScanOptions {
-    fn new(key_range: KeyRange, direction: Direction, projection: Projection) -> Self {
+    pub fn new(key_range: KeyRange, direction: Direction, projection: Projection) -> Self {
         Self { key_range, direction, projection, ranges: Vec::new(), is_long: false }
     }
 }

@@ -6,14 +6,14 @@ use std::path::Path;
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use waterline_columnar::{ColumnStore, View, WriterOptions};
-use waterline_types::{ColumnType, Lsn, ShardId, Value};
+use waterline_columnar::{ColumnStore, FileReader, View, WriterOptions};
+use waterline_types::{ColumnType, Lsn, ShardId, ShardSet, Value};
 
 use crate::database::{Database, TABLE, encode_key, encode_row};
 
 const ROW_COUNT: i64 = 400_000;
 const MEMORY_BYTES: u64 = 512 << 10;
-const FILTER_BYTES: u64 = ROW_COUNT as u64 * 12 / 8;
+const FILTER_BYTES: u64 = ROW_COUNT as u64 * 16 / 8;
 
 /// Returns one file of even ids, and one of rewrites of every fourth row.
 async fn create_database() -> Database {
@@ -92,4 +92,55 @@ async fn disk_holds_the_filters_of_only_the_probed_shards() {
     let reads = database.objects.take_reads();
     assert!(reads.len() < absent_keys.len() / 20 && reads.iter().all(|(_, range)| range.end - range.start < 64 << 10));
     assert!(view.get_versions(TABLE, &list_keys(0)).await.unwrap().iter().all(Option::is_some));
+}
+
+#[tokio::test]
+async fn filters_of_expected_shards_are_not_fetched_again() {
+    let database = create_database().await;
+    let directory = tempfile::tempdir().unwrap();
+    let view = start_process(&database, directory.path(), 1 << 30).await;
+    view.get_reader().add_expected_shards(&ShardSet::ALL);
+    view.get_versions(TABLE, &[encode_key(1)]).await.unwrap();
+    database.objects.take_reads();
+    assert_eq!(view.get_versions(TABLE, &[3, 5, 7].map(encode_key)).await.unwrap(), [None; 3]);
+    assert_eq!(database.objects.take_reads(), []);
+}
+
+#[tokio::test]
+async fn filters_on_the_disk_exclude_keys_without_blocking() {
+    let database = create_database().await;
+    // Not every file system of temporary directories supports reads that never block.
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let list_keys = |first_id: i64| Vec::from_iter((first_id..2 * ROW_COUNT).step_by(202).map(encode_key));
+    let view = start_process(&database, directory.path(), 1 << 30).await;
+    for first_id in [1, 3] {
+        view.get_versions(TABLE, &list_keys(first_id)).await.unwrap();
+    }
+    let count_candidates = |keys: Vec<Bytes>| keys.iter().filter(|key| view.may_contain_key(TABLE, key)).count();
+    assert!(count_candidates(list_keys(5)) < 20);
+    assert_eq!(count_candidates(list_keys(0)), list_keys(0).len());
+}
+
+#[tokio::test]
+async fn folds_fetch_the_pages_of_random_keys_once() {
+    let mut database = Database::new(&[ColumnType::Int64], WriterOptions::default());
+    let mut random = StdRng::seed_from_u64(0);
+    let mut keys: Vec<_> = (0..100_000).map(|_| Bytes::copy_from_slice(&random.random::<[u8; 16]>())).collect();
+    keys.sort();
+    database.commit(keys.iter().map(|key| (key.clone(), Some(encode_row(&[Value::Int(0)])))));
+    database.fold().await;
+    let directory = tempfile::tempdir().unwrap();
+    let reader =
+        FileReader::for_folds(database.objects.clone(), MEMORY_BYTES, directory.path().into(), 1 << 30).unwrap();
+    let view = View::new(reader, database.get_cold_view().get_manifest().clone(), Lsn::MAX);
+    for first_index in [0, 1] {
+        database.objects.take_reads();
+        let probes: Vec<_> = keys[first_index..].iter().step_by(100).map(|key| (key.clone(), None)).collect();
+        let locations = view.locate_rows(TABLE, &probes).await.unwrap();
+        let positions = locations.into_iter().map(|location| location.unwrap().position as usize);
+        assert!(positions.eq((first_index..keys.len()).step_by(100)));
+        assert_eq!(database.objects.take_reads().is_empty(), first_index > 0);
+    }
+    view.get_reader().sweep_disk_cache(&Default::default());
+    assert_eq!(measure_disk_bytes(directory.path()), 0);
 }

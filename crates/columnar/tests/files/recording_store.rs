@@ -43,6 +43,8 @@ impl ObjectStore for RecordingStore {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        // Lets concurrent reads overlap, as on a real store.
+        tokio::task::yield_now().await;
         let result = self.objects.get_opts(path, options).await?;
         self.reads.lock().extend(FileName::parse_path(path).map(|name| (name, result.range.clone())));
         Ok(result)

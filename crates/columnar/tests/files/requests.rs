@@ -51,6 +51,21 @@ async fn point_read_fetches_one_page_of_each_column_once() {
     assert_eq!(take_cost(&database).0, 0);
 }
 
+#[tokio::test]
+async fn concurrent_reads_of_one_row_share_their_requests() {
+    let database = create_database().await;
+    let keys = [encode_key(100_000)];
+    let mut request_counts = Vec::new();
+    for reader_count in [1, 8] {
+        let view = database.get_cold_view();
+        take_cost(&database);
+        let results = futures::future::join_all((0..reader_count).map(|_| view.get_rows(TABLE, &keys))).await;
+        assert!(results.into_iter().all(|rows| rows.unwrap()[0].is_some()));
+        request_counts.push(take_cost(&database).0);
+    }
+    assert_eq!(request_counts[0], request_counts[1]);
+}
+
 /// Returns one file with 12 columns of random integers and one of `payload_bytes` random bytes.
 async fn create_wide_database(row_count: i64, payload_bytes: usize, page_copy_percent: u8) -> Database {
     let column_types = [&[ColumnType::Int64; 12][..], &[ColumnType::Binary]].concat();
@@ -95,6 +110,22 @@ async fn row_with_page_copies_takes_two_requests_and_64_kib() {
             assert!(request_count == expected_request_count && read_bytes <= 64 << 10, "{request_count}, {read_bytes}");
         }
     }
+}
+
+#[tokio::test]
+async fn row_in_the_smaller_of_two_interleaved_files_takes_one_request() {
+    let options = WriterOptions { page_copy_percent: 100, ..Default::default() };
+    let mut database = Database::new(&[ColumnType::Int64], options);
+    let mut random = StdRng::seed_from_u64(0);
+    for ids in [(0..100_000).chain(200_000..300_000), (100_000..200_000).chain(0..0)] {
+        database.commit(ids.map(|id| (encode_key(id), Some(encode_row(&[Value::Int(random.random())])))));
+        database.fold().await;
+    }
+    let view = database.get_cold_view();
+    view.get_rows(TABLE, &[encode_key(100_001)]).await.unwrap();
+    take_read_totals(&database);
+    assert!(view.get_rows(TABLE, &[encode_key(150_000)]).await.unwrap()[0].is_some());
+    assert_eq!(take_read_totals(&database).0, 1);
 }
 
 #[tokio::test]

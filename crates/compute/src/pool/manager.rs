@@ -54,6 +54,7 @@ struct ManagedPool {
 }
 
 struct ObservedBackend {
+    pid: i32,
     activity: Weak<Activity>,
     /// The step that it was last seen executing, and since when.
     step: (u64, Instant),
@@ -180,8 +181,18 @@ impl PoolManager {
     }
 
     fn observe_backend(&self, pool: &Pool, backend: &Backend) {
-        let observed = ObservedBackend { activity: Arc::downgrade(&backend.activity), step: (0, Instant::now()) };
+        let observed = ObservedBackend {
+            pid: backend.key.pid,
+            activity: Arc::downgrade(&backend.activity),
+            step: (0, Instant::now()),
+        };
         self.with_managed_pool(pool, |managed| managed.backends.push(observed));
+    }
+
+    pub fn list_backend_pids(&self) -> Vec<i32> {
+        let pools = self.pools.lock();
+        let backends = pools.iter().flat_map(|managed| &managed.backends);
+        backends.filter(|backend| backend.activity.strong_count() > 0).map(|backend| backend.pid).collect()
     }
 
     async fn add_backend(self: Arc<Self>, pool: Arc<Pool>) {

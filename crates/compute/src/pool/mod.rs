@@ -2,6 +2,7 @@
 //!
 //! The most recently used backend is taken first, so few of them share the processor's caches.
 
+mod affinity;
 mod backend;
 mod manager;
 mod queue;
@@ -14,7 +15,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use waterline_client::gateway::dispatch::{BackendProfile, Dispatch, Settings};
+use waterline_client::gateway::get_loop_index;
 
+pub use self::affinity::bind_light_backends;
 pub use self::backend::Backend;
 pub use self::manager::PoolManager;
 pub use self::queue::BatchQueue;
@@ -71,20 +74,27 @@ impl Pool {
         settings: &Arc<Settings>,
         can_follow: bool,
     ) -> Result<Grant, oneshot::Receiver<GrantResult>> {
-        let mut state = self.state.lock();
+        let (mut state, loop_index) = (self.state.lock(), get_loop_index());
         // Followers could keep a backend from the waiters forever.
         if can_follow && state.waiters.is_empty() {
             let has_capacity = |queue: &&Arc<BatchQueue>| {
                 let queue_state = queue.handle.get_queue().load_state();
                 queue_state.is_open() && queue_state.count_entries() < self.queue_depth && queue.has_settings(settings)
             };
-            if let Some(queue) = state.open_queues.iter().find(has_capacity) {
+            // A backend passes from each follower to the next, which on another event loop would take a wake-up.
+            let mut local_queues = state.open_queues.iter().filter(|queue| queue.handle.get_loop_index() == loop_index);
+            if let Some(queue) = local_queues.find(has_capacity) {
                 return Ok(Grant::Queue(queue.clone()));
             }
         }
         loop {
-            let backends = || state.idle_backends.iter().map(|(backend, _)| backend).enumerate().rev();
-            let found = backends().take(AFFINITY_SEARCH_COUNT).find(|(_, backend)| backend.settings == *settings);
+            let backends = || state.idle_backends.iter().map(|(backend, _)| &**backend).enumerate().rev();
+            let find_recent = |must_be_local: bool| {
+                let candidates =
+                    backends().filter(|(_, backend)| !must_be_local || backend.link.get_loop_index() == loop_index);
+                candidates.take(AFFINITY_SEARCH_COUNT).find(|(_, backend)| backend.settings == *settings)
+            };
+            let found = find_recent(true).or_else(|| find_recent(false));
             let Some((index, _)) = found.or_else(|| backends().find(|(_, backend)| backend.can_adopt(settings))) else {
                 break;
             };

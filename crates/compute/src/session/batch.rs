@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use smallvec::SmallVec;
+use waterline_client::gateway::Call;
 use waterline_client::gateway::dispatch::{BatchKind, MessagePosition};
 
-use super::Call;
 use crate::frontend::wire::{Bind, HEADER_BYTES, Parse, iter_messages, split_string};
 
 /// A longer batch is streamed.

@@ -2,10 +2,10 @@
 
 use bytes::{Bytes, BytesMut};
 use tokio::io::AsyncWriteExt;
+use waterline_client::Channel;
 use waterline_client::gateway::BackendMessage;
 use waterline_client::gateway::dispatch::{BackendEvent, Completion, Dispatch, Instruction, Outcome, SessionState};
 use waterline_client::request::{Reply, Request};
-use waterline_client::{Channel, WaitPolicy};
 use waterline_types::{Lsn, Result, error};
 
 use super::attempt::Execution;
@@ -200,7 +200,7 @@ impl Exchange<'_> {
     /// Returns the ticket under which `request` may wait for a row, if it is such a request.
     fn admit_lock_request(&mut self, request: &Request) -> Result<Option<Ticket<'static>>> {
         let (Request::LockInSpeculation(_, locks) | Request::Lock(locks)) = request else { return Ok(None) };
-        let ([target], false) = (&locks.targets[..], locks.wait_policy == WaitPolicy::NoWait) else { return Ok(None) };
+        let ([target], true) = (&locks.targets[..], locks.wait_policy.can_wait()) else { return Ok(None) };
         let lock = (target.table, target.key.clone(), std::mem::discriminant(&target.mode));
         let own_ticket = self.execution.row_ticket.take_if(|ticket| ticket.lock == lock);
         let mut ticket = own_ticket.unwrap_or_else(|| self.scheduler.row_queues.take_ticket(lock));

@@ -3,7 +3,6 @@
 mod attempt;
 mod batch;
 mod begin;
-mod call;
 mod exchange;
 mod follow;
 mod relay;
@@ -23,7 +22,6 @@ use waterline_client::gateway::dispatch::{BackendEvent, Instruction};
 
 use self::batch::{Batch, BatchSplitter, Boundary};
 use self::begin::KnownBegin;
-pub use self::call::Call;
 use self::retry::RetryThrottle;
 use self::signals::{Deadline, Signals};
 use self::state::PortableState;

@@ -1,6 +1,8 @@
 //! How a log node divides its disk budget.
 
-/// Entries may fill 70% of the budget. The rest holds spare segments (12.5%), the unused ends of the first and last
+use waterline_protocol::config::LOG_LIMIT_PERCENT;
+
+/// What entries may not fill holds spare segments (12.5%), the unused ends of the first and last
 /// segment (6%), and the records that are never refused.
 #[derive(Clone, Copy, Debug)]
 pub struct DiskBudget(pub u64);
@@ -16,7 +18,7 @@ impl DiskBudget {
 
     /// Writes are refused while the log is this large.
     pub fn get_max_log_bytes(self) -> u64 {
-        self.0 / 10 * 7
+        self.0 / 100 * LOG_LIMIT_PERCENT
     }
 
     /// This much of the log is kept even if it is tiered, so that a page server can restart without the manifest.

@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use waterline_protocol::batch::{BatchHeader, Compression, PlainBatch, decode_batch};
+use waterline_protocol::changed_keys::RecentChanges;
 use waterline_protocol::log::{LeaderPosition, NodeHeartbeat, PositionWithChanges, ReadPosition, Receipt};
 use waterline_types::{ControlState, Error, Lsn, NodeName, Record, Result, SessionId, error};
 
@@ -35,6 +36,8 @@ use crate::entry::{Checkpoint, Entry, Payload, append_encoded};
 
 /// Bounds the time for which replay keeps a node from its messages.
 const MAX_APPLY_BYTES: usize = 1 << 20;
+/// A few seconds of a burst. A row cache that is further behind is emptied.
+const MAX_RECENT_CHANGES: usize = 1 << 19;
 
 pub struct NodeOptions {
     pub consensus: ConsensusOptions,
@@ -119,6 +122,9 @@ pub struct LogNode<S, R> {
     consensus: Consensus,
     /// As of the last applied entry.
     state: ControlState,
+    /// The changes through `state`, while the node does not lead. With them, its term empties no row cache and fails few
+    /// speculations. The log has no column masks, so each counts as a change of the whole row.
+    follower_changes: Option<RecentChanges>,
     leadership: Option<Leadership<S, R>>,
     held_work: LeaderWork,
     max_inline_batch_bytes: usize,
@@ -129,11 +135,16 @@ pub struct LogNode<S, R> {
     output: NodeOutput<S, R>,
 }
 
+fn create_changes(state: &ControlState) -> RecentChanges {
+    RecentChanges::new(state.lsn, MAX_RECENT_CHANGES)
+}
+
 impl<S, R> LogNode<S, R> {
     pub fn new(options: NodeOptions, recovered: RecoveredLog, source: Arc<dyn EntrySource>) -> Self {
         Self {
             consensus: Consensus::new(options.consensus, recovered, source),
             state: ControlState::default(),
+            follower_changes: None,
             leadership: None,
             held_work: LeaderWork::default(),
             max_inline_batch_bytes: options.max_inline_batch_bytes,
@@ -344,7 +355,8 @@ impl<S, R> LogNode<S, R> {
         }
         if self.leadership.is_none() && self.consensus.is_established_leader() {
             tracing::info!(term, lsn = %self.state.lsn, "became the leader");
-            let sequencer = Sequencer::new(self.state.clone());
+            let changes = self.follower_changes.take().unwrap_or_else(|| create_changes(&self.state));
+            let sequencer = Sequencer::new(self.state.clone(), changes);
             let coordinator = Coordinator::new(self.coordinator_options.clone());
             self.leadership = Some(Leadership {
                 term,
@@ -376,6 +388,7 @@ impl<S, R> LogNode<S, R> {
             None => {}
             Some(Committed::Checkpoint(Checkpoint { index, state, .. })) => {
                 self.state = postcard::from_bytes(&state)?;
+                self.follower_changes = None;
                 self.retention = Retention::new(self.disk_budget, self.state.lsn);
                 self.output.feed_events.push(FeedEvent::Truncate { entry_index: index, lsn: self.state.lsn });
             }
@@ -410,7 +423,11 @@ impl<S, R> LogNode<S, R> {
             None => drop(decode_batch(&entry.payload, |_, record| records.push(record))?),
         }
         for record in &records {
-            self.state.apply(self.state.lsn.next(), record);
+            let lsn = self.state.lsn.next();
+            if let (Record::Commit(commit), None) = (record, &self.leadership) {
+                self.follower_changes.get_or_insert_with(|| create_changes(&self.state)).push_commit(lsn, commit, &[]);
+            }
+            self.state.apply(lsn, record);
         }
         if !records.is_empty() {
             let batch =

@@ -1,6 +1,8 @@
 //! Granting, queueing and escalating locks.
 
-use waterline_protocol::page::{Contention, Lock, LockMode, LockWait, ShardEpochs, is_commit_lock_table};
+use waterline_protocol::page::{
+    Contention, Lock, LockMode, LockWait, ShardEpochs, TENTATIVE_LOCK_MESSAGE, is_commit_lock_table,
+};
 use waterline_types::{Error, Result, ShardId, ShardSet, TransactionId, error};
 
 use super::holders::{HolderState, Holders};
@@ -22,6 +24,9 @@ impl<T> LockTable<T> {
         }
         if request.wait == LockWait::Revocable {
             return Some(Completion { token, result: self.reserve_rows(&request, &shards), request });
+        }
+        if request.wait == LockWait::Tentative {
+            self.transactions.entry(id.transaction).or_default().tentative_numbers.push(id.number);
         }
         if let Some(waiter) = self.waiters.get_mut(&id) {
             // A retry takes over its first attempt's position in the queue.
@@ -61,7 +66,17 @@ impl<T> LockTable<T> {
         }
         let result = match conflict {
             None => self.build_grant(&waiter),
-            Some(_) if matches!(waiter.request.wait, LockWait::Never | LockWait::NeverAndOnlyIfAbsent) => {
+            Some(Conflict::Row { .. })
+                if waiter.request.wait == LockWait::Never && self.is_conflict_tentative(&waiter) =>
+            {
+                Err(error!(LockNotAvailable, "{TENTATIVE_LOCK_MESSAGE}"))
+            }
+            Some(_)
+                if matches!(
+                    waiter.request.wait,
+                    LockWait::Never | LockWait::NeverAndOnlyIfAbsent | LockWait::Tentative
+                ) =>
+            {
                 let table = waiter.request.targets[waiter.target_index].table;
                 Err(error!(LockNotAvailable, "could not obtain lock on row in table {table}"))
             }
@@ -185,8 +200,10 @@ impl<T> LockTable<T> {
     /// Replaces a transaction's row locks, if they are many, with one range lock for each table and mode.
     ///
     /// A range lock only excludes others. Its owner still requests each row, so it need not be free of other locks.
-    fn escalate_rows(&mut self, id: TransactionId) {
-        let row_count = self.transactions.get(&id).map_or(0, |transaction| transaction.rows.len());
+    pub(super) fn escalate_rows(&mut self, id: TransactionId) {
+        // A range lock cannot release single rows.
+        let transaction = self.transactions.get(&id).filter(|transaction| transaction.tentative_numbers.is_empty());
+        let row_count = transaction.map_or(0, |transaction| transaction.rows.len());
         // Escalation would remove a link, on which the order of its group depends.
         if row_count < self.limits.escalation_row_count || self.is_in_chain(id) {
             return;

@@ -19,6 +19,7 @@ mod read_ranges;
 mod release;
 mod reservations;
 mod row_queue;
+mod tentative;
 mod wait_edges;
 
 use std::cell::Cell;
@@ -172,6 +173,16 @@ struct Transaction {
     /// Key hashes.
     reserved_rows: SmallVec<[u64; 2]>,
     released_requests: Vec<RangeInclusive<u32>>,
+    /// The requests whose locks are tentative.
+    tentative_numbers: Vec<u32>,
+}
+
+impl Transaction {
+    fn reject_late_requests(&mut self, numbers: RangeInclusive<u32>) {
+        // Nested savepoints give nested ranges.
+        self.released_requests.retain(|inner| !release::contains_range(&numbers, inner));
+        self.released_requests.push(numbers);
+    }
 }
 
 #[derive(Default)]

@@ -19,9 +19,7 @@ impl<T> LockTable<T> {
         let id = request.transaction;
         let Some(numbers) = &request.request_numbers else { return self.end_transactions(id, id.sequence) };
         let Ok(transaction) = self.open_transaction(id) else { return };
-        // Nested savepoints give nested ranges.
-        transaction.released_requests.retain(|inner| !contains_range(numbers, inner));
-        transaction.released_requests.push(numbers.clone());
+        transaction.reject_late_requests(numbers.clone());
         self.release_requests(id, numbers);
     }
 
@@ -104,6 +102,7 @@ impl<T> LockTable<T> {
     /// Unlike `release_locks`, accepts a retry of the requests.
     pub fn release_requests(&mut self, id: TransactionId, numbers: &RangeInclusive<u32>) {
         let Some(transaction) = self.transactions.get_mut(&id) else { return };
+        transaction.tentative_numbers.retain(|number| !numbers.contains(number));
         let has_range_locks = transaction.has_range_locks;
         let mut rows = std::mem::take(&mut transaction.rows);
         if *numbers != (0..=u32::MAX) {
@@ -213,6 +212,6 @@ impl<T> LockTable<T> {
     }
 }
 
-fn contains_range(outer: &RangeInclusive<u32>, inner: &RangeInclusive<u32>) -> bool {
+pub(super) fn contains_range(outer: &RangeInclusive<u32>, inner: &RangeInclusive<u32>) -> bool {
     outer.contains(inner.start()) && outer.contains(inner.end())
 }

@@ -42,7 +42,9 @@ impl EdgeCollector {
             let row = waiter.get_row();
             let vertex =
                 Participant::Row { key_hash: row.key_hash, mode: row.mode, accepts_hand_over: row.accepts_hand_over };
-            let list_holders = || RowWaits { holders: table.iter_blockers(&row).collect(), waiters: Vec::new() };
+            // A tentative lock ends even if its holder waits.
+            let holders = table.iter_blockers(&row).filter(|&holder| !table.is_blocker_tentative(holder, &row));
+            let list_holders = || RowWaits { holders: holders.collect(), waiters: Vec::new() };
             self.rows.entry(vertex).or_insert_with(list_holders).waiters.push(id);
             let blockers =
                 table.iter_range_conflicts(id.transaction, &row).chain(table.iter_prior_waiters(waiter, row.key_hash));

@@ -20,8 +20,7 @@
 //! - No statement reads at a position whose schema changes the node has not applied (`wait_for_schema`).
 //! - The log rejects a write to a table that changed above the node's `get_schema_lsn`.
 //! - The log rejects every transaction that was open on a node while it missed a change or a table lock (`freshness`).
-//! - A lock that excludes writers is also held in storage, against the nodes that do not hold it (`fence`). So is one
-//!   that excludes readers (`readers`).
+//! - A table lock of DDL is also held in storage, against the nodes that do not hold it (`missed`, `fence`).
 //!
 //! The local catalog is disposable. After a crash or any doubt, the supervisor rebuilds it from storage.
 
@@ -52,7 +51,7 @@ use self::apply::{build_checks, freshness, launcher, progress};
 pub use self::catalog::store;
 pub use self::locks::dependencies::lock_stored_types;
 pub use self::locks::fence::{fence_writers, get_wait_policy};
-pub use self::locks::readers::{check_query_locks, may_have_missed_locks};
+pub use self::locks::missed::{check_query_locks, check_relation_lock};
 use self::locks::{advisory, dependencies, fence};
 pub use self::past::exists_at;
 use self::peers::peer_session;
@@ -61,6 +60,7 @@ use self::publish::local_objects;
 pub use self::publish::{prepare_commit, record_commit};
 use self::statements::{databases, refusals, sequence_rewrite};
 pub use self::statements::{is_running_reindex, run_utility};
+pub use self::statistics::key_prefixes::PrefixCounter;
 use crate::ffi::call_guarded;
 
 type AuthenticationHook = Option<unsafe extern "C-unwind" fn(*mut c_void, c_int)>;
@@ -89,6 +89,7 @@ pub unsafe fn initialize() {
     statistics::purge::register();
     freshness::register_process();
     pg_sys::RegisterXactCallback(Some(observe_transaction), null_mut());
+    statistics::key_prefixes::register();
     pg_sys::RegisterSubXactCallback(Some(observe_subtransaction), null_mut());
     NEXT_AUTHENTICATION_HOOK = ClientAuthentication_hook;
     ClientAuthentication_hook = Some(check_catalog_is_loaded);

@@ -9,7 +9,7 @@ use waterline_types::Lsn;
 
 use crate::ddl::apply::freshness::{Freshness, TransactionStart};
 use crate::ddl::catalog::object_ids::ObjectIdLease;
-use crate::ddl::locks::readers::MissedLocks;
+use crate::ddl::locks::missed::MissedLocks;
 use crate::ffi::call_guarded;
 use crate::local::BackendLocal;
 use crate::sequence::RangeCache;

@@ -164,6 +164,9 @@ unsafe extern "C-unwind" fn end_query(query: *mut QueryDesc) {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn run_query(query: *mut QueryDesc, direction: pg_sys::ScanDirection::Type, row_count: u64) {
+    if QUERY_DEPTH.get() == 0 {
+        pool::pipeline::begin_query(&*query);
+    }
     let _interceptor = result_rows::RowInterceptor::install((*query).dest);
     run_statement_step(StatementKind::from_query(query, row_count), query, || {
         parallel::run_with_position(query, || match NEXT_RUN_HOOK.get() {

@@ -10,6 +10,7 @@ pub mod checks;
 mod defaults;
 pub mod function_cache;
 pub mod output;
+pub mod pipeline;
 pub mod plan_cache;
 mod plan_settings;
 mod protocol;
@@ -124,11 +125,14 @@ fn is_single_statement(text: &[u8]) -> bool {
     !text.trim_ascii_end().split_last().is_some_and(|(_, start)| start.contains(&b';'))
 }
 
+unsafe fn is_whole_portal(query: &pg_sys::QueryDesc) -> bool {
+    pg_sys::ActivePortal.as_ref().is_some_and(|portal| ffi::iter_pointers(portal.stmts).eq([query.plannedstmt]))
+}
+
 /// Returns whether `query` is a whole statement of the client, after which the batch ends and its block continues.
 unsafe fn is_last_statement_in_block(query: &pg_sys::QueryDesc) -> bool {
-    let is_whole_portal = |portal: &pg_sys::PortalData| ffi::iter_pointers(portal.stmts).eq([query.plannedstmt]);
     IS_WITHIN_BLOCK.get()
-        && pg_sys::ActivePortal.as_ref().is_some_and(is_whole_portal)
+        && is_whole_portal(query)
         && match STATE.get() {
             State::Running(BatchKind::Extended) => protocol::count_unread_bytes() <= protocol::SYNC_BYTES,
             State::Running(BatchKind::Simple) => {
@@ -141,6 +145,7 @@ unsafe fn is_last_statement_in_block(query: &pg_sys::QueryDesc) -> bool {
 
 /// Must run before each utility statement.
 pub unsafe fn prepare_utility(plan: &pg_sys::PlannedStmt, text: *const c_char) {
+    pipeline::end_pipeline();
     let statement = plan.utilityStmt;
     match (*statement).type_ {
         NodeTag::T_TransactionStmt => {
@@ -248,6 +253,9 @@ unsafe fn join_pool() {
 }
 
 unsafe fn flush_output() {
+    if let Ending::ReadyForQuery = output::get_ending() {
+        pipeline::end_pipeline();
+    }
     match (STATE.get(), output::get_ending()) {
         (State::Parked, Ending::Nothing) => wait_for_batch(),
         (_, Ending::Nothing) => {}
@@ -265,6 +273,8 @@ unsafe fn flush_output() {
 }
 
 fn begin_streaming() {
+    // The messages on the socket may have been sent after the gateway's request for a position.
+    snapshot::discard_position();
     bind_all_statements();
     STATE.set(State::Running(BatchKind::Streamed));
     send_event(BackendEvent::Streaming(output::take_bytes()));
@@ -397,11 +407,11 @@ unsafe fn begin_batch(dispatch: Dispatch) {
         pin_backend();
     }
     output::begin_batch(!dispatch.prefix.is_empty());
+    transaction::observe_lsn(dispatch.known_lsn);
+    snapshot::set_prefetched_position(dispatch.position);
     if dispatch.kind == BatchKind::Streamed {
         begin_streaming();
     }
-    transaction::observe_lsn(dispatch.known_lsn);
-    snapshot::set_prefetched_position(dispatch.position);
     let attempt = if IS_PINNED.get() { Attempt::Final } else { dispatch.attempt };
     speculation::begin_batch(attempt, dispatch.unused_sequence_values);
     protocol::set_input(match dispatch.prefix.is_empty() {

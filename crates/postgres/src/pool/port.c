@@ -21,6 +21,27 @@ waterline_count_port_input(void)
 	return MyProcPort->raw_buf_remaining + pq_buffer_remaining_data();
 }
 
+bool
+waterline_has_port_input(void)
+{
+	return MyProcPort->raw_buf_remaining > 0;
+}
+
+/* Takes the bytes in PostgreSQL's buffer, and then those that have arrived at the socket. Returns their number. */
+size_t
+waterline_receive_port_input(char *buffer, size_t capacity)
+{
+	size_t		buffered_count = pq_buffer_remaining_data();
+	ssize_t		received_count;
+
+	pq_startmsgread();
+	pq_getbytes(buffer, buffered_count);
+	pq_endmsgread();
+	/* PostgreSQL finds an error or the end of the input itself, at its next read. */
+	received_count = recv(MyProcPort->sock, buffer + buffered_count, capacity - buffered_count, MSG_DONTWAIT);
+	return buffered_count + Max(received_count, 0);
+}
+
 /* The private HTAB of dynahash.c. Its name follows it in memory, and identifies its memory context. */
 typedef struct
 {

@@ -15,6 +15,8 @@ use crate::local::BackendLocal;
 pub const READY_FOR_QUERY: u8 = b'Z';
 /// The length of a Sync message.
 pub const SYNC_BYTES: usize = 5;
+/// Exceeds the 8 kB of PostgreSQL's own buffer.
+const MAX_RECEIVED_BYTES: usize = 256 * 1024;
 
 /// `PQcommMethods` in `libpq/libpq.h`.
 #[repr(C)]
@@ -35,6 +37,8 @@ unsafe extern "C" {
     static BlockSig: libc::sigset_t;
     fn waterline_set_port_input(input: *const u8, byte_count: usize);
     fn waterline_count_port_input() -> usize;
+    fn waterline_has_port_input() -> bool;
+    fn waterline_receive_port_input(buffer: *mut u8, capacity: usize) -> usize;
 }
 
 static NEXT_AUTHENTICATION_HOOK: BackendLocal<Cell<AuthenticationHook>> = BackendLocal::new(Cell::new(None));
@@ -55,6 +59,20 @@ pub unsafe fn set_input(input: Bytes) {
 /// Returns the number of bytes that PostgreSQL can read without its socket.
 pub unsafe fn count_unread_bytes() -> usize {
     waterline_count_port_input()
+}
+
+/// Returns the input that PostgreSQL has not processed. Must not be called while PostgreSQL reads a message.
+pub unsafe fn get_unread_input(is_streamed: bool) -> Bytes {
+    // Until `INPUT` is exhausted, PostgreSQL's own buffer holds a part of it.
+    if is_streamed && !waterline_has_port_input() {
+        let mut input = Vec::with_capacity(MAX_RECEIVED_BYTES);
+        let byte_count = waterline_receive_port_input(input.as_mut_ptr(), MAX_RECEIVED_BYTES);
+        input.set_len(byte_count);
+        input.shrink_to_fit();
+        set_input(input.into());
+    }
+    let input = INPUT.borrow();
+    input.slice(input.len() - count_unread_bytes()..)
 }
 
 unsafe fn set_methods(methods: ProtocolMethods) {

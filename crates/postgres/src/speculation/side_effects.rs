@@ -161,6 +161,7 @@ unsafe extern "C-unwind" fn observe_lookup(function_oid: Oid) -> bool {
     prepare_effects(class);
     if class == FunctionClass::NeedsBackend {
         crate::snapshot::disable_position_reuse();
+        pool::pipeline::end_pipeline();
     }
     pool::function_cache::check_compiler_settings();
     NEXT_LOOKUP_HOOK.get().is_some_and(|hook| ffi::call_guarded!(hook(function_oid)))

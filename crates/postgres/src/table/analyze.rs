@@ -12,6 +12,8 @@ use waterline_client::{ScanOptions, Snapshot};
 use waterline_types::KeyRange;
 
 use super::scan::ScanDescriptor;
+use crate::ddl::PrefixCounter;
+use crate::index::KeyColumn;
 use crate::relation::{self, TableLayout};
 use crate::scan::{KeySet, RowReader};
 use crate::{handle, settings, slot, snapshot, transaction};
@@ -33,6 +35,7 @@ pub struct Sampler {
     read_count: u64,
     /// Set if only part of the table is read.
     estimated_row_count: Option<u64>,
+    prefix_counter: PrefixCounter,
 }
 
 impl Sampler {
@@ -55,16 +58,18 @@ impl Sampler {
             skip_factor: (sample.tiered_row_count.min(row_limit) / MIN_SUPPLIED_ROWS).max(1),
             read_count: 0,
             estimated_row_count: is_partial.then_some(sample.tiered_row_count),
+            prefix_counter: PrefixCounter::default(),
         }
     }
 
     unsafe fn store_next_row(&mut self, slot: *mut TupleTableSlot) -> bool {
         loop {
             if let Some((reader, remaining_count @ 1..)) = &mut self.run
-                && let Some((_, row)) = reader.next_row()
+                && let Some((key, row)) = reader.next_row()
             {
                 *remaining_count -= 1;
                 self.read_count += 1;
+                self.prefix_counter.add_key(key);
                 if self.skip_factor == 1
                     || pg_sys::pg_prng_uint64(&raw mut pg_sys::pg_global_prng_state).is_multiple_of(self.skip_factor)
                 {
@@ -86,6 +91,7 @@ impl Sampler {
                 self.snapshot,
                 ScanOptions { row_count_hint: self.run_length.try_into().ok(), ..ScanOptions::default() },
             );
+            self.prefix_counter.start_run();
             self.run = Some((reader, self.run_length));
         }
     }
@@ -108,6 +114,13 @@ pub unsafe extern "C-unwind" fn supply_next_row(
     let ScanDescriptor { base, state } = &*descriptor.cast::<ScanDescriptor>();
     let sampler = state.get().sampler.get_or_insert_with(|| Sampler::new(base.rs_rd));
     let has_row = sampler.store_next_row(slot);
+    if !has_row
+        && sampler.estimated_row_count.is_some()
+        && let Some(key) = &sampler.layout.primary_key
+        && let [KeyColumn { position: Some(position), .. }, _, ..] = key.columns[..]
+    {
+        sampler.prefix_counter.schedule_correction((*base.rs_rd).rd_id, position);
+    }
     *live_row_count = sampler.estimated_row_count.unwrap_or(sampler.read_count) as f64;
     has_row
 }

@@ -1,12 +1,13 @@
 //! Row locks, and the outcomes that drive PostgreSQL's rechecks and serialization failures.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use bytes::Bytes;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, ItemPointerData, LockTupleMode, LockWaitPolicy, Relation, TM_FailureData, TM_Result};
 use waterline_client::gateway::block_on;
-use waterline_client::{CommandId, LockMode, Origin, Row, RowRef, WaitPolicy};
+use waterline_client::{CommandId, LockMode, Origin, Row, RowRef, TENTATIVE_LOCK_MESSAGE, WaitPolicy};
 use waterline_types::{ErrorKind, Result, TableId};
 
 use super::modify::ChangedColumns;
@@ -17,6 +18,8 @@ use crate::local::BackendLocal;
 use crate::relation::{self, TableLayout};
 use crate::transaction::{self, StorageTransaction};
 use crate::{ddl, ffi, settings, snapshot, speculation};
+
+const TENTATIVE_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The last version that a scan locked as it read it. The executor's own request for that lock comes next.
 static LOCKED_BY_SCAN: BackendLocal<Cell<Option<(u64, LockMode)>>> = BackendLocal::new(Cell::new(None));
@@ -35,13 +38,26 @@ pub fn has_own_write_since(table: TableId, key: &[u8], command: CommandId) -> bo
     transaction::with(|transaction| transaction.has_own_write_since(table, key, command))
 }
 
+/// Repeats a request that does not wait while only tentative locks refuse it, because their holder may never ask for them.
+/// The holder's gateway decides that even if the holder stalls.
+unsafe fn retry_tentative_conflict<T>(request: impl Fn() -> Result<T>) -> Result<T> {
+    loop {
+        match request() {
+            Err(error) if error.message.ends_with(TENTATIVE_LOCK_MESSAGE) => {}
+            result => return result,
+        }
+        std::thread::sleep(TENTATIVE_RETRY_INTERVAL);
+        pgrx::check_for_interrupts!();
+    }
+}
+
 /// Runs a lock request. Returns `None` if `policy` does not let it wait for the transaction that it conflicts with.
 unsafe fn request_lock(
     policy: WaitPolicy,
-    request: impl AsyncFnOnce(&mut StorageTransaction, WaitPolicy) -> Result<Option<Row>>,
+    request: impl AsyncFn(&mut StorageTransaction, WaitPolicy) -> Result<Option<Row>>,
 ) -> Option<Option<Row>> {
     snapshot::check_writable();
-    match transaction::try_with(|transaction| block_on(request(transaction, policy))) {
+    match retry_tentative_conflict(|| transaction::try_with(|transaction| block_on(request(transaction, policy)))) {
         Ok(row) => Some(row),
         Err(error) => match error.kind {
             ErrorKind::KeyInTransition => None,

@@ -21,7 +21,7 @@ use crate::handle::{self, Handle};
 use crate::index::{self, IndexLayout};
 use crate::local::BackendLocal;
 use crate::relation::{self, TableLayout};
-use crate::{slot, snapshot, transaction};
+use crate::{ddl, slot, snapshot, transaction};
 
 const MAX_RETAINED_ROW_BYTES: usize = 64 * 1024;
 
@@ -110,6 +110,7 @@ pub unsafe fn insert_unkeyed_row(layout: &TableLayout, row: &[u8], command: Comm
 unsafe fn insert_slots(table: Relation, slots: &[*mut TupleTableSlot], command: CommandId) {
     let layout = relation::get_layout(table);
     snapshot::check_writable();
+    ddl::check_relation_lock(table, pg_sys::RowExclusiveLock);
     for &slot in slots {
         with_encoded_row(&layout, slot, |key, row| {
             let generated_key;

@@ -14,6 +14,8 @@ pub use self::object_store::{AccessKey, CredentialSource, ObjectStoreConfig};
 
 /// The rest of a transcoder's disk budget absorbs the intents that are in flight when the limit is reached.
 const STAGING_LIMIT_PERCENT: u64 = 70;
+/// The share of a log node's disk budget that entries may fill.
+pub const LOG_LIMIT_PERCENT: u64 = 70;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -119,11 +121,17 @@ pub struct Settings {
     /// The most backends of a compute node; by default 1,000, or `max_connections` up to 10,000 if that is set higher.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_backends: Option<std::num::NonZeroU16>,
-    /// The threads of a compute node that serve clients and backends; by default one for each three cores.
+    /// The threads of a compute node that serve clients and backends; by default one for each three cores that
+    /// the node has to itself.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gateway_threads: Option<std::num::NonZeroUsize>,
+    /// How long a gateway thread polls before it sleeps; see journal/event-loops.md.
+    pub gateway_poll_us: u16,
     /// How many short batches may wait for a running backend, instead of waking another.
     pub backend_queue_depth: usize,
+    /// Binds backends to cores while many run briefly. On 32 cores transaction blocks gained a sixth at a given p99, but on
+    /// 8 other work lost a tenth. Use it for blocks on a large machine; see journal/event-loops.md.
+    pub enable_backend_affinity: bool,
     pub enable_admission_control: bool,
     /// The gateway fetches the position and rows that a statement is expected to read.
     pub enable_prefetch: bool,
@@ -149,7 +157,7 @@ pub enum RequestBatching {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            fold_interval_ms: 3000,
+            fold_interval_ms: 2000,
             retention_seconds: 2 * 3600,
             max_purge_delay_seconds: 28 * 24 * 3600,
             accept_missing_versions_through_lsn: 0,
@@ -169,7 +177,9 @@ impl Default for Settings {
             backend_pool_size: None,
             max_backends: None,
             gateway_threads: None,
+            gateway_poll_us: 50,
             backend_queue_depth: 16,
+            enable_backend_affinity: false,
             enable_admission_control: true,
             enable_prefetch: true,
             max_queue_wait_ms: 30_000,

@@ -7,6 +7,8 @@ use anyhow::Context;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
+use waterline_columnar::FileReader;
+use waterline_columnar::manifest::Manifest;
 use waterline_columnar::manifest::rpc::{FoldThrough, TranscoderRequest};
 use waterline_protocol::log::{FeedFilter, RecordBatch};
 use waterline_protocol::singleton::{Assignment, SingletonClient, send_heartbeats};
@@ -30,6 +32,8 @@ const FIXED_MEMORY_BYTES: u64 = 160 << 20;
 /// The rest has this many equal shares: the records being collected, those being folded, the partitions being
 /// encoded, the cache of key pages, and slack for the allocator.
 const MEMORY_SHARE_COUNT: u64 = 5;
+/// The cache of key pages takes this fraction of the disk budget, beside the 70% for intents.
+const DISK_CACHE_DIVISOR: u64 = 5;
 
 type FoldRequest = (Lsn, Responder<Watermark>);
 
@@ -48,9 +52,13 @@ async fn serve_node(context: NodeContext) -> anyhow::Result<()> {
     let log = LogClient::new(&context.config, &transport);
     let memory_bytes = context.node.memory_budget.as_u64();
     let memory_share_bytes = (memory_bytes - FIXED_MEMORY_BYTES.min(memory_bytes / 8 * 5)) / MEMORY_SHARE_COUNT;
+    let target = TargetStore::open(&context.config.object_store, 0)?;
+    let cache_directory = context.node.data_directory.join("column-cache");
+    let disk_bytes = context.node.disk_budget.as_u64() / DISK_CACHE_DIVISOR;
+    let files = FileReader::for_folds(target.store.clone(), memory_share_bytes, cache_directory, disk_bytes)?;
     let publisher = Arc::new(Publisher {
         context: context.clone(),
-        target: TargetStore::open(&context.config.object_store, memory_share_bytes)?,
+        target: target.with_reader(files),
         metadata: SingletonClient::new(&context.config, &transport, Role::Metadata),
         options: FoldOptions {
             accept_missing_versions_through_lsn: Lsn(context.config.settings.accept_missing_versions_through_lsn),
@@ -86,6 +94,8 @@ async fn serve_node(context: NodeContext) -> anyhow::Result<()> {
         while transcoder.folds.join_next().await.is_some() {}
         if assignment.borrow().epoch.is_none() {
             transcoder.waiting_requests.clear();
+            // A standby follows no manifest, so it would keep the keys of deleted rows.
+            transcoder.publisher.target.files.sweep_disk_cache(&Manifest::default());
             transcoder.publisher.context.status.lock().problem = None;
         }
     }
@@ -145,7 +155,10 @@ impl Transcoder {
                     published = result.map_err(|cause| error!(Internal, "the fold panicked: {cause}"))??;
                 }
                 Some(request) = self.requests.recv() => self.waiting_requests.push(request),
-                Ok(()) = assignment.changed() => context.status.lock().disk_used_bytes = staged_bytes,
+                Ok(()) = assignment.changed() => {
+                    let cache_bytes = self.publisher.target.files.get_disk_cache_bytes();
+                    context.status.lock().disk_used_bytes = staged_bytes + cache_bytes;
+                }
                 () = tokio::time::sleep_until(due_time), if !is_due => {}
             }
         }

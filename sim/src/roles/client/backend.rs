@@ -101,12 +101,30 @@ impl<'a> Backend<'a> {
                 self.transaction.validate_speculation().await?;
                 world.model.borrow_mut().count_event("validations before the commit");
             }
+            if self.transaction.can_take_check_request() && world.draw_chance(0.7) {
+                self.defer_checks().await?;
+            }
             // Outside a speculation, the user sees each result at once.
             if !self.transaction.is_speculating() {
                 world.model.borrow().check_visible_reads(&self.attempt);
             }
         }
         if world.draw_chance(0.1) { Err(error!(Canceled, "rolled back")) } else { Ok(()) }
+    }
+
+    /// Leaves the insert checks to the gateway, and repeats them if they do not pass there.
+    async fn defer_checks(&mut self) -> Result<()> {
+        let request = self.transaction.take_check_request();
+        let request_numbers = request.request_number..=self.transaction.get_request_number();
+        if let Some(lsn) = self.transaction.get_storage_mut().channel.run_deferred_checks(request).await {
+            self.world.model.borrow_mut().count_event("deferred checks");
+            self.transaction.accept_checks();
+            self.transaction.observe_lsn(lsn);
+            return Ok(());
+        }
+        self.world.model.borrow_mut().count_event("repeated deferred checks");
+        self.transaction.release_locks(request_numbers).await?;
+        self.transaction.check_inserts().await
     }
 
     fn record_read(&mut self, key: &Bytes, row: Option<&Row>, kind: ReadKind) {

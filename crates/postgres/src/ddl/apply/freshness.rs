@@ -195,13 +195,19 @@ unsafe fn wait_for_renewal() -> bool {
     freshness.has_lease()
 }
 
+/// Returns the position of a change that the node has missed, if the current transaction began before the node had it.
+#[inline]
+pub fn find_missed_change() -> Option<Lsn> {
+    let missed_lsn = Lsn(get_state().freshness.missed_change_lsn.load(SeqCst));
+    (get_transaction_catalog_lsn() < missed_lsn).then_some(missed_lsn)
+}
+
 /// Must run after a statement has its read position. Fails if its privileges and its plan may come from a catalog that
 /// lacked an acknowledged change.
 #[inline]
 pub unsafe fn check_statement_catalog() {
     let freshness = &get_state().freshness;
-    let missed_lsn = Lsn(freshness.missed_change_lsn.load(SeqCst));
-    if get_transaction_catalog_lsn() < missed_lsn
+    if let Some(missed_lsn) = find_missed_change()
         && (freshness.get_confirmed_lsn() < missed_lsn
             || pg_sys::GetCurrentStatementStartTimestamp() <= freshness.catch_up_timestamp.load(SeqCst))
     {

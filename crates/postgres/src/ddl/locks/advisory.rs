@@ -126,6 +126,7 @@ unsafe extern "C-unwind" fn call_function(call: FunctionCallInfo) -> Datum {
     let (original, name) = (ORIGINALS.borrow()[index], FUNCTIONS[index].1.to_string_lossy());
     // The waits of earlier inserts must precede this lock or its release.
     transaction::check_inserts();
+    crate::pool::pipeline::end_pipeline();
     let result = call_guarded!(original(call));
     let is_try = name.contains("_try_");
     if name.contains("_unlock") {

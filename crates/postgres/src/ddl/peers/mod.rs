@@ -368,12 +368,15 @@ unsafe fn try_commit_invalidation() -> waterline_types::Result<Lsn> {
     })
 }
 
-/// Tells the registered nodes that lack the current transaction's locks that they have missed a change.
-pub unsafe fn invalidate_skipped_nodes() {
+/// Tells the registered nodes that lack the current transaction's locks that they have missed a change. Returns whether
+/// there was any.
+pub unsafe fn invalidate_skipped_nodes() -> bool {
     let locking_nodes = list_locking_nodes();
-    if nodes::list_other_nodes().or_raise().iter().any(|node| !locking_nodes.contains(&node.name)) {
+    let has_skipped_node = nodes::list_other_nodes().or_raise().iter().any(|node| !locking_nodes.contains(&node.name));
+    if has_skipped_node {
         try_commit_invalidation().or_raise();
     }
+    has_skipped_node
 }
 
 /// Covers a node that the change's own commit exempted, but that has not confirmed the change.

@@ -21,6 +21,10 @@ use crate::sessions::databases;
 static IS_SERVING: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 static IS_ENTRY_WRITTEN: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
+pub fn is_serving() -> bool {
+    IS_SERVING.get()
+}
+
 pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
     let payload = get_varlena_bytes((*call).args.as_slice(1)[0].value);
     match postcard::from_bytes(payload).map_err(Into::into).or_raise() {

@@ -231,7 +231,7 @@ impl ErrorResponse {
 
 impl From<waterline_types::Error> for ErrorResponse {
     fn from(error: waterline_types::Error) -> Self {
-        let (message, detail) = waterline_client::split_error_message(&error);
+        let (message, detail) = crate::split_error_message(&error);
         Self { detail: detail.map(Into::into), ..Self::error(error.kind.get_sqlstate(), message) }
     }
 }
