@@ -1,0 +1,50 @@
+"""An Iceberg engine must not read the damaged bytes of a packed column file without an error."""
+
+import json
+import random
+
+import duckdb
+import psycopg
+import pytest
+
+from harness import Cluster
+
+ROW_COUNT = 200
+QUERY = "SELECT id, token FROM vouchers_0 ORDER BY id"
+
+
+def read_after_bit_flip(cluster: Cluster, table_count: int) -> None:
+    """Writes `table_count` tables in one fold, flips one bit of a value on the store's disk, and reads with DuckDB."""
+    generator = random.Random(1)
+    expected_rows = [(index, generator.randbytes(24)) for index in range(ROW_COUNT)]
+    values = ", ".join(f"({index}, '\\x{token.hex()}')" for index, token in expected_rows)
+    statements = [f"CREATE TABLE vouchers_{index} (id int PRIMARY KEY, token bytea)" for index in range(table_count)]
+    statements += [f"INSERT INTO vouchers_{index} VALUES (1, 'a')" for index in range(1, table_count)]
+    cluster.query("; ".join([*statements, f"INSERT INTO vouchers_0 VALUES {values}"]))
+    cluster.tier(evict=True)
+
+    [file] = json.loads(cluster.run_command("files", "--table", "vouchers_0", "--json"))["files"]
+    [path] = [path for path in cluster.list_objects() if file["path"].endswith(path.name)]
+    assert path.suffix == (".pack" if table_count > 32 else ".parquet")
+    # Random bytes do not compress, so the value is in the object as it is.
+    offset = path.read_bytes().index(expected_rows[100][1])
+    with path.open("r+b") as output:
+        output.seek(offset)
+        output.write(bytes([expected_rows[100][1][0] ^ 1]))
+    with pytest.raises(psycopg.errors.DataCorrupted):
+        cluster.query(QUERY)
+
+    try:
+        actual_rows = cluster.query(QUERY, "duckdb")
+    except duckdb.Error:
+        return
+    assert [row for row in actual_rows if row not in expected_rows] == []
+
+
+@pytest.mark.xfail(reason="known issue", strict=True)
+def test_duckdb_does_not_read_a_damaged_packed_file(start_cluster) -> None:
+    read_after_bit_flip(start_cluster(computes=1), table_count=40)
+
+
+def test_duckdb_does_not_read_a_damaged_file_control(start_cluster) -> None:
+    read_after_bit_flip(start_cluster(computes=1), table_count=2)

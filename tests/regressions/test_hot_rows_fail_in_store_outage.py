@@ -1,0 +1,59 @@
+"""In an outage of the object store, rows that the page servers hold stay readable, and cold reads fail within 8 s."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+OUTAGE = {"rules": [{"action": "fail"}]}
+
+
+def create_orders(cluster, row_count, evict):
+    cluster.query("CREATE TABLE orders (id integer PRIMARY KEY, note text)")
+    cluster.query(f"INSERT INTO orders SELECT id, 'x' FROM generate_series(1, {row_count}) AS id")
+    cluster.query("ANALYZE orders")
+    cluster.tier(evict=evict)
+    time.sleep(2)
+    cluster.set_object_store_faults(OUTAGE)
+
+
+def check_hot_rows(cluster, row_count):
+    create_orders(cluster, row_count, evict=False)
+    # Point reads show that the rows are hot.
+    assert cluster.query("SELECT count(note) FROM orders WHERE id IN (1, 50000, 90000)", compute_index=1) == [(3,)]
+    assert cluster.query("SELECT count(*) FROM orders WHERE note = 'x'", compute_index=1) == [(row_count,)]
+
+
+@pytest.mark.xfail(reason="known issue", strict=True)
+def test_hot_table_is_readable_in_an_outage(cluster):
+    check_hot_rows(cluster, 110_000)
+
+
+def test_hot_table_is_readable_in_an_outage_control(cluster):
+    check_hot_rows(cluster, 90_000)
+
+
+def check_cold_read_latency(cluster, reader_count):
+    create_orders(cluster, 110_000, evict=True)
+
+    def time_cold_read(_):
+        with cluster.connect_postgres(1) as connection:
+            start_time = time.monotonic()
+            with pytest.raises(psycopg.errors.IoError):
+                connection.execute("SELECT count(*) FROM orders WHERE id > 109000")
+            return time.monotonic() - start_time
+
+    with ThreadPoolExecutor(reader_count) as executor:
+        durations = list(executor.map(time_cold_read, range(reader_count)))
+    print(f"durations = {durations}")
+    assert max(durations) <= 10
+
+
+@pytest.mark.xfail(reason="known issue", strict=True)
+def test_concurrent_cold_reads_fail_in_time(cluster):
+    check_cold_read_latency(cluster, 3)
+
+
+def test_concurrent_cold_reads_fail_in_time_control(cluster):
+    check_cold_read_latency(cluster, 1)

@@ -1,0 +1,52 @@
+"""A table lock must bind the other nodes while the commit of its holder can still succeed."""
+
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import psycopg
+import pytest
+
+from harness import Cluster
+from harness.network import create_network
+
+REFUND = "INSERT INTO refunds SELECT 1, 100 WHERE NOT EXISTS (SELECT FROM refunds WHERE payment_id = 1)"
+
+
+def count_refunds(cluster: Cluster, kills_holder: bool) -> int:
+    """Refunds one payment under LOCK TABLE, and again on another node. The first commit reaches the log 0.5 s late."""
+    with create_network(cluster) as network, ThreadPoolExecutor(2) as executor:
+        cluster.query("CREATE TABLE refunds (payment_id int, amount int)")
+        pid = cluster.get_node_status("compute-0")["pid"]
+        holder, waiter = cluster.connect_postgres(0), cluster.connect_postgres(1)
+        # This opens the holder's session on compute-1, so that its next transaction is short.
+        holder.execute("BEGIN; LOCK TABLE refunds IN EXCLUSIVE MODE; COMMIT")
+        waiter.execute("BEGIN")
+        holder.execute(f"BEGIN; LOCK TABLE refunds IN EXCLUSIVE MODE; {REFUND}")
+        second_refund = executor.submit(waiter.execute, REFUND)
+        network.set_blocked_links(("compute-0", name) for name in cluster.get_node_names("log"))
+        first_commit = executor.submit(holder.execute, "COMMIT")
+        time.sleep(0.15)
+        assert not second_refund.done()
+        if kills_holder:
+            os.kill(pid, signal.SIGKILL)
+        time.sleep(0.35)
+        network.heal()
+        with suppress(psycopg.OperationalError):
+            first_commit.result()
+        with suppress(psycopg.errors.SerializationFailure):
+            second_refund.result()
+            time.sleep(0.5)
+            waiter.execute("COMMIT")
+        return cluster.query("SELECT count(*) FROM refunds", compute_index=1)[0][0]
+
+
+@pytest.mark.xfail(reason="known issue", strict=True)
+def test_table_lock_lasts_until_the_commit_is_decided(cluster: Cluster):
+    assert count_refunds(cluster, kills_holder=True) == 1
+
+
+def test_table_lock_without_a_crash_control(cluster: Cluster):
+    assert count_refunds(cluster, kills_holder=False) == 1

@@ -1,0 +1,27 @@
+"""A Trino filter must find the rows of a column whose name the transcoder also generates for another column."""
+
+import pytest
+
+from harness.trino_server import start_trino
+
+
+@pytest.fixture(scope="module")
+def query_trino(shared_cluster, tmp_path_factory):
+    shared_cluster.query(
+        """CREATE TABLE imported (_column_0 int, _column_1 int, _column_2 int); INSERT INTO imported VALUES (1, 10, 20);
+           CREATE TABLE named (_field_0 int, _field_1 int, _field_2 int); INSERT INTO named VALUES (1, 10, 20)"""
+    )
+    shared_cluster.tier()
+    properties = shared_cluster.run_command("connect", "trino", "--object-store-key")
+    with start_trino(tmp_path_factory.mktemp("trino"), properties) as trino:
+        schema = trino.query("SHOW SCHEMAS LIKE 'public_at_%'")[0][0]
+        yield lambda sql: trino.query(sql, schema)
+
+
+@pytest.mark.xfail(reason="known issue", strict=True)
+def test_filter_on_generated_name(query_trino):
+    assert query_trino("SELECT * FROM imported WHERE _column_2 = 20") == [(1, 10, 20)]
+
+
+def test_filter_on_other_name_control(query_trino):
+    assert query_trino("SELECT * FROM named WHERE _field_2 = 20") == [(1, 10, 20)]
