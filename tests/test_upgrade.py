@@ -1,4 +1,4 @@
-"""A cluster that was written in format version 1 opens whole. Stock PostgreSQL runs the same history for comparison."""
+"""A cluster of each earlier format version opens whole. Stock PostgreSQL runs the same history for comparison."""
 
 import tarfile
 import tempfile
@@ -13,8 +13,17 @@ import pytest
 from harness import ENGINES, Cluster
 from harness.engines import Row, attach_catalog, create_duckdb, normalize_rows
 from harness.oracle import run_statement
+from harness.ports import reserve_ports
 from harness.stock_postgres import run_stock_postgres
-from upgrade.history import AFTER_PIN, ARCHIVE_PATH, BEFORE_PIN, CLERK_PASSWORD, PIN_NAME, UNFOLDED
+from upgrade.history import (
+    AFTER_PIN,
+    BACKUP_DIRECTORY,
+    BEFORE_PIN,
+    CLERK_PASSWORD,
+    PIN_NAME,
+    UNFOLDED,
+    get_archive_path,
+)
 
 ANALYTICS_TABLES = ["scalars", "customers", "orders", "deletions"]
 OTHER_RELATIONS = ["structures", "exceptional", "fees", "events", "events_high", "notes", "revenue", "first_revenue"]
@@ -32,7 +41,7 @@ ANALYTICS_QUERIES = [
     "SELECT id FROM events",
     "SELECT id, body FROM notes",
 ]
-# The old files have these numbers as text, and the padding of `code`.
+# The files of format 1 have these numbers as text, and the padding of `code`.
 ICEBERG_QUERIES = [
     "SELECT max(amount), sum(listed) FROM fees",
     "SELECT id FROM fees WHERE code = 'ab'",
@@ -54,12 +63,19 @@ NEW_WRITES = [
 
 
 @pytest.fixture
-def old_cluster() -> Iterator[Cluster]:
+def archive_directory(format_version: int) -> Iterator[Path]:
     with tempfile.TemporaryDirectory(prefix="waterline-") as directory:
-        with tarfile.open(ARCHIVE_PATH) as archive:
+        with tarfile.open(get_archive_path(format_version)) as archive:
             archive.extractall(directory, filter="data")
-        with Cluster.create(Path(directory)) as cluster:
-            yield cluster
+        # Under root, PostgreSQL runs as another user.
+        Path(directory).chmod(0o711)
+        yield Path(directory)
+
+
+@pytest.fixture
+def old_cluster(archive_directory: Path) -> Iterator[Cluster]:
+    with Cluster.create(archive_directory) as cluster:
+        yield cluster
 
 
 @pytest.fixture
@@ -87,7 +103,7 @@ def check_all_engines(cluster: Cluster, stock: psycopg.Connection[Row]) -> None:
     cluster.run_command("verify")
 
 
-def check_pin(cluster: Cluster, expected_rows: list[Row]) -> None:
+def check_pin(cluster: Cluster, expected_rows: list[Row], format_version: int) -> None:
     [pin_line] = (line for line in cluster.run_command("pin list").splitlines() if line.startswith(PIN_NAME))
     for engine in ("postgres", "query-server"):
         assert sorted(cluster.query(PIN_QUERY, engine, at_lsn=int(pin_line.split()[1]))) == expected_rows, engine
@@ -95,18 +111,22 @@ def check_pin(cluster: Cluster, expected_rows: list[Row]) -> None:
     with create_duckdb() as connection:
         attach_catalog(connection, cluster.get_catalog_uri(), "postgres.history", token, f"public_pin_{PIN_NAME}")
         assert sorted(connection.execute(PIN_QUERY).fetchall()) == expected_rows
-        with pytest.raises(duckdb.Error, match="earlier format"):
-            connection.execute("SELECT max(amount) FROM fees")
+        if format_version == 1:
+            with pytest.raises(duckdb.Error, match="earlier format"):
+                connection.execute("SELECT max(amount) FROM fees")
+        else:
+            assert connection.execute("SELECT max(amount) FROM fees").fetchall() == [(100,)]
 
 
-def test_cluster_of_format_1_opens_whole_and_accepts_writes(old_cluster: Cluster, stock) -> None:
+@pytest.mark.parametrize("format_version", [1, 2])
+def test_old_cluster_opens_whole_and_accepts_writes(old_cluster: Cluster, stock, format_version: int) -> None:
     for script in BEFORE_PIN:
         stock.execute(script)
     pinned_rows = sorted(stock.execute(PIN_QUERY).fetchall())
     for script in AFTER_PIN + UNFOLDED:
         stock.execute(script)
     check_all_engines(old_cluster, stock)
-    check_pin(old_cluster, pinned_rows)
+    check_pin(old_cluster, pinned_rows, format_version)
     assert old_cluster.run_psql("-c", "SELECT max(rate) FROM rates", database="second") == "13.5\n"
     with old_cluster.connect_postgres(user="clerk", password=CLERK_PASSWORD) as connection:
         assert run_statement(connection, PIN_QUERY) == run_statement(stock, PIN_QUERY)
@@ -124,9 +144,37 @@ def test_cluster_of_format_1_opens_whole_and_accepts_writes(old_cluster: Cluster
     old_cluster.stop()
     old_cluster.start()
     check_all_engines(old_cluster, stock)
-    check_pin(old_cluster, pinned_rows)
+    check_pin(old_cluster, pinned_rows, format_version)
 
 
+@pytest.mark.parametrize("format_version", [2])
+def test_old_backup_starts_and_can_be_copied(archive_directory: Path, stock) -> None:
+    for script in BEFORE_PIN:
+        stock.execute(script)
+
+    def check_orders(cluster: Cluster) -> None:
+        cluster.tier()
+        for engine in ENGINES:
+            assert sorted(cluster.query(PIN_QUERY, engine)) == sorted(stock.execute(PIN_QUERY).fetchall()), engine
+        cluster.run_command("verify")
+
+    with Cluster.create(archive_directory / BACKUP_DIRECTORY) as backup:
+        check_orders(backup)
+        copy = Cluster(archive_directory / "copy")
+        with reserve_ports() as base_port:
+            copy.run_local("create", f"--base-port={base_port}")
+            try:
+                copy.run_command("restore", "--from", backup.config_path)
+            finally:
+                copy.stop()
+        backup.query("DELETE FROM orders")
+    with Cluster.create(copy.directory):
+        for execute in (copy.query, stock.execute):
+            execute("UPDATE orders SET total = 0 WHERE id < 50")
+        check_orders(copy)
+
+
+@pytest.mark.parametrize("format_version", [1])
 def test_index_of_format_1_never_keeps_an_outdated_entry(old_cluster: Cluster) -> None:
     with old_cluster.connect_postgres() as connection:
         connection.execute("SET enable_seqscan = off")

@@ -1,15 +1,25 @@
-"""Writes the archive that `test_upgrade.py` opens.
+"""Writes an archive that `test_upgrade.py` opens.
 
-WATERLINE_BINARY=RELEASE/bin/waterline PYTHONPATH=tests .tools/python/bin/python -m upgrade
+WATERLINE_BINARY=RELEASE/bin/waterline PYTHONPATH=tests .tools/python/bin/python -m upgrade FORMAT_VERSION
 """
 
 import random
+import sys
 import tarfile
 import tempfile
 from pathlib import Path
 
 from harness import Cluster, wait_until
-from upgrade.history import AFTER_PIN, ARCHIVE_PATH, BEFORE_PIN, PIN_NAME, SECOND_DATABASE, UNFOLDED
+from harness.ports import reserve_ports
+from upgrade.history import (
+    AFTER_PIN,
+    BACKUP_DIRECTORY,
+    BEFORE_PIN,
+    PIN_NAME,
+    SECOND_DATABASE,
+    UNFOLDED,
+    get_archive_path,
+)
 
 
 def force_log_checkpoint(cluster: Cluster) -> None:
@@ -46,14 +56,28 @@ def write_history(cluster: Cluster) -> None:
         cluster.query(script)
 
 
+def write_backup(source: Cluster) -> Cluster:
+    backup = Cluster(source.directory / BACKUP_DIRECTORY)
+    with reserve_ports() as base_port:
+        backup.run_local("create", f"--base-port={base_port}")
+        try:
+            backup.run_command("restore", "--from", source.config_path, "--pin", PIN_NAME)
+        finally:
+            backup.stop()
+    return backup
+
+
 def main() -> None:
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
         with Cluster.create(directory, {"log.disk_budget": "64MiB"}) as cluster:
             write_history(cluster)
-        with tarfile.open(ARCHIVE_PATH, "w:xz") as archive:
-            for entry in ["cluster.toml", *cluster.get_node_names("log", "pageserver", "object-store")]:
-                archive.add(directory / entry, entry)
+            backup = write_backup(cluster)
+        with tarfile.open(get_archive_path(int(sys.argv[1])), "w:xz") as archive:
+            for member, roles in [(cluster, ["log", "pageserver", "object-store"]), (backup, ["log", "object-store"])]:
+                for entry in ["cluster.toml", *member.get_node_names(*roles)]:
+                    path = member.directory / entry
+                    archive.add(path, path.relative_to(directory))
 
 
 main()

@@ -1,8 +1,9 @@
-"""The statements that wrote `format-1.tar.xz`. A change here needs a new archive."""
+"""The statements that wrote each `format-N.tar.xz`. A change here needs new archives."""
 
 from pathlib import Path
 
-ARCHIVE_PATH = Path(__file__).with_name("format-1.tar.xz")
+# The subdirectory of an archive with a copy of the pin, as `waterline restore --from` left it. Not in format 1.
+BACKUP_DIRECTORY = "backup"
 PIN_NAME = "audit"
 CLERK_PASSWORD = "password-of-the-clerk"
 
@@ -90,3 +91,7 @@ UNFOLDED = [
 ]
 # Folded, in the database `second`.
 SECOND_DATABASE = "CREATE TABLE rates AS SELECT n * 4.5 AS rate FROM generate_series(1, 3) AS n"
+
+
+def get_archive_path(format_version: int) -> Path:
+    return Path(__file__).with_name(f"format-{format_version}.tar.xz")
