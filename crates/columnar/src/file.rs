@@ -10,9 +10,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use bytes::Bytes;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
+use waterline_types::versions::deserialize_since;
 use waterline_types::{Lsn, TableId};
 
-use crate::format::versions::deserialize_since_version_2;
 use crate::{Derivation, Statistics};
 
 /// The key prefix of all column files.
@@ -161,7 +161,7 @@ pub struct FileInfo {
     pub max_lsn: Lsn,
     pub directory: Extent,
     /// If set, the file's bytes are in a pack, and an object with its own name exists only if an engine has needed it.
-    #[serde(deserialize_with = "deserialize_since_version_2")]
+    #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
     pub pack: Option<PackLocation>,
 }
 
@@ -197,10 +197,10 @@ pub struct DataFile {
     /// Whether the file holds new versions of old keys, which compaction keeps apart from new keys. Writers leave it false.
     pub is_rewrite: bool,
     /// One for each column of `statistics`. `None` for a file of format version 1.
-    #[serde(deserialize_with = "deserialize_since_version_2")]
+    #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
     pub iceberg_columns: Option<Box<[IcebergColumn]>>,
     /// The size of the sections that only look-ups read. `None` if the writer was not asked for them.
-    #[serde(deserialize_with = "deserialize_since_version_2")]
+    #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
     pub lookup_bytes: Option<u64>,
 }
 
@@ -241,7 +241,7 @@ pub struct DeleteFile {
     /// The data files that it deletes rows from, in ascending order, each with the number of rows.
     pub targets: Vec<(FileId, u64)>,
     /// [`compute_root_digest`] of the URI that the paths in the file start with. `None` in format version 1.
-    #[serde(deserialize_with = "deserialize_since_version_2")]
+    #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
     pub root_digest: Option<u64>,
 }
 

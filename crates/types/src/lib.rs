@@ -12,6 +12,7 @@ pub mod schema;
 mod session;
 pub mod shard;
 pub mod varint;
+pub mod versions;
 pub mod write_batch;
 
 pub use control::ControlState;

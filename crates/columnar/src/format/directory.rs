@@ -5,11 +5,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use waterline_types::versions::{decode_payload, deserialize_replacing_list, deserialize_since};
 use waterline_types::{KeyRange, Result, error, varint};
 
 use super::key_filter::FilterLayout;
 use super::schema::{ColumnFormat, HiddenColumn};
-use super::versions::{decode_payload, deserialize_replacing_list, deserialize_since_version_2};
 use crate::{Extent, Statistics};
 
 const FORMAT_VERSION: u8 = 2;
@@ -44,13 +44,13 @@ pub(crate) struct RowGroup {
     pub page_index: Extent,
     /// Absent when the key pages are smaller than a filter would be.
     pub key_filter: Option<Extent>,
-    #[serde(deserialize_with = "deserialize_since_version_2")]
+    #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
     pub filter_layout: FilterLayout,
     /// A second page index, of short pages that are mostly stored in row order.
-    #[serde(deserialize_with = "deserialize_since_version_2")]
+    #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
     pub lookup_index: Option<Extent>,
     /// The memory that all columns take as arrays. 0 in version 1.
-    #[serde(deserialize_with = "deserialize_since_version_2")]
+    #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
     pub decoded_bytes: u64,
 }
 
@@ -84,7 +84,7 @@ pub(crate) struct PageIndex {
     /// The first key of each page of the key column.
     pub first_keys: Vec<Box<[u8]>>,
     /// Each holds one page of several columns, all with the same rows. One entry for all of them keeps the index small.
-    #[serde(deserialize_with = "deserialize_since_version_2")]
+    #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
     pub page_sets: Vec<Page>,
 }
 

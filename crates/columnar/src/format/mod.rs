@@ -11,4 +11,3 @@ pub(crate) mod iceberg_values;
 pub(crate) mod key_filter;
 pub(crate) mod rows_to_arrays;
 pub(crate) mod schema;
-pub(crate) mod versions;

@@ -1,7 +1,7 @@
 //! The object names and the encoding of deltas and checkpoints.
 //!
-//! An object is: magic, format version, the CRC-32C of the payload, and the payload, which is postcard compressed
-//! with zstd. Integers in the header are little-endian `u32`.
+//! An object is: magic, format version, a CRC-32C, and the payload, which is postcard compressed with
+//! zstd. Integers in the header are little-endian `u32`.
 
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -9,14 +9,14 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use waterline_types::versions::decode_payload;
 use waterline_types::{Lsn, Result, error};
 
 use super::Manifest;
 use crate::convert_store_error;
-use crate::format::versions::decode_payload;
 
 const MAGIC: [u8; 4] = *b"WLMF";
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 const ZSTD_LEVEL: i32 = 3;
 const DELTAS_PREFIX: &str = "manifest/deltas";
 const CHECKPOINTS_PREFIX: &str = "manifest/checkpoints";
@@ -47,9 +47,15 @@ impl CheckpointName {
     }
 }
 
+/// From version 3 on it covers the version, so that a damaged one is not taken for that of a later release.
+fn compute_checksum(version: u32, payload: &[u8]) -> u32 {
+    let seed = if matches!(version, 1 | 2) { 0 } else { crc32c::crc32c(&version.to_le_bytes()) };
+    crc32c::crc32c_append(seed, payload)
+}
+
 pub fn encode_object(value: &impl Serialize) -> Result<Bytes> {
     let payload = zstd::bulk::compress(&postcard::to_stdvec(value)?, ZSTD_LEVEL)?;
-    let checksum = crc32c::crc32c(&payload);
+    let checksum = compute_checksum(FORMAT_VERSION, &payload);
     Ok([&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &checksum.to_le_bytes(), &payload].concat().into())
 }
 
@@ -58,11 +64,11 @@ pub fn decode_object<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<T
         return Err(error!(Corrupt, "{path} is not a manifest object"));
     };
     let [version, checksum] = [1, 2].map(|index| u32::from_le_bytes(header.as_chunks().0[index]));
+    if checksum != compute_checksum(version, payload) {
+        return Err(error!(Corrupt, "{path} fails its checksum"));
+    }
     if !(1..=FORMAT_VERSION).contains(&version) {
         return Err(error!(Unsupported, "{path} has format version {version}; this build reads 1 to {FORMAT_VERSION}"));
-    }
-    if checksum != crc32c::crc32c(payload) {
-        return Err(error!(Corrupt, "{path} fails its checksum"));
     }
     decode_payload(version, &zstd::decode_all(payload)?)
         .map_err(|cause| error!(Corrupt, "{path} is malformed: {cause}"))

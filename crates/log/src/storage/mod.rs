@@ -18,14 +18,17 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
+use waterline_types::ControlState;
+use waterline_types::versions::decode_payload;
+
 use self::catalog::Segment;
 pub use self::catalog::SegmentCatalog;
 pub use self::segment::get_frame_size;
-use self::segment::{FramePosition, HEADER_BYTES, SegmentHeader};
+use self::segment::{FORMAT_VERSION, FramePosition, HEADER_BYTES, SegmentHeader};
 pub use self::spare::SparePool;
 use self::state_file::StateFile;
 use crate::consensus::{DiskWrite, EntryId, RecoveredLog};
-use crate::entry::Entry;
+use crate::entry::{Checkpoint, Entry, append_encoded};
 
 const SEGMENT_EXTENSION: &str = "segment";
 
@@ -69,7 +72,8 @@ impl LogWriter {
         directory.try_lock().map_err(|cause| io::Error::other(format!("the directory is in use: {cause}")))?;
         let (hard_state_file, hard_state) = StateFile::open(path, "vote")?;
         let (checkpoint_file, checkpoint) = StateFile::open(path, "checkpoint")?;
-        let (hard_state, checkpoint) = (hard_state.unwrap_or_default(), checkpoint.unwrap_or_default());
+        let hard_state = hard_state.map(|(_, hard_state)| hard_state).unwrap_or_default();
+        let checkpoint = checkpoint.map(upgrade_checkpoint).transpose()?.unwrap_or_default();
         let mut log = RecoveredLog { hard_state, checkpoint, ..Default::default() };
         let recovered = recovery::recover_segments(path, &mut log)?;
         if recovered.has_gap {
@@ -207,6 +211,15 @@ impl LogWriter {
         drop(segments);
         paths.iter().try_for_each(|path| self.spares.recycle(path))
     }
+}
+
+/// The control state is opaque from here on, and reaches other nodes without a version.
+fn upgrade_checkpoint((version, mut checkpoint): (u32, Checkpoint)) -> io::Result<Checkpoint> {
+    if version < FORMAT_VERSION {
+        let state: ControlState = decode_payload(version, &checkpoint.state).map_err(io::Error::other)?;
+        checkpoint.state = append_encoded(&state, Vec::new()).into();
+    }
+    Ok(checkpoint)
 }
 
 /// Shortens a segment that ended early, so that restarts and conflicts do not use up the disk budget.

@@ -12,8 +12,8 @@ use crate::consensus::EntryId;
 use crate::entry::Entry;
 
 const MAGIC: &[u8; 4] = b"WLSG";
-/// Version 1 differs only in that it has no Zstandard batches.
-pub const FORMAT_VERSION: u32 = 2;
+/// Earlier versions lack some kinds of batches and records, and some fields of the control state.
+pub const FORMAT_VERSION: u32 = 3;
 pub const HEADER_BYTES: u64 = 40;
 const FRAME_HEADER_BYTES: usize = 24;
 const READ_AHEAD_BYTES: usize = 256 << 10;

@@ -25,8 +25,8 @@ pub(super) struct StateFile {
 }
 
 impl StateFile {
-    /// Also returns the newest intact value. The caller syncs the directory.
-    pub fn open<T: DeserializeOwned>(directory: &Path, name: &str) -> io::Result<(Self, Option<T>)> {
+    /// Also returns the newest intact value, with its format version. The caller syncs the directory.
+    pub fn open<T: DeserializeOwned>(directory: &Path, name: &str) -> io::Result<(Self, Option<(u32, T)>)> {
         let mut options = OpenOptions::new();
         options.read(true).write(true).create(true);
         let open_file = |slot: usize| options.open(directory.join(format!("{name}.{slot}")));
@@ -55,7 +55,7 @@ impl StateFile {
     }
 }
 
-fn read_version<T: DeserializeOwned>(mut file: &File) -> io::Result<Option<(u64, T)>> {
+fn read_version<T: DeserializeOwned>(mut file: &File) -> io::Result<Option<(u64, (u32, T))>> {
     let mut bytes = Vec::new();
     file.read_to_end(&mut bytes)?;
     let Some(mut fields) = bytes.get(..HEADER_BYTES) else { return Ok(None) };
@@ -66,5 +66,5 @@ fn read_version<T: DeserializeOwned>(mut file: &File) -> io::Result<Option<(u64,
     }
     check_format_version(version)?;
     let value = postcard::from_bytes(&bytes[HEADER_BYTES..end]).map_err(io::Error::other)?;
-    Ok(Some((generation, value)))
+    Ok(Some((generation, (version, value))))
 }

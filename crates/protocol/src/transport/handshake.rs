@@ -16,7 +16,7 @@ use super::frame::{FrameReader, encode_frame};
 use crate::ClusterConfig;
 use crate::config::{RequestBatching, Secret, TlsConfig};
 
-pub const PROTOCOL_VERSION: u32 = 2;
+pub const PROTOCOL_VERSION: u32 = 3;
 const MAGIC: [u8; 4] = *b"WTRL";
 const MAX_HANDSHAKE_BYTES: usize = 4096;
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
