@@ -26,7 +26,7 @@ impl DiskImage {
                 self.entries.extend(entries.into_iter().map(|entry| (entry.clone(), commit_index.min(entry.index))));
             }
             DiskWrite::InstallCheckpoint(checkpoint) => (self.checkpoint, self.entries) = (checkpoint, Vec::new()),
-            DiskWrite::EndSegment => {}
+            DiskWrite::EndSegment | DiskWrite::SetSoleCopy(_) => {}
             DiskWrite::Truncate(checkpoint) => {
                 self.entries.retain(|(entry, _)| entry.index > checkpoint.index);
                 self.checkpoint = checkpoint;

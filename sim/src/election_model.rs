@@ -184,8 +184,8 @@ impl State {
         let vote_count =
             if omitted == Some(Safeguard::UnanimousElections) { 0 } else { votes.iter().flatten().count() };
         let is_confirmed = node.is_confirmed || omitted == Some(Safeguard::DiscountUnconfirmedCandidates);
-        is_election_won(node_count, is_confirmed, vote_count, confirmed_count).then_some(())?;
         let is_unanimous = vote_count + 1 == node_count;
+        is_election_won(node_count, is_confirmed, is_unanimous, confirmed_count).then_some(())?;
         let counted =
             votes.map(|vote| vote.filter(|(_, is_confirmed)| *is_confirmed || is_unanimous).map(|vote| vote.0));
         node.role = Role::Leader { counted, acknowledged: Default::default(), commit_length: 0 };

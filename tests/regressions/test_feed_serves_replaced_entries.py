@@ -8,8 +8,6 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import product
 from unittest.mock import patch
 
-import pytest
-
 from harness import Cluster, wait_until
 from harness.network import Network, create_network
 
@@ -103,7 +101,6 @@ def run_partition(start_cluster, document_bytes: int) -> None:
         assert cluster.query(sql, "duckdb") == expected_rows
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_partition_with_a_large_row_loses_no_commit(start_cluster) -> None:
     run_partition(start_cluster, 40 << 20)
 

@@ -4,7 +4,6 @@ import time
 from contextlib import suppress
 
 import psycopg
-import pytest
 
 from harness import Cluster, wait_until
 from harness.ports import reserve_ports
@@ -47,7 +46,6 @@ def run_pause(cluster: Cluster, pause_seconds: float) -> None:
         assert dict(cluster.query("SELECT id, balance FROM accounts")) == expected_balances
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_pause_during_rebalance_loses_no_update(cluster: Cluster) -> None:
     run_pause(cluster, 2.2)
 

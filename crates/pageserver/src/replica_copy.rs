@@ -11,7 +11,7 @@ use tokio::task::block_in_place;
 use waterline_protocol::change_batch::{Change, ChangeBatchBuilder};
 use waterline_protocol::page::{CopyVersions, GetLayerSummary, LayerSummary, PageRequest, VersionPage};
 use waterline_protocol::transport::Peer;
-use waterline_types::{KeyRange, Lsn, Result, ShardSet, error};
+use waterline_types::{ErrorKind, KeyRange, Lsn, Result, ShardSet, error};
 
 use crate::server::Server;
 use crate::store::{CopiedVersions, Entry, ScanBounds, SplitWriter};
@@ -31,7 +31,7 @@ pub struct ReplicaCopy<'a> {
 }
 
 /// Chooses for each of `shards` the replica with the lowest horizon. A shard never has two sources, because one may
-/// hold a version whose deletion the other has purged.
+/// hold a version whose deletion the other has purged. That includes the source of an earlier, partial copy.
 pub async fn find_replicas<'a>(
     server: &'a Server,
     peers: &'a [Peer<PageRequest>],
@@ -40,7 +40,9 @@ pub async fn find_replicas<'a>(
     let mut shards_by_horizon = BTreeMap::<Lsn, ShardSet>::new();
     let view = server.store.get_view();
     for shard in shards.iter() {
-        if let Ok(horizon @ Lsn(1..)) = view.get_shard_horizon(shard) {
+        if let Ok(horizon @ Lsn(1..)) = view.get_shard_horizon(shard)
+            && view.can_link_older_versions(shard, horizon)
+        {
             shards_by_horizon.entry(horizon).or_default().insert(shard);
         }
     }
@@ -68,7 +70,18 @@ impl ReplicaCopy<'_> {
         if self.summary.horizon > Lsn::ZERO {
             self.copy_interval(None, self.summary.horizon).await?;
         }
-        self.copy_versions(self.summary.horizon).await
+        match self.copy_versions(self.summary.horizon).await {
+            // The replica has evicted its oldest layers since the summary.
+            Err(error) if error.kind == ErrorKind::BelowHorizon && !self.has_uncopied_versions().await? => Ok(()),
+            result => result,
+        }
+    }
+
+    async fn has_uncopied_versions(&self) -> Result<bool> {
+        let shards = self.summary.shards;
+        let lsn = self.server.store.get_view().get_horizon(&shards)?;
+        let request = GetLayerSummary { timeline: self.server.timeline, shards, lsn };
+        Ok(self.peer.call_with_timeout(&request, SUMMARY_TIMEOUT).await?.horizon < lsn)
     }
 
     /// Copies the versions above `base_lsn`, in intervals that end where the replica's layers end.

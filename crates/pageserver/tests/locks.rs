@@ -564,3 +564,14 @@ fn random_histories_keep_mutual_exclusion_and_lose_no_waiter() {
         }
     }
 }
+
+#[test]
+fn no_lock_is_granted_under_an_epoch_whose_locks_were_dropped() {
+    let mut owner = Owner::with_limits(100, 100);
+    for (epoch, expected) in
+        [(None, Err(ErrorKind::WrongNode)), (Some(2), Err(ErrorKind::WrongNode)), (Some(3), Ok(()))]
+    {
+        owner.0.set_epochs(vec![epoch.map(Epoch); SHARD_COUNT]);
+        assert_eq!(owner.send_request(build_request(1, 1, [1], Update)), Some(expected));
+    }
+}

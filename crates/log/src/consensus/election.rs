@@ -2,6 +2,9 @@
 //!
 //! A confirmed candidate wins with a majority of confirmed voters. Any candidate wins with every node. The library
 //! would count any majority, so granted votes are withheld from it until the rule is met.
+//!
+//! "Every node" includes the configured log nodes that are not in the candidate's membership. That membership may come
+//! from an old disk, and the nodes that were added since then may have the only intact copies of later commits.
 
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
@@ -9,7 +12,7 @@ use rand::Rng;
 use waterline_protocol::log::OVERRIDE_TERM_STEP;
 use waterline_types::{NodeName, Result, error};
 
-use super::{Consensus, ELECTION_TICKS, Envelope, PeerMessage};
+use super::{Consensus, ELECTION_TICKS, EntryId, Envelope, PeerMessage};
 use crate::entry::Incarnation;
 
 /// The timeout while no leader is believed to be alive. A pre-vote disturbs nothing, so it can be short.
@@ -32,15 +35,14 @@ struct Vote {
     is_confirmed: bool,
 }
 
-/// The election rule. Both counts exclude the candidate.
+/// The election rule. `confirmed_vote_count` excludes the candidate.
 pub fn is_election_won(
     member_count: usize,
     is_candidate_confirmed: bool,
-    vote_count: usize,
+    is_unanimous: bool,
     confirmed_vote_count: usize,
 ) -> bool {
-    vote_count + 1 == member_count
-        || (is_candidate_confirmed && confirmed_vote_count + 1 >= raft::majority(member_count))
+    is_unanimous || (is_candidate_confirmed && confirmed_vote_count + 1 >= raft::majority(member_count))
 }
 
 impl Consensus {
@@ -65,8 +67,50 @@ impl Consensus {
             self.has_failed_campaign |= is_candidate;
             self.ballot = Ballot::default();
             self.draw_election_timeouts();
-            self.step_raft(Message { msg_type: MessageType::MsgHup, ..Default::default() });
+            // The library elects a sole member at once, so its campaign starts only after the pre-vote.
+            if self.membership.len() == 1 && !self.is_ballot_won() {
+                self.raft.become_pre_candidate();
+            } else {
+                self.start_campaign();
+            }
+            self.request_non_member_votes();
         }
+    }
+
+    fn start_campaign(&mut self) {
+        self.step_raft(Message { msg_type: MessageType::MsgHup, ..Default::default() });
+    }
+
+    /// The library asks only the members.
+    fn request_non_member_votes(&mut self) {
+        let is_pre_vote = match self.raft.state {
+            StateRole::PreCandidate => true,
+            StateRole::Candidate => false,
+            StateRole::Follower | StateRole::Leader => return,
+        };
+        let [last, committed] = [self.get_last_index(), self.raft.raft_log.committed]
+            .map(|index| EntryId { index, term: self.get_entry_term(index) });
+        for name in self.list_non_members() {
+            let peer_index = self.register_peer(&name);
+            let request = PeerMessage::VoteRequest { is_pre_vote, is_transfer: false, last, committed };
+            self.send_in_term(peer_index, self.raft.term + u64::from(is_pre_vote), request);
+        }
+    }
+
+    fn is_ballot_unanimous(&self) -> bool {
+        let has_voted =
+            |name: &NodeName| self.ballot.votes.iter().any(|vote| self.peers[vote.peer_index].name == *name);
+        self.membership.keys().chain(&self.configured_nodes).all(|name| *name == self.name || has_voted(name))
+    }
+
+    fn is_ballot_won(&self) -> bool {
+        let confirmed_count =
+            self.ballot.votes.iter().filter(|vote| vote.is_confirmed && self.is_member_vote(vote)).count();
+        is_election_won(self.membership.len(), self.is_confirmed, self.is_ballot_unanimous(), confirmed_count)
+    }
+
+    fn is_member_vote(&self, vote: &Vote) -> bool {
+        self.membership.contains_key(&self.peers[vote.peer_index].name)
     }
 
     pub(super) fn draw_election_timeouts(&mut self) {
@@ -99,7 +143,7 @@ impl Consensus {
             true => (StateRole::PreCandidate, self.raft.term + 1),
             false => (StateRole::Candidate, self.raft.term),
         };
-        if self.raft.state != state || envelope.term != term || !self.membership.contains_key(&envelope.from) {
+        if self.raft.state != state || envelope.term != term {
             return;
         }
         if (self.ballot.term, self.ballot.is_pre_vote) != (term, is_pre_vote) {
@@ -108,17 +152,20 @@ impl Consensus {
         let votes = &mut self.ballot.votes;
         votes.retain(|vote| vote.peer_index != peer_index);
         votes.push(Vote { peer_index, incarnation: envelope.from_incarnation, is_confirmed: envelope.is_confirmed });
-        let confirmed_count = votes.iter().filter(|vote| vote.is_confirmed).count();
-        if is_election_won(self.membership.len(), self.is_confirmed, votes.len(), confirmed_count) {
+        if self.is_ballot_won() {
             self.conclude_ballot();
         }
     }
 
     fn conclude_ballot(&mut self) {
-        let Ballot { term, is_pre_vote, votes } = std::mem::take(&mut self.ballot);
+        let is_unanimous = self.is_ballot_unanimous();
+        let Ballot { term, is_pre_vote, mut votes } = std::mem::take(&mut self.ballot);
+        votes.retain(|vote| self.is_member_vote(vote));
+        if self.membership.len() == 1 {
+            return self.start_campaign();
+        }
         if !is_pre_vote {
             // A unanimous election proves that no higher term has a leader, so no voter has a promise to forget.
-            let is_unanimous = votes.len() + 1 == self.membership.len();
             self.peers.iter_mut().for_each(|peer| peer.is_counted = false);
             for vote in &votes {
                 let peer = &mut self.peers[vote.peer_index];
@@ -133,6 +180,7 @@ impl Consensus {
         if self.is_leader() {
             self.count_confirmed_peers();
         }
+        self.request_non_member_votes();
     }
 
     /// Asks the most advanced confirmed follower to take over. Proposals pause until it has, or for one timeout.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use raft::eraftpb::{self, HardState as RaftHardState};
 use raft::{GetEntriesContext, RaftState, StorageError};
-use waterline_types::{Error, Result};
+use waterline_types::{Error, Result, error};
 
 use super::membership::build_conf_state;
 use super::message::{EntryId, convert_to_raft_entry};
@@ -110,7 +110,13 @@ impl EntryLog {
     pub fn read_entries(&self, first_index: u64, end_index: u64, max_bytes: usize) -> Result<Vec<Entry>> {
         let first_cached_index = self.get_first_cached_index();
         if first_index < first_cached_index {
-            return self.source.read_entries(first_index, end_index.min(first_cached_index), max_bytes);
+            let entries = self.source.read_entries(first_index, end_index.min(first_cached_index), max_bytes)?;
+            return match entries.iter().find(|entry| raft::Storage::term(self, entry.index) != Ok(entry.term)) {
+                Some(Entry { index, term, .. }) => {
+                    Err(error!(Corrupt, "the disk returned replaced entry {index} of term {term}"))
+                }
+                None => Ok(entries),
+            };
         }
         let range = (first_index - first_cached_index) as usize..(end_index - first_cached_index) as usize;
         let mut entries = Vec::new();

@@ -86,6 +86,8 @@ pub enum DiskWrite {
     Truncate(Checkpoint),
     /// Lets a later truncation delete every current entry, and erases the truncated entries that reused files hold.
     EndSegment,
+    /// Whether no other node stores the following appends. Recovery must then never drop one that was confirmed.
+    SetSoleCopy(bool),
 }
 
 #[derive(Debug, Default)]
@@ -105,7 +107,7 @@ pub struct ConsensusOptions {
     pub name: NodeName,
     /// Also seeds the election timeouts.
     pub incarnation: Incarnation,
-    /// The members of a new cluster. The log overrides them.
+    /// The log nodes of the configuration. They are the members of a new cluster, and the log overrides them.
     pub initial_members: Vec<NodeName>,
     pub cache_bytes: usize,
 }
@@ -127,6 +129,8 @@ pub struct Consensus {
     raft: Raft<EntryLog>,
     /// As of `applied_index`.
     membership: Membership,
+    /// A unanimous election needs these too, members or not.
+    configured_nodes: Vec<NodeName>,
     peers: Vec<Peer>,
     /// The last entry that was handed to the caller as committed.
     applied_index: u64,
@@ -144,6 +148,8 @@ pub struct Consensus {
     /// The last read round that this node started.
     read_round: u64,
     written_hard_state: HardState,
+    /// The last [`DiskWrite::SetSoleCopy`].
+    is_sole_copy: Option<bool>,
     pending_writes: VecDeque<PendingWrite>,
     unsynced_bytes: usize,
     cache_bytes: usize,
@@ -153,7 +159,7 @@ pub struct Consensus {
 impl Consensus {
     pub fn new(options: ConsensusOptions, mut recovered: RecoveredLog, source: Arc<dyn EntrySource>) -> Self {
         if recovered.checkpoint.index == 0 {
-            recovered.checkpoint.membership = options.initial_members.into_iter().map(|name| (name, None)).collect();
+            recovered.checkpoint.membership = options.initial_members.iter().map(|name| (name.clone(), None)).collect();
         }
         let last_term = recovered.term_starts.last().map_or(recovered.checkpoint.term, |start| start.term);
         if recovered.hard_state.term < last_term {
@@ -180,6 +186,7 @@ impl Consensus {
             is_disk_full: false,
             raft,
             membership,
+            configured_nodes: options.initial_members,
             peers: Vec::new(),
             applied_index: 0,
             last_membership_index: 0,
@@ -191,6 +198,7 @@ impl Consensus {
             deferred_timeout: None,
             read_round: 0,
             written_hard_state: hard_state,
+            is_sole_copy: None,
             pending_writes: VecDeque::new(),
             unsynced_bytes: 0,
             cache_bytes: options.cache_bytes,
@@ -296,6 +304,10 @@ impl Consensus {
 
     pub fn end_segment(&mut self) {
         self.push_write(DiskWrite::EndSegment, PendingWrite::default());
+    }
+
+    pub fn set_configured_nodes(&mut self, names: Vec<NodeName>) {
+        self.configured_nodes = names;
     }
 
     pub fn set_disk_full(&mut self, is_disk_full: bool) {

@@ -50,6 +50,10 @@ impl Consensus {
             messages: Vec::new(),
         };
         entries.iter().for_each(|entry| self.raft.mut_store().append(entry.clone()));
+        let is_sole_copy = self.is_leader() && self.membership.len() == 1;
+        if self.is_sole_copy.replace(is_sole_copy) != Some(is_sole_copy) {
+            self.push_write(DiskWrite::SetSoleCopy(is_sole_copy), PendingWrite::default());
+        }
         let commit_index = self.raft.raft_log.committed;
         self.push_write(DiskWrite::Append { previous, entries, commit_index }, pending_write);
     }
@@ -87,7 +91,7 @@ impl Consensus {
         self.send_in_term(peer_index, self.raft.term, message);
     }
 
-    fn send_in_term(&mut self, peer_index: usize, term: u64, message: PeerMessage) {
+    pub(super) fn send_in_term(&mut self, peer_index: usize, term: u64, message: PeerMessage) {
         let peer = &self.peers[peer_index];
         let queue = match self.pending_writes.back_mut() {
             Some(write) if message.needs_sync() => &mut write.messages,

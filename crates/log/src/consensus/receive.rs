@@ -1,6 +1,7 @@
 //! Filters incoming messages before the library sees them.
 
 use raft::StateRole;
+use waterline_protocol::log::OVERRIDE_TERM_STEP;
 use waterline_types::{Result, error};
 
 use super::entry_log::build_snapshot;
@@ -50,7 +51,7 @@ impl Consensus {
             }
             PeerMessage::Append { ref entries, .. } if self.is_disk_stalled() && !entries.is_empty() => return Ok(()),
             PeerMessage::Append { previous, ref entries, .. } if envelope.term >= self.raft.term => {
-                self.check_committed_prefix(previous, entries)?;
+                self.check_committed_prefix(envelope.term, previous, entries)?;
             }
             PeerMessage::InstallCheckpoint(checkpoint) => {
                 self.receive_checkpoint(from, envelope.term, checkpoint);
@@ -88,7 +89,7 @@ impl Consensus {
     }
 
     /// The library assumes that committed entries match the leader's, and would acknowledge them unchecked.
-    fn check_committed_prefix(&self, previous: EntryId, entries: &[Entry]) -> Result<()> {
+    fn check_committed_prefix(&self, leader_term: u64, previous: EntryId, entries: &[Entry]) -> Result<()> {
         let committed_range = self.raft.store().get_checkpoint().index..=self.raft.raft_log.committed;
         let entry_ids = entries.iter().map(|entry| EntryId { index: entry.index, term: entry.term });
         let is_conflict = |id: &EntryId| {
@@ -96,10 +97,18 @@ impl Consensus {
         };
         match std::iter::once(previous).chain(entry_ids).find(is_conflict) {
             None => Ok(()),
+            Some(id) if leader_term / OVERRIDE_TERM_STEP > self.get_entry_term(id.index) / OVERRIDE_TERM_STEP => {
+                Err(error!(
+                    Internal,
+                    "committed entry {} differs from the leader's: `waterline log accept-data-loss-risk` dropped commits \
+                 that only this data directory has; keep it, and start the node with an empty one",
+                    id.index
+                ))
+            }
             Some(id) => Err(error!(
                 Internal,
-                "committed entry {} differs from the leader's: the cluster continued without this node's commits \
-                 after an override; move its data directory aside and start it again",
+                "committed entry {} differs from that of the leader of term {leader_term}: this data directory may have \
+                 the only copy of acknowledged commits; keep it, and check which log nodes had old or empty disks",
                 id.index
             )),
         }

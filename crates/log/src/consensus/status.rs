@@ -67,6 +67,19 @@ impl Consensus {
         self.membership.keys().map(describe).collect()
     }
 
+    /// Returns the other log nodes of the configuration that are not members as far as this node knows.
+    pub(super) fn list_non_members(&self) -> Vec<NodeName> {
+        let names = self.configured_nodes.iter();
+        names.filter(|name| **name != self.name && !self.membership.contains_key(*name)).cloned().collect()
+    }
+
+    /// Returns the non-members that have not answered this node's campaigns.
+    pub fn list_unreachable_non_members(&self) -> Vec<NodeName> {
+        let mut names = self.list_non_members();
+        names.retain(|name| !self.peers.iter().any(|peer| peer.name == *name && self.is_reachable(peer)));
+        names
+    }
+
     /// Returns the leader if it has missed a heartbeat.
     pub fn get_suspected_leader(&self) -> Option<&NodeName> {
         let leader = self.peers.iter().find(|peer| peer.voter_id == self.raft.leader_id)?;

@@ -2,6 +2,9 @@
 //!
 //! A new replica is added beside the old ones, and those are dropped only when it reports the shard as ready. A
 //! working lock owner is replaced only after it has drained the shard.
+//!
+//! **Invariant.** The owner is one of the replicas, however long it is silent. A server drops the locks of a shard that
+//! it loses, and only a change of owner ends their epoch.
 
 use waterline_types::control::{Layout, ShardPlacement};
 use waterline_types::record::ShardAssignment;
@@ -88,7 +91,7 @@ impl Coordinator {
         let is_move_complete = ideal.iter().all(|node| self.get_ready_record(node, shard).is_some());
         let is_needed = |node: &&NodeName| {
             let is_owner = owner.is_some_and(|owner| owner.node == **node);
-            !ideal.contains(node) && self.is_alive(node) && (is_owner || !is_move_complete)
+            !ideal.contains(node) && (is_owner || self.is_alive(node) && !is_move_complete)
         };
         let mut replicas: Vec<NodeName> =
             ideal.iter().chain(placement.replicas.iter().filter(is_needed)).cloned().collect();

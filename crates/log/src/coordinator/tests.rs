@@ -75,6 +75,12 @@ impl Fixture {
             self.coordinator.record_committed_lsn(self.state.lsn);
             for record in self.coordinator.tick(&self.state) {
                 self.state.apply(self.state.lsn.next(), &record);
+                for placement in &self.state.layout.shards {
+                    assert!(
+                        placement.owner.iter().all(|owner| placement.replicas.contains(&owner.node)),
+                        "{placement:?}"
+                    );
+                }
             }
         }
     }
@@ -311,4 +317,29 @@ fn only_a_silent_session_is_fenced() {
         fixture.advance_ms(1000);
     }
     assert_eq!(fixture.state.sessions.keys().collect::<Vec<_>>(), [&renewed]);
+}
+
+#[test]
+fn a_silent_owner_without_a_successor_stays_a_replica() {
+    let mut fixture = Fixture::new(3);
+    let owned_count = fixture.count_owned_shards("pageserver-0");
+    fixture.running.remove("pageserver-0");
+    fixture.warming_up.extend(fixture.running.keys().cloned());
+    fixture.advance_ms(31_000);
+    assert_eq!(fixture.count_replicas("pageserver-0"), owned_count);
+    fixture.warming_up.clear();
+    fixture.advance_ms(200);
+    assert_eq!(fixture.count_replicas("pageserver-0"), 0);
+}
+
+#[test]
+fn a_draining_owner_stays_a_replica_while_every_server_stalls() {
+    let mut fixture = Fixture::new(2);
+    fixture.has_locks = true;
+    fixture.coordinator.options.page_servers = build_sites(&[""; 4]);
+    fixture.running.extend(["pageserver-2", "pageserver-3"].map(|name| (name.into(), (Role::Pageserver, 1))));
+    fixture.advance_ms(1000);
+    fixture.running.clear();
+    fixture.advance_ms(2200);
+    assert_eq!(fixture.count_owned_shards("pageserver-0"), 128);
 }

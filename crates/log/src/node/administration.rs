@@ -46,7 +46,14 @@ impl<S, R> LogNode<S, R> {
         let reachable_count = members.len() - unreachable_names.len();
         let confirmed_count = members.iter().filter(|member| member.is_reachable && member.is_confirmed).count();
         let (majority, unreachable_list) = (raft::majority(members.len()), unreachable_names.join(", "));
-        if unreachable_names.is_empty() || confirmed_count >= majority {
+        let non_member_list = self.consensus.list_unreachable_non_members().join(", ");
+        if unreachable_names.is_empty() && confirmed_count < majority && !non_member_list.is_empty() {
+            format!(
+                "writes wait: this node cannot prove that its list of members is current; start or reconnect \
+                 {non_member_list}. Only a node that was never added to the log, or that `waterline log remove` has \
+                 removed, may be deleted from the configuration instead"
+            )
+        } else if unreachable_names.is_empty() || confirmed_count >= majority {
             "electing a leader".to_owned()
         } else if reachable_count < majority && self.state.lsn.0 == 0 {
             let name = self.consensus.get_name();
@@ -59,8 +66,9 @@ impl<S, R> LogNode<S, R> {
         } else {
             format!(
                 "writes wait: only {confirmed_count} of the reachable log nodes have caught up since they started, so \
-                 they cannot prove that their disks are current; start {unreachable_list} (an empty disk will do), or \
-                 run `waterline log accept-data-loss-risk`"
+                 they cannot prove that their disks are current; start {unreachable_list} with its data directory, or \
+                 with an empty one if that is lost. `waterline log accept-data-loss-risk` continues without it, and loses \
+                 acknowledged commits if a running node has an old disk"
             )
         }
     }
@@ -121,6 +129,10 @@ impl<S, R> LogNode<S, R> {
     pub fn set_disk_full(&mut self, is_disk_full: bool) {
         self.consensus.set_disk_full(is_disk_full);
         self.retention.is_disk_full = is_disk_full;
+    }
+
+    pub fn set_configured_nodes(&mut self, log_nodes: Vec<NodeName>) {
+        self.consensus.set_configured_nodes(log_nodes);
     }
 
     pub fn set_coordinator_options(&mut self, options: CoordinatorOptions) {

@@ -49,6 +49,7 @@ pub struct NodeOptions {
 #[derive(Debug)]
 pub struct CommittedBatch {
     pub entry_index: u64,
+    pub entry_term: u64,
     pub header: BatchHeader,
     pub records: Arc<Vec<Record>>,
     /// The entry's payload, which encodes `records`.
@@ -413,8 +414,13 @@ impl<S, R> LogNode<S, R> {
             self.state.apply(self.state.lsn.next(), record);
         }
         if !records.is_empty() {
-            let batch =
-                CommittedBatch { entry_index: entry.index, header, records: Arc::new(records), payload: entry.payload };
+            let batch = CommittedBatch {
+                entry_index: entry.index,
+                entry_term: entry.term,
+                header,
+                records: Arc::new(records),
+                payload: entry.payload,
+            };
             self.output.feed_events.push(FeedEvent::Append(batch));
         }
         Ok(())

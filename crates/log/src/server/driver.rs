@@ -140,6 +140,7 @@ impl Driver {
             Event::WritesSynced(write_count) => self.node.confirm_writes(write_count?),
             Event::Reconfigure(config) => {
                 self.node.set_coordinator_options(build_coordinator_options(&config));
+                self.node.set_configured_nodes(config.iter_nodes(Role::Log).map(|node| node.name.clone()).collect());
                 self.peers.set_config(config.clone());
                 self.context.config = config;
             }

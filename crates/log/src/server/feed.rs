@@ -1,4 +1,7 @@
 //! Serves `Fetch`: recent batches from memory, older ones from the segments.
+//!
+//! **Invariant.** Only committed entries are served. A follower applies an entry before its disk has replaced the entry
+//! of an earlier term at that index, so an entry from the disk counts only if it has the committed term.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -15,7 +18,7 @@ use waterline_types::{Error, ErrorKind, Lsn, Record, Result, error};
 
 use super::filter::{filter_batches, get_filtered_shards};
 
-use crate::consensus::EntrySource;
+use crate::consensus::{EntryId, EntrySource};
 use crate::entry::Payload;
 use crate::node::{CommittedBatch, FeedEvent};
 
@@ -27,7 +30,7 @@ const MAX_REPLY_BYTES: usize = 1 << 20;
 const MAX_DECODED_BYTES: usize = 1 << 20;
 
 #[derive(Clone)]
-pub(super) struct StoredBatch {
+pub struct StoredBatch {
     pub header: BatchHeader,
     pub payload: Bytes,
     pub records: Weak<Vec<Record>>,
@@ -45,6 +48,8 @@ struct FeedState {
     committed_lsn: Lsn,
     /// Just after the last committed entry with records.
     end_index: u64,
+    /// The last committed entry with records of each term.
+    term_ends: VecDeque<EntryId>,
     is_confirmed: bool,
     has_leader: bool,
     /// A suffix of the log.
@@ -165,24 +170,25 @@ impl Feed {
 
     /// Returns the next batches that have a record above `after`, and the committed position.
     async fn find_batches(self: &Arc<Self>, after: Lsn) -> Result<(Vec<StoredBatch>, Lsn)> {
-        let (lookup, committed_lsn) = {
-            let state = self.state.lock();
-            (state.look_up_batches(after)?, state.committed_lsn)
-        };
+        let lookup = self.state.lock().look_up_batches(after)?;
         let batches = match lookup {
             Lookup::Recent(batches) => batches,
-            Lookup::OnDisk { first_index, end_index } => {
+            Lookup::OnDisk { .. } => {
                 let feed = self.clone();
-                let read = tokio::task::spawn_blocking(move || feed.read_batches(after, first_index, end_index));
+                let read = tokio::task::spawn_blocking(move || feed.read_batches(after));
                 read.await.map_err(|cause| error!(Unavailable, "{cause}"))??
             }
         };
-        Ok((batches, committed_lsn))
+        Ok((batches, self.state.lock().committed_lsn))
     }
 
-    /// Reads entries from `first_index` until one has a record above `after`.
-    fn read_batches(&self, after: Lsn, mut first_index: u64, end_index: u64) -> Result<Vec<StoredBatch>> {
-        let mut batches = Vec::new();
+    /// Returns the next batches that have a record above `after`. May block on the disk.
+    pub fn read_batches(&self, after: Lsn) -> Result<Vec<StoredBatch>> {
+        let (mut first_index, end_index) = match self.state.lock().look_up_batches(after)? {
+            Lookup::Recent(batches) => return Ok(batches),
+            Lookup::OnDisk { first_index, end_index } => (first_index, end_index),
+        };
+        let mut batches: Vec<StoredBatch> = Vec::new();
         while batches.is_empty() && first_index < end_index {
             let entries = self.source.read_entries(first_index, end_index, MAX_REPLY_BYTES).map_err(|error| {
                 // Unless a concurrent truncation has reused the file.
@@ -191,11 +197,16 @@ impl Feed {
                 }
                 error!(Unavailable, "cannot read the log: {error}")
             })?;
+            let state = self.state.lock();
             for entry in entries {
                 first_index = entry.index + 1;
                 if let Payload::Batch(header) = Payload::decode(&entry.payload)?
                     && header.get_through_lsn() > after.max(header.after)
                 {
+                    let previous_lsn = batches.last().map_or(after, |batch| batch.header.get_through_lsn());
+                    if state.get_batch_term(entry.index) != Some(entry.term) || header.after > previous_lsn {
+                        return Err(error!(Unavailable, "committed entry {} is not on disk yet", entry.index));
+                    }
                     batches.push(StoredBatch { header, payload: entry.payload, records: Weak::new() });
                 }
             }
@@ -207,6 +218,8 @@ impl Feed {
 impl FeedState {
     fn append_batch(&mut self, batch: &CommittedBatch) {
         (self.committed_lsn, self.end_index) = (batch.header.get_through_lsn(), batch.entry_index + 1);
+        self.term_ends.pop_back_if(|end| end.term == batch.entry_term);
+        self.term_ends.push_back(EntryId { index: batch.entry_index, term: batch.entry_term });
         self.bytes_since_position += batch.payload.len();
         if self.bytes_since_position >= POSITION_INTERVAL_BYTES {
             self.bytes_since_position = 0;
@@ -233,6 +246,13 @@ impl FeedState {
         self.truncated_lsn = lsn;
         while self.positions.pop_front_if(|(_, index)| *index <= entry_index).is_some() {}
         self.positions.push_front((lsn, entry_index + 1));
+        while self.term_ends.pop_front_if(|end| end.index <= entry_index).is_some() {}
+    }
+
+    /// Returns the term of the first committed entry with records at or above `index`. An entry of that term at `index`
+    /// precedes it in its leader's log, and so is committed too.
+    fn get_batch_term(&self, index: u64) -> Option<u64> {
+        self.term_ends.get(self.term_ends.partition_point(|end| end.index < index)).map(|end| end.term)
     }
 
     fn should_wait(&self, after: Lsn) -> bool {
@@ -270,4 +290,48 @@ fn take_batches<'a>(batches: impl Iterator<Item = &'a StoredBatch>) -> Vec<Store
         previous_byte_count < MAX_REPLY_BYTES
     };
     batches.take_while(has_room).cloned().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use waterline_protocol::batch::{BatchEncoder, Compression};
+
+    use super::*;
+    use crate::entry::Entry;
+
+    impl EntrySource for Mutex<Vec<Entry>> {
+        fn read_entries(&self, first_index: u64, end_index: u64, _: usize) -> Result<Vec<Entry>> {
+            Ok(self.lock().iter().filter(|entry| (first_index..end_index).contains(&entry.index)).cloned().collect())
+        }
+    }
+
+    fn build_entry(index: u64, term: u64, lsn: u64) -> Entry {
+        let mut encoder = BatchEncoder::new(Lsn(lsn - 1));
+        encoder.push_record(Lsn(lsn), &Record::OpenSession { client_name: format!("term {term}") });
+        Entry { index, term, payload: encoder.finish_batch(Lsn(lsn)).compress(Compression::Fast) }
+    }
+
+    fn build_event(Entry { index, term, payload }: Entry) -> FeedEvent {
+        let header = BatchHeader::decode(&payload).unwrap().0;
+        FeedEvent::Append(CommittedBatch {
+            entry_index: index,
+            entry_term: term,
+            header,
+            records: Arc::default(),
+            payload,
+        })
+    }
+
+    #[test]
+    fn a_replaced_entry_on_the_disk_is_not_served() {
+        let disk = Arc::new(Mutex::new(vec![build_entry(1, 1, 1), build_entry(2, 1, 2), build_entry(3, 1, 3)]));
+        let feed = Feed::new(disk.clone(), 0);
+        feed.set_availability(true, true);
+        // Entry 2 is the empty first entry of term 2.
+        let committed_entries = vec![build_entry(1, 1, 1), build_entry(3, 2, 2), build_entry(4, 2, 3)];
+        feed.publish_events(&committed_entries.iter().cloned().map(build_event).collect::<Vec<_>>());
+        assert_eq!(feed.read_batches(Lsn(1)).err().map(|error| error.kind), Some(ErrorKind::Unavailable));
+        disk.lock().clone_from(&committed_entries);
+        assert_eq!(feed.read_batches(Lsn(1)).unwrap()[0].payload, committed_entries[1].payload);
+    }
 }

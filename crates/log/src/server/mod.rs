@@ -29,7 +29,7 @@ use waterline_types::{ControlState, Error, ErrorKind, Lsn, NodeName, Result};
 
 use self::configuration::{build_node_options, build_storage_options, watch_config_file};
 use self::driver::{CommitMetrics, Driver};
-use self::feed::Feed;
+pub use self::feed::Feed;
 use self::filter::get_filtered_shards;
 use self::pacer::Pacer;
 use self::peers::Peers;

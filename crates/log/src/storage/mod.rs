@@ -2,6 +2,9 @@
 //!
 //! Frames are never overwritten. A restart or a conflicting suffix starts a new segment, whose header names the entry
 //! that it follows. After a crash the log is the checkpoint plus the longest intact chain of segments.
+//!
+//! Damage at the end of that chain looks like a torn write. So while a node has the only copy of the log, it records the
+//! last synced index in a separate file before it acknowledges the entries, and refuses to open a shorter log.
 
 mod catalog;
 mod recovery;
@@ -56,6 +59,10 @@ pub struct LogWriter {
     segment_bytes: u64,
     hard_state_file: StateFile,
     checkpoint_file: StateFile,
+    sole_copy_file: StateFile,
+    /// The value of `sole_copy_file`: the last synced entry that no other node has, or 0.
+    sole_copy_index: u64,
+    is_sole_copy: bool,
     catalog: Arc<SegmentCatalog>,
     spares: Arc<SparePool>,
     allocator_thread: Option<JoinHandle<()>>,
@@ -76,9 +83,12 @@ impl LogWriter {
         let checkpoint = checkpoint.map(upgrade_checkpoint).transpose()?.unwrap_or_default();
         let mut log = RecoveredLog { hard_state, checkpoint, ..Default::default() };
         let recovered = recovery::recover_segments(path, &mut log)?;
-        if recovered.has_gap {
+        let (sole_copy_file, sole_copy_index) = StateFile::open(path, "sole-copy")?;
+        let sole_copy_index = sole_copy_index.map_or(0, |(_, index)| index);
+        let lacks_sole_copy = log.last_index < sole_copy_index;
+        if recovered.has_gap || lacks_sole_copy {
             let message = format!("the log is damaged after entry {}", log.last_index);
-            if !options.can_drop_damaged_entries {
+            if lacks_sole_copy || !options.can_drop_damaged_entries {
                 return Err(io::Error::other(format!("{message}, and no other log node has a copy")));
             }
             tracing::warn!("{message}; the rest will be copied from the leader");
@@ -98,6 +108,9 @@ impl LogWriter {
             segment_bytes: options.segment_bytes,
             hard_state_file,
             checkpoint_file,
+            sole_copy_file,
+            sole_copy_index,
+            is_sole_copy: false,
             catalog: Arc::new(SegmentCatalog { segments: recovered.segments.into() }),
             spares,
             allocator_thread: Some(allocator_thread),
@@ -142,9 +155,23 @@ impl LogWriter {
                     self.catalog.segments.read().last().map_or(Ok(()), release_unused_space)?;
                     self.spares.delete_spares()?;
                 }
+                DiskWrite::SetSoleCopy(is_sole_copy) => {
+                    self.is_sole_copy = *is_sole_copy;
+                    if !is_sole_copy {
+                        self.write_sole_copy_index(0)?;
+                    }
+                }
             }
         }
         self.sync_buffer()
+    }
+
+    fn write_sole_copy_index(&mut self, index: u64) -> io::Result<()> {
+        if std::mem::replace(&mut self.sole_copy_index, index) == index {
+            Ok(())
+        } else {
+            self.sole_copy_file.write(&index)
+        }
     }
 
     fn append(&mut self, mut previous: EntryId, entries: &[Entry], commit_index: u64) -> io::Result<()> {
@@ -169,7 +196,7 @@ impl LogWriter {
         active.file.sync_data()?;
         self.buffer.clear();
         self.catalog.segments.write().last_mut().expect("the active segment is listed").extend_to(active.end);
-        Ok(())
+        if self.is_sole_copy { self.write_sole_copy_index(active.end.index - 1) } else { Ok(()) }
     }
 
     fn start_segment(&mut self, previous: EntryId) -> io::Result<()> {

@@ -1,7 +1,8 @@
 //! Finds the longest intact log in a directory.
 //!
 //! Whatever follows the first damage is dropped, without telling a torn write from corruption: the node starts
-//! unconfirmed either way, and copies the rest from the leader before it counts.
+//! unconfirmed either way, and copies the rest from the leader before it counts. [`super::LogWriter::open`] refuses to
+//! drop entries of which there is no other copy.
 
 use std::fs::{self, File, OpenOptions};
 use std::io;

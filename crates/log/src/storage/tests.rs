@@ -213,3 +213,21 @@ fn a_directory_has_one_writer() {
     let fixture = Fixture::new();
     assert!(LogWriter::open(fixture.directory.path(), OPTIONS).err().unwrap().to_string().contains("in use"));
 }
+
+#[test]
+fn a_sole_copy_drops_a_torn_write_but_no_synced_entry() {
+    for (damaged_offset, is_sole_copy, expected_last_index) in
+        [(150, true, None), (150, false, Some(1)), (180, true, Some(2))]
+    {
+        let mut fixture = Fixture::new();
+        fixture.perform_write(DiskWrite::SetSoleCopy(true));
+        // The frames end at offsets 104 and 168.
+        fixture.append_entries(&[40, 40]);
+        fixture.perform_write(DiskWrite::SetSoleCopy(is_sole_copy));
+        fixture.writer = None;
+        let path = &list_files(fixture.directory.path(), SEGMENT_EXTENSION)[0];
+        OpenOptions::new().write(true).open(path).unwrap().write_all_at(b"damage", damaged_offset).unwrap();
+        let opened = LogWriter::open(fixture.directory.path(), OPTIONS);
+        assert_eq!(opened.ok().map(|(_, log)| log.last_index), expected_last_index);
+    }
+}

@@ -186,6 +186,8 @@ pub struct LockTable<T> {
     limits: LockLimits,
     /// By shard. `None` if this process is not the owner.
     epochs: Vec<Option<Epoch>>,
+    /// By shard, the last epoch whose locks were dropped. The log would accept two holders of one row under it.
+    dropped_epochs: Vec<Option<Epoch>>,
     draining_shards: ShardSet,
     /// The draining shards that grant no more locks.
     closed_shards: ShardSet,
@@ -215,6 +217,7 @@ impl<T> LockTable<T> {
         Self {
             limits,
             epochs: vec![None; SHARD_COUNT],
+            dropped_epochs: vec![None; SHARD_COUNT],
             draining_shards: ShardSet::EMPTY,
             closed_shards: ShardSet::EMPTY,
             sessions: HashMap::default(),

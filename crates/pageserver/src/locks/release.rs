@@ -37,8 +37,13 @@ impl<T> LockTable<T> {
         ids.into_iter().for_each(|id| self.remove_transaction(id));
     }
 
-    /// Sets the epoch of each shard that this process owns. Locks of any other epoch are void and are dropped.
-    pub fn set_epochs(&mut self, epochs: Vec<Option<Epoch>>) {
+    /// Sets the epoch of each shard that this process owns. Locks of any other epoch are void and are dropped, and
+    /// no lock is granted under that epoch again.
+    pub fn set_epochs(&mut self, mut epochs: Vec<Option<Epoch>>) {
+        for ((epoch, &previous), dropped) in epochs.iter_mut().zip(&self.epochs).zip(&mut self.dropped_epochs) {
+            *dropped = previous.filter(|_| previous != *epoch).or(*dropped);
+            *epoch = epoch.filter(|_| *epoch > *dropped);
+        }
         let previous = std::mem::replace(&mut self.epochs, epochs.clone());
         let is_lost =
             |shard: ShardId| previous[shard.to_index()].is_some_and(|epoch| epochs[shard.to_index()] != Some(epoch));

@@ -64,9 +64,12 @@ impl Store {
                 return Err(error!(BelowHorizon, "the copied versions end at LSN {lsn}, below the horizon {horizon}"));
             }
             view.raise_limits(limits);
-            // Layers of other shards that are older stay below it, so that they are evicted first.
+            // Files of other shards that are older stay below it, so that they are evicted first. A memory table never
+            // does: a checkpoint omits the layers above it, and replay would not restore the copied versions.
             let is_newer = |other: &StackedLayer| {
-                !other.visibility.shards.intersect(&shards).is_empty() || other.get_max_lsn() > lsn
+                other.get_file().is_none()
+                    || !other.visibility.shards.intersect(&shards).is_empty()
+                    || other.get_max_lsn() > lsn
             };
             let index = view.layers.iter().rposition(is_newer).map_or(0, |index| index + 1);
             view.insert_layers(index, layers.into_iter().map(|layer| StackedLayer::from_file(layer, shards)));
@@ -98,7 +101,13 @@ impl View {
     }
 
     fn select_linkable_shards(&self, shards: ShardSet, lsn: Lsn) -> ShardSet {
-        shards.iter().filter(|shard| self.horizons[shard.to_index()].max(self.purged_lsn) <= lsn).collect()
+        shards.iter().filter(|&shard| self.can_link_older_versions(shard, lsn)).collect()
+    }
+
+    /// Returns whether the layers have every change of `shard` above `lsn`, including the deletions that hide a new
+    /// source's versions at or below it.
+    pub fn can_link_older_versions(&self, shard: ShardId, lsn: Lsn) -> bool {
+        self.horizons[shard.to_index()].max(self.purged_lsn) <= lsn
     }
 
     fn lower_horizon(&mut self, shard: ShardId, lsn: Lsn) {

@@ -116,6 +116,9 @@ impl Store {
 }
 
 /// Lists the files below the oldest memory table that has a version.
+///
+/// **Invariant.** The layers above that table were all replayed after its start position. Layers that lower a horizon
+/// are linked below every memory table, so the listed files and a replay from that position support the view's horizons.
 fn build_checkpoint(view: &View, replay_position: ReplayPosition, lineage: Lineage) -> (Checkpoint, Vec<Arc<Layer>>) {
     let is_active_empty = view.active.contents.read().get_key_count() == 0;
     let mut flushed_position = if is_active_empty { replay_position } else { view.active.start_position };

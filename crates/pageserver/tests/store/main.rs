@@ -6,8 +6,11 @@ use std::ops::{ControlFlow, Range};
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use waterline_pageserver::store::{DiskAccess, Entry, HistoryLimit, Lookup, ScanBounds};
-use waterline_types::{Direction, ErrorKind, KeyRange, Lsn, Replaced, RowBuilder, ShardSet, TableId, Value, Write};
+use waterline_pageserver::store::{CopiedVersions, DiskAccess, Entry, HistoryLimit, Lookup, ScanBounds};
+use waterline_protocol::page::VersionLimits;
+use waterline_types::{
+    Direction, ErrorKind, KeyRange, Lsn, Replaced, RowBuilder, ShardId, ShardSet, TableId, Value, Write,
+};
 
 use crate::fixture::{Fixture, build_key, build_read};
 
@@ -340,4 +343,38 @@ fn restart_keeps_the_layers_unless_the_checkpoint_or_a_footer_is_damaged() {
         assert_eq!(count_local_rows(&fixture, 1000..3100), if index == 0 { 2100 } else { 0 });
         assert_eq!(fixture.list_layer_files().is_empty(), index > 0);
     }
+}
+
+/// Makes `fixture` a new replica of the shard of row 0, which it copies while a memory table is frozen.
+fn copy_first_row(fixture: &mut Fixture, purged_lsn: Lsn) -> ShardId {
+    let key = build_key(0);
+    let shards = ShardSet::from_iter([ShardId::for_key(&key)]);
+    write_rows(fixture, 0..1);
+    flush_all_rows(fixture);
+    write_rows(fixture, 1..20);
+    fixture.store.remove_shards(&shards);
+    fixture.store.serve_shards(&shards, fixture.lsn);
+    let mut writer = fixture.store.create_split_writer().unwrap();
+    let row = fixture.versions[&(TABLE, key.clone())][&Lsn(1)].as_deref();
+    writer.push_entry(TABLE, Entry { key: &key, lsn: Lsn(1), row }).unwrap();
+    let limits = VersionLimits { history_lsn: purged_lsn, purged_lsn };
+    let versions = CopiedVersions { shards, base_lsn: Some(Lsn::ZERO), lsn: fixture.lsn, limits };
+    fixture.store.link_copied_layers(writer, versions).unwrap();
+    ShardId::for_key(&key)
+}
+
+#[test]
+fn checkpoint_has_the_layers_that_were_copied_while_a_memory_table_was_frozen() {
+    let mut fixture = Fixture::new(13, 1 << 30);
+    copy_first_row(&mut fixture, Lsn::ZERO);
+    fixture.save_checkpoint();
+    fixture.restart_store();
+    assert_eq!(count_local_rows(&fixture, 0..20), 20);
+}
+
+#[test]
+fn no_second_source_is_linked_below_a_purged_deletion() {
+    let mut fixture = Fixture::new(14, 1 << 30);
+    let shard = copy_first_row(&mut fixture, Lsn(2));
+    assert_eq!([1, 2].map(|lsn| fixture.store.get_view().can_link_older_versions(shard, Lsn(lsn))), [false, true]);
 }
