@@ -48,6 +48,8 @@ impl LogOptions {
             .unwrap_or_else(|_| EnvFilter::new("warn,waterline=info,rustls_platform_verifier=off"));
         let writer = NamedWriter { format: self.log_format, process_name: process_name.to_owned() };
         let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(move || writer.clone());
+        // The report of a failed write would go to the same full disk, and panic.
+        let builder = builder.log_internal_errors(false);
         match self.log_format {
             LogFormat::Text => builder.with_ansi(io::stderr().is_terminal()).init(),
             LogFormat::Json => builder.json().flatten_event(true).init(),
