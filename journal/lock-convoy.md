@@ -56,15 +56,24 @@ transaction blocks, an unrelated load's p99 rose from 30 ms to between 6 and 12 
 
 The first second is still slow, because each session's first BEGIN takes a backend.
 
-## Open finding: a dip after 30 seconds
+## A dip that was the host
 
-`cargo xtask bench --overload --duration 60`, release build of edcfbbb, on an idle 32-core machine. No shard moved.
+`cargo xtask bench --overload --duration 60`, release builds. No run moved a shard. On a 32-core virtual machine whose host had other work, the
+slowest 10 s of seven runs had 100, 78, 83, 96, 82, 89 and 87% of the first rate, most often at 30 to 40 s. The guess was periodic work.
 
-| Thousands a second, for each 10 s | Slowest, as a share of the first |
-|---|---|
-| 83, 83, 86, 80, 84, 86 | 96% |
-| 88, 89, 85, 72, 74, 80 | 82% |
-| 91, 90, 89, 81, 91, 89 | 89% |
+Each thread's CPU time was level through the dip, and 40% of the cores were idle. With folding and compaction paused, the rate was lower still and
+varied more (52, 59, 49, 55, 49 and 42 thousand a second). The rate is the busiest customer's chain of hand-overs, about 3 ms each, divided by its share
+of 0.4%. So it follows the latency of a wake-up, which the host decides.
 
-Three earlier runs gave 100%, 78% and 83%, so four of six miss the target of 90%. In the table the slowest period is always the
-fourth, which suggests periodic work and not noise. The cause has not been traced.
+On a machine with priority at its host, at a0916a8:
+
+| Thousands a second, for each 10 s | Slowest, as a share of the first | Seconds that the cores waited for the host |
+|---|---|---|
+| 57, 76, 77, 89, 94, 107 | 100%, of a disturbed start | 223 |
+| 105, 104, 96, 100, 106, 97 | 91% | 3 |
+| 93, 99, 97, 94, 102, 99 | 100% | 10 |
+| 90, 95, 93, 92, 100, 98 | 100% | 10 |
+| 92, 95, 94, 92, 99, 98 | 99% | 7 |
+| 94, 98, 93, 89, 95, 97 | 94% | 3 |
+
+The third and fourth periods remain about 4% below the second. The first compactions run then.

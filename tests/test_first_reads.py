@@ -43,8 +43,8 @@ def connections(shared_cluster: Cluster) -> Iterator[Connections]:
 
 
 def count_uses(cluster: Cluster, reader: psycopg.Connection[Row], sql: str, keys: range, path: str) -> list[float]:
-    """Returns the number of requests of backends, and of uses of the fast path, while `sql` ran for each key."""
-    names = ["waterline_client_requests_total", f'waterline_client_fast_paths_total{{path="{path}"}}']
+    """Returns the number of requests of pooled backends, and of uses of the fast path, while `sql` ran for each key."""
+    names = ["waterline_client_pooled_requests_total", f'waterline_client_fast_paths_total{{path="{path}"}}']
     old_metrics = cluster.get_metrics("compute-1")
     for key in keys:
         reader.execute(sql.format(key=key).encode(), {"key": key} if "%" in sql else None)
@@ -77,7 +77,7 @@ def test_uncached_read_takes_one_request(shared_cluster: Cluster, connections: C
         sql = f"SELECT value AS value_{key} FROM items WHERE {condition}"
         return count_uses(shared_cluster, connections[1], sql, range(key, key + 1), "read_with_position") == [1, 1]
 
-    # A fold or the node's background work can add a request.
+    # A fold can add a request.
     wait_until(has_read_with_one_request)
 
 
@@ -93,7 +93,7 @@ def test_predicted_read_takes_no_request(shared_cluster: Cluster, connections: C
         key = next(first_keys)
         keys = range(key, key + read_count)
         request_count, use_count = count_uses(shared_cluster, connections[1], sql, keys, "prefetch")
-        # The counter includes the node's periodic requests. Without the fast path, each read adds at least one.
+        # Without the fast path, each read adds at least one request.
         return use_count == read_count and request_count < read_count / 2
 
     wait_until(has_read_without_request)

@@ -3,9 +3,10 @@
 //! The session that has the backend serves its storage requests, on a channel of its own. So the transaction can
 //! outlive the backend's part in it.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use metrics::Counter;
 use waterline_types::{Lsn, Result};
 
 use super::Message;
@@ -20,6 +21,10 @@ use crate::{Channel, Storage};
 
 /// A longer wait is left to the backend, where it is visible and obeys signals and timeouts.
 const DEFERRED_CHECK_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// Unlike `waterline_client_requests_total`, it omits the periodic requests of the node's background workers.
+static POOLED_REQUEST_COUNTER: LazyLock<Counter> =
+    LazyLock::new(|| metrics::counter!("waterline_client_pooled_requests_total"));
 
 pub struct BackendLink(pub(super) MessageStream);
 
@@ -72,6 +77,7 @@ impl BackendLink {
         channel: &mut Channel,
         message: BackendMessage,
     ) -> Result<Option<BackendEvent>> {
+        POOLED_REQUEST_COUNTER.increment(message.get_request().is_some().into());
         match message.0 {
             Message::Backend(event) => Ok(Some(event)),
             message => Box::pin(serve_message(gateway, channel, message, &mut self.0)).await.map(|()| None),
