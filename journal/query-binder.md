@@ -14,7 +14,8 @@ a plain `numeric` was rounded before a comparison. One statement could also over
 | **Our own binder over `pg_query`** | Chosen. It is PostgreSQL 18's grammar as a crate, with vendored C. The tree has few node kinds, and an unknown one is refused. |
 
 DataFusion keeps joins, aggregation, sorting, windows and spilling. It sees no SQL, no subquery, no implicit cast and none of its own
-scalar functions. Its analyzer and expression simplifier are off, and eight logical rules are on.
+scalar functions. Its analyzer and expression simplifier are off. Eight logical rules were on at first; [the rules](query-rules.md) has today's list,
+which made the avoidances of false orders below unnecessary.
 
 ## Representation
 

@@ -16,6 +16,7 @@ import pyarrow
 from analytics.catalog_queries import generate_catalog_query
 from analytics.expressions import ALL_KINDS, ExpressionGenerator, list_table_columns
 from analytics.queries import QueryGenerator
+from analytics.reports import REPORT_SETUP, ReportGenerator
 from analytics.values import generate_setup
 from harness import Cluster
 from harness.engines import Row
@@ -135,8 +136,8 @@ def fetch_flight_rows(cursor: Any, sql: str) -> list[Row]:
 
 
 def run_seed(cluster: Cluster, postgres_url: str, seed: int, query_count: int, report: Report) -> None:
-    """Runs `query_count` expressions and as many queries on the query server, and a quarter as many on DuckDB."""
-    random = Random(seed)
+    """Runs `query_count` each of expressions, queries and reports on the query server, and a quarter on DuckDB."""
+    random, report_random = Random(seed), Random(seed)
     cluster.flight_timeout_seconds = TIMEOUT_SECONDS
     with psycopg.connect(postgres_url, autocommit=True) as postgres:
 
@@ -144,6 +145,7 @@ def run_seed(cluster: Cluster, postgres_url: str, seed: int, query_count: int, r
             postgres.execute(script)
             cluster.query(script)
 
+        run_script(REPORT_SETUP[0])
         *tiered_scripts, recent_script = generate_setup(random)
         for script in tiered_scripts:
             run_script(script)
@@ -153,6 +155,7 @@ def run_seed(cluster: Cluster, postgres_url: str, seed: int, query_count: int, r
             for _ in range(query_count // 4):
                 comparison.check_query(generate_catalog_query(random))
         run_script(recent_script)
+        run_script(REPORT_SETUP[1])
         postgres.execute(f"{EVALUATE_FUNCTION}; ANALYZE facts, details, few; SET statement_timeout = '2s'")
         for join_method in ("hash", "merge"):
             with cluster.connect_query_server(join_method=join_method) as connection, connection.cursor() as cursor:
@@ -161,3 +164,5 @@ def run_seed(cluster: Cluster, postgres_url: str, seed: int, query_count: int, r
                     comparison.check_expression(random)
                     sql, is_ordered = QueryGenerator(random).generate_statement()
                     comparison.check_query(f"/* join-method: {join_method} */ {sql}", is_ordered)
+                    report_sql = ReportGenerator(report_random).generate_statement()
+                    comparison.check_query(f"/* join-method: {join_method} */ {report_sql}", is_ordered=True)

@@ -14,7 +14,6 @@ DISTINCT_COUNTS = "SELECT count(DISTINCT id), count(DISTINCT customer_id) FROM "
 @pytest.mark.parametrize(
     "sql, row_count", [(MEDIAN, MEDIAN_ROW_COUNT), (DISTINCT_COUNTS, DISTINCT_ROW_COUNT)], ids=["median", "distinct"]
 )
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_aggregate_larger_than_memory(shared_cluster: Cluster, sql: str, row_count: int) -> None:
     expected = ((row_count + 1) / 2,) if sql == MEDIAN else (row_count, row_count)
     assert shared_cluster.query(sql.format(row_count), "query-server") == [expected]
@@ -23,3 +22,11 @@ def test_aggregate_larger_than_memory(shared_cluster: Cluster, sql: str, row_cou
 def test_small_aggregates_control(shared_cluster: Cluster) -> None:
     assert shared_cluster.query(MEDIAN.format(1000), "query-server") == [(500.5,)]
     assert shared_cluster.query(DISTINCT_COUNTS.format(1000), "query-server") == [(1000, 1000)]
+
+
+def test_sort_with_a_limit_larger_than_memory(start_cluster) -> None:
+    cluster = start_cluster({"query.memory_budget": "256MiB"})
+    sql = """SELECT count(*), min(digest) FROM
+             (SELECT repeat(md5(n::text), 4) AS digest FROM generate_series(1, 2000000) n ORDER BY 1 LIMIT 1500000)"""
+    [(smallest,)] = cluster.query("SELECT min(md5(n::text)) FROM generate_series(1, 2000000) n")
+    assert cluster.query(sql, "query-server") == [(1_500_000, smallest * 4)]

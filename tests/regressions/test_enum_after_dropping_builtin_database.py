@@ -1,7 +1,5 @@
 """The query server must compare enums after a built-in database was dropped, as `pg_dumpall --clean` does."""
 
-import pytest
-
 from harness import Cluster
 
 REPORT = "SELECT count(*) FROM orders WHERE status = 'paid'"
@@ -15,7 +13,6 @@ def create_orders(cluster: Cluster) -> None:
     )
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_enum_after_template1_was_recreated(cluster: Cluster) -> None:
     cluster.query("ALTER DATABASE template1 IS_TEMPLATE false")
     cluster.query("DROP DATABASE template1")

@@ -24,7 +24,6 @@ def cluster(shared_cluster: Cluster) -> Cluster:
 
 
 @pytest.mark.parametrize("function", ["lag", "lead"])
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_default_with_ties(cluster: Cluster, function: str) -> None:
     sql = REPORT.format(function=function, order="day")
     assert cluster.query(sql, "query-server") == cluster.query(sql)

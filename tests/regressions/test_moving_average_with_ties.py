@@ -18,6 +18,10 @@ REPORTS = {
         (SELECT row_number() OVER w AS position, count(*) OVER (w ROWS UNBOUNDED PRECEDING) AS running_count,
                 {OTHER_WINDOW} AS customer_rank
          FROM orders WINDOW w AS (PARTITION BY region ORDER BY {{order}})) AS report""",
+    "range_offset": f"""SELECT count(*) FILTER (WHERE (first_id = id) <> (position = 1)), max(customer_rank) FROM
+        (SELECT first_value(id) OVER (w RANGE '100 days' PRECEDING) AS first_id, {OTHER_WINDOW} AS customer_rank,
+                row_number() OVER w AS position, id
+         FROM orders WINDOW w AS (PARTITION BY region ORDER BY day)) AS report""",
 }
 
 
@@ -33,13 +37,12 @@ def cluster(shared_cluster: Cluster) -> Cluster:
 
 
 @pytest.mark.parametrize("name", REPORTS)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_window_order_with_ties(cluster: Cluster, name: str) -> None:
     sql = REPORTS[name].format(order="day")
     assert cluster.query(sql, "query-server") == cluster.query(sql)
 
 
-@pytest.mark.parametrize("name", REPORTS)
+@pytest.mark.parametrize("name", ["average", "deviation", "running_count"])
 def test_window_order_without_ties_control(cluster: Cluster, name: str) -> None:
     sql = REPORTS[name].format(order="day, id")
     assert cluster.query(sql, "query-server") == cluster.query(sql)

@@ -21,17 +21,25 @@ def compare_counts(cluster: Cluster, sql: str, parameters: list[str]) -> None:
     with cluster.connect_postgres() as connection:
         expected = psycopg.RawCursor(connection).execute(sql, parameters).fetchall()
     with cluster.connect_query_server() as connection, connection.cursor() as cursor:
-        try:
-            actual = cursor.execute(sql, parameters).fetchall()
-        except connection.NotSupportedError:
-            assert len(parameters) == 1
-            return
-    assert actual == expected
+        assert cursor.execute(sql, parameters).fetchall() == expected
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_one_parameter_in_two_comparisons(cluster: Cluster) -> None:
     compare_counts(cluster, "SELECT count(*) FROM orders WHERE due_on >= $1 AND placed_at < $1", [CUTOFF])
+
+
+@pytest.mark.parametrize(
+    "sql, parameter",
+    [
+        ("SELECT $1::int, $1::text", "007"),
+        ("SELECT count(*) FILTER (WHERE due_on >= $1) FROM orders WHERE placed_at < $1", CUTOFF),
+        ("SELECT (SELECT max($1::date)), count(*) FROM orders WHERE placed_at < $1", CUTOFF),
+        ("SELECT $1::date, count(*) FROM (SELECT * FROM orders WHERE placed_at < $1) AS early", CUTOFF),
+        ("SELECT placed_at < $1, count(*) FROM orders GROUP BY 1 HAVING min(due_on) > $1 ORDER BY 1", CUTOFF),
+    ],
+)
+def test_first_use_is_that_of_the_analysis(cluster: Cluster, sql: str, parameter: str) -> None:
+    compare_counts(cluster, sql, [parameter])
 
 
 def test_two_parameters_control(cluster: Cluster) -> None:

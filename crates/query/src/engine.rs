@@ -63,7 +63,7 @@ pub struct QueryResult {
 pub enum Strategy {
     /// Hash joins on all cores. They are the fastest, but cannot spill.
     InMemory,
-    /// Sort-merge joins, which spill.
+    /// Sort-merge joins, and sorts in place of the other operators that cannot spill.
     Spilling,
 }
 
@@ -89,10 +89,11 @@ async fn bind_statement(
     catalog: &mut Catalog,
     statement: &Statement,
     format: ResultFormat,
+    strategy: Strategy,
 ) -> Result<(LogicalPlan, ResultColumns)> {
     let parameters = statement.decode_parameters()?.unwrap_or_default();
     loop {
-        let bound = crate::sql::bind_statement(catalog, &statement.sql, Some(&parameters), format);
+        let bound = crate::sql::bind_statement(catalog, &statement.sql, Some(&parameters), format, strategy);
         if catalog.enum_labels.is_some() || !*catalog.needs_enum_labels.get_mut() {
             return bound.map_err(|error| error.0);
         }
@@ -140,7 +141,12 @@ impl Engine {
         let statement = statement.clone();
         let format = scope.format;
         let describe = move || {
-            let error = match Handle::current().block_on(bind_statement(&mut catalog, &statement, format)) {
+            let error = match Handle::current().block_on(bind_statement(
+                &mut catalog,
+                &statement,
+                format,
+                Strategy::InMemory,
+            )) {
                 Ok((_, columns)) => return Ok(columns.schema),
                 Err(error) => error,
             };
@@ -148,7 +154,7 @@ impl Engine {
                 return Err(error);
             }
             // The schema may depend on the parameters' types, and is then left empty until they are bound.
-            let bound = crate::sql::bind_statement(&catalog, &statement.sql, None, format);
+            let bound = crate::sql::bind_statement(&catalog, &statement.sql, None, format, Strategy::InMemory);
             Ok(bound.map_or_else(|_| Arc::new(Schema::empty()), |(_, columns)| columns.schema))
         };
         join_thread(self.spawn_thread(&self.description_slots, describe).await).await
@@ -195,16 +201,16 @@ impl Engine {
     ) -> Result<()> {
         let _running = RunningStatement::count_start();
         let mut catalog = self.open_catalog(scope).await?;
-        let (plan, columns) = bind_statement(&mut catalog, statement, scope.format).await?;
         let memory_pool = Arc::new(self.memory_pool.clone());
-        let start_statement = async |strategy| {
+        let mut start_statement = async |strategy| {
+            let (plan, columns) = bind_statement(&mut catalog, statement, scope.format, strategy).await?;
             let environment =
                 Arc::new(RuntimeEnv { memory_pool: memory_pool.clone(), ..RuntimeEnv::clone(&self.environment) });
             let config = self.build_session_config(strategy);
             let mut batches = start_plan(&plan, config, environment, self.compute_runtime.clone()).await?;
-            Ok::<_, DataFusionError>((batches.try_next().await?, batches))
+            Ok::<_, DataFusionError>((batches.try_next().await?, batches, columns))
         };
-        let (mut next_batch, mut batches) = match start_statement(scope.strategy).await {
+        let (mut next_batch, mut batches, columns) = match start_statement(scope.strategy).await {
             Err(error)
                 if scope.strategy == Strategy::InMemory
                     && matches!(error.find_root(), DataFusionError::ResourcesExhausted(_)) =>

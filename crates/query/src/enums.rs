@@ -57,7 +57,7 @@ async fn scan_catalog<const N: usize>(
     while let Some(mut batch) = transaction.next_batch(&mut scan).await? {
         while let Some(row) = batch.next_row() {
             let columns = decode_row(row.row);
-            rows.push(
+            rows.extend(
                 columns.ok_or_else(|| {
                     error!(Corrupt, "a row of catalog {catalog_oid} is not in format {FORMAT_VERSION}")
                 })?,
@@ -67,13 +67,17 @@ async fn scan_catalog<const N: usize>(
     Ok(rows)
 }
 
-fn decode_row<const N: usize>(row: &[u8]) -> Option<([u32; N], String)> {
+/// Returns `Some(None)` for the tombstone of a built-in row, and `None` for a malformed row.
+fn decode_row<const N: usize>(row: &[u8]) -> Option<Option<([u32; N], String)>> {
     let [Value::Int(FORMAT_VERSION), Value::Bytes(payload)] = RowReader::new(row).collect::<Result<Vec<_>>>().ok()?[..]
     else {
         return None;
     };
-    let (_database, _catalog, _is_deleted, tuple): (u32, u32, bool, &[u8]) = postcard::from_bytes(payload).ok()?;
+    let (_database, _catalog, is_deleted, tuple): (u32, u32, bool, &[u8]) = postcard::from_bytes(payload).ok()?;
+    if is_deleted {
+        return Some(None);
+    }
     let (numbers, rest) = tuple.get(usize::from(*tuple.get(HEADER_LENGTH_OFFSET)?)..)?.split_at_checked(4 * N)?;
     let name = std::ffi::CStr::from_bytes_until_nul(rest.get(..NAME_BYTES)?).ok()?.to_str().ok()?;
-    Some((std::array::from_fn(|index| u32::from_ne_bytes(numbers.as_chunks().0[index])), name.to_owned()))
+    Some(Some((std::array::from_fn(|index| u32::from_ne_bytes(numbers.as_chunks().0[index])), name.to_owned())))
 }

@@ -11,13 +11,14 @@ mod guard;
 mod memory;
 mod optimizer;
 mod pruning;
+mod requirements;
 mod scan;
 mod service;
 mod snapshot;
 mod sql;
 mod statement;
 mod status;
-mod union;
+mod unordered;
 
 use std::sync::Arc;
 use std::time::Duration;

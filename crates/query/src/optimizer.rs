@@ -4,33 +4,61 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, FunctionalDependencies};
 use datafusion::error::Result;
 use datafusion::execution::SessionStateBuilder;
 use datafusion::execution::runtime_env::RuntimeEnv;
-use datafusion::logical_expr::utils::{split_binary_owned, split_conjunction};
+use datafusion::logical_expr::utils::split_binary_owned;
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, LogicalPlan, Operator, Projection, lit};
 use datafusion::optimizer::*;
-use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::join_selection::JoinSelection;
 use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::SessionConfig;
 use futures::{Stream, StreamExt, stream};
 use tokio::runtime::Handle;
 
 use crate::guard::add_guards;
+use crate::requirements::EnforceRequirements;
 use crate::sql::is_fallible;
-use crate::union::HideUnionOrder;
 
+/// A rule belongs here only once its source has been read; `journal/query-rules.md` has what was found.
 fn list_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
     vec![
         Arc::new(extract_equijoin_predicate::ExtractEquijoinPredicate::new()),
-        Arc::new(eliminate_duplicated_expr::EliminateDuplicatedExpr::new()),
         Arc::new(eliminate_cross_join::EliminateCrossJoin::new()),
-        Arc::new(eliminate_outer_join::EliminateOuterJoin::new()),
         Arc::new(push_down_limit::PushDownLimit::new()),
         Arc::new(push_down_filter::PushDownFilter::new()),
-        Arc::new(single_distinct_to_groupby::SingleDistinctToGroupBy::new()),
+        Arc::new(HideFunctionalDependencies),
         Arc::new(optimize_projections::OptimizeProjections::new()),
     ]
+}
+
+fn list_physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
+    vec![Arc::new(JoinSelection::new()), Arc::new(EnforceRequirements)]
+}
+
+/// Must directly precede `OptimizeProjections`, which drops the grouping keys that its input's functional dependencies
+/// seem to determine. DataFusion derives false ones above a join, and derives them anew whenever a node is rebuilt.
+#[derive(Debug)]
+struct HideFunctionalDependencies;
+
+impl OptimizerRule for HideFunctionalDependencies {
+    fn name(&self) -> &str {
+        "hide_functional_dependencies"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::BottomUp)
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        let LogicalPlan::Aggregate(mut aggregate) = plan else { return Ok(Transformed::no(plan)) };
+        let schema = DFSchema::clone(aggregate.input.schema());
+        let schema = schema.with_functional_dependencies(FunctionalDependencies::empty())?;
+        aggregate.input = LogicalPlan::Projection(Projection::new_from_schema(aggregate.input, schema.into())).into();
+        Ok(Transformed::yes(LogicalPlan::Aggregate(aggregate)))
+    }
 }
 
 /// Planning does its I/O on the caller's runtime. The plan's operators spawn their tasks on `compute_runtime`.
@@ -44,20 +72,12 @@ pub async fn start_plan(
     config.options_mut().execution.skip_physical_aggregate_schema_check = true;
     // No scan uses these filters.
     let config = config.set_bool("datafusion.optimizer.enable_dynamic_filter_pushdown", false);
-    let uses_merge_joins = !config.options().optimizer.prefer_hash_join;
-    // This rule can lose the partitioning of a sort-merge join whose keys are expressions.
-    let mut physical_rules = PhysicalOptimizer::new().rules;
-    physical_rules.retain(|rule| !(uses_merge_joins && rule.name() == "ProjectionPushdown"));
-    physical_rules.insert(0, Arc::new(HideUnionOrder));
     let builder = SessionStateBuilder::new()
-        .with_physical_optimizer_rules(physical_rules)
+        .with_physical_optimizer_rules(list_physical_rules())
         .with_config(config)
         .with_runtime_env(environment);
     let state = builder.with_analyzer_rules(Vec::new()).with_optimizer_rules(list_rules()).build();
-    let mut plan = state.optimize(plan)?.transform_up(rewrite_conditions)?.data;
-    if uses_merge_joins {
-        plan = plan.transform_up(hide_join_order)?.data;
-    }
+    let plan = state.optimize(plan)?.transform_up(rewrite_conditions)?.data;
     let physical_plan = state.query_planner().create_physical_plan(&plan, &state).await?;
     let mut batches = {
         let _runtime_guard = compute_runtime.enter();
@@ -71,10 +91,7 @@ pub async fn start_plan(
 
 fn rewrite_conditions(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     match &mut plan {
-        LogicalPlan::Filter(filter) => {
-            short_circuit_condition(&mut filter.predicate);
-            hide_equivalences(&mut filter.predicate);
-        }
+        LogicalPlan::Filter(filter) => short_circuit_condition(&mut filter.predicate),
         LogicalPlan::Join(join) => join.filter.iter_mut().for_each(short_circuit_condition),
         _ => {}
     }
@@ -102,32 +119,4 @@ fn short_circuit_condition(condition: &mut Expr) {
         _ => (operand.into(), lit(true).into()),
     };
     *condition = Expr::Case(Case::new(None, operands.into_iter().map(build_branch).collect(), last));
-}
-
-/// After `f(x) = x`, DataFusion replaces `x` by `f(x)` in sort keys again at each step, and loses track of the order.
-fn hide_equivalences(condition: &mut Expr) {
-    let is_equivalence = |conjunct: &Expr| match conjunct {
-        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => {
-            left.any_column_refs() && right.any_column_refs()
-        }
-        _ => false,
-    };
-    if split_conjunction(condition).into_iter().any(is_equivalence) {
-        *condition = std::mem::take(condition).is_true();
-    }
-}
-
-/// A sort-merge join with a filter declares its output sorted by key, but may emit unmatched rows out of order.
-/// DataFusion infers no order through a CASE.
-fn hide_join_order(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    if !matches!(&plan, LogicalPlan::Join(join) if join.filter.is_some() && !join.on.is_empty()) {
-        return Ok(Transformed::no(plan));
-    }
-    let copy_column = |column: datafusion::common::Column| {
-        let value = Expr::Column(column.clone());
-        let branch = (value.clone().is_not_null().into(), value.into());
-        Expr::Case(Case::new(None, vec![branch], None)).alias_qualified(column.relation, column.name)
-    };
-    let expressions = plan.schema().columns().into_iter().map(copy_column).collect();
-    Ok(Transformed::yes(LogicalPlan::Projection(Projection::try_new(expressions, plan.into())?)))
 }

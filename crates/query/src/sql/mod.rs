@@ -8,6 +8,7 @@
 mod collation;
 mod expression;
 mod limits;
+mod parameters;
 mod plan;
 mod relation;
 pub mod results;
@@ -15,6 +16,7 @@ mod scope;
 mod syntax;
 mod udf;
 mod value;
+mod window_calls;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -23,16 +25,18 @@ use std::time::SystemTime;
 use datafusion::error::DataFusionError;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
 use datafusion::scalar::ScalarValue;
-use pg_query::NodeEnum;
+use pg_query::{Node, NodeEnum};
 use waterline_scalar::{Type, bail};
 
 use self::collation::Collations;
 use self::limits::Budget;
+use self::parameters::ParameterTypes;
 use self::relation::{CommonTable, SharedPlans};
 use self::results::{ResultColumns, ResultFormat};
 use self::scope::Scope;
 pub use self::udf::is_fallible;
 use crate::catalog::Catalog;
+use crate::engine::Strategy;
 
 /// Lets `?` convert the errors of both libraries.
 pub struct BindError(pub DataFusionError);
@@ -55,6 +59,8 @@ struct Binder<'a> {
     catalog: &'a Catalog,
     /// `None` while a prepared statement is described.
     parameters: Option<&'a [ScalarValue]>,
+    parameter_types: ParameterTypes,
+    strategy: Strategy,
     /// Microseconds since 1970.
     start_time: i64,
     /// The enclosing SELECTs, outermost first.
@@ -76,21 +82,33 @@ pub fn bind_statement(
     sql: &str,
     parameters: Option<&[ScalarValue]>,
     format: ResultFormat,
+    strategy: Strategy,
 ) -> Result<(LogicalPlan, ResultColumns)> {
-    let mut binder = Binder {
+    let create_binder = |parameter_types, type_names| Binder {
         catalog,
         parameters,
+        parameter_types,
+        strategy,
         start_time: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64,
         scopes: Vec::new(),
         common_tables: Vec::new(),
         shared_plans: SharedPlans::default(),
         merged_definitions: HashMap::default(),
         collations: Collations::new(catalog.find_uncollatable_type()),
-        type_names: HashMap::new(),
+        type_names,
         budget: Budget::default(),
     };
     let statement = syntax::parse_statement(sql)?;
-    let Some(NodeEnum::ExplainStmt(explain)) = &statement.node else { return binder.bind_result(&statement, format) };
+    let mut first_pass = create_binder(ParameterTypes::default(), HashMap::new());
+    if parameters.is_some_and(|parameters| !parameters.is_empty()) {
+        // The second pass reports the errors that remain with the inferred types.
+        drop(bind_root(&mut first_pass, &statement, format));
+    }
+    bind_root(&mut create_binder(first_pass.parameter_types.infer_types(), first_pass.type_names), &statement, format)
+}
+
+fn bind_root(binder: &mut Binder, statement: &Node, format: ResultFormat) -> Result<(LogicalPlan, ResultColumns)> {
+    let Some(NodeEnum::ExplainStmt(explain)) = &statement.node else { return binder.bind_result(statement, format) };
     let mut options = Vec::new();
     for option in &explain.options {
         match &option.node {

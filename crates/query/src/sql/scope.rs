@@ -1,14 +1,14 @@
 //! The names that a SELECT sees, and the work that its expressions defer to its plan.
 
 use datafusion::common::{Column, JoinType};
-use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr, Window};
+use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr};
 use pg_query::protobuf::WindowDef;
 use waterline_scalar::bail;
 
-use super::limits::check_plan_size;
 use super::plan::{build_single_row, define_column, join_plans, project_plan};
 use super::relation::{Aggregation, Grouping};
 use super::value::Value;
+use super::window_calls::WindowCall;
 use super::{Binder, Result};
 
 #[derive(Clone)]
@@ -78,25 +78,33 @@ pub fn find_column<'a>(columns: &'a [NamedValue], name: &str) -> Result<Option<&
 /// needed, so it comes before or after the aggregation as its clause requires.
 #[derive(Clone)]
 pub enum Deferred {
-    /// The call is an `Expr::WindowFunction`.
-    Window { column: Expr, call: Expr },
+    Window(WindowCall),
     /// A subquery with at most one row for each outer row, and exactly one if there are no conditions.
-    Row { plan: LogicalPlan, conditions: Vec<Expr> },
+    Row {
+        plan: LogicalPlan,
+        conditions: Vec<Expr>,
+    },
     /// `column` tells whether the subquery has a row that satisfies the conditions.
-    Exists { column: Expr, plan: LogicalPlan, conditions: Vec<Expr> },
+    Exists {
+        column: Expr,
+        plan: LogicalPlan,
+        conditions: Vec<Expr>,
+    },
 }
 
 impl Deferred {
     pub fn provides_column(&self, needed: &Column) -> bool {
         match self {
-            Self::Window { column, .. } | Self::Exists { column, .. } => column.try_as_col() == Some(needed),
+            Self::Window(WindowCall { column, .. }) | Self::Exists { column, .. } => {
+                column.try_as_col() == Some(needed)
+            }
             Self::Row { plan, .. } => plan.schema().has_column(needed),
         }
     }
 
     pub fn get_expressions_mut(&mut self) -> &mut [Expr] {
         match self {
-            Self::Window { call, .. } => std::slice::from_mut(call),
+            Self::Window(window) => std::slice::from_mut(&mut window.call),
             Self::Row { conditions, .. } | Self::Exists { conditions, .. } => conditions,
         }
     }
@@ -223,15 +231,7 @@ impl Binder<'_> {
 
     fn apply_deferred(&mut self, deferred: Deferred) -> Result<()> {
         match deferred {
-            Deferred::Window { column, mut call } => {
-                let Expr::WindowFunction(function) = &mut call else { unreachable!("{call} is not a window function") };
-                function.params.partition_by.extend(self.get_scope().partition_keys.clone());
-                self.require_columns([&call], None)?;
-                self.update_plan(|plan| {
-                    Ok(LogicalPlan::Window(Window::try_new(vec![define_column(&column, call)], plan.into())?))
-                })?;
-                check_plan_size(&self.get_scope().plan)
-            }
+            Deferred::Window(window) => self.apply_window(window),
             // A cross join holds its left input in memory.
             Deferred::Row { plan, conditions } if conditions.is_empty() => {
                 self.update_plan(|outer| join_plans(plan, outer, JoinType::Inner, conditions))

@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::functions_aggregate::{bool_and_or, count, min_max, string_agg, sum, variance};
+use datafusion::functions_window::lead_lag;
 use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::{AggregateUDF, Expr, SortExpr, cast, lit};
+use datafusion::logical_expr::{AggregateUDF, Expr, SortExpr, WindowFrame, cast, lit};
 use datafusion::scalar::ScalarValue;
 use pg_query::protobuf::FuncCall;
 use waterline_scalar::{Bounds, Category, Type, bail};
@@ -15,6 +16,7 @@ use waterline_scalar::{Bounds, Category, Type, bail};
 use super::casts::resolve_unknown;
 use super::decimals::generalize_decimal;
 use super::windows::WindowSpecification;
+use crate::engine::Strategy;
 use crate::sql::syntax::{expect_node, get_child};
 use crate::sql::udf::Reduction;
 use crate::sql::value::{Value, build_case, call_exact};
@@ -94,7 +96,9 @@ impl Binder<'_> {
         }
         if call.agg_distinct {
             let key = self.build_equality_key(&value)?;
-            if name == "count" {
+            if name == "count" && self.strategy == Strategy::Spilling {
+                return Ok(self.count_sorted_keys(key, group_keys));
+            } else if name == "count" {
                 return Ok(replace_missing_count(self.add_aggregate(count::count_udaf(), vec![key], true, Vec::new())));
             }
             ordering.push(key.clone().sort(true, false));
@@ -116,6 +120,34 @@ impl Binder<'_> {
         Ok(Value::new(cast(self.collations.derive_value(column, &[&value]).expression, DataType::Utf8View), Type::Text))
     }
 
+    /// Counts the distinct values of `key` by sorting them, since DataFusion's set of one group's values cannot spill.
+    fn count_sorted_keys(&mut self, key: Expr, group_keys: &[Expr]) -> Value {
+        let window = WindowSpecification::new(group_keys.to_vec(), vec![key.clone().sort(true, false)]);
+        let previous_key = self.add_window(lead_lag::lag_udwf(), vec![key.clone(), lit(1i64)], &window);
+        let is_first = key.clone().is_not_null().and(previous_key.eq(key).is_not_true());
+        let argument = Value::from_condition(lit(true)).keep_if(is_first).expression;
+        replace_missing_count(self.aggregate_expression(count::count_udaf(), argument, None))
+    }
+
+    /// Returns the number of values in each row's partition of `window`, which `row_number` numbers.
+    fn count_partition_values(
+        &mut self,
+        value: &Value,
+        row_number: &Expr,
+        mut window: WindowSpecification,
+        group_keys: &[Expr],
+    ) -> Result<Value> {
+        if self.strategy == Strategy::InMemory {
+            window.frame = WindowFrame::new(None);
+            return self.build_aggregate("count", value.clone(), Some(&window));
+        }
+        // The rows of a frame that ends with the partition wait in memory, so a second sort brings the total to the front.
+        let running_count = self.build_aggregate("count", value.clone(), Some(&window))?;
+        let reversed_window =
+            WindowSpecification::new(group_keys.to_vec(), vec![row_number.clone().sort(false, false)]);
+        self.build_aggregate("max", running_count, Some(&reversed_window))
+    }
+
     /// Numbers the values of each group, and picks those at the percentile's position.
     fn bind_percentile(&mut self, name: &str, call: &FuncCall, group_keys: &[Expr]) -> Result<Value> {
         let ([fraction], [order]) = (&call.args[..], &call.agg_order[..]) else {
@@ -135,10 +167,10 @@ impl Binder<'_> {
             value = value.keep_if(self.bind_condition(filter)?);
         }
         let key = SortExpr { nulls_first: false, ..self.build_sort_expression(&value, order)? };
-        let mut window = WindowSpecification::new(group_keys.to_vec(), vec![key]);
+        let window = WindowSpecification::new(group_keys.to_vec(), vec![key]);
         let row_number = cast(self.number_rows(&window), DataType::Float64);
-        window.frame = datafusion::logical_expr::WindowFrame::new(None);
-        let count = cast(self.build_aggregate("count", value.clone(), Some(&window))?.expression, DataType::Float64);
+        let count =
+            cast(self.count_partition_values(&value, &row_number, window, group_keys)?.expression, DataType::Float64);
         let pick_value = |binder: &mut Self, condition| {
             binder.aggregate_values(
                 find_extreme_function("min", value.sql_type),
@@ -176,11 +208,7 @@ impl Binder<'_> {
         window: Option<&WindowSpecification>,
     ) -> Expr {
         match window {
-            Some(window) => {
-                // Without the CASE, DataFusion takes a running minimum for sorted, despite its leading NULLs.
-                let column = self.add_window(function, vec![argument], window);
-                build_case(vec![(column.clone().is_null(), column.clone())], column)
-            }
+            Some(window) => self.add_window(function, vec![argument], window),
             None => self.add_aggregate(function, vec![argument], false, Vec::new()),
         }
     }

@@ -114,6 +114,7 @@ impl Binder<'_> {
         use Type::*;
         let source = value.sql_type;
         let target = target.erase_bounds();
+        self.parameter_types.record_cast(&value, target);
         let is_direct = |function: &&&waterline_scalar::Function| {
             function.parameter_types == [source.erase_bounds()] && function.result_type == target
         };

@@ -30,7 +30,7 @@ pub fn bind_constant(constant: &AConst) -> Result<Value> {
 }
 
 impl Binder<'_> {
-    /// A string takes its type from its context, as a quoted literal does.
+    /// A string takes its type from the context of its first use.
     pub(super) fn bind_parameter(&mut self, number: i32) -> Result<Value> {
         let Some(parameters) = self.parameters else { return Ok(Value::build_null(Type::Unknown)) };
         let Some(parameter) = parameters.get((number as usize).wrapping_sub(1)) else {
@@ -56,7 +56,10 @@ impl Binder<'_> {
         // The input functions check the ranges.
         let is_parsed = sql_type.is_numeric() || parameter.data_type().is_temporal();
         let passed_type = if is_parsed { Type::Unknown } else { sql_type };
-        self.cast_value(Value::new(lit(parameter.cast_to(&passed_type.to_arrow_type())?), passed_type), sql_type)
+        let mut value = Value::new(lit(parameter.cast_to(&passed_type.to_arrow_type())?), passed_type);
+        let target =
+            if sql_type == Type::Unknown { self.parameter_types.resolve_use(&mut value, number) } else { sql_type };
+        self.cast_value(value, target)
     }
 
     pub(super) fn get_current_time(&mut self, sql_type: Type) -> Result<Value> {

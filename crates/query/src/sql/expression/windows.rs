@@ -18,6 +18,7 @@ use crate::sql::plan::create_column;
 use crate::sql::scope::Deferred;
 use crate::sql::syntax::{expect_node, get_child};
 use crate::sql::value::{Value, build_case, call_exact, call_typed};
+use crate::sql::window_calls::WindowCall;
 use crate::sql::{Binder, Result};
 
 /// The bits of `WindowDef::frame_options`. That of a frame's end is twice that of its start.
@@ -35,6 +36,8 @@ const MAX_ROW_OFFSET: usize = 100_000;
 pub struct WindowSpecification {
     partition_keys: Vec<Expr>,
     ordering: Vec<SortExpr>,
+    /// The first key of `ordering`, in the type of the RANGE offsets.
+    range_key: Option<SortExpr>,
     pub frame: WindowFrame,
 }
 
@@ -42,7 +45,7 @@ impl WindowSpecification {
     pub fn new(mut partition_keys: Vec<Expr>, mut ordering: Vec<SortExpr>) -> Self {
         partition_keys.retain(Expr::any_column_refs);
         ordering.retain(|key| key.expr.any_column_refs());
-        Self { partition_keys, ordering, frame: WindowFrame::new(Some(true)) }
+        Self { partition_keys, ordering, range_key: None, frame: WindowFrame::new(Some(true)) }
     }
 }
 
@@ -100,17 +103,26 @@ impl Binder<'_> {
     ) -> Expr {
         let mut call = WindowFunction::new(function, arguments);
         call.params.partition_by = window.partition_keys.clone();
-        call.params.order_by = window.ordering.clone();
+        call.params.order_by = window.ordering.iter().chain(&window.range_key).cloned().collect();
         call.params.window_frame = window.frame.clone();
         let column = create_column(call.fun.name());
         let call = Expr::from(call);
-        let deferred = &mut self.get_scope().deferred;
+        let scope = self.get_scope();
+        let is_in_output = scope.grouping.is_some();
+        let deferred = &mut scope.deferred;
         let find_equal = |other: &Deferred| match other {
-            Deferred::Window { column, call: other_call } if *other_call == call => Some(column.clone()),
+            Deferred::Window(other) if other.call == call && other.is_in_output == is_in_output => {
+                Some(other.column.clone())
+            }
             _ => None,
         };
         deferred.iter().find_map(find_equal).unwrap_or_else(|| {
-            deferred.push(Deferred::Window { column: column.clone(), call });
+            deferred.push(Deferred::Window(WindowCall {
+                column: column.clone(),
+                call,
+                has_range_key: window.range_key.is_some(),
+                is_in_output,
+            }));
             column
         })
     }
@@ -254,8 +266,10 @@ impl Binder<'_> {
             let [order] = &definition.order_clause[..] else {
                 bail!(Invalid, "RANGE with an offset requires exactly one ORDER BY column")
             };
-            (window.ordering[0].expr, offsets) =
+            let range_key;
+            (range_key, offsets) =
                 self.bind_range_offsets(get_child(&expect_node!(order, SortBy).node), &offset_nodes, options)?;
+            window.range_key = Some(window.ordering[0].with_expr(range_key));
         }
         let [start, end] = [options, options >> 1].map(|bits| match bits {
             _ if bits & START_UNBOUNDED_PRECEDING != 0 => WindowFrameBound::Preceding(ScalarValue::UInt64(None)),

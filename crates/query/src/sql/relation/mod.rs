@@ -57,10 +57,12 @@ pub fn limit_plan(plan: LogicalPlan, offset: i64, count: Option<i64>) -> Logical
 impl Binder<'_> {
     pub(super) fn bind_query(&mut self, select: &SelectStmt) -> Result<Relation> {
         let common_table_count = self.common_tables.len();
+        self.parameter_types.enter_query();
         let relation = self.descend_level(|binder| {
             select.with_clause.iter().try_for_each(|clause| binder.bind_with_clause(clause))?;
             binder.with_new_scope(|binder| binder.bind_select(select))
         })?;
+        self.parameter_types.leave_query();
         self.common_tables.truncate(common_table_count);
         check_plan_size(&relation.plan)?;
         Ok(relation)

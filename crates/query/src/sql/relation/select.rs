@@ -11,6 +11,7 @@ use super::targets::Target;
 use super::{Aggregation, Relation, limit_plan};
 use crate::sql::expression::{WindowSpecification, resolve_unknown};
 use crate::sql::limits::{MAX_LIST_LENGTH, check_count};
+use crate::sql::parameters::Clause;
 use crate::sql::plan::{filter_plan, has_columns, sort_plan};
 use crate::sql::scope::{Deferred, NamedValue};
 use crate::sql::syntax::{expect_node, get_child};
@@ -41,13 +42,14 @@ impl Binder<'_> {
             bail!(Unsupported, "SELECT with INTO, FOR UPDATE or FOR SHARE");
         }
         let mut targets = self.bind_source(select)?;
+        self.parameter_types.set_clause(Clause::Where);
         let mut correlation = self.bind_filter(select.where_clause.as_deref())?;
         let allowed_series = self.get_scope().allows_series;
         let mut outputs = self.bind_outputs(select, &mut targets)?;
         let scope = self.get_scope();
         let grouping = scope.grouping.take().expect("bind_outputs sets the grouping");
         let is_grouped = !grouping.is_absent() || select.having_clause.is_some() || !scope.aggregation.is_empty();
-        let has_windows = scope.deferred.iter().any(|deferred| matches!(deferred, Deferred::Window { .. }));
+        let has_windows = scope.deferred.iter().any(|deferred| matches!(deferred, Deferred::Window(_)));
         if allowed_series && !scope.allows_series && (is_grouped || has_windows) {
             bail!(Unsupported, "generate_series in a select list with an aggregate or window function");
         }
@@ -110,15 +112,19 @@ impl Binder<'_> {
         for clause in [&select.group_clause, &select.sort_clause, &select.distinct_clause, &select.window_clause] {
             check_count(clause.len(), MAX_LIST_LENGTH, "items in a clause")?;
         }
+        self.parameter_types.set_clause(Clause::GroupBy);
         self.get_scope().grouping = Some(self.bind_group_clause(select, targets)?);
+        self.parameter_types.set_clause(Clause::Having);
         let having = select.having_clause.iter().map(|node| self.bind_condition(node)).collect::<Result<_>>()?;
         let windows = select.window_clause.iter().map(|node| Ok((**expect_node!(node, WindowDef)).clone()));
         self.get_scope().windows = Some(windows.collect::<Result<_>>()?);
         let columns = targets.iter_mut().map(|target| self.bind_target(target)).collect::<Result<_>>()?;
         let mut outputs = Outputs { columns, having, distinct_on: Vec::new(), order_by: Vec::new() };
+        self.parameter_types.set_clause(Clause::DistinctOn);
         for node in select.distinct_clause.iter().filter(|node| node.node.is_some()) {
             outputs.distinct_on.push(self.bind_target_reference(node, targets)?);
         }
+        self.parameter_types.set_clause(Clause::OrderBy);
         for node in &select.sort_clause {
             let clause = expect_node!(node, SortBy);
             outputs.order_by.push((self.bind_target_reference(get_child(&clause.node), targets)?, clause));
@@ -221,6 +227,7 @@ impl Binder<'_> {
     fn apply_limit(&mut self, select: &SelectStmt, ordering: &[SortExpr]) -> Result<()> {
         /// DataFusion adds the two counts without checking for overflow.
         const MAX_COUNT: i64 = 1 << 48;
+        self.parameter_types.set_clause(Clause::Limit);
         let mut bind_count = |node: &Option<Box<Node>>, clause| {
             node.as_ref().map_or(Ok(None), |node| self.bind_constant_count(node, clause))
         };

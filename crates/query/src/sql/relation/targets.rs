@@ -4,6 +4,7 @@ use pg_query::{Node, NodeEnum};
 use waterline_scalar::bail;
 
 use crate::sql::limits::{MAX_LIST_LENGTH, check_count};
+use crate::sql::parameters::Clause;
 use crate::sql::scope::NamedValue;
 use crate::sql::syntax::{derive_column_name, expect_node, get_child, get_integer, get_unqualified_name, list_strings};
 use crate::sql::value::Value;
@@ -47,7 +48,9 @@ impl Binder<'_> {
 
     pub(super) fn bind_target(&mut self, target: &mut Target) -> Result<NamedValue> {
         if let Some(node) = target.node.take() {
+            let clause = self.parameter_types.set_clause(Clause::SelectList);
             target.value = Some(self.bind_expression(node)?);
+            self.parameter_types.set_clause(clause);
         }
         Ok(NamedValue {
             name: target.name.clone(),

@@ -1,0 +1,84 @@
+//! Gives each operator the partitioning and the order that it requires, without relying on a derived property.
+//!
+//! DataFusion derives orders, constants and partitionings through joins, windows and unions, and omits the sorts and
+//! exchanges that they seem to make unnecessary. Some of those derivations are false. Here an operator sees only the
+//! properties of the exchange and the sort that were added for it.
+
+use std::sync::Arc;
+
+use datafusion::common::config::ConfigOptions;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::error::Result;
+use datafusion::physical_expr::{Distribution, LexOrdering};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
+use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
+use datafusion::physical_plan::repartition::RepartitionExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMergeExec;
+use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
+
+use crate::unordered::hide_properties;
+
+type Plan = Arc<dyn ExecutionPlan>;
+
+/// Must be the last rule. A sort yields one partition, which the limits and projections above it keep in order.
+#[derive(Debug)]
+pub struct EnforceRequirements;
+
+impl PhysicalOptimizerRule for EnforceRequirements {
+    fn optimize(&self, plan: Plan, config: &ConfigOptions) -> Result<Plan> {
+        let enforce_node = |node: Plan| match node.downcast_ref::<SortExec>() {
+            Some(sort) => Ok(Transformed::yes(build_parallel_sort(sort, config))),
+            None => sort_inputs(distribute_inputs(node, config.execution.target_partitions)?).map(Transformed::yes),
+        };
+        Ok(plan.transform_up(enforce_node)?.data)
+    }
+
+    fn name(&self) -> &str {
+        "EnforceRequirements"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
+}
+
+fn sort_partitions(input: Plan, ordering: LexOrdering) -> SortExec {
+    SortExec::new(ordering, input).with_preserve_partitioning(true)
+}
+
+fn build_parallel_sort(sort: &SortExec, config: &ConfigOptions) -> Plan {
+    // A sort with a limit cannot spill, so the strategy that avoids hash joins avoids it too.
+    let fetch = sort.fetch().filter(|_| config.optimizer.prefer_hash_join);
+    let sorted = sort_partitions(hide_properties(sort.input().clone()), sort.expr().clone()).with_fetch(fetch);
+    Arc::new(SortPreservingMergeExec::new(sort.expr().clone(), Arc::new(sorted)).with_fetch(sort.fetch()))
+}
+
+fn distribute_inputs(node: Plan, partition_count: usize) -> Result<Plan> {
+    let distribute_input = |(input, distribution): (&Plan, Distribution)| -> Result<Plan> {
+        let input = hide_properties(input.clone());
+        Ok(match distribution {
+            Distribution::UnspecifiedDistribution => input,
+            Distribution::SinglePartition if input.output_partitioning().partition_count() == 1 => input,
+            _ if partition_count == 1 || matches!(distribution, Distribution::SinglePartition) => {
+                Arc::new(CoalescePartitionsExec::new(input))
+            }
+            _ => Arc::new(RepartitionExec::try_new(input, distribution.create_partitioning(partition_count))?),
+        })
+    };
+    let distributions = node.input_distribution_requirements().into_per_child();
+    let inputs = node.children().into_iter().zip(distributions).map(distribute_input).collect::<Result<_>>()?;
+    replace_children_if_necessary(node, inputs)
+}
+
+/// The inputs of `node` must declare no order, since an operator adapts its requirement to a declared one.
+fn sort_inputs(node: Plan) -> Result<Plan> {
+    let inputs = node.children().into_iter().cloned().zip(node.required_input_ordering());
+    let inputs = inputs.map(|(input, requirement)| match requirement {
+        Some(requirement) => Arc::new(sort_partitions(input, requirement.into_single().into())),
+        None => input,
+    });
+    let inputs = inputs.collect();
+    replace_children_if_necessary(node, inputs)
+}

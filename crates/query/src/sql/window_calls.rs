@@ -1,0 +1,80 @@
+//! Places the calls of window functions in operators.
+//!
+//! PostgreSQL gives all calls with the same PARTITION BY and ORDER BY one order of rows, and `avg` and `lag` are
+//! composed of several calls. Each operator sorts its input, and two sorts order peers differently, so such calls share
+//! an operator.
+
+use datafusion::logical_expr::expr::WindowFunctionParams;
+use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr, Window};
+
+use super::limits::check_plan_size;
+use super::plan::define_column;
+use super::scope::Deferred;
+use super::{Binder, Result};
+
+#[derive(Clone)]
+pub struct WindowCall {
+    pub column: Expr,
+    /// An `Expr::WindowFunction`.
+    pub call: Expr,
+    /// Whether the call's ORDER BY ends with the key to which its RANGE offsets apply. That key orders the rows as the
+    /// one before it does.
+    pub has_range_key: bool,
+    /// Whether the call is in the select list or ORDER BY. The others implement aggregates, DISTINCT ON and LIMIT, and
+    /// see other rows.
+    pub is_in_output: bool,
+}
+
+impl WindowCall {
+    fn get_parameters(&self) -> &WindowFunctionParams {
+        let Expr::WindowFunction(function) = &self.call else { unreachable!("{} is not a window function", self.call) };
+        &function.params
+    }
+
+    /// Returns the ORDER BY of the statement, and the key for RANGE offsets.
+    fn split_ordering(&self) -> (&[SortExpr], Option<&SortExpr>) {
+        match self.get_parameters().order_by.split_last() {
+            Some((range_key, ordering)) if self.has_range_key => (ordering, Some(range_key)),
+            _ => (&self.get_parameters().order_by, None),
+        }
+    }
+
+    fn has_same_window(&self, other: &Self) -> bool {
+        self.is_in_output == other.is_in_output
+            && self.get_parameters().partition_by == other.get_parameters().partition_by
+            && self.split_ordering().0 == other.split_ordering().0
+    }
+}
+
+impl Binder<'_> {
+    /// Adds an operator for `first`, and for the deferred calls that have its window.
+    pub(super) fn apply_window(&mut self, first: WindowCall) -> Result<()> {
+        let scope = self.get_scope();
+        let mut range_key = first.split_ordering().1.cloned();
+        let mut windows = vec![first];
+        scope.deferred.retain(|deferred| match deferred {
+            Deferred::Window(other)
+                if other.has_same_window(&windows[0])
+                    && other
+                        .split_ordering()
+                        .1
+                        .is_none_or(|key| range_key.get_or_insert_with(|| key.clone()) == key) =>
+            {
+                windows.push(other.clone());
+                false
+            }
+            _ => true,
+        });
+        for WindowCall { call, .. } in &mut windows {
+            let Expr::WindowFunction(function) = call else { unreachable!("{call} is not a window function") };
+            function.params.partition_by.extend(scope.partition_keys.clone());
+            if let Some(key) = &range_key {
+                function.params.order_by = vec![key.clone()];
+            }
+        }
+        self.require_columns(windows.iter().map(|window| &window.call), None)?;
+        let calls = windows.into_iter().map(|window| define_column(&window.column, window.call)).collect();
+        self.update_plan(|plan| Ok(LogicalPlan::Window(Window::try_new(calls, plan.into())?)))?;
+        check_plan_size(&self.get_scope().plan)
+    }
+}
