@@ -7,6 +7,7 @@ from harness import Cluster, wait_until
 
 def test_machine_runs_with_a_full_device_as_standard_error(cluster: Cluster) -> None:
     cluster.stop()
+    cluster = Cluster(cluster.directory, cluster.config_path)
     command = [cluster.binary, "machine", "--config", cluster.config_path]
     with open("/dev/full", "w") as full_device, subprocess.Popen(command, stderr=full_device) as machine:
         try:
