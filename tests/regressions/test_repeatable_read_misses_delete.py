@@ -1,7 +1,5 @@
 """REPEATABLE READ must fail an UPDATE of a row deleted after its snapshot, also if an own row has taken its key."""
 
-import pytest
-
 from harness.sessions import open_sessions
 
 
@@ -16,7 +14,6 @@ def renumber_after_delete(cluster, offset: int) -> str:
         return updater.run(f"UPDATE steps SET id = id + {offset}")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_update_of_a_deleted_row_fails(shared_cluster):
     assert renumber_after_delete(shared_cluster, 1) == "40001"
 

@@ -1,7 +1,5 @@
 """Two versions of one key that one statement inserts must each get their own foreign key check and AFTER trigger."""
 
-import pytest
-
 from harness.sessions import open_sessions
 
 SCHEMA = """
@@ -31,17 +29,14 @@ def insert_items(cluster, first_sql: str, values: str) -> list[str]:
         ]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_replaced_row_is_not_checked(shared_cluster):
     assert insert_items(shared_cluster, "SELECT", "(5, 9), (5, 1)") == ["INSERT 0 2", "5,1", "1 9"]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_replacing_row_cannot_be_an_orphan(shared_cluster):
     assert insert_items(shared_cluster, READ_CTID, "(5, 1), (5, 9)") == ["23503", "SELECT 0", "SELECT 0"]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_after_trigger_gets_the_replacing_row(shared_cluster):
     assert insert_items(shared_cluster, READ_CTID, "(5, 1), (5, 2)") == ["INSERT 0 2", "5,2", "1 2"]
 

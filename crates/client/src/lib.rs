@@ -21,11 +21,12 @@ pub use request::{Storage, WaitPolicy};
 pub use row_batch::{CommandId, Origin, Row, RowBatch, RowRef};
 pub use row_cache::{CachedRowState, RowCache};
 pub use transaction::{
-    MAX_PENDING_CHECK_COUNT, PrefetchedRange, Savepoint, Scan, ScanOptions, Snapshot, Transaction, Violation,
+    LockMark, MAX_PENDING_CHECK_COUNT, PrefetchedRange, Savepoint, Scan, ScanOptions, Snapshot, Transaction, Violation,
 };
 pub use waterline_columnar::{ColumnRange, Scalar};
 pub use waterline_protocol::log::ReadPosition;
 pub use waterline_protocol::page::{LockMode, Participant, SERIALIZATION_MESSAGE, TraceVersions, WaitEdge};
+pub use write_set::WriteSummary;
 
 /// Returns the primary message and the detail for a PostgreSQL client. Clients match two messages, so their causes are
 /// details.

@@ -7,11 +7,25 @@ use waterline_types::{Lsn, RowVersion, varint};
 /// Numbers the commands of a transaction. A snapshot sees the writes of earlier commands only.
 pub type CommandId = u32;
 
-/// Who wrote a row version.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// Who wrote a row version. With its table and its key, this identifies the version. Later versions are greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Origin {
     Committed(Lsn),
-    Own(CommandId),
+    /// One command can write a key several times. `number` counts the transaction's writes, including undone ones.
+    Own {
+        number: u64,
+        command: CommandId,
+    },
+}
+
+impl Origin {
+    /// Returns `None` for a committed version.
+    pub fn get_command(self) -> Option<CommandId> {
+        match self {
+            Self::Committed(_) => None,
+            Self::Own { command, .. } => Some(command),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,7 +54,7 @@ impl<'a> RowRef<'a> {
         let tagged_origin = varint::read_u64(input)?;
         let origin = match tagged_origin & 1 {
             0 => Origin::Committed(Lsn(tagged_origin >> 1)),
-            _ => Origin::Own((tagged_origin >> 1) as CommandId),
+            _ => Origin::Own { number: tagged_origin >> 1, command: varint::read_u64(input)? as CommandId },
         };
         Some(Self { key, origin, row: varint::read_bytes(input)? })
     }
@@ -93,11 +107,13 @@ impl RowBatchBuilder {
     pub fn push(&mut self, row: RowRef<'_>) {
         self.last_offset = self.bytes.len();
         varint::write_bytes(&mut self.bytes, row.key);
-        let tagged_origin = match row.origin {
-            Origin::Committed(lsn) => lsn.0 << 1,
-            Origin::Own(command) => u64::from(command) << 1 | 1,
-        };
-        varint::write_u64(&mut self.bytes, tagged_origin);
+        match row.origin {
+            Origin::Committed(lsn) => varint::write_u64(&mut self.bytes, lsn.0 << 1),
+            Origin::Own { number, command } => {
+                varint::write_u64(&mut self.bytes, number << 1 | 1);
+                varint::write_u64(&mut self.bytes, command.into());
+            }
+        }
         varint::write_bytes(&mut self.bytes, row.row);
     }
 

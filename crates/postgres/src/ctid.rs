@@ -2,11 +2,13 @@
 //!
 //! The number in an identifier is the order in which the transaction first read the row, and means nothing in another
 //! transaction. So the built-in functions of type `tid` are wrapped: they order handles as a heap that only grows orders
-//! its rows, by the time of writing, and refuse an identifier whose handle is gone.
+//! its rows, by the time of writing, and refuse an identifier whose handle is gone. A trigger's OLD and NEW may not
+//! have canonical identifiers, so each argument is replaced by its canonical one.
 
 use std::cell::RefCell;
 use std::cmp::Ordering;
 use std::ffi::{CStr, c_void};
+use std::ptr;
 
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, ItemPointerData, Node, NodeTag};
@@ -28,9 +30,10 @@ macro_rules! list_functions {
     };
 }
 
-const FUNCTIONS: [(u32, &CStr, BuiltinFunction); 10] = list_functions!(
+const FUNCTIONS: [(u32, &CStr, BuiltinFunction); 13] = list_functions!(
     F_TIDEQ c"tideq", F_TIDNE c"tidne", F_HASHTID c"hashtid", F_BTTIDCMP c"bttidcmp", F_TIDLT c"tidlt", F_TIDLE c"tidle",
-    F_TIDGT c"tidgt", F_TIDGE c"tidge", F_TIDLARGER c"tidlarger", F_TIDSMALLER c"tidsmaller"
+    F_TIDGT c"tidgt", F_TIDGE c"tidge", F_TIDLARGER c"tidlarger", F_TIDSMALLER c"tidsmaller",
+    F_HASHTIDEXTENDED c"hashtidextended", F_TIDOUT c"tidout", F_TIDSEND c"tidsend"
 );
 
 static ORIGINALS: BackendLocal<RefCell<Vec<BuiltinFunction>>> = BackendLocal::new(RefCell::new(Vec::new()));
@@ -51,7 +54,7 @@ fn get_write_order(identifier: ItemPointerData) -> WriteOrder {
     handle::visit_handle(identifier, |table, row| {
         let origin = match row.origin {
             Origin::Committed(lsn) => (lsn, 0),
-            Origin::Own(command) => (Lsn::MAX, command.saturating_add(1)),
+            Origin::Own { command, .. } => (Lsn::MAX, command.saturating_add(1)),
         };
         WriteOrder { origin, table, key: row.key.into() }
     })
@@ -71,16 +74,34 @@ unsafe extern "C-unwind" fn call_function<const OID: u32>(call: FunctionCallInfo
 
 #[pg_guard]
 unsafe extern "C-unwind" fn evaluate_function(oid: u32, call: FunctionCallInfo) -> Datum {
-    let arguments = (*call).args.as_slice((*call).nargs as usize);
+    let is_binary = (*call).nargs == 2 && oid != pg_sys::F_HASHTIDEXTENDED;
+    let arguments = (*call).args.as_mut_slice(1 + usize::from(is_binary));
     let values = [arguments[0].value, arguments[arguments.len() - 1].value];
-    let identifiers = values.map(|value| *value.cast_mut_ptr::<ItemPointerData>());
+    let mut identifiers = values.map(|value| *value.cast_mut_ptr::<ItemPointerData>());
+    identifiers = identifiers.map(|identifier| handle::find_canonical_identifier(identifier).unwrap_or(identifier));
+    let is_comparison = is_binary || oid == pg_sys::F_HASHTID;
     let has_handle = handle::are_identifiers_exposed() && identifiers.into_iter().any(handle::is_handle_identifier);
-    let orders = has_handle.then(|| identifiers.map(get_write_order));
+    let orders = (is_comparison && has_handle).then(|| identifiers.map(get_write_order));
     let Some([left, right]) = orders.filter(|_| ![pg_sys::F_TIDEQ, pg_sys::F_TIDNE, pg_sys::F_HASHTID].contains(&oid))
     else {
         let index = FUNCTIONS.iter().position(|function| function.0 == oid).expect("the function is wrapped");
         let original = ORIGINALS.borrow()[index];
-        return ffi::call_guarded!(original(call));
+        if !has_handle {
+            return ffi::call_guarded!(original(call));
+        }
+        arguments
+            .iter_mut()
+            .zip(&identifiers)
+            .for_each(|(argument, identifier)| argument.value = ptr::from_ref(identifier).into());
+        let result = ffi::call_guarded!(original(call));
+        // The executor sets a constant argument only once.
+        (*call)
+            .args
+            .as_mut_slice(1 + usize::from(is_binary))
+            .iter_mut()
+            .zip(values)
+            .for_each(|(argument, value)| argument.value = value);
+        return result;
     };
     let order = left.cmp(&right);
     let is_decided_by_key = (left.origin, left.table) == (right.origin, right.table) && order != Ordering::Equal;
@@ -97,6 +118,16 @@ unsafe extern "C-unwind" fn evaluate_function(oid: u32, call: FunctionCallInfo) 
         pg_sys::F_TIDSMALLER => values[usize::from(order.is_gt())],
         _ => (order as i32).into(),
     }
+}
+
+/// Returns whether `statement` reads the `ctid` column of any table.
+#[inline]
+pub unsafe fn reads_identifiers(statement: *mut pg_sys::PlannedStmt) -> bool {
+    ffi::iter_pointers::<pg_sys::RTEPermissionInfo>((*statement).permInfos).any(|permissions| {
+        ffi::iter_attribute_numbers((*permissions).selectedCols)
+            .take_while(|&number| number < 0)
+            .any(|number| number == pg_sys::SelfItemPointerAttributeNumber)
+    })
 }
 
 /// Returns whether a query, window or aggregate in `node` has ORDER BY on a value of type `tid`.

@@ -3,6 +3,9 @@
 //! The executor names a row version by 48 bits, and can come back to it until the transaction ends, as deferred
 //! triggers do. So a handle is a copy of the version in an append-only buffer that spills to a temporary file, and
 //! the identifier is its position. Positions keep growing across transactions, so that a stale one is recognized.
+//!
+//! A version is identified by its table, its key and its origin, and may have several handles. The first of those that
+//! SQL sees in a transaction is its *canonical* one, by which `ctid` values are compared and printed.
 
 use std::cell::RefCell;
 use std::fs::File;
@@ -12,7 +15,7 @@ use std::os::unix::fs::FileExt;
 use bytes::{Buf, BufMut, Bytes};
 use foldhash::HashMap;
 use pgrx::pg_sys::{self, ItemPointerData};
-use waterline_client::{Origin, RowRef};
+use waterline_client::{CommandId, Origin, RowRef};
 use waterline_types::{Lsn, Result, TableId};
 
 use crate::error::{OrRaise, raise_unsupported};
@@ -22,14 +25,17 @@ use crate::spill;
 const MAX_BUFFERED_BYTES: usize = 8 * 1024 * 1024;
 const READ_WINDOW_BYTES: usize = 4096;
 const MAX_RETAINED_BYTES: usize = 64 * 1024;
-/// A check word, the table, the origin's kind and value, and the lengths of the key and the row.
-const HEADER_BYTES: usize = 4 + 4 + 1 + 8 + 4 + 4;
+/// A check word, the table, the origin's command and number, and the lengths of the key and the row.
+const HEADER_BYTES: usize = 4 + 4 + 4 + 8 + 4 + 4;
+/// `InvalidCommandId`. In a header it means that the number is the LSN of a commit.
+const NO_COMMAND: CommandId = CommandId::MAX;
 const OFFSET_NUMBER_BITS: u32 = 12;
 /// Identifiers below this position name no handle. Scans number their rows with them.
 const MIN_POSITION: u64 = 1 << 40;
 /// A transaction starts in `MIN_POSITION..MAX_START_POSITION`, which leaves it 8 TB of identifiers.
 const MAX_START_POSITION: u64 = 1 << 43;
 
+#[derive(Clone)]
 pub struct Handle {
     pub table: TableId,
     pub origin: Origin,
@@ -54,7 +60,7 @@ struct HandleStore {
     buffer: Vec<u8>,
     /// A copy of the file from an offset. Triggers read their handles in the order of creation.
     read_window: (u64, Vec<u8>),
-    /// Present once the session has used `ctid` in SQL, where one version must have one identifier.
+    /// The canonical handles. Present once the transaction has used `ctid` in SQL.
     positions_by_version: Option<HashMap<(TableId, Origin, Bytes), u64>>,
 }
 
@@ -99,14 +105,14 @@ impl HandleStore {
                 return Ok(known_position);
             }
         }
-        let (is_own, origin_value) = match row.origin {
-            Origin::Committed(lsn) => (false, lsn.0),
-            Origin::Own(command) => (true, command.into()),
+        let (command, number) = match row.origin {
+            Origin::Committed(lsn) => (NO_COMMAND, lsn.0),
+            Origin::Own { number, command } => (command, number),
         };
         self.buffer.put_u32_ne(get_check_word(position));
         self.buffer.put_u32_ne(table.0);
-        self.buffer.put_u8(is_own.into());
-        self.buffer.put_u64_ne(origin_value);
+        self.buffer.put_u32_ne(command);
+        self.buffer.put_u64_ne(number);
         self.buffer.put_u32_ne(row.key.len() as u32);
         self.buffer.put_u32_ne(row.row.len() as u32);
         self.buffer.extend_from_slice(row.key);
@@ -137,9 +143,9 @@ impl HandleStore {
             return Ok(None);
         }
         let table = TableId(header.get_u32_ne());
-        let origin = match (header.get_u8(), header.get_u64_ne()) {
-            (0, lsn) => Origin::Committed(Lsn(lsn)),
-            (_, command) => Origin::Own(command as u32),
+        let origin = match (header.get_u32_ne(), header.get_u64_ne()) {
+            (NO_COMMAND, lsn) => Origin::Committed(Lsn(lsn)),
+            (command, number) => Origin::Own { number, command },
         };
         let (key_length, row_length) = (header.get_u32_ne() as usize, header.get_u32_ne() as usize);
         let payload = self.read_bytes(position + HEADER_BYTES as u64, key_length + row_length)?;
@@ -220,7 +226,15 @@ pub fn iter_handles_from(identifier: ItemPointerData) -> impl Iterator<Item = (u
     })
 }
 
-/// From now on, gives each row version one identifier per transaction. That costs memory for every handle.
+/// Returns the canonical identifier of the version that `identifier` names, unless it names none in this transaction.
+pub fn find_canonical_identifier(identifier: ItemPointerData) -> Option<ItemPointerData> {
+    let position = is_handle_identifier(identifier).then(|| get_position(identifier))?;
+    let version = visit_position(position, |table, row| (table, row.origin, Bytes::copy_from_slice(row.key)))?;
+    let mut store = STORE.borrow_mut();
+    Some(to_identifier(*store.positions_by_version.get_or_insert_default().entry(version).or_insert(position)))
+}
+
+/// Until the transaction ends, makes `create_handle` return canonical identifiers. That costs memory for every handle.
 pub fn expose_identifiers() {
     STORE.borrow_mut().positions_by_version.get_or_insert_default();
 }
@@ -235,7 +249,5 @@ pub fn clear_handles() {
     (store.file, store.file_length, store.read_window) = Default::default();
     store.buffer.clear();
     store.buffer.shrink_to(MAX_RETAINED_BYTES);
-    if let Some(positions) = &mut store.positions_by_version {
-        *positions = HashMap::default();
-    }
+    store.positions_by_version = None;
 }

@@ -11,7 +11,7 @@ use pgrx::pg_sys::{self, Cost, IndexOptInfo, NodeTag, Oid, PlannerInfo, RelOptIn
 use crate::error::raise_unsupported;
 use crate::index::{IndexKind, IndexLayout};
 use crate::local::BackendLocal;
-use crate::{ddl, ffi, handle, relation, sequence, snapshot};
+use crate::{ddl, ffi, relation, sequence, snapshot};
 
 /// Assumed for a table that was never analyzed or was empty then. Too many rows only cost a small table a few
 /// look-ups, whereas too few would make every statement scan a table that has grown.
@@ -71,7 +71,6 @@ unsafe fn check_system_columns(
                 if has_order_by_tid && pg_sys::RelationGetPrimaryKeyIndex(table.as_ptr(), false) != Oid::INVALID {
                     crate::ctid::raise_unknown_order();
                 }
-                handle::expose_identifiers();
                 // Each process numbers the rows by itself, so the plan must run without its workers.
                 (*statement).parallelModeNeeded = false;
             }

@@ -103,7 +103,7 @@ pub unsafe fn store_row(slot: *mut TupleTableSlot, codec: &RowCodec, row: RowRef
     if !value_context.is_null() {
         pg_sys::MemoryContextReset(*value_context);
     }
-    (*is_own_write, *inherits_lock) = (matches!(row.origin, Origin::Own(_)), false);
+    (*is_own_write, *inherits_lock) = (matches!(row.origin, Origin::Own { .. }), false);
     let mut get_context = || {
         if value_context.is_null() {
             *value_context = ffi::create_context(slot_context, c"Waterline slot values");

@@ -231,6 +231,7 @@ unsafe fn end_transaction() {
     scan::free_all_states();
     handle::clear_handles();
     table::clear_new_storage();
+    table::clear_moves();
     snapshot::end_transaction();
     crate::sequence::clear_old_values();
     crate::huge_pages::count_transaction();

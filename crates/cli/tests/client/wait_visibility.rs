@@ -22,7 +22,7 @@ async fn lock_and_read(transaction: &mut Transaction<Channel>, mutex: Mutex, id:
         Mutex::RowLock => drop(transaction.lock(TABLE, &key, LockMode::Update, WaitPolicy::Block, true).await?),
         Mutex::InsertedKey => {
             transaction.insert(TABLE, key.clone(), encode_row(""), 0).await?;
-            transaction.update(TABLE, key, waterline_client::Origin::Own(0), None, 1)?;
+            transaction.update(TABLE, key, waterline_client::Origin::Own { number: 0, command: 0 }, None, 1)?;
         }
     }
     let snapshot = Snapshot::at(transaction.get_next_snapshot_lsn().await?);

@@ -9,6 +9,7 @@ mod deferred_checks;
 mod exclusive_locks;
 mod first_read;
 mod increments;
+mod lock_marks;
 mod lock_queries;
 mod locks;
 mod mode;
@@ -32,6 +33,7 @@ use waterline_types::{ColumnMask, ControlState, KeyRange, Lsn, Record, Replaced,
 
 pub use self::background_locks::MAX_PENDING_CHECK_COUNT;
 use self::backoff::TableBackoffs;
+pub use self::lock_marks::LockMark;
 use self::locks::HeldLock;
 pub use self::locks::Violation;
 use self::mode::{Access, Mode};
@@ -39,7 +41,7 @@ pub use self::prefetch::PrefetchedRange;
 use self::read_set::ReadTracker;
 pub use self::scan::{Scan, ScanOptions};
 use crate::request::{CursorId, KeySample, Reply, Request, SharedScanId, TableSizes, expect_reply};
-use crate::write_set::{OwnWrite, WriteSet};
+use crate::write_set::{OwnWrite, WriteSet, WriteSummary};
 use crate::{CommandId, Origin, Row, Storage};
 
 /// The committed state at `lsn`, plus the transaction's own writes by commands below `command`.
@@ -85,6 +87,8 @@ pub struct Transaction<S> {
     row_lock_count: u64,
     /// See `detect_reinserted_keys`.
     repeatable_insert_lsn: Option<Lsn>,
+    /// With the last command that replaced a version from that commit.
+    newest_replaced_version: (Lsn, CommandId),
     new_tables: HashSet<TableId>,
     catalog_changes: Vec<CatalogChange>,
     catalog_lsn: Option<Lsn>,
@@ -108,7 +112,7 @@ pub struct Transaction<S> {
 
 impl OwnWrite {
     fn into_row(self) -> Option<Row> {
-        Some(Row { origin: Origin::Own(self.command), row: self.row? })
+        Some(Row { origin: Origin::Own { number: self.number, command: self.command }, row: self.row? })
     }
 }
 
@@ -128,6 +132,7 @@ impl<S: Storage> Transaction<S> {
             exclusive_locks: Default::default(),
             row_lock_count: 0,
             repeatable_insert_lsn: None,
+            newest_replaced_version: (Lsn::ZERO, 0),
             new_tables: HashSet::default(),
             catalog_changes: Vec::new(),
             catalog_lsn: None,
@@ -380,21 +385,32 @@ impl<S: Storage> Transaction<S> {
         expect_reply!(reply, Reply::Versions(versions) => Ok(versions))
     }
 
-    /// Returns the command and the row of the transaction's newest write of `key`. The row of a delete is `None`.
-    pub fn get_own_write(&mut self, table: TableId, key: &[u8]) -> Result<Option<(CommandId, Option<Bytes>)>> {
+    /// Returns the version from the transaction's newest write of `key`, if there is a write. That of a delete is `None`.
+    pub fn get_own_write(&mut self, table: TableId, key: &[u8]) -> Result<Option<Option<Row>>> {
         self.convert_increment(table, key);
-        Ok(self.writes.get(table, key, CommandId::MAX)?.map(|write| (write.command, write.row)))
+        Ok(self.writes.get(table, key, CommandId::MAX)?.map(OwnWrite::into_row))
+    }
+
+    /// Returns the transaction's writes of `key`, from the oldest.
+    pub fn list_own_writes(&mut self, table: TableId, key: &[u8]) -> Result<Vec<WriteSummary>> {
+        self.writes.list_writes(table, key)
+    }
+
+    /// Returns the origin of the version that the transaction has just written in `command`.
+    pub fn get_last_origin(&self, command: CommandId) -> Origin {
+        Origin::Own { number: self.writes.get_write_count() - 1, command }
+    }
+
+    /// Returns whether `snapshot` sees an own write that replaced a version which is too new for it. The index entries
+    /// at its position then need not match that row.
+    pub fn has_replaced_newer_version(&self, snapshot: Snapshot) -> bool {
+        let (lsn, command) = self.newest_replaced_version;
+        !self.is_reading_cache() && lsn > snapshot.lsn.max(self.min_snapshot_lsn) && command < snapshot.command
     }
 
     /// Returns whether the transaction has written `key` in `command` or later.
     pub fn has_own_write_since(&mut self, table: TableId, key: &[u8], command: CommandId) -> Result<bool> {
         Ok(self.writes.get(table, key, CommandId::MAX)?.is_some_and(|write| write.command >= command))
-    }
-
-    /// Returns whether the transaction's newest write of `key` directly replaces the version from `origin`.
-    pub fn has_replaced_version(&mut self, table: TableId, key: &[u8], origin: Origin) -> Result<bool> {
-        let replaced = self.writes.get(table, key, CommandId::MAX)?.map(|write| write.replaced);
-        Ok(matches!(origin, Origin::Committed(lsn) if replaced == Some(Replaced::Version(lsn))))
     }
 
     /// Returns the committed version of `key` that the transaction's first write replaced, if it is newer than `origin`.
@@ -440,7 +456,10 @@ impl<S: Storage> Transaction<S> {
         command: CommandId,
     ) -> Result<()> {
         let replaced = match origin {
-            Origin::Committed(lsn) if lsn != Lsn::MAX => Replaced::Version(lsn),
+            Origin::Committed(lsn) if lsn != Lsn::MAX => {
+                self.newest_replaced_version = self.newest_replaced_version.max((lsn, command));
+                Replaced::Version(lsn)
+            }
             _ => Replaced::Unknown,
         };
         self.write(table, key, replaced, row, command)

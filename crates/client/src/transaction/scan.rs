@@ -10,7 +10,7 @@ use super::{Snapshot, Transaction};
 use crate::request::{CursorId, Reply, Request, ScanBatch, ScanSpec, SharedScanId, expect_reply};
 use crate::row_batch::RowBatchBuilder;
 use crate::write_set::WrittenKey;
-use crate::{ColumnRange, Origin, RowBatch, RowRef, Storage};
+use crate::{ColumnRange, RowBatch, RowRef, Storage};
 
 const MAX_OWN_KEYS_PER_BATCH: usize = 4096;
 const MAX_OWN_BYTES_PER_BATCH: usize = 4 * 1024 * 1024;
@@ -169,8 +169,8 @@ impl<S: Storage> Transaction<S> {
                 }
                 scan.committed_rows.next_row();
             }
-            if let Some((command, Some(row))) = visible_write {
-                builder.push(RowRef { key, origin: Origin::Own(command), row });
+            if let Some((origin, Some(row))) = visible_write {
+                builder.push(RowRef { key, origin, row });
                 byte_count += row.len();
             }
             key_count += 1;

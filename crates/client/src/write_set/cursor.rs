@@ -10,15 +10,15 @@ use waterline_types::{Direction, KeyRange, Replaced, Result};
 use super::UndoneWrites;
 use super::record::{Entry, count_keys_below, preload_records};
 use super::run::{Block, Run};
-use crate::CommandId;
+use crate::{CommandId, Origin};
 
 /// The writes of one key that are not undone.
 pub(crate) struct WrittenKey<'a> {
     pub key: &'a [u8],
     /// What the first write replaced.
     pub replaced: Replaced,
-    /// The command and the row of the newest visible write.
-    pub visible_write: Option<(CommandId, Option<&'a [u8]>)>,
+    /// The origin and the row of the newest visible write.
+    pub visible_write: Option<(Origin, Option<&'a [u8]>)>,
 }
 
 enum Records<'a> {
@@ -172,7 +172,8 @@ impl<'a> WriteCursor<'a> {
             }
         }
         let (key, row) = self.buffer.split_at(key_length);
-        let visible_write = visible_write.map(|(_, command, has_row)| (command, has_row.then_some(row)));
+        let visible_write =
+            visible_write.map(|(number, command, has_row)| (Origin::Own { number, command }, has_row.then_some(row)));
         Ok(first_write.map(|(_, replaced)| WrittenKey { key, replaced, visible_write }))
     }
 }

@@ -8,6 +8,7 @@ mod memory;
 mod record;
 mod run;
 
+use std::cell::RefCell;
 use std::fs::File;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -21,7 +22,7 @@ pub(crate) use self::cursor::WrittenKey;
 use self::memory::MemoryWrites;
 use self::record::{Entry, KeyPrefix, Record, get_key_prefix};
 use self::run::Run;
-use crate::CommandId;
+use crate::{CommandId, Origin};
 
 pub(crate) const DEFAULT_MEMORY_LIMIT_BYTES: usize = 64 * 1024 * 1024;
 /// The memory that a write takes beside its record: its entry, and its part of a hash index.
@@ -31,15 +32,24 @@ const MAX_RETAINED_BYTES: usize = 16 * 1024;
 
 #[derive(Clone, Debug)]
 pub(crate) struct OwnWrite {
+    pub number: u64,
     pub command: CommandId,
     pub replaced: Replaced,
     pub row: Option<Bytes>,
 }
 
 impl From<Record<'_>> for OwnWrite {
-    fn from(Record { command, replaced, row, .. }: Record<'_>) -> Self {
-        Self { command, replaced, row: row.map(Bytes::copy_from_slice) }
+    fn from(Record { number, command, replaced, row, .. }: Record<'_>) -> Self {
+        Self { number, command, replaced, row: row.map(Bytes::copy_from_slice) }
     }
+}
+
+/// One write of a key, without its row.
+#[derive(Clone, Copy, Debug)]
+pub struct WriteSummary {
+    pub origin: Origin,
+    pub replaced: Replaced,
+    pub is_deletion: bool,
 }
 
 /// Disjoint and ascending ranges of write numbers.
@@ -159,12 +169,35 @@ impl WriteSet {
 
     /// Returns the newest write of `key` by a command below `command`.
     pub fn get(&mut self, table: TableId, key: &[u8], command: CommandId) -> Result<Option<OwnWrite>> {
+        self.find_newest_write(table, key, |record| record.command < command)
+    }
+
+    /// Returns the writes of `key` that are not undone, from the oldest.
+    pub fn list_writes(&mut self, table: TableId, key: &[u8]) -> Result<Vec<WriteSummary>> {
+        let writes = RefCell::new(Vec::new());
+        self.find_newest_write(table, key, |&Record { number, command, replaced, row, .. }| {
+            let origin = Origin::Own { number, command };
+            writes.borrow_mut().push(WriteSummary { origin, replaced, is_deletion: row.is_none() });
+            false
+        })?;
+        let mut writes = writes.into_inner();
+        writes.sort_unstable_by_key(|write| write.origin);
+        Ok(writes)
+    }
+
+    #[inline]
+    fn find_newest_write(
+        &mut self,
+        table: TableId,
+        key: &[u8],
+        is_match: impl Fn(&Record<'_>) -> bool,
+    ) -> Result<Option<OwnWrite>> {
         let Ok(index) = self.find_table(table) else { return Ok(None) };
         let (writes, prefix) = (&mut self.tables[index], get_key_prefix(key));
         if prefix > writes.max_prefix {
             return Ok(None);
         }
-        let is_visible = |record: &Record<'_>| record.command < command && !self.undone_writes.contains(record.number);
+        let is_visible = |record: &Record<'_>| !self.undone_writes.contains(record.number) && is_match(record);
         let mut found = writes.memory.find_record(&self.arena, (key, prefix), is_visible).map(OwnWrite::from);
         let mut runs = writes.runs.iter_mut();
         while found.is_none()

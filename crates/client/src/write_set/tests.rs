@@ -23,17 +23,24 @@ fn build_row(command: CommandId) -> Option<Vec<u8>> {
     (!command.is_multiple_of(5)).then(|| vec![command as u8; command as usize % 7 * 300])
 }
 
+fn get_origin(&(number, _, command): &(u64, Bytes, CommandId)) -> Origin {
+    Origin::Own { number, command }
+}
+
 fn check_range(write_set: &mut WriteSet, model: &Model, range: &KeyRange, command: CommandId) {
     for direction in [Direction::Forward, Direction::Backward] {
         let keys = model.iter().map(|write| &write.1).filter(|key| range.contains(key)).unique();
         let mut cursor = write_set.open_cursor(TABLE, range, direction).unwrap();
         for key in keys.sorted_by(|left, right| direction.compare_keys(left, right)) {
-            let commands = model.iter().filter(|write| write.1 == key).map(|write| write.2).collect_vec();
+            let writes = model.iter().filter(|write| write.1 == key).collect_vec();
             let actual = cursor.next_key(command).unwrap().unwrap();
-            assert_eq!((actual.key, actual.replaced), (&key[..], Replaced::Version(Lsn(commands[0].into()))));
+            assert_eq!((actual.key, actual.replaced), (&key[..], Replaced::Version(Lsn(writes[0].2.into()))));
             assert_eq!(
-                actual.visible_write.map(|(command, row)| (command, row.map(<[u8]>::to_vec))),
-                commands.into_iter().rfind(|&other| other < command).map(|command| (command, build_row(command)))
+                actual.visible_write.map(|(origin, row)| (origin, row.map(<[u8]>::to_vec))),
+                writes
+                    .into_iter()
+                    .rfind(|write| write.2 < command)
+                    .map(|write| (get_origin(write), build_row(write.2)))
             );
         }
         assert!(cursor.next_key(command).unwrap().is_none());
@@ -68,6 +75,10 @@ proptest! {
                     prop_assert_eq!(
                         write_set.get(TABLE, &key, snapshot_command)?.map(|write| (write.command, write.row)),
                         expected.map(|write| (write.2, build_row(write.2).map(Bytes::from)))
+                    );
+                    prop_assert_eq!(
+                        write_set.list_writes(TABLE, &key)?.iter().map(|write| write.origin).collect_vec(),
+                        model.iter().filter(|write| write.1 == key).map(get_origin).collect_vec()
                     );
                 }
                 4 => write_set.push(OTHER_TABLE, &key, Replaced::Unknown, None, command)?,

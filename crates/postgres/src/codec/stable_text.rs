@@ -2,6 +2,7 @@
 //!
 //! Arrays, composites and ranges call the input and output functions of their elements, and some of those depend on the
 //! catalog. They are replaced by functions that, for a stored value, skip domain constraints and use OIDs for names.
+//! The input functions of timestamps are replaced too, because they reject one value that their types can hold.
 
 use std::cell::Cell;
 use std::ffi::{CStr, CString, c_char};
@@ -14,6 +15,9 @@ use crate::builtin::{BuiltinFunction, replace_function};
 use crate::error::{OrRaise, raise_error};
 use crate::ffi::allocate_zeroed;
 use crate::local::BackendLocal;
+
+/// From `datatype/timestamp.h`.
+const END_TIMESTAMP: i64 = 9_223_371_331_200_000_000;
 
 #[derive(Clone, Copy)]
 pub struct RenamedLabel {
@@ -41,6 +45,8 @@ pub fn install_hooks() {
     let replacements = list_replacements![
         F_DOMAIN_IN domain_in => parse_domain_value,
         F_ENUM_IN enum_in => parse_enum_value,
+        F_TIMESTAMP_IN timestamp_in => parse_timestamp,
+        F_TIMESTAMPTZ_IN timestamptz_in => parse_timestamp_with_zone,
         F_ACLITEMIN aclitemin => parse_privileges,
         F_ACLITEMOUT aclitemout => format_privileges,
         F_REGCLASSOUT regclassout => pg_sys::oidout,
@@ -97,6 +103,19 @@ unsafe fn parse_enum_value(call: FunctionCallInfo) -> Datum {
         (*call).args.as_mut_slice(1)[0].value = label.new_label.into();
     }
     pg_sys::enum_in(call)
+}
+
+/// Rounding the largest timestamp to fewer digits gives `END_TIMESTAMP`, whose text is `end_text`.
+unsafe fn parse_end_timestamp(call: FunctionCallInfo, end_text: &CStr) -> Option<Datum> {
+    (CStr::from_ptr(get_input_arguments(call).0) == end_text).then(|| END_TIMESTAMP.into())
+}
+
+unsafe fn parse_timestamp(call: FunctionCallInfo) -> Datum {
+    parse_end_timestamp(call, c"294277-01-01 00:00:00").unwrap_or_else(|| pg_sys::timestamp_in(call))
+}
+
+unsafe fn parse_timestamp_with_zone(call: FunctionCallInfo) -> Datum {
+    parse_end_timestamp(call, c"294277-01-01 00:00:00+00").unwrap_or_else(|| pg_sys::timestamptz_in(call))
 }
 
 unsafe fn format_privileges(call: FunctionCallInfo) -> Datum {

@@ -9,14 +9,14 @@ use waterline_types::ColumnMask;
 
 use crate::scan::RowLocking;
 use crate::slot::{self, ScanHints};
-use crate::{ffi, handle, relation, scan, snapshot, speculation};
+use crate::{ctid, ffi, relation, scan, snapshot, speculation};
 
 /// A scan that is expected to return more rows than this is treated as reading its whole range.
 const MAX_EXPECTED_ROWS: f64 = 10_000.0;
 
 pub unsafe fn annotate_plan(query: *mut QueryDesc, flags: c_int, is_cursor: bool) {
     let context = HintContext {
-        needs_handles: handle::are_identifiers_exposed() && reads_identifiers((*query).plannedstmt),
+        needs_handles: ctid::reads_identifiers((*query).plannedstmt),
         is_cursor_position: is_cursor,
         can_reverse: flags as u32 & pg_sys::EXEC_FLAG_BACKWARD != 0,
         row_limit: f64::INFINITY,
@@ -62,13 +62,6 @@ unsafe fn set_outer_node(inner: *mut PlanState, outer: *mut PlanState) {
     {
         slot.hints.join = outer;
     }
-}
-
-unsafe fn reads_identifiers(statement: *mut pg_sys::PlannedStmt) -> bool {
-    ffi::iter_pointers::<pg_sys::RTEPermissionInfo>((*statement).permInfos).any(|permissions| {
-        ffi::iter_attribute_numbers((*permissions).selectedCols)
-            .any(|number| number == pg_sys::SelfItemPointerAttributeNumber)
-    })
 }
 
 #[derive(Clone, Copy)]
@@ -184,7 +177,13 @@ unsafe fn reads_only_key_columns(node: *mut pg_sys::ScanState) -> bool {
 /// Returns the lock that `node` waits for on each row of its one input table.
 unsafe fn get_lock_mode(node: *mut PlanState) -> Option<LockMode> {
     if (*node).type_ == NodeTag::T_ModifyTableState {
-        return match (*node.cast::<pg_sys::ModifyTableState>()).operation {
+        let statement = &*node.cast::<pg_sys::ModifyTableState>();
+        let triggers = (*statement.resultRelInfo).ri_TrigDesc.as_ref();
+        return match statement.operation {
+            // The trigger may keep the row, which is then only locked.
+            pg_sys::CmdType::CMD_DELETE if triggers.is_some_and(|all| all.trig_delete_before_row) => {
+                Some(LockMode::Update)
+            }
             pg_sys::CmdType::CMD_UPDATE => Some(LockMode::NoKeyUpdate),
             pg_sys::CmdType::CMD_DELETE => Some(LockMode::InsertOrDelete),
             _ => None,

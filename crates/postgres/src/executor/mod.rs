@@ -16,7 +16,7 @@ use pgrx::pg_sys::{self, QueryDesc};
 pub use self::result_rows::discard_rows_after_duplicate;
 pub use self::reuse::forbid_reuse;
 use crate::local::BackendLocal;
-use crate::{ddl, ffi, parallel, pool, sequence, snapshot, speculation, transaction};
+use crate::{ctid, ddl, ffi, handle, parallel, pool, sequence, snapshot, speculation, table, transaction};
 
 static NEXT_START_HOOK: BackendLocal<Cell<pg_sys::ExecutorStart_hook_type>> = BackendLocal::new(Cell::new(None));
 static NEXT_RUN_HOOK: BackendLocal<Cell<pg_sys::ExecutorRun_hook_type>> = BackendLocal::new(Cell::new(None));
@@ -71,12 +71,13 @@ pub fn get_statement_kind() -> StatementKind {
 struct StatementScope {
     outer_kind: StatementKind,
     outer_depth: u32,
+    _locked_row: table::LockedRowScope,
 }
 
 impl StatementScope {
     fn enter(kind: StatementKind) -> Self {
         let outer_depth = QUERY_DEPTH.replace(QUERY_DEPTH.get() + u32::from(kind != StatementKind::Utility));
-        Self { outer_kind: STATEMENT_KIND.replace(kind), outer_depth }
+        Self { outer_kind: STATEMENT_KIND.replace(kind), outer_depth, _locked_row: table::LockedRowScope::enter() }
     }
 }
 
@@ -144,6 +145,9 @@ unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
     drop(scope);
     if is_explain_only {
         return;
+    }
+    if ctid::reads_identifiers((*query).plannedstmt) {
+        handle::expose_identifiers();
     }
     ddl::check_lease(&*(*query).plannedstmt);
     ddl::check_query_locks(&*(*query).plannedstmt);

@@ -196,8 +196,7 @@ pub(super) unsafe fn lock_row_by_key(
         return None;
     }
     store_locked_row(layout, key, &row, slot);
-    // An exposed identifier names the same version again after a rollback to a savepoint has released the lock.
-    if matches!(row.origin, Origin::Committed(_)) && !handle::are_identifiers_exposed() {
+    if matches!(row.origin, Origin::Committed(_)) {
         table::record_scan_lock((*slot).tts_tid, mode);
     }
     Some(true)

@@ -70,7 +70,9 @@ pub unsafe fn raise_duplicate_in_build(index: Relation, values: Datums) -> ! {
 }
 
 fn get_own_row(table: TableId, key: &[u8]) -> Option<Bytes> {
-    transaction::with_active(|transaction| transaction.get_own_write(table, key).ok()??.1).flatten()
+    transaction::with_active(|transaction| transaction.get_own_write(table, key).ok()??)
+        .flatten()
+        .map(|version| version.row)
 }
 
 /// `inserted_row` is the table row or the index entry that was inserted under the violation's key.
@@ -99,7 +101,7 @@ unsafe fn raise_violation(violation: &Violation, inserted_row: Option<Bytes>) {
     pg_sys::SetUserIdAndSecContext(user, security_context);
     let description = row.and_then(|row| {
         slot::with_slot(table.as_ptr(), |slot| {
-            let row = RowRef { key: &[], origin: Origin::Own(0), row: &row };
+            let row = RowRef { key: &[], origin: Origin::Own { number: 0, command: 0 }, row: &row };
             slot::store_row(slot, &layout.codec, row, handle::get_placeholder(0));
             Evaluator::with(index.as_ptr(), |evaluator| {
                 evaluator.with_values(slot, |values| describe_values(index.as_ptr(), values))?

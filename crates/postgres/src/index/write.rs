@@ -155,7 +155,7 @@ pub unsafe extern "C-unwind" fn insert_tuple(
         return true;
     }
     let (origin, entry) = handle::visit_handle(*identifier, |_, row| (row.origin, index.build_entry(&key, row.key)));
-    let Origin::Own(command) = origin else {
+    let Origin::Own { command, .. } = origin else {
         raise_error(error!(Internal, "index {} got an entry for a row that the transaction did not write", index.id))
     };
     if index.has_reverse_entries {

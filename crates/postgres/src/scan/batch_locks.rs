@@ -170,7 +170,7 @@ pub unsafe fn start_target_locks(table: Relation, identifiers: &[ItemPointerData
     let describe_version = |&identifier| {
         handle::visit_handle(identifier, |_, row| match row.origin {
             Origin::Committed(lsn) => Some(((layout.id, Bytes::copy_from_slice(row.key)), lsn)),
-            Origin::Own(_) => None,
+            Origin::Own { .. } => None,
         })
     };
     let versions: Option<(Vec<_>, Vec<_>)> = identifiers.iter().map(describe_version).collect();

@@ -79,7 +79,11 @@ impl Lookahead {
             && let Some((_, row)) = reader.next_row()
         {
             if !(*self.node).ps.qual.is_null() {
-                slot::store_row(slot, codec, row, handle::get_placeholder(0));
+                // The filter may read the identifier, and an exposed one is created only once.
+                let is_exposed = handle::are_identifiers_exposed();
+                let identifier =
+                    if is_exposed { handle::create_handle(table, row) } else { handle::get_placeholder(0) };
+                slot::store_row(slot, codec, row, identifier);
                 if !ffi::evaluate_filter((*self.node).ps.qual, context, slot) {
                     continue;
                 }

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use waterline_client::gateway::block_on;
 use waterline_client::request::FirstRead;
-use waterline_client::{Row, RowBatch, RowRef, Scan, ScanOptions, Snapshot};
-use waterline_types::{ColumnMask, Direction, KeyRange, TableId, error};
+use waterline_client::{Origin, Row, RowBatch, RowRef, Scan, ScanOptions, Snapshot};
+use waterline_types::{ColumnMask, Direction, KeyRange, Replaced, TableId, error};
 
 use crate::error::raise_error;
 use crate::index::IndexLayout;
@@ -288,16 +288,28 @@ impl RowReader {
         let keys: Vec<Bytes> = entries.iter().map(|entry| index.get_row_key(&entry.scan_key, &entry.row.row)).collect();
         let rows = self.read_keys(self.table, &keys, self.read_columns);
         entries.drain(rows.len()..).rev().for_each(|entry| self.unread_entries.push_front(entry));
-        for ((entry, key), row) in entries.iter_mut().zip(keys).zip(rows) {
-            entry.row = row.unwrap_or_else(|| {
+        for ((entry, key), row) in entries.into_iter().zip(keys).zip(rows) {
+            if self.is_entry_hidden(&entry.row, &key, row.as_ref()) {
+                continue;
+            }
+            let row = row.unwrap_or_else(|| {
                 raise_error(error!(
                     Corrupt,
                     "index {} refers to the missing row {key:?} at LSN {}", index.id, self.snapshot.lsn
                 ))
             });
-            entry.key = key;
+            self.fetched_rows.push_back(FetchedRow { key, row, ..entry });
         }
-        self.fetched_rows = entries;
+    }
+
+    /// Returns whether `entry` is that of a row which was deleted after the snapshot, and whose key an own insert has taken.
+    #[inline]
+    fn is_entry_hidden(&self, entry: &Row, key: &[u8], row: Option<&Row>) -> bool {
+        let is_committed = |version: &Row| matches!(version.origin, Origin::Committed(_));
+        is_committed(entry) && !row.is_some_and(is_committed) && {
+            let writes = transaction::with(|transaction| transaction.list_own_writes(self.table, key));
+            writes.first().is_some_and(|write| write.replaced == Replaced::Nothing)
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, IndexFetchTableData, ItemPointer, Relation, SnapshotType, TableScanDesc, TupleTableSlot};
 use waterline_client::gateway::block_on;
-use waterline_client::{Origin, Row, RowRef};
+use waterline_client::{Row, RowRef};
 
 use crate::handle::{self, Handle};
 use crate::index::{self, FetchDescriptor};
@@ -23,10 +23,9 @@ pub unsafe fn store_version(
 unsafe fn read_visible_version(row: &Handle, snapshot: pg_sys::Snapshot) -> Option<Row> {
     // An own write needs no position if the snapshot sees all own writes.
     if (*snapshot).snapshot_type != SnapshotType::SNAPSHOT_MVCC
-        && let Some((command, own_row)) =
-            transaction::with(|transaction| transaction.get_own_write(row.table, &row.key))
+        && let Some(version) = transaction::with(|transaction| transaction.get_own_write(row.table, &row.key))
     {
-        return own_row.map(|row| Row { origin: Origin::Own(command), row });
+        return version;
     }
     let snapshot = snapshot::resolve(snapshot);
     transaction::with(|transaction| block_on(transaction.get(row.table, &row.key, snapshot)))
@@ -91,8 +90,12 @@ pub unsafe extern "C-unwind" fn fetch_version(
     is_found
 }
 
+/// A scan for several identifiers then removes those that are repeated bit for bit, so each is made canonical.
 #[pg_guard]
 pub unsafe extern "C-unwind" fn is_identifier_valid(scan: TableScanDesc, identifier: ItemPointer) -> bool {
+    if let Some(canonical) = handle::find_canonical_identifier(*identifier) {
+        *identifier = canonical;
+    }
     handle::get_handle(*identifier).table == relation::get_storage_id((*scan).rs_rd)
 }
 
@@ -100,9 +103,12 @@ pub unsafe extern "C-unwind" fn is_identifier_valid(scan: TableScanDesc, identif
 #[pg_guard]
 pub unsafe extern "C-unwind" fn find_latest_version(scan: TableScanDesc, identifier: ItemPointer) {
     let row = handle::get_handle(*identifier);
-    let key = super::moves::find_visible_key(&row, snapshot::resolve((*scan).rs_snapshot));
+    // If the row is gone, `identifier` is left on a version that the statement does not see.
+    let Some(key) = super::moves::find_visible_key(&row, snapshot::resolve((*scan).rs_snapshot)) else { return };
     let row = Handle { key, ..row };
-    if let Some(version) = read_visible_version(&row, (*scan).rs_snapshot) {
+    if let Some(version) =
+        read_visible_version(&row, (*scan).rs_snapshot).filter(|version| version.origin >= row.origin)
+    {
         *identifier =
             handle::create_handle(row.table, RowRef { key: &row.key, origin: version.origin, row: &version.row });
     }

@@ -7,7 +7,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, ItemPointerData, LockTupleMode, LockWaitPolicy, Relation, TM_FailureData, TM_Result};
 use waterline_client::gateway::block_on;
 use waterline_client::{CommandId, LockMode, Origin, Row, RowRef, WaitPolicy};
-use waterline_types::{ErrorKind, Result, TableId};
+use waterline_types::{ErrorKind, Lsn, Result, TableId};
 
 use super::modify::ChangedColumns;
 use super::moves::{self, Destination, Move};
@@ -18,13 +18,42 @@ use crate::relation::{self, TableLayout};
 use crate::transaction::{self, StorageTransaction};
 use crate::{ddl, ffi, settings, snapshot, speculation};
 
-/// The last version that a scan locked as it read it. The executor's own request for that lock comes next.
-static LOCKED_BY_SCAN: BackendLocal<Cell<Option<(u64, LockMode)>>> = BackendLocal::new(Cell::new(None));
-/// The last version that the executor locked without changing it.
+/// The last version that a scan locked as it read it. The executor's own request for that lock comes next, if at all.
+static LOCKED_BY_SCAN: BackendLocal<Cell<Option<ScanLock>>> = BackendLocal::new(Cell::new(None));
+/// The last version that the innermost statement locked for ON CONFLICT DO UPDATE or for a BEFORE trigger.
 static LOCKED_BY_EXECUTOR: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0));
 
-pub fn record_scan_lock(identifier: ItemPointerData, mode: LockMode) {
-    LOCKED_BY_SCAN.set(Some((handle::get_position(identifier), mode)));
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct ScanLock {
+    position: u64,
+    mode: LockMode,
+    /// A canonical identifier names the same version again after a rollback to a savepoint has released the lock.
+    subtransaction: pg_sys::SubTransactionId,
+}
+
+impl ScanLock {
+    unsafe fn new(identifier: ItemPointerData, mode: LockMode) -> Self {
+        Self { position: handle::get_position(identifier), mode, subtransaction: pg_sys::GetCurrentSubTransactionId() }
+    }
+}
+
+/// Saves `LOCKED_BY_EXECUTOR` of the enclosing statement until it is dropped.
+pub struct LockedRowScope(u64);
+
+impl LockedRowScope {
+    pub fn enter() -> Self {
+        Self(LOCKED_BY_EXECUTOR.take())
+    }
+}
+
+impl Drop for LockedRowScope {
+    fn drop(&mut self) {
+        LOCKED_BY_EXECUTOR.set(self.0);
+    }
+}
+
+pub unsafe fn record_scan_lock(identifier: ItemPointerData, mode: LockMode) {
+    LOCKED_BY_SCAN.set(Some(ScanLock::new(identifier, mode)));
 }
 
 pub fn was_locked_explicitly(identifier: ItemPointerData) -> bool {
@@ -99,7 +128,7 @@ pub enum Outcome {
     WouldBlock,
 }
 
-/// Locks the key of `row` and compares its newest version with `row`'s.
+/// Locks the key of `row` and compares its newest version with `row`'s. Another row that has the key is left unlocked.
 pub unsafe fn lock_version(
     layout: &TableLayout,
     row: &Handle,
@@ -113,28 +142,38 @@ pub unsafe fn lock_version(
         return Outcome::Current;
     }
     // A version that this transaction has replaced is skipped, so the lock of that write is not strengthened.
-    let next_command = if let Origin::Own(write_command) = row.origin { write_command + 1 } else { 0 };
-    let is_replaced = mode > LockMode::NoKeyUpdate && has_own_write_since(layout.id, &row.key, next_command);
+    let is_replaced = mode > LockMode::NoKeyUpdate
+        && transaction::with(|transaction| transaction.get_own_write(layout.id, &row.key))
+            .is_some_and(|version| version.is_none_or(|version| version.origin != row.origin));
     let mode = if is_replaced { LockMode::NoKeyUpdate } else { mode };
     let policy = if is_waiting { ddl::get_wait_policy() } else { WaitPolicy::NoWait };
+    let mark = transaction::with(|transaction| Ok(transaction.create_lock_mark()));
     let Some(newest) = try_lock_key(layout.id, &row.key, mode, policy, true) else { return Outcome::WouldBlock };
     if newest.as_ref().is_some_and(|newest| newest.origin == row.origin) {
-        let is_invisible = matches!(row.origin, Origin::Own(write_command) if write_command >= command);
+        let is_invisible = row.origin.get_command() >= Some(command);
         return if is_invisible { Outcome::Invisible } else { Outcome::Current };
     }
-    let own_write = transaction::with(|transaction| transaction.get_own_write(layout.id, &row.key));
-    // An own write may be to another row, which took the key after this one had left it.
-    let may_have_moved = matches!(row.origin, Origin::Committed(_))
-        && !transaction::with(|transaction| transaction.has_replaced_version(layout.id, &row.key, row.origin));
-    let row_move = may_have_moved.then(|| moves::find_committed_move(row, newest.as_ref())).flatten();
-    match (row_move, own_write, newest) {
-        (Some(Move { destination: Destination::Deleted, .. }), ..) | (None, None, None) => Outcome::Deleted,
+    let own_writes = transaction::with(|transaction| transaction.list_own_writes(layout.id, &row.key));
+    let last_origin = match own_writes.first() {
+        Some(first_write) => moves::get_replaced_origin(first_write),
+        None => newest.as_ref().map(|newest| newest.origin),
+    };
+    let next_command =
+        own_writes.iter().find(|write| write.origin > row.origin).and_then(|write| write.origin.get_command());
+    let outcome = match (moves::find_committed_move(row, last_origin, Lsn::MAX), next_command, newest) {
+        (Some(Move { destination: Destination::Deleted, .. }), ..) => Outcome::Deleted,
         (Some(row_move), ..) => Outcome::Moved(row_move),
-        (None, Some((write_command, _)), _) => Outcome::ChangedBySelf(write_command),
-        (None, None, Some(Row { origin, row: new_row })) => {
-            Outcome::Updated(Handle { table: layout.id, origin, key: row.key.clone(), row: new_row })
+        (None, Some(write_command), _) => return Outcome::ChangedBySelf(write_command),
+        (None, None, Some(Row { origin, row: new_row })) if own_writes.is_empty() => {
+            return Outcome::Updated(Handle { table: layout.id, origin, key: row.key.clone(), row: new_row });
         }
+        // A rollback to a savepoint has undone the version.
+        (None, None, _) => Outcome::Deleted,
+    };
+    if own_writes.is_empty() && last_origin.is_some() {
+        transaction::with(|transaction| block_on(transaction.release_locks_since(mark)));
     }
+    outcome
 }
 
 impl Outcome {
@@ -165,38 +204,33 @@ pub fn convert_mode(mode: LockTupleMode::Type) -> LockMode {
     }
 }
 
-/// Locks the newest version of `row`, which may have another key, and replaces `row` with it. Returns whether it did
-/// so, with the outcome.
+/// Follows a row from its `outcome` to its newest version, which may have another key, and locks that. Returns the
+/// version only if it is another one and is locked.
 unsafe fn lock_newest_version(
     layout: &TableLayout,
-    row: &mut Handle,
     mut outcome: Outcome,
     lock: impl Fn(&Handle) -> Outcome,
-) -> (bool, Outcome) {
-    let mut has_moved = false;
+) -> (Option<Handle>, Outcome) {
     loop {
         match outcome {
-            Outcome::Updated(newest) => {
-                *row = newest;
-                return (true, Outcome::Current);
-            }
+            Outcome::Updated(newest) => return (Some(newest), Outcome::Current),
             Outcome::Moved(Move { destination: Destination::OtherPartition, .. }) => Report::new(
                 "40001",
                 "tuple to be locked was already moved to another partition due to concurrent update",
             )
             .raise(),
-            Outcome::Moved(Move { destination: Destination::Unknown, .. }) => {
-                Report::new("40001", "tuple to be locked had its primary key changed twice by a concurrent transaction")
-                    .raise()
-            }
+            Outcome::Moved(Move { destination: Destination::Unknown, .. }) => moves::raise_unknown_destination(),
             Outcome::Moved(Move { origin, destination: Destination::Key(key) }) => {
-                (has_moved, row.origin, row.key) = (true, origin, key);
-                outcome = lock(row);
+                // Locking needs only the version's identity.
+                let moved = Handle { table: layout.id, origin, key, row: Bytes::new() };
+                outcome = lock(&moved);
                 if let Outcome::Current = outcome {
-                    row.row = lock_key(layout.id, &row.key, LockMode::KeyShare, true).expect("the row is locked").row;
+                    let Row { origin, row } =
+                        lock_key(layout.id, &moved.key, LockMode::KeyShare, true).expect("the row is locked");
+                    outcome = Outcome::Updated(Handle { origin, row, ..moved });
                 }
             }
-            _ => return (has_moved, outcome),
+            _ => return (None, outcome),
         }
     }
 }
@@ -231,7 +265,7 @@ unsafe fn are_updates_compatible(
 unsafe fn find_replaced_descendant(row: &Handle) -> Option<Row> {
     let replaced =
         transaction::with(|transaction| block_on(transaction.fetch_replaced_version(row.table, &row.key, row.origin)))?;
-    moves::find_committed_move(row, Some(&replaced)).is_none().then_some(replaced)
+    moves::find_committed_move(row, Some(replaced.origin), Lsn::MAX).is_none().then_some(replaced)
 }
 
 #[pg_guard]
@@ -250,7 +284,7 @@ pub unsafe extern "C-unwind" fn lock_row(
     let (layout, mode) = (relation::get_layout(table), convert_mode(mode));
     let mut row = handle::get_handle(*identifier);
     let lock = |row: &Handle| lock_version(&layout, row, mode, wait_policy == LockWaitPolicy::LockWaitBlock, command);
-    let is_locked = LOCKED_BY_SCAN.take() == Some((handle::get_position(*identifier), mode))
+    let is_locked = LOCKED_BY_SCAN.take() == Some(ScanLock::new(*identifier, mode))
         && transaction::with(|transaction| {
             Ok(!transaction.has_own_write_since(layout.id, &row.key, 0)?
                 || mode == LockMode::KeyShare && transaction.has_increment(layout.id, &row.key))
@@ -274,18 +308,24 @@ pub unsafe extern "C-unwind" fn lock_row(
     }
     (*failure).traversed = false;
     if u32::from(flags) & pg_sys::TUPLE_LOCK_FLAG_FIND_LAST_VERSION != 0 {
-        ((*failure).traversed, outcome) = lock_newest_version(&layout, &mut row, outcome, lock);
+        (*failure).traversed = matches!(outcome, Outcome::Updated(_) | Outcome::Moved(_));
+        let newest;
+        (newest, outcome) = lock_newest_version(&layout, outcome, lock);
+        if let Some(newest) = newest {
+            *identifier = handle::create_handle(layout.id, newest.as_row());
+            row = newest;
+        }
     }
     if let (Outcome::WouldBlock, LockWaitPolicy::LockWaitError) = (&outcome, wait_policy) {
         let name = ffi::get_relation_name(table).to_string_lossy();
         Report::new("55P03", format!("could not obtain lock on row in relation \"{name}\"")).raise();
     }
-    if (*failure).traversed {
-        *identifier = handle::create_handle(layout.id, row.as_row());
-    }
     // `identifier` may point into `slot`, which is cleared first.
     let locked_identifier = *identifier;
     super::fetch::store_version(table, row.as_row(), locked_identifier, slot);
-    LOCKED_BY_EXECUTOR.set(handle::get_position(locked_identifier));
+    // Only the FOR UPDATE clause and its weaker forms set this flag.
+    if u32::from(flags) & pg_sys::TUPLE_LOCK_FLAG_LOCK_UPDATE_IN_PROGRESS == 0 {
+        LOCKED_BY_EXECUTOR.set(handle::get_position(locked_identifier));
+    }
     outcome.report(locked_identifier, failure)
 }

@@ -19,7 +19,10 @@ use pgrx::pg_sys::{self, TableAmRoutine};
 
 pub use self::foreign_keys::install_hooks;
 pub use self::increments::KeyedUpdate;
-pub use self::lock::{has_own_write_since, lock_if_absent, lock_key, lock_stable_row, record_scan_lock};
+pub use self::lock::{
+    LockedRowScope, has_own_write_since, lock_if_absent, lock_key, lock_stable_row, record_scan_lock,
+};
+pub use self::moves::clear_moves;
 pub use self::row_id::is_generated_key;
 pub use self::scan::get_slot_scan;
 pub use self::storage::{clear_new_storage, declare_new_storage, is_new_storage, renew_storage};

@@ -10,12 +10,12 @@ use pgrx::pg_sys::{
     TupleTableSlot,
 };
 use smallvec::SmallVec;
-use waterline_client::{CommandId, LockMode, Origin, RowRef};
+use waterline_client::{CommandId, LockMode, RowRef};
 use waterline_types::{KeyBuilder, Replaced, RowReader};
 
 use super::lock::{self, Outcome};
 use super::moves::{self, Destination};
-use super::{fetch, increments, is_new_storage, row_id};
+use super::{fetch, increments, row_id};
 use crate::ffi::{self, Datums};
 use crate::handle::{self, Handle};
 use crate::index::{self, IndexLayout};
@@ -75,8 +75,16 @@ unsafe fn with_encoded_row<T>(
     result
 }
 
-/// Gives the version that was written from `slot` its identifier.
-unsafe fn identify_written_row(table: Relation, layout: &TableLayout, mut row: RowRef<'_>, slot: *mut TupleTableSlot) {
+/// Gives the version that was written from `slot` its identifier. It must be the transaction's last write.
+unsafe fn identify_written_row(
+    table: Relation,
+    layout: &TableLayout,
+    (key, row): (&[u8], &[u8]),
+    command: CommandId,
+    slot: *mut TupleTableSlot,
+) {
+    let mut row =
+        RowRef { key, origin: transaction::with(|transaction| Ok(transaction.get_last_origin(command))), row };
     // Only triggers and SQL that uses `ctid` read the row back. Index insertion needs just the key.
     let is_read_back =
         !(*table).trigdesc.is_null() || handle::are_identifiers_exposed() || (*(*table).rd_rel).relispartition;
@@ -93,7 +101,7 @@ unsafe fn identify_written_row(table: Relation, layout: &TableLayout, mut row: R
 
 #[inline]
 unsafe fn insert_keyed_row(layout: &TableLayout, key: &[u8], row: &[u8], command: CommandId) {
-    if HAS_DELETED_ROWS.get() && lock::has_own_write_since(layout.id, key, 0) && !is_new_storage(layout.id) {
+    if HAS_DELETED_ROWS.get() && lock::has_own_write_since(layout.id, key, 0) {
         moves::record_move(layout.id, key, Destination::Deleted, command);
     }
     index::insert_unique_key(layout.id, key, row, command);
@@ -120,7 +128,7 @@ unsafe fn insert_slots(table: Relation, slots: &[*mut TupleTableSlot], command: 
                 generated_key = insert_unkeyed_row(&layout, row, command);
                 &generated_key
             };
-            identify_written_row(table, &layout, RowRef { key, origin: Origin::Own(command), row }, slot);
+            identify_written_row(table, &layout, (key, row), command, slot);
         });
     }
     pg_sys::pgstat_count_heap_insert(table, slots.len() as i64);
@@ -182,12 +190,9 @@ unsafe fn lock_for_write(
     crosscheck: pg_sys::Snapshot,
 ) -> Outcome {
     match lock::lock_version(layout, row, mode, true, command) {
-        Outcome::Current if !crosscheck.is_null() && !fetch::is_visible(row, crosscheck) => Outcome::Updated(Handle {
-            table: row.table,
-            origin: row.origin,
-            key: row.key.clone(),
-            row: row.row.clone(),
-        }),
+        Outcome::Current if !crosscheck.is_null() && !fetch::is_visible(row, crosscheck) => {
+            Outcome::Updated(row.clone())
+        }
         outcome => outcome,
     }
 }
@@ -249,7 +254,7 @@ pub unsafe extern "C-unwind" fn update_row(
     *index_updates = TU_UpdateIndexes::TU_None;
     let changes_index = new_key.is_some() || layout.secondary_indexes.iter().any(|index| changes.affects_index(index));
     if !changes_index && !is_key_update && increments::try_increment(old_identifier, &old, &row, command) {
-        identify_written_row(table, &layout, RowRef { key: &old.key, origin: Origin::Own(command), row: &row }, slot);
+        identify_written_row(table, &layout, (&old.key, &row), command, slot);
         pg_sys::pgstat_count_heap_update(table, true, false);
         return TM_Result::TM_Ok;
     }
@@ -273,8 +278,7 @@ pub unsafe extern "C-unwind" fn update_row(
     } else {
         replace_version(&old, Some(&row), command);
     }
-    let written_row = RowRef { key: new_key.as_ref().unwrap_or(&old.key), origin: Origin::Own(command), row: &row };
-    identify_written_row(table, &layout, written_row, slot);
+    identify_written_row(table, &layout, (new_key.as_ref().unwrap_or(&old.key), &row), command, slot);
     if let Some(slot) = slot::as_row_slot(slot) {
         slot.inherits_lock = lock::was_locked_explicitly(old_identifier);
     }

@@ -9,16 +9,16 @@
 //!
 //! Entries at or below the retention floor are removed from the column files.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 
 use bytes::Bytes;
 use pgrx::pg_sys;
 use waterline_client::gateway::block_on;
-use waterline_client::{CommandId, Origin, Row, Snapshot, TraceVersions};
+use waterline_client::{CommandId, Origin, Row, Snapshot, TraceVersions, WriteSummary};
 use waterline_types::schema::MOVED_ROWS;
 use waterline_types::{KeyBuilder, Lsn, Replaced, RowBuilder, RowReader, SortOrder, TableId, Value, error};
 
-use crate::error::raise_error;
+use crate::error::{Report, raise_error};
 use crate::handle::Handle;
 use crate::local::BackendLocal;
 use crate::{snapshot, transaction};
@@ -27,8 +27,15 @@ const FORMAT_VERSION: i64 = 1;
 /// The shortest retention period.
 const MIN_RETENTION_US: i64 = 1_000_000;
 
-/// The last local transaction that changed a primary key.
-static MOVING_TRANSACTION: BackendLocal<Cell<pg_sys::LocalTransactionId>> = BackendLocal::new(Cell::new(0));
+/// The write that deleted a row's old key, and the row's new key.
+type OwnMove = (Origin, Bytes);
+
+/// Present once the transaction has changed a primary key. Has the moves that got no entry because their old key had one.
+static LATER_MOVES: BackendLocal<RefCell<Option<Vec<OwnMove>>>> = BackendLocal::new(RefCell::new(None));
+
+pub fn clear_moves() {
+    LATER_MOVES.take();
+}
 
 pub enum Destination {
     Key(Bytes),
@@ -36,6 +43,10 @@ pub enum Destination {
     Deleted,
     /// The row moved more than once in one transaction.
     Unknown,
+}
+
+pub fn raise_unknown_destination() -> ! {
+    Report::new("40001", "tuple to be locked had its primary key changed twice by a concurrent transaction").raise()
 }
 
 pub struct Move {
@@ -51,40 +62,41 @@ fn build_second_entry_key(table: TableId, key: &[u8]) -> Bytes {
     KeyBuilder::new().push_encoded(&build_entry_key(table, key)).push_int(2, SortOrder::ASCENDING).to_bytes()
 }
 
-fn write_entry(entry_key: Bytes, value: Value<'_>, command: CommandId) {
+/// Returns false if the transaction has already written the entry.
+fn write_entry(entry_key: Bytes, value: Value<'_>, command: CommandId) -> bool {
     let row = RowBuilder::new().push(Value::Int(FORMAT_VERSION)).push(value).to_bytes();
     transaction::with(|transaction| match transaction.get_own_write(MOVED_ROWS, &entry_key)? {
-        Some(_) => Ok(()),
-        None => transaction.write(MOVED_ROWS, entry_key, Replaced::Unknown, Some(row), command),
-    });
+        Some(_) => Ok(false),
+        None => transaction.write(MOVED_ROWS, entry_key, Replaced::Unknown, Some(row), command).map(|()| true),
+    })
 }
 
 /// Must be called before `old` is deleted or moved. The caller holds its lock.
 #[inline]
-pub unsafe fn record_removal(old: &Handle, command: CommandId) {
-    if matches!(old.origin, Origin::Own(_)) && MOVING_TRANSACTION.get() == (*pg_sys::MyProc).vxid.lxid {
+pub fn record_removal(old: &Handle, command: CommandId) {
+    // A row that the transaction has only updated in place cannot have moved to its key.
+    let was_inserted = || {
+        let writes = transaction::with(|transaction| transaction.list_own_writes(old.table, &old.key));
+        writes.iter().any(|write| write.replaced == Replaced::Nothing)
+    };
+    if matches!(old.origin, Origin::Own { .. }) && LATER_MOVES.borrow().is_some() && was_inserted() {
         write_entry(build_second_entry_key(old.table, &old.key), Value::Null, command);
     }
 }
 
 /// The caller holds the lock on `old_key`. Other transactions know only the first row that had it in this one.
-pub unsafe fn record_move(table: TableId, old_key: &[u8], destination: Destination, command: CommandId) {
+/// A move to a key must directly follow the deletion of `old_key`.
+pub fn record_move(table: TableId, old_key: &[u8], destination: Destination, command: CommandId) {
     let value = match &destination {
-        Destination::Key(key) => {
-            MOVING_TRANSACTION.set((*pg_sys::MyProc).vxid.lxid);
-            Value::Bytes(key)
-        }
+        Destination::Key(key) => Value::Bytes(key),
         Destination::OtherPartition | Destination::Unknown => Value::Null,
         Destination::Deleted => Value::Bytes(&[]),
     };
-    write_entry(build_entry_key(table, old_key), value, command);
-}
-
-fn is_later(origin: Origin, other: Origin) -> bool {
-    match (origin, other) {
-        (Origin::Committed(lsn), Origin::Committed(other_lsn)) => lsn > other_lsn,
-        (Origin::Own(command), Origin::Own(other_command)) => command > other_command,
-        (origin, _) => matches!(origin, Origin::Own(_)),
+    let is_first = write_entry(build_entry_key(table, old_key), value, command);
+    if let Destination::Key(key) = destination {
+        let later_move =
+            (!is_first).then(|| (transaction::with(|transaction| Ok(transaction.get_last_origin(command))), key));
+        LATER_MOVES.borrow_mut().get_or_insert_default().extend(later_move);
     }
 }
 
@@ -95,17 +107,12 @@ fn decode_move(entry: Row, origin: Origin) -> Option<Move> {
         Some(Ok(Value::Bytes(key))) => Destination::Key(entry.row.slice_ref(key)),
         _ => Destination::OtherPartition,
     };
-    is_later(entry.origin, origin).then_some(Move { origin: entry.origin, destination })
-}
-
-fn find_move(table: TableId, key: &Bytes, origin: Origin, snapshot: Snapshot) -> Option<Move> {
-    let entry_key = build_entry_key(table, key);
-    decode_move(transaction::with(|transaction| block_on(transaction.get(MOVED_ROWS, &entry_key, snapshot)))?, origin)
+    (entry.origin > origin).then_some(Move { origin: entry.origin, destination })
 }
 
 /// Returns whether the key of `row` was absent between `row` and its version `later`, and `other_key` at `max_lsn`.
-fn trace_row(row: &Handle, later: Option<&Row>, other_key: (TableId, Bytes), max_lsn: Lsn) -> (bool, Option<Row>) {
-    let (base_lsn, lsn) = match (row.origin, later.map(|later| later.origin)) {
+fn trace_row(row: &Handle, later: Option<Origin>, other_key: (TableId, Bytes), max_lsn: Lsn) -> (bool, Option<Row>) {
+    let (base_lsn, lsn) = match (row.origin, later) {
         (Origin::Committed(base_lsn), Some(Origin::Committed(lsn))) => (base_lsn, lsn),
         _ => (Lsn::ZERO, Lsn::ZERO),
     };
@@ -128,11 +135,30 @@ unsafe fn check_snapshot_is_retained() {
     }
 }
 
-/// Returns where `row` went, unless `newest`, the newest version of its locked key, descends from it.
-pub unsafe fn find_committed_move(row: &Handle, newest: Option<&Row>) -> Option<Move> {
+/// Returns the committed version that the transaction's `first_write` of a key replaced, if the key had one.
+pub fn get_replaced_origin(first_write: &WriteSummary) -> Option<Origin> {
+    match first_write.replaced {
+        Replaced::Version(lsn) => Some(Origin::Committed(lsn)),
+        // The version was handed over with its lock.
+        Replaced::Unknown => Some(Origin::Committed(Lsn::MAX)),
+        Replaced::Nothing => {
+            // Until its check has passed, the insert may be a duplicate.
+            transaction::check_inserts();
+            None
+        }
+    }
+}
+
+/// Returns where the commits up to `max_lsn` have moved `row`, unless `last_origin` descends from it. That is the last
+/// committed version of its key at `max_lsn`, or under a lock if `max_lsn` is `Lsn::MAX`.
+pub unsafe fn find_committed_move(row: &Handle, last_origin: Option<Origin>, max_lsn: Lsn) -> Option<Move> {
+    if matches!(row.origin, Origin::Own { .. }) || last_origin == Some(row.origin) {
+        return None;
+    }
     let deletion = Move { origin: row.origin, destination: Destination::Deleted };
     let entry_key = (MOVED_ROWS, build_entry_key(row.table, &row.key));
-    let (was_absent, mut entry) = trace_row(row, newest, entry_key.clone(), Lsn::MAX);
+    let (was_absent, mut entry) = trace_row(row, last_origin, entry_key.clone(), max_lsn);
+    let was_absent = was_absent || last_origin.is_none();
     // Later rows may have had the key too, so only the first entry after `row` can be its own.
     let mut first_move = None;
     while let Some(Move { origin: Origin::Committed(lsn), destination }) =
@@ -142,7 +168,7 @@ pub unsafe fn find_committed_move(row: &Handle, newest: Option<&Row>) -> Option<
         entry = trace_row(row, None, entry_key.clone(), Lsn(lsn.0 - 1)).1;
     }
     let Some((lsn, mut destination)) = first_move else {
-        if was_absent || newest.is_none() {
+        if was_absent {
             check_snapshot_is_retained();
         }
         return was_absent.then_some(deletion);
@@ -153,7 +179,7 @@ pub unsafe fn find_committed_move(row: &Handle, newest: Option<&Row>) -> Option<
     };
     let new_key = if let Destination::Key(key) = &destination { key } else { &row.key };
     let second_entry_key = (MOVED_ROWS, build_second_entry_key(row.table, new_key));
-    let (was_absent, second_entry) = trace_row(row, Some(&moved_version), second_entry_key, lsn);
+    let (was_absent, second_entry) = trace_row(row, Some(moved_version.origin), second_entry_key, lsn);
     let origin = Origin::Committed(lsn);
     if matches!(destination, Destination::Key(_)) && second_entry.is_some_and(|entry| entry.origin == origin) {
         destination = Destination::Unknown;
@@ -161,13 +187,55 @@ pub unsafe fn find_committed_move(row: &Handle, newest: Option<&Row>) -> Option<
     Some(if was_absent { deletion } else { Move { origin, destination } })
 }
 
-/// Returns the key that `row` has in `snapshot`.
-pub fn find_visible_key(row: &Handle, snapshot: Snapshot) -> Bytes {
-    let (mut key, mut origin) = (row.key.clone(), row.origin);
-    while let Some(Move { origin: move_origin, destination: Destination::Key(new_key) }) =
-        find_move(row.table, &key, origin, snapshot)
-    {
-        (key, origin) = (new_key, move_origin);
+/// Returns where the row went whose key the own write `deletion` deleted.
+fn find_own_move(table: TableId, key: &[u8], deletion: Origin) -> Option<Move> {
+    let later_key = LATER_MOVES.borrow().as_ref().and_then(|moves| {
+        moves.binary_search_by_key(&deletion, |(origin, _)| *origin).ok().map(|index| moves[index].1.clone())
+    });
+    let new_key = later_key.or_else(|| {
+        // If the key is used again after a plain deletion, its entry is `Deleted` or is older than `deletion`.
+        let entry =
+            transaction::with(|transaction| transaction.get_own_write(MOVED_ROWS, &build_entry_key(table, key)));
+        match decode_move(entry??, deletion)?.destination {
+            Destination::Key(new_key) => Some(new_key),
+            _ => None,
+        }
+    })?;
+    let writes = transaction::with(|transaction| transaction.list_own_writes(table, &new_key));
+    let insertion = writes.iter().find(|write| write.origin > deletion)?;
+    Some(Move { origin: insertion.origin, destination: Destination::Key(new_key) })
+}
+
+/// Returns the key under which `snapshot` sees a version that descends from `row`, or `None` if the row is deleted.
+pub unsafe fn find_visible_key(row: &Handle, snapshot: Snapshot) -> Option<Bytes> {
+    let mut row = Handle { row: Bytes::new(), ..row.clone() };
+    let is_visible = |write: &WriteSummary| write.origin.get_command() < Some(snapshot.command);
+    loop {
+        pgrx::check_for_interrupts!();
+        let mut writes = transaction::with(|transaction| transaction.list_own_writes(row.table, &row.key));
+        writes.retain(is_visible);
+        let (last_origin, max_lsn) = match (row.origin, writes.first()) {
+            (Origin::Own { .. }, _) => {
+                writes.iter().find(|write| write.origin == row.origin)?;
+                (None, Lsn::MAX)
+            }
+            (_, Some(first_write)) => (get_replaced_origin(first_write), Lsn::MAX),
+            (_, None) => {
+                let version = transaction::with(|transaction| block_on(transaction.get(row.table, &row.key, snapshot)));
+                (version.map(|version| version.origin), snapshot.lsn)
+            }
+        };
+        let row_move = match find_committed_move(&row, last_origin, max_lsn) {
+            Some(row_move) => row_move,
+            None => match writes.iter().find(|write| write.origin > row.origin && write.is_deletion) {
+                Some(deletion) => find_own_move(row.table, &row.key, deletion.origin)?,
+                None => return Some(row.key),
+            },
+        };
+        match row_move.destination {
+            Destination::Key(key) => (row.origin, row.key) = (row_move.origin, key),
+            Destination::Unknown => raise_unknown_destination(),
+            Destination::OtherPartition | Destination::Deleted => return None,
+        }
     }
-    key
 }

@@ -15,7 +15,7 @@ use pgrx::pg_sys::{self, CmdType, Datum, EState, MemoryContext, Oid, PlanState, 
 
 use super::hints;
 use crate::local::BackendLocal;
-use crate::{ffi, handle, relation, settings, snapshot};
+use crate::{ffi, relation, settings, snapshot};
 
 /// An executor that has grown beyond this is freed.
 const MAX_RETAINED_BYTES: usize = 256 * 1024;
@@ -36,7 +36,6 @@ struct Environment {
     flags: c_int,
     function_tracking_level: c_int,
     uses_transaction_snapshot: bool,
-    are_identifiers_exposed: bool,
 }
 
 /// Lives in the memory of `state`.
@@ -88,7 +87,6 @@ impl Environment {
             flags,
             function_tracking_level: pg_sys::pgstat_track_functions,
             uses_transaction_snapshot: snapshot::uses_transaction_snapshot(),
-            are_identifiers_exposed: handle::are_identifiers_exposed(),
         }
     }
 }

@@ -86,7 +86,7 @@ unsafe fn list_next_parents(trigger: &TriggerData) -> Vec<(u64, Handle)> {
     let mut handles = handle::iter_handles_from((*trigger.tg_trigslot).tts_tid);
     let Some((first_position, Handle { table, .. })) = handles.next() else { return Vec::new() };
     let is_deleted = |row: &Handle| {
-        matches!(transaction::with(|transaction| transaction.get_own_write(table, &row.key)), Some((_, None)))
+        matches!(transaction::with(|transaction| transaction.get_own_write(table, &row.key)), Some(None))
     };
     // The rows that a filter or a join rejected, and those of other partitions, lie between them.
     let handles = handles.take_while(|(position, _)| position - first_position < MAX_BATCH_BYTES);

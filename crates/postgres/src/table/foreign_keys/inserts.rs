@@ -11,7 +11,7 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use pgrx::pg_sys::{self, Datum, Oid, Relation, TriggerData};
 use pgrx::{PgRelation, pg_guard};
-use waterline_client::{LockMode, Origin};
+use waterline_client::{CommandId, LockMode};
 use waterline_types::{KeyBuilder, TableId};
 
 use super::partitions::find_partition;
@@ -35,7 +35,7 @@ type ParentKey = (TableId, Bytes);
 struct Checks {
     constraint: Oid,
     /// The command that inserted the rows. The schema may change between commands.
-    origin: Origin,
+    command: Option<CommandId>,
     /// The handle position of the last row that was considered.
     last_position: u64,
     /// The handle positions of the rows whose parent is locked, ascending, with the parent's key.
@@ -80,7 +80,7 @@ unsafe fn has_passed(trigger: &TriggerData) -> bool {
     let Some((_, (table, key))) = checks.passed_rows.pop_front_if(|row| row.0 == position) else { return false };
     // The lock does not stop this transaction's own triggers from deleting the parent.
     let own_write = transaction::with_active(|transaction| transaction.get_own_write(table, &key));
-    matches!(own_write, Some(Ok(None | Some((_, Some(_))))))
+    matches!(own_write, Some(Ok(None | Some(Some(_)))))
 }
 
 unsafe fn check_next_rows(trigger: &TriggerData) {
@@ -92,18 +92,19 @@ unsafe fn check_next_rows(trigger: &TriggerData) {
     }
     let mut handles = handle::iter_handles_from(identifier);
     let Some((first_position, Handle { table, origin, .. })) = handles.next() else { return };
+    let command = origin.get_command();
     // A partition's rows may alternate with those of others. The next command's rows are not due yet.
     let handles = handles.take_while(|(position, row)| {
-        position - first_position < MAX_BATCH_BYTES && (row.origin == origin || row.table != table)
+        position - first_position < MAX_BATCH_BYTES && (row.origin.get_command() == command || row.table != table)
     });
-    let rows: Vec<_> = handles.filter(|(_, row)| row.table == table && row.origin == origin).collect();
+    let rows: Vec<_> = handles.filter(|(_, row)| row.table == table && row.origin.get_command() == command).collect();
     let Some(&(last_position, _)) = rows.last() else { return };
     let mut all_checks = CHECKS.take();
     let previous = all_checks.extract_if(.., |checks| checks.constraint == constraint).next();
     let locked_parents = previous
-        .filter(|checks| checks.origin == origin && checks.locked_parents.len() < MAX_LOCKED_PARENTS)
+        .filter(|checks| checks.command == command && checks.locked_parents.len() < MAX_LOCKED_PARENTS)
         .map_or_else(HashSet::default, |checks| checks.locked_parents);
-    let mut checks = Checks { constraint, origin, last_position, passed_rows: VecDeque::new(), locked_parents };
+    let mut checks = Checks { constraint, command, last_position, passed_rows: VecDeque::new(), locked_parents };
     checks.lock_parents(build_parent_keys(trigger, &rows));
     all_checks.push(checks);
     CHECKS.replace(all_checks);
