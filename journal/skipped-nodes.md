@@ -41,9 +41,22 @@ Each has a test that failed before its fix.
 - DROP looked for dependent objects before it waited for other nodes, and so orphaned an uncommitted view or table.
 - A reader's older sequence state could replace the page that ALTER SEQUENCE was about to copy.
 
+## Every lock mode
+
+Only row locks met a missed SHARE lock, and only ACCESS EXCLUSIVE had [a key that readers probed](remaining-caveats.md). So a statement that
+changed no row, an INSERT into a table without a key, a weak LOCK TABLE, and anything on a view or a partitioned table did not wait.
+
+A second probed key would not do, because a probe conflicts only with an exclusive lock and SHARE has several holders. But the seven row lock modes
+conflict exactly as seven of the eight table lock modes do, with the increment as ROW EXCLUSIVE. So each relation has one key, by OID, which
+DDL always locks and a node that may have missed a lock locks for DML too. SHARE UPDATE EXCLUSIVE takes a second key. The page servers did not change.
+By count, a SHARE lock costs two more lock requests and a read of the registry, and DML on a healthy node nothing new.
+
+The opposite pair remained: a block that had only read never reaches the log, and committed although DDL had skipped its node and passed its lock.
+Its node now fails that COMMIT.
+
+The page servers' table locks and `RequireUnwritten` are probably redundant now: no cluster test reaches the latter. They were left in place.
+
 ## What remains
 
-- An INSERT into a table with no unique key takes no lock, so on a skipped node it fails the lock's holder instead of waiting. A lock
-  would cost every such INSERT a round trip.
-- If a node dies between the commit of its DDL and its request to apply it, the others are exempt and apply it within one poll of
-  0.1 s. The client has no acknowledgement then, and the descriptors of altered tables still reject old writes.
+If a node dies between the commit of its DDL and its request to apply it, the others are exempt and apply it within one poll of
+0.1 s. The client has no acknowledgement then, and the descriptors of altered tables still reject old writes.

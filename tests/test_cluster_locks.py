@@ -167,6 +167,17 @@ def test_index_build_ignores_row_locks_and_waits_for_writers(shared_cluster: Clu
         assert get_summary(build) == "CREATE INDEX"
 
 
+@pytest.mark.parametrize("ddl", ["TRUNCATE counters", "DROP TABLE counters", "CREATE INDEX ON counters (value)"])
+def test_ddl_under_an_own_cursor_waits_before_it_fails(shared_cluster: Cluster, ddl: str):
+    with open_sessions(shared_cluster, 0, 1) as (first, second):
+        first.run_checked(LOCKED_TABLES)
+        second.run_checked("BEGIN; UPDATE counters SET value = 0 WHERE id = 1")
+        first.run_checked("BEGIN; DECLARE results CURSOR FOR TABLE counters")
+        outcome = first.start_blocked(ddl)
+        second.run_checked("COMMIT")
+        assert "55006" in get_summary(outcome)
+
+
 def test_advisory_lock_function_works_under_another_name(shared_cluster: Cluster):
     with open_sessions(shared_cluster, 0, 1) as (first, second):
         first.run_checked(

@@ -365,31 +365,24 @@ def test_concurrent_index_build_covers_changing_rows(shared_cluster, first, seco
         first.execute("CREATE UNIQUE INDEX CONCURRENTLY ON churn (abs(code % 19999))")
 
 
-def test_rewrite_blocks_the_insert_of_a_node_without_the_lock(cluster: Cluster):
+@pytest.mark.parametrize(
+    "ddl", ["ALTER TABLE public.readings ALTER value TYPE bigint", "CREATE INDEX ON public.readings (value)"]
+)
+def test_ddl_blocks_the_insert_of_a_node_without_the_lock(cluster: Cluster, ddl: str):
     cluster.query("CREATE TABLE readings (value int); INSERT INTO readings VALUES (0)")
     cluster.kill_node("compute-1")
     insert_sql = "INSERT INTO public.readings VALUES (1)"
     with open_sessions(cluster, 0) as (holder,):
-        holder.run_checked("BEGIN; ALTER TABLE public.readings ALTER value TYPE bigint")
+        holder.run_checked(f"BEGIN; {ddl}")
         cluster.restart_node("compute-1")
         with open_sessions(cluster, 1) as (writer,):
             insert = writer.start_blocked(insert_sql)
             holder.run_checked("COMMIT")
             if get_summary(insert) == "40001":
                 wait_until(lambda: writer.run(insert_sql) != "40001")
-    assert cluster.query("TABLE readings ORDER BY value") == [(0,), (1,)]
-
-
-def test_index_build_fails_if_a_node_without_the_lock_writes(cluster: Cluster):
-    cluster.query("CREATE TABLE readings (value int)")
-    cluster.kill_node("compute-1")
     with cluster.connect_postgres(0) as connection:
-        connection.execute("BEGIN; CREATE INDEX ON readings (value)")
-        cluster.restart_node("compute-1")
-        cluster.query("INSERT INTO readings VALUES (1)", compute_index=1)
-        with pytest.raises(errors.SerializationFailure):
-            connection.execute("COMMIT")
-    assert cluster.query("TABLE readings") == [(1,)]
+        connection.execute("SET enable_seqscan = off")
+        assert connection.execute("SELECT * FROM readings WHERE value >= 0 ORDER BY 1").fetchall() == [(0,), (1,)]
 
 
 def test_concurrent_refresh_of_a_materialized_view(first, second):

@@ -1,5 +1,6 @@
 """Table locks and schema changes bind a compute node that was paused, restarted or unreachable when they were made."""
 
+import itertools
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -8,7 +9,7 @@ from typing import NamedTuple
 import pytest
 
 from harness import Cluster, wait_until
-from harness.sessions import get_summary, open_sessions
+from harness.sessions import Session, get_summary, open_sessions
 
 MIGRATED_TABLES = """
     CREATE DOMAIN quantity AS int;
@@ -121,18 +122,24 @@ def find_pids(cluster: Cluster, condition: str) -> list[int]:
     return [pid for (pid,) in cluster.query(f"SELECT pid FROM pg_stat_activity WHERE {condition}", compute_index=1)]
 
 
+def break_peer_logins(cluster: Cluster, node_name: str) -> None:
+    """Makes the node skip the others, while all keep their sessions with the log."""
+    [password_path] = (cluster.directory / node_name).rglob("waterline.peer_password")
+    password_path.write_text("wrong")
+
+
 def test_log_rejects_the_commit_of_a_live_node_that_missed_a_change(cluster: Cluster):
     """The node keeps its session with the log, and its catalog cannot catch up."""
     cluster.query(CATALOG_OBJECTS)
     [launcher_pid] = find_pids(cluster, "backend_type = 'waterline catalog launcher'")
     with open_sessions(cluster, 0, 1) as (first, second):
-        first.run_checked("BEGIN; ALTER DOMAIN public.quantity ADD CHECK (VALUE > 0)")
-        [peer_pid] = find_pids(cluster, "usename = 'pg_waterline_peer' AND state = 'idle in transaction'")
-        cluster.query(f"SELECT pg_terminate_backend({peer_pid}, 10000)", compute_index=1)
+        break_peer_logins(cluster, "compute-0")
+        for peer_pid in find_pids(cluster, "usename = 'pg_waterline_peer'"):
+            cluster.query(f"SELECT pg_terminate_backend({peer_pid}, 10000)", compute_index=1)
         second.run_checked("BEGIN; INSERT INTO public.lines VALUES (-1)")
         os.kill(launcher_pid, signal.SIGSTOP)
         try:
-            first.run_checked("COMMIT")
+            first.run_checked("ALTER DOMAIN public.quantity ADD CHECK (VALUE > 0)")
             assert second.run("COMMIT") == "40001"
         finally:
             os.kill(launcher_pid, signal.SIGCONT)
@@ -186,7 +193,24 @@ def test_long_migration_aborts_no_unrelated_transaction_on_a_restarted_node(clus
     assert cluster.query("SELECT id, 'other_id'::regclass::text FROM orders", compute_index=1) == [(1, "other_id")]
 
 
-@pytest.mark.parametrize("fault", ["restart", "pause", "late start", "lost session"])
+FAULTS = ["restart", "pause", "late start", "lost session"]
+
+
+def take_missed_locks(cluster: Cluster, holder: Session, fault: str, sql: str) -> None:
+    """Begins a transaction on compute-0 whose locks compute-1 lacks."""
+    if fault == "pause":
+        cluster.pause_node("compute-1")
+    elif fault == "late start":
+        cluster.kill_node("compute-1")
+    holder.run_checked(f"BEGIN; {sql}")
+    if fault == "lost session":
+        [peer_pid] = find_pids(cluster, "usename = 'pg_waterline_peer' AND state = 'idle in transaction'")
+        cluster.query(f"SELECT pg_terminate_backend({peer_pid}, 10000)", compute_index=1)
+    else:
+        (cluster.resume_node if fault == "pause" else cluster.restart_node)("compute-1")
+
+
+@pytest.mark.parametrize("fault", FAULTS)
 def test_table_lock_blocks_the_readers_of_a_node_without_it(cluster: Cluster, fault: str):
     cluster.query(
         "CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE other (id int); INSERT INTO orders VALUES (1)"
@@ -195,16 +219,7 @@ def test_table_lock_blocks_the_readers_of_a_node_without_it(cluster: Cluster, fa
     queries.append("SELECT id + 1 FROM public.orders WHERE id = 1 FOR SHARE")
     queries.append("WITH skipped AS (INSERT INTO public.orders VALUES (1) ON CONFLICT DO NOTHING) SELECT 2")
     with open_sessions(cluster, 0) as (holder,):
-        if fault == "pause":
-            cluster.pause_node("compute-1")
-        elif fault == "late start":
-            cluster.kill_node("compute-1")
-        holder.run_checked("BEGIN; LOCK TABLE public.orders")
-        if fault == "lost session":
-            [peer_pid] = find_pids(cluster, "usename = 'pg_waterline_peer' AND state = 'idle in transaction'")
-            cluster.query(f"SELECT pg_terminate_backend({peer_pid}, 10000)", compute_index=1)
-        else:
-            (cluster.resume_node if fault == "pause" else cluster.restart_node)("compute-1")
+        take_missed_locks(cluster, holder, fault, "LOCK TABLE public.orders")
         with open_sessions(cluster, 1, 1, 1, 1, 1) as (other_reader, *readers):
             reads = [reader.start_blocked(query) for reader, query in zip(readers, queries, strict=True)]
             assert other_reader.run("SELECT count(*) FROM public.other") == "0"
@@ -212,3 +227,105 @@ def test_table_lock_blocks_the_readers_of_a_node_without_it(cluster: Cluster, fa
             assert set(map(get_summary, reads)) <= {"2", "40001"}
             wait_until(lambda: other_reader.run(queries[0]) != "40001")
             assert [reader.run(query) for reader, query in zip(readers, queries, strict=True)] == ["2"] * 4
+
+
+# For each mode, an X for the modes that conflict with it, as in PostgreSQL's manual.
+LOCK_CONFLICTS = {
+    "ACCESS SHARE": ".......X",
+    "ROW SHARE": "......XX",
+    "ROW EXCLUSIVE": "....XXXX",
+    "SHARE UPDATE EXCLUSIVE": "...XXXXX",
+    "SHARE": "..XX.XXX",
+    "SHARE ROW EXCLUSIVE": "..XXXXXX",
+    "EXCLUSIVE": ".XXXXXXX",
+    "ACCESS EXCLUSIVE": "XXXXXXXX",
+}
+DML_LOCK_MODES = list(LOCK_CONFLICTS)[:3]
+
+
+@pytest.mark.parametrize("fault", [*FAULTS, "no session in either direction"])
+def test_lock_modes_conflict_as_in_postgres_on_a_node_without_the_lock(cluster: Cluster, fault: str):
+    """A partitioned table has no storage, and LOCK TABLE does not queue for a partition."""
+    is_cut_off = fault not in FAULTS
+    held_modes = [mode for mode in LOCK_CONFLICTS if not (is_cut_off and mode in DML_LOCK_MODES)]
+    for mode in held_modes:
+        cluster.query(f'CREATE TABLE "parent {mode}" (id int) PARTITION BY LIST (id)')
+        cluster.query(f'CREATE TABLE "{mode}" PARTITION OF "parent {mode}" DEFAULT PARTITION BY LIST (id)')
+    with open_sessions(cluster, 0) as (holder,):
+        locks = ";".join(f'LOCK TABLE public."{mode}" IN {mode} MODE' for mode in held_modes)
+        take_missed_locks(cluster, holder, "restart" if is_cut_off else fault, locks)
+        if is_cut_off:
+            break_peer_logins(cluster, "compute-1")
+        with open_sessions(cluster, 1) as (requester,):
+            actual = dict.fromkeys(held_modes, "")
+            for held_mode, mode in itertools.product(held_modes, LOCK_CONFLICTS):
+                result = requester.run(f'BEGIN; LOCK TABLE public."parent {held_mode}" IN {mode} MODE NOWAIT')
+                requester.run_checked("ROLLBACK")
+                actual[held_mode] += {"BEGIN": ".", "55P03": "X"}.get(result, result)
+    assert actual == {mode: LOCK_CONFLICTS[mode] for mode in held_modes}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_statement_that_locks_no_row_waits_for_a_missed_lock(cluster: Cluster, fault: str):
+    cluster.query(
+        """CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE prices (id int PRIMARY KEY);
+           CREATE TABLE events (id int) PARTITION BY LIST (id); CREATE TABLE other_events PARTITION OF events DEFAULT;
+           CREATE VIEW constants AS SELECT 1"""
+    )
+    locks = """CREATE INDEX ON public.orders (id); LOCK TABLE public.other_events IN SHARE MODE;
+               LOCK TABLE public.prices IN EXCLUSIVE MODE; LOCK TABLE public.constants"""
+    waiting_statements = [
+        "MERGE INTO orders USING (VALUES (1)) AS source (id) ON orders.id = source.id WHEN MATCHED THEN DELETE",
+        "UPDATE orders SET id = 2 WHERE id > 0",
+        "DELETE FROM orders WHERE false",
+        "INSERT INTO orders SELECT 1 WHERE false",
+        "COPY orders FROM '/dev/null'",
+        "PREPARE deletion AS DELETE FROM orders",
+        "INSERT INTO events VALUES (1)",
+        "SELECT FROM prices FOR KEY SHARE",
+        "TABLE constants",
+    ]
+    with open_sessions(cluster, 0) as (holder,):
+        take_missed_locks(cluster, holder, fault, locks)
+        with open_sessions(cluster, 1) as (session,):
+            session.run_checked("SET search_path = public; SET lock_timeout = '100ms'")
+            assert [statement for statement in waiting_statements if session.run(statement) != "55P03"] == []
+            session.run_checked("RESET lock_timeout; SELECT FROM orders, events, prices; SELECT FROM orders FOR UPDATE")
+            deletion = session.start_blocked("DELETE FROM orders")
+            holder.run_checked("INSERT INTO public.orders VALUES (1); COMMIT")
+            assert get_summary(deletion) in ("DELETE 1", "40001")
+
+
+@pytest.mark.parametrize("mode", DML_LOCK_MODES)
+def test_reader_cannot_commit_after_its_node_was_skipped(cluster: Cluster, mode: str):
+    cluster.query("CREATE TABLE orders (id int PRIMARY KEY)")
+    with open_sessions(cluster, 1, 1) as (reader, lockless_session):
+        reader.run_checked(f"BEGIN; LOCK TABLE public.orders IN {mode} MODE")
+        lockless_session.run_checked("BEGIN; SELECT 1")
+        cluster.pause_node("compute-1")
+        cluster.query("BEGIN; LOCK TABLE orders; INSERT INTO orders VALUES (1); COMMIT")
+        cluster.resume_node("compute-1")
+        assert [reader.run("COMMIT"), lockless_session.run("COMMIT")] == ["40001", "COMMIT"]
+
+
+def test_statement_does_not_use_a_table_that_a_missed_lock_has_truncated(cluster: Cluster):
+    """The statement begins under the lock, and reaches the table between the commit and its node's applying it."""
+    cluster.query("""CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1);
+                     CREATE TABLE gate (id int PRIMARY KEY); INSERT INTO gate VALUES (1)""")
+    with open_sessions(cluster, 0, 0) as (holder, gate_holder):
+        break_peer_logins(cluster, "compute-0")
+        take_missed_locks(cluster, holder, "late start", "TRUNCATE public.orders")
+        gate_holder.run_checked("BEGIN; SELECT FROM public.gate FOR UPDATE")
+        [launcher_pid] = find_pids(cluster, "backend_type = 'waterline catalog launcher'")
+        with open_sessions(cluster, 1, 1) as (writer, observer):
+            body = "PERFORM FROM public.gate WHERE id = 1 FOR UPDATE; INSERT INTO public.orders VALUES (1)"
+            insert = writer.start_blocked(f"DO $$ BEGIN {body}; END $$")
+            wait_sql = f"SELECT wait_event FROM pg_stat_activity WHERE pid = {writer.pid}"
+            os.kill(launcher_pid, signal.SIGSTOP)
+            try:
+                holder.run_checked("COMMIT")
+                gate_holder.run_checked("COMMIT")
+                wait_until(lambda: insert.done() or observer.run(wait_sql) == "Extension")
+            finally:
+                os.kill(launcher_pid, signal.SIGCONT)
+            assert get_summary(insert) in ("40001", "DO")

@@ -30,7 +30,6 @@ def check_nodes_agree(cluster: Cluster, timeout_ms: int) -> None:
     assert read_orders(cluster, 0) == read_orders(cluster, 1)
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_drop_database_that_times_out(cluster: Cluster):
     check_nodes_agree(cluster, timeout_ms=2000)
 

@@ -22,7 +22,6 @@ def run_migration(cluster: Cluster, fault: str) -> None:
             cluster.resume_node("compute-1")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_session_survives_its_ddl_while_another_node_lacks_storage(cluster: Cluster):
     run_migration(cluster, "partition")
 

@@ -32,7 +32,6 @@ def check_node_serves(cluster: Cluster, has_waiter: bool) -> None:
                 update.exception(60)
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_drop_database_beside_row_lock_wait(cluster: Cluster):
     check_node_serves(cluster, has_waiter=True)
 

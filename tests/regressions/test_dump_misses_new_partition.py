@@ -50,7 +50,6 @@ def check_dumps(writer_url: str, dump_url: str) -> None:
     assert unequal_counts == []
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_dump_is_consistent_while_partitions_are_added(cluster):
     check_dumps(cluster.get_postgres_url(0), cluster.get_postgres_url(1))
 

@@ -28,7 +28,6 @@ def check_trigger(cluster: Cluster, has_login_between: bool) -> None:
             connection.execute("SELECT 1")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_recreated_login_trigger_fires_on_all_nodes(cluster: Cluster):
     check_trigger(cluster, has_login_between=True)
 

@@ -22,7 +22,6 @@ def count_refusals(cluster: Cluster, end_statement: str) -> int:
     return refusal_count
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_lock_is_free_after_commit(cluster: Cluster):
     assert count_refusals(cluster, "COMMIT") == 0
 

@@ -26,7 +26,6 @@ def read_past_under_table_lock(cluster: Cluster, restarts_reader: bool) -> objec
             return error.sqlstate
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_past_read_on_a_restarted_node_is_no_write(cluster: Cluster):
     # A node that has missed the lock may fail its reader with 40001, after which a client tries again.
     assert read_past_under_table_lock(cluster, restarts_reader=True) in ([(1,)], "40001")

@@ -19,7 +19,6 @@ def list_values(cluster: Cluster, lock_mode: str) -> list[int]:
     return values
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_values_ascend_under_share_update_exclusive(cluster: Cluster):
     values = list_values(cluster, "SHARE UPDATE EXCLUSIVE")
     assert values == sorted(values)

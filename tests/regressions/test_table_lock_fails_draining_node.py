@@ -28,7 +28,6 @@ def commit_during_restart(cluster: Cluster, lock_mode: str, sends_sigterm: bool 
     assert cluster.query("SELECT id FROM orders") == [(1,)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_table_lock_fails_no_commit_on_a_stopping_node(cluster: Cluster):
     commit_during_restart(cluster, "SHARE")
 

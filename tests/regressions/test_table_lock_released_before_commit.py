@@ -11,6 +11,8 @@ import pytest
 
 from harness import Cluster
 from harness.network import create_network
+from harness.sessions import get_summary, open_sessions
+from harness.slow_disk import LogDisks
 
 REFUND = "INSERT INTO refunds SELECT 1, 100 WHERE NOT EXISTS (SELECT FROM refunds WHERE payment_id = 1)"
 
@@ -36,17 +38,40 @@ def count_refunds(cluster: Cluster, kills_holder: bool) -> int:
         network.heal()
         with suppress(psycopg.OperationalError):
             first_commit.result()
-        with suppress(psycopg.errors.SerializationFailure):
+        try:
             second_refund.result()
             time.sleep(0.5)
             waiter.execute("COMMIT")
+        except psycopg.errors.SerializationFailure:
+            # The log may have fenced the holder before its commit arrived.
+            waiter.execute(f"ROLLBACK; {REFUND}")
         return cluster.query("SELECT count(*) FROM refunds", compute_index=1)[0][0]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_table_lock_lasts_until_the_commit_is_decided(cluster: Cluster):
     assert count_refunds(cluster, kills_holder=True) == 1
 
 
 def test_table_lock_without_a_crash_control(cluster: Cluster):
     assert count_refunds(cluster, kills_holder=False) == 1
+
+
+@pytest.mark.parametrize("waiter_index", [0, 1])
+@pytest.mark.parametrize("holder_mode", ["ROW EXCLUSIVE", "EXCLUSIVE"])
+def test_table_lock_outlasts_a_terminated_commit(cluster: Cluster, holder_mode: str, waiter_index: int):
+    """The gateway gives up a terminated backend after 5 s, while the commit record is still on its way."""
+    waiter_mode = {"ROW EXCLUSIVE": "EXCLUSIVE", "EXCLUSIVE": "ROW EXCLUSIVE"}[holder_mode]
+    cluster.query("CREATE TABLE refunds (payment_id int, amount int)")
+    disks = LogDisks(cluster)
+    with open_sessions(cluster, 0, 0, waiter_index) as (holder, administrator, waiter):
+        holder.run_checked(f"RESET search_path; BEGIN; LOCK refunds IN {holder_mode} MODE; {REFUND}")
+        waiter.run_checked("RESET search_path")
+        transaction = f"BEGIN; LOCK refunds IN {waiter_mode} MODE; {REFUND}; COMMIT"
+        second_refund = waiter.start_blocked(transaction)
+        with disks.delay_syncs(7):
+            holder.start("COMMIT")
+            time.sleep(0.2)
+            administrator.run_checked(f"SELECT pg_terminate_backend({holder.pid})")
+        if get_summary(second_refund) == "40001":
+            waiter.run_checked(f"ROLLBACK; {transaction}")
+    assert cluster.query("SELECT count(*) FROM refunds") == [(1,)]

@@ -21,7 +21,6 @@ def check_other_node(cluster: Cluster, template_index: int) -> None:
         assert application.execute("TABLE orders").fetchall() == [(1,)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_template_session_on_another_node(cluster: Cluster):
     check_other_node(cluster, template_index=1)
 

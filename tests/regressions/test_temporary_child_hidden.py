@@ -15,7 +15,6 @@ def check_child_rows(cluster: Cluster, analyze_index: int) -> None:
         assert connection.execute("TABLE prices ORDER BY 1").fetchall() == [(1,), (2,)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_remote_analyze_keeps_temporary_child(cluster: Cluster):
     check_child_rows(cluster, analyze_index=1)
 

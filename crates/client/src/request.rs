@@ -14,7 +14,7 @@ use waterline_types::footprint::CachedReads;
 use waterline_types::increment::ColumnChanges;
 use waterline_types::record::CatalogChange;
 use waterline_types::{
-    ColumnMask, ControlState, KeyRange, Lsn, Record, Result, RowVersion, SessionId, ShardSet, TableId, TransactionId,
+    ColumnMask, ControlState, KeyRange, Lsn, Record, Result, RowVersion, ShardSet, TableId, TransactionId,
     WriteBatch,
 };
 
@@ -33,6 +33,8 @@ pub trait Storage {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     GetReadPosition,
+    /// Renews the client's session with the log, or replaces a fenced one, and returns a read position.
+    RenewSession,
     /// Returns a read position, and the reply that `Read` or `OpenScans` would give at it.
     GetPositionAndRead(FirstRead),
     /// Checks that a past position is retained, and keeps it so until the transaction ends.
@@ -144,7 +146,7 @@ pub enum FirstRead {
 /// Locks last as long as their session and their epochs, unless they are released.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct LockProof {
-    pub session: SessionId,
+    pub holder: TransactionId,
     pub epochs: ShardEpochs,
 }
 

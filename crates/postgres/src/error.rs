@@ -30,6 +30,11 @@ fn to_c_string(text: &str) -> CString {
     CString::new(text.replace('\0', "\\0")).expect("the text has no zero byte")
 }
 
+/// Returns PostgreSQL's integer for a SQLSTATE, or for its first two characters, the class.
+pub fn encode_sqlstate(sqlstate: &str) -> c_int {
+    sqlstate.bytes().rev().fold(0, |code, digit| code << 6 | c_int::from(digit - b'0'))
+}
+
 impl Report {
     pub fn new(sqlstate: &'static str, message: impl AsRef<str>) -> Self {
         Self { sqlstate, message: to_c_string(message.as_ref()), detail: None, hint: None, fields: Vec::new() }
@@ -51,7 +56,7 @@ impl Report {
 
     #[cold]
     pub fn raise(self) -> ! {
-        let code = self.sqlstate.bytes().rev().fold(0, |code, digit| code << 6 | c_int::from(digit - b'0'));
+        let code = encode_sqlstate(self.sqlstate);
         // SAFETY: this is the expansion of `ereport`. The closure owns nothing that needs dropping.
         unsafe {
             pg_sys::ffi::pg_guard_ffi_boundary(|| {

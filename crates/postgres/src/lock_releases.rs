@@ -31,6 +31,11 @@ pub fn get_last_release_ns() -> u64 {
     get_shared_time().load(Ordering::SeqCst)
 }
 
+/// Keeps the read positions that were requested so far from being used again.
+pub fn record_release() {
+    get_shared_time().fetch_max(get_monotonic_ns(), Ordering::SeqCst);
+}
+
 /// Returns false if the transaction has only weak table locks, for which no conflicting one has been requested.
 pub unsafe fn may_block_others() -> bool {
     let has_locks = |list: &pg_sys::dlist_head| !list.head.next.is_null() && !std::ptr::eq(list.head.next, &list.head);
@@ -40,6 +45,6 @@ pub unsafe fn may_block_others() -> bool {
 unsafe extern "C-unwind" fn handle_transaction_event(event: pg_sys::XactEvent::Type, _argument: *mut c_void) {
     if matches!(event, pg_sys::XactEvent::XACT_EVENT_COMMIT | pg_sys::XactEvent::XACT_EVENT_ABORT) && may_block_others()
     {
-        get_shared_time().fetch_max(get_monotonic_ns(), Ordering::SeqCst);
+        record_release();
     }
 }

@@ -221,7 +221,12 @@ unsafe fn commit() {
         });
     } else {
         speculation::validate();
-        commit_lsn = with(|transaction| block_on(transaction.commit(schema_lsn)));
+        commit_lsn = try_with(|transaction| block_on(transaction.commit(schema_lsn))).unwrap_or_else(|error| {
+            if error.kind == ErrorKind::OutcomeUnknown {
+                ddl::record_unknown_outcome();
+            }
+            raise_storage_error(error)
+        });
     }
     SESSION.borrow_mut().iter_mut().for_each(|session| session.is_active = false);
     commit_lsn.into_iter().for_each(ddl::record_commit);

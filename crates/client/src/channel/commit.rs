@@ -109,6 +109,7 @@ impl Channel {
         };
         let (client, transaction) = self.get_or_begin_transaction();
         transaction.is_submitted = true;
+        client.0.session.record_commit_submission(&transaction.slot);
         let changes_schema = !commit.catalog_changes.is_empty();
         if commit.predecessor.is_some() {
             FastPath::HandOverCommit.count_use();
@@ -215,6 +216,9 @@ impl Channel {
 /// Releases the locks directly if the transaction was never submitted and its owners answer. Otherwise logs an abort,
 /// which has no effect if the commit came first. The slot is reused only after one of these.
 async fn abort_transaction(client: Client, transaction: OpenTransaction) {
+    if transaction.delayed_releases.is_some() {
+        client.0.session.wait_for_dependents(transaction.id).await;
+    }
     let is_released = !transaction.is_submitted
         && matches!(
             tokio::time::timeout(ROLLBACK_WAIT, transaction.release_locks(&client.0.router, None)).await,

@@ -1,9 +1,16 @@
 //! Makes one transaction's commit depend on the locks of another, as a session's writes do on its advisory locks.
+//!
+//! The log rejects the commit if the locks were lost with their session or their owner. It does not see a release, so the
+//! holder delays that until the commit is decided.
 
+use std::ops::RangeInclusive;
+
+use waterline_protocol::page::Release;
 use waterline_types::{Result, ShardSet, error};
 
 use super::locks::check_epochs;
 use super::{Channel, OpenTransaction};
+use crate::cluster::Target;
 use crate::request::{LockProof, Reply};
 
 impl Channel {
@@ -16,7 +23,42 @@ impl Channel {
         if session != client.0.session.get_id() {
             return Err(error!(SessionFenced, "session {session} was fenced"));
         }
-        check_epochs(&client.0.router, &epochs).map(|()| Reply::LockProof(LockProof { session, epochs }))
+        transaction.delayed_releases.get_or_insert_default();
+        check_epochs(&client.0.router, &epochs).map(|()| Reply::LockProof(LockProof { holder: transaction.id, epochs }))
+    }
+
+    pub(super) fn require_locks(&mut self, proof: LockProof) -> Result<Reply> {
+        let (client, transaction) = self.get_or_begin_transaction();
+        client.0.session.set_required_holder(&transaction.slot, proof.holder);
+        transaction.required_locks = Some(Box::new(proof));
+        Ok(Reply::Done)
+    }
+
+    /// If a commit that depends on the locks is undecided, releases them in the background once it is, and returns true.
+    pub(super) fn try_delay_release(&mut self, request_numbers: &RangeInclusive<u32>) -> bool {
+        let Some(OpenTransaction { id, requested_shards, delayed_releases: Some(releases), .. }) =
+            self.open_transaction.as_mut()
+        else {
+            return false;
+        };
+        if !self.client.0.session.has_dependents(*id) {
+            return false;
+        }
+        let (client, shards) = (self.client.clone(), *requested_shards);
+        let release = Release { transaction: *id, request_numbers: Some(request_numbers.clone()) };
+        releases.spawn(async move {
+            client.0.session.wait_for_dependents(release.transaction).await;
+            // After a failure the locks are held until the transaction ends, which is safe.
+            let _ = client.0.router.call_shards(shards, Target::LockOwner, |_| release.clone(), |_, ()| Ok(())).await;
+        });
+        true
+    }
+
+    /// A delayed release must not free a key that the transaction has locked again.
+    pub(super) async fn wait_for_delayed_releases(&mut self) {
+        if let Some(OpenTransaction { delayed_releases: Some(releases), .. }) = &mut self.open_transaction {
+            while releases.join_next().await.is_some() {}
+        }
     }
 }
 
@@ -24,8 +66,8 @@ impl OpenTransaction {
     /// The log accepts a commit only while its session and its epochs are current, so it checks the proof too.
     pub(super) fn adopt_required_locks(&mut self) -> Result<()> {
         let Some(proof) = self.required_locks.take() else { return Ok(()) };
-        if proof.session != self.id.session {
-            return Err(error!(SessionFenced, "locks were lost: session {} was fenced", proof.session));
+        if proof.holder.session != self.id.session {
+            return Err(error!(SessionFenced, "locks were lost: session {} was fenced", proof.holder.session));
         }
         self.record_epochs(&proof.epochs)
     }

@@ -16,6 +16,7 @@ use std::sync::LazyLock;
 
 use metrics::Counter;
 use smallvec::SmallVec;
+use tokio::task::JoinSet;
 use waterline_protocol::page::ShardEpochs;
 use waterline_types::{Record, Result, ShardSet, TransactionId};
 
@@ -53,6 +54,8 @@ struct OpenTransaction {
     unconfirmed_release: Option<u32>,
     granted_epochs: ShardEpochs,
     required_locks: Option<Box<LockProof>>,
+    /// `None` until the transaction has given a proof of its locks. Then the releases that wait for dependent commits.
+    delayed_releases: Option<Box<JoinSet<()>>>,
     intent_count: u32,
     background: background::BackgroundRequests,
     /// The log may have a record of the transaction, so only the log can end it.
@@ -107,6 +110,7 @@ impl Channel {
                 unconfirmed_release: None,
                 granted_epochs: ShardEpochs::new(),
                 required_locks: None,
+                delayed_releases: None,
                 intent_count: 0,
                 background: Default::default(),
                 is_submitted: false,
@@ -143,6 +147,7 @@ impl Storage for Channel {
                 self.snapshot_guard.hold(position.lsn);
                 Ok(Reply::Position(position))
             }
+            Request::RenewSession => Box::pin(self.client.renew_session()).await.map(Reply::Position),
             Request::GetPositionAndRead(read) => Box::pin(self.fetch_position_and_read(read)).await,
             Request::LeaseHistory(lsn) => {
                 self.history_guards.push(Box::pin(self.client.lease_history(lsn)).await?);
@@ -159,7 +164,10 @@ impl Storage for Channel {
             }
             Request::ContinueScan(cursor) => self.cursors.continue_cursor(cursor).await,
             Request::CreateSharedScan { closed_ids } => Ok(self.cursors.create_shared_scan(&closed_ids)),
-            Request::Lock(request) => Box::pin(self.acquire_confirmed_locks(request)).await,
+            Request::Lock(request) => {
+                self.wait_for_delayed_releases().await;
+                Box::pin(self.acquire_confirmed_locks(request)).await
+            }
             Request::StartLocks(request) => Ok(self.start_locks(request)),
             Request::FinishLocks => Box::pin(self.finish_locks()).await,
             Request::LockInSpeculation(validation, locks) => {
@@ -170,10 +178,7 @@ impl Storage for Channel {
                 Box::pin(self.lock_tables(tables, request_number, exempt_clients)).await
             }
             Request::GetLockProof(shards) => Box::pin(self.get_lock_proof(shards)).await,
-            Request::RequireLocks(proof) => {
-                self.get_or_begin_transaction().1.required_locks = Some(Box::new(proof));
-                Ok(Reply::Done)
-            }
+            Request::RequireLocks(proof) => self.require_locks(proof),
             Request::TraceRow(versions, other_key, lsn) => {
                 Box::pin(self.client.trace_row(versions, other_key, lsn)).await
             }
@@ -184,6 +189,7 @@ impl Storage for Channel {
             }
             Request::ListLockWaits => Box::pin(self.client.list_lock_waits()).await.map(Reply::LockWaits),
             Request::ReportWaits(report) => Box::pin(self.client.report_waits(report)).await.map(Reply::Victims),
+            Request::Release(request_numbers) if self.try_delay_release(&request_numbers) => Ok(Reply::Done),
             Request::Release(request_numbers) => Box::pin(self.release_requests(request_numbers)).await,
             Request::WriteIntent(writes) => Box::pin(self.write_intent(writes)).await,
             Request::Commit(request) => {

@@ -121,6 +121,12 @@ impl Client {
         self.0.read_index.fetch_position().await
     }
 
+    /// Returns a read position that is not below the opening of the renewed session.
+    pub(crate) async fn renew_session(&self) -> Result<ReadPosition> {
+        let ((), position) = tokio::try_join!(self.0.session.renew(&self.0.router), self.fetch_read_position())?;
+        if position.lsn.0 < self.0.session.get_id().0 { self.fetch_read_position().await } else { Ok(position) }
+    }
+
     pub async fn fetch_control_state(&self) -> Result<ControlState> {
         let state = self.0.log.call_leader(&GetControlState).await?;
         self.0.router.observe_schema_change(state.schema_lsn);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use waterline_protocol::LogClient;
@@ -11,11 +12,15 @@ use waterline_types::{ErrorKind, Record, Result, SessionId, TransactionId};
 
 use super::Router;
 
+const OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
 pub(crate) struct Session {
     log: Arc<LogClient>,
     backup_heartbeat: BackupHeartbeat<SessionHeartbeat>,
     name: String,
     id: AtomicU64,
+    /// Held while a fenced session is replaced.
+    replacement_lock: tokio::sync::Mutex<()>,
     slots: Mutex<SlotPool>,
 }
 
@@ -31,6 +36,9 @@ struct SlotUser {
     sequence: u64,
     /// The process that runs it.
     pid: i32,
+    has_submitted_commit: bool,
+    /// The transaction whose locks must last until this one is decided.
+    required_holder: Option<TransactionId>,
 }
 
 /// A slot may start a transaction only when its last one is decided or was never submitted.
@@ -42,7 +50,14 @@ pub(crate) struct Slot {
 impl Session {
     pub async fn open(log: Arc<LogClient>, name: &str) -> Result<Self> {
         let backup_heartbeat = BackupHeartbeat::spawn_thread(&log)?;
-        let session = Self { log, backup_heartbeat, name: name.into(), id: AtomicU64::new(0), slots: Mutex::default() };
+        let session = Self {
+            log,
+            backup_heartbeat,
+            name: name.into(),
+            id: AtomicU64::new(0),
+            replacement_lock: Default::default(),
+            slots: Mutex::default(),
+        };
         session.register().await?;
         Ok(session)
     }
@@ -63,7 +78,12 @@ impl Session {
             pool.users.push(None);
             Slot { index: pool.users.len() as u32 - 1, last_sequence: 0 }
         });
-        pool.users[slot.index as usize] = Some(SlotUser { sequence: slot.last_sequence + 1, pid });
+        pool.users[slot.index as usize] = Some(SlotUser {
+            sequence: slot.last_sequence + 1,
+            pid,
+            has_submitted_commit: false,
+            required_holder: None,
+        });
         slot
     }
 
@@ -75,8 +95,42 @@ impl Session {
 
     /// Once the slot's transaction has left a process, a wait of that process for it is no deadlock.
     pub fn set_slot_process(&self, slot: &Slot, pid: i32) {
-        if let Some(user) = &mut self.slots.lock().users[slot.index as usize] {
-            user.pid = pid;
+        self.update_slot_user(slot, |user| user.pid = pid);
+    }
+
+    fn update_slot_user(&self, slot: &Slot, update: impl FnOnce(&mut SlotUser)) {
+        self.slots.lock().users[slot.index as usize].as_mut().map(update);
+    }
+
+    pub fn record_commit_submission(&self, slot: &Slot) {
+        self.update_slot_user(slot, |user| user.has_submitted_commit = true);
+    }
+
+    pub fn set_required_holder(&self, slot: &Slot, holder: TransactionId) {
+        self.update_slot_user(slot, |user| user.required_holder = Some(holder));
+    }
+
+    pub fn has_dependents(&self, holder: TransactionId) -> bool {
+        self.slots.lock().users.iter().flatten().any(|user| user.required_holder == Some(holder))
+    }
+
+    /// Waits until the transactions that require the locks of `holder` are decided.
+    pub async fn wait_for_dependents(&self, holder: TransactionId) {
+        self.wait_for_outcomes(|user| user.required_holder == Some(holder)).await;
+    }
+
+    /// Waits until the commits that were submitted before the call are decided.
+    pub async fn wait_for_submitted_commits(&self) {
+        self.wait_for_outcomes(|user| user.has_submitted_commit).await;
+    }
+
+    async fn wait_for_outcomes(&self, is_awaited: impl Fn(&SlotUser) -> bool) {
+        let get_sequence = |user: &Option<SlotUser>| Some(user.as_ref().filter(|user| is_awaited(user))?.sequence);
+        let sequences: Vec<_> = self.slots.lock().users.iter().map(get_sequence).collect();
+        for (index, sequence) in sequences.into_iter().enumerate().filter(|(_, sequence)| sequence.is_some()) {
+            while get_sequence(&self.slots.lock().users[index]) == sequence {
+                tokio::time::sleep(OUTCOME_POLL_INTERVAL).await;
+            }
         }
     }
 
@@ -84,7 +138,7 @@ impl Session {
     pub fn list_transactions(&self) -> Vec<(TransactionId, i32)> {
         let (session, pool) = (self.get_id(), self.slots.lock());
         let users = (0..).zip(&pool.users).filter_map(|(slot, user)| Some((slot, user.as_ref()?)));
-        users.map(|(slot, &SlotUser { sequence, pid })| (TransactionId { session, slot, sequence }, pid)).collect()
+        users.map(|(slot, &SlotUser { sequence, pid, .. })| (TransactionId { session, slot, sequence }, pid)).collect()
     }
 
     pub fn begin_transaction(&self, slot: &mut Slot) -> TransactionId {
@@ -92,20 +146,27 @@ impl Session {
         TransactionId { session: self.get_id(), slot: slot.index, sequence: slot.last_sequence }
     }
 
-    /// Keeps the session open, and opens a new one after a fence. Transactions of the old session then fail.
+    /// Keeps the session open, or opens a new one after a fence. Transactions of the old session then fail.
+    pub async fn renew(&self, router: &Router) -> Result<()> {
+        let heartbeat = SessionHeartbeat(self.get_id());
+        match self.log.call_leader(&heartbeat).await {
+            Ok(position) => router.advance_to(&position).await,
+            Err(error) if error.kind == ErrorKind::SessionFenced => {
+                let _guard = self.replacement_lock.lock().await;
+                if self.get_id() != heartbeat.0 {
+                    return Ok(());
+                }
+                tracing::warn!(%error, "opening a new session");
+                self.register().await
+            }
+            Err(error) => Err(error),
+        }
+    }
+
     pub async fn send_heartbeats(self: Arc<Self>, router: Arc<Router>) {
         loop {
-            let heartbeat = SessionHeartbeat(self.get_id());
-            self.backup_heartbeat.record_heartbeat(heartbeat);
-            let result = match self.log.call_leader(&heartbeat).await {
-                Ok(position) => router.advance_to(&position).await,
-                Err(error) if error.kind == ErrorKind::SessionFenced => {
-                    tracing::warn!(%error, "opening a new session");
-                    self.register().await
-                }
-                Err(error) => Err(error),
-            };
-            if let Err(error) = result {
+            self.backup_heartbeat.record_heartbeat(SessionHeartbeat(self.get_id()));
+            if let Err(error) = self.renew(&router).await {
                 tracing::warn!(%error, "session heartbeat failed");
             }
             tokio::time::sleep(HEARTBEAT_INTERVAL).await;

@@ -164,6 +164,8 @@ pub(super) async fn serve_message(
             let wait = async {
                 gateway.dispatcher.wait_for_commit_adoption().await;
                 gateway.deferred_commits.wait_for_registered_commits().await;
+                // A backend that crashed, or that reported an unknown outcome, has released its table locks.
+                gateway.client.0.session.wait_for_submitted_commits().await;
             };
             let reply = tokio::select! {
                 biased;

@@ -171,6 +171,12 @@ impl<S: Storage> Transaction<S> {
         expect_reply!(reply, Reply::Position(position) => Ok(self.observe_position(position)))
     }
 
+    /// Returns a read position, once the client has a session that the log has not fenced.
+    pub async fn renew_session(&mut self) -> Result<ReadPosition> {
+        let reply = self.execute_request(Access::Independent, |_| Request::RenewSession).await?;
+        expect_reply!(reply, Reply::Position(position) => Ok(position))
+    }
+
     /// Records a read position that was requested after the statement began, and returns it.
     pub fn observe_position(&mut self, position: ReadPosition) -> ReadPosition {
         self.observe_lsn(position.lsn);

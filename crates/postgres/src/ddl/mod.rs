@@ -20,8 +20,8 @@
 //! - No statement reads at a position whose schema changes the node has not applied (`wait_for_schema`).
 //! - The log rejects a write to a table that changed above the node's `get_schema_lsn`.
 //! - The log rejects every transaction that was open on a node while it missed a change or a table lock (`freshness`).
-//! - A lock that excludes writers is also held in storage, against the nodes that do not hold it (`fence`). So is one
-//!   that excludes readers (`readers`).
+//! - A table lock of DDL is also held in storage, against the nodes that do not hold it (`missed`, `fence`).
+//! - A node that has no lease on its catalog runs only transaction statements (`lease_checks`).
 //!
 //! The local catalog is disposable. After a crash or any doubt, the supervisor rebuilds it from storage.
 
@@ -43,22 +43,21 @@ use std::sync::atomic::Ordering;
 use pgrx::{pg_guard, pg_sys};
 use waterline_types::Lsn;
 
-pub use self::apply::freshness::{
-    check_lease, check_statement_catalog, get_transaction_catalog_lsn, wait_for_catalog_lease, wait_for_lease_expiry,
-};
+pub use self::apply::freshness::{check_statement_catalog, get_transaction_catalog_lsn, wait_for_lease_expiry};
 pub use self::apply::launcher::{describe_process, wait_for_latch};
+pub use self::apply::lease_checks::{check_lease, wait_for_catalog_lease};
 pub use self::apply::progress::wait_for_schema;
-use self::apply::{build_checks, freshness, launcher, progress};
+use self::apply::{build_checks, freshness, launcher, lease_checks, progress};
 pub use self::catalog::store;
 pub use self::locks::dependencies::lock_stored_types;
 pub use self::locks::fence::{fence_writers, get_wait_policy};
-pub use self::locks::readers::{check_query_locks, may_have_missed_locks};
+pub use self::locks::missed::{check_query_locks, check_relation_lock};
 use self::locks::{advisory, dependencies, fence};
 pub use self::past::exists_at;
 use self::peers::peer_session;
 pub use self::peers::peer_session::serve_peer;
 use self::publish::local_objects;
-pub use self::publish::{prepare_commit, record_commit};
+pub use self::publish::{prepare_commit, record_commit, record_unknown_outcome};
 use self::statements::{databases, refusals, sequence_rewrite};
 pub use self::statements::{is_running_reindex, run_utility};
 use crate::ffi::call_guarded;
@@ -84,6 +83,7 @@ pub unsafe fn initialize() {
     refusals::install_hooks();
     crate::codec::stable_text::install_hooks();
     advisory::install_hooks();
+    lease_checks::install_hooks();
     crate::functions::install_hooks();
     launcher::register();
     statistics::purge::register();
@@ -125,8 +125,9 @@ unsafe extern "C-unwind" fn observe_transaction(event: pg_sys::XactEvent::Type, 
     progress::end_transaction(is_committed);
     publish::end_transaction();
     peers::end_transaction();
-    peer_session::end_transaction();
+    peer_session::end_transaction(is_committed);
     locks::end_transaction();
+    advisory::end_transaction();
     dependencies::end_transaction();
     fence::clear_fenced_tables();
     sequence_rewrite::clear_copied_sequences();
@@ -157,5 +158,5 @@ unsafe extern "C-unwind" fn check_catalog_is_loaded(port: *mut c_void, status: c
     if shared::get_state().freshness.get_synchronized_lsn() == Lsn::ZERO {
         crate::error::Report::new("57P03", "the compute node is loading its catalog from storage").raise();
     }
-    wait_for_catalog_lease();
+    freshness::wait_for_lease();
 }

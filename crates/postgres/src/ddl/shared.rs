@@ -9,7 +9,7 @@ use waterline_types::Lsn;
 
 use crate::ddl::apply::freshness::{Freshness, TransactionStart};
 use crate::ddl::catalog::object_ids::ObjectIdLease;
-use crate::ddl::locks::readers::MissedLocks;
+use crate::ddl::locks::missed::MissedLocks;
 use crate::ffi::call_guarded;
 use crate::local::BackendLocal;
 use crate::sequence::RangeCache;
@@ -34,6 +34,9 @@ pub struct SharedState {
     pub missed_locks: MissedLocks,
     /// The process that is applying history, or 0.
     pub applier_pid: AtomicI32,
+    /// The process that is committing the next history entry, or 0.
+    pub committer_pid: AtomicI32,
+    pub peer_role_oid: AtomicU32,
     pub launcher_latch: AtomicPtr<pg_sys::Latch>,
     pub progress: pg_sys::ConditionVariable,
     /// The wait event of a slow storage request.
@@ -107,6 +110,10 @@ pub fn get_progress_variable() -> *mut pg_sys::ConditionVariable {
 }
 
 impl SharedState {
+    pub fn get_peer_role_oid(&self) -> u32 {
+        self.peer_role_oid.load(Ordering::SeqCst)
+    }
+
     pub fn get_applied_version(&self) -> u64 {
         self.applied_version.load(Ordering::SeqCst)
     }

@@ -128,6 +128,7 @@ fn is_statement_error(error: &CaughtError) -> bool {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
+    ddl::check_lease(std::ptr::null());
     // Compiled expressions call built-in functions by symbol, which would bypass the wrappers of `builtin`.
     (*(*query).plannedstmt).jitFlags = 0;
     speculation::begin_statement(&*(*query).plannedstmt);
@@ -149,7 +150,6 @@ unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
     if ctid::reads_identifiers((*query).plannedstmt) {
         handle::expose_identifiers();
     }
-    ddl::check_lease(&*(*query).plannedstmt);
     ddl::check_query_locks(&*(*query).plannedstmt);
     snapshot::register_query((*query).snapshot, is_cursor);
     speculation::check_result_relations((*query).estate);
@@ -168,6 +168,8 @@ unsafe extern "C-unwind" fn end_query(query: *mut QueryDesc) {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn run_query(query: *mut QueryDesc, direction: pg_sys::ScanDirection::Type, row_count: u64) {
+    ddl::check_lease(std::ptr::null());
+    ddl::locks::advisory::record_query();
     let _interceptor = result_rows::RowInterceptor::install((*query).dest);
     run_statement_step(StatementKind::from_query(query, row_count), query, || {
         parallel::run_with_position(query, || match NEXT_RUN_HOOK.get() {
@@ -219,6 +221,7 @@ unsafe extern "C-unwind" fn run_utility(
             completion,
         ),
     };
+    ddl::check_lease((*statement).utilityStmt);
     speculation::begin_statement(&*statement);
     pool::prepare_utility(&*statement, text);
     transaction::check_inserts();

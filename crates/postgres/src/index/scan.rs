@@ -171,10 +171,6 @@ pub(super) unsafe fn lock_row_by_key(
     snapshot: pg_sys::Snapshot,
     slot: *mut TupleTableSlot,
 ) -> Option<bool> {
-    // Only a read at a snapshot waits for such a lock.
-    if crate::ddl::may_have_missed_locks() {
-        return None;
-    }
     if hints.update.as_mut().is_some_and(|update| update.store_cached_row(layout, key, slot)) {
         return Some(true);
     }

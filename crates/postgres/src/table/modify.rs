@@ -118,6 +118,7 @@ pub unsafe fn insert_unkeyed_row(layout: &TableLayout, row: &[u8], command: Comm
 unsafe fn insert_slots(table: Relation, slots: &[*mut TupleTableSlot], command: CommandId) {
     let layout = relation::get_layout(table);
     snapshot::check_writable();
+    crate::ddl::check_relation_lock(table, pg_sys::RowExclusiveLock);
     for &slot in slots {
         with_encoded_row(&layout, slot, |key, row| {
             let generated_key;

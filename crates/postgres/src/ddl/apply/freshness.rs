@@ -4,9 +4,10 @@
 //! - Safety needs no clock. A commit carries the position that was confirmed when its transaction began, and the log
 //!   rejects it if the node missed a change above that. A read makes the same check once it has its position.
 //! - A confirmation is also a lease. DDL that skipped a node returns only after the lease has expired, and a node without
-//!   a lease catches up before it parses a statement. So those checks rarely fail, and names resolve as on other nodes.
+//!   a lease catches up before it runs a statement (`lease_checks`). So those checks rarely fail, and names resolve as on
+//!   other nodes.
+//! - Each confirmation renews the node's session with the log, so a node with a lease can lock and commit.
 
-use std::cell::Cell;
 use std::sync::atomic::{AtomicI64, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
@@ -15,24 +16,17 @@ use waterline_client::gateway::block_on;
 use waterline_types::Lsn;
 
 use super::launcher::{describe_process, wait_for_latch};
-use super::progress::is_blocking_applier;
-use crate::ddl::catalog::FIRST_USER_OID;
-use crate::ddl::catalog::store::try_run_separately;
+use super::progress::{self, is_blocking_applier};
+use crate::ddl::catalog::store::{self, try_run_separately};
 use crate::ddl::peers::nodes;
 use crate::ddl::shared::{get_progress_variable, get_state, get_transaction_starts};
 use crate::error::Report;
-use crate::ffi::iter_oids;
-use crate::local::BackendLocal;
-use crate::snapshot;
 
 const LEASE_DURATION: Duration = Duration::from_millis(500);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
 const POLL_INTERVAL_MS: i64 = 20;
-/// A node that cannot reach storage still runs the statements that need none, such as ROLLBACK.
+/// A node that cannot reach storage must still run ROLLBACK.
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// Whether the node had its lease when the client's message arrived.
-static HAS_LEASE: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(true));
 
 /// All zeros is the initial state.
 pub struct Freshness {
@@ -44,6 +38,10 @@ pub struct Freshness {
     /// When `confirmed_lsn` last passed `missed_change_lsn`.
     catch_up_timestamp: AtomicI64,
     lease_expiry_ms: AtomicU64,
+    /// Counts the history entries whose commit the node has stopped following, although it is exempt from their invalidation.
+    undecided_entry_count: AtomicU64,
+    /// How many of those were decided before `confirmed_lsn` was requested.
+    decided_entry_count: AtomicU64,
     /// Until when backends wait for the expired lease. 0 while none has waited.
     renewal_deadline_ms: AtomicU64,
 }
@@ -76,11 +74,25 @@ pub unsafe extern "C-unwind" fn waterline_renew_catalog_lease(_argument: pg_sys:
     let freshness = &get_state().freshness;
     loop {
         let request_time_ms = get_uptime_ms();
-        // The launcher reports the errors of the same request.
-        if let Ok(position) = try_run_separately(|storage| block_on(storage.fetch_read_position())) {
+        let undecided_entry_count = freshness.undecided_entry_count.load(SeqCst);
+        let result = try_run_separately(|storage| {
+            if freshness.has_undecided_entry() {
+                // The entry's transaction holds this lock until the log has its outcome.
+                store::lock_head(storage)?;
+                block_on(storage.rollback())?;
+            }
+            block_on(storage.renew_session())
+        });
+        // The launcher reports an unreachable log.
+        if let Ok(position) = result {
             // A new cluster has no schema position until the launcher has created the system tables.
             wait_for_launcher(|| freshness.get_synchronized_lsn() >= position.schema_lsn.max(Lsn(1)));
             freshness.confirm_position(position.lsn.max(freshness.get_synchronized_lsn()), request_time_ms);
+            freshness.decided_entry_count.store(undecided_entry_count, SeqCst);
+            if freshness.has_lease() {
+                freshness.renewal_deadline_ms.store(0, SeqCst);
+            }
+            pg_sys::ConditionVariableBroadcast(get_progress_variable());
             if !freshness.has_lease() {
                 continue;
             }
@@ -111,8 +123,24 @@ impl Freshness {
     }
 
     #[inline]
-    fn has_lease(&self) -> bool {
-        get_uptime_ms() < self.lease_expiry_ms.load(SeqCst)
+    pub fn has_lease(&self) -> bool {
+        get_uptime_ms() < self.lease_expiry_ms.load(SeqCst) && self.has_confirmed(Lsn::ZERO)
+    }
+
+    /// Returns whether backends see every change at or below `lsn`, and no later one is known to be missing.
+    #[inline]
+    fn has_confirmed(&self, lsn: Lsn) -> bool {
+        !self.has_undecided_entry() && self.get_confirmed_lsn() >= lsn.max(Lsn(self.missed_change_lsn.load(SeqCst)))
+    }
+
+    #[inline]
+    fn has_undecided_entry(&self) -> bool {
+        self.decided_entry_count.load(SeqCst) < self.undecided_entry_count.load(SeqCst)
+    }
+
+    /// Suspends the lease until the log has the outcome of the history entry that is being committed, and the node has too.
+    pub fn record_undecided_entry(&self) {
+        self.undecided_entry_count.fetch_add(1, SeqCst);
     }
 
     /// Must be called before the change becomes visible.
@@ -139,10 +167,6 @@ impl Freshness {
         }
         self.confirmed_lsn.fetch_max(lsn.0, SeqCst);
         self.lease_expiry_ms.store(request_time_ms + LEASE_DURATION.as_millis() as u64, SeqCst);
-        if self.has_lease() {
-            self.renewal_deadline_ms.store(0, SeqCst);
-        }
-        pg_sys::ConditionVariableBroadcast(get_progress_variable());
     }
 }
 
@@ -156,23 +180,17 @@ pub fn get_transaction_catalog_lsn() -> Lsn {
     if start.local_transaction_id.load(SeqCst) == id { Lsn(start.confirmed_lsn.load(SeqCst)) } else { newest_lsn }
 }
 
-/// Must run before a client's message is processed. Raises no error.
+/// Returns whether the node has its lease, after a bounded wait. Raises no error.
 #[inline]
-pub unsafe fn wait_for_catalog_lease() {
-    HAS_LEASE.set(get_state().freshness.has_lease() || wait_for_renewal());
+pub unsafe fn wait_for_lease() -> bool {
+    get_state().freshness.has_lease() || wait_for_renewal()
 }
 
-/// Must run when a query starts. Without a lease, one that uses any permanent object asks the log first.
-#[inline]
-pub unsafe fn check_lease(statement: &pg_sys::PlannedStmt) {
-    let is_permanent = |oid: pg_sys::Oid| {
-        oid.to_u32() >= FIRST_USER_OID && !pg_sys::isAnyTempNamespace(pg_sys::get_rel_namespace(oid))
-    };
-    if !HAS_LEASE.get() && (!statement.invalItems.is_null() || iter_oids(statement.relationOids).any(is_permanent)) {
-        snapshot::fetch_newest_lsn();
-        check_statement_catalog();
-        HAS_LEASE.set(true);
-    }
+/// Waits until the local catalog has every change that was acknowledged before the call, or raises an error.
+#[cold]
+pub unsafe fn wait_for_confirmation() {
+    let position = store::run_separately(|storage| block_on(storage.renew_session()));
+    progress::wait_until(|state| state.freshness.has_confirmed(position.lsn));
 }
 
 /// Must run between the commit of a change and its acknowledgement. `current_nodes` have confirmed the change.
@@ -195,16 +213,27 @@ unsafe fn wait_for_renewal() -> bool {
     freshness.has_lease()
 }
 
-/// Must run after a statement has its read position. Fails if its privileges and its plan may come from a catalog that
-/// lacked an acknowledged change.
+/// Returns the position of a change that the node has missed, if the current transaction began before the node had it.
+#[inline]
+pub fn find_missed_change() -> Option<Lsn> {
+    let missed_lsn = Lsn(get_state().freshness.missed_change_lsn.load(SeqCst));
+    (get_transaction_catalog_lsn() < missed_lsn).then_some(missed_lsn)
+}
+
+/// Returns the position of an acknowledged change, if the statement's privileges and plan may come from a catalog without it.
+#[inline]
+pub unsafe fn find_change_missed_by_statement() -> Option<Lsn> {
+    let freshness = &get_state().freshness;
+    find_missed_change().filter(|&missed_lsn| {
+        freshness.get_confirmed_lsn() < missed_lsn
+            || pg_sys::GetCurrentStatementStartTimestamp() <= freshness.catch_up_timestamp.load(SeqCst)
+    })
+}
+
+/// Must run after a statement has its read position.
 #[inline]
 pub unsafe fn check_statement_catalog() {
-    let freshness = &get_state().freshness;
-    let missed_lsn = Lsn(freshness.missed_change_lsn.load(SeqCst));
-    if get_transaction_catalog_lsn() < missed_lsn
-        && (freshness.get_confirmed_lsn() < missed_lsn
-            || pg_sys::GetCurrentStatementStartTimestamp() <= freshness.catch_up_timestamp.load(SeqCst))
-    {
+    if let Some(missed_lsn) = find_change_missed_by_statement() {
         Report::new("40001", format!("the statement began before this node had the schema change at LSN {missed_lsn}"))
             .raise();
     }

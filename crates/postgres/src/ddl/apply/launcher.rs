@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, Oid};
 use waterline_client::gateway::block_on;
-use waterline_types::{Lsn, Result, error};
+use waterline_types::{Lsn, Record, Result, error};
 
 use super::{build_checks, progress, sql_types};
 use crate::ddl::catalog::object_ids;
@@ -93,6 +93,7 @@ pub unsafe extern "C-unwind" fn waterline_run_catalog_launcher(_argument: Datum)
     pg_sys::StartTransactionCommand();
     let last_builtin_oid = pg_sys::get_role_oid(crate::ddl::peers::PEER_ROLE.as_ptr(), false).into();
     pg_sys::AbortCurrentTransaction();
+    get_state().peer_role_oid.store(last_builtin_oid, Ordering::SeqCst);
     let mut launcher =
         Launcher { last_builtin_oid, last_membership_check: Instant::now(), last_head_read: Instant::now() };
     let mut last_result = None;
@@ -144,7 +145,9 @@ impl Launcher {
                 wait_for_latch(Duration::from_millis(1));
             }
             state.advance(version, position.schema_lsn);
-            state.freshness.set_synchronized_lsn(position.schema_lsn);
+            if membership_result.is_ok() {
+                state.freshness.set_synchronized_lsn(position.schema_lsn);
+            }
             state.mark_visible(version, position.schema_lsn);
         }
         membership_result?;
@@ -176,6 +179,7 @@ impl Launcher {
 
     unsafe fn load_catalog(&mut self) -> Result<()> {
         try_run_separately(|storage| store::create_tables(storage, self.last_builtin_oid))?;
+        try_run_separately(|storage| fence_earlier_sessions(storage))?;
         object_ids::renew_lease()?;
         nodes::register_node()?;
         let (lsn, head, databases) = try_run_separately(|storage| {
@@ -242,7 +246,10 @@ impl Launcher {
             if last_progress.0 != get_state().get_applied_version() {
                 last_progress = (get_state().get_applied_version(), Instant::now());
             } else if last_progress.1.elapsed() > MAX_APPLY_DELAY && pid != 0 {
-                for blocking_pid in locks::get_blocking_pids(pid).into_iter().filter(|&blocking_pid| blocking_pid > 0) {
+                // The change's own transaction waits for the other nodes, for a bounded time, before it commits locally.
+                let committer_pid = get_state().committer_pid.load(Ordering::SeqCst);
+                let is_terminable = |&blocking_pid: &i32| blocking_pid > 0 && blocking_pid != committer_pid;
+                for blocking_pid in locks::get_blocking_pids(pid).into_iter().filter(is_terminable) {
                     pgrx::log!("terminating process {blocking_pid}, which blocks a committed schema change");
                     libc::kill(blocking_pid, libc::SIGTERM);
                 }
@@ -253,6 +260,18 @@ impl Launcher {
         pg_sys::pfree(handle.cast());
         Ok(())
     }
+}
+
+/// A commit of the node's previous process may still be on its way to the log. Table locks exempt a node by its name, so
+/// they would not stop that commit.
+unsafe fn fence_earlier_sessions(storage: &mut store::Storage) -> Result<()> {
+    let mut sessions = store::fetch_current_control_state(storage)?.sessions;
+    let own_name = nodes::get_own_name();
+    sessions.retain(|_, session| session.client_name == own_name);
+    sessions.pop_last();
+    sessions
+        .into_keys()
+        .try_for_each(|session| block_on(storage.submit_record(Record::FenceSession(session))).map(drop))
 }
 
 /// Discards the sequence ranges that were reset, and records the last change that this node missed.

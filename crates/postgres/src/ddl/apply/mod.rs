@@ -3,6 +3,7 @@
 pub mod build_checks;
 pub mod freshness;
 pub mod launcher;
+pub mod lease_checks;
 pub mod progress;
 pub mod sql_types;
 

@@ -65,7 +65,7 @@ pub unsafe fn is_blocking_applier() -> bool {
 
 /// Fails with 40001 if a missing change conflicts with the current transaction, which then relied on a stale schema.
 #[cold]
-unsafe fn wait_until(is_done: impl Fn(&SharedState) -> bool) {
+pub(super) unsafe fn wait_until(is_done: impl Fn(&SharedState) -> bool) {
     let (state, start_time) = (get_state(), Instant::now());
     while !is_done(state) {
         state.wake_launcher();

@@ -2,9 +2,10 @@
 //!
 //! A session takes PostgreSQL's own lock, which counts repeated calls, follows savepoints and appears in `pg_locks`,
 //! and then the same lock in storage. It releases the second when it no longer holds the first. All its storage locks
-//! belong to one long transaction that never commits.
+//! belong to one long transaction that never commits. The gateway keeps them until the log has the outcome of each commit
+//! that was made under them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::ops::RangeInclusive;
@@ -19,7 +20,7 @@ use waterline_types::{ErrorKind, Result, ShardId};
 use super::fence::{LockKind, get_wait_policy};
 use crate::builtin::{BuiltinFunction, get_builtin_oid, replace_function};
 use crate::ddl::catalog::store::{self, LOCKS, Storage};
-use crate::error::{OrRaise, Report, raise_error};
+use crate::error::{OrRaise, Report};
 use crate::ffi::call_guarded;
 use crate::local::BackendLocal;
 use crate::transaction;
@@ -64,6 +65,9 @@ struct Session {
 
 static ORIGINALS: BackendLocal<RefCell<Vec<BuiltinFunction>>> = BackendLocal::new(RefCell::new(Vec::new()));
 static SESSION: BackendLocal<RefCell<Option<Session>>> = BackendLocal::new(RefCell::new(None));
+/// Whether the current transaction has run a query, and whether it has called an unlock function.
+static HAS_RUN_QUERY: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+static HAS_UNLOCKED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 pub fn install_hooks() {
     ORIGINALS.replace(FUNCTIONS.map(|(oid, name)| replace_function(oid, name, call_function).or_raise()).into());
@@ -126,12 +130,10 @@ unsafe extern "C-unwind" fn call_function(call: FunctionCallInfo) -> Datum {
     let (original, name) = (ORIGINALS.borrow()[index], FUNCTIONS[index].1.to_string_lossy());
     // The waits of earlier inserts must precede this lock or its release.
     transaction::check_inserts();
-    let result = call_guarded!(original(call));
-    let is_try = name.contains("_try_");
     if name.contains("_unlock") {
+        HAS_UNLOCKED.set(true);
+        let result = call_guarded!(original(call));
         release_unheld_locks();
-        return result;
-    } else if is_try && result.value() == 0 {
         return result;
     }
     let fields = match (*call).args.as_slice((*call).nargs as usize) {
@@ -139,14 +141,30 @@ unsafe extern "C-unwind" fn call_function(call: FunctionCallInfo) -> Datum {
         keys => (keys[0].value.value() as u32, keys[1].value.value() as u32, 2),
     };
     let lock = AdvisoryLock { fields, is_shared: name.contains("_shared_") };
-    if let Err(error) = lock.acquire_in_storage(if is_try { WaitPolicy::NoWait } else { get_wait_policy() }) {
-        pg_sys::LockRelease(&lock.to_tag(), lock.get_local_mode(), !name.contains("_xact_"));
-        release_unheld_locks();
-        return if is_try && error.kind == ErrorKind::LockNotAvailable { false.into() } else { raise_error(error) };
-    }
+    crate::ddl::release::register_callback();
+    let is_try = name.contains("_try_");
+    let result = if is_try {
+        // The local lock of a try that storage refuses would make another session's try fail.
+        match lock.acquire_in_storage(WaitPolicy::NoWait) {
+            Ok(()) => Ok(call_guarded!(original(call))),
+            Err(error) if error.kind == ErrorKind::LockNotAvailable => Ok(false.into()),
+            Err(error) => Err(error),
+        }
+    } else {
+        let result = call_guarded!(original(call));
+        let release_local_lock =
+            |_: &_| _ = pg_sys::LockRelease(&lock.to_tag(), lock.get_local_mode(), !name.contains("_xact_"));
+        lock.acquire_in_storage(get_wait_policy()).inspect_err(release_local_lock).map(|()| result)
+    };
+    let result = match result {
+        Ok(result) if !is_try || result.value() != 0 => result,
+        refusal => {
+            release_unheld_locks();
+            return refusal.or_raise();
+        }
+    };
     // The next statement must see what the previous holder committed.
     crate::snapshot::discard_position();
-    crate::ddl::release::register_callback();
     super::count_cluster_lock();
     result
 }
@@ -156,12 +174,23 @@ pub(super) fn holds_lock() -> bool {
     SESSION.borrow().as_ref().is_some_and(|session| !session.locks.is_empty())
 }
 
-/// Makes the commit of a transaction that wrote fail if a failover takes the session's locks before it.
+#[inline]
+pub fn record_query() {
+    HAS_RUN_QUERY.set(true);
+}
+
+pub fn end_transaction() {
+    HAS_RUN_QUERY.set(false);
+    HAS_UNLOCKED.set(false);
+}
+
+/// Makes the commit fail if a failover takes the session's locks before it. Releasing them one by one must still succeed.
 #[inline]
 pub unsafe fn require_held_locks() {
+    let has_writes = || transaction::with_active(|transaction| transaction.has_writes()) == Some(true);
     if let Some(Session { storage, locks }) = &mut *SESSION.borrow_mut()
         && !locks.is_empty()
-        && transaction::with_active(|transaction| transaction.has_writes()) == Some(true)
+        && (has_writes() || HAS_RUN_QUERY.get() && !HAS_UNLOCKED.get())
     {
         let shards = locks.keys().map(|lock| ShardId::for_key(&lock.encode_key())).collect();
         let proof = block_on(storage.get_lock_proof(shards)).unwrap_or_else(|error| {
@@ -170,7 +199,9 @@ pub unsafe fn require_held_locks() {
                 .with_hint("Release the advisory locks and take them again.")
                 .raise()
         });
-        transaction::with(|transaction| block_on(transaction.require_locks(proof)));
+        if has_writes() {
+            transaction::with(|transaction| block_on(transaction.require_locks(proof)));
+        }
     }
 }
 

@@ -43,7 +43,7 @@ pub unsafe fn list_locks() -> Vec<HeldLock> {
             }
         }
     }
-    let mut locks = locks::list_held_locks(pg_sys::AccessShareLock..=pg_sys::RowExclusiveLock);
+    let mut locks = locks::list_dml_locks();
     locks.retain(|lock| lock.get_relation_oid().is_none_or(|oid| REFERENCED_RELATIONS.borrow().contains(&oid)));
     locks.retain(|lock| lock.is_visible_to_peers());
     locks

@@ -12,7 +12,7 @@ use waterline_types::record::CatalogChange;
 
 use crate::ddl::catalog::store::{self, LOCKS};
 use crate::ddl::catalog::{OpenRelation, get_form, has_new_storage};
-use crate::ddl::locks::readers;
+use crate::ddl::locks::missed;
 use crate::ddl::publish::capture;
 use crate::ddl::{locks, peers, statements};
 use crate::local::BackendLocal;
@@ -24,7 +24,7 @@ pub enum LockKind {
     Relation,
     Statistics,
     Advisory,
-    Readers,
+    Table,
 }
 
 /// The tables whose writers the current transaction has excluded.
@@ -33,7 +33,7 @@ static FENCED_TABLES: BackendLocal<RefCell<BTreeSet<TableId>>> = BackendLocal::n
 /// Must run when a transaction or subtransaction releases its locks.
 pub fn clear_fenced_tables() {
     FENCED_TABLES.borrow_mut().clear();
-    readers::clear_locked_tables();
+    missed::clear_stored_locks();
 }
 
 pub fn get_wait_policy() -> WaitPolicy {
@@ -54,7 +54,7 @@ pub unsafe fn lock_relation(oid: Oid, wait_policy: WaitPolicy) {
 /// nodes and returns true; the caller must then read at a new position.
 #[inline]
 pub unsafe fn fence_writers(relation: pg_sys::Relation) -> bool {
-    readers::check_missed_locks(relation);
+    missed::check_relation_lock(relation, pg_sys::AccessShareLock);
     (statements::is_running_ddl() || statements::is_maintenance()) && fence_scanned_relation(relation)
 }
 
@@ -79,27 +79,28 @@ unsafe fn fence_scanned_relation(relation: pg_sys::Relation) -> bool {
 
 /// Extends the DDL locks that this backend holds to the whole cluster.
 pub unsafe fn acquire_cluster_locks() {
-    acquire_cluster_locks_within(settings::get_lock_timeout());
+    acquire_cluster_locks_with(get_wait_policy());
 }
 
-pub unsafe fn acquire_cluster_locks_within(timeout: Option<Duration>) {
+pub unsafe fn acquire_cluster_locks_with(wait_policy: WaitPolicy) {
+    let timeout = if wait_policy == WaitPolicy::NoWait { Some(Duration::ZERO) } else { settings::get_lock_timeout() };
     let cluster_locks = locks::list_cluster_locks();
     if !cluster_locks.is_empty() {
         transaction::wait_for_deferred_commits();
     }
     if peers::acquire_locks_within(&cluster_locks, timeout) {
         snapshot::discard_position();
+        locks::count_cluster_lock();
     }
-    let reader_locks = cluster_locks.iter().filter(|lock| lock.excludes_readers());
-    readers::exclude_readers(reader_locks.filter_map(|lock| find_committed_storage(lock.get_relation_oid()?.into())));
+    missed::store_ddl_locks(&cluster_locks, wait_policy);
     let writer_locks = cluster_locks.iter().filter(|lock| lock.excludes_writers());
     let tables = writer_locks.filter_map(|lock| find_committed_storage(lock.get_relation_oid()?.into()));
     let new_tables: BTreeSet<_> = tables.filter(|table| !FENCED_TABLES.borrow().contains(table)).collect();
     if new_tables.is_empty() {
         return;
     }
-    // The lock stops the writers of a node that did not answer or joins later, and the precondition catches those that
-    // take no row lock. The other nodes have no writers left, and may still lock rows.
+    // The lock stops the writers of a node that has yet to learn that it was skipped, and the precondition catches those
+    // that take no row lock. The other nodes have no writers left, and may still lock rows.
     let locking_nodes = peers::list_locking_nodes();
     transaction::with(|storage| {
         block_on(storage.lock_tables(new_tables.iter().copied().collect(), locking_nodes))?;
@@ -109,7 +110,6 @@ pub unsafe fn acquire_cluster_locks_within(timeout: Option<Duration>) {
     });
     snapshot::discard_position();
     FENCED_TABLES.borrow_mut().extend(new_tables);
-    locks::count_cluster_lock();
 }
 
 /// Returns the storage in which other transactions write the table `oid`, even if this one has replaced or dropped it.

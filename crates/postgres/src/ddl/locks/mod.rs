@@ -6,7 +6,7 @@
 pub mod advisory;
 pub mod dependencies;
 pub mod fence;
-pub mod readers;
+pub mod missed;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,10 +45,10 @@ fn count_cluster_lock() {
     CLUSTER_LOCK_COUNT.set(CLUSTER_LOCK_COUNT.get() + 1);
 }
 
-/// Returns a number that grows with each advisory lock and each table lock that excludes writers, or 0 if none is held.
+/// Returns a number that grows with each advisory lock and each table lock of DDL, or 0 if none is held.
 #[inline]
 pub fn get_cluster_lock_count() -> u64 {
-    if advisory::holds_lock() || peers::holds_writer_lock() { CLUSTER_LOCK_COUNT.get() } else { 0 }
+    if advisory::holds_lock() || peers::holds_lock() { CLUSTER_LOCK_COUNT.get() } else { 0 }
 }
 
 pub fn record_created_object(oid: u32) {
@@ -75,15 +75,14 @@ impl HeldLock {
         }
     }
 
+    unsafe fn for_relation(oid: pg_sys::Oid, mode: u32) -> Self {
+        let fields = (pg_sys::MyDatabaseId.into(), oid.into(), 0, 0);
+        Self { tag_type: LockTagType::LOCKTAG_RELATION as u8, fields, mode, is_barrier: false }
+    }
+
     /// Returns a lock that waits for the current users of `table`, and blocks nobody.
     pub unsafe fn for_barrier(table: pg_sys::Oid) -> Self {
-        let fields = (pg_sys::MyDatabaseId.into(), table.into(), 0, 0);
-        Self {
-            tag_type: LockTagType::LOCKTAG_RELATION as u8,
-            fields,
-            mode: pg_sys::AccessExclusiveLock,
-            is_barrier: true,
-        }
+        Self { is_barrier: true, ..Self::for_relation(table, pg_sys::AccessExclusiveLock) }
     }
 
     pub fn with_mode(self, mode: u32) -> Self {
@@ -92,10 +91,6 @@ impl HeldLock {
 
     pub fn excludes_writers(&self) -> bool {
         self.mode >= pg_sys::ShareLock && !self.is_barrier
-    }
-
-    pub fn excludes_readers(&self) -> bool {
-        self.mode == pg_sys::AccessExclusiveLock && !self.is_barrier
     }
 
     pub fn get_relation_oid(&self) -> Option<u32> {
@@ -164,6 +159,10 @@ pub unsafe fn acquire_locks(mut locks: Vec<HeldLock>) {
         })
     });
     locks.into_iter().for_each(|lock| lock.acquire());
+}
+
+unsafe fn list_dml_locks() -> Vec<HeldLock> {
+    list_held_locks(pg_sys::AccessShareLock..=pg_sys::RowExclusiveLock)
 }
 
 pub unsafe fn list_ddl_locks() -> Vec<HeldLock> {

@@ -240,6 +240,10 @@ pub unsafe fn build_invalidation() -> CatalogChange {
     CatalogChange::InvalidateCatalogs { exempt_clients: list_locking_nodes() }
 }
 
+pub fn holds_lock() -> bool {
+    !PEERS.borrow().granted_locks.is_empty()
+}
+
 pub fn holds_writer_lock() -> bool {
     PEERS.borrow().granted_locks.iter().any(HeldLock::excludes_writers)
 }
@@ -368,12 +372,15 @@ unsafe fn try_commit_invalidation() -> waterline_types::Result<Lsn> {
     })
 }
 
-/// Tells the registered nodes that lack the current transaction's locks that they have missed a change.
-pub unsafe fn invalidate_skipped_nodes() {
+/// Tells the registered nodes that lack the current transaction's locks that they have missed a change. Returns whether
+/// there was any.
+pub unsafe fn invalidate_skipped_nodes() -> bool {
     let locking_nodes = list_locking_nodes();
-    if nodes::list_other_nodes().or_raise().iter().any(|node| !locking_nodes.contains(&node.name)) {
+    let has_skipped_node = nodes::list_other_nodes().or_raise().iter().any(|node| !locking_nodes.contains(&node.name));
+    if has_skipped_node {
         try_commit_invalidation().or_raise();
     }
+    has_skipped_node
 }
 
 /// Covers a node that the change's own commit exempted, but that has not confirmed the change.
@@ -399,6 +406,12 @@ pub unsafe fn release_unheld_locks() {
             pg_sys::CurrentResourceOwner = owner;
         }
     }
+}
+
+/// Closes the sessions without ending their transactions, as a crash would. Returns whether they held a lock.
+pub fn abandon_sessions() -> bool {
+    PEERS.borrow_mut().active = None;
+    holds_lock()
 }
 
 /// Releases the locks on other nodes.

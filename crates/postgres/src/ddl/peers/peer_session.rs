@@ -19,7 +19,14 @@ use crate::sessions::databases;
 
 /// Whether the current transaction serves another node.
 static IS_SERVING: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+/// The other node may have submitted its history entry. Only its ROLLBACK says that it has not.
+static IS_PREPARED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+static IS_ENTRY_COMMITTED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 static IS_ENTRY_WRITTEN: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+
+pub fn is_serving() -> bool {
+    IS_SERVING.get()
+}
 
 pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
     let payload = get_varlena_bytes((*call).args.as_slice(1)[0].value);
@@ -46,8 +53,10 @@ pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
             APPLY_LOCK.acquire();
             entry.iter().for_each(|entry| apply::apply_changes(entry));
             IS_ENTRY_WRITTEN.set(entry.is_some());
+            IS_PREPARED.set(true);
         }
         PeerRequest::Apply { version, lsn } => {
+            IS_ENTRY_COMMITTED.set(true);
             // A new table or index was filled without row locks. Once the gateway has seen the schema position, its lock
             // requests wait until their owner has those rows.
             store::run_separately(|storage| block_on(storage.fetch_read_position()));
@@ -63,11 +72,16 @@ pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
     Datum::null()
 }
 
-pub unsafe fn end_transaction() {
+/// Runs before the locks are released.
+pub unsafe fn end_transaction(is_committed: bool) {
     if IS_SERVING.take() {
-        if pg_sys::proc_exit_inprogress {
-            // The other node's transaction may go on without these locks.
+        let (is_prepared, is_entry_committed) = (IS_PREPARED.take(), IS_ENTRY_COMMITTED.take());
+        if !is_committed && (pg_sys::proc_exit_inprogress || is_entry_committed) {
+            // The other node's transaction may go on without these locks, or commit.
             get_state().missed_locks.record_event();
+            if is_prepared {
+                get_state().freshness.record_undecided_entry();
+            }
         }
         IS_ENTRY_WRITTEN.set(false);
         nodes::end_peer_transaction();

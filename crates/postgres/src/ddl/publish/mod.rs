@@ -10,6 +10,7 @@ pub mod local_objects;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use pgrx::pg_sys;
@@ -25,6 +26,7 @@ use crate::ddl::catalog::{self, Catalog, FIRST_USER_OID, RowChange, get_form};
 use crate::ddl::locks::dependencies;
 use crate::ddl::locks::{self, APPLY_LOCK, HeldLock};
 use crate::ddl::peers::{self, PeerRequest};
+use crate::ddl::shared::get_state;
 use crate::ddl::statements::{concurrent_index, databases, refusals};
 use crate::ddl::statistics;
 use crate::ffi::with_temporary_context;
@@ -48,6 +50,7 @@ type ChangesByKey = BTreeMap<Bytes, KeyedChange>;
 /// Must run at the pre-commit event of every transaction, before its storage commit.
 #[inline]
 pub unsafe fn prepare_commit() {
+    locks::missed::check_locks_were_kept();
     if capture::may_have_changes() && pg_sys::IsUnderPostmaster && !progress::is_advancing() {
         // Reading TOAST values requires an active snapshot.
         pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
@@ -82,7 +85,22 @@ pub unsafe fn finish_commit() {
     }
 }
 
-pub fn end_transaction() {
+/// Must run before a transaction aborts whose commit the log may still accept. Each node then treats its locks as missed,
+/// so waiters meet them in storage, where they last until the log has the outcome.
+#[cold]
+pub unsafe fn record_unknown_outcome() {
+    if peers::abandon_sessions() {
+        get_state().missed_locks.record_event();
+    }
+    if PENDING_VERSION.get().is_some() {
+        get_state().freshness.record_undecided_entry();
+    }
+}
+
+pub unsafe fn end_transaction() {
+    if get_state().committer_pid.load(Ordering::SeqCst) == pg_sys::MyProcPid {
+        get_state().committer_pid.store(0, Ordering::SeqCst);
+    }
     PENDING_VERSION.set(None);
 }
 
@@ -172,6 +190,7 @@ unsafe fn publish_changes() {
     if !has_only_statistics {
         add_catalog_change(peers::build_invalidation());
     }
+    get_state().committer_pid.store(pg_sys::MyProcPid, Ordering::SeqCst);
     PENDING_VERSION.set(Some((head.version + 1, has_only_statistics)));
 }
 

@@ -2,7 +2,6 @@
 
 use std::ffi::CStr;
 use std::ptr::null_mut;
-use std::time::Duration;
 
 use pgrx::pg_sys::{self, AlterTableType, Node, NodeTag, Oid, RangeVar};
 use waterline_client::WaitPolicy;
@@ -11,7 +10,7 @@ use super::sequence_rewrite::{prepare_sequence_rewrite, require_copied_states};
 use super::type_changes::{check_reshaped_relations, force_rewrite, rewrite_renamed_labels};
 use super::{databases, partitions};
 use crate::ddl::catalog::{FIRST_USER_OID, OpenRelation, to_string};
-use crate::ddl::locks::{dependencies, fence};
+use crate::ddl::locks::{dependencies, fence, missed};
 use crate::ddl::publish::capture;
 use crate::ddl::{locks, peers};
 use crate::ffi::{iter_oids, iter_pointers};
@@ -40,15 +39,27 @@ pub unsafe fn prepare_statement(statement: *mut Node) {
         NodeTag::T_IndexStmt => {
             let index = &*statement.cast::<pg_sys::IndexStmt>();
             queue_for_relation(index.relation, fence::get_wait_policy());
+            if !index.concurrent {
+                lock_if_in_use(index.relation, pg_sys::ShareLock);
+            }
         }
         NodeTag::T_AlterTableStmt => prepare_alter_table(&*statement.cast()),
         NodeTag::T_AlterSeqStmt => prepare_alter_sequence(&*statement.cast()),
-
-        NodeTag::T_TruncateStmt => iter_pointers((*statement.cast::<pg_sys::TruncateStmt>()).relations)
-            .for_each(|name| queue_for_relation(name, fence::get_wait_policy())),
+        NodeTag::T_TruncateStmt => {
+            for name in iter_pointers((*statement.cast::<pg_sys::TruncateStmt>()).relations) {
+                queue_for_relation(name, fence::get_wait_policy());
+                lock_if_in_use(name, pg_sys::AccessExclusiveLock);
+            }
+        }
+        NodeTag::T_DropStmt => {
+            let drop = &*statement.cast::<pg_sys::DropStmt>();
+            for names in iter_pointers(drop.objects).filter(|_| drop.removeType == pg_sys::ObjectType::OBJECT_TABLE) {
+                lock_if_in_use(pg_sys::makeRangeVarFromNameList(names), pg_sys::AccessExclusiveLock);
+            }
+        }
         NodeTag::T_LockStmt => {
             let lock = &*statement.cast::<pg_sys::LockStmt>();
-            let wait_policy = if lock.nowait { WaitPolicy::NoWait } else { fence::get_wait_policy() };
+            let wait_policy = get_wait_policy(statement);
             if lock.mode as u32 >= pg_sys::ShareUpdateExclusiveLock && lock.mode as u32 != pg_sys::ShareLock {
                 iter_pointers(lock.relations).for_each(|name| queue_for_relation(name, wait_policy));
             }
@@ -91,12 +102,8 @@ pub unsafe fn finish_statement(statement: *mut Node) {
     } else if (*statement).type_ == NodeTag::T_AlterTableStmt {
         partitions::wait_for_users_of_parent(&*statement.cast());
     }
-    match (*statement).type_ {
-        NodeTag::T_LockStmt if (*statement.cast::<pg_sys::LockStmt>()).nowait => {
-            fence::acquire_cluster_locks_within(Some(Duration::ZERO))
-        }
-        _ => fence::acquire_cluster_locks(),
-    }
+    fence::acquire_cluster_locks_with(get_wait_policy(statement));
+    missed::check_held_locks(get_wait_policy(statement));
     // DDL on temporary objects involves no other node. If it turns out to be permanent, its commit takes these locks.
     if capture::may_have_changes() && pg_sys::MyXactFlags as u32 & pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE == 0 {
         peers::acquire_locks(&dependencies::list_locks());
@@ -110,6 +117,11 @@ pub unsafe fn finish_statement(statement: *mut Node) {
         NodeTag::T_DropdbStmt => databases::record_drop(),
         _ => {}
     }
+}
+
+unsafe fn get_wait_policy(statement: *mut Node) -> WaitPolicy {
+    let is_nowait = (*statement).type_ == NodeTag::T_LockStmt && (*statement.cast::<pg_sys::LockStmt>()).nowait;
+    if is_nowait { WaitPolicy::NoWait } else { fence::get_wait_policy() }
 }
 
 pub unsafe fn find_option(options: *mut pg_sys::List, name: &CStr) -> Option<*mut pg_sys::DefElem> {
@@ -141,6 +153,22 @@ pub unsafe fn find_shared_relation(name: *const RangeVar) -> Option<Oid> {
 unsafe fn queue_for_relation(name: *mut RangeVar, wait_policy: WaitPolicy) {
     if let Some(oid) = find_shared_relation(name).filter(|&oid| !locks::is_created_object(oid.into())) {
         fence::lock_relation(oid, wait_policy);
+    }
+}
+
+/// DDL on a table that its own session has open will fail, before `finish_statement` takes its lock on the other nodes.
+/// PostgreSQL waits for the lock first. The privilege is one that permits any table lock.
+unsafe fn lock_if_in_use(name: *const RangeVar, mode: u32) {
+    let is_in_use = |&oid: &Oid| {
+        pg_sys::CheckRelationOidLockedByMe(oid, pg_sys::AccessShareLock as i32, true)
+            && (*OpenRelation::open(oid, pg_sys::NoLock).0).rd_refcnt > 1
+    };
+    if let Some(oid) = find_shared_relation(name).filter(is_in_use)
+        && pg_sys::pg_class_aclcheck(oid, pg_sys::GetUserId(), pg_sys::ACL_TRUNCATE.into())
+            == pg_sys::AclResult::ACLCHECK_OK
+    {
+        pg_sys::LockRelationOid(oid, mode as i32);
+        fence::acquire_cluster_locks();
     }
 }
 

@@ -15,7 +15,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, NodeTag, Oid};
 
 use crate::ddl::catalog::object_ids;
-use crate::ddl::locks::dependencies;
+use crate::ddl::locks::{dependencies, fence, missed};
 use crate::ddl::{locks, past};
 use crate::error::OrRaise;
 use crate::ffi::call_guarded;
@@ -107,8 +107,10 @@ pub unsafe fn run_utility(
     let kind = classify_statement(tag);
     if kind == StatementKind::Other {
         run_statement(plan, is_read_only_tree);
-        if tag == NodeTag::T_DiscardStmt {
-            discard_session_state(&*(*plan).utilityStmt.cast());
+        match tag {
+            NodeTag::T_DiscardStmt => discard_session_state(&*(*plan).utilityStmt.cast()),
+            NodeTag::T_CopyStmt | NodeTag::T_PrepareStmt => missed::check_held_locks(fence::get_wait_policy()),
+            _ => {}
         }
         return;
     }
@@ -151,11 +153,13 @@ unsafe extern "C-unwind" fn observe_object_access(
     column: c_int,
     argument: *mut c_void,
 ) {
-    use pg_sys::ObjectAccessType::{OAT_DROP, OAT_POST_ALTER, OAT_POST_CREATE};
+    use pg_sys::ObjectAccessType::{OAT_DROP, OAT_FUNCTION_EXECUTE, OAT_POST_ALTER, OAT_POST_CREATE};
     if matches!(access, OAT_POST_CREATE | OAT_POST_ALTER) {
         dependencies::record_changed_object(catalog, object);
     }
     match access {
+        // A FunctionCall message reaches no other hook.
+        OAT_FUNCTION_EXECUTE => crate::ddl::check_lease(std::ptr::null()),
         OAT_POST_CREATE if column == 0 => {
             refusals::check_catalog(catalog.into());
             locks::record_created_object(object.into());
