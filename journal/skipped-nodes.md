@@ -43,6 +43,8 @@ Each has a test that failed before its fix.
 
 ## Every lock mode
 
+These fixes were first made in 6f70970, whose speed changes were left out.
+
 Only row locks met a missed SHARE lock, and only ACCESS EXCLUSIVE had [a key that readers probed](remaining-caveats.md). So a statement that
 changed no row, an INSERT into a table without a key, a weak LOCK TABLE, and anything on a view or a partitioned table did not wait.
 
@@ -56,7 +58,6 @@ Its node now fails that COMMIT.
 
 The page servers' table locks and `RequireUnwritten` are probably redundant now: no cluster test reaches the latter. They were left in place.
 
-## What remains
-
-If a node dies between the commit of its DDL and its request to apply it, the others are exempt and apply it within one poll of
-0.1 s. The client has no acknowledgement then, and the descriptors of altered tables still reject old writes.
+Two more bugs were fixed there. A statement that began under a missed TRUNCATE could reach the table between that commit and its node's
+applying it, and use the old storage. And TRUNCATE, DROP TABLE and CREATE INDEX under the session's own cursor failed with 55006 without
+the wait for other nodes' transactions that PostgreSQL makes first.

@@ -3,7 +3,7 @@
 import itertools
 import os
 import signal
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from typing import NamedTuple
 
 import pytest
@@ -317,15 +317,15 @@ def test_statement_does_not_use_a_table_that_a_missed_lock_has_truncated(cluster
         take_missed_locks(cluster, holder, "late start", "TRUNCATE public.orders")
         gate_holder.run_checked("BEGIN; SELECT FROM public.gate FOR UPDATE")
         [launcher_pid] = find_pids(cluster, "backend_type = 'waterline catalog launcher'")
-        with open_sessions(cluster, 1, 1) as (writer, observer):
+        with open_sessions(cluster, 1) as (writer,):
             body = "PERFORM FROM public.gate WHERE id = 1 FOR UPDATE; INSERT INTO public.orders VALUES (1)"
             insert = writer.start_blocked(f"DO $$ BEGIN {body}; END $$")
-            wait_sql = f"SELECT wait_event FROM pg_stat_activity WHERE pid = {writer.pid}"
             os.kill(launcher_pid, signal.SIGSTOP)
             try:
                 holder.run_checked("COMMIT")
                 gate_holder.run_checked("COMMIT")
-                wait_until(lambda: insert.done() or observer.run(wait_sql) == "Extension")
+                # The node runs no query that could show the wait for its catalog.
+                wait([insert], timeout=2)
             finally:
                 os.kill(launcher_pid, signal.SIGCONT)
             assert get_summary(insert) in ("40001", "DO")

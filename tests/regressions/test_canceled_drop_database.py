@@ -4,7 +4,6 @@ import contextlib
 import time
 
 import psycopg
-import pytest
 
 from harness import Cluster
 

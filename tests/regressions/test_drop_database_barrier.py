@@ -3,8 +3,6 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from harness import Cluster
 
 
@@ -38,3 +36,17 @@ def test_drop_database_beside_row_lock_wait(cluster: Cluster):
 
 def test_drop_database_beside_row_lock_wait_control(cluster: Cluster):
     check_node_serves(cluster, has_waiter=False)
+
+
+def test_clients_create_and_drop_their_own_databases(cluster: Cluster):
+    def use_databases(client_index: int) -> None:
+        name, compute_index = f"scratch_{client_index}", client_index % 2
+        for _ in range(4):
+            cluster.query(f"CREATE DATABASE {name}", compute_index=compute_index)
+            with cluster.connect_postgres(compute_index, name) as connection:
+                connection.execute("CREATE TABLE orders AS SELECT 1 AS id")
+            cluster.query(f"DROP DATABASE {name} WITH (FORCE)", compute_index=compute_index)
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(use_databases, range(4)))
+    assert all("rebuilding the catalog" not in cluster.read_log(name) for name in cluster.get_node_names("compute"))

@@ -57,3 +57,18 @@ def test_dump_is_consistent_while_partitions_are_added(cluster):
 def test_dump_of_stock_postgres_control():
     with run_stock_postgres() as url:
         check_dumps(url, url)
+
+
+@pytest.mark.parametrize("reader_index", [0, 1])
+def test_catalog_tables_and_rows_are_of_one_position(cluster, reader_index: int):
+    """Parse takes PostgreSQL's snapshot of the transaction, and the position is requested at the first execution."""
+    cluster.query("CREATE TABLE imports (day int)")
+    with cluster.connect_postgres(reader_index) as reader:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        reader.pgconn.prepare(b"first", b"SELECT 1")
+        cluster.query("CREATE TABLE orders_1 (day int); INSERT INTO imports VALUES (1)")
+        query = "SELECT count(*), (SELECT count(*) FROM pg_class WHERE relname LIKE 'orders_%') FROM imports"
+        [(import_count, table_count)] = reader.execute(query).fetchall()
+        assert import_count == table_count
+        cluster.query("CREATE TABLE orders_2 (day int); INSERT INTO imports VALUES (2)")
+        assert reader.execute(query).fetchall() == [(import_count, table_count)]

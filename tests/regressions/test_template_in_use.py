@@ -27,3 +27,19 @@ def test_template_session_on_another_node(cluster: Cluster):
 
 def test_template_session_on_another_node_control(cluster: Cluster):
     check_other_node(cluster, template_index=0)
+
+
+def test_skipped_node_ends_its_sessions_in_the_template(cluster: Cluster):
+    with cluster.connect_postgres(1, "template1") as template_session, cluster.connect_postgres(1) as application:
+        template_session.execute("BEGIN; SELECT 1")
+        with pytest.raises(psycopg.errors.ObjectInUse, match='source database "template1"'):
+            cluster.query("CREATE DATABASE reports")
+        cluster.pause_node("compute-1")
+        cluster.query("CREATE DATABASE reports")
+        cluster.resume_node("compute-1")
+        with cluster.connect_postgres(1, "reports"):
+            with pytest.raises(psycopg.errors.AdminShutdown):
+                template_session.execute("COMMIT")
+            assert application.execute("SELECT count(*) FROM pg_database WHERE datname = 'reports'").fetchall() == [
+                (1,)
+            ]

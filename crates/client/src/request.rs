@@ -14,8 +14,7 @@ use waterline_types::footprint::CachedReads;
 use waterline_types::increment::ColumnChanges;
 use waterline_types::record::CatalogChange;
 use waterline_types::{
-    ColumnMask, ControlState, KeyRange, Lsn, Record, Result, RowVersion, ShardSet, TableId, TransactionId,
-    WriteBatch,
+    ColumnMask, ControlState, KeyRange, Lsn, Record, Result, RowVersion, ShardSet, TableId, TransactionId, WriteBatch,
 };
 
 use crate::{RowBatch, RowCache, ScanOptions};

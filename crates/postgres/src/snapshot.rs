@@ -14,6 +14,7 @@ use waterline_client::request::FirstRead;
 use waterline_client::{ReadPosition, Snapshot};
 use waterline_types::{ColumnMask, Lsn, Result, TableId};
 
+use crate::ddl::catalog::FIRST_USER_OID;
 use crate::error::Report;
 use crate::local::BackendLocal;
 use crate::transaction::StorageTransaction;
@@ -177,12 +178,14 @@ pub unsafe fn get_current_lsn() -> Lsn {
     transaction::with(|transaction| block_on(transaction.get_next_snapshot_lsn())).max(ddl::get_schema_lsn())
 }
 
-unsafe fn get_transaction_lsn() -> Lsn {
+/// `snapshot` is a copy of the transaction's snapshot.
+unsafe fn get_transaction_lsn(snapshot: pg_sys::Snapshot) -> Lsn {
     if let Some(lsn) = POSITIONS.borrow().transaction_lsn {
         return lsn;
     }
     end_speculation();
-    set_transaction_lsn(get_current_lsn())
+    let active_snapshot = if pg_sys::ActiveSnapshotSet() { pg_sys::GetActiveSnapshot() } else { snapshot };
+    set_transaction_lsn(ddl::align_snapshots(&[pg_sys::GetTransactionSnapshot(), active_snapshot, snapshot]))
 }
 
 /// Makes the transaction read at the position of another one's exported snapshot.
@@ -250,19 +253,48 @@ unsafe fn get_snapshot_lsn(snapshot: pg_sys::Snapshot) -> Lsn {
     if (*snapshot).snapshot_type != pg_sys::SnapshotType::SNAPSHOT_MVCC {
         return get_current_lsn();
     }
-    let Some(number) = assign_number(snapshot) else { return get_transaction_lsn() };
+    let Some(number) = assign_number(snapshot) else { return get_transaction_lsn(snapshot) };
     {
         let assigned = &POSITIONS.borrow().assigned;
         if let Some(&(_, lsn)) = assigned.get(assigned.partition_point(|&(end_number, _)| end_number <= number)) {
             return lsn;
         }
     }
-    let lsn = get_current_lsn();
+    assign_position(get_current_lsn())
+}
+
+/// Gives `lsn` to the numbered snapshots that have no position.
+fn assign_position(lsn: Lsn) -> Lsn {
     let mut positions = POSITIONS.borrow_mut();
     let end_number = positions.next_number;
     positions.assigned.pop_if(|(_, last_lsn)| *last_lsn == lsn);
     positions.assigned.push((end_number, lsn));
     lsn
+}
+
+/// Gives a statement's snapshot its position at once, and the catalog rows of that position.
+pub unsafe fn align_statement_snapshot(snapshot: pg_sys::Snapshot) {
+    if !parallel::is_worker()
+        && settings::get_read_lsn().is_none()
+        && assign_number(snapshot).is_some()
+        && !has_position(snapshot)
+    {
+        end_speculation();
+        assign_position(ddl::align_snapshots(&[snapshot]));
+    }
+}
+
+/// Must run before a client's query is registered. It may read both catalog tables and stored ones.
+#[inline]
+pub unsafe fn align_query_snapshot(query: &pg_sys::QueryDesc) {
+    let has_table = |is_catalog: bool| {
+        ffi::iter_pointers::<pg_sys::RangeTblEntry>((*query.plannedstmt).rtable).map(|entry| &*entry).any(|entry| {
+            entry.rtekind == pg_sys::RTEKind::RTE_RELATION && (entry.relid.to_u32() < FIRST_USER_OID) == is_catalog
+        })
+    };
+    if has_table(true) && has_table(false) && !query.snapshot.is_null() {
+        align_statement_snapshot(query.snapshot);
+    }
 }
 
 /// Numbers the snapshot of a query that is starting. A cursor's or a transaction's snapshot outlives the client's

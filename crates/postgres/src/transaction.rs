@@ -40,20 +40,31 @@ pub unsafe fn install_hooks() {
     pg_sys::RegisterSubXactCallback(Some(handle_subtransaction_event), std::ptr::null_mut());
 }
 
+/// DROP DATABASE waits until every process has closed its files, and PostgreSQL's own waits for a lock do that too.
+pub fn absorb_signal_barrier() {
+    // SAFETY: a signal handler sets the flag, so it is read as volatile. No caller is inside an operation on a file.
+    unsafe {
+        if (&raw const pg_sys::ProcSignalBarrierPending).read_volatile() != 0 && pg_sys::CritSectionCount == 0 {
+            pg_sys::ProcessProcSignalBarrier();
+        }
+    }
+}
+
+/// Every wait outside PostgreSQL polls this function or `is_terminating`.
 pub fn is_interrupted() -> bool {
+    absorb_signal_barrier();
     // SAFETY: signal handlers set these flags, so they are read as volatile.
     unsafe {
-        let flags = [
-            &raw const pg_sys::QueryCancelPending,
-            &raw const pg_sys::ProcDiePending,
-            &raw const pg_sys::TransactionTimeoutPending,
-        ];
+        let is_canceled =
+            pg_sys::QueryCancelHoldoffCount == 0 && (&raw const pg_sys::QueryCancelPending).read_volatile() != 0;
+        let flags = [&raw const pg_sys::ProcDiePending, &raw const pg_sys::TransactionTimeoutPending];
         (&raw const pg_sys::InterruptHoldoffCount).read_volatile() == 0
-            && flags.into_iter().any(|flag| flag.read_volatile() != 0)
+            && (is_canceled || flags.into_iter().any(|flag| flag.read_volatile() != 0))
     }
 }
 
 pub fn is_terminating() -> bool {
+    absorb_signal_barrier();
     // SAFETY: a signal handler sets the flag, so it is read as volatile.
     unsafe { (&raw const pg_sys::ProcDiePending).read_volatile() != 0 || pg_sys::proc_exit_inprogress }
 }

@@ -176,7 +176,7 @@ impl Handshake<'_> {
         }
         let packet = StartupPacket::parse(code, &body)?;
         self.negotiate_protocol_version(&packet);
-        self.frontend.sessions.check_is_open()?;
+        self.frontend.sessions.check_is_open(&packet.user)?;
         if let ClientStream::Tcp(_) = self.stream {
             check_unencrypted_connection(self.client_address.ip(), &packet)?;
         }

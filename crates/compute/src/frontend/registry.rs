@@ -11,6 +11,7 @@ use tokio::sync::Notify;
 use waterline_client::sessions::{Database, FIRST_SESSION_NUMBER, LoginSettings, Role};
 
 use super::handshake::to_log_text;
+use super::startup::PEER_ROLE;
 use super::stream::ConnectionInfo;
 use super::wire::ErrorResponse;
 use super::{Session, Signal, Startup};
@@ -53,8 +54,8 @@ impl Registry {
         self.state.lock().is_draining = true;
     }
 
-    pub(super) fn check_is_open(&self) -> Result<(), ErrorResponse> {
-        self.state.lock().check_is_open()
+    pub(super) fn check_is_open(&self, user: &[u8]) -> Result<(), ErrorResponse> {
+        self.state.lock().check_is_open(user)
     }
 
     pub(super) fn register_session(
@@ -66,7 +67,7 @@ impl Registry {
         settings: &LoginSettings,
     ) -> Result<SessionGuard, ErrorResponse> {
         let mut state = self.state.lock();
-        state.check_is_open()?;
+        state.check_is_open(&startup.user)?;
         if !startup.is_peer() {
             if let Some(message) = state.find_exceeded_limit(self.max_session_count, role, database, settings) {
                 return Err(ErrorResponse::fatal("53300", message));
@@ -102,12 +103,12 @@ impl Registry {
         self.list_sessions().iter().for_each(|session| session.send_signal(signal));
     }
 
-    /// Returns whether all sessions ended within `timeout`.
+    /// Returns whether the sessions of all clients ended within `timeout`.
     pub(super) async fn wait_until_empty(&self, timeout: Duration) -> bool {
         let wait = async {
             loop {
                 let session_ended = self.session_ended.notified();
-                if self.state.lock().sessions.is_empty() {
+                if self.count_clients() == 0 {
                     return;
                 }
                 session_ended.await;
@@ -118,8 +119,9 @@ impl Registry {
 }
 
 impl State {
-    fn check_is_open(&self) -> Result<(), ErrorResponse> {
-        if self.is_draining {
+    /// Another node's DDL would skip a node that refuses it, which fails all open transactions there.
+    fn check_is_open(&self, user: &[u8]) -> Result<(), ErrorResponse> {
+        if self.is_draining && user != PEER_ROLE {
             Err(ErrorResponse::fatal("57P03", "the database system is shutting down"))
         } else {
             Ok(())

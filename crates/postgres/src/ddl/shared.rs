@@ -20,6 +20,8 @@ const MAX_PEER_TRANSACTIONS: usize = 256;
 pub struct SharedState {
     /// The number of history entries that the local catalog includes.
     pub applied_version: AtomicU64,
+    /// Precedes `applied_version`: it advances before the local commit.
+    pub committing_version: AtomicU64,
     /// Follows `applied_version` once cache invalidations have been sent.
     pub visible_version: AtomicU64,
     /// The highest version that a backend has waited for.

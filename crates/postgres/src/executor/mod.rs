@@ -151,6 +151,10 @@ unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
         handle::expose_identifiers();
     }
     ddl::check_query_locks(&*(*query).plannedstmt);
+    // A nested query may share its snapshot with a scan that has begun.
+    if QUERY_DEPTH.get() == 0 {
+        snapshot::align_query_snapshot(&*query);
+    }
     snapshot::register_query((*query).snapshot, is_cursor);
     speculation::check_result_relations((*query).estate);
     if !may_reuse {

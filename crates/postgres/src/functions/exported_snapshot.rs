@@ -28,6 +28,7 @@ pub fn install_hooks() {
 #[pg_guard]
 unsafe extern "C-unwind" fn export_snapshot(call: pg_sys::FunctionCallInfo) -> Datum {
     let original = *ORIGINAL.get().expect("the function is saved when it is replaced");
+    snapshot::align_statement_snapshot(pg_sys::GetActiveSnapshot());
     let local_identifier = String::from_utf8_lossy(get_varlena_bytes(call_guarded!(original(call))));
     let lsn = snapshot::resolve(pg_sys::GetActiveSnapshot()).lsn;
     let identifier = format!("{local_identifier}{POSITION_SEPARATOR}{lsn}");

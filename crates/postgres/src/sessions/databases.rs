@@ -44,12 +44,16 @@ pub unsafe fn prepare_rename(old_name: *const c_char, new_name: *const c_char) {
     }
 }
 
-/// Does nothing if PostgreSQL will refuse the statement before it counts backends.
-pub unsafe fn prepare_copy(template_name: *const c_char, new_name: *const c_char) {
+/// Returns the locked template, or `None` if PostgreSQL will refuse the statement before it counts backends.
+pub unsafe fn prepare_copy(template_name: *const c_char, new_name: *const c_char) -> Option<Oid> {
     let template = pg_sys::get_database_oid(template_name, true);
-    if template != Oid::INVALID && (is_template(template) || is_owner(template)) && can_create(new_name) {
-        lock_unused_database(template, pg_sys::ShareLock, "source database");
-    }
+    let is_permitted =
+        template != Oid::INVALID && (is_template(template) || is_owner(template)) && can_create(new_name);
+    is_permitted.then_some(template).inspect(|&template| lock_unused_template(template))
+}
+
+pub unsafe fn lock_unused_template(template: Oid) {
+    lock_unused_database(template, pg_sys::ShareLock, "source database");
 }
 
 /// `dropdb` calls this once it has locked the database and checked its owner.
@@ -78,9 +82,10 @@ unsafe extern "C-unwind" fn observe_object_access(
         check_is_unused(object, "database");
     }
     terminate_idle_backends(object);
+    crate::ddl::begin_database_drop();
 }
 
-unsafe fn is_owner(database: Oid) -> bool {
+pub unsafe fn is_owner(database: Oid) -> bool {
     pg_sys::object_ownercheck(pg_sys::DatabaseRelationId, database, pg_sys::GetUserId())
 }
 

@@ -104,6 +104,8 @@ pub unsafe extern "C-unwind" fn waterline_renew_catalog_lease(_argument: pg_sys:
 unsafe fn wait_for_launcher(is_done: impl Fn() -> bool) {
     while !is_done() {
         get_state().wake_launcher();
+        // The launcher may be applying a DROP DATABASE, while the caller holds off interrupts.
+        crate::transaction::absorb_signal_barrier();
         pg_sys::ConditionVariableTimedSleep(get_progress_variable(), POLL_INTERVAL_MS, pg_sys::PG_WAIT_EXTENSION);
     }
     pg_sys::ConditionVariableCancelSleep();

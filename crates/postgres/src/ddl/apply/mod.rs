@@ -4,6 +4,7 @@ pub mod build_checks;
 pub mod freshness;
 pub mod launcher;
 pub mod lease_checks;
+pub mod local_snapshots;
 pub mod progress;
 pub mod sql_types;
 
@@ -55,6 +56,9 @@ pub unsafe fn apply_changes(entry: &HistoryEntry) {
         with_temporary_context(|| apply_to_catalog(changes, &mut new_sequences));
     }
     pg_sys::CommandCounterIncrement();
+    if entry.changes.iter().any(|change| is_login_trigger(change)) {
+        set_login_trigger_flag();
+    }
     for sequence in new_sequences {
         crate::sequence::create_page(OpenRelation::open(sequence, pg_sys::AccessShareLock).0);
     }
@@ -104,11 +108,33 @@ unsafe fn apply_to_catalog(changes: &[RowChange], new_sequences: &mut Vec<Oid>) 
 }
 
 /// An open local transaction may rely on these flags without having replaced the row: CREATE INDEX sets one in place,
-/// and does not exclude GRANT. A flag that is set needlessly is harmless.
+/// and does not exclude GRANT. A temporary child exists only here. A flag that is set needlessly is harmless.
 fn keep_hint_flags(old: &FormData_pg_class, new: &mut FormData_pg_class) {
     new.relhasindex |= old.relhasindex;
     new.relhasrules |= old.relhasrules;
     new.relhastriggers |= old.relhastriggers;
+    new.relhassubclass |= old.relhassubclass;
+}
+
+unsafe fn is_login_trigger(change: &RowChange) -> bool {
+    change.catalog == pg_sys::EventTriggerRelationId.to_u32()
+        && !change.is_deleted
+        && catalog::to_string(get_form::<pg_sys::FormData_pg_event_trigger>(change.to_tuple()).evtevent.data.as_ptr())
+            == "login"
+}
+
+/// A login that finds no trigger clears `dathasloginevt` on its own node, so the trigger's entry need not contain the flag.
+unsafe fn set_login_trigger_flag() {
+    // A login clears the flag only if it gets a lock that conflicts with this one.
+    pg_sys::LockSharedObject(pg_sys::DatabaseRelationId, pg_sys::MyDatabaseId, 0, pg_sys::AccessShareLock as i32);
+    let databases = OpenRelation::open(pg_sys::DatabaseRelationId, pg_sys::RowExclusiveLock);
+    for tuple in catalog::scan_catalog(&databases, Oid::INVALID, &mut [catalog::build_oid_key(1, pg_sys::MyDatabaseId)])
+    {
+        if !std::mem::replace(&mut get_form::<FormData_pg_database>(tuple).dathasloginevt, true) {
+            pg_sys::CatalogTupleUpdate(databases.0, &raw mut (*tuple).t_self, tuple);
+        }
+    }
+    pg_sys::CommandCounterIncrement();
 }
 
 /// Only the privileges of a system relation are replicated, and they follow the fixed-width columns.

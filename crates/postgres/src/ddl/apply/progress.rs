@@ -20,6 +20,7 @@ static PENDING_ADVANCE: BackendLocal<Cell<Option<(u64, Lsn)>>> = BackendLocal::n
 
 pub fn advance_at_commit(version: u64, lsn: Lsn) {
     crate::ddl::release::register_callback();
+    get_state().committing_version.fetch_max(version, Ordering::SeqCst);
     PENDING_ADVANCE.set(Some((version, lsn)));
 }
 

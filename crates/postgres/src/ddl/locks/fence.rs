@@ -4,17 +4,19 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bytes::Bytes;
 use pgrx::pg_sys::{self, FormData_pg_class, Oid};
 use waterline_client::gateway::block_on;
 use waterline_client::{LockMode, WaitPolicy};
-use waterline_types::TableId;
 use waterline_types::record::CatalogChange;
+use waterline_types::{ErrorKind, TableId};
 
 use crate::ddl::catalog::store::{self, LOCKS};
-use crate::ddl::catalog::{OpenRelation, get_form, has_new_storage};
+use crate::ddl::catalog::{OpenRelation, get_form, has_new_storage, to_string};
 use crate::ddl::locks::missed;
 use crate::ddl::publish::capture;
 use crate::ddl::{locks, peers, statements};
+use crate::error::Report;
 use crate::local::BackendLocal;
 use crate::relation::get_storage_id;
 use crate::{settings, snapshot, transaction};
@@ -40,14 +42,37 @@ pub fn get_wait_policy() -> WaitPolicy {
     settings::get_lock_timeout().map_or(WaitPolicy::Block, WaitPolicy::Timeout)
 }
 
-unsafe fn lock_key(kind: LockKind, oid: Oid, wait_policy: WaitPolicy) {
-    let key = store::encode_key(&[kind as i64, oid.to_u32().into()]);
-    transaction::with(|storage| block_on(storage.lock(LOCKS, &key, LockMode::Update, wait_policy, false)));
+/// Locks `keys` of `LOCKS`. Returns false if `wait_policy` has ended a wait.
+pub(super) fn try_lock_keys(keys: &[Bytes], mode: LockMode, wait_policy: WaitPolicy) -> bool {
+    let request_locks =
+        || match transaction::try_with(|storage| block_on(storage.lock_many(LOCKS, keys, mode, wait_policy, false))) {
+            Err(error) if error.kind != ErrorKind::LockNotAvailable => transaction::raise_storage_error(error),
+            result => result.is_ok(),
+        };
+    request_locks()
+        || wait_policy == WaitPolicy::NoWait && {
+            // A key's owner may not have applied the commit of the last holder.
+            transaction::with(|storage| block_on(storage.fetch_read_position()));
+            request_locks()
+        }
+}
+
+#[cold]
+pub(super) unsafe fn raise_lock_refusal(relation: Oid, wait_policy: WaitPolicy) -> ! {
+    let message = match pg_sys::get_rel_name(relation).as_ref() {
+        _ if wait_policy != WaitPolicy::NoWait => "canceling statement due to lock timeout".to_owned(),
+        Some(name) => format!("could not obtain lock on relation \"{}\"", to_string(name)),
+        None => "could not obtain lock on a relation".to_owned(),
+    };
+    Report::new("55P03", message).raise()
 }
 
 /// Queues the statements of all nodes that take a self-conflicting lock on one relation, before any holds it locally.
 pub unsafe fn lock_relation(oid: Oid, wait_policy: WaitPolicy) {
-    lock_key(LockKind::Relation, oid, wait_policy);
+    let key = store::encode_key(&[LockKind::Relation as i64, oid.to_u32().into()]);
+    if !try_lock_keys(&[key], LockMode::Update, wait_policy) {
+        raise_lock_refusal(oid, wait_policy);
+    }
 }
 
 /// Must run before `relation` is scanned. If the scan is part of DDL that excludes writers, excludes them on all

@@ -19,7 +19,7 @@ use waterline_client::gateway::block_on;
 use waterline_client::{LockMode, WaitPolicy};
 use waterline_types::{ErrorKind, Result};
 
-use super::fence::{LockKind, get_wait_policy};
+use super::fence::{LockKind, get_wait_policy, raise_lock_refusal, try_lock_keys};
 use super::{HeldLock, list_dml_locks};
 use crate::ddl::apply::freshness;
 use crate::ddl::catalog::store::{self, LOCKS};
@@ -112,37 +112,21 @@ fn try_store_locks(locks: &[HeldLock], wait_policy: WaitPolicy) -> bool {
     let mut targets: Vec<_> = locks.iter().flat_map(list_storage_locks).collect();
     targets.sort_unstable_by(|left, right| right.cmp(left));
     targets.dedup();
-    let request_locks = || {
-        let result = transaction::try_with(|storage| {
-            targets.chunk_by(|left, right| left.0 == right.0).try_for_each(|group| {
-                let keys: Vec<_> = group.iter().map(|(_, key)| key.clone()).collect();
-                block_on(storage.lock_many(LOCKS, &keys, group[0].0, wait_policy, false)).map(drop)
-            })
-        });
-        match result {
-            Err(error) if error.kind != ErrorKind::LockNotAvailable => transaction::raise_storage_error(error),
-            result => result.is_ok(),
-        }
-    };
-    let is_granted = request_locks()
-        || wait_policy == WaitPolicy::NoWait && {
-            // The key's owner may not have applied the commit of the last holder.
-            transaction::with(|storage| block_on(storage.fetch_read_position()));
-            request_locks()
-        };
+    let is_granted = targets.chunk_by(|left, right| left.0 == right.0).all(|group| {
+        let keys: Vec<_> = group.iter().map(|(_, key)| key.clone()).collect();
+        try_lock_keys(&keys, group[0].0, wait_policy)
+    });
     if is_granted {
         STORED_LOCKS.borrow_mut().extend(locks);
     }
     is_granted
 }
 
-fn store_locks(locks: &[HeldLock], wait_policy: WaitPolicy) {
+unsafe fn store_locks(locks: &[HeldLock], wait_policy: WaitPolicy) {
     if !try_store_locks(locks, wait_policy) {
-        let message = match wait_policy {
-            WaitPolicy::NoWait => "could not obtain lock on a relation that another compute node has locked",
-            _ => "canceling statement due to lock timeout",
-        };
-        Report::new("55P03", message).raise();
+        // The refusal does not say which of several relations it is for.
+        let relation = if let [lock] = locks { lock.get_relation_oid() } else { None };
+        raise_lock_refusal(relation.unwrap_or(0).into(), wait_policy);
     }
 }
 

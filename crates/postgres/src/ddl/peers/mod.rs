@@ -73,6 +73,10 @@ pub enum PeerRequest {
     CheckDatabaseIsUnused {
         database: u32,
     },
+    /// Fails if the template has sessions, as CREATE DATABASE does.
+    CheckTemplateIsUnused {
+        template: u32,
+    },
     DiscardSequenceRange {
         sequence: SequenceId,
         lsn: Lsn,

@@ -67,6 +67,7 @@ pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
             }
         }
         PeerRequest::CheckDatabaseIsUnused { database } => databases::check_is_unused(database.into(), "database"),
+        PeerRequest::CheckTemplateIsUnused { template } => databases::lock_unused_template(template.into()),
         PeerRequest::DiscardSequenceRange { sequence, lsn } => get_state().sequence_ranges.discard_range(sequence, lsn),
     }
     Datum::null()

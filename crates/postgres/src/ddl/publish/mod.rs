@@ -68,10 +68,10 @@ pub unsafe fn prepare_commit() {
 pub fn record_commit(lsn: Lsn) {
     if let Some((version, has_only_statistics)) = PENDING_VERSION.take() {
         let lsn = if has_only_statistics { Lsn::ZERO } else { lsn };
-        progress::advance_at_commit(version, lsn);
         let request = PeerRequest::Apply { version, lsn };
         // SAFETY: the backend is in its pre-commit callback.
         let current_nodes = unsafe { peers::broadcast_committed_change(&request, !has_only_statistics) };
+        progress::advance_at_commit(version, lsn);
         CURRENT_NODES.replace((!has_only_statistics).then_some(current_nodes));
     }
 }

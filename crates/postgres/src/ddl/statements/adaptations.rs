@@ -8,11 +8,11 @@ use waterline_client::WaitPolicy;
 
 use super::sequence_rewrite::{prepare_sequence_rewrite, require_copied_states};
 use super::type_changes::{check_reshaped_relations, force_rewrite, rewrite_renamed_labels};
-use super::{databases, partitions};
+use super::{databases, partitions, queues};
 use crate::ddl::catalog::{FIRST_USER_OID, OpenRelation, to_string};
 use crate::ddl::locks::{dependencies, fence, missed};
+use crate::ddl::peers;
 use crate::ddl::publish::capture;
-use crate::ddl::{locks, peers};
 use crate::ffi::{iter_oids, iter_pointers};
 use crate::sessions;
 
@@ -21,6 +21,7 @@ const LOCAL_ACCESS_METHOD: &CStr = c"local_heap";
 
 /// May modify `statement`.
 pub unsafe fn prepare_statement(statement: *mut Node) {
+    queues::queue_statement(statement, get_wait_policy(statement));
     match (*statement).type_ {
         NodeTag::T_CreateStmt => {
             let create = &mut *statement.cast::<pg_sys::CreateStmt>();
@@ -38,7 +39,6 @@ pub unsafe fn prepare_statement(statement: *mut Node) {
         }
         NodeTag::T_IndexStmt => {
             let index = &*statement.cast::<pg_sys::IndexStmt>();
-            queue_for_relation(index.relation, fence::get_wait_policy());
             if !index.concurrent {
                 lock_if_in_use(index.relation, pg_sys::ShareLock);
             }
@@ -47,7 +47,6 @@ pub unsafe fn prepare_statement(statement: *mut Node) {
         NodeTag::T_AlterSeqStmt => prepare_alter_sequence(&*statement.cast()),
         NodeTag::T_TruncateStmt => {
             for name in iter_pointers((*statement.cast::<pg_sys::TruncateStmt>()).relations) {
-                queue_for_relation(name, fence::get_wait_policy());
                 lock_if_in_use(name, pg_sys::AccessExclusiveLock);
             }
         }
@@ -57,13 +56,6 @@ pub unsafe fn prepare_statement(statement: *mut Node) {
                 lock_if_in_use(pg_sys::makeRangeVarFromNameList(names), pg_sys::AccessExclusiveLock);
             }
         }
-        NodeTag::T_LockStmt => {
-            let lock = &*statement.cast::<pg_sys::LockStmt>();
-            let wait_policy = get_wait_policy(statement);
-            if lock.mode as u32 >= pg_sys::ShareUpdateExclusiveLock && lock.mode as u32 != pg_sys::ShareLock {
-                iter_pointers(lock.relations).for_each(|name| queue_for_relation(name, wait_policy));
-            }
-        }
         NodeTag::T_DropdbStmt => {
             let drop = &*statement.cast::<pg_sys::DropdbStmt>();
             let is_forced = find_option(drop.options, c"force").is_some();
@@ -71,16 +63,13 @@ pub unsafe fn prepare_statement(statement: *mut Node) {
             if !is_forced {
                 check_database_is_unused(drop.dbname);
             }
+            databases::lock_dropped_database(drop.dbname);
         }
         NodeTag::T_RenameStmt => {
             let rename = &*statement.cast::<pg_sys::RenameStmt>();
-            match rename.renameType {
-                pg_sys::ObjectType::OBJECT_DATABASE => {
-                    check_database_is_unused(rename.subname);
-                    sessions::databases::prepare_rename(rename.subname, rename.newname);
-                }
-                _ if !rename.relation.is_null() => queue_for_relation(rename.relation, fence::get_wait_policy()),
-                _ => {}
+            if rename.renameType == pg_sys::ObjectType::OBJECT_DATABASE {
+                check_database_is_unused(rename.subname);
+                sessions::databases::prepare_rename(rename.subname, rename.newname);
             }
         }
         NodeTag::T_CreatedbStmt => {
@@ -88,7 +77,9 @@ pub unsafe fn prepare_statement(statement: *mut Node) {
             let template = find_option(create.options, c"template").filter(|&option| !(*option).arg.is_null());
             let template_name = template.map_or(c"template1".as_ptr(), |option| pg_sys::defGetString(option));
             databases::record_template(to_string(template_name));
-            sessions::databases::prepare_copy(template_name, create.dbname);
+            if let Some(template) = sessions::databases::prepare_copy(template_name, create.dbname) {
+                databases::check_template_is_unused(template);
+            }
         }
         _ => {}
     }
@@ -109,13 +100,9 @@ pub unsafe fn finish_statement(statement: *mut Node) {
         peers::acquire_locks(&dependencies::list_locks());
     }
     check_reshaped_relations();
-    match (*statement).type_ {
-        NodeTag::T_AlterTableStmt => {
-            rebuild_promoted_index(&*statement.cast());
-            partitions::rewrite_attached_tables(&*statement.cast());
-        }
-        NodeTag::T_DropdbStmt => databases::record_drop(),
-        _ => {}
+    if (*statement).type_ == NodeTag::T_AlterTableStmt {
+        rebuild_promoted_index(&*statement.cast());
+        partitions::rewrite_attached_tables(&*statement.cast());
     }
 }
 
@@ -150,12 +137,6 @@ pub unsafe fn find_shared_relation(name: *const RangeVar) -> Option<Oid> {
     (oid.to_u32() >= FIRST_USER_OID && !pg_sys::isAnyTempNamespace(pg_sys::get_rel_namespace(oid))).then_some(oid)
 }
 
-unsafe fn queue_for_relation(name: *mut RangeVar, wait_policy: WaitPolicy) {
-    if let Some(oid) = find_shared_relation(name).filter(|&oid| !locks::is_created_object(oid.into())) {
-        fence::lock_relation(oid, wait_policy);
-    }
-}
-
 /// DDL on a table that its own session has open will fail, before `finish_statement` takes its lock on the other nodes.
 /// PostgreSQL waits for the lock first. The privilege is one that permits any table lock.
 unsafe fn lock_if_in_use(name: *const RangeVar, mode: u32) {
@@ -176,7 +157,6 @@ unsafe fn prepare_alter_table(statement: &pg_sys::AlterTableStmt) {
     if find_shared_relation(statement.relation).is_none() {
         return;
     }
-    queue_for_relation(statement.relation, fence::get_wait_policy());
     let lock_mode = pg_sys::AlterTableGetLockLevel(statement.cmds);
     let oid = pg_sys::AlterTableLookupRelation(std::ptr::from_ref(statement).cast_mut(), lock_mode);
     if oid == Oid::INVALID {
@@ -218,7 +198,6 @@ unsafe fn prepare_alter_sequence(statement: &pg_sys::AlterSeqStmt) {
     if let Some(oid) = find_shared_relation(statement.sequence)
         && pg_sys::object_ownercheck(pg_sys::RelationRelationId, oid, pg_sys::GetUserId())
     {
-        queue_for_relation(statement.sequence, fence::get_wait_policy());
         prepare_sequence_rewrite(oid);
     }
 }

@@ -1,7 +1,7 @@
 //! CREATE, DROP and RENAME of databases, which change more than catalog rows.
 
 use std::cell::{Cell, RefCell};
-use std::ffi::{CStr, CString};
+use std::ffi::{CStr, CString, c_char};
 
 use pgrx::pg_sys::{self, FormData_pg_class, FormData_pg_database, Oid};
 use waterline_client::gateway::block_on;
@@ -11,6 +11,8 @@ use waterline_types::{Lsn, TableDescriptor};
 
 use crate::ddl::catalog::store::{self, CATALOG_ROWS, StoredRow};
 use crate::ddl::catalog::{self, Catalog, RowChange, get_form, to_string};
+use crate::ddl::locks::fence;
+use crate::ddl::peers::{self, PeerRequest};
 use crate::ddl::publish::capture::{CapturedCatalog, RowState};
 use crate::ddl::publish::descriptors::{get_drop_change, has_storage_id};
 use crate::ddl::shared::request_rebuild;
@@ -23,19 +25,43 @@ pub const TEMPLATE0_OID: u32 = 4;
 
 /// The template of the database that the current transaction creates.
 static TEMPLATE_NAME: BackendLocal<RefCell<Option<String>>> = BackendLocal::new(RefCell::new(None));
-/// The current transaction has removed the files of a database.
-static HAS_DROPPED_DATABASE: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+/// The current transaction is about to remove the files of a database, or has done so.
+static IS_DROPPING_DATABASE: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 pub fn record_template(name: String) {
     TEMPLATE_NAME.replace(Some(name));
 }
 
-pub fn record_drop() {
-    HAS_DROPPED_DATABASE.set(true);
+/// Locks the database `name` on all nodes before DROP DATABASE removes anything, so that those waits can be canceled.
+pub unsafe fn lock_dropped_database(name: *const c_char) {
+    let database = pg_sys::get_database_oid(name, true);
+    if database != Oid::INVALID && database != pg_sys::MyDatabaseId && sessions::databases::is_owner(database) {
+        pg_sys::LockSharedObject(pg_sys::DatabaseRelationId, database, 0, pg_sys::AccessExclusiveLock as i32);
+        fence::acquire_cluster_locks();
+    }
+}
+
+/// Fails if another node has a session in `template`, which this node has locked. Each node copies its own files.
+pub unsafe fn check_template_is_unused(template: Oid) {
+    fence::acquire_cluster_locks();
+    peers::broadcast(&PeerRequest::CheckTemplateIsUnused { template: template.into() });
+}
+
+/// Must run before `dropdb` changes anything. That cannot be rolled back, so a cancellation has no effect from here on.
+pub unsafe fn begin_database_drop() {
+    if !IS_DROPPING_DATABASE.replace(true) {
+        pg_sys::QueryCancelHoldoffCount += 1;
+    }
 }
 
 pub unsafe fn end_transaction(is_committed: bool) {
-    if HAS_DROPPED_DATABASE.replace(false) && !is_committed {
+    if !IS_DROPPING_DATABASE.take() {
+        return;
+    }
+    // An error has reset the count.
+    pg_sys::QueryCancelHoldoffCount = 0;
+    // `dropdb` writes its first row after its last refusal.
+    if !is_committed && pg_sys::GetTopTransactionIdIfAny() != pg_sys::InvalidTransactionId {
         request_rebuild("DROP DATABASE failed after it removed local files");
     }
 }
@@ -135,7 +161,6 @@ pub unsafe fn apply_change(change: &RowChange, template_name: Option<&str>) {
             }
             sessions::databases::prepare_drop(true);
             pg_sys::dropdb(database.datname.data.as_ptr(), true, true);
-            record_drop();
         }
         None if !change.is_deleted => create_database(catalog.get_object_oid(tuple), template_name),
         _ => return,
@@ -162,5 +187,7 @@ unsafe fn create_database(oid: u32, template_name: Option<&str>) {
     let template_oid = pg_sys::get_database_oid(template, false);
     pg_sys::LockSharedObject(pg_sys::DatabaseRelationId, template_oid, 0, pg_sys::ShareLock as pg_sys::LOCKMODE);
     sessions::databases::terminate_idle_backends(template_oid);
+    // Only a node that the statement skipped has sessions left, and the change is committed.
+    pg_sys::TerminateOtherDBBackends(template_oid);
     pg_sys::createdb(pg_sys::make_parsestate(std::ptr::null_mut()), &statement);
 }

@@ -4,6 +4,7 @@ pub mod adaptations;
 pub mod concurrent_index;
 pub mod databases;
 pub mod partitions;
+mod queues;
 pub mod refusals;
 pub mod sequence_rewrite;
 pub mod type_changes;
