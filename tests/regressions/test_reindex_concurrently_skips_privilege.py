@@ -5,15 +5,20 @@ import pytest
 
 from harness.stock_postgres import run_stock_postgres
 
+OBJECT_NAMES = {"TABLE": "orders", "INDEX": "orders_pkey", "SCHEMA": "public", "DATABASE": "postgres"}
+
 
 def check_reindex_is_denied(url: str) -> None:
     with psycopg.connect(url, autocommit=True) as connection:
         connection.execute("CREATE TABLE orders (id int PRIMARY KEY); CREATE ROLE clerk; SET ROLE clerk")
-        with pytest.raises(psycopg.errors.InsufficientPrivilege):
-            connection.execute("REINDEX TABLE CONCURRENTLY orders")
+        statements = [f"REINDEX {kind} CONCURRENTLY {name}" for kind, name in OBJECT_NAMES.items()]
+        for sql in statements:
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                connection.execute(sql.encode())
+        connection.execute("RESET ROLE; GRANT pg_maintain TO clerk; SET ROLE clerk")
+        assert [connection.execute(sql.encode()).statusmessage for sql in statements] == ["REINDEX"] * len(statements)
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_reindex_concurrently_needs_a_privilege(start_cluster):
     check_reindex_is_denied(start_cluster(computes=1).get_postgres_url())
 

@@ -10,6 +10,7 @@ mod membership;
 mod node;
 mod pin;
 mod position;
+mod private_directory;
 mod process;
 mod purge;
 mod query;

@@ -93,6 +93,12 @@ impl Principal {
         !table.is_hidden && self.grants.as_ref().is_none_or(|grants| grants.iter().any(covers_table))
     }
 
+    /// Returns whether a grant covers the rows of `table`, directly or as a partition.
+    pub fn can_read_rows(&self, table: &Arc<TableDescriptor>, tables: &Tables) -> bool {
+        let ancestors = std::iter::successors(Some(table), |table| tables.get(&table.parent?));
+        ancestors.take(tables.len()).any(|table| self.can_read_table(table))
+    }
+
     pub fn iter_readable_tables<'a>(&self, tables: &'a Tables) -> impl Iterator<Item = &'a Arc<TableDescriptor>> {
         tables.values().filter(|table| self.can_read_table(table))
     }

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
 use waterline_protocol::{ClusterConfig, NodeConfig};
 
+use crate::private_directory::create_private_directory;
 use crate::process::{Process, spawn_in_new_session, stop_nodes};
 use crate::status::StatusClient;
 
@@ -52,9 +53,9 @@ impl LocalCluster {
 
     /// Starts the node's process unless it is alive.
     pub fn spawn_node(&self, node_name: &str) -> Result<()> {
-        for name in ["logs", "run"] {
-            fs::create_dir_all(self.directory.join(name))?;
-        }
+        fs::create_dir_all(self.directory.join("run"))?;
+        // PostgreSQL logs the text of failed statements.
+        create_private_directory(&self.directory.join("logs"))?;
         // Concurrent commands must not both find the node stopped.
         let directory_lock = File::open(self.directory.join("run"))?;
         directory_lock.lock()?;

@@ -10,7 +10,7 @@ use waterline_protocol::{ClusterConfig, NodeConfig, Role};
 
 const PATH_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
 pub const CHANGED_PASSWORD_MESSAGE: &str =
-    "postgres_password is out of date: use the password that the role postgres had at its last ALTER ROLE";
+    "postgres_password is out of date: use the password that ALTER ROLE gave the role postgres";
 
 /// How clients connect, without credentials.
 #[derive(Serialize)]
@@ -55,8 +55,8 @@ pub fn list_endpoints(config: &ClusterConfig, is_running: impl Fn(&str) -> bool)
     }
 }
 
-/// Returns whether the first compute node rejects `postgres_password`. A role that `ALTER ROLE` has changed is part of
-/// the data, and so keeps its password in a restored cluster.
+/// Returns whether the first compute node rejects `postgres_password`. A password that `ALTER ROLE` has set is part of
+/// the data, and so applies in a restored cluster.
 pub fn is_password_rejected(config: &ClusterConfig) -> bool {
     let (Ok(installation), Some(node)) = (Installation::find(), config.iter_nodes(Role::Compute).next()) else {
         return false;

@@ -17,6 +17,9 @@ UPDATE pg_authid SET rolname = 'pg_waterline_peer' WHERE rolname = 'waterline_pe
 
 ALTER ROLE postgres PASSWORD :postgres_password;
 
+-- Tells the configured password from one that ALTER ROLE sets. The working directory is the data directory.
+COPY (SELECT rolpassword FROM pg_authid WHERE rolname = 'postgres') TO '/proc/self/cwd/configured_verifier';
+
 -- The other two databases are copied again, so that all three have the same catalog.
 ALTER DATABASE template0 IS_TEMPLATE false;
 

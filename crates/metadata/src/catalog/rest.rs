@@ -13,7 +13,7 @@ use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use waterline_columnar::get_root_uri;
-use waterline_protocol::analytics::{DEFAULT_DATABASE, Principal, Tables};
+use waterline_protocol::analytics::{CredentialVending, DEFAULT_DATABASE, Principal, Tables};
 use waterline_protocol::transport::{AcceptedStream, StreamListener};
 use waterline_types::{Error, ErrorKind, Lsn, TableDescriptor, error};
 
@@ -317,6 +317,25 @@ async fn resolve_table(
     }
 }
 
+/// Credentials read every file of a table's storage, also those that were written after the position.
+fn check_current_grants(catalog: &Catalog, principal: &Principal, source: &TableSource) -> Reply<()> {
+    if principal.can_read_all_tables() || catalog.config.analytics.credential_vending == CredentialVending::None {
+        return Ok(());
+    }
+    let latest = catalog.positions.get_latest()?;
+    let tables = &latest.control.tables;
+    let mut current_tables = source.iter_partition_ids().chain([source.descriptor.id]).filter_map(|id| tables.get(&id));
+    if current_tables.all(|table| principal.can_read_rows(table, tables)) {
+        return Ok(());
+    }
+    let message = format!(
+        "table {:?} or one of its partitions has left the token's grants since position {}; read that position \
+         through the query server",
+        source.descriptor.name, source.watermark
+    );
+    Err(RestError(StatusCode::FORBIDDEN, "ForbiddenException", message))
+}
+
 async fn load_table(
     State(catalog): CatalogState,
     Extension(principal): Extension<Principal>,
@@ -325,6 +344,7 @@ async fn load_table(
 ) -> Reply {
     let client = ClientLibrary::from_headers(&headers);
     let (namespace, source) = resolve_table(&catalog, &principal, client, &path).await?;
+    check_current_grants(&catalog, &principal, &source)?;
     // Without the lease, publishing could unpack a file that the collector has just deleted.
     catalog.positions.lease_position(&namespace.position).await?;
     let (published, scopes) = tokio::try_join!(

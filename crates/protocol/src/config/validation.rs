@@ -98,13 +98,17 @@ fn check_config(config: &ClusterConfig) -> Result<(), Mistake> {
 fn check_credentials(config: &ClusterConfig) -> Result<(), Mistake> {
     let credentials = &config.credentials;
     let mut seen_secrets = HashSet::new();
-    for (key, secret) in [
+    let secrets = [
         ("cluster_secret", Some(&credentials.cluster_secret)),
         ("postgres_password", Some(&credentials.postgres_password)),
         ("analytics_token", Some(&credentials.analytics_token)),
         ("monitoring_token", credentials.monitoring_token.as_ref()),
-    ] {
-        let (path, Some(secret)) = (format!("credentials.{key}"), secret) else { continue };
+    ];
+    let secrets = secrets.into_iter().filter_map(|(key, secret)| Some((format!("credentials.{key}"), secret?)));
+    let users = config.analytics.users.iter().enumerate();
+    for (path, secret) in
+        secrets.chain(users.map(|(index, user)| (format!("analytics.user[{index}].token"), &user.token)))
+    {
         require(secret.0.len() >= MIN_SECRET_LENGTH, &path, format!("needs at least {MIN_SECRET_LENGTH} characters"))?;
         require(seen_secrets.insert(&secret.0), &path, "must differ from the other credentials")?;
     }

@@ -1,5 +1,6 @@
 //! Reads and identifies the rows of PostgreSQL's system catalogs.
 
+mod configured_password;
 pub mod object_ids;
 pub mod store;
 
@@ -64,7 +65,7 @@ impl RowChange {
         (*tuple).t_len = self.tuple.len() as u32;
         (*tuple).t_data = tuple.byte_add(header_bytes).cast();
         std::ptr::copy_nonoverlapping(self.tuple.as_ptr(), (*tuple).t_data.cast(), self.tuple.len());
-        tuple
+        configured_password::restore_verifier(self.catalog, tuple)
     }
 }
 
@@ -240,6 +241,7 @@ impl Catalog {
             let null_flags: Vec<_> = columns.map(|column| !self.key_columns.contains(&column)).collect();
             pg_sys::heap_form_tuple(descriptor, values.as_ptr(), null_flags.as_ptr())
         } else {
+            let tuple = configured_password::hide_verifier(self.oid, tuple);
             call_guarded!(toast_flatten_tuple(tuple, descriptor))
         };
         let bytes = Bytes::copy_from_slice(std::slice::from_raw_parts((*copy).t_data.cast(), (*copy).t_len as usize));

@@ -35,6 +35,7 @@ pub unsafe fn run_build(
 ) {
     let Some(plans) = split_reindex(plan) else { return run_with_cleanup(|| run_statement(plan)) };
     pg_sys::PreventInTransactionBlock(is_top_level, c"REINDEX CONCURRENTLY".as_ptr());
+    check_reindex_privilege(&*(*plan).utilityStmt.cast());
     for plan in plans {
         // Each statement commits, so it must start in a lasting context, and pops the snapshot that it starts with.
         pg_sys::MemoryContextSwitchTo(pg_sys::PortalContext);
@@ -42,6 +43,44 @@ pub unsafe fn run_build(
             pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
         }
         run_with_cleanup(|| run_statement(plan));
+    }
+}
+
+/// The check that PostgreSQL makes on the named object, which a split statement no longer names.
+unsafe fn check_reindex_privilege(statement: &pg_sys::ReindexStmt) {
+    use pg_sys::AclResult::{ACLCHECK_NO_PRIV, ACLCHECK_NOT_OWNER, ACLCHECK_OK};
+    use pg_sys::ObjectType::*;
+    use pg_sys::ReindexObjectType::*;
+    let role = pg_sys::GetUserId();
+    let may_maintain_all = |catalog, object| {
+        pg_sys::object_ownercheck(catalog, object, role)
+            || pg_sys::has_privs_of_role(role, pg_sys::ROLE_PG_MAINTAIN.into())
+    };
+    match statement.kind {
+        REINDEX_OBJECT_SCHEMA => {
+            if !may_maintain_all(pg_sys::NamespaceRelationId, pg_sys::get_namespace_oid(statement.name, false)) {
+                pg_sys::aclcheck_error(ACLCHECK_NOT_OWNER, OBJECT_SCHEMA, statement.name);
+            }
+        }
+        REINDEX_OBJECT_DATABASE => {
+            if !may_maintain_all(pg_sys::DatabaseRelationId, pg_sys::MyDatabaseId) {
+                pg_sys::aclcheck_error(
+                    ACLCHECK_NOT_OWNER,
+                    OBJECT_DATABASE,
+                    pg_sys::get_database_name(pg_sys::MyDatabaseId),
+                );
+            }
+        }
+        kind => {
+            let relation = pg_sys::RangeVarGetRelidExtended(statement.relation, 0, 0, None, std::ptr::null_mut());
+            let (table, object_type) = match kind {
+                REINDEX_OBJECT_INDEX => (pg_sys::IndexGetRelation(relation, false), OBJECT_INDEX),
+                _ => (relation, OBJECT_TABLE),
+            };
+            if pg_sys::pg_class_aclcheck(table, role, pg_sys::ACL_MAINTAIN.into()) != ACLCHECK_OK {
+                pg_sys::aclcheck_error(ACLCHECK_NO_PRIV, object_type, (*statement.relation).relname);
+            }
+        }
     }
 }
 

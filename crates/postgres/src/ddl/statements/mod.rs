@@ -20,6 +20,7 @@ use crate::ddl::locks::{dependencies, fence, missed};
 use crate::ddl::{locks, past};
 use crate::error::OrRaise;
 use crate::ffi::call_guarded;
+use crate::functions::exported_snapshot;
 use crate::local::BackendLocal;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -94,13 +95,11 @@ pub unsafe fn run_utility(
         return run_statement(plan, is_read_only_tree);
     }
     let tag = (*(*plan).utilityStmt).type_;
-    if tag == NodeTag::T_VariableSetStmt
-        && let Some((local_plan, lsn)) = crate::functions::exported_snapshot::split_import(plan)
-    {
-        run_statement(local_plan, false);
+    if tag == NodeTag::T_VariableSetStmt && exported_snapshot::is_import(&*(*plan).utilityStmt.cast()) {
+        run_statement(plan, is_read_only_tree);
         // The indexes and the storage that a plan reads depend on the position.
         pg_sys::ResetPlanCache();
-        return crate::snapshot::import_position(lsn);
+        return crate::snapshot::import_position(exported_snapshot::read_position(&*(*plan).utilityStmt.cast()));
     }
     if tag == NodeTag::T_CopyStmt {
         past::check_copy(&*(*plan).utilityStmt.cast());
