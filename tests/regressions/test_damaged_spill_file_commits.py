@@ -1,0 +1,51 @@
+"""Damage to the temporary file of a large transaction must fail that transaction, not change what it commits."""
+
+import os
+from pathlib import Path
+
+import psutil
+import psycopg
+import pytest
+
+from harness import Cluster
+
+ROW_COUNT = 30_000
+NOTE = "refund 100"
+
+
+def find_spill_files(cluster: Cluster) -> list[Path]:
+    """The files have no name, so they are opened through the descriptors of the node's backends."""
+    paths = []
+    for process in psutil.Process(cluster.get_node_status("compute-0")["pid"]).children(recursive=True):
+        for path in Path(f"/proc/{process.pid}/fd").glob("*"):
+            if path.is_file() and "/base/" in os.readlink(path) and os.readlink(path).endswith("(deleted)"):
+                paths.append(path)
+    return [path for path in paths if NOTE.encode() in path.read_bytes()]
+
+
+def run_large_transaction(cluster: Cluster, flips_bit: bool) -> None:
+    with cluster.connect_postgres() as connection:
+        connection.execute("CREATE TABLE refunds (id int PRIMARY KEY, note text)")
+        connection.execute("SET waterline.transaction_memory = '1MB'; BEGIN")
+        connection.execute(f"INSERT INTO refunds SELECT generate_series(1, {ROW_COUNT}), '{NOTE}'")
+        [path] = find_spill_files(cluster)
+        if flips_bit:
+            with path.open("r+b") as file:
+                file.seek(file.read().index(NOTE.encode()) + NOTE.index("1"))
+                file.write(b"9")
+        try:
+            connection.execute("COMMIT")
+        except psycopg.errors.DataCorrupted:
+            expected_rows = []
+        else:
+            expected_rows = [(NOTE, ROW_COUNT)]
+    assert cluster.query("SELECT note, count(*) FROM refunds GROUP BY note ORDER BY note") == expected_rows
+
+
+@pytest.mark.xfail(reason="known issue", strict=True)
+def test_flipped_bit_is_not_committed(cluster: Cluster) -> None:
+    run_large_transaction(cluster, flips_bit=True)
+
+
+def test_intact_file_is_committed_control(cluster: Cluster) -> None:
+    run_large_transaction(cluster, flips_bit=False)
