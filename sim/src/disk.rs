@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use parking_lot::Mutex;
 use waterline_log::consensus::{DiskWrite, EntryId, EntrySource, HardState, RecoveredLog};
 use waterline_log::entry::{Checkpoint, Entry};
-use waterline_types::Result;
+use waterline_types::{Result, error};
 
 use crate::world::World;
 
@@ -70,6 +70,10 @@ impl Disk {
         self.backups.lock().push(self.durable.lock().clone());
     }
 
+    pub fn restore_last_backup(&self) {
+        self.durable.lock().clone_from(self.backups.lock().last().expect("a backup was taken"));
+    }
+
     /// Empties the disk, restores a backup, cuts off the end of the log, or loses the term and vote.
     pub fn damage_contents(&self, world: &World) {
         let (mut image, backups) = (self.durable.lock(), self.backups.lock());
@@ -106,8 +110,11 @@ impl EntrySource for Disk {
     fn read_entries(&self, first_index: u64, end_index: u64, _max_bytes: usize) -> Result<Vec<Entry>> {
         const MAX_ENTRY_COUNT: usize = 50;
         let image = self.durable.lock();
-        let range =
-            (first_index - image.checkpoint.index - 1) as usize..(end_index - image.checkpoint.index - 1) as usize;
-        Ok(image.entries[range].iter().take(MAX_ENTRY_COUNT).map(|(entry, _)| entry.clone()).collect())
+        let entries =
+            first_index.checked_sub(image.checkpoint.index + 1).and_then(|start| image.entries.get(start as usize..));
+        let entries = entries.filter(|entries| !entries.is_empty());
+        let entries = entries.ok_or_else(|| error!(Unavailable, "entry {first_index} is not on disk"))?;
+        let entry_count = MAX_ENTRY_COUNT.min((end_index - first_index) as usize);
+        Ok(entries.iter().take(entry_count).map(|(entry, _)| entry.clone()).collect())
     }
 }

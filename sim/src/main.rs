@@ -21,6 +21,8 @@ enum Command {
         threads: usize,
         #[arg(long)]
         plant: Option<PlantedFault>,
+        #[arg(long, default_value = "faults")]
+        scenario: Scenario,
     },
     /// Explore every state of the election rule within the bounds
     CheckElection(Bounds),
@@ -28,7 +30,9 @@ enum Command {
 
 fn main() -> ExitCode {
     let is_success = match Command::parse() {
-        Command::Run { first_seed, seed_count, threads, plant } => run_seeds(first_seed, seed_count, threads, plant),
+        Command::Run { first_seed, seed_count, threads, plant, scenario } => {
+            run_seeds(first_seed, seed_count, threads, scenario, plant)
+        }
         Command::CheckElection(bounds) => match check_model(bounds) {
             Ok(state_count) => {
                 println!("safe and live in all {state_count} states");
@@ -43,12 +47,18 @@ fn main() -> ExitCode {
     if is_success { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run_seeds(first_seed: u64, seed_count: u64, thread_count: usize, planted_fault: Option<PlantedFault>) -> bool {
+fn run_seeds(
+    first_seed: u64,
+    seed_count: u64,
+    thread_count: usize,
+    scenario: Scenario,
+    planted_fault: Option<PlantedFault>,
+) -> bool {
     let (next_seed, totals) = (AtomicU64::new(first_seed), Mutex::new(BTreeMap::from([("failed seeds", 0)])));
     let run_remaining_seeds = || {
         let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
         for seed in seeds.take_while(|seed| *seed < first_seed + seed_count) {
-            let counts = run_simulation(seed, Scenario::Faults, planted_fault)
+            let counts = run_simulation(seed, scenario, planted_fault)
                 .map(|report| report.event_counts)
                 .unwrap_or_else(|failure| {
                     println!("seed {seed} failed at {} ms: {:.300}", failure.time_us / 1000, failure.message);

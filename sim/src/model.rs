@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use waterline_types::record::ShardAssignment;
 use waterline_types::{
     Commit, ControlState, ErrorKind, KeyBuilder, Lsn, Record, Replaced, Result, RowBuilder, RowReader, SortOrder,
     TableId, TransactionId, Value, WriteBatch,
@@ -148,6 +149,14 @@ impl Model {
             self.count_event("fenced sessions");
         }
         let keys = self.replica.apply_record(lsn, record);
+        if let Record::AssignShards(assignments) = record {
+            for ShardAssignment { shard, replicas, owner } in assignments {
+                assert!(
+                    owner.iter().all(|owner| replicas.contains(&owner.node)),
+                    "lost locks: the owner of {shard} is no replica"
+                );
+            }
+        }
         let mut rows = keys.iter().filter_map(|key| self.replica.accounts.get(key));
         if let Some((first_row, attempt)) = rows.find_map(|(_, row)| self.attempts.remove_entry(row)) {
             assert!(

@@ -35,12 +35,18 @@ pub enum PlantedFault {
     IgnoreLostChanges,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Scenario {
     /// Random transactions under random faults.
     Faults,
     /// Every transaction updates the same row, and nothing fails.
     HotRow,
+    /// Before the random faults, all page servers are cut off for longer than every timeout, under open transactions.
+    LongOutage,
+    /// Before the random faults, all page servers stall during a move of shards, under open transactions.
+    StalledRebalance,
+    /// Before the random faults, the log grows from one node to three, and the first returns with its disk from before.
+    GrownLog,
 }
 
 /// Equal for equal seeds.
@@ -60,8 +66,10 @@ pub struct Failure {
 
 pub fn run_simulation(seed: u64, scenario: Scenario, planted_fault: Option<PlantedFault>) -> Result<Report, Failure> {
     // The log nodes that exist, and those that are members at the start.
-    let (log_count, member_count) = [(3, 3), (5, 5), (3, 3), (5, 3)][seed as usize % 4];
-    let groups = [("log", log_count), ("pageserver", 2), ("tiering", 2), ("client", 3)];
+    let (log_count, member_count) =
+        if scenario == Scenario::GrownLog { (3, 1) } else { [(3, 3), (5, 5), (3, 3), (5, 3)][seed as usize % 4] };
+    let page_server_count = if matches!(scenario, Scenario::LongOutage | Scenario::StalledRebalance) { 3 } else { 2 };
+    let groups = [("log", log_count), ("pageserver", page_server_count), ("tiering", 2), ("client", 3)];
     let numbered_names =
         groups.into_iter().flat_map(|(role, count)| (0..count).map(move |index| format!("{role}-{index}")));
     let names: Vec<NodeName> = numbered_names.map(NodeName::from).chain(["store".into(), "operator".into()]).collect();
@@ -95,8 +103,14 @@ pub fn run_simulation(seed: u64, scenario: Scenario, planted_fault: Option<Plant
 
 async fn run_scenario(mut cluster: Cluster, is_done: Rc<Cell<bool>>) {
     let (host, world) = (cluster.operator.clone(), cluster.operator.world.clone());
-    cluster.start_machines("log");
+    cluster.start_machines(if world.scenario == Scenario::GrownLog { "log-0" } else { "log" });
     create_table(&host).await;
+    match world.scenario {
+        Scenario::Faults | Scenario::HotRow => {}
+        Scenario::LongOutage => cluster.cut_off_page_servers().await,
+        Scenario::StalledRebalance => cluster.stall_rebalance().await,
+        Scenario::GrownLog => cluster.roll_back_first_log_node().await,
+    }
     cluster.start_machines("");
     if world.scenario == Scenario::HotRow {
         host.sleep_ms(STARTUP_MS).await;

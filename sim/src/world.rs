@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use futures::channel::{mpsc, oneshot};
 use futures::executor::{LocalPool, LocalSpawner};
@@ -70,6 +71,8 @@ pub struct World {
     pub model: RefCell<Model>,
     pub scenario: Scenario,
     pub planted_fault: Option<PlantedFault>,
+    /// The accounts that backends are to update next, each in a transaction that stays open for this long.
+    pub long_transactions: RefCell<Vec<(u64, Duration)>>,
 }
 
 impl World {
@@ -91,6 +94,7 @@ impl World {
             model: RefCell::default(),
             scenario,
             planted_fault,
+            long_transactions: RefCell::default(),
         })
     }
 

@@ -30,6 +30,21 @@ fn quick_seeds_keep_every_promise() {
 }
 
 #[test]
+fn locks_stay_exclusive_across_outages_and_moves_of_page_servers() {
+    for scenario in [Scenario::LongOutage, Scenario::StalledRebalance] {
+        let reports: Vec<_> = (0..3).map(|seed| run_simulation(seed, scenario, None).unwrap()).collect();
+        assert!(reports.iter().any(|report| report.event_counts.contains_key("commits of long transactions")));
+    }
+}
+
+#[test]
+fn a_grown_log_survives_an_old_disk_of_its_first_node() {
+    for seed in 0..3 {
+        assert!(run_simulation(seed, Scenario::GrownLog, None).unwrap().event_counts.contains_key("commits"));
+    }
+}
+
+#[test]
 fn a_seed_repeats_itself() {
     let report = run_simulation(3, Scenario::Faults, None).unwrap();
     assert!(report == run_simulation(3, Scenario::Faults, None).unwrap());

@@ -1,5 +1,6 @@
 """A writer that waits behind an escalated lock must skip a row that the holder deletes, even if its key is reused."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -23,12 +24,14 @@ def replace_awaited_row(cluster: Cluster, row_count: int, statement: str) -> tup
         sql = "SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
         with cluster.connect_postgres(1) as monitor:
             wait_until(lambda: monitor.execute(sql).rowcount, "the lock wait", 20)
-        holder.execute("DELETE FROM seats WHERE id = 1; INSERT INTO seats VALUES (1, 'new', 20); COMMIT")
+        holder.execute("DELETE FROM seats WHERE id = 1")
+        # The waiter now takes its snapshot. test_waiter_takes_snapshot_late.py covers a commit that comes first.
+        time.sleep(3)
+        holder.execute("INSERT INTO seats VALUES (1, 'new', 20); COMMIT")
         return result.result().rowcount, cluster.query("SELECT owner FROM seats WHERE id = 1")
 
 
 @pytest.mark.parametrize("statement", STATEMENTS, ids=["delete", "update"])
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_waiter_skips_replaced_row_after_escalation(cluster: Cluster, statement: str) -> None:
     assert replace_awaited_row(cluster, 40_000, statement) == (0, [("new",)])
 

@@ -7,7 +7,6 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
 import psycopg
-import pytest
 
 from harness import Cluster
 
@@ -117,7 +116,6 @@ def run_retry_after_savepoint(cluster: Cluster, is_release_late: bool) -> None:
         assert balance == expected_balance, f"problems: {problems}"
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_late_release_loses_no_update(start_cluster) -> None:
     run_retry_after_savepoint(start_cluster(computes=2), is_release_late=True)
 

@@ -75,7 +75,6 @@ def has_read_only_anomaly(cluster: Cluster, killed_server: str, drops_connection
 
 # The index entries of the orders are in one shard. The test fails when the owner of that shard is killed.
 @pytest.mark.parametrize("killed_server", ["pageserver-0", "pageserver-1"])
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_retried_commit_locks_exclude_g2(start_cluster, killed_server: str) -> None:
     cluster = start_cluster(SETTINGS, computes=3, page_servers=2)
     assert not has_read_only_anomaly(cluster, killed_server, drops_connection=True)

@@ -43,7 +43,6 @@ def read_locked_amount(cluster: Cluster, takes_table_lock: bool) -> int:
 
 
 @pytest.mark.parametrize(("get_value", "expected"), [(count_lockable_rows, 0), (read_locked_amount, 10)])
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_share_locks_hold_after_lock_table(cluster: Cluster, get_value, expected: int) -> None:
     assert get_value(cluster, takes_table_lock=True) == expected
 

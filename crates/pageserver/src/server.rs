@@ -229,11 +229,11 @@ impl Server {
             returns_row: target.returns_row,
         });
         let insert_check = (request.wait == LockWait::NeverAndOnlyIfAbsent)
-            .then(|| (Arc::clone(self), request.transaction, request.request_number));
+            .then(|| (Arc::clone(self), request.transaction, request.request_number, grant.arrival_number));
         self.read_rows(view, reads, applied_lsn, move |versions| {
             let has_duplicate = versions.iter().flatten().any(Option::is_some);
-            if let Some((server, id, number)) = insert_check.filter(|_| has_duplicate) {
-                server.update_locks(|locks| locks.release_requests(id, &(number..=number)));
+            if let Some((server, id, number, arrival_number)) = insert_check.filter(|_| has_duplicate) {
+                server.update_locks(|locks| locks.release_insert_check(id, number, arrival_number));
             }
             responder.send(versions.map(|versions| grant.into_reply(applied_lsn, versions)));
         });

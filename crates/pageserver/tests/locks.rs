@@ -575,3 +575,83 @@ fn no_lock_is_granted_under_an_epoch_whose_locks_were_dropped() {
         assert_eq!(owner.send_request(build_request(1, 1, [1], Update)), Some(expected));
     }
 }
+
+#[test]
+fn escalated_rows_do_not_join_a_table_lock() {
+    let mut owner = Owner::new();
+    let table_lock = ValidateReads { exempt_sessions: vec![SESSION], ..build_range_request(1, 0, 1000) };
+    assert!(owner.0.poll_writer_exclusion(&table_lock).unwrap().is_some());
+    assert_eq!(owner.send_request(build_request(1, 2, 0..200, Share)), GRANTED);
+    assert_eq!([(2, 5), (3, 500)].map(|(slot, id)| owner.lock_row(slot, 1, id, Update)), [None, GRANTED]);
+    assert_eq!(owner.0.list_blocking_sessions(), [SESSION]);
+}
+
+#[test]
+fn wait_for_a_stable_key_ends_behind_an_escalated_lock_too() {
+    let mut owner = Owner::new();
+    owner.send_request(build_request(1, 1, 0..200, NoKeyUpdate));
+    for slot in [2, 3] {
+        let update = build_request(slot, 1, [slot.into()], NoKeyUpdate);
+        assert_eq!(owner.send_request(Lock { wait: LockWait::WhileKeyIsStable, ..update }), None);
+    }
+    owner.lock_row(1, 2, 2, InsertOrDelete);
+    assert_eq!(owner.take_outcomes(), [(2, Err(ErrorKind::KeyInTransition))]);
+    assert_eq!(owner.commit_transaction(1), [(3, Ok(()))]);
+}
+
+#[test]
+fn object_locks_are_released_one_by_one_however_many_they_are() {
+    let mut owner = Owner::new();
+    let build_object_request = |slot, number: u32| {
+        let mut request = build_request(slot, number, [number.into()], Update);
+        request.targets[0].table = TableId::OBJECT_LOCKS;
+        request
+    };
+    (1..=300).for_each(|number| assert_eq!(owner.send_request(build_object_request(1, number)), GRANTED));
+    owner.release_requests(1, 7, 7);
+    assert_eq!([7, 8].map(|number| owner.send_request(build_object_request(2, number))), [GRANTED, None]);
+}
+
+#[test]
+fn retry_with_other_targets_locks_them() {
+    let mut owner = Owner::new();
+    owner.lock_row(1, 1, 5, Update);
+    assert_eq!(owner.lock_row(2, 1, 5, Update), None);
+    assert_eq!(owner.send_request(build_request(2, 1, [5, 6], Update)), None);
+    assert_eq!(owner.take_outcomes(), [(2, Err(ErrorKind::Unavailable))]);
+    assert_eq!(owner.commit_transaction(1), [(2, Ok(()))]);
+    assert_eq!(owner.lock_row(3, 1, 6, Update), None);
+}
+
+#[test]
+fn late_probe_does_not_answer_the_lock_request_that_followed_it() {
+    let mut owner = Owner::new();
+    owner.lock_row(1, 1, 5, InsertOrDelete);
+    assert_eq!([Probe, InsertOrDelete].map(|mode| owner.lock_row(2, 1, 5, mode)), [None, None]);
+    owner.commit_transaction(1);
+    assert_eq!(owner.lock_row(3, 1, 5, InsertOrDelete), None);
+}
+
+#[test]
+fn late_release_keeps_a_row_that_was_locked_again() {
+    for row_count in [1, 200] {
+        let mut owner = Owner::new();
+        owner.send_request(build_request(1, 1, 0..row_count.min(99), Update));
+        owner.send_request(build_request(1, 2, [0], Update));
+        owner.send_request(build_request(1, 1, 0..row_count, Update));
+        owner.release_requests(1, 1, 1);
+        assert_eq!(owner.lock_row(2, 1, 0, Update), None);
+        assert_eq!(owner.release_requests(1, 1, 2), [(2, Ok(()))]);
+    }
+}
+
+#[test]
+fn late_duplicate_report_keeps_the_locks_of_a_retry() {
+    let mut owner = Owner::new();
+    let check = Lock { wait: LockWait::NeverAndOnlyIfAbsent, ..build_request(1, 1, [5], InsertOrDelete) };
+    let grants = [(); 2].map(|()| owner.0.acquire_locks(check.clone(), ()).unwrap().result.unwrap());
+    for (grant, expected_lock_count) in grants.into_iter().zip([1, 0]) {
+        owner.0.release_insert_check(check.transaction, 1, grant.arrival_number);
+        assert_eq!(owner.0.get_row_lock_count(), expected_lock_count);
+    }
+}

@@ -177,7 +177,7 @@ impl LockMode {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LockTarget {
     pub table: TableId,
     pub key: Bytes,
@@ -208,7 +208,7 @@ pub enum LockWait {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lock {
     pub transaction: TransactionId,
-    /// Increases with each request of the transaction, from 1. A retry has the same number.
+    /// Increases with each request of the transaction, from 1. A retry has the same number, and may have other targets.
     pub request_number: u32,
     pub targets: Vec<LockTarget>,
     pub wait: LockWait,
@@ -315,7 +315,7 @@ pub struct ReadValidation {
 pub struct Release {
     pub transaction: TransactionId,
     /// The request numbers to undo, as at a rollback to a savepoint; these are rejected if they arrive later.
-    /// The range must reach the last request that was sent, because a later request may rely on an earlier one's lock.
+    /// A lock that a later request has asked for again stays.
     /// `None` ends the transaction.
     pub request_numbers: Option<std::ops::RangeInclusive<u32>>,
 }

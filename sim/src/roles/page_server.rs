@@ -106,8 +106,10 @@ impl PageServer {
             Record::FenceSession(session) => self.locks.fence_session(*session),
             Record::AssignShards(_) | Record::DrainShards(_) => {
                 let placements = self.replica.control.layout.shards.iter();
-                let epochs =
-                    placements.map(|shard| (shard.owner.as_ref() == Some(&self.process)).then_some(shard.epoch));
+                let epochs = placements.map(|shard| {
+                    let is_replica = shard.replicas.contains(&self.process.node);
+                    (is_replica && shard.owner.as_ref() == Some(&self.process)).then_some(shard.epoch)
+                });
                 self.locks.set_epochs(epochs.collect());
                 self.locks.set_draining_shards(self.replica.control.layout.draining_shards);
             }

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::try_join_all;
 use smallvec::SmallVec;
 use waterline_protocol::page::{Contention, Lock, LockMode, LockReply, LockTarget, LockWait, Release, ShardEpochs};
@@ -131,6 +132,10 @@ impl<'a> LockCall<'a> {
         };
         let accept_reply = |group: &ShardSet, reply: LockReply| {
             check_epochs(router, &reply.epochs)?;
+            let (version_count, target_count) = (reply.versions.len(), select_indexes(*group).count());
+            if version_count != target_count {
+                return Err(error!(Internal, "a lock reply has {version_count} versions for {target_count} targets"));
+            }
             let mut reservations = reply.reservations.iter().peekable();
             for (group_index, index) in (0..).zip(select_indexes(*group)) {
                 while let Some(&(_, holder)) = reservations.next_if(|reservation| reservation.0 == group_index) {
@@ -177,6 +182,11 @@ impl<'a> LockCall<'a> {
 
 fn iter_shards(targets: &[LockTarget]) -> impl Iterator<Item = ShardId> {
     targets.iter().map(|target| ShardId::for_key(&target.key))
+}
+
+/// Returns whether a [`LockRequest`] with these fields keeps no lock on targets with `versions`.
+fn is_released_at_once(requires_row: bool, requires_absence: bool, versions: &[Option<RowVersion>]) -> bool {
+    requires_row && versions.iter().all(Option::is_none) || requires_absence && versions.iter().all(Option::is_some)
 }
 
 impl OpenTransaction {
@@ -251,28 +261,61 @@ impl Channel {
     /// **Invariant.** Nothing from a lock owner is returned until its epoch is known to be current at a position taken
     /// after the statement began. A deposed owner would return a stale row.
     pub(super) async fn acquire_confirmed_locks(&mut self, request: LockRequest) -> Result<Reply> {
-        if request.has_read_position {
-            return self.acquire_locks(request).await;
+        let transaction = self.get_or_begin_transaction().1;
+        let mut unlocked_shards: ShardSet = iter_shards(&request.targets).collect();
+        request.checks.iter().for_each(|(_, key)| unlocked_shards.remove(ShardId::for_key(key)));
+        let LockRequest { requires_row, requires_absence, .. } = request;
+        let is_probe = request.targets.iter().all(|target| target.mode == LockMode::Probe);
+        if is_probe || requires_row || requires_absence {
+            transaction.granted_epochs.iter().for_each(|&(shard, _)| unlocked_shards.remove(shard));
         }
-        let client = self.client.clone();
-        let known_schema_lsn = client.0.router.get_schema_lsn();
-        let (mut reply, position) =
-            tokio::try_join!(self.acquire_locks(request.clone()), client.fetch_read_position())?;
-        // The owner may not have applied the commit that created the table and filled it without locks.
-        if position.schema_lsn > known_schema_lsn
-            && matches!(reply, Reply::Locked { applied_lsn, .. } if applied_lsn < position.schema_lsn)
-            && self.open_transaction.as_ref().is_some_and(|transaction| transaction.predecessor.is_none())
-        {
-            let request_number = request.request_number + NUMBERS_PER_LOCK_ATTEMPT;
-            reply = Box::pin(self.acquire_locks(LockRequest { request_number, ..request })).await?;
-        }
-        self.check_granted_epochs()?;
-        if let Some(transaction) = &mut self.open_transaction
-            && let Some(number) = transaction.unconfirmed_release.take()
-        {
-            transaction.remove_requests(number..=number);
+        let reply = match request.has_read_position {
+            true => self.acquire_locks(request).await?,
+            false => self.acquire_locks_with_position(request).await?,
+        };
+        if let Some(transaction) = &mut self.open_transaction {
+            if let Some(number) = transaction.unconfirmed_release.take() {
+                transaction.remove_requests(number..=number);
+            }
+            // A planned move takes a shard in which nothing is held, and its new epoch must not fail the commit.
+            if let Reply::Locked { versions, .. } = &reply
+                && (is_probe || is_released_at_once(requires_row, requires_absence, versions))
+            {
+                transaction.granted_epochs.retain(|(shard, _)| !unlocked_shards.contains(*shard));
+            }
         }
         Ok(reply)
+    }
+
+    /// Fetches a read position in parallel, and repeats the request at that position if an owner may have lagged.
+    async fn acquire_locks_with_position(&mut self, mut request: LockRequest) -> Result<Reply> {
+        let client = self.client.clone();
+        let known_schema_lsn = client.0.router.get_schema_lsn();
+        let first_attempt = self.acquire_locks(request.clone()).map(|result| match result {
+            Err(error) if error.kind != ErrorKind::LockNotAvailable || request.wait_policy != WaitPolicy::NoWait => {
+                Err(error)
+            }
+            result => Ok(result),
+        });
+        let (mut result, position) = tokio::try_join!(first_attempt, client.fetch_read_position())?;
+        let may_have_lagged = match result {
+            // The holder may have ended since the transaction's snapshot.
+            Err(_) => position.lsn > request.min_lsn,
+            // The owner may not have applied the commit that created the table and filled it without locks.
+            Ok(Reply::Locked { applied_lsn, .. }) => {
+                position.schema_lsn > known_schema_lsn
+                    && applied_lsn < position.schema_lsn
+                    && self.open_transaction.as_ref().is_some_and(|transaction| transaction.predecessor.is_none())
+            }
+            Ok(_) => false,
+        };
+        if may_have_lagged {
+            request.request_number += NUMBERS_PER_LOCK_ATTEMPT;
+            request.min_lsn = request.min_lsn.max(position.lsn);
+            result = Box::pin(self.acquire_locks(request)).await;
+        }
+        let reply = result?;
+        self.check_granted_epochs().map(|()| reply)
     }
 
     /// Fails if the routes show that an owner has lost a shard in which it granted locks.
@@ -366,9 +409,7 @@ impl Channel {
             transaction.record_epochs(&reply.epochs)?;
         }
         transaction.record_contention(client, &targets, &reply);
-        if requires_row && reply.versions.iter().all(Option::is_none)
-            || requires_absence && reply.versions.iter().all(Option::is_some)
-        {
+        if is_released_at_once(requires_row, requires_absence, &reply.versions) {
             let number = target_call.request_number;
             Box::pin(transaction.release_locks(router, Some(number..=number))).await?;
             transaction.unconfirmed_release = Some(number);

@@ -38,6 +38,9 @@ const DISCOVERY_TICKS: u64 = 300 / TICK_MS;
 const PROBATION_TICKS: u64 = 10_000 / TICK_MS;
 /// How long a hand-over keeps duties from a process that does not restart after all.
 const HAND_OVER_TICKS: u64 = 60_000 / TICK_MS;
+/// How long an active transcoder or metadata service may report a problem before a standby is tried. If the cause is
+/// shared, as in an outage of the object store, they take turns at this interval.
+const PROBLEM_TIMEOUT_TICKS: u64 = 15_000 / TICK_MS;
 /// The part of a page server's disk budget at which writes are refused.
 const PAGE_SERVER_LIMIT_PERCENT: u64 = 80;
 
@@ -54,6 +57,8 @@ struct NodeRecord {
     heartbeat_tick: u64,
     /// Since this tick no gap between heartbeats has exceeded [`MAX_HEARTBEAT_GAP_TICKS`].
     contact_start_tick: u64,
+    /// Since this tick every heartbeat has reported a problem.
+    problem_start_tick: Option<u64>,
     is_refusing_connections: bool,
     replay: ReplayState,
     /// Until this tick the process takes duties only from dead ones.
@@ -115,7 +120,9 @@ impl Coordinator {
         };
         let heartbeat_tick = self.tick_count;
         let continued = previous.filter(|record| heartbeat_tick - record.heartbeat_tick <= MAX_HEARTBEAT_GAP_TICKS);
+        let problem_start_tick = previous.and_then(|record| record.problem_start_tick).unwrap_or(heartbeat_tick);
         let record = NodeRecord {
+            problem_start_tick: heartbeat.problem.as_ref().map(|_| problem_start_tick),
             heartbeat,
             heartbeat_tick,
             contact_start_tick: continued.map_or(heartbeat_tick, |record| record.contact_start_tick),
@@ -183,10 +190,14 @@ impl Coordinator {
 
     fn activate_singleton(&self, state: &ControlState, singleton: SingletonRole, role: Role) -> Option<Record> {
         let current = state.layout.singletons.get(&singleton).map(|(process, _)| process);
-        if current.is_some_and(|process| self.can_keep_duty(process)) {
+        let working_process = current.filter(|process| self.can_keep_duty(process));
+        if working_process.is_some_and(|process| !self.has_lasting_problem(process)) {
             return None;
         }
-        let candidates = self.iter_live_nodes(role).filter(|record| !self.is_handing_over(record));
+        let is_candidate = |record: &&NodeRecord| {
+            !self.is_handing_over(record) && (working_process.is_none() || record.heartbeat.problem.is_none())
+        };
+        let candidates = self.iter_live_nodes(role).filter(is_candidate);
         let process = candidates.min_by_key(|record| record.heartbeat.problem.is_some())?.heartbeat.process.clone();
         tracing::info!(?singleton, node = %process.node, "activating");
         Some(Record::Activate { role: singleton, process })
@@ -249,6 +260,11 @@ impl Coordinator {
     fn has_stable_contact(&self, record: &NodeRecord) -> bool {
         self.tick_count - record.heartbeat_tick <= MAX_HEARTBEAT_GAP_TICKS
             && record.heartbeat_tick - record.contact_start_tick >= MAX_HEARTBEAT_GAP_TICKS
+    }
+
+    fn has_lasting_problem(&self, process: &ProcessId) -> bool {
+        let start_tick = self.get_record(process).and_then(|record| record.problem_start_tick);
+        start_tick.is_some_and(|tick| self.tick_count - tick >= PROBLEM_TIMEOUT_TICKS)
     }
 
     fn is_handing_over(&self, record: &NodeRecord) -> bool {

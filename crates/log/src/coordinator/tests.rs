@@ -26,6 +26,7 @@ struct Fixture {
     /// The positions of the page servers that have not applied the whole log.
     applied_lsns: BTreeMap<NodeName, Lsn>,
     blocking_sessions: Vec<SessionId>,
+    failing_nodes: BTreeSet<NodeName>,
 }
 
 impl Fixture {
@@ -45,6 +46,7 @@ impl Fixture {
             has_locks: false,
             applied_lsns: BTreeMap::new(),
             blocking_sessions: Vec::new(),
+            failing_nodes: BTreeSet::new(),
         };
         fixture.advance_ms(400);
         fixture
@@ -67,7 +69,7 @@ impl Fixture {
                     ready_shards: ShardId::iter_all().filter(is_ready).collect::<ShardSet>(),
                     untiered_bytes: 0,
                     disk_budget_bytes: 0,
-                    problem: None,
+                    problem: self.failing_nodes.contains(node).then(|| "the disk is full".to_owned()),
                     blocking_sessions: self.blocking_sessions.clone(),
                     is_repetition: false,
                 });
@@ -342,4 +344,22 @@ fn a_draining_owner_stays_a_replica_while_every_server_stalls() {
     fixture.running.clear();
     fixture.advance_ms(2200);
     assert_eq!(fixture.count_owned_shards("pageserver-0"), 128);
+}
+
+#[test]
+fn a_standby_without_a_problem_takes_over_from_a_node_with_a_lasting_one() {
+    let mut fixture = Fixture::new(1);
+    let names = ["transcoder-0", "transcoder-1"].map(NodeName::from);
+    fixture.running.extend(names.clone().map(|name| (name, (Role::Transcoder, 1))));
+    fixture.failing_nodes.insert(names[0].clone());
+    fixture.advance_ms(100);
+    fixture.failing_nodes = [names[1].clone()].into();
+    fixture.advance_ms(14_000);
+    assert_eq!(fixture.get_transcoder(), "transcoder-1");
+    fixture.failing_nodes.insert(names[0].clone());
+    fixture.advance_ms(2000);
+    assert_eq!(fixture.get_transcoder(), "transcoder-1");
+    fixture.failing_nodes.remove(&names[0]);
+    fixture.advance_ms(100);
+    assert_eq!(fixture.get_transcoder(), "transcoder-0");
 }

@@ -1,11 +1,13 @@
 //! Granting, queueing and escalating locks.
 
 use waterline_protocol::page::{Contention, Lock, LockMode, LockWait, ShardEpochs, is_commit_lock_table};
-use waterline_types::{Error, Result, ShardId, ShardSet, TransactionId, error};
+use waterline_types::{Error, Result, SessionId, ShardId, ShardSet, TableId, TransactionId, error};
 
 use super::holders::{HolderState, Holders};
 use super::range_lock::RangeLock;
-use super::{Completion, Conflict, Grant, LockTable, RequestId, RowLock, RowQueue, Waiter, get_target_lock};
+use super::{
+    Completion, Conflict, Grant, LockTable, RequestId, RowLock, RowQueue, Transaction, Waiter, get_target_lock,
+};
 
 fn build_transition_error() -> Error {
     error!(KeyInTransition, "another transaction is inserting or deleting the key")
@@ -24,13 +26,20 @@ impl<T> LockTable<T> {
             return Some(Completion { token, result: self.reserve_rows(&request, &shards), request });
         }
         if let Some(waiter) = self.waiters.get_mut(&id) {
-            // A retry takes over its first attempt's position in the queue.
-            std::mem::swap(&mut waiter.token, &mut token);
             let error = error!(Unavailable, "request {} was sent again", request.request_number);
-            return Some(Completion { token, request, result: Err(error) });
+            let Lock { targets, wait, accepts_hand_over, .. } = &waiter.request;
+            if (targets, *wait, *accepts_hand_over) == (&request.targets, request.wait, request.accepts_hand_over) {
+                // An equal retry takes over its first attempt's position in the queue.
+                std::mem::swap(&mut waiter.token, &mut token);
+                return Some(Completion { token, request, result: Err(error) });
+            }
+            self.fail_waiter(id, error);
         }
         self.last_arrival_number += 1;
         let arrival_number = self.last_arrival_number;
+        if request.wait == LockWait::NeverAndOnlyIfAbsent {
+            self.transactions.entry(id.transaction).or_default().last_insert_check = arrival_number;
+        }
         self.advance_request(Waiter {
             token,
             request,
@@ -115,6 +124,7 @@ impl<T> LockTable<T> {
                 self.range_queues.entry(holder).or_default().insert(waiter.arrival_number, id);
             }
         }
+        self.stable_key_waiters.extend(waiter.get_stable_key_hash().map(|key_hash| (key_hash, id)));
         let previous = self.waiters.insert(id, Box::new(Waiter { conflict: Some(conflict), ..waiter }));
         assert!(previous.is_none(), "{id:?} is queued twice");
     }
@@ -126,24 +136,24 @@ impl<T> LockTable<T> {
     }
 
     fn fail_waiters_for_stable_key(&mut self, key_hash: u64) {
-        let Some(queue) = self.row_queues.get(&key_hash) else { return };
-        let classes = queue.iter_classes().filter(|(class, _)| class.needs_stable_key);
-        let ids: Vec<RequestId> = classes.flat_map(|(_, waiters)| waiters.values().copied()).collect();
+        let waiters = self.stable_key_waiters.range((key_hash, RequestId::first_of_session(SessionId(0)))..);
+        let ids: Vec<RequestId> = waiters.take_while(|(hash, _)| *hash == key_hash).map(|&(_, id)| id).collect();
         ids.into_iter().for_each(|id| self.fail_waiter(id, build_transition_error()));
     }
 
-    fn build_grant(&mut self, Waiter { request, conflict, .. }: &Waiter<T>) -> Result<Grant> {
+    fn build_grant(&mut self, waiter: &Waiter<T>) -> Result<Grant> {
+        let Waiter { ref request, conflict, arrival_number, .. } = *waiter;
         let has_waited = conflict.is_some();
         let epochs = self.list_epochs(request.targets.iter().map(|target| ShardId::for_key(&target.key)))?;
         let reservations = self.reservations.list_reserved_targets(&request.targets);
         if !request.accepts_hand_over {
             let contention = if has_waited { Contention::Current } else { Contention::None };
-            return Ok(Grant { epochs, contention, predecessor: None, reservations });
+            return Ok(Grant { epochs, contention, predecessor: None, reservations, arrival_number });
         }
         let row = get_target_lock(request, 0);
         let predecessor = self.get_predecessor(request.transaction, &row);
         let contention = self.recent_conflicts.record_grant(row.key_hash, has_waited || predecessor.is_some());
-        Ok(Grant { epochs, contention, predecessor, reservations })
+        Ok(Grant { epochs, contention, predecessor, reservations, arrival_number })
     }
 
     pub(super) fn list_epochs(&self, shards: impl Iterator<Item = ShardId>) -> Result<ShardEpochs> {
@@ -157,7 +167,14 @@ impl<T> LockTable<T> {
         let needs_own_holder =
             || row.mode == LockMode::Share && self.iter_own_locks(id, &row).all(|holder| holder.mode != row.mode);
         match has_holders.then(get_first_number).flatten() {
-            Some(request_number) if request_number <= row.request_number && !needs_own_holder() => return Ok(()),
+            Some(request_number) if request_number <= row.request_number && !needs_own_holder() => {
+                if request_number < row.request_number && row.mode != LockMode::Probe {
+                    let numbers = &mut self.transactions.entry(id).or_default().last_request_numbers;
+                    let last_number = numbers.entry((row.key_hash, request_number)).or_default();
+                    *last_number = row.request_number.max(*last_number);
+                }
+                return Ok(());
+            }
             // A range lock can cover rows that others held before it, and these stay theirs.
             Some(_) => {}
             None if has_holders && self.has_row_conflict(id, &row) => {
@@ -186,23 +203,28 @@ impl<T> LockTable<T> {
     ///
     /// A range lock only excludes others. Its owner still requests each row, so it need not be free of other locks.
     fn escalate_rows(&mut self, id: TransactionId) {
-        let row_count = self.transactions.get(&id).map_or(0, |transaction| transaction.rows.len());
+        let count_new_rows =
+            |transaction: &Transaction| transaction.rows.len().saturating_sub(transaction.unescalated_row_count);
+        let row_count = self.transactions.get(&id).map_or(0, count_new_rows);
         // Escalation would remove a link, on which the order of its group depends.
         if row_count < self.limits.escalation_row_count || self.is_in_chain(id) {
             return;
         }
         let transaction = self.transactions.entry(id).or_default();
-        transaction.has_range_locks = true;
-        let rows = std::mem::take(&mut transaction.rows);
+        let rows: Vec<_> = transaction.rows.extract_if(.., |row| row.table != TableId::OBJECT_LOCKS).collect();
+        transaction.has_range_locks |= !rows.is_empty();
+        transaction.unescalated_row_count = transaction.rows.len();
         for row in &rows {
             let locks = self.range_locks.entry(row.table).or_default();
-            let index = locks.iter().position(|lock| lock.transaction == id && lock.mode == row.mode);
+            let index =
+                locks.iter().position(|lock| lock.is_escalated && lock.transaction == id && lock.mode == row.mode);
             let index = index.unwrap_or_else(|| {
                 locks.push(RangeLock::for_escalation(id, row));
                 locks.len() - 1
             });
-            locks[index].add_row(row);
+            locks[index].add_row(row, transaction.get_last_request_number(row));
         }
+        rows.iter().for_each(|row| _ = transaction.last_request_numbers.remove(&(row.key_hash, row.request_number)));
         let hash_count: usize = self.range_locks.values().flatten().map(RangeLock::get_hash_count).sum();
         if hash_count > self.limits.max_key_hash_count {
             let largest = self.range_locks.values_mut().flatten().max_by_key(|lock| lock.get_hash_count());

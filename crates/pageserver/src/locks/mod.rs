@@ -67,12 +67,14 @@ pub struct Grant {
     /// The source of the row, if the lock was handed over.
     pub predecessor: Option<Predecessor>,
     pub reservations: Vec<reservations::ReservedTarget>,
+    /// Tells this attempt of the request from its retries.
+    pub arrival_number: u64,
 }
 
 impl Grant {
     /// `versions` are those of the targets at `applied_lsn`. A row that was handed over replaces them.
     pub fn into_reply(self, applied_lsn: Lsn, mut versions: Vec<Option<RowVersion>>) -> LockReply {
-        let Self { epochs, contention, predecessor, reservations } = self;
+        let Self { epochs, contention, predecessor, reservations, .. } = self;
         let predecessor = predecessor.map(|Predecessor { transaction, row }| {
             versions = vec![Some(RowVersion { lsn: Lsn::MAX, row })];
             transaction
@@ -157,21 +159,38 @@ impl<T> Waiter<T> {
         WaitClass {
             mode: self.request.targets[self.target_index].mode,
             accepts_hand_over: self.request.accepts_hand_over,
-            needs_stable_key: self.request.wait == LockWait::WhileKeyIsStable,
             held_mode: self.held_mode,
         }
+    }
+
+    /// Returns the hash of the awaited key if the request waits only while that is stable.
+    fn get_stable_key_hash(&self) -> Option<u64> {
+        (self.request.wait == LockWait::WhileKeyIsStable).then(|| self.get_row().key_hash)
     }
 }
 
 #[derive(Default)]
 struct Transaction {
     rows: Vec<RowLock>,
+    /// The number of `rows` that the last escalation left.
+    unescalated_row_count: usize,
+    /// By the key hash and the request number of a lock, the last later request that was granted through it.
+    last_request_numbers: HashMap<(u64, u32), u32>,
+    /// The arrival number of the last request with [`LockWait::NeverAndOnlyIfAbsent`].
+    last_insert_check: u64,
     has_range_locks: bool,
     /// The table and the start key of the range that the transaction reserves.
     reservation: Option<Box<(TableId, Bytes)>>,
     /// Key hashes.
     reserved_rows: SmallVec<[u64; 2]>,
     released_requests: Vec<RangeInclusive<u32>>,
+}
+
+impl Transaction {
+    /// Returns the number of the last request that relies on `row`.
+    fn get_last_request_number(&self, row: &RowLock) -> u32 {
+        self.last_request_numbers.get(&(row.key_hash, row.request_number)).copied().unwrap_or(row.request_number)
+    }
 }
 
 #[derive(Default)]
@@ -208,6 +227,8 @@ pub struct LockTable<T> {
     row_queues: HashMap<u64, RowQueue>,
     /// By holder, the requests that its range locks block.
     range_queues: HashMap<TransactionId, ClassQueue>,
+    /// By key hash, the requests in either kind of queue that wait only while their key is stable.
+    stable_key_waiters: BTreeSet<(u64, RequestId)>,
     completions: Vec<Completion<T>>,
     examined_count: Cell<u64>,
 }
@@ -232,6 +253,7 @@ impl<T> LockTable<T> {
             last_arrival_number: 0,
             row_queues: HashMap::default(),
             range_queues: HashMap::default(),
+            stable_key_waiters: BTreeSet::new(),
             completions: Vec::new(),
             examined_count: Cell::new(0),
         }
@@ -274,6 +296,9 @@ impl<T> LockTable<T> {
         for row in rows.filter(|row| row.table >= TableId::FIRST_USER) {
             sessions.extend(self.iter_blockers(&row).map(|holder| holder.session));
         }
+        let locks = self.range_locks.range(TableId::FIRST_USER..).flat_map(|(_, locks)| locks);
+        let awaited_locks = locks.filter(|lock| lock.is_escalated && self.range_queues.contains_key(&lock.transaction));
+        sessions.extend(awaited_locks.map(|lock| lock.transaction.session));
         sessions.into_iter().collect()
     }
 

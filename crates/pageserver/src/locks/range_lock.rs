@@ -15,6 +15,8 @@ pub struct RangeLock {
     /// The requests that the lock stands for. It is released only with all of them.
     pub request_numbers: RangeInclusive<u32>,
     pub mode: LockMode,
+    /// Whether it stands for row locks. Such a lock has no awaited writers and no exempt sessions.
+    pub is_escalated: bool,
     pub shards: ShardSet,
     pub range: KeyRange,
     /// If present, only the keys with these hashes are locked. This keeps concurrent bulk writers of interleaved keys
@@ -34,6 +36,7 @@ impl RangeLock {
             transaction,
             request_numbers: row.request_number..=row.request_number,
             mode: row.mode,
+            is_escalated: true,
             shards: ShardSet::EMPTY,
             range: KeyRange::for_key(&row.key),
             key_hashes: Some(HashMap::default()),
@@ -43,9 +46,10 @@ impl RangeLock {
         }
     }
 
-    pub fn add_row(&mut self, row: &RowLock) {
+    /// `last_number` is that of the last request that relies on `row`.
+    pub fn add_row(&mut self, row: &RowLock, last_number: u32) {
         let (first, last) = (*self.request_numbers.start(), *self.request_numbers.end());
-        self.request_numbers = first.min(row.request_number)..=last.max(row.request_number);
+        self.request_numbers = first.min(row.request_number)..=last.max(last_number);
         self.shards.insert(row.shard);
         if row.key[..] < self.range.start[..] {
             self.range.start = Bytes::copy_from_slice(&row.key);

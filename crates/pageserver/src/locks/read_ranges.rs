@@ -122,6 +122,7 @@ impl<T> LockTable<T> {
             transaction: request.transaction,
             request_numbers: request.request_number..=request.request_number,
             mode: LockMode::Share,
+            is_escalated: false,
             shards: request.shards,
             range: range.clone(),
             key_hashes: None,

@@ -106,13 +106,25 @@ impl<T> LockTable<T> {
         }
     }
 
+    /// Releases an insert check that has found a duplicate, unless it was sent again while its rows were read.
+    pub fn release_insert_check(&mut self, id: TransactionId, request_number: u32, arrival_number: u64) {
+        if self.transactions.get(&id).is_some_and(|transaction| transaction.last_insert_check == arrival_number) {
+            self.release_requests(id, &(request_number..=request_number));
+        }
+    }
+
     /// Unlike `release_locks`, accepts a retry of the requests.
-    pub fn release_requests(&mut self, id: TransactionId, numbers: &RangeInclusive<u32>) {
+    fn release_requests(&mut self, id: TransactionId, numbers: &RangeInclusive<u32>) {
         let Some(transaction) = self.transactions.get_mut(&id) else { return };
         let has_range_locks = transaction.has_range_locks;
         let mut rows = std::mem::take(&mut transaction.rows);
         if *numbers != (0..=u32::MAX) {
-            transaction.rows.extend(rows.extract_if(.., |row| !numbers.contains(&row.request_number)));
+            // A release can arrive after a later request, which must keep the lock that it was granted through.
+            let is_kept = |row: &mut RowLock| {
+                !contains_range(numbers, &(row.request_number..=transaction.get_last_request_number(row)))
+            };
+            transaction.rows = rows.extract_if(.., is_kept).collect();
+            transaction.unescalated_row_count = transaction.unescalated_row_count.min(transaction.rows.len());
         }
         let waiter_ids: SmallVec<[_; 1]> = self.iter_waiting_requests(id).collect();
         for waiter_id in waiter_ids.into_iter().filter(|waiter_id| numbers.contains(&waiter_id.number)) {
@@ -198,6 +210,9 @@ impl<T> LockTable<T> {
     fn remove_waiter(&mut self, id: RequestId) -> Option<Waiter<T>> {
         let waiter = *self.waiters.remove(&id)?;
         self.count_examined_entry();
+        if let Some(key_hash) = waiter.get_stable_key_hash() {
+            self.stable_key_waiters.remove(&(key_hash, id));
+        }
         match waiter.conflict.expect("a queued request has a conflict") {
             Conflict::Row { key_hash } => {
                 let queue = self.row_queues.get_mut(&key_hash).expect("the waiter is in the queue of its row");

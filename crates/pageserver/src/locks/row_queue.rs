@@ -12,7 +12,6 @@ use super::RequestId;
 pub(super) struct WaitClass {
     pub mode: LockMode,
     pub accepts_hand_over: bool,
-    pub needs_stable_key: bool,
     pub held_mode: Option<LockMode>,
 }
 

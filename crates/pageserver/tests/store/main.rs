@@ -345,13 +345,13 @@ fn restart_keeps_the_layers_unless_the_checkpoint_or_a_footer_is_damaged() {
     }
 }
 
-/// Makes `fixture` a new replica of the shard of row 0, which it copies while a memory table is frozen.
+/// Makes `fixture` a new replica of the shard of row 1000, which it copies while a memory table is frozen.
 fn copy_first_row(fixture: &mut Fixture, purged_lsn: Lsn) -> ShardId {
-    let key = build_key(0);
+    let key = build_key(1000);
     let shards = ShardSet::from_iter([ShardId::for_key(&key)]);
-    write_rows(fixture, 0..1);
+    write_rows(fixture, 1000..1001);
     flush_all_rows(fixture);
-    write_rows(fixture, 1..20);
+    write_rows(fixture, 1001..1020);
     fixture.store.remove_shards(&shards);
     fixture.store.serve_shards(&shards, fixture.lsn);
     let mut writer = fixture.store.create_split_writer().unwrap();
@@ -369,7 +369,7 @@ fn checkpoint_has_the_layers_that_were_copied_while_a_memory_table_was_frozen() 
     copy_first_row(&mut fixture, Lsn::ZERO);
     fixture.save_checkpoint();
     fixture.restart_store();
-    assert_eq!(count_local_rows(&fixture, 0..20), 20);
+    assert_eq!(count_local_rows(&fixture, 1000..1020), 20);
 }
 
 #[test]

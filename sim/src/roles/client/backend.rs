@@ -51,13 +51,29 @@ impl<'a> Backend<'a> {
             self.attempt = Attempt { start_lsn: world.model.borrow().get_lsn(), ..Attempt::default() };
             self.has_position = false;
             // The timeout cancels the transaction at any point, its commit included.
-            let result = tokio::time::timeout(TRANSACTION_TIMEOUT, self.run_transaction()).await;
+            let long_transaction = world.long_transactions.borrow_mut().pop();
+            let result = match long_transaction {
+                Some((account, duration)) => {
+                    tokio::time::timeout(duration + TRANSACTION_TIMEOUT, self.run_long_transaction(account, duration))
+                        .await
+                }
+                None => tokio::time::timeout(TRANSACTION_TIMEOUT, self.run_transaction()).await,
+            };
             let result = result.unwrap_or_else(|_| Err(error!(OutcomeUnknown, "timeout of {TRANSACTION_TIMEOUT:?}")));
             world.model.borrow_mut().check_outcome(&self.attempt, &result);
             if result.is_err() {
                 self.transaction.rollback().await.expect("a rollback continues in the background");
             }
         }
+    }
+
+    async fn run_long_transaction(&mut self, account_number: u64, duration: Duration) -> Result<Option<Lsn>> {
+        self.change_account(&encode_key(account_number), false).await?;
+        tokio::time::sleep(duration).await;
+        self.world.model.borrow_mut().register_commit(&self.attempt);
+        let lsn = self.transaction.commit(Lsn::MAX).await?;
+        self.world.model.borrow_mut().count_event("commits of long transactions");
+        Ok(lsn)
     }
 
     async fn run_transaction(&mut self) -> Result<Option<Lsn>> {

@@ -7,13 +7,13 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use futures::StreamExt;
-use waterline_log::Subscribers;
 use waterline_log::consensus::{ConsensusOptions, TICK_MS};
 use waterline_log::node::{
     BatchId, CoordinatorOptions, DiskBudget, FeedEvent, LeaderWork, LogNode, NodeOptions, PageServerSite,
 };
+use waterline_log::{Feed, Subscribers};
 use waterline_protocol::batch::Compression;
-use waterline_protocol::batch::PlainBatch;
+use waterline_protocol::batch::{PlainBatch, decode_batch};
 use waterline_protocol::log::{LeaderPosition, Receipt};
 use waterline_types::{ControlState, Lsn, NodeName, Result, error};
 
@@ -40,6 +40,7 @@ pub struct LogProcess {
     host: Host,
     pub node: LogNode<ReceiptCallback, ReadCallback>,
     subscribers: Subscribers,
+    feed: Feed,
     /// Their clients ask the followers for the confirmation.
     unconfirmed_reads: Vec<ReadCallback>,
     disk: Arc<Disk>,
@@ -72,7 +73,10 @@ pub fn start_log_node(
     };
     let node = LogNode::new(options, disk.recover_log(), disk.clone());
     let (disk_budget, max_sync_ms) = (settings.disk_budget, settings.max_sync_ms);
+    let feed = Feed::new(disk.clone(), settings.cache_bytes);
+    feed.set_availability(true, true);
     let process = LogProcess {
+        feed,
         host: host.clone(),
         node,
         subscribers: Subscribers::default(),
@@ -132,7 +136,7 @@ fn process_output(shared_process: &Rc<RefCell<LogProcess>>, max_sync_ms: u64) {
     }
     let (host, shared_process) = (process.host.clone(), shared_process.clone());
     process.host.spawn_task(async move {
-        let is_stalled = host.world.scenario == Scenario::Faults && host.world.draw_chance(0.002);
+        let is_stalled = host.world.scenario != Scenario::HotRow && host.world.draw_chance(0.002);
         let max_sync_ms = if is_stalled { 1500 } else { max_sync_ms };
         host.sleep_ms(host.world.draw_number(0..max_sync_ms + 1)).await;
         shared_process.borrow_mut().finish_sync(write_count);
@@ -197,7 +201,7 @@ impl LogProcess {
             self.node.confirm_writes(output.writes.len());
         }
         self.disk.queue_writes(output.writes);
-        for event in output.feed_events {
+        for event in &output.feed_events {
             let mut model = world.model.borrow_mut();
             match event {
                 FeedEvent::Append(batch) => (batch.header.after.0 + 1..)
@@ -206,6 +210,7 @@ impl LogProcess {
                 FeedEvent::Truncate { .. } => model.count_event("truncations"),
             }
         }
+        self.check_feed(&output.feed_events);
         for (to, envelope) in output.messages {
             if world.draw_chance(world.network.borrow().loss_probability) {
                 drop(self.host.send_request(&to, Request::Replicate(envelope.clone())));
@@ -222,6 +227,17 @@ impl LogProcess {
         self.unconfirmed_reads.drain(..).for_each(|callback| callback(leadership.clone().map(|()| read_state())));
         self.answer_fetches();
         output.plain_batches
+    }
+
+    /// Reads the new records as a waiting reader would. They may have left the feed's memory before the disk has them.
+    fn check_feed(&self, events: &[FeedEvent]) {
+        self.feed.publish_events(events);
+        let Some(FeedEvent::Append(first_batch)) = events.first() else { return };
+        for batch in self.feed.read_batches(first_batch.header.after).unwrap_or_default() {
+            let mut model = self.host.world.model.borrow_mut();
+            decode_batch(&batch.payload, |lsn, record| model.check_committed_record(lsn, &record))
+                .expect("the feed serves intact batches");
+        }
     }
 
     /// The records come from the model, which has checked that they equal this node's.

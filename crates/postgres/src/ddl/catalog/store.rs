@@ -31,7 +31,7 @@ pub const HISTORY: TableId = TableId(2);
 /// The address of each compute node, by name.
 pub const NODES: TableId = TableId(3);
 /// Has no rows. Its keys name cluster-wide locks.
-pub const LOCKS: TableId = TableId(4);
+pub const LOCKS: TableId = TableId::OBJECT_LOCKS;
 const TABLE_NAMES: [(TableId, &str); 4] =
     [(MOVED_ROWS, "moved_rows"), (CATALOG_ROWS, "catalog_rows"), (HISTORY, "history"), (NODES, "nodes")];
 

@@ -2,6 +2,8 @@
 //!
 //! The one limit is that of the design: at most a minority of log nodes have a damaged disk that is not repaired yet.
 
+mod sequences;
+
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -155,22 +157,6 @@ impl Cluster {
             links.extend((direction != 0).then(|| (victim.clone(), other.clone())));
             links.extend((direction != 1).then(|| (other.clone(), victim.clone())));
         }
-    }
-
-    /// Isolates a page server and a client until the server is deposed, and then lets them reach only each other. Random
-    /// cuts rarely get here: an owner that clients can reach throughout ends up with every key locked, since it sees no
-    /// commit, and a client that reaches the log learns the new owner.
-    pub async fn expose_deposed_owner(&self) {
-        let world = &self.world;
-        let victims = [self.choose_victim("pageserver"), self.choose_victim("client")];
-        for (victim, other) in victims.iter().flat_map(|victim| world.machines.keys().map(move |other| (victim, other)))
-        {
-            let links = [(victim.clone(), other.clone()), (other.clone(), victim.clone())];
-            world.network.borrow_mut().cut_links.extend(links);
-        }
-        self.operator.sleep_ms(2500).await;
-        world.network.borrow_mut().cut_links.retain(|(from, to)| !(victims.contains(from) && victims.contains(to)));
-        self.operator.sleep_ms(2000).await;
     }
 
     fn send_operator_request(&self, victim: NodeName) {

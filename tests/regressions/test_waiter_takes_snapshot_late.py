@@ -1,0 +1,29 @@
+"""A DELETE by key that was seen to wait must skip a row that the holder deletes, however soon the holder commits."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import Cluster, wait_until
+
+
+@pytest.mark.xfail(reason="known issue", strict=True)
+def test_waiter_that_resumes_after_the_commit_skips_the_new_row(start_cluster) -> None:
+    cluster: Cluster = start_cluster({"settings.session_timeout_ms": 30_000})
+    cluster.query("CREATE TABLE seats (id int PRIMARY KEY, owner text); INSERT INTO seats VALUES (1, 'old')")
+    with (
+        cluster.connect_postgres(0) as holder,
+        cluster.connect_postgres(1) as waiter,
+        cluster.connect_postgres(1) as monitor,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        holder.execute("BEGIN; UPDATE seats SET owner = 'holder'")
+        result = executor.submit(waiter.execute, "DELETE FROM seats WHERE id = 1")
+        sql = "SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+        wait_until(lambda: monitor.execute(sql).rowcount, "the lock wait", 20)
+        cluster.pause_node("compute-1")
+        time.sleep(0.2)
+        holder.execute("DELETE FROM seats WHERE id = 1; INSERT INTO seats VALUES (1, 'new'); COMMIT")
+        cluster.resume_node("compute-1")
+        assert result.result().rowcount == 0
