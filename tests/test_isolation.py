@@ -273,7 +273,7 @@ def build_key_change(old_id: int, new_id: int) -> str:
         ([[build_key_change(2, 3), build_key_change(1, 2)]], "2,a 3,b"),
         ([[build_key_change(2, 3)], ["INSERT INTO accounts VALUES (2, 'c')"], [build_key_change(2, 4)]], "1,a 3,b"),
         ([["DELETE FROM accounts WHERE id = 2"], ["INSERT INTO accounts VALUES (2)"], [build_key_change(2, 4)]], "1,a"),
-        ([[build_key_change(2, 3), build_key_change(3, 4)]], "40001"),
+        ([[build_key_change(2, 3), build_key_change(3, 4)]], "1,a 4,b"),
     ],
 )
 def test_waiting_update_follows_each_row_through_reused_keys(

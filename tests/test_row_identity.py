@@ -133,3 +133,24 @@ def test_rounded_maximum_timestamp_is_readable_inside_other_types(oracle: Oracle
            FROM (VALUES (timestamp '294276-12-31 23:59:59.999999')) AS times (time)""",
         *("TABLE offers", "DELETE FROM offers RETURNING *"),
     )
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected"), list(zip(CHANGES_UNDER_CURSOR, ["3", "2", "UPDATE 0", "UPDATE 0", "2"], strict=True))
+)
+def test_writer_follows_all_moves_of_one_transaction(
+    shared_cluster: Cluster, changes: list[str], expected: str
+) -> None:
+    with open_sessions(shared_cluster, 0, 1) as (updater, other):
+        other.run_checked(JOBS)
+        other.run_checked(f"BEGIN; {'; '.join(changes)}; SAVEPOINT point; UPDATE jobs SET id = -id; ROLLBACK TO point")
+        future = updater.start_blocked("UPDATE jobs SET state = 'e' WHERE id < 4 RETURNING id")
+        other.run_checked("COMMIT")
+        assert get_summary(future) == expected
+
+
+def test_longest_key_can_be_changed(shared_cluster: Cluster) -> None:
+    with open_sessions(shared_cluster, 0) as (session,):
+        session.run_checked("CREATE TABLE blobs (id bytea PRIMARY KEY)")
+        session.run_checked("INSERT INTO blobs VALUES (repeat('a', 16381)::bytea)")
+        assert session.run("UPDATE blobs SET id = 'b' RETURNING length(id)") == "1"

@@ -105,7 +105,7 @@ class ConnectionHistory:
 @dataclass
 class History:
     connections: list[ConnectionHistory]
-    # Concurrent DDL, node faults and changed primary keys can fail a transaction with 40001.
+    # Concurrent DDL and node faults can fail a transaction with 40001.
     allows_serialization_failure: bool = False
     # A node fault can take a transaction's locks before its client gets the error.
     allows_lock_loss: bool = False

@@ -129,7 +129,7 @@ def record_lane(plan: Round, lane: Lane, recorder: Recorder, barrier: threading.
                     f"{format_history(lane.schema_sql, program, recorder.histories)}\n{traceback.format_exc()}"
                 )
                 return
-            allows_failure = plan.has_ddl or has_node_fault or "SET id =" in f"{lane.schema_sql} {program}"
+            allows_failure = plan.has_ddl or has_node_fault
             lane.histories.append(History(connections, allows_failure, has_node_fault))
 
 

@@ -1,8 +1,8 @@
 """ANALYZE, which autovacuum starts by itself, must not hold the large values of its 30,000 sample rows in memory."""
 
 import psycopg
-import pytest
 
+from harness.oracle import Oracle
 from harness.stock_postgres import run_stock_postgres
 
 # /proc/self is the backend that runs the statement.
@@ -22,7 +22,6 @@ def check_analyze_memory(connect):
     assert peak_mib < 512, "the table has 15,000 rows of 100 kB"
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_analyze_of_large_rows_has_bounded_memory(cluster):
     check_analyze_memory(cluster.connect_postgres)
 
@@ -30,3 +29,16 @@ def test_analyze_of_large_rows_has_bounded_memory(cluster):
 def test_analyze_of_large_rows_has_bounded_memory_control():
     with run_stock_postgres() as url:
         check_analyze_memory(lambda: psycopg.connect(url, autocommit=True))
+
+
+def test_statistics_that_need_wide_values_match_heap(shared_cluster):
+    with Oracle.connect(shared_cluster) as oracle:
+        oracle.check_statements(
+            "CREATE TABLE documents (id integer PRIMARY KEY, body text, numbers integer[])",
+            "CREATE INDEX prefixes ON documents (left(body, 3))",
+            """INSERT INTO documents SELECT id, repeat((id % 3)::text, 9000), array_fill(id % 2, ARRAY[2000])
+               FROM generate_series(1, 60) AS id""",
+            "ANALYZE documents",
+            """SELECT attname, n_distinct, most_common_vals::text, most_common_elems::text FROM pg_stats
+               WHERE schemaname = current_schema AND attname <> 'id' ORDER BY attname""",
+        )

@@ -7,6 +7,9 @@ from uuid import uuid4
 
 import pytest
 
+from faults.fast_paths import FastPathMeter
+from harness import wait_until
+
 WRITER_COUNT = 6
 DURATION_SECONDS = 6
 ASSIGNMENTS = {"version": "nextval('{table}_versions')", "updated_at": "clock_timestamp()"}
@@ -40,7 +43,6 @@ def list_regressions(cluster, column: str, counter_expression: str) -> list[tupl
 
 
 @pytest.mark.parametrize("column", ASSIGNMENTS)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_generated_value_ascends_beside_an_increment(shared_cluster, column):
     assert len(list_regressions(shared_cluster, column, "quantity + 1")) == 0
 
@@ -48,3 +50,18 @@ def test_generated_value_ascends_beside_an_increment(shared_cluster, column):
 @pytest.mark.parametrize("column", ASSIGNMENTS)
 def test_generated_value_ascends_without_an_increment_control(shared_cluster, column):
     assert len(list_regressions(shared_cluster, column, "abs(quantity) + 1")) == 0
+
+
+def test_update_that_reads_the_clock_is_not_an_increment(shared_cluster):
+    def count_increments(assignment: str) -> int:
+        meter = FastPathMeter(shared_cluster)
+        old_count = meter.read_counters("compute-0")["increment_commit"]
+        for _ in range(50):
+            connection.execute(f"UPDATE clocked SET quantity = quantity + 1, updated_at = {assignment} WHERE id = 1")
+        return meter.read_counters("compute-0")["increment_commit"] - old_count
+
+    with shared_cluster.connect_postgres() as connection:
+        connection.execute("CREATE TABLE clocked (id int PRIMARY KEY, quantity bigint, updated_at timestamptz)")
+        connection.execute("INSERT INTO clocked VALUES (1, 0)")
+        wait_until(lambda: count_increments("now()") > 0, "an increment")
+        assert count_increments("clock_timestamp()") == 0

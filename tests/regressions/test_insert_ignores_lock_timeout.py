@@ -29,7 +29,6 @@ def run_behind_uncommitted_key(cluster, sql: str, is_in_block: bool) -> str:
 @pytest.mark.parametrize(
     "sql", ["INSERT INTO users VALUES (1, 'b')", "INSERT INTO users VALUES (2, 'a')", "UPDATE users SET email = 'a'"]
 )
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_lock_timeout_ends_the_wait_for_a_unique_key(shared_cluster, sql, is_in_block):
     assert run_behind_uncommitted_key(shared_cluster, sql, is_in_block) == "55P03"
 

@@ -1,7 +1,5 @@
 """A REPEATABLE READ foreign key check must pass if it has only waited for a lock, and no parent key has changed."""
 
-import pytest
-
 from harness.sessions import get_summary, open_sessions
 
 
@@ -19,7 +17,6 @@ def insert_order(cluster, is_waiting: bool) -> str:
         return get_summary(future or inserter.start("INSERT INTO orders VALUES (1)"))
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_foreign_key_check_passes_after_a_wait(shared_cluster):
     assert insert_order(shared_cluster, True) == "INSERT 0 1"
 

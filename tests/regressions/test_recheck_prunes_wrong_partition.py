@@ -50,7 +50,6 @@ def update_behind_writer(connect: Connect, statement: str, setting: str = "SELEC
 
 
 @pytest.mark.parametrize("form", STATEMENTS)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_update_keeps_match_after_wait(shared_cluster: Cluster, form: str) -> None:
     assert update_behind_writer(shared_cluster.connect_postgres, STATEMENTS[form]) == EXPECTED_ROWS
 
@@ -83,7 +82,6 @@ def add_values_behind_writer(connect: Connect) -> list[Any]:
         return observer.execute("SELECT amount FROM refunds WHERE id IN (2, 7) ORDER BY id").fetchall()
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_update_from_values_changes_every_row(shared_cluster: Cluster) -> None:
     assert add_values_behind_writer(shared_cluster.connect_postgres) == [(121,), (170,)]
 

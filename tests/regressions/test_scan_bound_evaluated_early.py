@@ -3,7 +3,6 @@
 from collections.abc import Callable
 
 import psycopg
-import pytest
 
 from harness.stock_postgres import run_stock_postgres
 
@@ -22,7 +21,6 @@ def count_rows_after_switch(url: str, evict_rows: Callable[[], None]) -> int:
         return len(connection.execute("FETCH ALL c").fetchall())
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_cursor_on_cold_rows(cluster):
     assert count_rows_after_switch(cluster.get_postgres_url(), lambda: cluster.tier(evict=True)) == 1000
 
@@ -49,7 +47,6 @@ def list_side_effects(url: str) -> list[tuple]:
         return connection.execute("SELECT count(*), nextval('numbers') FROM batches").fetchall()
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_unreached_subquery_has_no_effect(cluster):
     assert list_side_effects(cluster.get_postgres_url()) == [(0, 1)]
 

@@ -3,7 +3,6 @@
 from typing import Any
 
 import psycopg
-import pytest
 
 from harness import Cluster
 from harness.stock_postgres import run_stock_postgres
@@ -31,7 +30,6 @@ def number_lines(connection: psycopg.Connection[Any]) -> list[Any]:
     return connection.execute("SELECT line_number FROM lines ORDER BY 1").fetchall()
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_row_sees_setting_of_earlier_trigger(shared_cluster: Cluster) -> None:
     with shared_cluster.connect_postgres() as connection:
         assert number_lines(connection) == EXPECTED_ROWS

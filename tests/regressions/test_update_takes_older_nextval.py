@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.sessions import open_sessions
+from harness.sessions import get_summary, open_sessions
 
 UPDATE_COUNT = 100
 
@@ -20,7 +20,6 @@ def list_versions(cluster, condition: str) -> list[int]:
 
 
 @pytest.mark.parametrize("condition", ["email = 'a'", "id = 1 AND is_active"])
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_version_ascends_with_each_update(shared_cluster, condition):
     versions = list_versions(shared_cluster, condition)
     assert versions == sorted(versions)
@@ -29,3 +28,17 @@ def test_version_ascends_with_each_update(shared_cluster, condition):
 def test_version_ascends_with_each_update_by_key_control(shared_cluster):
     versions = list_versions(shared_cluster, "id = 1")
     assert versions == sorted(versions)
+
+
+def test_recheck_takes_a_newer_value_than_the_previous_holder(shared_cluster):
+    with open_sessions(shared_cluster, 0, 1) as (waiter, holder):
+        holder.run_checked(
+            "CREATE SEQUENCE versions; CREATE TABLE users (version bigint); INSERT INTO users VALUES (0)"
+        )
+        waiter.run_checked("SELECT nextval('versions') FROM generate_series(1, 1000)")
+        sql = "UPDATE users SET version = nextval('versions') RETURNING version"
+        holder.run_checked("BEGIN; SELECT FROM users FOR UPDATE")
+        future = waiter.start_blocked(sql)
+        holder_version = int(holder.run(sql))
+        holder.run_checked("COMMIT")
+        assert int(get_summary(future)) > holder_version

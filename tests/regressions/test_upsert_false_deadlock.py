@@ -5,7 +5,6 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
-import pytest
 
 from harness.sessions import get_summary, open_sessions
 from harness.stock_postgres import run_stock_postgres
@@ -38,12 +37,10 @@ def count_errors(urls: list[str]) -> Counter:
         return sum(executor.map(repeat_statement, urls * 3, [UPSERT] * 3 + [DELETE] * 3), Counter())
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_single_upserts_and_deletes_of_one_row_do_not_deadlock(shared_cluster):
     assert count_errors([shared_cluster.get_postgres_url(0), shared_cluster.get_postgres_url(1)]) == {}
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_row_holder_can_upsert_while_another_upsert_waits(shared_cluster):
     with open_sessions(shared_cluster, 0, 1) as (holder, waiter):
         holder.run_checked(f"{SCHEMA}; {UPSERT}")

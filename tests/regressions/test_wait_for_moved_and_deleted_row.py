@@ -1,7 +1,5 @@
 """In READ COMMITTED, a statement must skip a row that another transaction gave a new key and then deleted."""
 
-import pytest
-
 from harness import Cluster
 from harness.sessions import get_summary, open_sessions
 
@@ -15,7 +13,6 @@ def update_behind_writer(cluster: Cluster, first_change: str) -> str:
         return get_summary(update)
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_moved_and_deleted_row_is_skipped(shared_cluster: Cluster) -> None:
     assert update_behind_writer(shared_cluster, "id = 2") == "UPDATE 0"
 

@@ -205,8 +205,10 @@ pub struct LockRequest {
     pub request_number: u32,
     pub checks: Vec<(TableId, Bytes)>,
     pub targets: Vec<LockTarget>,
-    /// Applies to `targets`. Checks always wait.
+    /// Applies to `targets`.
     pub wait_policy: WaitPolicy,
+    /// Applies to each of `checks`. It is `Block` or `Timeout`.
+    pub check_wait_policy: WaitPolicy,
     /// Releases the locks on `targets` again if none of them exists.
     pub requires_row: bool,
     /// Releases the locks on `targets` again if all of them exist.

@@ -28,6 +28,8 @@ pub struct ScanHints {
     /// The columns that a point read must return as they are in the snapshot, or `None` for the exact version.
     pub read_columns: Option<ColumnMask>,
     pub can_reverse: bool,
+    /// Other statements can run between the scan's rows.
+    pub is_in_cursor: bool,
     pub expected_row_count: Option<u32>,
     /// The lock that the executor is certain to take on the row that a scan for one key finds, if it may read that
     /// row's newest version.

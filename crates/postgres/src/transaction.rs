@@ -103,6 +103,7 @@ impl Session {
                 spill::reserve_disk_space,
             );
         }
+        self.transaction.set_check_wait_policy(ddl::get_wait_policy());
         if self.get_savepoint_level() < NESTING_LEVEL.get() {
             let savepoint = self.create_savepoint()?;
             self.savepoints.push((NESTING_LEVEL.get(), savepoint));
@@ -247,7 +248,7 @@ unsafe fn end_transaction() {
     scan::free_all_states();
     handle::clear_handles();
     table::clear_new_storage();
-    table::clear_moves();
+    table::clear_wide_values();
     snapshot::end_transaction();
     crate::sequence::clear_old_values();
     crate::huge_pages::count_transaction();

@@ -171,11 +171,11 @@ impl<'a> LockCall<'a> {
     }
 
     /// Reports a duplicate without waiting for the transactions that have only locked or updated it.
-    async fn lock_inserted_key(&self, check: &LockTarget) -> Result<Grant> {
+    async fn lock_inserted_key(&self, check: &LockTarget, wait_policy: WaitPolicy) -> Result<Grant> {
         let probe = LockTarget { mode: LockMode::Probe, ..check.clone() };
-        match self.lock_targets(&[probe], WaitPolicy::Block).await? {
+        match self.lock_targets(&[probe], wait_policy).await? {
             reply if reply.versions[0].is_some() => Ok(reply),
-            _ => self.lock_targets(std::slice::from_ref(check), WaitPolicy::Block).await,
+            _ => self.lock_targets(std::slice::from_ref(check), wait_policy).await,
         }
     }
 }
@@ -333,6 +333,7 @@ impl Channel {
             checks,
             targets,
             wait_policy,
+            check_wait_policy,
             requires_row,
             requires_absence,
             accepts_hand_over,
@@ -382,7 +383,7 @@ impl Channel {
                 let lock_in_order = async {
                     transaction.release_locks(router, Some(request_number..=request_number + 1)).await?;
                     for (index, check) in checks.iter().enumerate() {
-                        let reply = create_call(2, min_lsn).lock_inserted_key(check).await?;
+                        let reply = create_call(2, min_lsn).lock_inserted_key(check, check_wait_policy).await?;
                         transaction.record_epochs(&reply.epochs)?;
                         applied_lsn = applied_lsn.max(reply.applied_lsn);
                         if reply.versions[0].is_some() {

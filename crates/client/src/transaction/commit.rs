@@ -7,6 +7,7 @@ use waterline_types::{
 };
 
 use super::Transaction;
+use super::annotations::ANNOTATIONS;
 use super::mode::{Access, Mode, build_failure_error};
 use crate::request::{CommitRequest, Reply, Request, Validation};
 use crate::write_set::WrittenKey;
@@ -84,7 +85,8 @@ impl<S: Storage> Transaction<S> {
         if is_read_only && validation.is_none() {
             return Ok(None);
         }
-        let mut tables: SmallVec<[TableId; 6]> = self.writes.iter_tables().collect();
+        let mut tables: SmallVec<[TableId; 6]> =
+            self.writes.iter_tables().filter(|&table| table != ANNOTATIONS).collect();
         for change in &self.catalog_changes {
             if let CatalogChange::DropTable(dropped_table) = change {
                 tables.retain(|table| table != dropped_table);

@@ -54,6 +54,8 @@ impl<S: Storage> Transaction<S> {
         let read = CachedRead { table, key_hash: hash_table_key(table, key), columns: ColumnMask::ALL, valid_lsn };
         self.version_read = Some(VersionRead { read_index: validation.reads.rows.len(), read });
         validation.reads.rows.push(read);
+        // The caller now computes the new row, and a value that must ascend with the lock's holders ends the speculation.
+        self.record_row_lock(table, key, LockMode::Increment);
         Ok(Some(version.into()))
     }
 
@@ -81,7 +83,6 @@ impl<S: Storage> Transaction<S> {
         let target = LockTarget { table, key: key.clone(), mode: LockMode::Increment, returns_row: true };
         validation.locks.push(DeferredLock { target, expected_lsn: base_lsn });
         validation.increments.push(DeferredIncrement { table, key: key.clone(), base_lsn, changes, lock_timeout });
-        self.record_row_lock(table, key, LockMode::Increment);
         self.write(table, &key[..], Replaced::Version(base_lsn), Some(row), command).map(|()| true)
     }
 

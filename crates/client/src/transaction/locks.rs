@@ -55,6 +55,11 @@ impl<S: Storage> Transaction<S> {
         Ok(())
     }
 
+    /// Sets how long an insert check waits for another writer of its key. `policy` is `Block` or `Timeout`.
+    pub fn set_check_wait_policy(&mut self, policy: WaitPolicy) {
+        self.check_wait_policy = policy;
+    }
+
     pub fn has_pending_checks(&self) -> bool {
         !self.pending_checks.is_empty()
     }
@@ -302,6 +307,7 @@ impl<S: Storage> Transaction<S> {
             checks,
             targets,
             wait_policy,
+            check_wait_policy: self.check_wait_policy,
             requires_row: false,
             requires_absence: false,
             accepts_hand_over: false,

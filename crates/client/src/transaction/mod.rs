@@ -2,6 +2,7 @@
 //!
 //! Nothing reaches the log before `commit`. One value runs any number of transactions, one after another.
 
+mod annotations;
 mod background_locks;
 mod backoff;
 mod commit;
@@ -29,6 +30,7 @@ use waterline_protocol::page::MAX_REPLY_ROW_BYTES;
 use waterline_types::key::MAX_KEY_BYTES;
 use waterline_types::record::CatalogChange;
 use waterline_types::row::MAX_ROW_BYTES;
+use waterline_types::schema::MOVED_ROWS;
 use waterline_types::{ColumnMask, ControlState, KeyRange, Lsn, Record, Replaced, Result, RowVersion, TableId, error};
 
 pub use self::background_locks::MAX_PENDING_CHECK_COUNT;
@@ -42,7 +44,7 @@ use self::read_set::ReadTracker;
 pub use self::scan::{Scan, ScanOptions};
 use crate::request::{CursorId, KeySample, Reply, Request, SharedScanId, TableSizes, expect_reply};
 use crate::write_set::{OwnWrite, WriteSet, WriteSummary};
-use crate::{CommandId, Origin, Row, Storage};
+use crate::{CommandId, Origin, Row, Storage, WaitPolicy};
 
 /// The committed state at `lsn`, plus the transaction's own writes by commands below `command`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,6 +76,7 @@ pub struct Transaction<S> {
     check_count: u64,
     /// The number of checks that precede the insert of the last violation.
     passed_check_count: u64,
+    check_wait_policy: WaitPolicy,
     started_attempt: Option<background_locks::StartedAttempt>,
     violation: Option<Violation>,
     /// A cache: a lock that is missing here is requested again.
@@ -124,6 +127,7 @@ impl<S: Storage> Transaction<S> {
             pending_checks: Vec::new(),
             check_count: 0,
             passed_check_count: 0,
+            check_wait_policy: WaitPolicy::Block,
             started_attempt: None,
             violation: None,
             held_locks: HashMap::default(),
@@ -443,7 +447,8 @@ impl<S: Storage> Transaction<S> {
         command: CommandId,
     ) -> Result<()> {
         let (key, row) = (key.as_ref(), row.as_ref().map(B::as_ref));
-        if key.len() > MAX_KEY_BYTES {
+        // The key of a move extends that of its row by a few bytes.
+        if key.len() > MAX_KEY_BYTES && table != MOVED_ROWS {
             return Err(error!(LimitExceeded, "key of {} bytes exceeds the limit of {MAX_KEY_BYTES}", key.len()));
         }
         if let Some(row) = row.filter(|row| row.len() > MAX_ROW_BYTES) {

@@ -69,6 +69,18 @@ impl RowCodec {
         }
     }
 
+    /// Returns `row` with the values of the columns that were added after it was written.
+    pub unsafe fn append_missing_values(&self, row: &[u8], descriptor: pg_sys::TupleDesc) -> Vec<u8> {
+        let mut complete_row = row.to_vec();
+        for (position, codec) in self.columns.iter().enumerate().skip(RowReader::new(row).count()) {
+            match codec.zip(get_missing_value(descriptor, position)) {
+                Some((codec, datum)) => codec.encode(datum, &mut complete_row),
+                None => Value::Null.encode(&mut complete_row),
+            }
+        }
+        complete_row
+    }
+
     /// Returns the size of the `ValueMemory` that decoding `row` needs.
     #[inline]
     pub fn get_decoded_size(&self, row: &[u8]) -> usize {

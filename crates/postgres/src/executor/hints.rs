@@ -17,6 +17,7 @@ const MAX_EXPECTED_ROWS: f64 = 10_000.0;
 pub unsafe fn annotate_plan(query: *mut QueryDesc, flags: c_int, is_cursor: bool) {
     let context = HintContext {
         needs_handles: ctid::reads_identifiers((*query).plannedstmt),
+        is_in_cursor: is_cursor,
         is_cursor_position: is_cursor,
         can_reverse: flags as u32 & pg_sys::EXEC_FLAG_BACKWARD != 0,
         row_limit: f64::INFINITY,
@@ -32,15 +33,20 @@ pub unsafe fn annotate_plan(query: *mut QueryDesc, flags: c_int, is_cursor: bool
     if is_cursor {
         return;
     }
+    let root = (*query).planstate;
+    let can_lock_ahead = ((*(*query).plannedstmt).hasModifyingCTE || get_lock_mode(root).is_some() || is_upsert(root))
+        && !scan::has_other_waits(root);
     if !has_subplans {
-        set_lock_hints((*query).planstate);
-    } else if !scan::has_unstable_subplan((*query).estate) {
+        set_lock_hints(root, can_lock_ahead);
+    } else if can_lock_ahead && !scan::has_unstable_subplan((*query).estate) {
         let subplans = ffi::iter_pointers::<PlanState>((*(*query).estate).es_subplanstates);
-        subplans
-            .filter(|subplan| !subplan.is_null())
-            .chain([(*query).planstate])
-            .for_each(|root| install_lookahead(root));
+        subplans.filter(|subplan| !subplan.is_null()).chain([root]).for_each(|root| install_lookahead(root));
     }
+}
+
+unsafe fn is_upsert(node: *mut PlanState) -> bool {
+    (*node).type_ == NodeTag::T_ModifyTableState
+        && (*(*node).plan.cast::<pg_sys::ModifyTable>()).onConflictAction != pg_sys::OnConflictAction::ONCONFLICT_NONE
 }
 
 /// Tells the index scan of each correlated subplan which node runs it, as if that were a nested loop.
@@ -67,6 +73,7 @@ unsafe fn set_outer_node(inner: *mut PlanState, outer: *mut PlanState) {
 #[derive(Clone, Copy)]
 struct HintContext {
     needs_handles: bool,
+    is_in_cursor: bool,
     /// The node's current row can be the target of WHERE CURRENT OF.
     is_cursor_position: bool,
     can_reverse: bool,
@@ -101,6 +108,7 @@ unsafe fn set_hints(node: *mut PlanState, mut context: HintContext) {
                     .flatten()
                     .map(|positions| ColumnMask::for_columns(positions.into_iter().map(usize::from))),
                 can_reverse: context.can_reverse,
+                is_in_cursor: context.is_in_cursor,
                 expected_row_count: (is_bounded && row_count <= MAX_EXPECTED_ROWS).then_some(row_count as u32),
                 ..ScanHints::default()
             };
@@ -144,12 +152,15 @@ unsafe fn install_lookahead(root: *mut PlanState) {
 }
 
 /// Lets a scan take row locks itself if its parent would lock every row that it returns.
-unsafe fn set_lock_hints(root: *mut PlanState) {
+unsafe fn set_lock_hints(root: *mut PlanState, can_lock_ahead: bool) {
     let node = (*root).lefttree.cast::<pg_sys::ScanState>();
     let is_scan =
         node.as_ref().is_some_and(|node| matches!(node.ps.type_, NodeTag::T_IndexScanState | NodeTag::T_SeqScanState));
     if !is_scan || get_lock_mode(root).is_none() {
-        return install_lookahead(root);
+        if can_lock_ahead {
+            install_lookahead(root);
+        }
+        return;
     }
     let Some(slot) = slot::as_row_slot((*node).ss_ScanTupleSlot) else { return };
     let Some(mode) = get_lock_mode(root).filter(|_| !slot.hints.skips_handles) else { return };
@@ -163,6 +174,7 @@ unsafe fn set_lock_hints(root: *mut PlanState) {
         slot.hints.update = crate::table::KeyedUpdate::create(root.cast());
     }
     slot.hints.locking = match (*root).type_ {
+        _ if !can_lock_ahead => None,
         NodeTag::T_ModifyTableState => Some(RowLocking::Change(mode)),
         _ => (mode != LockMode::KeyShare).then_some(RowLocking::Select(mode)),
     };

@@ -16,7 +16,7 @@ use pgrx::pg_sys::{self, QueryDesc};
 pub use self::result_rows::discard_rows_after_duplicate;
 pub use self::reuse::forbid_reuse;
 use crate::local::BackendLocal;
-use crate::{ctid, ddl, ffi, handle, parallel, pool, sequence, snapshot, speculation, table, transaction};
+use crate::{ctid, ddl, ffi, handle, parallel, pool, sequence, settings, snapshot, speculation, table, transaction};
 
 static NEXT_START_HOOK: BackendLocal<Cell<pg_sys::ExecutorStart_hook_type>> = BackendLocal::new(Cell::new(None));
 static NEXT_RUN_HOOK: BackendLocal<Cell<pg_sys::ExecutorRun_hook_type>> = BackendLocal::new(Cell::new(None));
@@ -44,8 +44,8 @@ pub enum StatementKind {
     Query,
     /// A SELECT whose caller fetches a limited number of rows.
     PartialQuery,
-    /// INSERT ... ON CONFLICT DO NOTHING.
-    InsertSkippingConflicts,
+    /// INSERT ... ON CONFLICT DO UPDATE, with no other change in a WITH clause.
+    InsertUpdatingConflicts,
 }
 
 impl StatementKind {
@@ -54,11 +54,11 @@ impl StatementKind {
         if max_row_count != 0 && statement.commandType == pg_sys::CmdType::CMD_SELECT {
             return Self::PartialQuery;
         }
-        let skips_conflicts = (*statement.planTree).type_ == pg_sys::NodeTag::T_ModifyTable
+        let updates_conflicts = (*statement.planTree).type_ == pg_sys::NodeTag::T_ModifyTable
             && (*statement.planTree.cast::<pg_sys::ModifyTable>()).onConflictAction
-                == pg_sys::OnConflictAction::ONCONFLICT_NOTHING
+                == pg_sys::OnConflictAction::ONCONFLICT_UPDATE
             && !statement.hasModifyingCTE;
-        if skips_conflicts { Self::InsertSkippingConflicts } else { Self::Query }
+        if updates_conflicts { Self::InsertUpdatingConflicts } else { Self::Query }
     }
 }
 
@@ -76,6 +76,7 @@ struct StatementScope {
 
 impl StatementScope {
     fn enter(kind: StatementKind) -> Self {
+        sequence::forget_cluster_state();
         let outer_depth = QUERY_DEPTH.replace(QUERY_DEPTH.get() + u32::from(kind != StatementKind::Utility));
         Self { outer_kind: STATEMENT_KIND.replace(kind), outer_depth, _locked_row: table::LockedRowScope::enter() }
     }
@@ -93,9 +94,12 @@ impl Drop for StatementScope {
 /// Inside a function the outer statement checks them, unless an exception handler could catch the error in between.
 /// A speculation leaves them to its validation, which precedes its output. `query` is null for a utility statement.
 unsafe fn run_statement_step(kind: StatementKind, query: *const QueryDesc, step: impl FnOnce()) {
-    let scope = StatementScope::enter(kind);
+    let scopes = (
+        StatementScope::enter(kind),
+        query.as_ref().map(|query| sequence::LockingReadScope::enter(&*query.plannedstmt)),
+    );
     let result = catch_unwind(AssertUnwindSafe(step));
-    drop(scope);
+    drop(scopes);
     if let Err(panic) = result {
         // A heap would have reported an earlier duplicate instead of this error.
         if panic.downcast_ref().is_some_and(is_statement_error) {
@@ -122,8 +126,10 @@ fn is_statement_error(error: &CaughtError) -> bool {
     let CaughtError::PostgresError(_) = error else { return false };
     // SAFETY: the error is still on PostgreSQL's stack. pgrx's copy has XX000 for a user's own SQLSTATE.
     let code = unsafe { geterrcode() };
-    let class = [0, 6].map(|shift| (code >> shift & 0x3f) as u8 + b'0');
-    !matches!(&class, b"08" | b"40" | b"53" | b"57" | b"58" | b"XX")
+    let sqlstate = [0, 6, 12, 18, 24].map(|shift| (code >> shift & 0x3f) as u8 + b'0');
+    // The checks themselves may have reached `lock_timeout`.
+    let may_be_timeout = &sqlstate == b"55P03" && settings::get_lock_timeout().is_some();
+    !may_be_timeout && !matches!(&sqlstate[..2], b"08" | b"40" | b"53" | b"57" | b"58" | b"XX")
 }
 
 #[pg_guard]

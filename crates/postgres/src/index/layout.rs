@@ -23,7 +23,7 @@ pub enum IndexKind {
     /// makes the values distinct from all others, the entry has the form of `NonUnique`.
     Unique,
     /// Has the form of `NonUnique`, because duplicates may exist until the constraint is checked. The indexed values
-    /// alone name a lock that serializes those checks.
+    /// alone name a lock that serializes those checks, and a deletion locks its entry.
     Deferrable,
     /// An entry's key is the indexed values followed by the row key. The row's lock protects it.
     NonUnique,
@@ -49,7 +49,7 @@ pub struct IndexLayout {
     pub has_reverse_entries: bool,
     pub has_nondeterministic_predicate: bool,
     /// The index has expressions or a predicate.
-    is_computed: bool,
+    pub is_computed: bool,
 }
 
 /// The encoded values of an entry.

@@ -13,9 +13,8 @@ use waterline_client::{LockMode, Origin, Row, RowRef};
 
 use waterline_types::ColumnMask;
 
-use super::bounds;
 use super::layout::{IndexKind, IndexLayout};
-use crate::executor::{self, StatementKind};
+use super::{bounds, conflicts};
 use crate::relation::{self, TableLayout};
 use crate::scan::{Probes, SlotScan, StateBox};
 use crate::{ffi, handle, slot, table, transaction};
@@ -122,35 +121,16 @@ pub unsafe extern "C-unwind" fn add_bitmap_branch(descriptor: IndexScanDesc, bit
 }
 
 impl IndexScan {
-    /// ON CONFLICT looks for a duplicate with a dirty snapshot. Locking the key waits for its other writers, and keeps
-    /// an absent key absent. An existing row stays locked only if the statement goes on to update it.
-    unsafe fn find_conflict(&self, key: Bytes) -> Option<(Bytes, Row)> {
-        let skips_conflicts = executor::get_statement_kind() == StatementKind::InsertSkippingConflicts;
-        let row_mode = if skips_conflicts { LockMode::Probe } else { LockMode::NoKeyUpdate };
-        let lock = |table, key: &Bytes| match skips_conflicts {
-            true => table::lock_if_absent(table, key),
-            false => table::lock_key(table, key, row_mode, false),
-        };
-        if self.index.kind == IndexKind::RowKey {
-            return lock(self.layout.id, &key).map(|row| (key, row));
-        }
-        // The row can disappear if its entry was unlocked again.
-        loop {
-            let row_key = self.index.get_row_key(&key, &lock(self.index.id, &key)?.row);
-            if let Some(row) = table::lock_key(self.layout.id, &row_key, row_mode, true) {
-                return Some((row_key, row));
-            }
-            pgrx::check_for_interrupts!();
-        }
-    }
-
     /// Answers a scan for one key with a lock request. Returns `None` if the scan has to read at its snapshot.
     unsafe fn lock_unique_row(&mut self, snapshot: pg_sys::Snapshot, slot: *mut TupleTableSlot) -> Option<bool> {
         let key = self.unique_key.take()?;
         let has_row = if (*snapshot).snapshot_type == pg_sys::SnapshotType::SNAPSHOT_DIRTY {
             let no_transaction = pg_sys::InvalidTransactionId;
             ((*snapshot).xmin, (*snapshot).xmax, (*snapshot).speculativeToken) = (no_transaction, no_transaction, 0);
-            self.find_conflict(key).map(|(key, row)| store_locked_row(&self.layout, &key, &row, slot)).is_some()
+            // Only ON CONFLICT reads with this snapshot.
+            conflicts::find_conflict(self.layout.id, &self.index, key)
+                .map(|(key, row)| store_locked_row(&self.layout, &key, &row, slot))
+                .is_some()
         } else {
             let hints = slot::as_row_slot(slot).filter(|_| self.index.kind == IndexKind::RowKey)?.hints;
             lock_row_by_key(&self.layout, &key, &hints, snapshot, slot)?

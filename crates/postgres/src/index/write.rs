@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 
+use bytes::Bytes;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, IndexUniqueCheck, ItemPointerData, Oid, Relation};
 use waterline_client::{CommandId, LockMode, Origin, ScanOptions, Snapshot};
@@ -15,7 +16,7 @@ use crate::handle::{self, Handle};
 use crate::local::BackendLocal;
 use crate::relation::{self, TableLayout};
 use crate::scan::{KeySet, RowReader};
-use crate::table::lock_key;
+use crate::table::{lock_key, lock_key_if_free};
 use crate::{slot, snapshot, transaction};
 
 /// The last updated row, and the indexes that already have its entry. PostgreSQL inserts into all indexes or none.
@@ -81,7 +82,7 @@ unsafe fn delete_entry(index: &IndexLayout, key: &IndexKey, row_key: &[u8], comm
     let IndexEntry { key: entry_key, row: entry_row } = index.build_entry(key, row_key);
     let entry_key = &entry_key[..];
     let mode = LockMode::InsertOrDelete;
-    if index.kind == IndexKind::Unique
+    if key.is_constrained
         && index.is_complete
         && let Some(lsn) = transaction::with(|transaction| transaction.get_locked_lsn(index.id, entry_key, mode))
     {
@@ -89,7 +90,7 @@ unsafe fn delete_entry(index: &IndexLayout, key: &IndexKey, row_key: &[u8], comm
             transaction.write(index.id, entry_key, Replaced::Version(lsn), None, command)
         });
     }
-    let locked_entry = key.is_constrained.then(|| lock_key(index.id, &key.values.to_bytes(), mode, false));
+    let locked_entry = key.is_constrained.then(|| lock_key(index.id, &Bytes::copy_from_slice(entry_key), mode, false));
     transaction::with(|transaction| match (index.kind, locked_entry) {
         (IndexKind::Unique, Some(entry))
             if !index.is_complete && entry.as_ref().is_none_or(|entry| entry.row != entry_row) =>
@@ -110,15 +111,26 @@ pub fn write_unconstrained_entry(index: &IndexLayout, entry: &IndexEntry, comman
     });
 }
 
-/// Returns whether several entries of a `Deferrable` index have the values `key`, at the position `snapshot`.
-pub fn has_duplicates(index: &IndexLayout, key: &IndexKey, snapshot: Snapshot) -> bool {
+fn iter_entry_keys(index: &IndexLayout, key: &IndexKey, snapshot: Snapshot) -> impl Iterator<Item = Bytes> {
     let keys = KeySet::from_ranges([KeyRange::for_prefix(key.values.as_bytes())]);
     let options = ScanOptions { row_count_hint: Some(2), ..ScanOptions::default() };
     let mut entries = RowReader::new(index.id, None, keys, snapshot, options);
-    entries.next_row().is_some() && entries.next_row().is_some()
+    std::iter::from_fn(move || entries.next_row().map(|(entry_key, _)| Bytes::copy_from_slice(entry_key)))
 }
 
-/// Returns false if the entry is a duplicate, which makes PostgreSQL check it again when the constraint is due.
+/// Returns whether several entries of a `Deferrable` index have the values `key`, at the position `snapshot`.
+pub fn has_duplicates(index: &IndexLayout, key: &IndexKey, snapshot: Snapshot) -> bool {
+    iter_entry_keys(index, key, snapshot).nth(1).is_some()
+}
+
+/// Returns whether several entries of a `Deferrable` index have the values `key`, once their other writers have ended.
+unsafe fn has_remaining_duplicates(index: &IndexLayout, key: &IndexKey) -> bool {
+    lock_key(index.id, &key.values.to_bytes(), LockMode::Update, false);
+    let entry_keys = iter_entry_keys(index, key, Snapshot::at(snapshot::get_current_lsn()));
+    entry_keys.filter(|entry_key| lock_key(index.id, entry_key, LockMode::Probe, true).is_some()).nth(1).is_some()
+}
+
+/// Returns false if the entry may be a duplicate, which makes PostgreSQL check it again when the constraint is due.
 #[pg_guard]
 #[allow(clippy::too_many_arguments)]
 pub unsafe extern "C-unwind" fn insert_tuple(
@@ -144,12 +156,8 @@ pub unsafe extern "C-unwind" fn insert_tuple(
     let values = Datums { values, null_flags };
     let key = index.encode_values(values);
     let is_deferred = index.kind == IndexKind::Deferrable && key.is_constrained;
-    if is_deferred {
-        lock_key(index.id, &key.values.to_bytes(), LockMode::Update, false);
-    }
-    let is_duplicate = || is_deferred && has_duplicates(index, &key, Snapshot::at(snapshot::get_current_lsn()));
     if is_recheck {
-        if is_duplicate() {
+        if is_deferred && has_remaining_duplicates(index, &key) {
             violation::raise_duplicate(index_relation, violation::describe_values(index_relation, values));
         }
         return true;
@@ -172,5 +180,8 @@ pub unsafe extern "C-unwind" fn insert_tuple(
     } else {
         write_unconstrained_entry(index, &entry, command);
     }
-    !is_duplicate()
+    // Another writer of the values is waited for only when the constraint is due.
+    !is_deferred
+        || lock_key_if_free(index.id, &key.values.to_bytes(), LockMode::Update)
+            && !has_duplicates(index, &key, Snapshot::at(snapshot::get_current_lsn()))
 }

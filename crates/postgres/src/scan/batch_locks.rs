@@ -6,13 +6,14 @@ use bytes::Bytes;
 use pgrx::pg_sys::{ItemPointerData, Relation};
 use waterline_client::gateway::block_on;
 use waterline_client::{LockMode, Origin, Row, WaitPolicy};
-use waterline_types::{ErrorKind, Result, TableId};
+use waterline_types::{ErrorKind, Lsn, Result, TableId};
 
 use crate::executor::{self, StatementKind};
+use crate::handle::{self, Handle};
 use crate::index::{IndexKind, IndexLayout};
 use crate::relation::{self, TableLayout};
 use crate::transaction::{self, StorageTransaction};
-use crate::{handle, slot, snapshot, speculation};
+use crate::{slot, snapshot, speculation, table};
 
 pub const MAX_BATCH_ROWS: usize = 2048;
 pub const MAX_BATCH_BYTES: usize = 4 * 1024 * 1024;
@@ -48,26 +49,34 @@ impl LockWindow {
     }
 }
 
-/// Runs a lock request that does not wait. Releases its locks if it meets another transaction's or returns `None`.
-fn try_lock<T>(request: impl AsyncFnOnce(&mut StorageTransaction) -> Result<Option<T>>) -> Option<T> {
+/// Runs `lock`, which does not wait. Releases all its locks if it returns `None`.
+pub fn lock_all_or_none<T>(lock: impl FnOnce() -> Option<T>) -> Option<T> {
     snapshot::check_writable();
-    // The request must carry no insert checks, because all its locks may be released again.
     transaction::check_inserts();
-    transaction::with(|transaction| {
-        block_on(transaction.validate_speculation())?;
-        let first_request_number = transaction.get_request_number() + 1;
-        match block_on(request(transaction)) {
-            Err(error) if error.kind != ErrorKind::LockNotAvailable => Err(error),
-            Ok(Some(value)) => Ok(Some(value)),
-            _ => block_on(transaction.release_locks(first_request_number..=transaction.get_request_number()))
-                .map(|()| None),
-        }
+    let mark = table::create_lock_mark();
+    let result = lock();
+    if result.is_none() {
+        transaction::with(|transaction| block_on(transaction.release_locks_since(mark)));
+    }
+    result
+}
+
+/// Runs a lock request that does not wait. Returns `None` if it meets another transaction's lock.
+fn request_locks<T>(request: impl AsyncFnOnce(&mut StorageTransaction) -> Result<Option<T>>) -> Option<T> {
+    transaction::with(|transaction| match block_on(request(transaction)) {
+        Err(error) if error.kind == ErrorKind::LockNotAvailable => Ok(None),
+        result => result,
     })
+}
+
+/// Like `request_locks`, but leaves no lock if it returns `None`.
+fn try_lock<T>(request: impl AsyncFnOnce(&mut StorageTransaction) -> Result<Option<T>>) -> Option<T> {
+    lock_all_or_none(|| request_locks(request))
 }
 
 /// Returns the newest version of each key, or `None` with no lock taken if another transaction holds one.
 pub fn lock_if_free(table: TableId, keys: &[Bytes], mode: LockMode) -> Option<Vec<Option<Row>>> {
-    try_lock(async |transaction| transaction.lock_many(table, keys, mode, WaitPolicy::NoWait, false).await.map(Some))
+    lock_all_or_none(|| lock_keys(table, keys, mode))
 }
 
 /// Like `lock_if_free` for keys of several tables, with one request for each table.
@@ -82,12 +91,11 @@ pub fn lock_tables_if_free(keys: &[(TableId, Bytes)], mode: LockMode) -> Option<
     })
 }
 
-/// Locks the keys that INSERT ... ON CONFLICT will look for, or returns false at a conflict. With DO NOTHING only absent
-/// keys may stay locked.
-pub fn lock_conflict_keys(table: TableId, mut keys: Vec<Bytes>, updates_rows: bool) -> bool {
+/// Locks the keys that INSERT ... ON CONFLICT will look for, and returns the absent ones, or `None` at a conflict. With
+/// DO NOTHING only those may stay locked.
+pub fn lock_conflict_keys(table: TableId, mut keys: Vec<Bytes>, updates_rows: bool) -> Option<Vec<Bytes>> {
     let mode = LockMode::NoKeyUpdate;
-    transaction::with_active(|transaction| transaction.reserve_cached_locks(keys.len()));
-    while keys.len() > 1 {
+    loop {
         let mut has_existing_keys = false;
         let result = try_lock(async |transaction| {
             let mut rows = transaction.lock_many(table, &keys, mode, WaitPolicy::NoWait, false).await?.into_iter();
@@ -96,10 +104,9 @@ pub fn lock_conflict_keys(table: TableId, mut keys: Vec<Bytes>, updates_rows: bo
             Ok((!has_existing_keys).then_some(()))
         });
         if !has_existing_keys {
-            return result.is_some();
+            return result.map(|()| keys);
         }
     }
-    true
 }
 
 /// Rows of one table.
@@ -121,26 +128,44 @@ impl RowLocking {
             || executor::get_statement_kind() != StatementKind::PartialQuery && !speculation::is_reading_cache()
     }
 
-    /// Locks the given rows of each table. Returns false if another transaction holds one of the locks.
+    /// Locks the given rows of each table, or none. Returns false if another transaction holds one of the locks, or has
+    /// deleted or moved a row.
     pub unsafe fn lock_rows(self, groups: &[RowGroup<'_>]) -> bool {
-        match self {
+        let result = lock_all_or_none(|| match self {
             Self::Change(mode) => lock_target_rows(groups, mode),
             // These locks are cached with their rows, for the statements that usually follow.
             Self::Select(mode) => {
                 let &[(table, identifiers)] = groups else { unreachable!("a SELECT locks ahead in only one table") };
-                let copy_key = |&identifier| handle::visit_handle(identifier, |_, row| Bytes::copy_from_slice(row.key));
                 transaction::with_active(|transaction| transaction.reserve_cached_locks(identifiers.len()));
-                let keys: Vec<_> = identifiers.iter().map(copy_key).collect();
-                lock_if_free(relation::get_storage_id(table), &keys, mode).is_some()
+                lock_newest_versions(relation::get_storage_id(table), identifiers, mode)
             }
-        }
+        });
+        result.is_some()
     }
+}
+
+fn lock_keys(table: TableId, keys: &[Bytes], mode: LockMode) -> Option<Vec<Option<Row>>> {
+    request_locks(async |transaction| {
+        transaction.lock_many(table, keys, mode, WaitPolicy::NoWait, false).await.map(Some)
+    })
+}
+
+/// Fails if a row has left its key. The executor would then not keep that key locked, and might wait for the new one.
+unsafe fn lock_newest_versions(table: TableId, identifiers: &[ItemPointerData], mode: LockMode) -> Option<()> {
+    let rows: Vec<_> = identifiers.iter().map(|&identifier| handle::get_handle(identifier)).collect();
+    let keys: Vec<_> = rows.iter().map(|row| row.key.clone()).collect();
+    let versions = lock_keys(table, &keys, mode)?;
+    let has_kept_key = |(row, newest): (&Handle, Option<Row>)| match newest {
+        Some(Row { origin: Origin::Own { .. }, .. }) => true,
+        Some(Row { origin, .. }) => table::find_committed_move(row, Some(origin), Lsn::MAX).is_none(),
+        None => table::has_own_write_since(table, &row.key, 0),
+    };
+    rows.iter().zip(versions).all(has_kept_key).then_some(())
 }
 
 /// Iterates over the indexes in which a change in `mode` locks each row's entry.
 fn iter_locked_indexes(layout: &TableLayout, mode: LockMode) -> impl Iterator<Item = &IndexLayout> + Clone {
-    // A trigger may keep a row, whose entries must then stay unlocked.
-    let locks_entries = mode == LockMode::InsertOrDelete && !layout.has_user_triggers;
+    let locks_entries = mode == LockMode::InsertOrDelete;
     let indexes = layout.secondary_indexes.iter().map(|index| &**index);
     indexes.filter(move |index| locks_entries && index.kind != IndexKind::NonUnique)
 }
@@ -150,10 +175,12 @@ unsafe fn list_entry_keys(table: Relation, index: &IndexLayout, identifiers: &[I
     let codec = relation::get_layout(table).codec.project(columns.as_deref());
     slot::with_slot(table, |slot| {
         let keys = identifiers.iter().filter_map(|&identifier| {
-            slot::store_row(slot, &codec, handle::get_handle(identifier).as_row(), identifier);
-            index.compute_key(slot).filter(|key| key.is_constrained)
+            let row = handle::get_handle(identifier);
+            slot::store_row(slot, &codec, row.as_row(), identifier);
+            let key = index.compute_key(slot).filter(|key| key.is_constrained)?;
+            Some(Bytes::copy_from_slice(&index.build_entry(&key, &row.key).key))
         });
-        keys.map(|key| key.values.to_bytes()).collect()
+        keys.collect()
     })
 }
 
@@ -185,7 +212,7 @@ pub unsafe fn start_target_locks(table: Relation, identifiers: &[ItemPointerData
 }
 
 /// Locks rows that the statement will update or delete. A deletion also locks its entries in unique indexes.
-unsafe fn lock_target_rows(groups: &[RowGroup<'_>], mode: LockMode) -> bool {
+unsafe fn lock_target_rows(groups: &[RowGroup<'_>], mode: LockMode) -> Option<()> {
     let mut committed_keys = Vec::new();
     for &identifier in groups.iter().flat_map(|(_, identifiers)| *identifiers) {
         handle::visit_handle(identifier, |table, row| {
@@ -195,17 +222,17 @@ unsafe fn lock_target_rows(groups: &[RowGroup<'_>], mode: LockMode) -> bool {
     }
     let lock_versions =
         async |transaction: &mut StorageTransaction| transaction.lock_versions(committed_keys, mode).await.map(Some);
-    try_lock(lock_versions).is_some()
-        && groups.iter().all(|&(table, identifiers)| lock_dependent_keys(table, identifiers, mode))
+    request_locks(lock_versions)?;
+    groups.iter().try_for_each(|&(table, identifiers)| lock_dependent_keys(table, identifiers, mode))
 }
 
 /// Fetches and locks what the change of rows needs beyond the locks on their versions.
-unsafe fn lock_dependent_keys(table: Relation, identifiers: &[ItemPointerData], mode: LockMode) -> bool {
+unsafe fn lock_dependent_keys(table: Relation, identifiers: &[ItemPointerData], mode: LockMode) -> Option<()> {
     let layout = relation::get_layout(table);
     let mut indexes = iter_locked_indexes(&layout, mode);
     prefetch_reverse_entries(&layout, identifiers);
     // The executor asks for the newest version of a row that has changed, or that this transaction wrote.
-    let (mut current_identifiers, mut other_keys) = (Vec::new(), Vec::new());
+    let (mut current_identifiers, mut other_identifiers) = (Vec::new(), Vec::new());
     transaction::with(|transaction| {
         transaction.reserve_cached_locks(identifiers.len() * (1 + indexes.clone().count()));
         identifiers.iter().try_for_each(|&identifier| {
@@ -214,13 +241,13 @@ unsafe fn lock_dependent_keys(table: Relation, identifiers: &[ItemPointerData], 
                     Origin::Committed(lsn) if transaction.get_locked_lsn(layout.id, row.key, mode)? == Some(lsn) => {
                         current_identifiers.push(identifier)
                     }
-                    _ => other_keys.push(Bytes::copy_from_slice(row.key)),
+                    _ => other_identifiers.push(identifier),
                 }
                 Ok(())
             })
         })
     });
-    lock_if_free(layout.id, &other_keys, mode).is_some()
-        && indexes
-            .all(|index| lock_if_free(index.id, &list_entry_keys(table, index, &current_identifiers), mode).is_some())
+    lock_newest_versions(layout.id, &other_identifiers, mode)?;
+    indexes
+        .try_for_each(|index| lock_keys(index.id, &list_entry_keys(table, index, &current_identifiers), mode).map(drop))
 }

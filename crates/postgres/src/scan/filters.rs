@@ -10,13 +10,14 @@ use waterline_types::{RowReader, Value};
 
 use crate::codec::ValueCodec;
 use crate::ffi;
+use crate::slot::ScanHints;
 
 const INTEGER_TYPES: [Oid; 3] = [pg_sys::INT2OID, pg_sys::INT4OID, pg_sys::INT8OID];
 /// Their stored integers have the order of their values.
 const TIME_TYPES: [Oid; 4] = [pg_sys::DATEOID, pg_sys::TIMEOID, pg_sys::TIMESTAMPOID, pg_sys::TIMESTAMPTZOID];
 
-pub unsafe fn find_column_ranges(node: *mut pg_sys::ScanState) -> Vec<ColumnRange> {
-    let conditions = (*(*node).ps.plan).qual;
+pub unsafe fn find_column_ranges(hints: &ScanHints) -> Vec<ColumnRange> {
+    let conditions = (*(*hints.node).ps.plan).qual;
     // A volatile function must be called for the same rows as without the ranges.
     if conditions.is_null() || pg_sys::contain_volatile_functions(conditions.cast()) {
         return Vec::new();
@@ -24,19 +25,31 @@ pub unsafe fn find_column_ranges(node: *mut pg_sys::ScanState) -> Vec<ColumnRang
     let comparisons =
         ffi::iter_pointers::<Node>(conditions).filter(|&condition| (*condition).type_ == NodeTag::T_OpExpr);
     ffi::with_temporary_context(|| {
-        comparisons
-            .filter_map(|comparison| convert_comparison(&*comparison.cast(), (*node).ps.ps_ExprContext))
-            .collect()
+        comparisons.filter_map(|comparison| convert_comparison(&*comparison.cast(), hints)).collect()
     })
 }
 
-unsafe fn convert_comparison(comparison: &pg_sys::OpExpr, context: *mut pg_sys::ExprContext) -> Option<ColumnRange> {
+/// Returns whether evaluating `bound` before the first row has no effect, and gives the value that it has at every row.
+unsafe fn can_evaluate_early(bound: *mut Node, hints: &ScanHints) -> bool {
+    if !pg_sys::is_pseudo_constant_clause(bound) || pg_sys::contain_subplans(bound) {
+        return false;
+    }
+    // An uncorrelated subquery is a parameter, which runs it when it is first read.
+    let state = (*hints.node).ps.state;
+    let may_run_subquery = !(*state).es_subplanstates.is_null() && !pg_sys::pull_paramids(bound.cast()).is_null();
+    if hints.is_in_cursor {
+        // A stable function is constant only within one statement.
+        return !may_run_subquery && !pg_sys::contain_mutable_functions(bound);
+    }
+    !may_run_subquery || !super::has_unstable_subplan(state)
+}
+
+unsafe fn convert_comparison(comparison: &pg_sys::OpExpr, hints: &ScanHints) -> Option<ColumnRange> {
     let mut arguments = ffi::iter_pointers::<Node>(comparison.args);
     let (left, right) = (arguments.next()?, arguments.next()?);
     let is_reversed = (*left).type_ != NodeTag::T_Var;
     let (column, bound) = if is_reversed { (right, left) } else { (left, right) };
-    if (*column).type_ != NodeTag::T_Var || !pg_sys::is_pseudo_constant_clause(bound) || pg_sys::contain_subplans(bound)
-    {
+    if (*column).type_ != NodeTag::T_Var || !can_evaluate_early(bound, hints) {
         return None;
     }
     let (column, bound_type) = (&*column.cast::<pg_sys::Var>(), pg_sys::exprType(bound));
@@ -52,7 +65,7 @@ unsafe fn convert_comparison(comparison: &pg_sys::OpExpr, context: *mut pg_sys::
     if !(is_ordered && strategy != 0 || is_text && strategy == pg_sys::BTEqualStrategyNumber) {
         return None;
     }
-    let scalar = evaluate_bound(bound, bound_type, context)?;
+    let scalar = evaluate_bound(bound, bound_type, (*hints.node).ps.ps_ExprContext)?;
     let (lower, upper) = match strategy {
         pg_sys::BTLessStrategyNumber => (Bound::Unbounded, Bound::Excluded(scalar)),
         pg_sys::BTLessEqualStrategyNumber => (Bound::Unbounded, Bound::Included(scalar)),

@@ -5,16 +5,20 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ffi::c_void;
 
+use foldhash::HashSet;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, ItemPointerData, NodeTag, PlanState, TupleTableSlot};
 use waterline_client::LockMode;
 use waterline_types::TableId;
 
-use super::batch_locks::{LockWindow, MAX_BATCH_BYTES, MAX_BATCH_ROWS, RowLocking, lock_conflict_keys};
+use super::batch_locks::{
+    LockWindow, MAX_BATCH_BYTES, MAX_BATCH_ROWS, RowLocking, lock_all_or_none, lock_conflict_keys, lock_if_free,
+};
 use crate::ffi::{self, Datums};
-use crate::index::IndexKind;
+use crate::index::{IndexKind, IndexLayout};
 use crate::local::BackendLocal;
-use crate::{handle, relation, settings, slot};
+use crate::relation::{self, TableLayout};
+use crate::{handle, settings, slot, transaction};
 
 type NodeFunction = unsafe extern "C-unwind" fn(*mut PlanState) -> *mut TupleTableSlot;
 
@@ -98,7 +102,8 @@ unsafe fn install_lookahead(
 unsafe fn describe_upsert(statement: *mut pg_sys::ModifyTableState) -> Option<Purpose> {
     let plan = &*(*statement).ps.plan.cast::<pg_sys::ModifyTable>();
     let is_upsert = plan.onConflictAction != pg_sys::OnConflictAction::ONCONFLICT_NONE;
-    let layout = is_upsert.then(|| relation::get_layout((*(*statement).resultRelInfo).ri_RelationDesc))?;
+    let table = (*(*statement).resultRelInfo).ri_RelationDesc;
+    let layout = is_upsert.then(|| relation::get_layout(table))?;
     let primary_key = layout.primary_key.as_ref().filter(|_| !layout.has_user_triggers)?;
     let has_one_arbiter = if plan.arbiterIndexes.is_null() {
         layout.secondary_indexes.iter().all(|index| index.kind == IndexKind::NonUnique)
@@ -106,7 +111,11 @@ unsafe fn describe_upsert(statement: *mut pg_sys::ModifyTableState) -> Option<Pu
         ffi::iter_oids(plan.arbiterIndexes).eq([primary_key.oid])
     };
     let updates_rows = plan.onConflictAction == pg_sys::OnConflictAction::ONCONFLICT_UPDATE;
-    has_one_arbiter.then_some(Purpose::Upsert { updates_rows })
+    // The other unique keys of new rows are locked too, so they must be plain columns of the input.
+    let has_generated_columns =
+        ffi::get_attributes((*table).rd_att).iter().any(|attribute| attribute.attgenerated != 0);
+    let has_plain_keys = iter_unique_indexes(&layout).all(|index| !index.is_computed && !has_generated_columns);
+    (has_one_arbiter && has_plain_keys).then_some(Purpose::Upsert { updates_rows })
 }
 
 unsafe extern "C-unwind" fn unregister_lookahead(lookahead: *mut c_void) {
@@ -144,9 +153,11 @@ unsafe extern "C-unwind" fn may_see_changes(node: *mut PlanState, _context: *mut
         NodeTag::T_CteScan => {
             (*(*node.cast::<pg_sys::CteScanState>()).cteplanstate).type_ == NodeTag::T_ModifyTableState
         }
+        // A recheck prunes partitions by the input's current parameters, which would be those of a later row. These fields
+        // are set from the start only if no partition is pruned while the node runs.
+        NodeTag::T_Append => !(*node.cast::<pg_sys::AppendState>()).as_valid_subplans_identified,
+        NodeTag::T_MergeAppend => (*node.cast::<pg_sys::MergeAppendState>()).ms_valid_subplans.is_null(),
         NodeTag::T_SeqScan
-        | NodeTag::T_Append
-        | NodeTag::T_MergeAppend
         | NodeTag::T_BitmapHeapScan
         | NodeTag::T_BitmapIndexScan
         | NodeTag::T_BitmapOr
@@ -242,14 +253,34 @@ impl Purpose {
             }
             Purpose::Upsert { updates_rows } => {
                 let layout = relation::get_layout(tables[0].1);
-                let primary_key = layout.primary_key.as_ref().expect("the statement's arbiter is the primary key");
-                // A generated column is still null, and so is left to the executor.
-                let keys = ffi::with_temporary_context(|| {
-                    let keys = rows.map(|row| primary_key.encode_row(row)).filter(|key| key.is_constrained);
-                    keys.map(|key| key.values.to_bytes()).collect()
-                });
-                lock_conflict_keys(layout.id, keys, updates_rows)
+                lock_all_or_none(|| lock_upserted_keys(&layout, &rows.collect::<Vec<_>>(), updates_rows)).is_some()
             }
         }
     }
+}
+
+fn iter_unique_indexes(layout: &TableLayout) -> impl Iterator<Item = &IndexLayout> {
+    layout.secondary_indexes.iter().map(|index| &**index).filter(|index| index.kind == IndexKind::Unique)
+}
+
+/// Locks the primary keys of `rows`, and the other unique keys of those that will be inserted.
+unsafe fn lock_upserted_keys(layout: &TableLayout, rows: &[Datums], updates_rows: bool) -> Option<()> {
+    // A generated column is still null, and so is left to the executor.
+    let encode_key = |index: &IndexLayout, row| {
+        ffi::with_temporary_context(|| {
+            Some(index.encode_row(row)).filter(|key| key.is_constrained).map(|key| key.values.to_bytes())
+        })
+    };
+    let primary_key = layout.primary_key.as_ref().expect("the statement's arbiter is the primary key");
+    let (keys, rows): (Vec<_>, Vec<_>) =
+        rows.iter().filter_map(|&row| Some((encode_key(primary_key, row)?, row))).unzip();
+    let lock_count = keys.len() * (1 + iter_unique_indexes(layout).count());
+    transaction::with_active(|transaction| transaction.reserve_cached_locks(lock_count));
+    let mut absent_keys: HashSet<_> = lock_conflict_keys(layout.id, keys.clone(), updates_rows)?.into_iter().collect();
+    let new_rows: Vec<_> =
+        keys.iter().zip(rows).filter_map(|(key, row)| absent_keys.remove(key).then_some(row)).collect();
+    iter_unique_indexes(layout).try_for_each(|index| {
+        let keys: Vec<_> = new_rows.iter().filter_map(|&row| encode_key(index, row)).collect();
+        lock_if_free(index.id, &keys, LockMode::InsertOrDelete).map(drop)
+    })
 }

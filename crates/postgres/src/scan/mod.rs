@@ -9,6 +9,7 @@ mod probes;
 mod reader;
 mod sorted_rows;
 mod state;
+mod waits;
 
 use std::rc::Rc;
 
@@ -24,6 +25,7 @@ use self::lookahead::Lookahead;
 pub use self::probes::Probes;
 pub use self::reader::{KeySet, RowReader};
 pub use self::state::{StateBox, free_all_states};
+pub use self::waits::has_other_waits;
 use crate::codec::RowCodec;
 use crate::index::IndexLayout;
 use crate::relation::{self, TableLayout};
@@ -132,7 +134,7 @@ impl SlotScan {
             direction,
             columns,
             row_count_hint: hints.expected_row_count,
-            column_ranges: if has_filters { filters::find_column_ranges(hints.node) } else { Vec::new() },
+            column_ranges: if has_filters { filters::find_column_ranges(&hints) } else { Vec::new() },
             reads_ahead: is_long && !self.is_repeated,
             shared_id: self.shared_state.as_ref().map(|state| state.id),
         };

@@ -2,18 +2,21 @@
 //!
 //! In PostgreSQL that holds for the clock and for a sequence with CACHE 1. Here a speculation may not have its locks yet,
 //! and a node's range may be older than a value that the previous holder took on another node.
+//!
+//! An UPDATE computes its row before it locks it, and again if the row has changed. Either time the value must exceed those
+//! of the version that it has read, so such a statement takes a new range without having a lock.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ffi::CStr;
 
 use pgrx::pg_guard;
-use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
+use pgrx::pg_sys::{self, CmdType, Datum, FunctionCallInfo};
 use waterline_types::SequenceId;
 
 use crate::builtin::BuiltinFunction;
 use crate::ddl::locks::get_cluster_lock_count;
 use crate::local::BackendLocal;
-use crate::{speculation, transaction};
+use crate::{ffi, speculation, transaction};
 
 pub const CLOCK_FUNCTIONS: [(u32, &CStr, BuiltinFunction); 3] = [
     (pg_sys::F_CLOCK_TIMESTAMP, c"clock_timestamp", read_clock::<{ pg_sys::F_CLOCK_TIMESTAMP }>),
@@ -28,33 +31,79 @@ struct Renewal {
     /// Of row locks, and of the other locks.
     lock_counts: (u64, u64),
     command: pg_sys::CommandId,
+    read_number: u64,
 }
 
 static RENEWALS: BackendLocal<RefCell<Vec<Renewal>>> = BackendLocal::new(RefCell::new(Vec::new()));
+
+/// Counts the runs of statements that lock the rows that they read, and their rechecks of changed rows.
+static READ_COUNT: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0));
+/// The last of those by the innermost such statement that is running, or 0.
+static READ_NUMBER: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0));
+
+/// Restores `READ_NUMBER` of the enclosing statement when it is dropped.
+pub struct LockingReadScope(u64);
+
+impl LockingReadScope {
+    #[inline]
+    pub unsafe fn enter(statement: &pg_sys::PlannedStmt) -> Self {
+        let scope = Self(READ_NUMBER.get());
+        let is_update = |plan: *mut pg_sys::Plan| {
+            plan.as_ref().is_some_and(|plan| plan.type_ == pg_sys::NodeTag::T_ModifyTable)
+                && matches!((*plan.cast::<pg_sys::ModifyTable>()).operation, CmdType::CMD_UPDATE | CmdType::CMD_MERGE)
+        };
+        let mut marks = ffi::iter_pointers::<pg_sys::PlanRowMark>(statement.rowMarks);
+        if ffi::iter_pointers(statement.subplans).chain([statement.planTree]).any(is_update)
+            || marks.any(|mark| (*mark).markType < pg_sys::RowMarkType::ROW_MARK_KEYSHARE)
+        {
+            record_locking_read();
+        }
+        scope
+    }
+}
+
+impl Drop for LockingReadScope {
+    fn drop(&mut self) {
+        READ_NUMBER.set(self.0);
+    }
+}
+
+/// Must be called when the running statement moves on to a newer version of a row.
+pub fn record_locking_read() {
+    READ_COUNT.set(READ_COUNT.get() + 1);
+    READ_NUMBER.set(READ_COUNT.get());
+}
+
+/// Returns the counts of row locks and of the other locks.
+#[inline]
+pub unsafe fn get_lock_counts() -> (u64, u64) {
+    (get_row_lock_count(), get_cluster_lock_count())
+}
 
 #[inline]
 fn get_row_lock_count() -> u64 {
     transaction::with_active(|transaction| transaction.get_row_lock_count()).unwrap_or(0)
 }
 
-/// Returns whether the next value of `relation` must come from a range that is requested now. That happens once per
-/// command at most, so that a bulk upsert does not wait for the log at each row.
+/// Returns whether the next value of `relation` must come from a range that is requested now. New locks cause that once
+/// per command at most, so that a bulk upsert does not wait for the log at each row.
 #[inline]
 pub unsafe fn needs_new_range(relation: pg_sys::Relation) -> bool {
-    let lock_counts = (get_row_lock_count(), get_cluster_lock_count());
-    if lock_counts == (0, 0) || super::get_definition(relation).1 > 1 {
+    let lock_counts = get_lock_counts();
+    if lock_counts == (0, 0) && READ_NUMBER.get() == 0 || super::get_definition(relation).1 > 1 {
         return false;
     }
     let (transaction_id, sequence) = ((*pg_sys::MyProc).vxid.lxid, super::get_sequence_id(relation));
     let command = pg_sys::GetCurrentCommandId(false);
     let mut renewals = RENEWALS.borrow_mut();
     renewals.retain(|last| {
-        last.transaction_id == transaction_id
-            && (last.sequence != sequence || last.lock_counts == lock_counts || last.command == command)
+        let is_current =
+            (last.lock_counts == lock_counts || last.command == command) && last.read_number >= READ_NUMBER.get();
+        last.transaction_id == transaction_id && (last.sequence != sequence || is_current)
     });
     let is_due = renewals.iter().all(|last| last.sequence != sequence);
     if is_due {
-        renewals.push(Renewal { transaction_id, sequence, lock_counts, command });
+        renewals.push(Renewal { transaction_id, sequence, lock_counts, command, read_number: READ_COUNT.get() });
     }
     is_due
 }

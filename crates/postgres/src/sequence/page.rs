@@ -30,12 +30,14 @@ struct SequenceData {
 }
 
 struct ClusterState {
-    statement_start: pg_sys::TimestampTz,
+    /// The start of the client's message, and `get_lock_counts`.
+    context: (pg_sys::TimestampTz, (u64, u64)),
     lsn: Lsn,
     sequences: BTreeMap<SequenceId, SequenceState>,
 }
 
-/// Lets a query of `pg_sequences` read all sequences with one request.
+/// Lets a query of `pg_sequences` read all sequences with one request. It serves each sequence once, and no later
+/// statement or lock.
 static CLUSTER_STATE: BackendLocal<RefCell<Option<ClusterState>>> = BackendLocal::new(RefCell::new(None));
 
 pub fn forget_cluster_state() {
@@ -84,14 +86,14 @@ pub unsafe fn refresh_page(sequence: pg_sys::Relation) -> Option<SequenceState> 
     if !is_shared(sequence) {
         return None;
     }
-    let (id, statement_start) = (get_sequence_id(sequence), pg_sys::GetCurrentStatementStartTimestamp());
-    let is_current =
-        |state: &ClusterState| state.statement_start == statement_start && state.sequences.contains_key(&id);
-    let cluster_state = CLUSTER_STATE.take().filter(is_current).unwrap_or_else(|| {
+    let id = get_sequence_id(sequence);
+    let context = (pg_sys::GetCurrentStatementStartTimestamp(), super::lock_order::get_lock_counts());
+    let is_current = |state: &ClusterState| state.context == context && state.sequences.contains_key(&id);
+    let mut cluster_state = CLUSTER_STATE.take().filter(is_current).unwrap_or_else(|| {
         let control = store::run_separately(store::fetch_current_control_state);
-        ClusterState { statement_start, lsn: control.lsn, sequences: control.sequences }
+        ClusterState { context, lsn: control.lsn, sequences: control.sequences }
     });
-    let Some(&state) = cluster_state.sequences.get(&id) else { super::raise_dropped(sequence) };
+    let Some(state) = cluster_state.sequences.remove(&id) else { super::raise_dropped(sequence) };
     let lsn = cluster_state.lsn;
     CLUSTER_STATE.replace(Some(cluster_state));
     with_page(sequence, |data, copy_lsn| {

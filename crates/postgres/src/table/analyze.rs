@@ -12,6 +12,7 @@ use waterline_client::{ScanOptions, Snapshot};
 use waterline_types::KeyRange;
 
 use super::scan::ScanDescriptor;
+use super::wide_values::{ToastPointer, replace_wide_values};
 use crate::relation::{self, TableLayout};
 use crate::scan::{KeySet, RowReader};
 use crate::{handle, settings, slot, snapshot, transaction};
@@ -33,6 +34,8 @@ pub struct Sampler {
     read_count: u64,
     /// Set if only part of the table is read.
     estimated_row_count: Option<u64>,
+    /// Those of the last supplied row.
+    toast_pointers: Vec<ToastPointer>,
 }
 
 impl Sampler {
@@ -55,10 +58,11 @@ impl Sampler {
             skip_factor: (sample.tiered_row_count.min(row_limit) / MIN_SUPPLIED_ROWS).max(1),
             read_count: 0,
             estimated_row_count: is_partial.then_some(sample.tiered_row_count),
+            toast_pointers: Vec::new(),
         }
     }
 
-    unsafe fn store_next_row(&mut self, slot: *mut TupleTableSlot) -> bool {
+    unsafe fn store_next_row(&mut self, table: Relation, slot: *mut TupleTableSlot) -> bool {
         loop {
             if let Some((reader, remaining_count @ 1..)) = &mut self.run
                 && let Some((_, row)) = reader.next_row()
@@ -74,6 +78,8 @@ impl Sampler {
                         row,
                         handle::get_placeholder(self.read_count),
                     );
+                    self.toast_pointers =
+                        replace_wide_values(((*table).rd_id, self.layout.id), row, self.snapshot, slot);
                     return true;
                 }
                 continue;
@@ -107,7 +113,7 @@ pub unsafe extern "C-unwind" fn supply_next_row(
 ) -> bool {
     let ScanDescriptor { base, state } = &*descriptor.cast::<ScanDescriptor>();
     let sampler = state.get().sampler.get_or_insert_with(|| Sampler::new(base.rs_rd));
-    let has_row = sampler.store_next_row(slot);
+    let has_row = sampler.store_next_row(base.rs_rd, slot);
     *live_row_count = sampler.estimated_row_count.unwrap_or(sampler.read_count) as f64;
     has_row
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, ItemPointerData, LockTupleMode, LockWaitPolicy, Relation, TM_FailureData, TM_Result};
 use waterline_client::gateway::block_on;
-use waterline_client::{CommandId, LockMode, Origin, Row, RowRef, WaitPolicy};
+use waterline_client::{CommandId, LockMark, LockMode, Origin, Row, RowRef, WaitPolicy};
 use waterline_types::{ErrorKind, Lsn, Result, TableId};
 
 use super::modify::ChangedColumns;
@@ -16,7 +16,7 @@ use crate::handle::{self, Handle};
 use crate::local::BackendLocal;
 use crate::relation::{self, TableLayout};
 use crate::transaction::{self, StorageTransaction};
-use crate::{ddl, ffi, settings, snapshot, speculation};
+use crate::{ddl, ffi, sequence, settings, snapshot, speculation};
 
 /// The last version that a scan locked as it read it. The executor's own request for that lock comes next, if at all.
 static LOCKED_BY_SCAN: BackendLocal<Cell<Option<ScanLock>>> = BackendLocal::new(Cell::new(None));
@@ -70,6 +70,10 @@ unsafe fn request_lock(
     request: impl AsyncFnOnce(&mut StorageTransaction, WaitPolicy) -> Result<Option<Row>>,
 ) -> Option<Option<Row>> {
     snapshot::check_writable();
+    // The timeout of an insert check must not pass for a conflict on the requested key.
+    if policy == WaitPolicy::NoWait && settings::get_lock_timeout().is_some() {
+        transaction::check_inserts();
+    }
     match transaction::try_with(|transaction| block_on(request(transaction, policy))) {
         Ok(row) => Some(row),
         Err(error) => match error.kind {
@@ -106,12 +110,32 @@ pub unsafe fn lock_stable_row(table: TableId, key: &Bytes, mode: LockMode) -> Op
     try_lock_key(table, key, mode, WaitPolicy::WhileKeyIsStable(settings::get_lock_timeout()), true)
 }
 
+/// Locks a key unless that has to wait, and returns whether it did.
+pub unsafe fn lock_key_if_free(table: TableId, key: &Bytes, mode: LockMode) -> bool {
+    try_lock_key(table, key, mode, WaitPolicy::NoWait, false).is_some()
+}
+
+/// Returns a mark after which all locks can be released again.
+pub fn create_lock_mark() -> LockMark {
+    transaction::with(|transaction| {
+        block_on(transaction.validate_speculation()).map(|()| transaction.create_lock_mark())
+    })
+}
+
+unsafe fn request_lock_if_absent(table: TableId, key: &Bytes, policy: WaitPolicy) -> Option<Option<Row>> {
+    request_lock(policy, async |transaction, policy| transaction.lock_if_absent(table, key, policy).await)
+}
+
+/// Like `lock_if_absent`, but returns `None` instead of waiting.
+pub unsafe fn try_lock_if_absent(table: TableId, key: &Bytes) -> Option<Option<Row>> {
+    request_lock_if_absent(table, key, WaitPolicy::NoWait)
+}
+
 /// Waits until it is certain whether a key exists, and returns its newest version. Only an absent key stays locked.
 pub unsafe fn lock_if_absent(table: TableId, key: &Bytes) -> Option<Row> {
-    let try_lock =
-        |policy| request_lock(policy, async |transaction, policy| transaction.lock_if_absent(table, key, policy).await);
-    try_lock(WaitPolicy::NoWait).unwrap_or_else(|| {
-        lock_key(table, key, LockMode::Probe, false).or_else(|| try_lock(ddl::get_wait_policy()).flatten())
+    try_lock_if_absent(table, key).unwrap_or_else(|| {
+        lock_key(table, key, LockMode::Probe, false)
+            .or_else(|| request_lock_if_absent(table, key, ddl::get_wait_policy()).flatten())
     })
 }
 
@@ -219,7 +243,6 @@ unsafe fn lock_newest_version(
                 "tuple to be locked was already moved to another partition due to concurrent update",
             )
             .raise(),
-            Outcome::Moved(Move { destination: Destination::Unknown, .. }) => moves::raise_unknown_destination(),
             Outcome::Moved(Move { origin, destination: Destination::Key(key) }) => {
                 // Locking needs only the version's identity.
                 let moved = Handle { table: layout.id, origin, key, row: Bytes::new() };
@@ -238,12 +261,13 @@ unsafe fn lock_newest_version(
 /// Returns whether the updates from `row` to the committed version `newest` do not conflict with FOR KEY SHARE: they kept
 /// the key columns, and none was made under FOR UPDATE.
 unsafe fn are_updates_compatible(
-    layout: &TableLayout,
+    table: Relation,
     row: &Handle,
     newest: RowRef<'_>,
     snapshot: pg_sys::Snapshot,
+    has_waited: bool,
 ) -> bool {
-    if ChangedColumns::compare(&row.row, newest.row).contains_any(&layout.key_columns) {
+    if ChangedColumns::compare(table, &row.row, newest.row).contains_any(&relation::get_layout(table).key_columns) {
         return false;
     }
     let Origin::Committed(lsn) = newest.origin else { return true };
@@ -255,6 +279,8 @@ unsafe fn are_updates_compatible(
         Some(has_exclusive_update) => !has_exclusive_update,
         // A foreign key check reads only the key columns, which both versions share.
         None if pg_sys::InNoForceRLSOperation() => true,
+        // Only a holder of FOR UPDATE is waited for.
+        None if has_waited => false,
         None => Report::new("40001", "could not serialize access due to concurrent update")
             .with_detail(format!("The lock mode of an update at or below LSN {lsn} is not known."))
             .raise(),
@@ -291,14 +317,22 @@ pub unsafe extern "C-unwind" fn lock_row(
         });
     let get_wait_count = || transaction::with(|transaction| Ok(transaction.get_lock_wait_count()));
     let previous_wait_count = get_wait_count();
+    let mark = transaction::with(|transaction| Ok(transaction.create_lock_mark()));
     let mut outcome = if is_locked { Outcome::Current } else { lock(&row) };
     // An update that keeps the key columns does not conflict with FOR KEY SHARE, even in REPEATABLE READ, unless its
-    // transaction had locked the row FOR UPDATE. Only such a transaction is waited for.
-    if mode == LockMode::KeyShare && get_wait_count() == previous_wait_count {
+    // transaction had locked the row FOR UPDATE.
+    if mode == LockMode::KeyShare {
+        let has_waited = get_wait_count() != previous_wait_count;
         let is_compatible = match &outcome {
-            Outcome::Updated(newest) => are_updates_compatible(&layout, &row, newest.as_row(), snapshot),
+            Outcome::Updated(newest) => are_updates_compatible(table, &row, newest.as_row(), snapshot, has_waited),
             Outcome::ChangedBySelf(_) => find_replaced_descendant(&row).is_some_and(|Row { origin, row: new_row }| {
-                are_updates_compatible(&layout, &row, RowRef { key: &row.key, origin, row: &new_row }, snapshot)
+                are_updates_compatible(
+                    table,
+                    &row,
+                    RowRef { key: &row.key, origin, row: &new_row },
+                    snapshot,
+                    has_waited,
+                )
             }),
             _ => false,
         };
@@ -312,9 +346,15 @@ pub unsafe extern "C-unwind" fn lock_row(
         let newest;
         (newest, outcome) = lock_newest_version(&layout, outcome, lock);
         if let Some(newest) = newest {
+            sequence::record_locking_read();
             *identifier = handle::create_handle(layout.id, newest.as_row());
             row = newest;
         }
+    } else if let Outcome::Updated(newest) = &outcome
+        && ChangedColumns::compare(table, &row.row, &newest.row).affects_unique_index(&layout)
+    {
+        // ON CONFLICT now searches again. It keeps its turn only if it will find this row.
+        transaction::with(|transaction| block_on(transaction.release_locks_since(mark)));
     }
     if let (Outcome::WouldBlock, LockWaitPolicy::LockWaitError) = (&outcome, wait_policy) {
         let name = ffi::get_relation_name(table).to_string_lossy();

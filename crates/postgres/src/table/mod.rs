@@ -11,6 +11,7 @@ mod moves;
 mod row_id;
 mod scan;
 mod storage;
+mod wide_values;
 
 use std::cell::Cell;
 use std::mem::MaybeUninit;
@@ -20,12 +21,14 @@ use pgrx::pg_sys::{self, TableAmRoutine};
 pub use self::foreign_keys::install_hooks;
 pub use self::increments::KeyedUpdate;
 pub use self::lock::{
-    LockedRowScope, has_own_write_since, lock_if_absent, lock_key, lock_stable_row, record_scan_lock,
+    LockedRowScope, create_lock_mark, has_own_write_since, lock_if_absent, lock_key, lock_key_if_free, lock_stable_row,
+    record_scan_lock, try_lock_if_absent,
 };
-pub use self::moves::clear_moves;
+pub use self::moves::find_committed_move;
 pub use self::row_id::is_generated_key;
 pub use self::scan::get_slot_scan;
 pub use self::storage::{clear_new_storage, declare_new_storage, is_new_storage, renew_storage};
+pub use self::wide_values::clear_wide_values;
 use crate::local::BackendLocal;
 use crate::slot;
 
@@ -77,6 +80,7 @@ pub fn initialize_routine() {
         index_validate_scan: Some(crate::index::fill_index),
         relation_size: Some(storage::get_size),
         relation_needs_toast_table: Some(storage::needs_toast_table),
+        relation_fetch_toast_slice: Some(wide_values::fetch_value_slice),
         relation_estimate_size: Some(crate::planner::estimate_table_size),
         ..TableAmRoutine::default()
     }));

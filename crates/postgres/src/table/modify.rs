@@ -15,10 +15,10 @@ use waterline_types::{KeyBuilder, Replaced, RowReader};
 
 use super::lock::{self, Outcome};
 use super::moves::{self, Destination};
-use super::{fetch, increments, row_id};
+use super::{fetch, increments, is_new_storage, row_id};
 use crate::ffi::{self, Datums};
 use crate::handle::{self, Handle};
-use crate::index::{self, IndexLayout};
+use crate::index::{self, IndexKind, IndexLayout};
 use crate::local::BackendLocal;
 use crate::relation::{self, TableLayout};
 use crate::{slot, snapshot, transaction};
@@ -32,12 +32,25 @@ static ENCODING_CONTEXT: BackendLocal<Cell<pg_sys::MemoryContext>> = BackendLoca
 /// Spares the inserts of a session that never deletes a look-up.
 static HAS_DELETED_ROWS: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
-/// The columns whose stored values differ between two versions of a row. One that either version lacks counts too.
+/// The columns whose stored values differ between two versions of a row.
 pub struct ChangedColumns(SmallVec<[bool; 32]>);
 
 impl ChangedColumns {
-    pub fn compare(old_row: &[u8], new_row: &[u8]) -> Self {
-        Self(RowReader::new(old_row).zip(RowReader::new(new_row)).map(|(old, new)| old != new).collect())
+    pub unsafe fn compare(table: Relation, old_row: &[u8], new_row: &[u8]) -> Self {
+        let compare_rows = |old_row, new_row| {
+            RowReader::new(old_row).zip(RowReader::new(new_row)).map(|(old, new)| old != new).collect()
+        };
+        let changes = Self(compare_rows(old_row, new_row));
+        if changes.0.len() >= (*(*table).rd_att).natts as usize {
+            return changes;
+        }
+        let codec = &relation::get_layout(table).codec;
+        let [old_row, new_row] = [old_row, new_row].map(|row| codec.append_missing_values(row, (*table).rd_att));
+        Self(compare_rows(&old_row, &new_row))
+    }
+
+    pub fn affects_unique_index(&self, layout: &TableLayout) -> bool {
+        layout.secondary_indexes.iter().any(|index| index.kind == IndexKind::Unique && self.affects_index(index))
     }
 
     pub fn contains_any(&self, positions: &[usize]) -> bool {
@@ -101,8 +114,8 @@ unsafe fn identify_written_row(
 
 #[inline]
 unsafe fn insert_keyed_row(layout: &TableLayout, key: &[u8], row: &[u8], command: CommandId) {
-    if HAS_DELETED_ROWS.get() && lock::has_own_write_since(layout.id, key, 0) {
-        moves::record_move(layout.id, key, Destination::Deleted, command);
+    if HAS_DELETED_ROWS.get() && lock::has_own_write_since(layout.id, key, 0) && !is_new_storage(layout.id) {
+        moves::record_reinsertion(layout.id, key, command);
     }
     index::insert_unique_key(layout.id, key, row, command);
 }
@@ -168,6 +181,7 @@ pub unsafe extern "C-unwind" fn insert_row_speculatively(
     _bulk_state: *mut BulkInsertStateData,
     _token: u32,
 ) {
+    index::end_conflict_search();
     insert_slots(table, &[slot], command);
 }
 
@@ -220,11 +234,12 @@ pub unsafe extern "C-unwind" fn delete_row(
         return outcome.report(*identifier, failure);
     }
     index::delete_entries(table, &layout, layout.secondary_indexes.iter().map(|index| &**index), &old, command);
-    moves::record_removal(&old, command);
     replace_version(&old, None, command);
-    if is_changing_partition {
-        moves::record_move(layout.id, &old.key, Destination::OtherPartition, command);
-    }
+    moves::record_removal(
+        &old,
+        if is_changing_partition { Destination::OtherPartition } else { Destination::Deleted },
+        command,
+    );
     HAS_DELETED_ROWS.set(true);
     pg_sys::pgstat_count_heap_delete(table);
     TM_Result::TM_Ok
@@ -249,7 +264,7 @@ pub unsafe extern "C-unwind" fn update_row(
     let (new_key, row) = with_encoded_row(&layout, slot, |key, row| {
         (key.filter(|&key| key != old.key).map(Bytes::copy_from_slice), Bytes::copy_from_slice(row))
     });
-    let changes = ChangedColumns::compare(&old.row, &row);
+    let changes = ChangedColumns::compare(table, &old.row, &row);
     let is_key_update = changes.contains_any(&layout.key_columns);
     *lock_mode = if is_key_update { LockTupleMode::LockTupleExclusive } else { LockTupleMode::LockTupleNoKeyExclusive };
     *index_updates = TU_UpdateIndexes::TU_None;
@@ -271,15 +286,18 @@ pub unsafe extern "C-unwind" fn update_row(
         .map(|index| &**index)
         .partition(|index| new_key.is_some() || changes.affects_index(index));
     index::delete_entries(table, &layout, changed_indexes.iter().copied(), &old, command);
+    let mut original_key = None;
     if let Some(new_key) = &new_key {
-        moves::record_removal(&old, command);
         replace_version(&old, None, command);
-        moves::record_move(layout.id, &old.key, Destination::Key(new_key.clone()), command);
+        original_key = moves::record_removal(&old, Destination::Key(new_key.clone()), command);
         insert_keyed_row(&layout, new_key, &row, command);
     } else {
         replace_version(&old, Some(&row), command);
     }
     identify_written_row(table, &layout, (new_key.as_ref().unwrap_or(&old.key), &row), command, slot);
+    if let Some(key) = original_key {
+        moves::annotate_last_write(&key, command);
+    }
     if let Some(slot) = slot::as_row_slot(slot) {
         slot.inherits_lock = lock::was_locked_explicitly(old_identifier);
     }

@@ -4,12 +4,11 @@
 //! therefore records the new key under the old one, in a system table. A transaction that deletes a key and inserts it
 //! again looks like an update to storage, and records that the old row is gone.
 //!
-//! A key has one such entry per transaction, for the first row that leaves it. If a row that may have moved to the key
-//! leaves it too, a second entry says that the transaction's moves to this key cannot be followed.
+//! Other transactions know only the row that had a key before this transaction. So a key's entry has that row's last key,
+//! however often it moves. For that, and for the transaction's own cursors, the two writes of a move are annotated: the
+//! deletion with the new key, and the insertion with the row's original key.
 //!
 //! Entries at or below the retention floor are removed from the column files.
-
-use std::cell::RefCell;
 
 use bytes::Bytes;
 use pgrx::pg_sys;
@@ -18,35 +17,18 @@ use waterline_client::{CommandId, Origin, Row, Snapshot, TraceVersions, WriteSum
 use waterline_types::schema::MOVED_ROWS;
 use waterline_types::{KeyBuilder, Lsn, Replaced, RowBuilder, RowReader, SortOrder, TableId, Value, error};
 
-use crate::error::{Report, raise_error};
+use crate::error::raise_error;
 use crate::handle::Handle;
-use crate::local::BackendLocal;
 use crate::{snapshot, transaction};
 
 const FORMAT_VERSION: i64 = 1;
 /// The shortest retention period.
 const MIN_RETENTION_US: i64 = 1_000_000;
 
-/// The write that deleted a row's old key, and the row's new key.
-type OwnMove = (Origin, Bytes);
-
-/// Present once the transaction has changed a primary key. Has the moves that got no entry because their old key had one.
-static LATER_MOVES: BackendLocal<RefCell<Option<Vec<OwnMove>>>> = BackendLocal::new(RefCell::new(None));
-
-pub fn clear_moves() {
-    LATER_MOVES.take();
-}
-
 pub enum Destination {
     Key(Bytes),
     OtherPartition,
     Deleted,
-    /// The row moved more than once in one transaction.
-    Unknown,
-}
-
-pub fn raise_unknown_destination() -> ! {
-    Report::new("40001", "tuple to be locked had its primary key changed twice by a concurrent transaction").raise()
 }
 
 pub struct Move {
@@ -58,45 +40,44 @@ fn build_entry_key(table: TableId, key: &[u8]) -> Bytes {
     KeyBuilder::new().push_encoded(key).push_int(table.0.into(), SortOrder::ASCENDING).to_bytes()
 }
 
-fn build_second_entry_key(table: TableId, key: &[u8]) -> Bytes {
-    KeyBuilder::new().push_encoded(&build_entry_key(table, key)).push_int(2, SortOrder::ASCENDING).to_bytes()
-}
-
-/// Returns false if the transaction has already written the entry.
-fn write_entry(entry_key: Bytes, value: Value<'_>, command: CommandId) -> bool {
-    let row = RowBuilder::new().push(Value::Int(FORMAT_VERSION)).push(value).to_bytes();
-    transaction::with(|transaction| match transaction.get_own_write(MOVED_ROWS, &entry_key)? {
-        Some(_) => Ok(false),
-        None => transaction.write(MOVED_ROWS, entry_key, Replaced::Unknown, Some(row), command).map(|()| true),
-    })
-}
-
-/// Must be called before `old` is deleted or moved. The caller holds its lock.
-#[inline]
-pub fn record_removal(old: &Handle, command: CommandId) {
-    // A row that the transaction has only updated in place cannot have moved to its key.
-    let was_inserted = || {
-        let writes = transaction::with(|transaction| transaction.list_own_writes(old.table, &old.key));
-        writes.iter().any(|write| write.replaced == Replaced::Nothing)
-    };
-    if matches!(old.origin, Origin::Own { .. }) && LATER_MOVES.borrow().is_some() && was_inserted() {
-        write_entry(build_second_entry_key(old.table, &old.key), Value::Null, command);
-    }
-}
-
-/// The caller holds the lock on `old_key`. Other transactions know only the first row that had it in this one.
-/// A move to a key must directly follow the deletion of `old_key`.
-pub fn record_move(table: TableId, old_key: &[u8], destination: Destination, command: CommandId) {
-    let value = match &destination {
+fn write_entry(table: TableId, key: &[u8], destination: &Destination, command: CommandId) {
+    let value = match destination {
         Destination::Key(key) => Value::Bytes(key),
-        Destination::OtherPartition | Destination::Unknown => Value::Null,
+        Destination::OtherPartition => Value::Null,
         Destination::Deleted => Value::Bytes(&[]),
     };
-    let is_first = write_entry(build_entry_key(table, old_key), value, command);
-    if let Destination::Key(key) = destination {
-        let later_move =
-            (!is_first).then(|| (transaction::with(|transaction| Ok(transaction.get_last_origin(command))), key));
-        LATER_MOVES.borrow_mut().get_or_insert_default().extend(later_move);
+    let row = RowBuilder::new().push(Value::Int(FORMAT_VERSION)).push(value).to_bytes();
+    let entry_key = build_entry_key(table, key);
+    transaction::with(|transaction| transaction.write(MOVED_ROWS, entry_key, Replaced::Unknown, Some(row), command));
+}
+
+/// Must directly follow the deletion of `old`'s key. Returns the key that the row had before the transaction, if any.
+pub fn record_removal(old: &Handle, destination: Destination, command: CommandId) -> Option<Bytes> {
+    if let Destination::Key(new_key) = &destination {
+        annotate_last_write(new_key, command);
+    }
+    let writes = match old.origin {
+        Origin::Committed(_) => Vec::new(),
+        Origin::Own { .. } => transaction::with(|transaction| transaction.list_own_writes(old.table, &old.key)),
+    };
+    let original_key = match writes.iter().rfind(|write| write.replaced == Replaced::Nothing) {
+        Some(insertion) => transaction::with(|transaction| transaction.get_annotation(insertion.origin))?,
+        None if matches!(destination, Destination::Deleted) => return None,
+        None => old.key.clone(),
+    };
+    write_entry(old.table, &original_key, &destination, command);
+    Some(original_key)
+}
+
+/// After the insertion of a moved row, must be called with the result of `record_removal`.
+pub fn annotate_last_write(key: &[u8], command: CommandId) {
+    transaction::with(|transaction| transaction.annotate_write(transaction.get_last_origin(command), key));
+}
+
+/// Must precede an insertion of a key that the transaction has deleted.
+pub fn record_reinsertion(table: TableId, key: &[u8], command: CommandId) {
+    if !super::has_own_write_since(MOVED_ROWS, &build_entry_key(table, key), 0) {
+        write_entry(table, key, &Destination::Deleted, command);
     }
 }
 
@@ -167,7 +148,7 @@ pub unsafe fn find_committed_move(row: &Handle, last_origin: Option<Origin>, max
         first_move = Some((lsn, destination));
         entry = trace_row(row, None, entry_key.clone(), Lsn(lsn.0 - 1)).1;
     }
-    let Some((lsn, mut destination)) = first_move else {
+    let Some((lsn, destination)) = first_move else {
         if was_absent {
             check_snapshot_is_retained();
         }
@@ -177,30 +158,13 @@ pub unsafe fn find_committed_move(row: &Handle, last_origin: Option<Origin>, max
     let Some(moved_version) = trace_row(row, None, (row.table, row.key.clone()), Lsn(lsn.0 - 1)).1 else {
         return Some(deletion);
     };
-    let new_key = if let Destination::Key(key) = &destination { key } else { &row.key };
-    let second_entry_key = (MOVED_ROWS, build_second_entry_key(row.table, new_key));
-    let (was_absent, second_entry) = trace_row(row, Some(moved_version.origin), second_entry_key, lsn);
-    let origin = Origin::Committed(lsn);
-    if matches!(destination, Destination::Key(_)) && second_entry.is_some_and(|entry| entry.origin == origin) {
-        destination = Destination::Unknown;
-    }
-    Some(if was_absent { deletion } else { Move { origin, destination } })
+    let was_absent = moved_version.origin != row.origin && trace_row(row, Some(moved_version.origin), entry_key, lsn).0;
+    Some(if was_absent { deletion } else { Move { origin: Origin::Committed(lsn), destination } })
 }
 
 /// Returns where the row went whose key the own write `deletion` deleted.
-fn find_own_move(table: TableId, key: &[u8], deletion: Origin) -> Option<Move> {
-    let later_key = LATER_MOVES.borrow().as_ref().and_then(|moves| {
-        moves.binary_search_by_key(&deletion, |(origin, _)| *origin).ok().map(|index| moves[index].1.clone())
-    });
-    let new_key = later_key.or_else(|| {
-        // If the key is used again after a plain deletion, its entry is `Deleted` or is older than `deletion`.
-        let entry =
-            transaction::with(|transaction| transaction.get_own_write(MOVED_ROWS, &build_entry_key(table, key)));
-        match decode_move(entry??, deletion)?.destination {
-            Destination::Key(new_key) => Some(new_key),
-            _ => None,
-        }
-    })?;
+fn find_own_move(table: TableId, deletion: Origin) -> Option<Move> {
+    let new_key = transaction::with(|transaction| transaction.get_annotation(deletion))?;
     let writes = transaction::with(|transaction| transaction.list_own_writes(table, &new_key));
     let insertion = writes.iter().find(|write| write.origin > deletion)?;
     Some(Move { origin: insertion.origin, destination: Destination::Key(new_key) })
@@ -228,13 +192,12 @@ pub unsafe fn find_visible_key(row: &Handle, snapshot: Snapshot) -> Option<Bytes
         let row_move = match find_committed_move(&row, last_origin, max_lsn) {
             Some(row_move) => row_move,
             None => match writes.iter().find(|write| write.origin > row.origin && write.is_deletion) {
-                Some(deletion) => find_own_move(row.table, &row.key, deletion.origin)?,
+                Some(deletion) => find_own_move(row.table, deletion.origin)?,
                 None => return Some(row.key),
             },
         };
         match row_move.destination {
             Destination::Key(key) => (row.origin, row.key) = (row_move.origin, key),
-            Destination::Unknown => raise_unknown_destination(),
             Destination::OtherPartition | Destination::Deleted => return None,
         }
     }
