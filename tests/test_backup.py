@@ -211,3 +211,33 @@ def test_bucket_that_was_copied_under_another_name_shows_no_deleted_rows(cluster
         with create_duckdb() as connection:
             attach_catalog(connection, cluster.get_catalog_uri(), "postgres.history", token, "public_pin_copied")
             assert len(connection.execute("FROM numbers").fetchall()) == 990
+
+
+def test_transaction_keeps_a_released_pin_while_an_older_one_is_read(start_cluster) -> None:
+    cluster = start_cluster({"settings.retention_seconds": 1, "settings.fold_interval_ms": 100}, computes=1)
+    cluster.query("CREATE TABLE numbers (value int); CREATE TABLE notes ()")
+
+    def replace_rows(value: int) -> int:
+        cluster.query(f"DELETE FROM numbers; INSERT INTO numbers VALUES ({value})")
+        cluster.tier()
+        return cluster.get_current_lsn()
+
+    def wait_for_collection() -> None:
+        replace_rows(0)
+        newest_path = cluster.list_objects("deltas/*")[-1]
+        replace_rows(0)
+        replace_rows(0)
+        wait_until(lambda: not newest_path.exists(), "garbage collection")
+
+    pinned_lsns = []
+    for value in (1, 2):
+        replace_rows(value)
+        pinned_lsns.append(int(cluster.run_command("pin create", f"pin_{value}").split()[1]))
+    wait_for_collection()
+    with cluster.connect_postgres() as first, cluster.connect_postgres() as second:
+        for connection, lsn in zip((first, second), pinned_lsns, strict=True):
+            connection.execute(f"SET waterline.read_lsn = {lsn}")
+            connection.execute("BEGIN; SELECT FROM notes")
+        cluster.run_command("pin release", "pin_2")
+        wait_for_collection()
+        assert second.execute("SELECT value FROM numbers").fetchall() == [(2,)]

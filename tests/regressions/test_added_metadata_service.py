@@ -1,7 +1,5 @@
 """A metadata service that is added to a running cluster takes over tiering."""
 
-import pytest
-
 from harness import Cluster, reserve_ports, wait_until
 
 
@@ -33,7 +31,6 @@ def replace_metadata_service(cluster: Cluster, restarted_nodes: list[str]) -> No
         assert cluster.query("SELECT count(*) FROM orders", "duckdb") == [(2,)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_tiering_continues_on_an_added_metadata_service(start_cluster):
     replace_metadata_service(start_cluster(computes=1), [])
 

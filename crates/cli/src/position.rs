@@ -37,6 +37,7 @@ impl Position {
             None => self.at_lsn.map_or(latest.watermark, Lsn),
         };
         ensure!(lsn <= latest.watermark, "LSN {lsn} is not in the bucket, whose watermark is {}", latest.watermark);
+        latest.control.check_retained(lsn)?;
         Ok((lsn, reader.load_for_lsn(lsn).await?))
     }
 }

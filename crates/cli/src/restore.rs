@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use serde::Deserialize;
 use waterline_columnar::manifest::{Manifest, ManifestReader};
 use waterline_columnar::{get_root_uri, open_object_store};
-use waterline_metadata::restore::{RestoreCopy, is_unused_restore, restore_in_place};
+use waterline_metadata::restore::{RestoreCopy, complete_restore, is_unused_restore, restore_in_place};
 use waterline_protocol::config::ObjectStoreConfig;
 use waterline_protocol::{ClusterConfig, NodeConfig, Role};
+use waterline_types::NodeName;
 
 use crate::position::Position;
 use crate::status::StatusClient;
@@ -56,13 +58,16 @@ pub async fn restore_cluster(arguments: &RestoreArguments) -> Result<()> {
         stores.iter().try_for_each(|node| cluster.spawn_node(&node.name))?;
         cluster.wait_until_ready(&config, &stores, OBJECT_STORE_START_TIMEOUT).await?;
     }
-    let manifest = prepare_bucket(arguments, &config).await?;
+    let store = open_object_store(&config.object_store)?;
+    let manifest = prepare_bucket(arguments, &config, &store, &log_nodes).await?;
     for node in log_nodes {
         waterline_log::seed_directory(&config, node, &manifest.control)?;
         if rustix::process::geteuid().is_root() {
             copy_owner(&arguments.target.get_config_path()?, &node.data_directory)
                 .with_context(|| format!("cannot change the owner of {}", node.data_directory.display()))?;
         }
+        let marker_path = get_marker_path(&manifest, node);
+        store.put(&marker_path, PutPayload::new()).await.with_context(|| format!("cannot write {marker_path}"))?;
     }
     let restored_lsn = if arguments.from.is_some() { manifest.watermark } else { manifest.control.commit_lsn };
     println!("restored_lsn {restored_lsn}");
@@ -91,21 +96,64 @@ async fn check_cluster_is_new(config: &ClusterConfig, log_nodes: &[&NodeConfig])
     Ok(())
 }
 
-/// Returns the manifest that the new log starts from. A run on a second machine finds the first run's.
-async fn prepare_bucket(arguments: &RestoreArguments, config: &ClusterConfig) -> Result<Arc<Manifest>> {
-    let store = open_object_store(&config.object_store)?;
+/// The object exists once a directory of `node` has been prepared from `manifest`. It tells a further machine of one
+/// restore from the first machine of the next.
+fn get_marker_path(manifest: &Manifest, node: &NodeConfig) -> object_store::path::Path {
+    format!("manifest/restores/{:032x}/{}", manifest.id, node.name).into()
+}
+
+async fn list_prepared_nodes<'a>(
+    store: &dyn ObjectStore,
+    manifest: &Manifest,
+    config: &'a ClusterConfig,
+) -> Result<Vec<&'a NodeName>> {
+    let mut names = Vec::new();
+    for node in config.iter_nodes(Role::Log) {
+        match store.head(&get_marker_path(manifest, node)).await {
+            Err(object_store::Error::NotFound { .. }) => {}
+            result => names.push(result.map(|_| &node.name)?),
+        }
+    }
+    Ok(names)
+}
+
+/// Returns the manifest that the new log starts from. A run on a further machine finds the first run's.
+async fn prepare_bucket(
+    arguments: &RestoreArguments,
+    config: &ClusterConfig,
+    store: &Arc<dyn ObjectStore>,
+    log_nodes: &[&NodeConfig],
+) -> Result<Arc<Manifest>> {
     let latest = ManifestReader::new(store.clone()).load_latest().await?;
+    let prepared_nodes = list_prepared_nodes(store, &latest, config).await?;
     let Some(path) = &arguments.from else {
-        return Ok(if is_unused_restore(&latest) { latest } else { restore_in_place(store).await? });
+        // Once all its nodes are prepared, the earlier restore's log may have assigned LSNs.
+        let is_in_progress = is_unused_restore(&latest) && prepared_nodes.len() < config.iter_nodes(Role::Log).count();
+        return Ok(match is_in_progress {
+            true => complete_restore(store, latest).await?,
+            false => restore_in_place(store.clone()).await?,
+        });
     };
     let source = open_object_store(&load_source_config(path)?)?;
     let (lsn, manifest) = arguments.position.load_manifest(&source).await?;
     ensure!(lsn.0 > 0, "the bucket in {} has nothing to restore at LSN 0", path.display());
-    if is_unused_restore(&latest) && (latest.watermark == lsn || arguments.position.is_latest()) {
-        return Ok(latest);
+    let source_id = manifest.cluster.as_ref().map(|cluster| cluster.id);
+    let copied_id = latest.cluster.as_ref().map(|cluster| cluster.ancestor_ids.last().copied());
+    // The source may have advanced since the first machine's run. A copy of an earlier format has no markers.
+    let is_further_machine = arguments.position.is_latest()
+        && copied_id.is_some()
+        && log_nodes.iter().all(|node| !prepared_nodes.contains(&&node.name));
+    if is_unused_restore(&latest)
+        && copied_id.is_none_or(|id| id == source_id)
+        && (latest.watermark == lsn || is_further_machine)
+    {
+        if latest.watermark != lsn {
+            eprintln!("continuing the restore at LSN {}, although the source has reached {lsn}", latest.watermark);
+        }
+        return Ok(complete_restore(store, latest).await?);
     }
     eprintln!("copying {} files at LSN {lsn}", manifest.get_file_count());
-    Ok(RestoreCopy::new(source, manifest, lsn, store, get_root_uri(&config.object_store)).run_copy().await?)
+    Ok(RestoreCopy::new(source, manifest, lsn, store.clone(), get_root_uri(&config.object_store)).run_copy().await?)
 }
 
 fn load_source_config(path: &Path) -> Result<ObjectStoreConfig> {

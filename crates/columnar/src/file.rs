@@ -41,8 +41,7 @@ impl FileId {
 
     /// Returns an id made of the Unix time in microseconds and 64 random bits.
     pub fn generate() -> Self {
-        let unix_us = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
-        Self(unix_us << 64 | u128::from(rand::random::<u64>()))
+        Self(u128::from(crate::clock::get_unix_us()) << 64 | u128::from(rand::random::<u64>()))
     }
 
     /// Returns when [`generate`](Self::generate) was called, by the writer's clock.

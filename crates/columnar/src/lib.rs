@@ -4,6 +4,7 @@
 //! [`ColumnStore`], take a [`View`] at an LSN, and look up keys or scan it. `docs/column-files.md` has the format.
 
 mod bucket;
+pub mod clock;
 mod file;
 mod format;
 mod interval_tree;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use object_store::ObjectStore;
 use tokio::runtime::Handle;
 use waterline_protocol::config::ObjectStoreConfig;
+use waterline_protocol::log_client::LogIdentity;
 use waterline_types::{Lsn, Result, error};
 
 use crate::bucket::{SCAN_LIMITS, open_with_limits};
@@ -58,6 +59,11 @@ impl ColumnStore {
             }
         });
         Ok(Self { manifests, reader: FileReader::with_disk_cache(store, cache_bytes, Some(cache)) })
+    }
+
+    /// See [`ManifestReader::bind_to_log`].
+    pub fn bind_to_log(&self, log: &LogIdentity) {
+        self.manifests.bind_to_log(log);
     }
 
     pub fn get_disk_cache_bytes(&self) -> u64 {

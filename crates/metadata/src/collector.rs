@@ -11,10 +11,10 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt};
 use object_store::ObjectStore;
 use object_store::path::Path;
-use waterline_columnar::manifest::format::{get_delta_path, list_checkpoints, list_deltas};
+use waterline_columnar::manifest::format::{CheckpointName, get_delta_path, list_checkpoints, list_deltas};
 use waterline_columnar::manifest::{Manifest, ManifestReader};
 use waterline_columnar::{FileId, FileName, TABLES_PREFIX, convert_store_error};
-use waterline_types::{Error, Lsn, Result, error};
+use waterline_types::{Error, ErrorKind, Lsn, Result, error};
 
 use crate::writer::write_checkpoint;
 
@@ -37,7 +37,7 @@ impl Collector {
     }
 
     /// Returns the oldest manifest that is still needed: one that was current at `cutoff_unix_ms` or later, or that
-    /// serves a position at or above `min_leased_lsn`. It is the first manifest with its watermark.
+    /// serves a position at or above `min_leased_lsn`. It is the first readable manifest with its watermark.
     pub async fn find_oldest_needed(
         &self,
         retention_floor: Lsn,
@@ -45,7 +45,33 @@ impl Collector {
         min_leased_lsn: Lsn,
     ) -> Result<Arc<Manifest>> {
         let head = self.reader.load_latest().await?;
-        let mut current = self.reader.load_first_for_lsn(retention_floor).await?;
+        let scan_from = |start| self.scan_expired_manifests(start, &head, cutoff_unix_ms, min_leased_lsn);
+        let error = match async { scan_from(self.reader.load_first_for_lsn(retention_floor).await?).await }.await {
+            Err(error) if matches!(error.kind, ErrorKind::Corrupt | ErrorKind::SnapshotTooOld) => error,
+            result => return result,
+        };
+        // A damaged or missing manifest holds collection back only until a later checkpoint has expired.
+        let checkpoints = list_checkpoints(&*self.store).await?;
+        let unleased_lsns = retention_floor..=min_leased_lsn;
+        for name in checkpoints.into_iter().rev() {
+            if name.number <= head.number
+                && unleased_lsns.contains(&name.watermark)
+                && let Ok(checkpoint) = self.reader.read_checkpoint(name).await
+                && checkpoint.unix_ms <= cutoff_unix_ms
+            {
+                return scan_from(checkpoint).await;
+            }
+        }
+        Err(Error { kind: ErrorKind::Corrupt, ..error })
+    }
+
+    async fn scan_expired_manifests(
+        &self,
+        mut current: Arc<Manifest>,
+        head: &Manifest,
+        cutoff_unix_ms: u64,
+        min_leased_lsn: Lsn,
+    ) -> Result<Arc<Manifest>> {
         let mut oldest = current.clone();
         let mut deltas = self.reader.read_deltas(current.number + 1..=head.number);
         // A manifest is trusted only once its successor links to it, because a paused writer can recreate a number.
@@ -72,7 +98,7 @@ impl Collector {
         let (mut kept_numbers, mut named_ids) = (HashSet::new(), HashSet::new());
         let mut keep_manifest = async |manifest: Arc<Manifest>| {
             named_ids.extend(manifest.iter_object_ids());
-            if kept_numbers.insert(manifest.number) && !checkpoints.iter().any(|name| name.number == manifest.number) {
+            if kept_numbers.insert(manifest.number) && !self.has_checkpoint(&manifest).await? {
                 write_checkpoint(&*self.store, manifest).await?;
             }
             Ok::<_, Error>(())
@@ -88,6 +114,14 @@ impl Collector {
         let old_deltas = list_deltas(&*self.store, 0).await?.into_iter().filter(|&number| number < oldest.number);
         self.delete_objects(old_deltas.map(get_delta_path).collect()).await?;
         self.sweep_files(&named_ids, oldest.min_new_file_id).await
+    }
+
+    /// Reads the checkpoint, because the deltas that could replace a damaged one are about to be deleted.
+    async fn has_checkpoint(&self, manifest: &Manifest) -> Result<bool> {
+        match self.reader.read_checkpoint(CheckpointName::for_manifest(manifest)).await {
+            Err(error) if error.kind == ErrorKind::Unsupported => Err(error),
+            result => Ok(result.is_ok_and(|stored| stored.id == manifest.id)),
+        }
     }
 
     async fn sweep_files(&self, named_ids: &HashSet<FileId>, min_new_file_id: FileId) -> Result<SweepResult> {
@@ -116,6 +150,8 @@ impl Collector {
         if paths.is_empty() {
             return Ok(());
         }
+        // Fails if a restore has replaced this cluster meanwhile, since the new one may retain more.
+        self.reader.load_latest().await?;
         let mut results = self.store.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
         while let Some(result) = results.next().await {
             match result {

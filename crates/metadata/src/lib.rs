@@ -3,6 +3,7 @@
 
 pub mod catalog;
 pub mod collector;
+mod expiry_clock;
 mod maintenance;
 mod node;
 pub mod planner;

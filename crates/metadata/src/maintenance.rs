@@ -7,11 +7,11 @@ use waterline_columnar::manifest::format::list_checkpoints;
 use waterline_columnar::manifest::{CompactionEdit, Edit, Manifest};
 use waterline_protocol::log::GetControlState;
 use waterline_types::schema::MOVED_ROWS;
-use waterline_types::{Lsn, Record, Result};
+use waterline_types::{ErrorKind, Lsn, Record, Result};
 
 use crate::collector::Collector;
 use crate::service::{ActiveService, Node};
-use crate::writer::{get_unix_ms, write_checkpoint};
+use crate::writer::write_checkpoint;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// Collections per retention period, and the bounds on their interval.
@@ -68,9 +68,13 @@ pub async fn collect_garbage(service: Arc<ActiveService>) {
     let mut finished_state = (0, Vec::new());
     loop {
         tokio::time::sleep((retention / COLLECTIONS_PER_RETENTION).clamp(min_interval, max_interval)).await;
-        if let Err(error) = run_collection(&service, retention, &mut finished_state).await {
+        let failure = run_collection(&service, retention, &mut finished_state).await.err();
+        if let Some(error) = &failure {
             tracing::warn!(%error, "garbage collection failed and will be repeated");
         }
+        // An outage is reported by the nodes that it affects, and ends long before the next collection.
+        let damage = failure.filter(|error| error.kind == ErrorKind::Corrupt);
+        service.node.set_collection_problem(damage.map(|error| format!("garbage collection is stopped: {error}")));
     }
 }
 
@@ -83,7 +87,7 @@ async fn run_collection(
     let node = &service.node;
     let collector = Collector::new(node.store.clone(), node.reader.clone());
     let mut control = node.log.call_leader(&GetControlState).await?;
-    let now_unix_ms = get_unix_ms();
+    let now_unix_ms = node.read_expiry_clock();
     let min_job_watermark = service.use_scheduler(|scheduler, _, now| scheduler.get_min_job_watermark(now));
     let min_leased_lsn = control.get_min_leased_lsn(now_unix_ms).min(control.watermark.lsn).min(min_job_watermark);
     let cutoff_unix_ms = now_unix_ms.saturating_sub(retention.as_millis().try_into().unwrap_or(u64::MAX));

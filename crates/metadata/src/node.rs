@@ -2,7 +2,7 @@
 //! the catalog.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, watch};
 use waterline_columnar::manifest::ManifestReader;
@@ -12,9 +12,10 @@ use waterline_protocol::singleton::{Assignment, send_heartbeats};
 use waterline_protocol::transport::{Listener, Transport};
 use waterline_protocol::{LogClient, NodeContext};
 use waterline_types::record::SingletonRole;
-use waterline_types::{Epoch, error};
+use waterline_types::{Epoch, ErrorKind, Record, error};
 
 use crate::catalog::serve_catalog;
+use crate::expiry_clock::ExpiryClock;
 use crate::service::{Node, serve_epoch};
 
 const WORKER_THREAD_COUNT: usize = 4;
@@ -34,10 +35,20 @@ async fn serve_node(context: NodeContext) -> anyhow::Result<()> {
     let store = open_object_store(&context.config.object_store)?;
     let log = LogClient::new(&context.config, &transport);
     let reader = Arc::new(ManifestReader::new(store.clone()));
-    let node = Arc::new(Node { context: context.clone(), store, reader, log, latest: watch::Sender::new(None) });
+    let settings = &context.config.settings;
+    // A catalog's lease is a sixteenth longer than a scan.
+    let step_delay = Duration::from_secs(settings.retention_seconds.max(settings.max_scan_seconds.saturating_mul(2)));
+    let node = Arc::new(Node {
+        context: context.clone(),
+        store,
+        reader,
+        log,
+        latest: watch::Sender::new(None),
+        expiry_clock: ExpiryClock::new(Instant::now(), step_delay).into(),
+        collection_problem: Default::default(),
+    });
 
     let (assignment_sender, assignment) = watch::channel(Assignment::default());
-    tokio::spawn(send_heartbeats(context.clone(), node.log.clone(), SingletonRole::Metadata, assignment_sender));
     let (request_sender, requests) = mpsc::channel(REQUEST_QUEUE_LENGTH);
     let handler_assignment = assignment.clone();
     // A request that is dropped gets the reply `Unavailable`.
@@ -50,7 +61,13 @@ async fn serve_node(context: NodeContext) -> anyhow::Result<()> {
     }));
     let catalog =
         serve_catalog(context, node.store.clone(), node.reader.clone(), node.log.clone(), node.latest.subscribe());
-    tokio::try_join!(catalog, run_assignments(node, assignment, requests)).map(drop)
+    let manifest_work = async {
+        node.reader.bind_to_log(node.log.wait_for_identity(|problem| node.context.set_problem(problem)).await);
+        let role = SingletonRole::Metadata;
+        tokio::spawn(send_heartbeats(node.context.clone(), node.log.clone(), role, assignment_sender));
+        run_assignments(node.clone(), assignment, requests).await
+    };
+    tokio::try_join!(catalog, manifest_work).map(drop)
 }
 
 async fn run_assignments(
@@ -66,6 +83,7 @@ async fn run_assignments(
             result = assignment.wait_for(|assignment| assignment.epoch != epoch) => drop(result?),
         }
         while requests.try_recv().is_ok() {}
+        node.set_collection_problem(None);
     }
 }
 
@@ -81,6 +99,10 @@ async fn run_assignment(
     };
     if let Err(error) = result {
         node.report_error(&error);
+        if epoch.is_some() && error.kind == ErrorKind::ClusterFenced {
+            // If this fails, the next attempt to take over repeats it.
+            let _ = node.log.submit(Record::FenceCluster(Some(error.message))).await;
+        }
     }
     tokio::time::sleep(RETRY_INTERVAL).await;
 }

@@ -1,6 +1,7 @@
 //! Prepares a bucket for a new cluster, from the manifests and files of an old one and nothing else.
 //!
 //! The result is a manifest whose control state has no sessions and no layout. The new log starts from that state.
+//! Each restore draws a new cluster id, so no log, process or bucket of the old cluster can mix with the new one.
 
 use std::sync::Arc;
 
@@ -14,7 +15,10 @@ use waterline_columnar::{
     write_delete_file,
 };
 use waterline_types::record::{LeaseHolder, Watermark};
-use waterline_types::{ControlState, Epoch, ErrorKind, KeyRange, Lsn, Result, RowReader, TableDescriptor, error};
+use waterline_types::{
+    ClusterId, ClusterIdentity, ControlState, Epoch, Error, ErrorKind, KeyRange, Lsn, Result, RowReader,
+    TableDescriptor, error,
+};
 
 use crate::collector::Collector;
 use crate::writer::ManifestWriter;
@@ -33,9 +37,10 @@ pub fn is_unused_restore(manifest: &Manifest) -> bool {
 }
 
 /// Keeps what describes the data, and drops what describes the old cluster's processes. `tables` is left empty.
-fn build_control_state(old_state: &ControlState, lsn: Lsn, manifest_number: u64) -> ControlState {
+fn build_control_state(old_state: &ControlState, lsn: Lsn, fence: &Manifest, manifest_number: u64) -> ControlState {
     ControlState {
         lsn,
+        cluster: fence.cluster.clone(),
         commit_lsn: old_state.commit_lsn.min(lsn),
         schema_lsn: old_state.schema_lsn.min(lsn),
         sequences: old_state.sequences.clone(),
@@ -44,9 +49,29 @@ fn build_control_state(old_state: &ControlState, lsn: Lsn, manifest_number: u64)
     }
 }
 
-async fn take_over(store: &Arc<dyn ObjectStore>, epoch: Epoch) -> Result<ManifestWriter> {
+fn draw_identity(source: &Manifest) -> Option<ClusterIdentity> {
+    Some(ClusterIdentity::for_restore(ClusterId(rand::random_range(1..=u64::MAX)), source.cluster.as_ref()))
+}
+
+async fn take_over(
+    store: &Arc<dyn ObjectStore>,
+    cluster: Option<ClusterIdentity>,
+    epoch: Epoch,
+) -> Result<ManifestWriter> {
     let reader = Arc::new(ManifestReader::new(store.clone()));
-    ManifestWriter::take_over(store.clone(), reader, epoch, Box::new(|error| tracing::warn!(%error, "retrying"))).await
+    let observe_error = Box::new(|error: &Error| tracing::warn!(%error, "retrying"));
+    ManifestWriter::take_over_for_cluster(store.clone(), reader, cluster, epoch, observe_error).await
+}
+
+/// Returns the manifest that the new log starts from. `latest` must be an unused restore. If it is the fold of a copy,
+/// it claims to cover all earlier positions, so only a successor is kept.
+pub async fn complete_restore(store: &Arc<dyn ObjectStore>, latest: Arc<Manifest>) -> Result<Arc<Manifest>> {
+    if latest.number >= latest.control.watermark.manifest_number {
+        return Ok(latest);
+    }
+    let restored = take_over(store, latest.cluster.clone(), latest.epoch).await?.get_head().clone();
+    Collector::new(store.clone(), Arc::new(ManifestReader::new(store.clone()))).collect_below(&restored, &[]).await?;
+    Ok(restored)
 }
 
 /// Continues the chain in `store` from its last watermark. Retained history and pins stay readable.
@@ -59,9 +84,11 @@ pub async fn restore_in_place(store: Arc<dyn ObjectStore>) -> Result<Arc<Manifes
         ));
     }
     let lsn = Lsn(latest.watermark.0 + SKIPPED_LSN_COUNT);
-    let mut writer = take_over(&store, Epoch(lsn.0)).await?;
+    let mut writer = take_over(&store, draw_identity(&latest), Epoch(lsn.0)).await?;
     let head = writer.get_head().clone();
-    let mut control = build_control_state(&head.control, lsn, head.number + 1);
+    let mut control = build_control_state(&head.control, lsn, &head, head.number + 1);
+    control.skipped_ranges =
+        [&head.control.skipped_ranges[..], std::slice::from_ref(&(head.watermark.next()..lsn))].concat();
     // The lost log may have raised the floor and released pins after the watermark, and their files may be gone.
     control.retention_floor = head.control.retention_floor.max(find_collected_watermark(&*store).await?);
     let reader = ManifestReader::new(store.clone());
@@ -106,7 +133,9 @@ impl RestoreCopy {
 
     /// Copies the files, then publishes them. A run that was interrupted can be repeated, and skips what it had copied.
     pub async fn run_copy(&self) -> Result<Arc<Manifest>> {
-        if ManifestReader::new(self.target.clone()).load_latest().await?.watermark > Lsn::ZERO {
+        // A copy writes in epoch 0. Any other is that of a cluster, even if it has not folded yet.
+        let latest = ManifestReader::new(self.target.clone()).load_latest().await?;
+        if latest.watermark > Lsn::ZERO || latest.epoch > Epoch::default() {
             return Err(error!(
                 InvalidInput,
                 "{} already holds a database; choose an empty prefix", self.target_root_uri
@@ -118,15 +147,10 @@ impl RestoreCopy {
             self.copy_table(&descriptor, &mut edit.files).await?;
             edit.catalog_edits.push(CatalogEdit { lsn, table, descriptor: Some(descriptor) });
         }
-        let mut writer = take_over(&self.target, Epoch::default()).await?;
-        edit.control = build_control_state(&manifest.control, lsn, writer.get_head().number + 2);
+        let mut writer = take_over(&self.target, draw_identity(manifest), Epoch::default()).await?;
+        edit.control = build_control_state(&manifest.control, lsn, writer.get_head(), writer.get_head().number + 2);
         (edit.control.sequences, edit.control.retention_floor) = (manifest.get_sequences_at(lsn), lsn);
-        writer.commit_edit(Edit::Fold(Arc::new(edit)), FileId::default()).await?;
-        // The fold's manifest claims to cover all earlier positions, so only its successor is kept.
-        let restored = writer.commit_edit(Edit::Fence, FileId::default()).await?;
-        let collector = Collector::new(self.target.clone(), Arc::new(ManifestReader::new(self.target.clone())));
-        collector.collect_below(&restored, &[]).await?;
-        Ok(restored)
+        complete_restore(&self.target, writer.commit_edit(Edit::Fold(Arc::new(edit)), FileId::default()).await?).await
     }
 
     async fn copy_table(&self, table: &TableDescriptor, outputs: &mut NewFiles) -> Result<()> {

@@ -10,10 +10,12 @@ use tokio::sync::{mpsc, oneshot, watch};
 use waterline_columnar::manifest::rpc::{MetadataRequest, PublishCompaction, PublishFold, PurgeTables, TieringState};
 use waterline_columnar::manifest::{Edit, Manifest, ManifestReader};
 use waterline_columnar::{FileId, get_root_uri};
+use waterline_protocol::log::GetControlState;
 use waterline_protocol::{LogClient, NodeContext};
 use waterline_types::record::Watermark;
-use waterline_types::{Epoch, Error, ErrorKind, Lsn, Result, TableId, error};
+use waterline_types::{Epoch, Error, ErrorKind, Lsn, Record, Result, TableId, error};
 
+use crate::expiry_clock::ExpiryClock;
 use crate::maintenance;
 use crate::planner::{Policy, PurgeRules};
 use crate::scheduler::Scheduler;
@@ -21,6 +23,7 @@ use crate::writer::{ManifestWriter, get_unix_ms};
 
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const STATE_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const BUCKET_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const PUBLICATION_QUEUE_LENGTH: usize = 64;
 /// The bounds on how far `min_new_file_id` trails this node's clock, which is the clock skew that workers may have.
 const CLOCK_SKEW_LIMITS: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(600));
@@ -33,6 +36,9 @@ pub struct Node {
     pub log: Arc<LogClient>,
     /// The newest committed manifest that this node knows.
     pub latest: watch::Sender<Option<Arc<Manifest>>>,
+    pub expiry_clock: Mutex<ExpiryClock>,
+    /// Reported while the node has no other problem.
+    pub collection_problem: Mutex<Option<String>>,
 }
 
 impl Node {
@@ -41,8 +47,23 @@ impl Node {
         self.context.status.lock().problem = Some(format!("the manifest cannot advance: {error}"));
     }
 
+    pub fn set_collection_problem(&self, problem: Option<String>) {
+        let previous = std::mem::replace(&mut *self.collection_problem.lock(), problem.clone());
+        let mut status = self.context.status.lock();
+        if status.problem.is_none() || status.problem == previous {
+            status.problem = problem;
+        }
+    }
+
+    /// Returns the Unix time in milliseconds at which leases and history are judged.
+    pub fn read_expiry_clock(&self) -> u64 {
+        self.expiry_clock.lock().record_time(Instant::now(), get_unix_ms())
+    }
+
     pub fn set_latest(&self, manifest: Arc<Manifest>) {
-        self.context.status.lock().problem = None;
+        self.context.set_problem(self.collection_problem.lock().clone());
+        // A standby must know of a step too when it takes over.
+        self.read_expiry_clock();
         metrics::gauge!("waterline_manifest_number").set(manifest.number as f64);
         metrics::gauge!("waterline_manifest_files").set(manifest.get_file_count() as f64);
         let data_bytes: u64 = manifest.tables.values().map(|files| files.get_data_bytes()).sum();
@@ -80,6 +101,8 @@ pub async fn serve_epoch(node: Arc<Node>, epoch: Epoch, requests: &mut mpsc::Rec
     let observe_error = Box::new(move |error: &Error| observed_node.report_error(error));
     let writer = ManifestWriter::take_over(node.store.clone(), node.reader.clone(), epoch, observe_error).await?;
     tracing::info!(%epoch, manifest = writer.get_head().number, "took over the manifest");
+    // The bucket that the log was fenced for may have been a mistake in the configuration.
+    node.log.submit(Record::FenceCluster(None)).await?;
     node.set_latest(writer.get_head().clone());
     let (publications, queue) = mpsc::channel(PUBLICATION_QUEUE_LENGTH);
     let service = Arc::new(ActiveService {
@@ -103,18 +126,43 @@ pub async fn serve_epoch(node: Arc<Node>, epoch: Epoch, requests: &mut mpsc::Rec
     tokio::select! {
         result = service.commit_publications(writer, queue) => result,
         () = handle_requests => Ok(()),
+        error = watch_bucket(&service.node) => Err(error),
     }
 }
 
-/// Keeps a new, empty log from being folded onto the files of an old one.
+/// Returns once the bucket no longer holds this cluster's manifests. An idle writer would not notice.
+async fn watch_bucket(node: &Node) -> Error {
+    loop {
+        tokio::time::sleep(BUCKET_POLL_INTERVAL).await;
+        match node.reader.load_latest().await {
+            Err(error) if error.kind != ErrorKind::ObjectStore => return error,
+            _ => {}
+        }
+    }
+}
+
+/// Covers what the cluster id does not: a log that has lost its end, and manifests of a format without an id.
 async fn check_log_reaches_manifest(node: &Node) -> Result<()> {
-    let watermark = node.reader.load_latest().await?.watermark;
-    let log_lsn = node.log.get_read_position().await?.lsn;
-    if watermark > log_lsn {
+    let manifest = node.reader.load_latest().await?;
+    let control = node.log.call_leader(&GetControlState).await?;
+    if manifest.watermark > control.lsn {
         return Err(error!(
             InvalidInput,
-            "the bucket's watermark {watermark} is beyond the end of the log at {log_lsn}; if the log nodes lost their \
-             disks, stop the cluster, empty every data directory and run `waterline restore`"
+            "the bucket's watermark {} is beyond the end of the log at {}; start the log nodes with their current \
+             disks. Only if those are lost, continue from the bucket with `waterline restore`",
+            manifest.watermark,
+            control.lsn
+        ));
+    }
+    let logged_lsn = control.watermark.lsn;
+    if manifest.cluster.is_none()
+        && manifest.watermark != logged_lsn
+        && (manifest.watermark < logged_lsn
+            || node.reader.load_first_for_lsn(logged_lsn).await?.watermark != logged_lsn)
+    {
+        return Err(error!(
+            WrongCluster,
+            "no manifest has the log's watermark {logged_lsn}. Check object_store.endpoint, bucket and prefix"
         ));
     }
     Ok(())

@@ -154,6 +154,59 @@ async fn paused_writer_cannot_win_a_collected_number() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn recreated_delta_does_not_replace_a_pinned_manifest() {
+    let fixture = Fixture::start().await;
+    let mut paused_writer = fixture.take_over(1).await.unwrap();
+    let first_pin = commit_folds(&mut paused_writer, 1).await;
+    let mut writer = fixture.take_over(2).await.unwrap();
+    let second_pin = commit_folds(&mut writer, 1).await;
+    let oldest = commit_folds(&mut writer, 40).await;
+    let pinned_lsns = [first_pin.watermark, second_pin.watermark];
+    for _ in 0..2 {
+        let reader = fixture.create_reader();
+        reader.load_latest().await.unwrap();
+        Collector::new(fixture.store.clone(), reader).collect_below(&oldest, &pinned_lsns).await.unwrap();
+        assert_eq!(commit_fold(&mut paused_writer).await.unwrap_err().kind, ErrorKind::WrongNode);
+        assert_eq!(fixture.create_reader().load_for_lsn(second_pin.watermark).await.unwrap(), second_pin);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn collector_rewrites_a_damaged_checkpoint_that_it_keeps() {
+    let fixture = Fixture::start().await;
+    let oldest = commit_folds(&mut fixture.take_over(1).await.unwrap(), 3).await;
+    fixture.store.put(&CheckpointName::for_manifest(&oldest).to_path(), "damaged".into()).await.unwrap();
+    fixture.collect_below(&oldest).await;
+    assert_eq!(fixture.create_reader().load_latest().await.unwrap(), oldest);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn collection_passes_a_damaged_delta_below_an_expired_checkpoint() {
+    let fixture = Fixture::start().await;
+    let mut writer = fixture.take_over(1).await.unwrap();
+    let checkpoint = commit_folds(&mut writer, 40).await;
+    write_checkpoint(&*fixture.store, checkpoint.clone()).await.unwrap();
+    let head = commit_folds(&mut writer, 3).await;
+    fixture.store.put(&get_delta_path(3), "damaged".into()).await.unwrap();
+    let collector = Collector::new(fixture.store.clone(), fixture.create_reader());
+    for (cutoff_unix_ms, min_leased_lsn) in [(checkpoint.unix_ms - 1, Lsn::MAX), (u64::MAX, Lsn(100))] {
+        let result = collector.find_oldest_needed(Lsn(10), cutoff_unix_ms, min_leased_lsn).await;
+        assert_eq!(result.unwrap_err().kind, ErrorKind::Corrupt);
+    }
+    assert_eq!(collector.find_oldest_needed(Lsn(10), u64::MAX, Lsn::MAX).await.unwrap(), head);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn manifest_in_an_emptied_bucket_is_not_committed() {
+    let fixture = Fixture::start().await;
+    let (mut writer, reader) = (fixture.take_over(1).await.unwrap(), fixture.create_reader());
+    reader.load_latest().await.unwrap();
+    fixture.store.delete(&get_delta_path(1)).await.unwrap();
+    assert_eq!(commit_fold(&mut writer).await.unwrap_err().kind, ErrorKind::WrongNode);
+    assert!(reader.load_latest().await.unwrap_err().message.contains("manifest 1 is missing"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn reader_finds_the_first_manifest_for_every_retained_position() {
     let fixture = Fixture::start().await;
     let mut writer = fixture.take_over(1).await.unwrap();

@@ -163,6 +163,8 @@ impl Node {
             self.context.node.data_directory.join("column-cache"),
             self.budget.column_disk_bytes,
         )?;
+        let report_error = |problem| self.problems.lock().startup = problem;
+        column_store.bind_to_log(self.log.wait_for_identity(report_error).await);
         let layout = self.wait_for_shards().await;
         let timeline = self.fetch_timeline().await;
         let manifest = loop {

@@ -16,6 +16,9 @@ pub struct NodeStatus {
     pub is_leader: bool,
     /// What is wrong and what the operator can do about it.
     pub problem: Option<String>,
+    /// Set while the log does not serve the node. [`NodeContext::get_status`] merges it into the fields above.
+    #[serde(skip)]
+    pub log_problem: Option<String>,
     /// What limits the cluster's rate at this node, while something does.
     pub bottleneck: Option<String>,
     pub disk_used_bytes: u64,
@@ -39,6 +42,17 @@ impl NodeContext {
     pub fn new(config: Arc<ClusterConfig>, node: NodeConfig) -> Self {
         let process = ProcessId { node: node.name.clone(), incarnation: rand::random() };
         Self { config, config_path: None, node, process, status: Arc::default() }
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        let mut status = self.status.lock().clone();
+        status.is_ready &= status.log_problem.is_none();
+        status.problem = status.problem.or(status.log_problem.take());
+        status
+    }
+
+    pub fn set_problem(&self, problem: Option<String>) {
+        self.status.lock().problem = problem;
     }
 
     /// Returns the file's current content, which lists the current nodes, or `config` while the file is invalid.

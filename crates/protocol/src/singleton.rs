@@ -1,16 +1,16 @@
 //! Roles with one active instance and standbys: how an instance learns that it is active, and how callers find it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use waterline_types::record::SingletonRole;
-use waterline_types::{Epoch, Lsn, Result, error};
+use waterline_types::{Epoch, Lsn, NodeName, Result, error};
 
 use crate::log::{GetLayout, HEARTBEAT_INTERVAL, NodeHeartbeat, ReadPosition};
 use crate::transport::{Call, Peer, Service, Transport};
-use crate::{ClusterConfig, LogClient, NodeContext, Role};
+use crate::{ClusterConfig, LogClient, NodeConfig, NodeContext, Role};
 
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a caller waits for one node's liveness probe before it tries the next node.
@@ -68,8 +68,10 @@ pub async fn send_heartbeats(
 /// Calls the active instance of a role.
 pub struct SingletonClient<S> {
     role: Role,
-    peers: Vec<Peer<S>>,
-    active_index: AtomicUsize,
+    transport: Transport,
+    runtime: tokio::runtime::Handle,
+    /// The node that answered last is first.
+    peers: Mutex<Vec<(NodeName, Arc<Peer<S>>)>>,
 }
 
 impl<S: Service> SingletonClient<S>
@@ -78,17 +80,28 @@ where
 {
     /// Must be called inside a Tokio runtime.
     pub fn new(config: &ClusterConfig, transport: &Transport, role: Role) -> Self {
-        let peers = config.iter_nodes(role).map(|node| Peer::new(transport, &node.address)).collect();
-        Self { role, peers, active_index: AtomicUsize::new(0) }
+        let runtime = tokio::runtime::Handle::current();
+        let client = Self { role, transport: transport.clone(), runtime, peers: Mutex::default() };
+        client.set_nodes(&config.nodes);
+        client
+    }
+
+    fn set_nodes(&self, nodes: &[NodeConfig]) {
+        let (_runtime_guard, mut peers) = (self.runtime.enter(), self.peers.lock());
+        let nodes = nodes.iter().filter(|node| node.role == self.role);
+        peers.retain(|(name, _)| nodes.clone().any(|node| node.name == *name));
+        for node in nodes {
+            if peers.iter().all(|(name, _)| *name != node.name) {
+                peers.push((node.name.clone(), Arc::new(Peer::for_node(&self.transport, &node.name, &node.address))));
+            }
+        }
     }
 
     /// Tries each node once, and waits for as long as the one that took the request stays active and responsive.
     /// `Unavailable` means that the request may or may not have been executed.
     pub async fn call_active<C: Call<S>>(&self, request: &C) -> Result<C::Reply> {
-        let first_index = self.active_index.load(Ordering::Relaxed);
-        let mut causes = Vec::new();
-        for index in (first_index..self.peers.len()).chain(0..first_index) {
-            let peer = &self.peers[index];
+        let (peers, mut causes) = (self.peers.lock().clone(), Vec::new());
+        for (name, peer) in &peers {
             let result = tokio::select! {
                 result = peer.call(request) => result,
                 error = wait_for_probe_failure(peer) => Err(error),
@@ -98,11 +111,13 @@ where
                     causes.push(error.message);
                 }
                 result => {
-                    self.active_index.store(index, Ordering::Relaxed);
+                    self.peers.lock().sort_by_key(|(other_name, _)| other_name != name);
                     return result;
                 }
             }
         }
+        // The active node may have been added since the last attempt.
+        self.set_nodes(&self.transport.list_nodes());
         Err(error!(Unavailable, "no {:?} node is active: {}", self.role, causes.join("; ")))
     }
 }

@@ -95,7 +95,6 @@ async fn serve_node(context: NodeContext, compute_runtime: Handle) -> anyhow::Re
         .build_arc()?;
     let transport = Transport::new(config)?;
     let column_store = ColumnStore::open_for_scans(&config.object_store, cache_bytes, Handle::current())?;
-    column_store.spawn_follower(MANIFEST_POLL_INTERVAL);
     let client = loop {
         match Client::connect_with_transport(config, &node.name, &transport, column_store.clone(), 0).await {
             Ok(client) => break client,
@@ -103,6 +102,7 @@ async fn serve_node(context: NodeContext, compute_runtime: Handle) -> anyhow::Re
         }
         tokio::time::sleep(RECONNECT_INTERVAL).await;
     };
+    column_store.spawn_follower(MANIFEST_POLL_INTERVAL);
     let engine = Engine {
         config: config.clone(),
         snapshots: SnapshotSource::new(client),

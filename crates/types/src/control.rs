@@ -5,6 +5,7 @@
 //! `commit_lsn` and transaction outcomes are incomplete; the rest is exact.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -13,9 +14,10 @@ use crate::record::{
     CatalogChange, Lease, LeaseHolder, SequenceDefinition, SequenceRange, SequenceState, SingletonRole, Watermark,
 };
 pub use crate::session::{Session, SlotOutcome};
+use crate::versions::deserialize_since;
 use crate::{
-    Column, Commit, Epoch, Intent, Lsn, NodeName, ProcessId, Record, Result, SHARD_COUNT, SequenceId, SessionId,
-    ShardSet, TableDescriptor, TableId, TransactionId, error,
+    ClusterIdentity, Column, Commit, Epoch, Intent, Lsn, NodeName, ProcessId, Record, Result, SHARD_COUNT, SequenceId,
+    SessionId, ShardSet, TableDescriptor, TableId, TransactionId, error,
 };
 
 const MAX_SLOT_COUNT: u32 = 1 << 17;
@@ -42,6 +44,15 @@ pub struct ControlState {
     pub leases: BTreeMap<LeaseHolder, Lease>,
     /// Positions below this one are not readable, unless they are pinned.
     pub retention_floor: Lsn,
+    /// `None` only until the log's first leader has assigned it.
+    #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
+    pub cluster: Option<ClusterIdentity>,
+    /// Set by [`Record::FenceCluster`].
+    #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
+    pub fence_message: Option<String>,
+    /// The positions that restores in place have skipped. A lost log may have assigned them, so they are not readable.
+    #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
+    pub skipped_ranges: Vec<Range<Lsn>>,
 }
 
 /// Which process serves what.
@@ -109,13 +120,18 @@ impl ControlState {
                     None => reject(error!(SequenceExhausted, "sequence {sequence} has reached its limit")),
                 }
             }
-            Record::SetLease { holder: LeaseHolder::Session(session), .. } if !self.sessions.contains_key(session) => {
+            Record::SetLease { holder: LeaseHolder::Session(session) | LeaseHolder::PinReader(session, _), .. }
+                if !self.sessions.contains_key(session) =>
+            {
                 reject(error!(SessionFenced, "session {session} is fenced"))
             }
-            Record::SetLease { lease, .. } if !self.is_retained(lease.lsn) => reject(error!(
-                SnapshotTooOld,
-                "snapshot too old: LSN {} is below the retention floor {}", lease.lsn, self.retention_floor
-            )),
+            // It must cover every later position, and a pin keeps only its own.
+            Record::SetLease { holder: LeaseHolder::Session(_), lease } if lease.lsn < self.retention_floor => {
+                reject(self.build_floor_error(lease.lsn))
+            }
+            Record::SetLease { lease, .. } => self.check_retained(lease.lsn).map_or_else(reject, |()| Verdict::Append),
+            Record::AssignClusterId(_) if self.cluster.is_some() => Verdict::Reply(Ok(self.lsn)),
+            Record::FenceCluster(message) if *message == self.fence_message => Verdict::Reply(Ok(self.lsn)),
             Record::Watermark(watermark) if watermark.lsn > self.lsn => reject(error!(
                 InvalidInput,
                 "watermark {} is beyond the end of the log at {}: the bucket belongs to another log",
@@ -146,6 +162,9 @@ impl ControlState {
 
     fn validate_commit(&self, commit: &Commit) -> Verdict {
         let abort = |error| Verdict::Abort(commit.transaction, error);
+        if let Err(error) = self.check_unfenced() {
+            return abort(error);
+        }
         for &(shard, epoch) in &commit.lock_epochs {
             if self.layout.shards[shard.to_index()].epoch != epoch {
                 return abort(error!(SerializationFailure, "locks were lost: the owner of shard {shard} changed"));
@@ -228,16 +247,35 @@ impl ControlState {
         self.open_intents.get(&transaction).map_or(0, |intents| intents.count)
     }
 
-    /// Returns whether `lsn` is readable. Below the floor, only pinned positions are.
-    pub fn is_retained(&self, lsn: Lsn) -> bool {
-        lsn >= self.retention_floor || self.leases.values().any(|lease| lease.lsn == lsn)
+    pub fn check_unfenced(&self) -> Result<()> {
+        self.fence_message.as_ref().map_or(Ok(()), |message| Err(error!(ClusterFenced, "{message}")))
+    }
+
+    /// Fails with `SnapshotTooOld` unless `lsn` is readable. Below the floor, only pinned positions are.
+    pub fn check_retained(&self, lsn: Lsn) -> Result<()> {
+        if let Some(range) = self.skipped_ranges.iter().find(|range| range.contains(&lsn)) {
+            let first_lsn = range.start;
+            return Err(error!(
+                SnapshotTooOld,
+                "snapshot too old: LSN {lsn} is not in this cluster, whose restore dropped the log from LSN {first_lsn}"
+            ));
+        }
+        if lsn < self.retention_floor && !self.leases.values().any(|lease| lease.lsn == lsn) {
+            return Err(self.build_floor_error(lsn));
+        }
+        Ok(())
+    }
+
+    fn build_floor_error(&self, lsn: Lsn) -> crate::Error {
+        error!(SnapshotTooOld, "snapshot too old: LSN {lsn} is below the retention floor {}", self.retention_floor)
     }
 
     /// Returns the position that the retention floor may not pass. A pin keeps only its own position, so the floor
     /// passes it.
     pub fn get_min_leased_lsn(&self, now_unix_ms: u64) -> Lsn {
         let leases = self.leases.iter().filter(|(holder, lease)| {
-            !matches!(holder, LeaseHolder::Pin(_)) && lease.expiry_unix_ms.is_none_or(|expiry| expiry > now_unix_ms)
+            !matches!(holder, LeaseHolder::Pin(_) | LeaseHolder::PinReader(..))
+                && lease.expiry_unix_ms.is_none_or(|expiry| expiry > now_unix_ms)
         });
         leases.map(|(_, lease)| lease.lsn).min().unwrap_or(Lsn::MAX)
     }
@@ -270,7 +308,9 @@ impl ControlState {
             Record::FenceSession(session) => {
                 self.sessions.remove(session);
                 self.open_intents.retain(|transaction, _| transaction.session != *session);
-                self.leases.remove(&LeaseHolder::Session(*session));
+                self.leases.retain(|holder, _| {
+                    !matches!(holder, LeaseHolder::Session(id) | LeaseHolder::PinReader(id, _) if id == session)
+                });
             }
             Record::AssignShards(assignments) => {
                 self.layout.lsn = lsn;
@@ -300,6 +340,10 @@ impl ControlState {
                 self.watermark = *watermark;
             }
             Record::Watermark(_) => {}
+            Record::AssignClusterId(id) => {
+                self.cluster = Some(ClusterIdentity { id: *id, first_lsn: lsn, ancestor_ids: Vec::new() });
+            }
+            Record::FenceCluster(message) => self.fence_message.clone_from(message),
             Record::SetLease { holder, lease } => drop(self.leases.insert(holder.clone(), *lease)),
             Record::ReleaseLease(holder) => drop(self.leases.remove(holder)),
             Record::RaiseRetentionFloor { floor, now_unix_ms } => {

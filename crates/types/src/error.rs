@@ -50,13 +50,17 @@ pub enum ErrorKind {
     KeyInTransition,
     /// A bounded queue is full. The transaction did not commit, and can be run again after a delay.
     Overloaded,
+    /// The bucket holds the history of another cluster.
+    WrongCluster,
+    /// The bucket holds a cluster that was restored from this one, which therefore serves no transactions.
+    ClusterFenced,
 }
 
 impl ErrorKind {
     /// Returns the SQLSTATE that PostgreSQL clients receive.
     pub fn get_sqlstate(self) -> &'static str {
         match self {
-            Self::Unavailable | Self::WrongNode | Self::Stale => "58000",
+            Self::Unavailable | Self::WrongNode | Self::Stale | Self::WrongCluster | Self::ClusterFenced => "58000",
             Self::SerializationFailure | Self::SessionFenced | Self::Overloaded => "40001",
             Self::Deadlock => "40P01",
             Self::LockNotAvailable | Self::KeyInTransition => "55P03",

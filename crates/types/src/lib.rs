@@ -1,5 +1,6 @@
 //! Log positions, schemas, and the key, row and log-record encodings that every role shares.
 
+mod cluster;
 pub mod control;
 pub mod error;
 pub mod footprint;
@@ -15,6 +16,7 @@ pub mod varint;
 pub mod versions;
 pub mod write_batch;
 
+pub use cluster::{ClusterId, ClusterIdentity};
 pub use control::ControlState;
 pub use error::{Error, ErrorKind, Result};
 pub use footprint::{ColumnMask, Footprint};

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Epoch, Error, Footprint, Lsn, NodeName, ProcessId, SequenceId, SessionId, ShardId, ShardSet, TableDescriptor,
-    TableId, TransactionId, WriteBatch,
+    ClusterId, Epoch, Error, Footprint, Lsn, NodeName, ProcessId, SequenceId, SessionId, ShardId, ShardSet,
+    TableDescriptor, TableId, TransactionId, WriteBatch,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +64,10 @@ pub enum Record {
     SetAddresses(BTreeMap<NodeName, String>),
     /// Replaces the set of shards that are about to get another owner.
     DrainShards(ShardSet),
+    /// The first record of a new log, and the first after an upgrade from a format without an id.
+    AssignClusterId(ClusterId),
+    /// Makes the log refuse commits and read positions with this message, or with `None` serve them again.
+    FenceCluster(Option<String>),
 }
 
 impl Record {
@@ -193,6 +197,8 @@ pub enum LeaseHolder {
     Catalog(Lsn),
     /// A pin that a user created.
     Pin(String),
+    /// A position below the retention floor that a session reads. It outlasts the pin that made it readable.
+    PinReader(SessionId, Lsn),
 }
 
 /// Keeps `lsn` readable.

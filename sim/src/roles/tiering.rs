@@ -186,8 +186,16 @@ impl Writer {
         self.head.validate_edit(&edit).expect("the edit was prepared against the head");
         let (number, parent_id) = (self.head.number + 1, self.head.id);
         let id = self.host.world.draw_number(1..u64::MAX).into();
-        let delta =
-            Delta { number, id, parent_id, epoch: self.epoch, unix_ms: 0, min_new_file_id: Default::default(), edit };
+        let delta = Delta {
+            number,
+            id,
+            parent_id,
+            epoch: self.epoch,
+            unix_ms: 0,
+            min_new_file_id: Default::default(),
+            edit,
+            cluster: None,
+        };
         let manifest = Arc::new(self.head.apply_delta(&delta).expect("the edit is valid"));
         let mut attempt = CommitAttempt::new(id);
         let outcome = loop {

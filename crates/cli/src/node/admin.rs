@@ -111,14 +111,14 @@ async fn get_cluster_status(State(state): State<AdminState>) -> Result<Json<Clus
 }
 
 async fn check_health(State(state): State<AdminState>) -> (StatusCode, &'static str) {
-    match state.context.status.lock().is_ready {
+    match state.context.get_status().is_ready {
         true => (StatusCode::OK, "ready\n"),
         false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
     }
 }
 
 async fn render_metrics(State(state): State<AdminState>) -> String {
-    let (status, node) = (state.context.status.lock().clone(), &state.context.node);
+    let (status, node) = (state.context.get_status(), &state.context.node);
     gauge!("waterline_node_info", "node" => node.name.to_string(), "role" => node.role.to_string()).set(1);
     gauge!("waterline_node_ready").set(u8::from(status.is_ready));
     gauge!("waterline_node_leader").set(u8::from(status.is_leader));

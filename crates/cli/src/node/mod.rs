@@ -1,6 +1,7 @@
 //! `waterline node`: one role in one process, with logging and the admin listener.
 
 mod admin;
+mod log_probe;
 mod logging;
 mod memory;
 mod object_store_probe;
@@ -70,6 +71,9 @@ fn start_admin_thread(context: &NodeContext) -> Result<()> {
         if context.node.role == Role::Metadata {
             let store = waterline_columnar::open_object_store(&context.config.object_store)?;
             tokio::spawn(object_store_probe::probe_object_store(store));
+        }
+        if !matches!(context.node.role, Role::Log | Role::ObjectStore) {
+            log_probe::spawn_log_probe(context.clone())?;
         }
         admin::spawn_listener(context).await
     })?;

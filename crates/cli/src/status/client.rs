@@ -32,7 +32,7 @@ impl NodeReport {
             // JSON has no NaN or infinity.
             Some((name.to_owned(), value.parse::<f64>().ok().filter(|value| value.is_finite())?))
         });
-        let status = context.status.lock().clone();
+        let status = context.get_status();
         Self { process: context.process.clone(), pid: std::process::id(), status, metrics: samples.collect() }
     }
 }

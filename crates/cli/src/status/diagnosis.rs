@@ -60,7 +60,9 @@ fn describe_certificate_expiry(status: &ClusterStatus) -> Option<String> {
 fn describe_log_problem(status: &ClusterStatus) -> Option<String> {
     let log_nodes = || status.nodes.iter().filter(|node| node.role == Role::Log);
     let answering_count = log_nodes().filter(|node| node.is_running() || node.state == NodeState::Starting).count();
-    status.commit_lsn.is_none().then(|| {
+    // The leader of a fenced cluster gives no position, and reports why.
+    let has_explanation = log_nodes().any(|node| node.leader && node.problem.is_some());
+    (status.commit_lsn.is_none() && !has_explanation).then(|| {
         format!(
             "The log has no leader, so transactions wait. {answering_count} of {} log nodes answer; \
              start the others and check the network between them.",

@@ -70,8 +70,9 @@ impl Client {
     ) -> Result<Self> {
         let transport = Transport::new(config)?;
         let column_store = ColumnStore::new(open_object_store(&config.object_store)?, cache_bytes);
-        column_store.spawn_follower(MANIFEST_POLL_INTERVAL);
-        Self::connect_with_transport(config, name, &transport, column_store, row_cache_bytes).await
+        let client = Self::connect_with_transport(config, name, &transport, column_store, row_cache_bytes).await?;
+        client.get_column_store().spawn_follower(MANIFEST_POLL_INTERVAL);
+        Ok(client)
     }
 
     /// Like `connect_with_row_cache`, but does all I/O through `transport` and `column_store`, which may be simulated.
@@ -85,6 +86,7 @@ impl Client {
         let row_cache =
             (row_cache_bytes > 0).then(|| RowCacheWriter::create(row_cache_bytes).map(Arc::new)).transpose()?;
         let log = LogClient::new(config, transport);
+        column_store.bind_to_log(log.bind_to_cluster().await?);
         let session = Arc::new(Session::open(log.clone(), name).await?);
         let router = Arc::new(Router::new(config, transport, log.clone(), DelayInjector::new(config, name)));
         let read_index = Arc::new(ReadIndex::new(log.clone(), router.clone(), row_cache.is_some()));

@@ -149,7 +149,7 @@ impl Router {
             let address = self.configured_addresses.get(name).or(layout.addresses.get(name))?;
             let reuse_or_connect = || {
                 let previous = previous_servers.remove(name).filter(|server| server.peer.get_address() == address);
-                previous.unwrap_or_else(|| self.connect_server(address))
+                previous.unwrap_or_else(|| self.connect_server(name, address))
             };
             Some(servers.entry(name.clone()).or_insert_with(reuse_or_connect).clone())
         };
@@ -172,9 +172,11 @@ impl Router {
         }
     }
 
-    fn connect_server(&self, address: &str) -> Arc<Server> {
-        let server =
-            Arc::new(Server { peer: Peer::new(&self.transport, address), is_suspected: AtomicBool::new(false) });
+    fn connect_server(&self, name: &NodeName, address: &str) -> Arc<Server> {
+        let server = Arc::new(Server {
+            peer: Peer::for_node(&self.transport, name, address),
+            is_suspected: AtomicBool::new(false),
+        });
         tokio::spawn(Server::probe_forever(Arc::downgrade(&server)));
         server
     }

@@ -83,6 +83,7 @@ pub async fn add_history(source: &Source, options: &Options) -> anyhow::Result<V
     let edit = CompactionEdit { table, inputs: Vec::new(), outputs: NewFiles { row_files, delete_files } };
     let parent = source.view.get_manifest();
     let delta = Delta {
+        cluster: None,
         number: parent.number + 1,
         id: rand::random(),
         parent_id: parent.id,

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use waterline_types::record::SequenceState;
 use waterline_types::schema::MOVED_ROWS;
-use waterline_types::{ControlState, Epoch, Lsn, Result, SequenceId, TableDescriptor, TableId, error};
+use waterline_types::versions::deserialize_since;
+use waterline_types::{ClusterIdentity, ControlState, Epoch, Lsn, Result, SequenceId, TableDescriptor, TableId, error};
 
 use super::Manifest;
 use crate::{DataFile, DeleteFile, FileId, FileInfo, TableFiles};
@@ -24,6 +25,8 @@ pub struct Delta {
     pub unix_ms: u64,
     pub min_new_file_id: FileId,
     pub edit: Edit,
+    #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
+    pub cluster: Option<ClusterIdentity>,
 }
 
 /// Stored by variant index: append only.
@@ -181,6 +184,7 @@ impl Manifest {
             epoch: delta.epoch,
             unix_ms: delta.unix_ms,
             min_new_file_id: delta.min_new_file_id,
+            cluster: delta.cluster.clone(),
             min_readable_lsn: self.watermark,
             replaced_descriptors: Vec::new(),
             replaced_sequences: Vec::new(),

@@ -6,6 +6,7 @@
 
 mod delta;
 pub mod format;
+mod ownership;
 mod reader;
 pub mod rpc;
 
@@ -15,7 +16,8 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use waterline_types::record::{SequenceState, Watermark};
-use waterline_types::{ControlState, Epoch, Lsn, SequenceId, TableDescriptor, TableId};
+use waterline_types::versions::deserialize_since;
+use waterline_types::{ClusterIdentity, ControlState, Epoch, Lsn, SequenceId, TableDescriptor, TableId};
 
 pub use delta::{CatalogEdit, CompactionEdit, Delta, Edit, FoldEdit, NewFiles, ReplacedSequence};
 pub use reader::ManifestReader;
@@ -47,6 +49,9 @@ pub struct Manifest {
     pub replaced_sequences: Vec<ReplacedSequence>,
     /// No later delta may add a file with a lower id, so such a file is garbage unless a manifest names it.
     pub min_new_file_id: FileId,
+    /// The cluster that wrote this manifest.
+    #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
+    pub cluster: Option<ClusterIdentity>,
 }
 
 impl Manifest {

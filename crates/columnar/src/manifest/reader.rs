@@ -4,14 +4,16 @@
 //! number is the head of the chain, even if a paused writer has recreated a collected number.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use futures::StreamExt;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
-use waterline_types::{Error, ErrorKind, Lsn, Result, error};
+use waterline_protocol::log_client::LogIdentity;
+use waterline_types::{ClusterIdentity, Error, ErrorKind, Lsn, Result, error};
 
 use super::format::{CheckpointName, get_delta_path, list_checkpoints, list_deltas, read_object};
+use super::ownership::{build_missing_error, check_ownership};
 use super::{Delta, Manifest};
 
 /// The number of newest versions that stay in memory.
@@ -35,11 +37,22 @@ pub struct ManifestReader {
     versions: Mutex<Versions>,
     /// Held while the head advances, so that concurrent callers fetch each delta once.
     advance_lock: tokio::sync::Mutex<()>,
+    log: OnceLock<LogIdentity>,
 }
 
 impl ManifestReader {
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
-        Self { store, versions: Mutex::default(), advance_lock: tokio::sync::Mutex::new(()) }
+        Self { store, versions: Mutex::default(), advance_lock: tokio::sync::Mutex::new(()), log: OnceLock::new() }
+    }
+
+    /// From now on a bucket of another cluster, or one that is behind `log`, gives errors. A node calls this before its
+    /// first load.
+    pub fn bind_to_log(&self, log: &LogIdentity) {
+        self.log.get_or_init(|| log.clone());
+    }
+
+    pub fn get_cluster(&self) -> Option<&ClusterIdentity> {
+        self.log.get().map(|log| &log.cluster)
     }
 
     /// Returns the newest manifest in memory, which is manifest 0 before the first load.
@@ -49,6 +62,7 @@ impl ManifestReader {
 
     /// Adds a committed manifest to those in memory.
     pub fn insert_version(&self, manifest: Arc<Manifest>) {
+        crate::clock::observe_unix_ms(manifest.unix_ms);
         let recent = &mut self.versions.lock().recent;
         recent.insert(manifest.number, manifest);
         if recent.len() > RECENT_VERSION_COUNT {
@@ -58,11 +72,22 @@ impl ManifestReader {
 
     /// Returns a manifest at least as new as any that was committed before the call.
     pub async fn load_latest(&self) -> Result<Arc<Manifest>> {
-        let mut known_number = self.get_cached_latest().number;
-        if known_number == 0 {
-            known_number = list_checkpoints(&*self.store).await?.last().map_or(0, |checkpoint| checkpoint.number);
+        let (store, cached_number) = (&*self.store, self.get_cached_latest().number);
+        let find_checkpoint =
+            async || Ok::<_, Error>(list_checkpoints(store).await?.pop().map_or(0, |name| name.number));
+        let known_number = if cached_number == 0 { find_checkpoint().await? } else { cached_number };
+        let numbers = list_deltas(store, known_number.saturating_sub(1)).await?;
+        // A delta is collected only below a checkpoint.
+        if cached_number > 0 && numbers.first() != Some(&cached_number) && find_checkpoint().await? < cached_number {
+            return Err(build_missing_error(cached_number));
         }
-        let head_number = list_deltas(&*self.store, known_number).await?.pop().unwrap_or(known_number);
+        let head_number = numbers.last().copied().unwrap_or(known_number);
+        let logged_number = self.log.get().map_or(0, |log| log.watermark.manifest_number);
+        if head_number < logged_number {
+            // Another cluster's id is the better explanation.
+            self.load_head(head_number).await?;
+            return Err(build_missing_error(logged_number));
+        }
         self.load_at_least(head_number).await
     }
 
@@ -76,18 +101,37 @@ impl ManifestReader {
         if let Some(manifest) = get_cached() {
             return Ok(manifest);
         }
-        let visit = |manifest| self.insert_version(manifest);
+        let manifest = self.load_head(number).await?;
+        self.insert_version(manifest.clone());
+        Ok(manifest)
+    }
+
+    /// Returns manifest `number` or a newer one, if it belongs to the log.
+    async fn load_head(&self, number: u64) -> Result<Arc<Manifest>> {
+        let manifest = self.replay_to_head(number).await?;
+        self.log.get().map_or(Ok(()), |log| check_ownership(&manifest, log)).map(|()| manifest)
+    }
+
+    /// Keeps the predecessors of the result in memory, unless another cluster may have written them.
+    async fn replay_to_head(&self, number: u64) -> Result<Arc<Manifest>> {
+        let visit = |manifest: Arc<Manifest>| {
+            let is_own = |log: &LogIdentity| {
+                manifest.cluster.as_ref() == Some(&log.cluster) && number >= log.watermark.manifest_number
+            };
+            if self.log.get().is_none_or(is_own) {
+                self.insert_version(manifest);
+            }
+        };
         let base = self.get_cached_latest();
         if number.saturating_sub(base.number) <= CONCURRENT_READ_COUNT as u64 {
             match self.replay_deltas(base, number, |_| false, visit).await {
                 // The deltas after `base` were collected, or no longer link to it.
-                Err(error) if matches!(error.kind, ErrorKind::SnapshotTooOld | ErrorKind::Corrupt) => {}
+                Err(error) if is_unreadable(&error) => {}
                 result => return result,
             }
         }
         let result = self.load_with_checkpoints(|checkpoints| async move {
             let base = self.choose_base(Arc::default(), &checkpoints).await?;
-            visit(base.clone());
             self.replay_deltas(base, number, |_| false, visit).await
         });
         match result.await {
@@ -143,9 +187,21 @@ impl ManifestReader {
         let cached_base = self.find_cached(|manifest| manifest.watermark < lsn).unwrap_or_default();
         let base = self.choose_base(cached_base, &checkpoints[..lower_count]).await?;
         let last_number = checkpoints.get(lower_count).map_or(latest.number, |checkpoint| checkpoint.number);
-        let manifest = match self.replay_deltas(base, last_number, |manifest| manifest.watermark >= lsn, drop).await {
-            Err(error) if error.kind == ErrorKind::SnapshotTooOld && lower_count < checkpoints.len() => {
-                self.read_checkpoint(checkpoints[lower_count]).await?
+        let replay = async {
+            let manifest = self.replay_deltas(base, last_number, |manifest| manifest.watermark >= lsn, drop).await?;
+            // A paused writer can recreate a collected number, but no successor links to its delta.
+            if manifest.id != latest.id && manifest.number > 0 {
+                self.replay_deltas(manifest.clone(), manifest.number + 1, |_| false, drop).await?;
+            }
+            Ok(manifest)
+        };
+        let manifest = match replay.await {
+            Err(error) if is_unreadable(&error) && lower_count < checkpoints.len() => {
+                let checkpoint = self.read_checkpoint(checkpoints[lower_count]).await?;
+                if error.kind == ErrorKind::Corrupt && !checkpoint.covers_lsn(lsn) {
+                    return Err(error);
+                }
+                checkpoint
             }
             result => result?,
         };
@@ -192,7 +248,7 @@ impl ManifestReader {
     async fn choose_base(&self, cached_base: Arc<Manifest>, checkpoints: &[CheckpointName]) -> Result<Arc<Manifest>> {
         for &name in checkpoints.iter().rev().take_while(|name| name.number > cached_base.number) {
             match self.read_checkpoint(name).await {
-                Err(error) if matches!(error.kind, ErrorKind::SnapshotTooOld | ErrorKind::Corrupt) => {
+                Err(error) if is_unreadable(&error) => {
                     tracing::warn!(%error, "skipping a manifest checkpoint");
                 }
                 result => return result,
@@ -222,6 +278,7 @@ impl ManifestReader {
         reads.buffered(CONCURRENT_READ_COUNT).boxed()
     }
 
+    /// Calls `visit` with each manifest once its successor has linked to it.
     async fn replay_deltas(
         &self,
         mut manifest: Arc<Manifest>,
@@ -233,9 +290,13 @@ impl ManifestReader {
         while !is_target(&manifest)
             && let Some(delta) = deltas.next().await
         {
-            manifest = Arc::new(manifest.apply_delta(&delta?)?);
-            visit(manifest.clone());
+            let next = Arc::new(manifest.apply_delta(&delta?)?);
+            visit(std::mem::replace(&mut manifest, next));
         }
         Ok(manifest)
     }
+}
+
+fn is_unreadable(error: &Error) -> bool {
+    matches!(error.kind, ErrorKind::SnapshotTooOld | ErrorKind::Corrupt)
 }

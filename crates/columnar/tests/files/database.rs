@@ -153,6 +153,7 @@ impl Database {
         self.manifest.validate_edit(&edit).unwrap();
         let number = self.manifest.number + 1;
         let delta = Delta {
+            cluster: None,
             number,
             id: number.into(),
             parent_id: self.manifest.id,

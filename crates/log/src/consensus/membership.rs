@@ -12,6 +12,8 @@ use super::{Consensus, MAX_INFLIGHT_APPENDS};
 use crate::entry::{Incarnation, Membership, Payload};
 
 const LEARNER_BIT: u64 = 1 << 63;
+/// The number of committed entries that a node may lack when the majority starts to depend on it.
+const MAX_JOINING_LAG: u64 = 32;
 
 /// Returns a non-zero id without the learner bit.
 pub(super) fn get_voter_id(name: &str) -> u64 {
@@ -170,7 +172,24 @@ impl Consensus {
         }
         let mut membership = self.membership.clone();
         membership.insert(name.clone(), Some(self.peers[peer_index].incarnation));
+        self.copy_log_to_non_member(peer_index)?;
         self.propose_membership(&membership)
+    }
+
+    /// Fails until the peer has caught up. If the new majority needs it, it must acknowledge entries at once: the
+    /// leader would otherwise step down, and no other could be elected before that node is confirmed.
+    fn copy_log_to_non_member(&mut self, peer_index: usize) -> Result<()> {
+        let learner_id = get_learner_id(self.peers[peer_index].voter_id);
+        if self.raft.prs().get(learner_id).is_none() {
+            self.change_configuration(ConfChangeType::AddLearnerNode, learner_id);
+            self.collect_raft_output();
+        }
+        let matched_index = self.raft.prs().get(learner_id).map_or(0, |progress| progress.matched);
+        if matched_index == 0 || matched_index + MAX_JOINING_LAG < self.raft.raft_log.committed {
+            let name = &self.peers[peer_index].name;
+            return Err(error!(Unavailable, "log node {name} is copying the log; repeat the command"));
+        }
+        Ok(())
     }
 
     /// Proposes to remove `name`. The leader first hands over its leadership if it is that node.
@@ -188,9 +207,10 @@ impl Consensus {
         if !self.can_change_membership() {
             return Err(error!(Unavailable, "another membership change is in progress"));
         }
-        let healthy_count = 1 + self.iter_healthy_peers().filter(|peer| membership.contains_key(&peer.name)).count();
-        // A second node has no confirmed majority to join, and the first cannot be lost anyway.
-        if healthy_count < raft::majority(membership.len()) && self.membership.len() > 1 {
+        let added_count = membership.len().saturating_sub(self.membership.len());
+        let healthy_peers = self.iter_healthy_peers().filter(|peer| membership.contains_key(&peer.name));
+        let healthy_count = 1 + healthy_peers.count() + added_count;
+        if healthy_count < raft::majority(membership.len()) {
             return Err(error!(
                 Unavailable,
                 "only {healthy_count} of the resulting {} log nodes are confirmed and reachable",

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use waterline_protocol::batch::{BatchHeader, Compression, PlainBatch, decode_batch};
 use waterline_protocol::log::{LeaderPosition, NodeHeartbeat, PositionWithChanges, ReadPosition, Receipt};
-use waterline_types::{ControlState, Error, Lsn, NodeName, Record, Result, SessionId, error};
+use waterline_types::{ClusterId, ControlState, Error, Lsn, NodeName, Record, Result, SessionId, error};
 
 pub(crate) use self::admission::DiskUsage;
 use self::admission::limit_open_intents;
@@ -345,7 +345,12 @@ impl<S, R> LogNode<S, R> {
         }
         if self.leadership.is_none() && self.consensus.is_established_leader() {
             tracing::info!(term, lsn = %self.state.lsn, "became the leader");
-            let sequencer = Sequencer::new(self.state.clone());
+            let mut sequencer = Sequencer::new(self.state.clone());
+            if self.state.cluster.is_none() {
+                // An incarnation is random and not 0.
+                let id = ClusterId(self.consensus.get_term_report().incarnation);
+                sequencer.append(Record::AssignClusterId(id)).expect("it is not an abort record");
+            }
             let coordinator = Coordinator::new(self.coordinator_options.clone());
             self.leadership = Some(Leadership {
                 term,

@@ -8,19 +8,20 @@ use tokio::time::MissedTickBehavior;
 
 use waterline_protocol::batch::Compression;
 use waterline_protocol::log::{LeaderPosition, LogRequest, LogStatus, ReadPosition, Receipt};
-use waterline_protocol::transport::{ReplyBatch, Responder};
+use waterline_protocol::transport::{ReplyBatch, Responder, Transport};
 use waterline_protocol::utilization::UtilizationMeter;
 use waterline_protocol::{NodeContext, Role};
 use waterline_types::control::Layout;
 use waterline_types::{ControlState, Lsn, Record, Result};
 
 use super::Event;
+use super::cluster_filter::{AppliedHistory, ClusterFilter};
 use super::configuration::build_coordinator_options;
 use super::feed::Feed;
 use super::pacer::Pacer;
 use super::peers::Peers;
 use super::subscribers::Subscribers;
-use crate::consensus::{DiskWrite, TICK_MS};
+use crate::consensus::{DiskWrite, Envelope, TICK_MS};
 use crate::node::{Attempt, CommittedBatch, FeedEvent, LogNode};
 use crate::storage::SparePool;
 
@@ -41,9 +42,15 @@ pub(super) enum Read {
 impl Read {
     fn add_reply(self, replies: &mut ReplyBatch, node: Result<&Node>) {
         let state = node.clone().map(Node::get_state);
+        // The layout and the control state stay available, so that the metadata service can lift the fence.
+        let unfenced_node = node.and_then(|node| node.get_state().check_unfenced().map(|()| node));
         match self {
-            Self::LeaderPosition(responder) => replies.add_reply(responder, node.map(Node::get_leader_position)),
-            Self::Position(responder) => replies.add_reply(responder, state.map(ReadPosition::from)),
+            Self::LeaderPosition(responder) => {
+                replies.add_reply(responder, unfenced_node.map(Node::get_leader_position))
+            }
+            Self::Position(responder) => {
+                replies.add_reply(responder, unfenced_node.map(|node| node.get_state().into()))
+            }
             Self::Layout(responder) => replies.add_reply(responder, state.map(|state| state.layout.clone())),
             Self::ControlState(responder) => replies.add_reply(responder, state.cloned()),
         }
@@ -76,6 +83,8 @@ pub(super) struct Driver {
     pub node: Node,
     pub feed: Arc<Feed>,
     pub peers: Peers,
+    pub listener_transport: Transport,
+    pub cluster_filter: ClusterFilter,
     pub events: UnboundedSender<Event>,
     pub disk: mpsc::Sender<Vec<DiskWrite>>,
     pub spares: Arc<SparePool>,
@@ -156,8 +165,12 @@ impl Driver {
         match request {
             LogRequest::Submit(submit, responder) => node.submit((responder, now), submit.0, Attempt::Repeated),
             LogRequest::SubmitOnce(submit, responder) => node.submit((responder, now), submit.0, Attempt::First),
-            LogRequest::Replicate(message, _) => match postcard::from_bytes(&message.0) {
-                Ok(envelope) => node.receive(envelope)?,
+            LogRequest::Replicate(message, _) => match postcard::from_bytes::<(AppliedHistory, Envelope)>(&message.0) {
+                Ok((history, envelope)) => {
+                    if self.cluster_filter.admit_sender(node.get_state(), &envelope.from, history) {
+                        node.receive(envelope)?;
+                    }
+                }
                 Err(error) => tracing::warn!(%error, "dropped a malformed consensus message"),
             },
             LogRequest::GetReadPosition(_, responder) => node.request_read(Read::Position(responder)),
@@ -188,6 +201,9 @@ impl Driver {
 
     fn process_output(&mut self) -> Result<()> {
         let output = self.node.take_output()?;
+        if let Some(cluster) = &self.node.get_state().cluster {
+            self.listener_transport.bind_to_cluster(cluster.id);
+        }
         let compression = self.compression;
         for (id, batch) in output.plain_batches {
             let events = self.events.clone();
@@ -198,7 +214,7 @@ impl Driver {
             let _ = self.disk.send(output.writes);
         }
         for (to, envelope) in &output.messages {
-            self.peers.send(to, envelope);
+            self.peers.send(to, &self.node.get_state().into(), envelope);
         }
         if let Some(((_, arrival_time), Ok(_))) = output.receipts.first() {
             self.metrics.commit_seconds.record(arrival_time.elapsed());
@@ -253,10 +269,15 @@ impl Driver {
         let has_leader = consensus.get_leader().is_some();
         self.feed.set_availability(consensus.is_confirmed(), has_leader);
         let disk_problem = allocation_error.map(|cause| format!("cannot allocate a log segment: {cause}"));
+        let state = self.node.get_state();
+        let cluster_problem = match has_leader {
+            true => state.fence_message.clone().filter(|_| consensus.is_leader()),
+            false => self.cluster_filter.describe_problem(state),
+        };
         let mut status = self.context.status.lock();
         status.is_ready = consensus.is_confirmed() && has_leader;
         status.is_leader = consensus.is_established_leader();
-        status.problem = disk_problem.or_else(|| self.node.describe_problem());
+        status.problem = cluster_problem.or(disk_problem).or_else(|| self.node.describe_problem());
         status.bottleneck = self.utilization.describe_saturation().map(|cause| cause + ". Raise settings.log_threads");
         status.disk_used_bytes = self.node.get_log_bytes();
         metrics::gauge!("waterline_log_committed_lsn").set(self.node.get_state().lsn.0 as f64);

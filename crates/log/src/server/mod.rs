@@ -3,6 +3,7 @@
 //! After a disk error the node starts over from its directory as a new incarnation, exactly as after a crash. So a
 //! failed sync is never retried, and damaged entries are copied from the leader.
 
+mod cluster_filter;
 mod configuration;
 mod driver;
 mod feed;
@@ -86,9 +87,8 @@ pub fn seed_directory(config: &ClusterConfig, node: &NodeConfig, control: &Contr
 }
 
 async fn serve(context: NodeContext, filter_runtime: Handle) -> anyhow::Result<()> {
-    let transport = Transport::new(&context.config)?;
     loop {
-        let Err(error) = serve_incarnation(&context, &transport, filter_runtime.clone()).await else { return Ok(()) };
+        let Err(error) = serve_incarnation(&context, filter_runtime.clone()).await else { return Ok(()) };
         let is_disk_error =
             |error: &Error| matches!(error.kind, ErrorKind::Io | ErrorKind::DiskFull | ErrorKind::Corrupt);
         if !error.downcast_ref().is_some_and(is_disk_error) {
@@ -100,7 +100,9 @@ async fn serve(context: NodeContext, filter_runtime: Handle) -> anyhow::Result<(
     }
 }
 
-async fn serve_incarnation(context: &NodeContext, transport: &Transport, filter_runtime: Handle) -> anyhow::Result<()> {
+async fn serve_incarnation(context: &NodeContext, filter_runtime: Handle) -> anyhow::Result<()> {
+    // Only the listener's is bound to the cluster, so that a node of another cluster learns why it is ignored.
+    let (transport, peer_transport) = (Transport::new(&context.config)?, Transport::new(&context.config)?);
     let options = build_node_options(&context.config, &context.node);
     let storage_options = build_storage_options(&options);
     let directory = &context.node.data_directory;
@@ -113,7 +115,7 @@ async fn serve_incarnation(context: &NodeContext, transport: &Transport, filter_
     tracing::info!(checkpoint_index = recovered.checkpoint.index, last_index = recovered.last_index, "opened the log");
     // Only the message is kept, so that this is not taken for a disk error.
     let listener =
-        Listener::bind(transport, context.node.get_listen_address()).await.map_err(|error| anyhow!(error.message))?;
+        Listener::bind(&transport, context.node.get_listen_address()).await.map_err(|error| anyhow!(error.message))?;
 
     let (event_sender, event_receiver) = unbounded_channel();
     let (request_sender, request_receiver) = tokio::sync::mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
@@ -123,7 +125,9 @@ async fn serve_incarnation(context: &NodeContext, transport: &Transport, filter_
         context: context.clone(),
         node: LogNode::new(options, recovered, writer.get_catalog()),
         feed: feed.clone(),
-        peers: Peers::new(context.config.clone(), transport.clone(), event_sender.clone()),
+        peers: Peers::new(context.config.clone(), peer_transport, event_sender.clone()),
+        listener_transport: transport.clone(),
+        cluster_filter: Default::default(),
         disk: disk_sender,
         events: event_sender.clone(),
         spares: writer.get_spare_pool(),

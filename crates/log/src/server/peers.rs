@@ -16,6 +16,7 @@ use waterline_protocol::transport::{Peer, Transport};
 use waterline_types::NodeName;
 
 use super::Event;
+use super::cluster_filter::AppliedHistory;
 use crate::consensus::{Envelope, PeerMessage};
 use crate::entry::append_encoded;
 
@@ -46,9 +47,9 @@ impl Link {
 }
 
 /// The buffer is sized first, because growing it would copy the entries again.
-fn encode_envelope(envelope: &Envelope) -> Replicate {
-    let byte_count = postcard::experimental::serialized_size(envelope).unwrap_or(0);
-    Replicate(append_encoded(envelope, Vec::with_capacity(byte_count)).into())
+fn encode_message(message: (&AppliedHistory, &Envelope)) -> Replicate {
+    let byte_count = postcard::experimental::serialized_size(&message).unwrap_or(0);
+    Replicate(append_encoded(&message, Vec::with_capacity(byte_count)).into())
 }
 
 pub(super) struct Peers {
@@ -72,14 +73,14 @@ impl Peers {
     }
 
     /// Drops the message if it cannot be queued. Consensus repeats what it needs.
-    pub fn send(&mut self, to: &NodeName, envelope: &Envelope) {
+    pub fn send(&mut self, to: &NodeName, history: &AppliedHistory, envelope: &Envelope) {
         if !self.links.contains_key(to)
             && let Some(node) = self.config.get_node(to)
         {
             self.links.insert(to.clone(), Link::new(&self.transport, &node.address));
         }
         if let Some(link) = self.links.get(to)
-            && let Err(error) = link.select_peer(&envelope.message).send(&encode_envelope(envelope))
+            && let Err(error) = link.select_peer(&envelope.message).send(&encode_message((history, envelope)))
         {
             tracing::debug!(%to, %error, "dropped a message");
         }

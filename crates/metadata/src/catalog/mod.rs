@@ -54,14 +54,19 @@ pub async fn serve_catalog(
     let listener = StreamListener::bind(address, config.tls.as_ref(), "http/1.1").await?;
     let max_scan_duration = std::time::Duration::from_secs(config.settings.max_scan_seconds);
     let catalog = Arc::new(Catalog {
-        positions: Positions::new(&config.settings, reader, log, latest),
+        positions: Positions::new(&config.settings, reader.clone(), log, latest),
         publisher: Publisher::new(store, get_root_uri(&config.object_store), max_scan_duration),
         credentials: CredentialVendor::new(config.clone())?,
         config,
     });
+    let check_bucket = async || {
+        // It fails until `reader` is bound to the log.
+        catalog.positions.get_latest()?;
+        reader.load_latest().await.map(drop)
+    };
     tokio::select! {
         result = rest::serve_requests(listener, catalog.clone()) => Ok(result?),
         never = catalog.positions.track_freshness(&context) => match never {},
-        never = catalog.publisher.collect_garbage_periodically() => match never {},
+        never = catalog.publisher.collect_garbage_periodically(check_bucket) => match never {},
     }
 }

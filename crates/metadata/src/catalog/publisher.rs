@@ -198,10 +198,16 @@ impl Publisher {
         result.map(drop).map_err(|cause| convert_store_error("writing Iceberg metadata", &cause))
     }
 
-    pub(super) async fn collect_garbage_periodically(&self) -> Infallible {
+    /// `check_bucket` fails unless the bucket is this cluster's, since another may allow longer scans.
+    pub(super) async fn collect_garbage_periodically(&self, check_bucket: impl AsyncFn() -> Result<()>) -> Infallible {
         loop {
             tokio::time::sleep(self.get_reuse_period().max(Duration::from_secs(1))).await;
-            if let Err(error) = self.collect_garbage(SystemTime::now()).await {
+            if let Err(error) = async {
+                check_bucket().await?;
+                self.collect_garbage(SystemTime::now()).await
+            }
+            .await
+            {
                 tracing::warn!(%error, "cannot collect Iceberg metadata");
             }
         }

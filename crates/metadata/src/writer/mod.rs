@@ -7,22 +7,19 @@ mod attempt;
 mod probe;
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use waterline_columnar::manifest::format::{CheckpointName, encode_object, get_delta_path, list_deltas, read_object};
 use waterline_columnar::manifest::{Delta, Edit, Manifest, ManifestReader};
 use waterline_columnar::{FileId, convert_store_error};
-use waterline_types::{Epoch, Error, ErrorKind, Result, error};
+use waterline_types::{ClusterIdentity, Epoch, Error, ErrorKind, Result, error};
 
 pub use attempt::{CommitAttempt, CommitOutcome, StoreRequest, StoreResponse};
+pub use waterline_columnar::clock::get_unix_ms;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-
-pub fn get_unix_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
-}
 
 /// Receives each object store failure that the writer retries.
 pub type ErrorObserver = Box<dyn Fn(&Error) + Send + Sync>;
@@ -30,6 +27,7 @@ pub type ErrorObserver = Box<dyn Fn(&Error) + Send + Sync>;
 pub struct ManifestWriter {
     store: Arc<dyn ObjectStore>,
     reader: Arc<ManifestReader>,
+    cluster: Option<ClusterIdentity>,
     epoch: Epoch,
     head: Arc<Manifest>,
     observe_error: ErrorObserver,
@@ -43,16 +41,27 @@ impl ManifestWriter {
         epoch: Epoch,
         observe_error: ErrorObserver,
     ) -> Result<Self> {
+        let cluster = reader.get_cluster().cloned();
+        Self::take_over_for_cluster(store, reader, cluster, epoch, observe_error).await
+    }
+
+    /// With a `reader` that is bound to no log, `cluster` replaces the one that has written the bucket so far.
+    pub(crate) async fn take_over_for_cluster(
+        store: Arc<dyn ObjectStore>,
+        reader: Arc<ManifestReader>,
+        cluster: Option<ClusterIdentity>,
+        epoch: Epoch,
+        observe_error: ErrorObserver,
+    ) -> Result<Self> {
         probe::check_conditional_put(&*store).await?;
-        let mut writer = Self { store, reader, epoch, head: Arc::default(), observe_error };
+        let mut writer = Self { store, reader, cluster, epoch, head: Arc::default(), observe_error };
         loop {
             writer.head = writer.reader.load_latest().await?;
             if writer.head.epoch > epoch {
                 let newer_epoch = writer.head.epoch;
                 return Err(error!(
                     WrongNode,
-                    "the manifest was written in epoch {newer_epoch}, after this node's epoch {epoch}; \
-                     if that persists, the bucket and prefix belong to another cluster"
+                    "the manifest was written in epoch {newer_epoch}, after this node's epoch {epoch}"
                 ));
             }
             match writer.commit_edit(Edit::Fence, FileId::default()).await {
@@ -80,6 +89,7 @@ impl ManifestWriter {
             unix_ms: get_unix_ms().max(self.head.unix_ms),
             min_new_file_id: min_new_file_id.max(self.head.min_new_file_id),
             edit,
+            cluster: self.cluster.clone(),
         };
         let next = Arc::new(self.head.apply_delta(&delta)?);
         match self.put_delta(&delta).await? {
@@ -124,7 +134,10 @@ impl ManifestWriter {
                 Ok(StoreResponse::Read(read_object::<Delta>(&*self.store, &path).await?.map(|delta| delta.id)))
             }
             StoreRequest::ListSuccessors => {
-                Ok(StoreResponse::Listed { has_successor: !list_deltas(&*self.store, number).await?.is_empty() })
+                let numbers = list_deltas(&*self.store, number.saturating_sub(2)).await?;
+                // Without its parent the delta is in a bucket that has lost the chain, and must not be announced.
+                let is_head = numbers.into_iter().eq((number - 1).max(1)..=number);
+                Ok(StoreResponse::Listed { has_successor: !is_head })
             }
         }
     }

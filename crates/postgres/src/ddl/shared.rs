@@ -45,6 +45,8 @@ pub struct SharedState {
     pub storage_wait_event: AtomicU32,
     pub object_ids: ObjectIdLease,
     pub sequence_ranges: RangeCache,
+    /// 0 until a process has asked the log.
+    pub cluster_id: AtomicU64,
     pub peer_transactions: [PeerTransaction; MAX_PEER_TRANSACTIONS],
 }
 

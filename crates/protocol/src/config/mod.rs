@@ -28,6 +28,9 @@ pub struct ClusterConfig {
     pub analytics: crate::analytics::AnalyticsConfig,
     #[serde(rename = "node")]
     pub nodes: Vec<NodeConfig>,
+    /// The file that it was loaded from.
+    #[serde(skip)]
+    pub path: Option<PathBuf>,
 }
 
 /// A string that `Debug` does not print.
@@ -265,8 +268,10 @@ impl NodeConfig {
 impl ClusterConfig {
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let directory = std::path::absolute(path)?.with_file_name("");
-        Self::parse(&text, &directory).with_context(|| format!("invalid configuration in {}", path.display()))
+        let absolute_path = std::path::absolute(path)?;
+        let config = Self::parse(&text, &absolute_path.with_file_name(""));
+        let config = config.with_context(|| format!("invalid configuration in {}", path.display()))?;
+        Ok(Self { path: Some(absolute_path), ..config })
     }
 
     /// Parses and validates a configuration whose relative paths start at `directory`.

@@ -4,6 +4,7 @@
 //! if that has changed or the connection has failed. So overload causes no duplicates and failover needs no timeout.
 
 mod backup_heartbeat;
+mod identity;
 mod read_position;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
@@ -15,6 +16,7 @@ use tokio::time::Instant;
 use waterline_types::{ErrorKind, NodeName, Record, Result, error};
 
 pub use self::backup_heartbeat::BackupHeartbeat;
+pub use self::identity::LogIdentity;
 use crate::log::{GetLogStatus, LogRequest, LogStatus, Receipt, Submit, SubmitOnce};
 use crate::transport::{Call, Peer, Transport};
 use crate::{ClusterConfig, Role};
@@ -72,6 +74,7 @@ pub struct LogClient {
     required_follower_count: AtomicUsize,
     /// Whether followers confirmed the last read position to this client.
     has_follower_quorum: AtomicBool,
+    identity: OnceLock<LogIdentity>,
 }
 
 pub(crate) struct Directory {
@@ -94,18 +97,19 @@ impl Directory {
 
     /// Returns a further connection to a node, which the current runtime drives.
     pub fn create_peer(&self, index: usize) -> Peer<LogRequest> {
-        Peer::new(&self.transport, self.get_node(index).peer.get_address())
+        let node = self.get_node(index);
+        Peer::for_node(&self.transport, &node.name, node.peer.get_address())
     }
 
     pub fn get_leader_index(&self) -> usize {
         self.leader_index.load(Ordering::Relaxed)
     }
 
-    /// A node that is already known keeps its address.
+    /// A node that is already known is unchanged. Its peer follows the configuration file to a new address.
     fn add_node(&self, name: &NodeName, address: &str) {
         let create_node = || LogNode {
             name: name.clone(),
-            peer: Peer::new(&self.transport, address),
+            peer: Peer::for_node(&self.transport, name, address),
             status_poll: Mutex::new((Instant::now(), Some(ConnectionTimeout::default()))),
             confirmation_rank: AtomicU64::new(0),
         };
@@ -155,8 +159,14 @@ impl LogClient {
         };
         config.iter_nodes(Role::Log).for_each(|node| directory.add_node(&node.name, &node.address));
         let retry_timeout = Duration::from_millis(config.settings.retry_timeout_ms);
-        let (required_follower_count, has_follower_quorum) = Default::default();
-        Arc::new(Self { directory: Arc::new(directory), retry_timeout, required_follower_count, has_follower_quorum })
+        let (required_follower_count, has_follower_quorum, identity) = Default::default();
+        Arc::new(Self {
+            directory: Arc::new(directory),
+            retry_timeout,
+            required_follower_count,
+            has_follower_quorum,
+            identity,
+        })
     }
 
     /// If a commit with writes fails with `DiskFull`, the log may have no record of it. It can never commit, but the

@@ -1,7 +1,7 @@
-//! Connection set-up: TLS, the protocol version and authentication.
+//! Connection set-up: TLS, the protocol version, authentication and the cluster id.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use serde::Serialize;
@@ -10,11 +10,12 @@ use tokio::net::TcpStream;
 use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::{TlsAcceptor, TlsConnector, rustls};
-use waterline_types::{Error, Result, error};
+use waterline_types::{ClusterId, Error, Result, error};
 
 use super::frame::{FrameReader, encode_frame};
-use crate::ClusterConfig;
+use super::node_list::NodeList;
 use crate::config::{RequestBatching, Secret, TlsConfig};
+use crate::{ClusterConfig, NodeConfig};
 
 pub const PROTOCOL_VERSION: u32 = 3;
 const MAGIC: [u8; 4] = *b"WTRL";
@@ -33,6 +34,9 @@ pub struct Transport {
     tls: Option<(TlsConnector, TlsAcceptor)>,
     request_batching: RequestBatching,
     connector: Option<Connector>,
+    /// Shared by clones.
+    cluster_id: Arc<OnceLock<ClusterId>>,
+    node_list: Arc<NodeList>,
 }
 
 impl Transport {
@@ -43,12 +47,21 @@ impl Transport {
             tls,
             request_batching: config.settings.request_batching,
             connector: None,
+            cluster_id: Arc::default(),
+            node_list: Arc::new(NodeList::new(config)),
         })
     }
 
     /// Returns a transport that is restricted to loopback.
     pub fn without_tls(secret: Secret) -> Self {
-        Self { secret, tls: None, request_batching: RequestBatching::Remote, connector: None }
+        Self {
+            secret,
+            tls: None,
+            request_batching: RequestBatching::Remote,
+            connector: None,
+            cluster_id: Arc::default(),
+            node_list: Arc::default(),
+        }
     }
 
     /// Returns a transport for a simulated network. `connect` maps an address to a stream whose other end is passed to
@@ -59,12 +72,30 @@ impl Transport {
             tls: None,
             request_batching: RequestBatching::Remote,
             connector: Some(Arc::new(connect)),
+            cluster_id: Arc::default(),
+            node_list: Arc::default(),
         }
     }
 
     #[must_use]
     pub fn with_request_batching(self, request_batching: RequestBatching) -> Self {
         Self { request_batching, ..self }
+    }
+
+    /// Refuses the processes of other clusters from now on. Earlier connections were not checked, so they are replaced.
+    pub fn bind_to_cluster(&self, id: ClusterId) {
+        if !self.is_simulated() {
+            self.cluster_id.get_or_init(|| id);
+        }
+    }
+
+    /// Returns the nodes in the current version of the configuration file.
+    pub fn list_nodes(&self) -> Arc<[NodeConfig]> {
+        self.node_list.get_nodes()
+    }
+
+    pub(super) fn get_cluster_id(&self) -> Option<ClusterId> {
+        self.cluster_id.get().copied()
     }
 
     pub fn should_batch_requests(&self, address: &str) -> bool {
@@ -102,7 +133,7 @@ impl Transport {
             }
             None => Box::new(socket),
         };
-        write_frame(&mut stream, &(MAGIC, PROTOCOL_VERSION, service, &self.secret.0)).await?;
+        write_frame(&mut stream, &(MAGIC, PROTOCOL_VERSION, service, &self.secret.0, self.get_cluster_id())).await?;
         let mut reader = FrameReader::default();
         postcard::from_bytes::<Result<()>>(&reader.read_frame(&mut stream, MAX_HANDSHAKE_BYTES).await?)??;
         Ok((stream, reader))
@@ -125,9 +156,16 @@ impl Transport {
         if (magic, version) != (MAGIC, PROTOCOL_VERSION) {
             return Err(error!(Unsupported, "peer has protocol version {version}, expected {PROTOCOL_VERSION}"));
         }
-        let (requested_service, secret) = postcard::from_bytes::<(&str, &str)>(rest)?;
+        let (requested_service, secret, caller_id) = postcard::from_bytes::<(&str, &str, Option<ClusterId>)>(rest)?;
         if !self.secret.matches(secret) {
             return Err(error!(Unauthorized, "credentials.cluster_secret does not match"));
+        }
+        if let Some((own_id, caller_id)) = self.get_cluster_id().zip(caller_id).filter(|(own, caller)| own != caller) {
+            return Err(error!(
+                Unauthorized,
+                "the node belongs to cluster {own_id}, and its caller to cluster {caller_id}; check the addresses in \
+                 the configuration, and restart any process that was started before a restore"
+            ));
         }
         if requested_service != service {
             return Err(error!(InvalidInput, "listener serves {service}, not {requested_service}"));

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
-use waterline_types::{Error, ErrorKind, Result, error};
+use waterline_types::{ClusterId, Error, ErrorKind, NodeName, Result, error};
 
 use super::frame::{MAX_FRAME_BYTES, OutputQueue, Urgency};
 use super::handshake::HANDSHAKE_TIMEOUT;
@@ -27,6 +27,8 @@ const MAX_QUEUED_BYTES: usize = 128 * 1024 * 1024;
 pub struct Peer<S> {
     transport: Transport,
     address: Arc<str>,
+    /// If set, each connection goes to the address that the configuration file has for this node by then.
+    node_name: Option<NodeName>,
     runtime: tokio::runtime::Handle,
     connection: Mutex<Option<(Arc<Connection>, AbortHandle)>>,
     service: PhantomData<fn(S)>,
@@ -36,6 +38,8 @@ pub struct Peer<S> {
 struct Connection {
     output: OutputQueue,
     calls: Mutex<PendingCalls>,
+    /// That of the transport when the connection was opened.
+    cluster_id: Option<ClusterId>,
 }
 
 /// The fixed hasher makes calls fail in a reproducible order.
@@ -122,12 +126,21 @@ impl<S: Service> Peer<S> {
         Self {
             transport: transport.clone(),
             address: address.into(),
+            node_name: None,
             runtime: tokio::runtime::Handle::current(),
             connection: Mutex::default(),
             service: PhantomData,
         }
     }
 
+    /// Follows the node to a new address. `address` is used while the configuration file does not list `name`.
+    pub fn for_node(transport: &Transport, name: &NodeName, address: &str) -> Self {
+        let mut peer = Self::new(transport, address);
+        peer.node_name = Some(name.clone());
+        peer
+    }
+
+    /// Returns the address that the peer was created with.
     pub fn get_address(&self) -> &str {
         &self.address
     }
@@ -184,7 +197,10 @@ impl<S: Service> Peer<S> {
     }
 
     fn get_connection(&self) -> Result<Arc<Connection>> {
-        let mut current = self.connection.lock();
+        let (mut current, cluster_id) = (self.connection.lock(), self.transport.get_cluster_id());
+        if let Some((_, task)) = current.take_if(|(connection, _)| connection.cluster_id != cluster_id) {
+            task.abort();
+        }
         if let Some((connection, _)) = &*current
             && connection.calls.lock().failure.is_none()
         {
@@ -193,10 +209,15 @@ impl<S: Service> Peer<S> {
             }
             return Ok(connection.clone());
         }
-        let connection = Arc::new(Connection::default());
+        let connection = Arc::new(Connection { cluster_id, ..Connection::default() });
         let mut task = ConnectionTask { connection: connection.clone(), address: self.address.clone(), cause: None };
-        let transport = self.transport.clone();
+        let (transport, node_name) = (self.transport.clone(), self.node_name.clone());
         let handle = self.runtime.spawn(async move {
+            if let Some(name) = node_name
+                && let Some(node) = transport.list_nodes().iter().find(|node| node.name == name)
+            {
+                task.address = node.address.as_str().into();
+            }
             task.cause = task.run(&transport, S::NAME).await.err();
             drop(task);
         });

@@ -139,21 +139,23 @@ impl Listener {
 }
 
 async fn serve_connection<S: Service>(transport: &Transport, socket: TcpStream, handler: &impl Fn(S)) -> Result<()> {
+    let checked_id = transport.get_cluster_id();
     let (stream, reader) = tokio::time::timeout(HANDSHAKE_TIMEOUT, transport.accept(socket, S::NAME))
         .await
         .map_err(|_| error!(Unavailable, "handshake timed out"))??;
-    serve_frames(stream, reader, handler).await
+    serve_frames(stream, reader, handler, || transport.get_cluster_id() == checked_id).await
 }
 
 /// Serves one connection of [`Transport::with_connector`], as [`Listener::serve`] does.
 pub async fn serve_stream<S: Service>(stream: DuplexStream, handler: impl Fn(S)) -> Result<()> {
-    serve_frames(Box::new(stream), FrameReader::default(), &handler).await
+    serve_frames(Box::new(stream), FrameReader::default(), &handler, || true).await
 }
 
 async fn serve_frames<S: Service>(
     stream: Box<dyn Stream>,
     mut reader: FrameReader,
     handler: &impl Fn(S),
+    is_handshake_current: impl Fn() -> bool,
 ) -> Result<()> {
     let (mut input, output_stream) = tokio::io::split(stream);
     let output = Arc::new(OutputQueue::default());
@@ -161,6 +163,9 @@ async fn serve_frames<S: Service>(
         loop {
             output.wait_for_capacity(MAX_QUEUED_REPLY_BYTES).await;
             let frame = reader.read_frame(&mut input, MAX_FRAME_BYTES).await?;
+            if !is_handshake_current() {
+                return Err(error!(Unavailable, "the handshake predates the node's cluster id"));
+            }
             let ((request_id, name_hash), payload) = postcard::take_from_bytes(&frame)?;
             let responder = UntypedResponder { output: Arc::downgrade(&output), request_id };
             handler(S::decode_request(name_hash, payload, responder)?);

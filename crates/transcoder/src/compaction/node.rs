@@ -14,7 +14,7 @@ use waterline_columnar::manifest::{CompactionEdit, Manifest};
 use waterline_columnar::{FileId, WriterOptions};
 use waterline_protocol::singleton::SingletonClient;
 use waterline_protocol::transport::Transport;
-use waterline_protocol::{NodeContext, Role};
+use waterline_protocol::{LogClient, NodeContext, Role};
 use waterline_types::{Error, ErrorKind, Result};
 
 use super::{DataMerge, Merge, MergeOptions, merge_delete_files};
@@ -45,9 +45,13 @@ pub fn run_compactor(context: NodeContext) -> anyhow::Result<()> {
         tokio::runtime::Builder::new_multi_thread().worker_threads(RUNTIME_THREAD_COUNT).enable_all().build()?;
     let _runtime_guard = runtime.enter();
     let memory_bytes = context.node.memory_budget.as_u64();
+    let transport = Transport::new(&context.config)?;
+    let log = LogClient::new(&context.config, &transport);
+    let target = TargetStore::open(&context.config.object_store, memory_bytes / 32)?;
+    target.manifests.bind_to_log(runtime.block_on(log.wait_for_identity(|problem| context.set_problem(problem))));
     let compactor = Arc::new(Compactor {
-        target: TargetStore::open(&context.config.object_store, memory_bytes / 32)?,
-        metadata: SingletonClient::new(&context.config, &Transport::new(&context.config)?, Role::Metadata),
+        target,
+        metadata: SingletonClient::new(&context.config, &transport, Role::Metadata),
         context,
     });
     compactor.context.status.lock().is_ready = true;

@@ -58,6 +58,7 @@ async fn serve_node(context: NodeContext) -> anyhow::Result<()> {
         },
         runtime: tokio::runtime::Handle::current(),
     });
+    publisher.target.manifests.bind_to_log(log.wait_for_identity(|problem| context.set_problem(problem)).await);
     let (assignment_sender, mut assignment) = watch::channel(Assignment::default());
     tokio::spawn(send_heartbeats(context, log.clone(), SingletonRole::Transcoder, assignment_sender));
     let (request_sender, requests) = mpsc::channel(REQUEST_QUEUE_LENGTH);

@@ -22,6 +22,9 @@ impl LogProcess {
             LogRequest::GetLayout(_, responder) => {
                 node.request_read(Box::new(|result| responder.send(result.map(|(state, _)| state.layout.clone()))));
             }
+            LogRequest::GetControlState(_, responder) => {
+                node.request_read(Box::new(|result| responder.send(result.map(|(state, _)| state.clone()))));
+            }
             LogRequest::GetLeaderPosition(request, responder) => {
                 let skips_quorum = world.planted_fault == Some(PlantedFault::ReadFromDeposedLeader);
                 let plant_fault =

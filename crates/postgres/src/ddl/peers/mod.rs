@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use pgrx::pg_sys;
 use serde::{Deserialize, Serialize};
 use waterline_types::record::CatalogChange;
-use waterline_types::{Lsn, SequenceId};
+use waterline_types::{ClusterId, Lsn, SequenceId};
 
 use self::libpq::{Failure, PeerConnection};
 use self::nodes::Node;
@@ -49,7 +49,11 @@ const SESSION_OPTIONS: &str = "-c idle_session_timeout=3s -c deadlock_timeout=20
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum PeerRequest {
+    /// Fails unless the receiver is `target_name` in the cluster `cluster_id`. A registered address may have been reused,
+    /// and a restored copy inherits the addresses of its source.
     Begin {
+        cluster_id: ClusterId,
+        target_name: String,
         node_name: String,
         pid: i32,
     },
@@ -138,7 +142,12 @@ unsafe fn connect(node: &Node) -> Result<PeerConnection, Failure> {
 
 impl Peer {
     unsafe fn begin(node: Node, idle_connection: Option<PeerConnection>) -> Option<Self> {
-        let request = PeerRequest::Begin { node_name: nodes::get_own_name(), pid: pg_sys::MyProcPid };
+        let request = PeerRequest::Begin {
+            cluster_id: nodes::get_cluster_id().or_raise(),
+            target_name: node.name.clone(),
+            node_name: nodes::get_own_name(),
+            pid: pg_sys::MyProcPid,
+        };
         let query = format!("BEGIN; {}", build_query(&request));
         let try_begin = |mut connection: PeerConnection| {
             let deadline = Instant::now() + RESPONSE_TIMEOUT;

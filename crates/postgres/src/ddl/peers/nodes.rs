@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use waterline_client::gateway::block_on;
 use waterline_client::{LockMode, WaitPolicy};
 use waterline_types::record::CatalogChange;
-use waterline_types::{KeyBuilder, KeyRange, Result, SortOrder};
+use waterline_types::{ClusterId, KeyBuilder, KeyRange, Result, SortOrder, error};
 
 use crate::ddl::catalog::store::{self, NODES, Storage, try_run_separately};
 use crate::ddl::shared::{get_setting, get_state};
@@ -23,6 +23,27 @@ pub struct Node {
 
 pub unsafe fn get_own_name() -> String {
     get_setting(c"cluster_name")
+}
+
+pub unsafe fn get_cluster_id() -> Result<ClusterId> {
+    let cached_id = &get_state().cluster_id;
+    if cached_id.load(Ordering::Relaxed) == 0 {
+        let state = try_run_separately(|storage| block_on(storage.fetch_control_state()))?;
+        let cluster = state.cluster.ok_or_else(|| error!(Unavailable, "the log has no cluster id yet"))?;
+        cached_id.store(cluster.id.0, Ordering::Relaxed);
+    }
+    Ok(ClusterId(cached_id.load(Ordering::Relaxed)))
+}
+
+pub unsafe fn check_own_identity(expected_id: ClusterId, expected_name: &str) -> Result<()> {
+    let (id, name) = (get_cluster_id()?, get_own_name());
+    if (id, &*name) != (expected_id, expected_name) {
+        return Err(error!(
+            WrongCluster,
+            "its address is that of {name} in cluster {id}, not of {expected_name} in cluster {expected_id}"
+        ));
+    }
+    Ok(())
 }
 
 fn get_node_key(name: &str) -> Bytes {
@@ -44,6 +65,8 @@ fn write_node(storage: &mut Storage, name: &str, node: Option<&Node>) -> Result<
 }
 
 pub unsafe fn register_node() -> Result<()> {
+    // Spares the first peer session a request to the log.
+    get_cluster_id()?;
     let node = Node { name: get_own_name(), address: get_setting(c"waterline.node_address") };
     try_run_separately(|storage| {
         let lsn = block_on(storage.fetch_read_position())?.lsn;

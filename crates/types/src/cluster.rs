@@ -1,0 +1,40 @@
+//! The identity of a cluster's history. LSNs, epochs and terms are comparable only within one history.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Lsn;
+
+/// Drawn at random by the first leader of a log, and by each restore. Never 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterId(pub u64);
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterIdentity {
+    pub id: ClusterId,
+    /// The lowest position at which this cluster's state has the id. It is above 1 only after an upgrade from format
+    /// 1 or 2, which have no id.
+    pub first_lsn: Lsn,
+    /// The clusters that this one was restored from, oldest first.
+    pub ancestor_ids: Vec<ClusterId>,
+}
+
+impl ClusterIdentity {
+    /// Returns the identity of a cluster that is restored from `source`.
+    pub fn for_restore(id: ClusterId, source: Option<&Self>) -> Self {
+        let ancestor_ids = source.iter().flat_map(|source| source.ancestor_ids.iter().chain([&source.id])).copied();
+        Self { id, first_lsn: Lsn(1), ancestor_ids: ancestor_ids.collect() }
+    }
+
+    /// Returns whether a log or manifest that has reached `lsn` and has `id` can belong to this cluster.
+    pub fn matches_state(&self, id: Option<ClusterId>, lsn: Lsn) -> bool {
+        id.map_or(lsn < self.first_lsn, |id| id == self.id)
+    }
+}
