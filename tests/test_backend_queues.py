@@ -123,13 +123,9 @@ def test_cancel_requests_that_race_with_completions_reach_only_their_target(shar
 def test_sessions_with_different_names_for_a_statement_share_its_plan(shared_cluster: Cluster):
     with ExitStack() as stack:
         holder, *clients = connect_clients(stack, shared_cluster.get_postgres_url())[:4]
-        # The planner evaluates this function, so each notice is a new plan.
-        clients[0].exchange_messages(
-            build_query("""CREATE FUNCTION report_planning() RETURNS int IMMUTABLE LANGUAGE plpgsql AS
-                $$ BEGIN RAISE NOTICE 'planning'; RETURN 1; END $$""")
-        )
+        # Parse analysis warns about this precision, so each notice is a new plan.
         for index, client in enumerate(clients):
-            client.exchange_messages(build_parse(f"name{index}", "SELECT report_planning()") + SYNC)
+            client.exchange_messages(build_parse(f"name{index}", "SELECT NULL::timestamp(7)") + SYNC)
         # The backend that has parsed the statements is no longer available.
         holder.exchange_messages(build_query("BEGIN; SELECT"))
 

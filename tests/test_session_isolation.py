@@ -288,6 +288,41 @@ SCRIPTS = {
         1, "BEGIN; LOCK copied", 0, "SET lock_timeout = 50", 0, "SELECT * FROM items WHERE id = 2",
         0, "UPDATE items SET value = 1 WHERE id = 2 RETURNING value; TABLE copied",
     ],
+    "domain constraint that reads a setting": [
+        0, "CREATE DOMAIN own_tenant AS text CHECK (VALUE = get_tenant())", 0, "SET app.tenant = a",
+        1, "SET app.tenant = b", 0, "SELECT 'a'::own_tenant", 1, "SELECT 'b'::own_tenant", 1, "SELECT 'a'::own_tenant",
+    ],
+    "function below SECURITY DEFINER": [
+        0, """CREATE SCHEMA hidden; CREATE FUNCTION hidden.get_secret() RETURNS int LANGUAGE plpgsql AS
+                  'BEGIN RETURN 7; END';
+              CREATE FUNCTION read_secret() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN hidden.get_secret(); END';
+              CREATE FUNCTION check_secret() RETURNS bool SECURITY DEFINER LANGUAGE plpgsql AS
+                  'BEGIN RETURN read_secret() > 0; END'""",
+        1, "SET ROLE reader", 2, "SET ROLE reader", 1, "SELECT check_secret()", 2, "SELECT read_secret()",
+    ],
+    "relative time in an inlined function": [
+        0, "CREATE FUNCTION get_time() RETURNS timestamptz STABLE LANGUAGE sql AS $$ SELECT 'now'::timestamptz $$",
+        0, "CREATE FUNCTION is_now() RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN get_time() = now(); END'",
+        1, "SELECT is_now()", 2, "SELECT is_now()",
+    ],
+    "function compiled under DDL that is rolled back": [
+        0, "CREATE TABLE prices (amount numeric(9, 2))",
+        0, """CREATE FUNCTION get_price() RETURNS text LANGUAGE plpgsql AS
+                  'DECLARE price prices.amount%TYPE = 1.25; BEGIN RETURN price; END'""",
+        1, "SELECT get_price()", 2, "BEGIN; ALTER TABLE prices ALTER amount TYPE numeric(9, 0)",
+        2, "SELECT get_price(); ROLLBACK", 3, "SELECT get_price()",
+    ],
+    "custom parameter of another session": [
+        0, "SET app.tenant = a", 1, "SHOW app.tenant", 0, "RESET app.tenant", 1, "SHOW app.tenant",
+        0, "SHOW app.tenant", 1, "SET app.tenant = b", 2, "SELECT current_setting('app.tenant', true) IS NULL",
+    ],
+    "result type of the unnamed statement": [
+        0, run_prepared("", "TABLE copied"), 1, "ALTER TABLE copied ADD note text", 0, run_prepared(""),
+        1, "ALTER TABLE copied DROP note", 0, run_prepared(""),
+    ],
+    "prepared statement with an escaped quote": [
+        0, run_prepared("s", r"SELECT E'a\'b'"), 0, "SET backslash_quote = off", 1, HOLD, 0, run_prepared("s"),
+    ],
     "large statement": [
         0, run_prepared("", f"SELECT length('{'x' * 2_000_000}')"), 1, run_prepared(""), 0, run_prepared(""),
         0, run_prepared("s", f"SELECT length('{'x' * 2_000_000}')"), 0, "SELECT 1", 1, HOLD, 0, run_prepared("s"),
@@ -348,7 +383,7 @@ def generate_batch(generator: random.Random, client_index: int) -> bytes:
         parse = build_parse(statement, "SELECT 1" if statement in ("a", "b") and "EXECUTE" in sql else sql)
         bind = build_bind(statement, portal=portal)
         execute = build_execute(portal, generator.choice([0, 0, 0, 1]))
-        # PostgreSQL 18.6 can crash on the unnamed portal that a failed simple query leaves in a transaction.
+        # PostgreSQL 18.6 can crash on the unnamed portal, which therefore has its own test below.
         target = generator.choice([f"S{statement}\0", "Pc\0"]).encode()
         close = build_message(b"C", f"S{statement}\0".encode())
         single_messages = [
@@ -386,6 +421,21 @@ def test_random_sessions(server_urls, is_full_size, seed):
             if generator.random() < 0.03:
                 clients.disconnect_after(client_index, generator.choice([b"", build_message(b"X")]))
                 histories[client_index].clear()
+
+
+def test_unnamed_portal_after_random_batches(shared_cluster: Cluster, server_urls, is_full_size):
+    """Stock PostgreSQL can crash on these messages, so only Waterline gets them."""
+    generator = random.Random(0)
+    with open_clients(server_urls) as (clients, _), WireClient(clients.urls[1]) as client:
+        client.log_in()
+        for _ in range(10_000 if is_full_size else 200):
+            client.exchange_messages(generate_batch(generator, 0))
+            client.exchange_messages(build_query("ROLLBACK; BEGIN"))
+            rows = ",".join(["(0)"] * generator.choice([2, 100, 10_000]))
+            client.exchange_messages(build_query(f"SELECT 1 / n FROM (VALUES {rows}) AS zeros (n)"))
+            reply = client.exchange_messages(generator.choice([build_execute(), DESCRIBE_PORTAL]) + SYNC)
+            assert wire.parse_error(dict(reply)[b"E"])["C"] == "25P02"
+    assert "terminated by signal" not in shared_cluster.read_log("compute-0")
 
 
 def pad_last_header(data: bytes) -> bytes:

@@ -26,6 +26,10 @@ def build_message(tag: bytes, body: bytes = b"") -> bytes:
     return tag + build_packet(body)
 
 
+SYNC = build_message(b"S")
+FLUSH = build_message(b"H")
+
+
 def build_startup(version: int = PROTOCOL_3_0, **parameters: str) -> bytes:
     pairs = "".join(f"{name}\0{value}\0" for name, value in parameters.items())
     return build_packet(struct.pack("!I", version) + pairs.encode() + b"\0")

@@ -4,7 +4,6 @@ import threading
 
 import psutil
 import psycopg
-import pytest
 
 from harness import Cluster
 
@@ -50,7 +49,6 @@ def cancel_queries(cluster: Cluster, stall_seconds: float) -> list[str | None]:
     return outcomes
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_cancel_during_prefetch(cluster: Cluster):
     assert cancel_queries(cluster, stall_seconds=0.16) == ["57014"] * 3
 
@@ -68,7 +66,6 @@ def cancel_insert_in_block(cluster: Cluster, deferred_checks: str) -> str | None
         return run_with_cancel(cluster, 0.4, connection, INSERT, (102,))
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_cancel_during_deferred_checks(cluster: Cluster):
     assert cancel_insert_in_block(cluster, deferred_checks="on") == "57014"
 

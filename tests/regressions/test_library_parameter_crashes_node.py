@@ -28,7 +28,6 @@ def run_sessions(url: str, role_options: str, grant_sql: str = "") -> None:
 
 
 @pytest.mark.parametrize("grant_sql", ["", "GRANT SET ON PARAMETER plpgsql.variable_conflict TO shop"])
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_setting_follows_the_session(start_cluster, grant_sql):
     run_sessions(start_cluster(computes=1).get_postgres_url(), "NOSUPERUSER", grant_sql)
 

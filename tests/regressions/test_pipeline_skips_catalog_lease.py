@@ -43,7 +43,6 @@ def call_function_after_pause(cluster: Cluster, ddl: str, is_streamed: bool) -> 
 
 
 @pytest.mark.parametrize("case_name", CASES)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_pipeline_sees_acknowledged_ddl(cluster: Cluster, case_name):
     ddl, expected = CASES[case_name]
     assert call_function_after_pause(cluster, ddl, is_streamed=True) == expected

@@ -41,7 +41,6 @@ def read_after_switch(cluster: Cluster, switch_statement: str, overload_seconds:
 
 
 @pytest.mark.parametrize("switch_statement", SWITCH_STATEMENTS)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_query_does_not_run_as_the_previous_tenant(start_cluster, switch_statement):
     assert b"of a" not in read_after_switch(start_cluster(SETTINGS, computes=1), switch_statement, overload_seconds=3)
 

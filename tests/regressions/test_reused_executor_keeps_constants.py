@@ -38,7 +38,6 @@ def count_misattributed_rows(url: str, table_sql: str) -> int:
 
 
 @pytest.mark.parametrize("case_name", TABLES)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_row_has_the_tenant_of_its_session(start_cluster, case_name):
     assert count_misattributed_rows(start_cluster(computes=1).get_postgres_url(), TABLES[case_name]) == 0
 

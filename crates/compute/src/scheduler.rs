@@ -35,6 +35,7 @@ impl Scheduler {
                 gateway.clone(),
                 pool_size,
                 settings.backend_queue_depth,
+                settings.max_queue_wait_ms,
             )),
             gateway,
             admission: settings.enable_admission_control.then(Admission::new),

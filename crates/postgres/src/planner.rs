@@ -44,7 +44,7 @@ unsafe extern "C-unwind" fn plan_query(
 ) -> *mut pg_sys::PlannedStmt {
     let query = sequence::replace_identity_values(query);
     let has_order_by_tid = crate::ctid::has_order_by_tid(query.cast(), std::ptr::null_mut());
-    let _scope = crate::pool::plan_cache::PlanningScope::enter(text);
+    crate::pool::check_changed_settings();
     let _settings = ddl::past::PlannerSettings::override_for_past();
     let statement = match NEXT_PLANNER_HOOK.get() {
         Some(hook) => ffi::call_guarded!(hook(query, text, options, parameters)),

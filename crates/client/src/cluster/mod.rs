@@ -89,7 +89,8 @@ impl Client {
         column_store.bind_to_log(log.bind_to_cluster().await?);
         let session = Arc::new(Session::open(log.clone(), name).await?);
         let router = Arc::new(Router::new(config, transport, log.clone(), DelayInjector::new(config, name)));
-        let read_index = Arc::new(ReadIndex::new(log.clone(), router.clone(), row_cache.is_some()));
+        let retry_timeout = std::time::Duration::from_millis(config.settings.retry_timeout_ms);
+        let read_index = Arc::new(ReadIndex::new(log.clone(), router.clone(), row_cache.is_some(), retry_timeout));
         let leases = Arc::new(Leases::new(log.clone(), session.clone()));
 
         let mut tasks = JoinSet::new();

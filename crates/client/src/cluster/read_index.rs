@@ -26,10 +26,14 @@ const PIPELINING_DELAY: Duration = Duration::from_micros(500);
 const MAX_OPEN_REQUESTS: usize = 4;
 /// A row cache that is behind a read position for this long may have lost the leader.
 const CHANGES_TIMEOUT: Duration = Duration::from_millis(20);
+/// Lets a request that was sent at once report its own error, which names each log node's cause.
+const ERROR_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 pub(super) struct ReadIndex {
     log: Arc<LogClient>,
     router: Arc<Router>,
+    /// Includes the wait for one of the open requests to end.
+    wait_timeout: Duration,
     /// The row cache's position, or `Lsn::MAX` without one.
     cache_lsn: AtomicU64,
     /// Unlike a `watch` channel, this wakes its waiters in a reproducible order.
@@ -39,11 +43,12 @@ pub(super) struct ReadIndex {
 }
 
 impl ReadIndex {
-    pub fn new(log: Arc<LogClient>, router: Arc<Router>, has_row_cache: bool) -> Self {
+    pub fn new(log: Arc<LogClient>, router: Arc<Router>, has_row_cache: bool, retry_timeout: Duration) -> Self {
         let cache_lsn = AtomicU64::new(if has_row_cache { 0 } else { Lsn::MAX.0 });
         Self {
             log,
             router,
+            wait_timeout: retry_timeout + ERROR_GRACE_PERIOD,
             cache_lsn,
             has_cache_advanced: Notify::new(),
             waiters: Mutex::default(),
@@ -56,7 +61,10 @@ impl ReadIndex {
         let (sender, receiver) = oneshot::channel();
         self.waiters.lock().push(sender);
         self.has_waiters.notify_one();
-        let position = receiver.await.map_err(|_| error!(Unavailable, "the client is shutting down"))?;
+        let reply = timeout(self.wait_timeout, receiver).await;
+        let reply =
+            reply.map_err(|_| error!(Unavailable, "the log gave no read position within {:.1?}", self.wait_timeout))?;
+        let position = reply.map_err(|_| error!(Unavailable, "the client is shutting down"))?;
         self.router.delay_injector.inject_delay().await;
         position
     }

@@ -35,6 +35,11 @@ impl QueueHandle {
     pub fn get_queue(&self) -> DispatchQueue<'_> {
         self.0.mailbox.get_dispatch_queue()
     }
+
+    /// The request must be set before the SIGINT is sent, and cleared after the batch's completion.
+    pub fn set_cancel_request(&self, is_requested: bool) {
+        self.0.mailbox.set_cancel_request(is_requested);
+    }
 }
 
 /// An event or a storage request.

@@ -204,6 +204,15 @@ impl Connection {
         Ok(queue.take_or_close(&mut self.output).then(|| postcard::from_bytes(&self.output)).transpose()?)
     }
 
+    /// See `QueueHandle::set_cancel_request`.
+    pub fn has_cancel_request(&self) -> bool {
+        self.mailbox.has_cancel_request()
+    }
+
+    pub fn take_cancel_request(&self) -> bool {
+        self.mailbox.take_cancel_request()
+    }
+
     pub fn get_deferred_commit_count(&self) -> u64 {
         self.mailbox.get_deferred_commit_count().load(std::sync::atomic::Ordering::Relaxed)
     }

@@ -27,9 +27,13 @@ pub enum Instruction {
 pub struct Dispatch {
     /// A Parse or Close message that restores the unnamed statement. Its reply is not for the client.
     pub prefix: Bytes,
+    /// The types that the statement of a Parse in `prefix` must keep. See `Completion::unnamed_definition`.
+    pub unnamed_definition: Option<Bytes>,
     pub input: Bytes,
     pub kind: BatchKind,
     pub attempt: Attempt,
+    /// When `statement_timeout` began for the first statement, by `get_monotonic_ns`.
+    pub arrival_time_ns: u64,
     /// Covers the session's commits and insert checks.
     pub known_lsn: Lsn,
     pub position: Option<PrefetchedPosition>,
@@ -71,13 +75,15 @@ pub enum Attempt {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SessionState {
     pub client: crate::sessions::ClientIdentity,
-    /// The backend's last batch was of another session.
+    /// The backend's last batch was of another session, or the session's last batch ran on another backend.
     pub is_new_client: bool,
     /// That of the pool's profile, if the backend has started with another.
     pub login_state: Option<Bytes>,
     /// `None` if the backend has the same ones.
     pub settings: Option<Settings>,
     pub sequences: SessionSequences,
+    /// In the last name that PostgreSQL has generated for a cursor of the session.
+    pub last_cursor_number: u32,
     pub begin: Option<DeferredBegin>,
 }
 
@@ -88,6 +94,23 @@ pub struct DeferredBegin {
     pub start_time: i64,
     /// A batch has failed in a queue since.
     pub is_aborted: bool,
+    pub modes: TransactionModes,
+}
+
+/// The options of BEGIN. `None` selects the session's default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransactionModes {
+    pub isolation_level: Option<IsolationLevel>,
+    pub is_read_only: Option<bool>,
+    pub is_deferrable: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IsolationLevel {
+    ReadUncommitted,
+    ReadCommitted,
+    RepeatableRead,
+    Serializable,
 }
 
 /// The parameters that a session has set.
@@ -95,10 +118,12 @@ pub struct DeferredBegin {
 pub struct Settings {
     /// By name, ascending.
     pub values: Vec<(Bytes, SettingValue)>,
-    /// The custom parameters that exist, ascending. PostgreSQL cannot remove one from a backend.
+    /// The custom parameters that exist, ascending.
     pub placeholders: Vec<Bytes>,
     /// The OID of the role of SET ROLE, and whether it was a superuser then.
     pub role: Option<(u32, bool)>,
+    /// The paths of the libraries that its backends have loaded since their start, ascending. They define parameters.
+    pub libraries: Vec<Bytes>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -230,10 +255,15 @@ pub struct Completion {
     pub can_defer_begin: bool,
     /// The backend has state that cannot follow the session.
     pub is_pinned: bool,
+    /// The backend will report a FATAL error instead of running another batch.
+    pub is_exiting: bool,
+    /// The parameter and result types of the last unnamed statement that the batch has parsed, as the backend encodes them.
+    pub unnamed_definition: Option<(MessagePosition, Bytes)>,
     pub timeouts: Timeouts,
     /// `None` if unchanged.
     pub settings: Option<Settings>,
     pub sequences: SessionSequences,
+    pub last_cursor_number: u32,
     /// Names with their new definitions.
     pub statements: Vec<(Bytes, Option<Bytes>)>,
     /// The sequence values for the next attempt, if there is one.

@@ -16,6 +16,7 @@ const END_OF_READS_INDEX: usize = 0;
 /// An `IdleState`.
 const IDLE_STATE_INDEX: usize = 1;
 const DEFERRED_COMMIT_COUNT_INDEX: usize = 2;
+const CANCEL_REQUEST_INDEX: usize = 3;
 /// The two directions and the dispatch queue follow the header.
 const HEADER_WORDS: usize = 8;
 /// A state word, then the chunk.
@@ -69,8 +70,25 @@ impl Mailbox {
     }
 
     pub fn take_end_of_reads(&self) -> bool {
-        let signal = &self.0.get_words()[END_OF_READS_INDEX];
-        signal.load(Ordering::SeqCst) != 0 && signal.swap(0, Ordering::SeqCst) != 0
+        self.take_flag(END_OF_READS_INDEX)
+    }
+
+    /// Records a cancel request for the running batch. Unlike a SIGINT, it lasts until the backend has begun a statement.
+    pub fn set_cancel_request(&self, is_requested: bool) {
+        self.0.get_words()[CANCEL_REQUEST_INDEX].store(is_requested.into(), Ordering::SeqCst);
+    }
+
+    pub fn has_cancel_request(&self) -> bool {
+        self.0.get_words()[CANCEL_REQUEST_INDEX].load(Ordering::SeqCst) != 0
+    }
+
+    pub fn take_cancel_request(&self) -> bool {
+        self.take_flag(CANCEL_REQUEST_INDEX)
+    }
+
+    fn take_flag(&self, index: usize) -> bool {
+        let flag = &self.0.get_words()[index];
+        flag.load(Ordering::SeqCst) != 0 && flag.swap(0, Ordering::SeqCst) != 0
     }
 
     /// Returns whether the backend waits on its socket.

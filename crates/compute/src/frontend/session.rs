@@ -1,7 +1,7 @@
 //! One client's session: its identity, the signals sent to it, and what `pg_stat_activity` shows of it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI32, AtomicU8, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, Ordering};
 use std::task::{Context, Poll};
 
 use futures::task::AtomicWaker;
@@ -42,6 +42,8 @@ pub struct Session {
     activity: Mutex<Activity>,
     max_query_bytes: usize,
     pending_signals: AtomicU8,
+    /// Stays set after `Signal::Drain` is taken.
+    is_draining: AtomicBool,
     waker: AtomicWaker,
 }
 
@@ -64,6 +66,7 @@ impl Session {
             activity: Mutex::new(Activity { state_change_time: start_time, ..Activity::default() }),
             max_query_bytes: settings.max_query_bytes,
             pending_signals: AtomicU8::new(0),
+            is_draining: AtomicBool::new(false),
             waker: AtomicWaker::new(),
         }
     }
@@ -94,8 +97,13 @@ impl Session {
     }
 
     pub fn send_signal(&self, signal: Signal) {
+        self.is_draining.fetch_or(signal == Signal::Drain, Ordering::Relaxed);
         self.pending_signals.fetch_or(signal as u8, Ordering::AcqRel);
         self.waker.wake();
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.is_draining.load(Ordering::Relaxed)
     }
 
     /// Only the session's own task may take or wait for signals.

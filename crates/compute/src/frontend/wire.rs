@@ -8,6 +8,7 @@ pub const HEADER_BYTES: usize = 5;
 /// `PQ_SMALL_MESSAGE_LIMIT` and `PQ_LARGE_MESSAGE_LIMIT`, which bound the length field.
 const MAX_SMALL_LENGTH: usize = 10_000;
 pub const MAX_LARGE_LENGTH: usize = 0x3fff_fffe;
+pub const FLUSH_MESSAGE: &[u8] = b"H\0\0\0\x04";
 pub const PROTOCOL_VIOLATION: &str = "08P01";
 
 /// A `Vec<u8>` or a `BytesMut`.

@@ -11,9 +11,9 @@ use waterline_client::gateway::dispatch::{Instruction, Settings};
 use waterline_types::Result;
 
 use super::queue::OwnedQueue;
+use super::slots::Slot;
 use crate::frontend::BackendKey;
-
-const FLUSH_MESSAGE: &[u8] = b"H\0\0\0\x04";
+use crate::frontend::wire::FLUSH_MESSAGE;
 
 /// Dropping it ends the process.
 pub struct Backend {
@@ -21,9 +21,10 @@ pub struct Backend {
     pub link: BackendLink,
     pub queue: OwnedQueue,
     pub key: BackendKey,
+    pub(super) slot: Slot,
     pub activity: Arc<Activity>,
     pub settings: Arc<Settings>,
-    /// Its pool's, if the defaults of the role or database were altered before it started.
+    /// Its pool's, if it did not start with the same defaults.
     pub pending_login_state: Option<Bytes>,
     /// The number of the session whose batch it ran last.
     pub session_number: i32,
@@ -55,11 +56,6 @@ impl Activity {
 }
 
 impl Backend {
-    /// A custom parameter cannot be removed, and a session that never defined it must find it undefined.
-    pub(super) fn can_adopt(&self, settings: &Settings) -> bool {
-        self.settings.placeholders.iter().all(|name| settings.placeholders.contains(name))
-    }
-
     pub async fn send_instruction(&mut self, instruction: &Instruction) -> Result<()> {
         self.activity.set_executing(true);
         if self.link.claim_backend() {

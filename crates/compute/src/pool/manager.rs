@@ -16,6 +16,7 @@ use waterline_types::Lsn;
 
 use super::backend::Activity;
 use super::queue::OwnedQueue;
+use super::slots::{BackendSlots, Requester, Slot};
 use super::{Backend, Pool};
 use crate::frontend::wire::{ErrorResponse, HEADER_BYTES, get_error_field};
 use crate::frontend::{Frontend, Startup};
@@ -26,6 +27,8 @@ const GROWTH_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_SHORT_STEP_TIME: Duration = Duration::from_millis(25);
 const MAX_STARTING_COUNT: usize = 4;
 const START_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A request for a slot is renewed this often, with the pool's current first waiter.
+const SLOT_REQUEST_INTERVAL: Duration = Duration::from_millis(20);
 const SHRINK_INTERVAL: Duration = Duration::from_secs(1);
 const TOO_MANY_CONNECTIONS: &str = "53300";
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -35,6 +38,8 @@ pub struct PoolManager {
     gateway: Arc<Gateway>,
     max_executing_count: usize,
     queue_depth: usize,
+    max_login_wait_ms: u64,
+    slots: Arc<BackendSlots>,
     pub default_settings: Arc<Settings>,
     logins: Mutex<HashMap<Arc<Startup>, Arc<tokio::sync::Mutex<CheckedLogin>>>>,
     pools: Mutex<Vec<ManagedPool>>,
@@ -81,8 +86,16 @@ impl ManagedPool {
 }
 
 impl PoolManager {
-    pub fn new(frontend: Arc<Frontend>, gateway: Arc<Gateway>, max_executing_count: usize, queue_depth: usize) -> Self {
+    pub fn new(
+        frontend: Arc<Frontend>,
+        gateway: Arc<Gateway>,
+        max_executing_count: usize,
+        queue_depth: usize,
+        max_login_wait_ms: u64,
+    ) -> Self {
         Self {
+            max_login_wait_ms,
+            slots: Arc::new(BackendSlots::new(frontend.max_backend_count)),
             frontend,
             gateway,
             max_executing_count,
@@ -101,6 +114,7 @@ impl PoolManager {
         startup: &Arc<Startup>,
         schema_lsn: Lsn,
     ) -> Result<(Arc<Pool>, Option<Box<Backend>>), Bytes> {
+        let start_time = Instant::now();
         let login = self.logins.lock().entry(startup.clone()).or_default().clone();
         let mut login = login.lock().await;
         if let Some(pool) =
@@ -108,7 +122,13 @@ impl PoolManager {
         {
             return Ok((pool, None));
         }
-        let (backend, profile, greeting) = self.start_backend(startup, true).await?;
+        let max_wait = Duration::from_millis(self.max_login_wait_ms);
+        let slot = self.wait_for_slot(|| (max_wait.is_zero() || start_time.elapsed() < max_wait).then_some(None)).await;
+        let slot = slot.ok_or_else(|| {
+            let message = format!("all {} backends of max_backends are in use", self.frontend.max_backend_count);
+            ErrorResponse::fatal(TOO_MANY_CONNECTIONS, message)
+        })?;
+        let (backend, profile, greeting) = self.start_backend(startup, true, slot).await?;
         let pool = login.pool.upgrade().filter(|pool| pool.profile == profile && pool.greeting == greeting);
         let pool = pool.unwrap_or_else(|| {
             let (startup, has_waiters) = (startup.clone(), self.has_waiters.clone());
@@ -120,6 +140,7 @@ impl PoolManager {
                 queue_depth: self.queue_depth,
                 state: Mutex::default(),
                 has_waiters,
+                slots: self.slots.clone(),
             });
             self.pools.lock().push(ManagedPool { pool: pool.clone(), backends: Vec::new() });
             pool
@@ -137,9 +158,13 @@ impl PoolManager {
         &self,
         startup: &Startup,
         is_login: bool,
+        slot: Slot,
     ) -> Result<(Box<Backend>, BackendProfile, Bytes), Bytes> {
-        self.free_process_slot()?;
         let mut startup = startup.clone();
+        if !is_login {
+            // PostgreSQL would check and resolve them under the current catalog. The pool's login state has their effects.
+            startup.parameters.clear();
+        }
         startup.parameters.push(("waterline.is_pooled".into(), "on".into()));
         let started = self.frontend.start_backend(&startup, is_login).await?;
         let accepted = self.gateway.accept_backend(started.key.pid).await;
@@ -150,6 +175,7 @@ impl PoolManager {
             queue: OwnedQueue::new(link.create_queue_handle()),
             link,
             key: started.key,
+            slot,
             activity: Arc::default(),
             settings: self.default_settings.clone(),
             pending_login_state: None,
@@ -161,16 +187,26 @@ impl PoolManager {
         Ok((Box::new(backend), profile, started.greeting))
     }
 
-    /// Ends an idle backend if the node has its most. PostgreSQL's further connections are for other nodes.
-    fn free_process_slot(&self) -> Result<(), Bytes> {
-        let (pools, max_count) = (self.pools.lock(), self.frontend.max_backend_count);
-        if pools.iter().map(ManagedPool::count_backends).sum::<usize>() >= max_count {
-            let mut states = pools.iter().map(|managed| managed.pool.state.lock());
-            let message = format!("all {max_count} backends of max_backends are in use");
-            let state = states.find(|state| !state.idle_backends.is_empty());
-            state.ok_or_else(|| ErrorResponse::fatal(TOO_MANY_CONNECTIONS, message))?.idle_backends.remove(0);
+    /// Waits for as long as `get_requester` returns one. PostgreSQL's connections beyond `max_backends` are for other nodes.
+    async fn wait_for_slot(&self, get_requester: impl Fn() -> Option<Requester>) -> Option<Slot> {
+        loop {
+            let receiver = match self.slots.acquire_slot(get_requester()?) {
+                Ok(slot) => return Some(slot),
+                Err(receiver) => receiver,
+            };
+            self.end_idle_backend();
+            if let Ok(Ok(slot)) = tokio::time::timeout(SLOT_REQUEST_INTERVAL, receiver).await {
+                return Some(slot);
+            }
         }
-        Ok(())
+    }
+
+    fn end_idle_backend(&self) {
+        let pools = self.pools.lock();
+        let mut states = pools.iter().map(|managed| managed.pool.state.lock());
+        if let Some(mut state) = states.find(|state| !state.idle_backends.is_empty()) {
+            state.idle_backends.remove(0);
+        }
     }
 
     fn with_managed_pool<T>(&self, pool: &Pool, function: impl FnOnce(&mut ManagedPool) -> T) -> T {
@@ -185,7 +221,9 @@ impl PoolManager {
     }
 
     async fn add_backend(self: Arc<Self>, pool: Arc<Pool>) {
-        let result = self.start_backend(&pool.startup, false).await.map(|(mut backend, profile, _)| {
+        let get_requester = || pool.state.lock().get_wait_start_time().map(|time| Some((time, pool.id)));
+        let Some(slot) = self.wait_for_slot(get_requester).await else { return pool.state.lock().starting_count -= 1 };
+        let result = self.start_backend(&pool.startup, false, slot).await.map(|(mut backend, profile, _)| {
             backend.pending_login_state =
                 Some(pool.profile.login_state.clone()).filter(|state| *state != profile.login_state);
             self.observe_backend(&pool, &backend);
@@ -229,14 +267,13 @@ impl PoolManager {
             has_waiters |= !state.waiters.is_empty();
             state.open_queues.retain(|queue| queue.handle.get_queue().load_state().is_open());
             state.open_queues.iter().for_each(|queue| has_waiters |= queue.close_if_stalled(now));
-            let is_starved = state.starting_count == 0 && (own_executing_count == 0 || state.needs_new_backend);
+            let is_starved = state.starting_count == 0 && own_executing_count == 0;
             let has_free_core =
                 starting_count < MAX_STARTING_COUNT && executing_count + starting_count < self.max_executing_count;
             if state.waiters.len() > state.starting_count
                 && (is_starved || has_free_core)
                 && state.start_failure_time.is_none_or(|time| time.elapsed() > START_RETRY_INTERVAL)
             {
-                state.needs_new_backend = false;
                 state.starting_count += 1;
                 starting_count += 1;
                 tokio::spawn(self.clone().add_backend(pool.clone()));

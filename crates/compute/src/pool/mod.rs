@@ -5,6 +5,7 @@
 mod backend;
 mod manager;
 mod queue;
+mod slots;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ pub use self::backend::Backend;
 pub use self::manager::PoolManager;
 pub use self::queue::BatchQueue;
 use self::queue::FollowerReceiver;
+use self::slots::BackendSlots;
 use crate::frontend::Startup;
 
 /// How many of the most recently used backends are searched for one with the session's settings.
@@ -42,6 +44,7 @@ pub struct Pool {
     pub queue_depth: usize,
     state: Mutex<PoolState>,
     has_waiters: Arc<Notify>,
+    slots: Arc<BackendSlots>,
 }
 
 #[derive(Default)]
@@ -52,15 +55,20 @@ struct PoolState {
     open_queues: Vec<Arc<BatchQueue>>,
     waiters: VecDeque<Waiter>,
     starting_count: usize,
-    /// A released backend could not serve the first waiter.
-    needs_new_backend: bool,
     start_failure_time: Option<Instant>,
 }
 
 struct Waiter {
     settings: Arc<Settings>,
     can_follow: bool,
+    start_time: Instant,
     sender: oneshot::Sender<GrantResult>,
+}
+
+impl PoolState {
+    fn get_wait_start_time(&self) -> Option<Instant> {
+        self.waiters.iter().find(|waiter| !waiter.sender.is_closed()).map(|waiter| waiter.start_time)
+    }
 }
 
 impl Pool {
@@ -73,7 +81,7 @@ impl Pool {
     ) -> Result<Grant, oneshot::Receiver<GrantResult>> {
         let mut state = self.state.lock();
         // Followers could keep a backend from the waiters forever.
-        if can_follow && state.waiters.is_empty() {
+        if can_follow && state.waiters.is_empty() && !self.slots.has_requests() {
             let has_capacity = |queue: &&Arc<BatchQueue>| {
                 let queue_state = queue.handle.get_queue().load_state();
                 queue_state.is_open() && queue_state.count_entries() < self.queue_depth && queue.has_settings(settings)
@@ -83,18 +91,18 @@ impl Pool {
             }
         }
         loop {
-            let backends = || state.idle_backends.iter().map(|(backend, _)| backend).enumerate().rev();
-            let found = backends().take(AFFINITY_SEARCH_COUNT).find(|(_, backend)| backend.settings == *settings);
-            let Some((index, _)) = found.or_else(|| backends().find(|(_, backend)| backend.can_adopt(settings))) else {
-                break;
-            };
+            let mut backends = state.idle_backends.iter().map(|(backend, _)| backend).enumerate().rev();
+            let Some((last_index, _)) = backends.clone().next() else { break };
+            let found =
+                backends.by_ref().take(AFFINITY_SEARCH_COUNT).find(|(_, backend)| backend.settings == *settings);
+            let index = found.map_or(last_index, |(index, _)| index);
             let (backend, _) = state.idle_backends.remove(index);
             if !backend.link.is_closed() {
                 return Ok(Grant::Backend(backend));
             }
         }
         let (sender, receiver) = oneshot::channel();
-        state.waiters.push_back(Waiter { settings: settings.clone(), can_follow, sender });
+        state.waiters.push_back(Waiter { settings: settings.clone(), can_follow, start_time: Instant::now(), sender });
         if state.waiters.len() == 1 {
             self.has_waiters.notify_one();
         }
@@ -133,17 +141,13 @@ impl Pool {
             return;
         }
         let mut state = self.state.lock();
-        while let Some(index) = state.waiters.iter().position(|waiter| backend.can_adopt(&waiter.settings)) {
-            state.needs_new_backend = index > 0;
+        if let Some(request) = self.slots.take_earlier_request(self.id, state.get_wait_start_time()) {
+            return drop(request.send(backend.slot));
+        }
+        while let Some(waiter) = state.waiters.pop_front() {
             // The waiter is about to use it, and the manager must not count it as blocked meanwhile.
             backend.activity.set_executing(true);
-            match state
-                .waiters
-                .remove(index)
-                .expect("the index was just found")
-                .sender
-                .send(Ok(Grant::Backend(backend)))
-            {
+            match waiter.sender.send(Ok(Grant::Backend(backend))) {
                 Err(Ok(Grant::Backend(unsent))) => backend = unsent,
                 _ => return,
             }

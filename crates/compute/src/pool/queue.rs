@@ -23,7 +23,7 @@ const MAX_STALL_TIME: Duration = Duration::from_millis(5);
 pub type FollowerReceiver = oneshot::Receiver<Option<Box<Backend>>>;
 
 pub struct BatchQueue {
-    pub(super) handle: QueueHandle,
+    pub handle: QueueHandle,
     state: Mutex<State>,
 }
 

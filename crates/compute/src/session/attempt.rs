@@ -7,13 +7,14 @@ use std::sync::LazyLock;
 use bytes::{BufMut, Bytes};
 use metrics::Counter;
 use waterline_client::Storage;
-use waterline_client::gateway::dispatch::{
-    Attempt, BatchKind, Completion, MessagePosition, Outcome, SequenceValueList,
-};
+use waterline_client::gateway::dispatch::{Attempt, Completion, MessagePosition, Outcome, SequenceValueList};
+use waterline_client::gateway::get_monotonic_ns;
 use waterline_client::request::CommitRequest;
 use waterline_types::{Error, ErrorKind};
 
 use super::batch::Batch;
+use super::control::Command;
+use super::refusal::build_pipeline_error;
 use super::signals::{Deadline, Interruption, build_cancellation};
 use super::state::PortableState;
 use super::{End, PooledSession, READY_FOR_QUERY};
@@ -42,6 +43,10 @@ pub struct Execution {
     pub row_ticket: Option<Ticket<'static>>,
     /// The row that the batch has waited for. Each later attempt waits for it again, since the last cannot be discarded.
     pub contended_lock: Option<RowLock>,
+    /// See `Dispatch::arrival_time_ns`.
+    pub arrival_time_ns: u64,
+    /// A backend has run the batch.
+    has_run: bool,
     /// A cancel request arrived during the last execution.
     was_canceled: bool,
 }
@@ -55,9 +60,14 @@ enum CommitFailure {
 impl PooledSession {
     pub(super) async fn run_batch(&mut self, batch: Batch) -> Result<(), End> {
         let last_call = batch.iter_calls(|name| self.state.get_statement_text(name)).last();
-        let start_time = self.session.begin_statement(last_call.map(|call| call.text));
-        let output = match self.try_defer_begin(&batch, start_time) {
+        self.batch_start_time = self.session.begin_statement(last_call.map(|call| call.text));
+        let own_output = match self.state.deferred_begin {
+            Some(_) => self.try_answer_command(&batch),
+            None => self.try_defer_begin(&batch),
+        };
+        let output = match own_output {
             Some(output) => output,
+            None if self.held_output.is_some() => Box::pin(self.refuse_batch(&batch, &build_pipeline_error())).await?,
             None => self.run_attempts(batch).await?,
         };
         if !self.state.needs_backend(None) {
@@ -65,27 +75,27 @@ impl PooledSession {
         }
         let status = if self.state.is_in_transaction { output.last().copied().unwrap_or(b'T') } else { b'I' };
         self.session.end_statement(status);
-        tokio::select! {
-            biased;
-            result = self.client.send_bytes(&output) => Ok(result?),
-            _ = self.signals.wait_for_end() => Err(End::default()),
+        match &mut self.held_output {
+            Some(held_output) => held_output.extend(output),
+            None => self.send_output(&output).await?,
         }
+        Ok(())
+    }
+
+    fn start_statement_timer(&mut self, batch: &Batch) {
+        let deadline = Deadline::for_statement(self.state.timeouts.statement_ms);
+        // PostgreSQL's SET does not reach its timeout, and clients rely on that.
+        self.statement_deadline = deadline.filter(|_| {
+            let mut commands = self.iter_batch_commands(batch).peekable();
+            commands.peek().is_none() || commands.any(|command| command != Command::Set)
+        });
     }
 
     async fn run_attempts(&mut self, batch: Batch) -> Result<Bytes, End> {
         let calls = batch.iter_calls(|name| self.state.get_statement_text(name));
         let prediction =
             self.scheduler.prefetcher.as_ref().map(|prefetcher| prefetcher.predict_reads(self.pool.id, calls));
-        self.statement_deadline = Deadline::for_statement(self.state.timeouts.statement_ms);
-        if !self.state.has_backend_transaction()
-            && let Some(retry_time) = self.retry_throttle.begin_transaction(&batch)
-        {
-            match Box::pin(self.wait_in_queue(batch.kind, None, tokio::time::sleep_until(retry_time))).await {
-                Ok(()) => {}
-                Err(Interruption::Error(error)) => return Ok(self.fail_first_message(&batch, &error)),
-                Err(Interruption::End(end)) => return Err(end),
-            }
-        }
+        self.start_statement_timer(&batch);
         let mut execution = Execution {
             attempt: if self.state.can_repeat(&batch) { Attempt::Cached } else { Attempt::Final },
             batch,
@@ -93,6 +103,8 @@ impl PooledSession {
             prediction,
             row_ticket: None,
             contended_lock: None,
+            arrival_time_ns: get_monotonic_ns(),
+            has_run: false,
             was_canceled: false,
         };
         loop {
@@ -105,8 +117,22 @@ impl PooledSession {
                 Ok(None) if execution.was_canceled => {
                     return Ok(self.fail_first_message(&execution.batch, &build_cancellation()));
                 }
-                Ok(None) => DISCARDED_ATTEMPTS.increment(1),
-                Err(Interruption::Error(error)) => return Ok(self.fail_first_message(&execution.batch, &error)),
+                Ok(None) => {
+                    DISCARDED_ATTEMPTS.increment(1);
+                    // Each statement has its own timeout, so the time of the others must not count against the first.
+                    if execution.batch.has_many_statements() {
+                        self.start_statement_timer(&execution.batch);
+                        execution.arrival_time_ns = get_monotonic_ns();
+                    }
+                }
+                Err(Interruption::Error(error)) => {
+                    // The prefetch may hold a position.
+                    self.channel.end_reads();
+                    return match execution.has_run {
+                        true => Ok(self.fail_first_message(&execution.batch, &error)),
+                        false => Box::pin(self.refuse_batch(&execution.batch, &error)).await,
+                    };
+                }
                 Err(Interruption::End(end)) => return Err(end),
             }
         }
@@ -127,16 +153,15 @@ impl PooledSession {
     }
 
     /// Returns the output for an error in the first message of `batch`.
-    fn fail_first_message(&mut self, batch: &Batch, error: &ErrorResponse) -> Bytes {
-        if let Some(statement) = self.state.get_next_unnamed_statement(batch, &[MessagePosition::FIRST]) {
-            self.state.unnamed_statement = statement;
-        }
+    pub(super) fn fail_first_message(&mut self, batch: &Batch, error: &ErrorResponse) -> Bytes {
+        self.state.replace_unnamed_statement(batch, &[MessagePosition::FIRST]);
         self.fail_batch(&[], error)
     }
 
     /// Returns the output, or `None` if the batch must run again.
     async fn run_attempt(&mut self, execution: &mut Execution) -> Result<Option<Bytes>, Interruption> {
         self.prepare_attempt(execution).await?;
+        execution.has_run = true;
         let mut completion = self.execute_batch(execution).await?;
 
         let backend = self.backend.as_mut().expect("the batch ran on it");
@@ -145,7 +170,10 @@ impl PooledSession {
         let mut unnamed_statement =
             self.state.get_next_unnamed_statement(&execution.batch, &completion.failed_messages);
         execution.was_canceled = std::mem::take(&mut self.signals.was_canceled);
-        backend.was_signaled |= std::mem::take(&mut self.signals.has_signaled_backend);
+        if std::mem::take(&mut self.signals.has_signaled_backend) || completion.is_exiting {
+            backend.was_signaled = true;
+            backend.queue.shared.handle.set_cancel_request(false);
+        }
         self.state.is_in_transaction = completion.is_in_transaction;
         self.state.is_pinned = completion.is_pinned;
         if !self.state.needs_backend(unnamed_statement.as_ref()) {
@@ -166,7 +194,7 @@ impl PooledSession {
             Outcome::Discarded { next_attempt } => Some(next_attempt),
             Outcome::Deferred { request, valid_output_bytes, is_speculative } => {
                 assert!(!completion.is_in_transaction, "a deferred commit must be the last action of its batch");
-                let error = match self.run_deferred_commit(request).await {
+                let error = match self.run_deferred_commit(request, &execution.batch).await {
                     Ok(()) => None,
                     Err(CommitFailure::Storage(error)) if is_speculative && error.kind.get_sqlstate() == "40001" => {
                         return Ok(execution.discard_attempt(completion, Attempt::Locking));
@@ -198,21 +226,29 @@ impl PooledSession {
         if let Some(statement) = unnamed_statement {
             self.state.unnamed_statement = statement;
         }
+        self.state.record_unnamed_definition(&execution.batch, &mut completion);
         self.state.timeouts = completion.timeouts;
         self.state.sequences = completion.sequences;
+        self.state.last_cursor_number = completion.last_cursor_number;
         self.state.apply_statement_changes(completion.statements);
         Ok(Some(completion.output))
     }
 
     /// Waits for the batch's row, its admission, its predicted reads and a backend.
     async fn prepare_attempt(&mut self, execution: &mut Execution) -> Result<(), Interruption> {
-        let (scheduler, kind) = (self.scheduler, execution.batch.kind);
+        let scheduler = self.scheduler;
+        if !execution.has_run
+            && !self.state.has_backend_transaction()
+            && let Some(retry_time) = self.retry_throttle.begin_transaction(&execution.batch)
+        {
+            Box::pin(self.wait_in_queue(None, tokio::time::sleep_until(retry_time))).await?;
+        }
         if execution.row_ticket.is_none() {
             execution.row_ticket = execution.contended_lock.clone().map(|lock| scheduler.row_queues.take_ticket(lock));
         }
         if let Some(ticket) = execution.row_ticket.as_mut().filter(|ticket| ticket.is_queued()) {
             execution.contended_lock = Some(ticket.lock.clone());
-            self.wait_in_queue(kind, Deadline::for_lock(self.state.timeouts.lock_ms), ticket.wait_for_grant()).await?;
+            self.wait_in_queue(Deadline::for_lock(self.state.timeouts.lock_ms), ticket.wait_for_grant()).await?;
         }
         let mut queue_deadline = None;
         let mut get_deadline =
@@ -220,7 +256,7 @@ impl PooledSession {
         let admission = scheduler.admission.as_ref().filter(|_| !self.state.has_backend_transaction());
         let mut permit = admission.map(|admission| admission.request_permit());
         if let Some(permit) = permit.as_mut().filter(|permit| !permit.is_admitted()) {
-            self.wait_in_queue(kind, get_deadline(), permit.wait_for_admission()).await?;
+            self.wait_in_queue(get_deadline(), permit.wait_for_admission()).await?;
         }
         if let Some(prediction) = &mut execution.prediction {
             prediction.fetch_reads(&scheduler.gateway, &mut self.channel).await;
@@ -230,7 +266,7 @@ impl PooledSession {
             let grant = match self.pool.acquire_backend(&self.state.settings, remaining_queue_count > 0) {
                 Ok(grant) => grant,
                 Err(receiver) => self
-                    .wait_in_queue(kind, get_deadline(), receiver)
+                    .wait_in_queue(get_deadline(), receiver)
                     .await?
                     .expect("a pool answers its waiters")
                     .map_err(End)?,
@@ -249,22 +285,14 @@ impl PooledSession {
 
     async fn wait_in_queue<T>(
         &mut self,
-        kind: BatchKind,
         deadline: Option<Deadline>,
         wait: impl Future<Output = T>,
     ) -> Result<T, Interruption> {
         let deadline = deadline.into_iter().chain(self.statement_deadline).min();
-        let interruption = async {
-            match kind {
-                // Only a backend can skip the rest of such a batch.
-                BatchKind::Streamed => self.signals.wait_for_end().await.into(),
-                _ => self.signals.wait_for_interruption(deadline).await,
-            }
-        };
         tokio::select! {
             biased;
             value = wait => Ok(value),
-            interruption = interruption => Err(interruption),
+            interruption = self.signals.wait_for_interruption(deadline) => Err(interruption),
         }
     }
 
@@ -276,13 +304,15 @@ impl PooledSession {
         self.pool.release_backend(backend);
     }
 
-    async fn run_deferred_commit(&mut self, request: Box<CommitRequest>) -> Result<(), CommitFailure> {
+    async fn run_deferred_commit(&mut self, request: Box<CommitRequest>, batch: &Batch) -> Result<(), CommitFailure> {
         DEFERRED_COMMITS.increment(1);
         let admission = self.scheduler.admission.as_ref().filter(|_| !request.is_read_only);
         let mut timer = admission.map(|admission| admission.time_commit());
         // PostgreSQL does not time a commit, but a speculation's validation stands for a part of its statement.
-        let deadline =
-            request.validation.as_ref().and_then(|_| Deadline::for_statement(self.state.timeouts.statement_ms));
+        if self.statement_deadline.is_some() && batch.has_many_statements() {
+            self.start_statement_timer(batch);
+        }
+        let deadline = request.validation.as_ref().and(self.statement_deadline);
         let mut interruption = None;
         let wait_for_interruption = async { interruption = Some(self.signals.wait_for_interruption(deadline).await) };
         match self.channel.run_deferred_commit(request, wait_for_interruption).await {

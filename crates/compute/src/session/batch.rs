@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 use waterline_client::gateway::dispatch::{BatchKind, MessagePosition};
 
 use super::Call;
-use crate::frontend::wire::{Bind, HEADER_BYTES, Parse, iter_messages, split_string};
+use crate::frontend::wire::{Bind, HEADER_BYTES, Message, Parse, iter_messages, split_string};
 
 /// A longer batch is streamed.
 const MAX_BATCH_BYTES: usize = 1024 * 1024;
@@ -189,6 +189,17 @@ impl Batch {
             // A Parse drops the old statement before it can fail.
             change.parse_message.clone().filter(|_| find_failed_index(change) != Some(change.position.index))
         })
+    }
+
+    /// Also returns true for a semicolon in a literal or a comment.
+    pub fn has_many_statements(&self) -> bool {
+        let count_statements = |message: Message| match (message.tag, message.body) {
+            (b'Q', [text @ .., _]) => {
+                text.split(|&byte| byte == b';').filter(|part| !part.trim_ascii().is_empty()).count()
+            }
+            (tag, _) => usize::from(tag == b'E'),
+        };
+        iter_messages(&self.input).map(count_statements).sum::<usize>() > 1
     }
 
     /// `get_text` returns the text of a statement that an earlier batch prepared.

@@ -1,16 +1,18 @@
 //! Answers BEGIN without a backend. The block gets one with its first statement, and keeps the time of its BEGIN.
 //!
-//! The gateway parses no SQL. It repeats the reply that a backend gave this session for the same bytes.
+//! Usually the gateway repeats the reply that a backend gave this session for the same bytes. It builds a reply itself for a BEGIN
+//! that it would otherwise refuse, and for the end of a block that has had no backend.
 
 use std::sync::LazyLock;
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use metrics::Counter;
-use waterline_client::gateway::dispatch::{BatchKind, Completion, DeferredBegin};
+use waterline_client::gateway::dispatch::{BatchKind, Completion, DeferredBegin, TransactionModes};
 
 use super::PooledSession;
-use super::batch::Batch;
-use crate::frontend::wire::iter_messages;
+use super::batch::{Batch, MAX_NAME_BYTES};
+use super::control::{Command, iter_commands};
+use crate::frontend::wire::{Bind, Execute, Parse, iter_messages, put_message, put_string};
 
 const MAX_BATCH_BYTES: usize = 256;
 /// A client may prepare BEGIN under several names.
@@ -39,6 +41,35 @@ fn is_lone_begin(batch: &Batch, completion: &Completion) -> bool {
         && [&b"CZ"[..], b"2CZ", b"2nCZ", b"12CZ", b"12nCZ"].iter().any(|tags| reply_tags().eq(tags.iter().copied()))
 }
 
+/// Returns the replies to `batch` before ReadyForQuery, and its Parse message, if it only runs one statement without parameters or
+/// rows in a way that cannot fail.
+fn build_command_replies<'a>(batch: &'a Batch, command_tag: &str) -> Option<(Vec<u8>, Option<Parse<'a>>)> {
+    let tags: Vec<u8> = iter_messages(&batch.input).map(|message| message.tag).collect();
+    [&b"Q"[..], b"BES", b"BDES", b"PBES", b"PBDES"].contains(&&tags[..]).then_some(())?;
+    let (mut output, mut parse) = (Vec::new(), None::<Parse>);
+    for message in iter_messages(&batch.input) {
+        let reply_tag = match message.tag {
+            b'P' => (parse.insert(Parse::parse(message.body)?).parameter_types == [0, 0]).then_some(b'1')?,
+            b'B' => {
+                let bind = Bind::parse(message.body)?;
+                let has_no_arguments = matches!(bind.arguments, [0, 0, 0, 0, 0, 0] | [0, 0, 0, 0, 0, 1, _, _]);
+                let is_parsed = parse.is_none_or(|parse| parse.statement == bind.statement);
+                (bind.portal.is_empty() && has_no_arguments && is_parsed).then_some(b'2')?
+            }
+            b'D' => (message.body == b"P\0").then_some(b'n')?,
+            b'E' => Execute::parse(message.body)?.portal.is_empty().then_some(b'C')?,
+            b'Q' => b'C',
+            _ => return message.body.is_empty().then_some((output, parse)),
+        };
+        put_message(&mut output, reply_tag, |body| {
+            if reply_tag == b'C' {
+                put_string(body, command_tag.as_bytes());
+            }
+        });
+    }
+    Some((output, parse))
+}
+
 impl PooledSession {
     /// Must run for each valid completion.
     pub(super) fn learn_begin(&mut self, batch: &Batch, completion: &Completion) {
@@ -53,17 +84,53 @@ impl PooledSession {
     }
 
     /// Returns the reply if `batch` needs no backend.
-    pub(super) fn try_defer_begin(&mut self, batch: &Batch, start_time: i64) -> Option<Bytes> {
+    pub(super) fn try_defer_begin(&mut self, batch: &Batch) -> Option<Bytes> {
         let known_begin = self.known_begins.iter().find(|known_begin| *known_begin.input == batch.input)?;
         if self.state.needs_backend(None) {
             return None;
         }
+        let output = known_begin.output.clone();
         DEFERRED_BEGINS.increment(1);
-        if let Some(statement) = self.state.get_next_unnamed_statement(batch, &[]) {
-            self.state.unnamed_statement = statement;
-        }
+        self.state.replace_unnamed_statement(batch, &[]);
+        self.begin_deferred_block(TransactionModes::default());
+        Some(output)
+    }
+
+    pub(super) fn begin_deferred_block(&mut self, modes: TransactionModes) {
         self.state.is_in_transaction = true;
-        self.state.deferred_begin = Some(DeferredBegin { start_time, is_aborted: false });
-        Some(known_begin.output.clone())
+        self.state.deferred_begin = Some(DeferredBegin { start_time: self.batch_start_time, is_aborted: false, modes });
+    }
+
+    pub(super) fn iter_batch_commands<'a>(&'a self, batch: &'a Batch) -> impl Iterator<Item = Command> {
+        batch.iter_calls(|name| self.state.get_statement_text(name)).flat_map(|call| iter_commands(call.text))
+    }
+
+    /// Returns the reply if `batch` only begins a block, or only ends one that has no backend.
+    pub(super) fn try_answer_command(&mut self, batch: &Batch) -> Option<Bytes> {
+        // The gateway does not know the named statements of a pinned session.
+        if batch.kind == BatchKind::Streamed || self.state.is_pinned && !batch.names.is_empty() {
+            return None;
+        }
+        let mut commands = self.iter_batch_commands(batch);
+        let (command_tag, modes) = match (commands.next()?, self.state.deferred_begin) {
+            (Command::Begin(tag, modes), None) => (tag, Some(modes)),
+            (Command::Commit, Some(begin)) if !begin.is_aborted => ("COMMIT", None),
+            (Command::Commit | Command::Rollback, Some(_)) => ("ROLLBACK", None),
+            _ => return None,
+        };
+        { commands }.next().is_none().then_some(())?;
+        let (mut output, parse) = build_command_replies(batch, command_tag)?;
+        if let Some(Parse { statement: name @ [_, ..], query, .. }) = parse {
+            (name.is_ascii() && name.len() <= MAX_NAME_BYTES && !self.state.statements.contains_key(name))
+                .then_some(())?;
+            self.state.statements.insert(Bytes::copy_from_slice(name), [query, b"\0"].concat().into());
+        }
+        self.state.replace_unnamed_statement(batch, &[]);
+        match modes {
+            Some(modes) => self.begin_deferred_block(modes),
+            None => (self.state.is_in_transaction, self.state.deferred_begin) = (false, None),
+        }
+        put_message(&mut output, b'Z', |body| body.put_u8(if modes.is_some() { b'T' } else { b'I' }));
+        Some(output.into())
     }
 }

@@ -14,13 +14,14 @@ use super::relay::Relay;
 use super::retry::RetryThrottle;
 use super::state::PortableState;
 use super::{End, PooledSession};
-use crate::frontend::ClientStream;
+use crate::frontend::{ClientStream, Session};
 use crate::pool::Backend;
 use crate::row_queues::Ticket;
 use crate::scheduler::Scheduler;
 
 struct Exchange<'a> {
     scheduler: &'static Scheduler,
+    session: &'a Session,
     backend: &'a mut Backend,
     channel: &'a mut Channel,
     client: &'a mut ClientStream,
@@ -43,6 +44,7 @@ impl PooledSession {
             login_state: None,
             settings: None,
             sequences: self.state.sequences.clone(),
+            last_cursor_number: self.state.last_cursor_number,
             begin: self.state.deferred_begin,
         }
     }
@@ -54,10 +56,12 @@ impl PooledSession {
         session: Option<SessionState>,
     ) -> Dispatch {
         Dispatch {
+            unnamed_definition: self.state.get_unnamed_definition(&prefix),
             prefix,
             input: execution.batch.input.clone(),
             kind: execution.batch.kind,
             attempt: execution.attempt,
+            arrival_time_ns: execution.arrival_time_ns,
             known_lsn: self.state.known_lsn,
             position: execution.prediction.as_ref().and_then(|prediction| prediction.position),
             session,
@@ -72,8 +76,9 @@ impl PooledSession {
         self.state.deferred_begin = None;
         let backend = self.backend.as_deref_mut().expect("the attempt has a backend");
         if let Some(session) = &mut session {
-            session.is_new_client =
-                std::mem::replace(&mut backend.session_number, self.session.number) != self.session.number;
+            session.is_new_client = std::mem::replace(&mut backend.session_number, self.session.number)
+                != self.session.number
+                || backend.key.pid != self.last_backend_pid;
             session.login_state = backend.pending_login_state.take();
             if backend.settings != self.state.settings {
                 backend.settings = self.state.settings.clone();
@@ -100,7 +105,9 @@ impl PooledSession {
         if !backend.is_running {
             self.send_dispatch(execution).await?;
         }
+        self.last_backend_pid = pid;
         let mut exchange = Exchange {
+            session: &self.session,
             scheduler: self.scheduler,
             backend: self.backend.as_deref_mut().expect("the attempt has a backend"),
             channel: &mut self.channel,
@@ -173,7 +180,7 @@ impl Exchange<'_> {
         if let Some(relay) = &mut self.relay {
             tokio::select! {
                 biased;
-                _ = relay.forward_input(self.client, self.input, socket, &mut self.execution.batch) => {}
+                _ = relay.forward_input(self.session, self.client, self.input, socket, &mut self.execution.batch) => {}
                 message = link.read_message() => return message,
             }
             // The client has ended its input.

@@ -4,8 +4,10 @@ mod attempt;
 mod batch;
 mod begin;
 mod call;
+mod control;
 mod exchange;
 mod follow;
+mod refusal;
 mod relay;
 mod retry;
 mod signals;
@@ -56,6 +58,12 @@ struct PooledSession {
     retry_throttle: RetryThrottle,
     /// The last batch was short, made no storage request, and was a whole transaction. The next is expected to be alike.
     has_short_batches: bool,
+    /// The process id of the backend that ran the last batch.
+    last_backend_pid: i32,
+    /// Present while the session refuses the batches behind a refused one. It has their replies.
+    held_output: Option<Vec<u8>>,
+    /// Microseconds since the Unix epoch.
+    batch_start_time: i64,
     /// Bounds the time of the current batch in all queues.
     statement_deadline: Option<Deadline>,
 }
@@ -102,6 +110,9 @@ pub async fn serve_pooled_session(scheduler: &'static Scheduler, login: Login) {
         state: PortableState::new(scheduler.pools.default_settings.clone(), pool.profile.timeouts, backend.is_some()),
         pool,
         backend,
+        last_backend_pid: 0,
+        held_output: None,
+        batch_start_time: 0,
         statement_deadline: None,
         permit: None,
         known_begins: Vec::new(),
@@ -112,7 +123,7 @@ pub async fn serve_pooled_session(scheduler: &'static Scheduler, login: Login) {
     let Err(End(last_message)) = session.serve_batches().await;
     Box::pin(session.end_backend()).await;
     drop((session.session, session.channel, session.permit));
-    session.client.close_with(&last_message).await;
+    session.client.close_with(&[&session.held_output.unwrap_or_default(), &last_message[..]].concat()).await;
 }
 
 impl PooledSession {
@@ -156,6 +167,13 @@ impl PooledSession {
                 Boundary::Incomplete if splitter.scanned_bytes > 0 => {
                     splitter.should_stream = !self.wait_for_input(Some(BATCH_TIMEOUT)).await?;
                 }
+                Boundary::Incomplete if self.held_output.is_some() => {
+                    if ignored_bytes > 0 || !self.input.is_empty() {
+                        Box::pin(self.wait_for_refused_input()).await?;
+                    } else if Box::pin(self.release_held_output()).await? {
+                        self.held_output = None;
+                    }
+                }
                 Boundary::Incomplete => {
                     let (timeout_ms, sqlstate, name) = match self.state.deferred_begin {
                         Some(_) => (self.state.timeouts.idle_transaction_ms, "25P03", "idle-in-transaction"),
@@ -193,6 +211,14 @@ impl PooledSession {
             Some(()) = sleep => return Ok(false),
         }
         Ok(true)
+    }
+
+    async fn send_output(&mut self, output: &[u8]) -> Result<(), End> {
+        tokio::select! {
+            biased;
+            result = self.client.send_bytes(output) => Ok(result?),
+            _ = self.signals.wait_for_end() => Err(End::default()),
+        }
     }
 
     /// Between batches a backend only reports why it exits, and drops its temporary objects.

@@ -1,5 +1,8 @@
 //! Forwards the rest of a streamed batch to the backend's socket: COPY data, large messages, and pipelines whose client
 //! waits for replies before its Sync.
+//!
+//! **Invariant.** The backend reads a Flush before each statement that has arrived after the dispatch. It then does what it does before
+//! a batch: it drops its read position, and checks its catalog.
 
 use std::io;
 use std::os::fd::AsRawFd;
@@ -9,8 +12,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 
 use super::batch::{Batch, MAX_NAME_BYTES, StatementAccess, find_statement, get_message_length};
-use crate::frontend::ClientStream;
-use crate::frontend::wire::HEADER_BYTES;
+use crate::frontend::wire::{FLUSH_MESSAGE, HEADER_BYTES};
+use crate::frontend::{ClientStream, Session};
 
 const READ_BYTES: usize = 128 * 1024;
 /// The start of a Parse or Close message, through its name.
@@ -20,6 +23,14 @@ const INSPECTED_BYTES: usize = HEADER_BYTES + 1 + MAX_NAME_BYTES;
 pub struct Relay {
     /// How much of the input, buffered or not, belongs to messages that were inspected.
     inspected_bytes: usize,
+    /// Input has arrived since the dispatch or the last queued Flush.
+    needs_flush: bool,
+    /// The part of that Flush that is yet to be written. It precedes the inspected bytes.
+    unsent_flush: &'static [u8],
+    /// The last inspected message leads to ReadyForQuery.
+    is_at_batch_end: bool,
+    /// The last inspected message is a Parse, Bind, Describe, Execute or Close, or follows one with no Sync in between.
+    needs_sync: bool,
     /// The statements that the forwarded messages parse or close.
     pub changed_names: Vec<Bytes>,
 }
@@ -28,13 +39,19 @@ impl Relay {
     /// Forwards input until the client closes the connection, and adds its messages to `batch`. Cancel safe.
     pub async fn forward_input(
         &mut self,
+        session: &Session,
         client: &mut ClientStream,
         input: &mut BytesMut,
         socket: &mut UnixStream,
         batch: &mut Batch,
     ) -> io::Result<()> {
         loop {
-            self.inspect_messages(input, batch);
+            let is_stopped = self.inspect_messages(input, batch, session.is_draining());
+            if !self.unsent_flush.is_empty() {
+                let written_bytes = socket.write(self.unsent_flush).await?;
+                self.unsent_flush.advance(written_bytes);
+                continue;
+            }
             let byte_count = self.inspected_bytes.min(input.len());
             if byte_count > 0 {
                 let written_bytes = socket.write(&input[..byte_count]).await?;
@@ -42,8 +59,13 @@ impl Relay {
                 self.inspected_bytes -= written_bytes;
                 continue;
             }
+            if is_stopped {
+                return std::future::pending().await;
+            }
             input.reserve(READ_BYTES);
-            if client.read_buf(input).await? == 0 {
+            let read_bytes = client.read_buf(input).await?;
+            self.needs_flush = true;
+            if read_bytes == 0 {
                 // PostgreSQL can reject a truncated message by its type.
                 self.inspected_bytes = input.len();
                 if input.is_empty() {
@@ -53,12 +75,27 @@ impl Relay {
         }
     }
 
-    fn inspect_messages(&mut self, input: &[u8], batch: &mut Batch) {
+    /// Returns true if the stream must end before the next message, so that a draining node can end the session there.
+    fn inspect_messages(&mut self, input: &[u8], batch: &mut Batch, is_draining: bool) -> bool {
         while let Some(rest) = input.get(self.inspected_bytes..)
             && let Some(length) = get_message_length(rest)
             && let Some(start) =
                 rest.get(..if matches!(rest[0], b'P' | b'C') { length.min(INSPECTED_BYTES) } else { HEADER_BYTES })
         {
+            let tag = start[0];
+            let is_copy_message = matches!(tag, b'd' | b'c' | b'f');
+            // COPY ignores a Sync.
+            if is_draining && self.is_at_batch_end && !is_copy_message {
+                return true;
+            }
+            if self.needs_flush && matches!(tag, b'P' | b'B' | b'D' | b'E' | b'Q' | b'F') {
+                if self.inspected_bytes > 0 {
+                    return false;
+                }
+                (self.needs_flush, self.unsent_flush) = (false, FLUSH_MESSAGE);
+            }
+            self.needs_sync = tag != b'S' && self.needs_sync || matches!(tag, b'P' | b'B' | b'D' | b'E' | b'C');
+            self.is_at_batch_end = !self.needs_sync && matches!(tag, b'S' | b'Q' | b'F');
             match find_statement(start) {
                 None | Some((StatementAccess::Use, _)) => batch.ends_with_execute |= start[0] == b'E',
                 Some((StatementAccess::Close, [])) => batch.add_streamed_change(None),
@@ -68,9 +105,10 @@ impl Relay {
                 Some((_, name)) => self.changed_names.push(Bytes::copy_from_slice(name)),
             }
             batch.next_position.advance_past_request(start[0]);
-            batch.has_inexact_positions |= matches!(start[0], b'Q' | b'F' | b'd' | b'c' | b'f');
+            batch.has_inexact_positions |= is_copy_message || matches!(tag, b'Q' | b'F');
             self.inspected_bytes += length;
         }
+        false
     }
 
     /// Returns whether the backend has read every inspected message.

@@ -18,7 +18,6 @@ const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Signals {
     session: Arc<Session>,
-    is_draining: bool,
     is_terminating: bool,
     /// The attached backend was sent a signal.
     pub has_signaled_backend: bool,
@@ -55,7 +54,7 @@ fn build_termination() -> End {
 
 impl Signals {
     pub fn new(session: Arc<Session>) -> Self {
-        Self { session, is_draining: false, is_terminating: false, has_signaled_backend: false, was_canceled: false }
+        Self { session, is_terminating: false, has_signaled_backend: false, was_canceled: false }
     }
 
     /// Implements `client_connection_check_interval`: terminates the session once its client has closed `socket`.
@@ -83,7 +82,7 @@ impl Signals {
     pub fn check_end(&self, is_in_transaction: bool) -> Result<(), End> {
         match () {
             () if self.is_terminating => Err(build_termination()),
-            () if self.is_draining && !is_in_transaction => Err(build_drain_error().into()),
+            () if self.session.is_draining() && !is_in_transaction => Err(build_drain_error().into()),
             () => Ok(()),
         }
     }
@@ -91,7 +90,6 @@ impl Signals {
     /// Returns the next signal. Cancel safe.
     pub async fn wait_for_signal(&mut self) -> Result<Signal, End> {
         let signal = self.session.wait_for_signal().await;
-        self.is_draining |= signal == Signal::Drain;
         self.is_terminating |= signal == Signal::Terminate;
         if signal == Signal::Disconnect { Err(End::default()) } else { Ok(signal) }
     }
@@ -111,6 +109,7 @@ impl Signals {
                 continue;
             }
             self.has_signaled_backend = true;
+            queue.handle.set_cancel_request(true);
             // This fails only if the backend has exited.
             let _ = process::Pid::from_raw(pid).map(|pid| process::kill_process(pid, number));
         }

@@ -18,10 +18,13 @@ const CLOSE_UNNAMED_MESSAGE: &[u8] = b"C\0\0\0\x06S\0";
 pub struct PortableState {
     pub settings: Arc<Settings>,
     pub sequences: SessionSequences,
+    pub last_cursor_number: u32,
     pub timeouts: Timeouts,
     /// Definitions by name.
     pub statements: HashMap<Bytes, Bytes>,
     pub unnamed_statement: UnnamedStatement,
+    /// The Parse message of an unnamed statement, and the types that PostgreSQL gave that statement.
+    unnamed_definition: Option<(Bytes, Bytes)>,
     /// Covers the session's commits and insert checks.
     pub known_lsn: Lsn,
     pub is_in_transaction: bool,
@@ -45,9 +48,11 @@ impl PortableState {
         Self {
             settings,
             sequences: SessionSequences::default(),
+            last_cursor_number: 0,
             timeouts,
             statements: HashMap::default(),
             unnamed_statement: UnnamedStatement::Absent,
+            unnamed_definition: None,
             known_lsn: Lsn::ZERO,
             deferred_begin: None,
             is_in_transaction: false,
@@ -108,6 +113,34 @@ impl PortableState {
                 backend_statement.insert(own.clone()).clone()
             }
             _ => backend_statement.take().map_or(Bytes::new(), |_| CLOSE_UNNAMED_MESSAGE.into()),
+        }
+    }
+
+    /// Returns the types of the statement that `prefix` parses, if it does and they are known.
+    pub fn get_unnamed_definition(&self, prefix: &Bytes) -> Option<Bytes> {
+        let (message, definition) = self.unnamed_definition.as_ref()?;
+        (message.as_ptr() == prefix.as_ptr()).then(|| definition.clone())
+    }
+
+    /// Must run once the session has the unnamed statement that `batch` has left.
+    pub fn record_unnamed_definition(&mut self, batch: &Batch, completion: &mut Completion) {
+        let Some((position, definition)) = completion.unnamed_definition.take() else { return };
+        let is_last = completion.failed_messages.is_empty() && batch.has_inexact_positions;
+        if let Some(change) = batch.unnamed_changes.iter().rfind(|change| is_last || change.position == position)
+            && let UnnamedStatement::Portable(message) | UnnamedStatement::InBackend(message) = &self.unnamed_statement
+            && change
+                .parse_message
+                .as_ref()
+                .is_some_and(|parsed| !parsed.is_empty() && parsed.as_ptr() == message.as_ptr())
+        {
+            self.unnamed_definition = Some((message.clone(), definition));
+        }
+    }
+
+    /// For a batch that the gateway has answered itself.
+    pub fn replace_unnamed_statement(&mut self, batch: &Batch, failed_messages: &[MessagePosition]) {
+        if let Some(statement) = self.get_next_unnamed_statement(batch, failed_messages) {
+            self.unnamed_statement = statement;
         }
     }
 

@@ -15,6 +15,7 @@ use crate::builtin::{BuiltinFunction, replace_function};
 use crate::error::{OrRaise, raise_error};
 use crate::ffi::allocate_zeroed;
 use crate::local::BackendLocal;
+use crate::pool::plan_cache::check_time_literal;
 
 /// From `datatype/timestamp.h`.
 const END_TIMESTAMP: i64 = 9_223_371_331_200_000_000;
@@ -30,12 +31,17 @@ pub struct RenamedLabel {
 pub static IS_STORED_VALUE: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 static RENAMED_LABEL: BackendLocal<Cell<Option<RenamedLabel>>> = BackendLocal::new(Cell::new(None));
 
-/// Lists built-in functions, each with the function that takes its place for stored values.
+/// Lists built-in functions, each with the function that takes its place for stored values, and with one that sees the
+/// other calls.
 macro_rules! list_replacements {
-    ($($oid:ident $name:ident => $stored_variant:path),* $(,)?) => {[$({
+    ($($oid:ident $name:ident => $stored_variant:path $(| $observer:path)?),* $(,)?) => {[$({
         #[pg_guard]
         unsafe extern "C-unwind" fn $name(call: FunctionCallInfo) -> Datum {
-            if IS_STORED_VALUE.get() { $stored_variant(call) } else { pg_sys::$name(call) }
+            if IS_STORED_VALUE.get() {
+                return $stored_variant(call);
+            }
+            $($observer(call);)?
+            pg_sys::$name(call)
         }
         (pg_sys::$oid, stringify!($name), $name as BuiltinFunction)
     }),*]};
@@ -45,8 +51,8 @@ pub fn install_hooks() {
     let replacements = list_replacements![
         F_DOMAIN_IN domain_in => parse_domain_value,
         F_ENUM_IN enum_in => parse_enum_value,
-        F_TIMESTAMP_IN timestamp_in => parse_timestamp,
-        F_TIMESTAMPTZ_IN timestamptz_in => parse_timestamp_with_zone,
+        F_TIMESTAMP_IN timestamp_in => parse_timestamp | check_time_literal,
+        F_TIMESTAMPTZ_IN timestamptz_in => parse_timestamp_with_zone | check_time_literal,
         F_ACLITEMIN aclitemin => parse_privileges,
         F_ACLITEMOUT aclitemout => format_privileges,
         F_REGCLASSOUT regclassout => pg_sys::oidout,

@@ -1,7 +1,7 @@
 //! Begins the transaction block whose BEGIN the gateway has answered.
 
 use pgrx::pg_sys;
-use waterline_client::gateway::dispatch::DeferredBegin;
+use waterline_client::gateway::dispatch::{DeferredBegin, IsolationLevel};
 
 use crate::sessions::POSTGRES_EPOCH_MICROSECONDS;
 use crate::{ffi, settings};
@@ -23,6 +23,21 @@ pub unsafe fn begin_block(begin: DeferredBegin) {
     pg_sys::SetParallelStartTimestamps(start_time, start_time);
     pg_sys::StartTransactionCommand();
     pg_sys::BeginTransactionBlock();
+    let format_flag = |flag| if flag { c"on" } else { c"off" };
+    let format_level = |level| match level {
+        IsolationLevel::ReadUncommitted => c"read uncommitted",
+        IsolationLevel::ReadCommitted => c"read committed",
+        IsolationLevel::RepeatableRead => c"repeatable read",
+        IsolationLevel::Serializable => c"serializable",
+    };
+    let modes = [
+        (c"transaction_isolation", begin.modes.isolation_level.map(format_level)),
+        (c"transaction_read_only", begin.modes.is_read_only.map(format_flag)),
+        (c"transaction_deferrable", begin.modes.is_deferrable.map(format_flag)),
+    ];
+    for (name, value) in modes.into_iter().filter_map(|(name, value)| Some((name.as_ptr(), value?.as_ptr()))) {
+        pg_sys::SetConfigOption(name, value, pg_sys::GucContext::PGC_USERSET, pg_sys::GucSource::PGC_S_SESSION);
+    }
     pg_sys::CommitTransactionCommand();
     if begin.is_aborted {
         pg_sys::AbortCurrentTransaction();

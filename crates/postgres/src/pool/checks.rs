@@ -14,7 +14,10 @@ use pgrx::pg_sys::{self, BackendState, QueryDesc, ResultRelInfo};
 use waterline_client::gateway::block_on;
 use waterline_client::request::LockRequest;
 
-use super::{STATEMENT_TIMEOUT, disable_timeout, output};
+use super::interrupts::{
+    self, IDLE_IN_TRANSACTION_TIMEOUT, STATEMENT_TIMEOUT, disable_timeout, enable_timeout_after, enable_timeout_at,
+};
+use super::output;
 use crate::local::BackendLocal;
 use crate::{ffi, settings, transaction};
 
@@ -22,13 +25,6 @@ use crate::{ffi, settings, transaction};
 const MAX_ROW_COUNT: u64 = 64;
 /// A shorter timeout could expire during the gateway's request, where PostgreSQL takes the session for idle.
 const MIN_TIMEOUT_MS: c_int = 1000;
-/// In PostgreSQL's `TimeoutId`.
-const IDLE_IN_TRANSACTION_TIMEOUT: c_int = 7;
-
-unsafe extern "C" {
-    fn enable_timeout_at(id: c_int, time: pg_sys::TimestampTz);
-    fn enable_timeout_after(id: c_int, delay_ms: c_int);
-}
 
 #[derive(Default)]
 enum State {
@@ -110,6 +106,7 @@ pub unsafe fn repeat_checks() {
     }
 
     transaction::with(|transaction| block_on(transaction.release_locks(request_numbers)));
+    interrupts::check_cancel_request();
     transaction::check_inserts();
 
     if needs_snapshot {

@@ -1,83 +1,76 @@
-//! Keeps a session from using a function that another session compiled under other settings.
+//! Keeps a session from using a function that another session compiled under another user or SET clause.
 //!
-//! A compiled function keeps the types that `search_path` gave its variables, even when its plans are invalidated.
+//! A caller with SECURITY DEFINER or a SET clause changes what the functions below it resolve, check and fold, although the
+//! session's own settings stay the same.
 
 use std::cell::{Cell, RefCell};
-use std::ffi::CStr;
 
-use bytes::Bytes;
-use pgrx::pg_sys;
+use foldhash::HashMap;
+use pgrx::{pg_guard, pg_sys};
 
-use super::settings::{find_parameter, show_value};
-use crate::ffi::{self, call_guarded};
+use super::plan_cache;
+use super::plan_settings::{PlanSettings, capture_settings};
+use crate::ffi::call_guarded;
 use crate::local::BackendLocal;
-
-const PARAMETER_NAMES: [&CStr; 3] =
-    [c"standard_conforming_strings", c"plpgsql.variable_conflict", c"plpgsql.print_strict_params"];
 
 unsafe extern "C-unwind" {
     fn waterline_invalidate_compiled_functions();
 }
 
-#[derive(Clone, PartialEq, Eq)]
-struct CompilerSettings {
-    /// Through `$user`, they also depend on the role.
-    search_schemas: Vec<pg_sys::Oid>,
-    /// For each of `PARAMETER_NAMES`, its value unless that is the built-in one.
-    parameter_values: [Option<Bytes>; 3],
+#[derive(PartialEq, Eq)]
+struct CallContext {
+    user: pg_sys::Oid,
+    /// Empty outside any SET clause, where `plan_cache` compares the settings.
+    settings: PlanSettings,
 }
 
-/// What the functions were compiled under.
-static VALUES: BackendLocal<RefCell<Option<CompilerSettings>>> = BackendLocal::new(RefCell::new(None));
-static NEEDS_CHECK: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
-/// A compiled function may be another session's.
-static HAS_FOREIGN_FUNCTIONS: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
-/// The current session has compiled functions under other values than `VALUES`.
-static HAS_PRIVATE_FUNCTIONS: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+/// The context of each function's last call since the functions were invalidated.
+static CALL_CONTEXTS: BackendLocal<RefCell<Option<HashMap<pg_sys::Oid, CallContext>>>> =
+    BackendLocal::new(RefCell::new(None));
+static NEXT_CALL_HOOK: BackendLocal<Cell<pg_sys::fmgr_hook_type>> = BackendLocal::new(Cell::new(None));
 
-pub fn record_settings_change() {
-    NEEDS_CHECK.set(true);
+pub unsafe fn install_hooks() {
+    NEXT_CALL_HOOK.set((&raw mut pg_sys::fmgr_hook).replace(Some(observe_wrapped_call)));
 }
 
-/// Must run when PostgreSQL looks up a function that is not built in.
-#[inline]
-pub unsafe fn check_compiler_settings() {
-    if NEEDS_CHECK.get() {
-        compare_settings();
+/// PostgreSQL reports each call of a function with SECURITY DEFINER or a SET clause, and not its look-up.
+#[pg_guard]
+unsafe extern "C-unwind" fn observe_wrapped_call(
+    event: pg_sys::FmgrHookEventType::Type,
+    function: *mut pg_sys::FmgrInfo,
+    argument: *mut pg_sys::Datum,
+) {
+    if event == pg_sys::FmgrHookEventType::FHET_START {
+        crate::speculation::prepare_call((*function).fn_oid);
+    }
+    if let Some(hook) = NEXT_CALL_HOOK.get() {
+        call_guarded!(hook(event, function, argument));
     }
 }
 
-unsafe fn compare_settings() {
-    let parameters = PARAMETER_NAMES.map(|name| find_parameter(name).as_mut());
-    let mut stack_entries = parameters.iter().flatten().filter_map(|parameter| parameter.stack.as_ref());
-    // A function's SET clause is the same for every session.
-    if stack_entries.any(|entry| entry.state == pg_sys::GucStackState::GUC_SAVE) {
+/// Each transaction level and each SET clause opens one level of parameters, and only opening another shows their number.
+unsafe fn is_in_set_clause() -> bool {
+    let new_level = pg_sys::NewGUCNestLevel();
+    pg_sys::AtEOXact_GUC(true, new_level);
+    new_level - 1 > pg_sys::GetCurrentTransactionNestLevel()
+}
+
+/// Must run before the call of a function that is not built in.
+pub unsafe fn check_call_context(function: pg_sys::Oid) {
+    if !super::is_pooled() {
         return;
     }
-    NEEDS_CHECK.set(false);
-    let values = ffi::with_temporary_context(|| CompilerSettings {
-        search_schemas: ffi::iter_oids((*pg_sys::GetSearchPathMatcher(pg_sys::CurrentMemoryContext)).schemas).collect(),
-        parameter_values: parameters.map(|parameter| {
-            parameter.filter(|found| found.source != pg_sys::GucSource::PGC_S_DEFAULT).map(|found| show_value(found))
-        }),
-    });
-    if VALUES.replace(Some(values.clone())).is_some_and(|old_values| old_values != values) {
-        match HAS_FOREIGN_FUNCTIONS.take() {
-            true => invalidate_functions(),
-            false => HAS_PRIVATE_FUNCTIONS.set(true),
-        }
+    let settings = if is_in_set_clause() { capture_settings() } else { Vec::new() };
+    let context = CallContext { user: pg_sys::GetUserId(), settings };
+    if CALL_CONTEXTS.borrow().as_ref().and_then(|contexts| contexts.get(&function)).is_some_and(|last| *last != context)
+    {
+        plan_cache::isolate_caches();
     }
+    CALL_CONTEXTS.borrow_mut().get_or_insert_default().insert(function, context);
 }
 
-pub(super) unsafe fn switch_client() {
-    HAS_FOREIGN_FUNCTIONS.set(true);
-    if HAS_PRIVATE_FUNCTIONS.take() {
-        invalidate_functions();
-    }
-}
-
-unsafe fn invalidate_functions() {
+/// A compiled function keeps the types of its variables even when its plans are invalidated.
+pub(super) unsafe fn invalidate_functions() {
+    CALL_CONTEXTS.take();
     call_guarded!(waterline_invalidate_compiled_functions());
-    // A reused executor calls its functions without looking them up.
-    pg_sys::ResetPlanCache();
 }

@@ -7,17 +7,20 @@
 
 mod begin;
 pub mod checks;
+mod cursor_names;
 mod defaults;
 pub mod function_cache;
+pub mod interrupts;
 pub mod output;
 pub mod plan_cache;
 mod plan_settings;
 mod protocol;
 mod settings;
 mod statements;
+mod unnamed;
 
 use std::cell::Cell;
-use std::ffi::{CStr, c_char, c_int};
+use std::ffi::{CStr, c_char};
 
 use bytes::Bytes;
 use pgrx::pg_sys::{self, NodeTag};
@@ -33,17 +36,7 @@ use self::output::Ending;
 use crate::local::BackendLocal;
 use crate::{ddl, ffi, sequence, sessions, snapshot, speculation, transaction};
 
-/// In PostgreSQL's `TimeoutId`.
-const LOCK_TIMEOUT: c_int = 2;
-const STATEMENT_TIMEOUT: c_int = 3;
-const IDLE_SESSION_TIMEOUT: c_int = 9;
 const MAX_SHORT_BATCH_NS: u64 = 1_000_000;
-
-unsafe extern "C" {
-    // These raise no error, and so need no guard.
-    fn disable_timeout(id: c_int, keeps_indicator: bool);
-    fn get_timeout_indicator(id: c_int, resets_indicator: bool) -> bool;
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
@@ -117,6 +110,8 @@ pub unsafe fn is_commit_deferrable() -> bool {
         && !IS_PINNED.get()
         && !MAY_HAVE_CHANGED_SETTINGS.get()
         && !IS_CHAINED.get()
+        // The gateway would not see the commit until the client has read the earlier output.
+        && !output::is_split()
 }
 
 /// Also returns false for a semicolon in a literal or a comment. A plan's location would not do, since a rule's action has none.
@@ -180,9 +175,13 @@ pub unsafe fn prepare_utility(plan: &pg_sys::PlannedStmt, text: *const c_char) {
         | NodeTag::T_ConstraintsSetStmt
         | NodeTag::T_VariableShowStmt => {}
         // DISCARD changes both. DDL can create custom parameters, and EXPLAIN and CREATE TABLE AS can contain EXECUTE.
-        _ => {
+        tag => {
             bind_all_statements();
             record_settings_change();
+            // Until its commit, DDL changes the catalog of one session only.
+            if is_pooled() && tag != NodeTag::T_ExplainStmt {
+                plan_cache::isolate_caches();
+            }
         }
     }
 }
@@ -239,7 +238,8 @@ unsafe fn join_pool() {
     plan_cache::install_hooks();
     IS_PINNED.set(pg_sys::MyDatabaseHasLoginEventTriggers);
     settings::install_hooks();
-    function_cache::record_settings_change();
+    unnamed::find_plan_list();
+    cursor_names::find_counter();
     send_event(BackendEvent::Started(BackendProfile {
         login_state: defaults::encode_defaults(),
         is_pinned: IS_PINNED.get(),
@@ -248,20 +248,46 @@ unsafe fn join_pool() {
 }
 
 unsafe fn flush_output() {
-    match (STATE.get(), output::get_ending()) {
-        (State::Parked, Ending::Nothing) => wait_for_batch(),
+    let (is_report, ending) = (output::take_report_flag(), output::get_ending());
+    if let Ending::ReadyForQuery = ending
+        && pg_sys::IsAbortedTransactionBlockState()
+    {
+        unnamed::clear_failed_portal();
+    }
+    match (STATE.get(), ending) {
+        (State::Parked, Ending::Nothing) => return wait_for_batch(),
         (_, Ending::Nothing) => {}
         (State::Parked, _) | (_, Ending::Other) => output::send_early(),
-        (_, Ending::CopyInResponse) => begin_streaming(),
+        (_, Ending::CopyInResponse) => return begin_streaming(),
         (State::Running(BatchKind::Streamed), Ending::ReadyForQuery) => {
             if protocol::count_unread_bytes() > 0 {
                 output::send_early();
             } else if let Some(streamed_names) = request_reply(BackendEvent::Drained(output::take_bytes())) {
-                complete_batch(streamed_names);
+                return complete_batch(streamed_names);
             }
         }
-        (_, Ending::ReadyForQuery) => complete_batch(Vec::new()),
+        (_, Ending::ReadyForQuery) => return complete_batch(Vec::new()),
     }
+    if STATE.get() == State::Running(BatchKind::Streamed) && !is_report {
+        begin_streamed_messages();
+    }
+}
+
+/// Must run after the client's messages have arrived, and before PostgreSQL reads them.
+unsafe fn prepare_messages() {
+    ddl::wait_for_catalog_lease();
+    plan_cache::check_catalog_position();
+}
+
+/// Runs at each Flush and ReadyForQuery of a stream. The gateway puts a Flush before the messages that it has newly received.
+unsafe fn begin_streamed_messages() {
+    // A cancel request so far was for an earlier statement.
+    if output::has_replies() {
+        interrupts::take_cancel_request();
+        interrupts::record_arrival(get_monotonic_ns());
+    }
+    snapshot::discard_position();
+    with_fatal_errors(|| prepare_messages());
 }
 
 fn begin_streaming() {
@@ -282,6 +308,9 @@ unsafe fn complete_batch(streamed_names: Vec<Bytes>) {
             pin_backend();
         }
         let is_in_transaction = pg_sys::IsTransactionOrTransactionBlock();
+        if !IS_PINNED.get() && settings::has_new_library() {
+            record_settings_change();
+        }
         check_changed_settings();
         let has_final_settings = !is_in_transaction && MAY_HAVE_CHANGED_SETTINGS.take() && !IS_PINNED.get();
         let statements = if IS_PINNED.get() { Vec::new() } else { statements::take_changes(streamed_names) };
@@ -295,8 +324,9 @@ unsafe fn complete_batch(streamed_names: Vec<Bytes>) {
         if !is_in_transaction && !IS_PINNED.get() {
             sessions::set_client(None);
         }
+        let is_exiting = interrupts::is_exiting();
         // A queued dispatch assumes the settings that this batch began with.
-        let is_free = !is_in_transaction && !IS_PINNED.get() && settings.is_none() && !has_signal();
+        let is_free = !is_in_transaction && !IS_PINNED.get() && settings.is_none() && !has_signal() && !is_exiting;
         let (next_dispatch, deferred_commit_count) = or_exit(transaction::with_connection(|connection| {
             Ok((connection.take_queued_dispatch(is_free)?, connection.get_deferred_commit_count()))
         }));
@@ -312,9 +342,12 @@ unsafe fn complete_batch(streamed_names: Vec<Bytes>) {
             has_plain_begin: HAS_PLAIN_BEGIN.get() && !output::is_split(),
             can_defer_begin: begin::can_defer_begin(),
             is_pinned: IS_PINNED.get(),
+            is_exiting,
+            unnamed_definition: unnamed::take_definition(),
             timeouts: get_timeouts(),
             settings,
             sequences: sequence::get_session_values(),
+            last_cursor_number: cursor_names::get_last_number(),
             statements,
             taken_sequence_values,
         }));
@@ -322,7 +355,7 @@ unsafe fn complete_batch(streamed_names: Vec<Bytes>) {
     });
     match next_dispatch {
         Some(dispatch) => {
-            clear_timeouts();
+            interrupts::clear_timeouts();
             with_fatal_errors(|| begin_batch(dispatch));
         }
         None => wait_for_batch(),
@@ -333,20 +366,9 @@ unsafe fn has_signal() -> bool {
     (&raw const (*pg_sys::MyLatch).is_set).read_volatile() != 0
 }
 
-unsafe fn clear_timeouts() {
-    // PostgreSQL would report a timeout that followed the batch's last check for interrupts to the next batch's client.
-    get_timeout_indicator(LOCK_TIMEOUT, true);
-    get_timeout_indicator(STATEMENT_TIMEOUT, true);
-    // The gateway times the session. This timer would end a backend that other sessions use.
-    if pg_sys::IdleSessionTimeout > 0 {
-        disable_timeout(IDLE_SESSION_TIMEOUT, false);
-        pg_sys::IdleSessionTimeoutPending = 0;
-    }
-}
-
 unsafe fn wait_for_batch() {
     STATE.set(State::Parked);
-    clear_timeouts();
+    interrupts::clear_timeouts();
     pg_sys::my_wait_event_info.write_volatile(pg_sys::WaitEventClient::WAIT_EVENT_CLIENT_READ);
     let instruction = or_exit(transaction::with_connection(|connection| connection.receive_instruction(has_signal())));
     pg_sys::my_wait_event_info.write_volatile(0);
@@ -363,27 +385,33 @@ unsafe fn wait_for_batch() {
 
 unsafe fn begin_batch(dispatch: Dispatch) {
     BATCH_START_NS.set(get_monotonic_ns());
-    ddl::wait_for_catalog_lease();
+    interrupts::record_arrival(dispatch.arrival_time_ns);
     checks::accept_checks();
     let is_new_client = dispatch.session.as_ref().is_some_and(|session| session.is_new_client);
-    if let Some(SessionState { client, login_state, settings, sequences, begin, .. }) = dispatch.session {
+    let mut deferred_begin = None;
+    if let Some(SessionState { client, login_state, settings, sequences, last_cursor_number, begin, .. }) =
+        dispatch.session
+    {
         sessions::set_client(Some(client));
-        if is_new_client {
-            plan_cache::switch_client();
-            function_cache::switch_client();
-        }
         if let Some(login_state) = login_state {
             defaults::replace_defaults(&login_state);
-            plan_settings::record_login_values();
         }
-        if let Some(settings) = settings {
-            settings::apply_settings(settings);
+        let has_applied_settings = settings.map(|settings| settings::apply_settings(settings)).is_some();
+        if is_new_client {
+            plan_cache::switch_client(has_applied_settings);
+        } else if has_applied_settings {
             plan_cache::check_plan_settings();
         }
         sequence::set_session_values(sequences);
-        if let Some(begin) = begin {
-            begin::begin_block(begin);
+        // A pinned session may have opened cursors in its login.
+        if !IS_PINNED.get() {
+            cursor_names::set_last_number(last_cursor_number);
         }
+        deferred_begin = begin;
+    }
+    prepare_messages();
+    if let Some(begin) = deferred_begin {
+        begin::begin_block(begin);
     }
     STATE.set(State::Running(dispatch.kind));
     IS_CHAINED.set(false);
@@ -404,8 +432,6 @@ unsafe fn begin_batch(dispatch: Dispatch) {
     snapshot::set_prefetched_position(dispatch.position);
     let attempt = if IS_PINNED.get() { Attempt::Final } else { dispatch.attempt };
     speculation::begin_batch(attempt, dispatch.unused_sequence_values);
-    protocol::set_input(match dispatch.prefix.is_empty() {
-        true => dispatch.input,
-        false => [dispatch.prefix, dispatch.input].concat().into(),
-    });
+    let prefix = unnamed::prepare_prefix(dispatch.prefix, dispatch.unnamed_definition);
+    protocol::set_input(if prefix.is_empty() { dispatch.input } else { [prefix, dispatch.input].concat().into() });
 }

@@ -7,8 +7,8 @@ use std::cell::RefCell;
 use bytes::{BufMut, Bytes};
 use waterline_client::gateway::dispatch::{BackendEvent, MessagePosition};
 
-use super::checks;
 use super::protocol::READY_FOR_QUERY;
+use super::{checks, unnamed};
 use crate::local::BackendLocal;
 use crate::speculation;
 
@@ -43,6 +43,8 @@ struct Output {
     failed_messages: Vec<MessagePosition>,
     /// A part of the output has left before the end of the batch.
     is_split: bool,
+    /// The last message is a notice or an error, and its flush is still to come.
+    is_reporting: bool,
 }
 
 impl Output {
@@ -71,6 +73,7 @@ static OUTPUT: BackendLocal<RefCell<Output>> = BackendLocal::new(RefCell::new(Ou
     position: MessagePosition::FIRST,
     failed_messages: Vec::new(),
     is_split: false,
+    is_reporting: false,
 }));
 
 pub fn begin_batch(has_prefix: bool) {
@@ -123,6 +126,16 @@ pub fn discard_rows_after_check(check_count: u64) {
 
 pub fn is_split() -> bool {
     OUTPUT.borrow().is_split
+}
+
+/// Must run at each flush. Returns whether it is that of a notice or an error, which can come in the middle of a statement.
+pub fn take_report_flag() -> bool {
+    std::mem::take(&mut OUTPUT.borrow_mut().is_reporting)
+}
+
+/// Returns whether PostgreSQL has answered a message of the batch.
+pub fn has_replies() -> bool {
+    OUTPUT.borrow().position != MessagePosition::FIRST
 }
 
 pub fn take_failed_messages() -> Vec<MessagePosition> {
@@ -188,6 +201,11 @@ pub fn put_message(message_type: u8, body: &[u8]) {
     }
     let mut output = OUTPUT.borrow_mut();
     let position = output.position;
+    output.is_reporting = matches!(message_type, NOTICE_RESPONSE | ERROR_RESPONSE);
+    if message_type == PARSE_COMPLETE {
+        // SAFETY: PostgreSQL has just saved the statement's plan.
+        unsafe { unnamed::observe_parse((!output.is_in_prefix).then_some(position)) };
+    }
     match message_type {
         NOTICE_RESPONSE if output.is_in_prefix => return,
         PARSE_COMPLETE | CLOSE_COMPLETE if std::mem::take(&mut output.is_in_prefix) => return,

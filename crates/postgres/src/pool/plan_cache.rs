@@ -1,124 +1,150 @@
-//! Keeps a session from using a cached plan whose constants depend on the session that parsed it.
+//! Decides when a backend discards its *caches*: plans with their executors, compiled functions and domain constraints.
 //!
-//! The parser reads literals under some settings, and reads `'now'` as the time of parsing. The planner evaluates
-//! functions that are declared immutable, and applications declare some so that read a setting or the role. PostgreSQL may
-//! parse a cached plan again at any time, so invalidating the plans is always allowed.
+//! PostgreSQL resolves names, checks some privileges, reads literals and folds immutable functions only when it fills them,
+//! and expects each session to start with none. It may fill them again at any time, so discarding is always allowed.
+//!
+//! **Invariant.** A session uses another's cache entry only if that was made under its own role, settings and catalog
+//! position, and from no other input.
 
 use std::cell::{Cell, RefCell};
-use std::ffi::{CStr, c_char};
+use std::ffi::{CStr, c_int};
+use std::sync::atomic::Ordering;
 
+use pgrx::pg_sys::{Datum, FunctionCallInfo};
 use pgrx::{pg_guard, pg_sys};
 
+use super::function_cache;
 use super::plan_settings::{self, PlanSettings};
-use crate::builtin::replace_function;
-use crate::error::OrRaise;
 use crate::ffi::call_guarded;
 use crate::local::BackendLocal;
+use crate::{ddl, sessions};
 
 const RELATIVE_TIME_WORDS: [&[u8]; 4] = [b"now", b"today", b"tomorrow", b"yesterday"];
 
 static NEXT_HOOK: BackendLocal<Cell<pg_sys::post_parse_analyze_hook_type>> = BackendLocal::new(Cell::new(None));
-/// The settings under which the valid plans were made.
+/// The settings under which the entries were made, unless they are private.
 static PLAN_SETTINGS: BackendLocal<RefCell<PlanSettings>> = BackendLocal::new(RefCell::new(Vec::new()));
-static PLANNING_STAGE: BackendLocal<Cell<PlanningStage>> = BackendLocal::new(Cell::new(PlanningStage::None));
-/// A valid plan may be another session's.
+/// Counts the changes of `PLAN_SETTINGS`.
+static SETTINGS_VERSION: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0));
+/// No entry is older than this catalog position.
+static SCHEMA_LSN: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0));
+/// An entry may be another session's.
 static HAS_FOREIGN_PLANS: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
-/// A valid plan may be right only for the current session.
+/// An entry may be right only for the current session.
 static HAS_PRIVATE_PLANS: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum PlanningStage {
-    None,
-    /// The planner is making a plan that may be cached.
-    Started,
-    /// It has also called a user's immutable function.
-    Folding,
+/// Lists input functions, each with a wrapper that reports a literal which depends on the current time.
+macro_rules! list_time_parsers {
+    ($($name:ident $symbol:literal),*) => {[$({
+        #[pg_guard]
+        unsafe extern "C-unwind" fn $name(call: FunctionCallInfo) -> Datum {
+            check_time_literal(call);
+            pg_sys::$name(call)
+        }
+        ($symbol, $name as _)
+    }),*]};
 }
 
 /// Must run in the postmaster.
 pub fn replace_functions() {
-    replace_function(pg_sys::F_CURRENT_SETTING_TEXT, c"show_config_by_name", read_setting).or_raise();
-    replace_function(pg_sys::F_CURRENT_SETTING_TEXT_BOOL, c"show_config_by_name_missing_ok", read_setting).or_raise();
+    sessions::replace_functions(&[(c"set_config_by_name", set_config)]);
+    // `codec::stable_text` wraps the input functions of timestamps.
+    sessions::replace_functions(&list_time_parsers![date_in c"date_in", time_in c"time_in", timetz_in c"timetz_in"]);
 }
 
 pub unsafe fn install_hooks() {
     NEXT_HOOK.set((&raw mut pg_sys::post_parse_analyze_hook).replace(Some(observe_analysis)));
-    plan_settings::record_login_values();
+    plan_settings::find_list_head();
+    function_cache::install_hooks();
+}
+
+unsafe fn discard_caches() {
+    HAS_FOREIGN_PLANS.set(false);
+    function_cache::invalidate_functions();
+    pg_sys::ResetPlanCache();
+    // The type cache drops the folded constraints of all domains.
+    pg_sys::CallSyscacheCallbacks(pg_sys::SysCacheIdentifier::CONSTROID as c_int, 0);
+}
+
+/// Keeps the entries that the session has made, or is making, from every other session.
+pub fn mark_private() {
+    HAS_PRIVATE_PLANS.set(true);
+}
+
+/// Must run when the session is about to use entries in another way than other sessions do. It then shares none.
+pub unsafe fn isolate_caches() {
+    if HAS_FOREIGN_PLANS.get() {
+        discard_caches();
+    }
+    mark_private();
+}
+
+pub fn get_settings_version() -> u64 {
+    SETTINGS_VERSION.get()
+}
+
+/// Returns whether the settings have changed.
+unsafe fn update_plan_settings() -> bool {
+    let settings = plan_settings::capture_settings();
+    let has_changed = *PLAN_SETTINGS.borrow() != settings;
+    if has_changed {
+        PLAN_SETTINGS.replace(settings);
+        SETTINGS_VERSION.set(SETTINGS_VERSION.get() + 1);
+    }
+    has_changed
 }
 
 /// Must run after anything that may have changed a setting, before a plan is made or used.
 pub unsafe fn check_plan_settings() {
-    super::function_cache::record_settings_change();
-    let settings = plan_settings::capture_settings();
-    if *PLAN_SETTINGS.borrow() != settings {
-        PLAN_SETTINGS.replace(settings);
-        match HAS_FOREIGN_PLANS.take() {
-            true => pg_sys::ResetPlanCache(),
-            false => HAS_PRIVATE_PLANS.set(true),
+    if update_plan_settings() {
+        match HAS_FOREIGN_PLANS.get() {
+            true => discard_caches(),
+            false => mark_private(),
         }
     }
 }
 
-pub unsafe fn switch_client() {
+/// Must run once the backend has the settings of a session that has not run its last batch here.
+pub unsafe fn switch_client(has_applied_settings: bool) {
     HAS_FOREIGN_PLANS.set(true);
-    if HAS_PRIVATE_PLANS.take() {
-        pg_sys::ResetPlanCache();
+    if HAS_PRIVATE_PLANS.take() | (has_applied_settings && update_plan_settings()) {
+        discard_caches();
     }
 }
 
-/// Lasts while the planner runs.
-pub struct PlanningScope(PlanningStage);
-
-impl PlanningScope {
-    pub unsafe fn enter(text: *const c_char) -> Self {
-        super::check_changed_settings();
-        let scope = Self(PLANNING_STAGE.get());
-        if scope.0 == PlanningStage::None && !is_simple_query_text(text) {
-            PLANNING_STAGE.set(PlanningStage::Started);
-        }
-        scope
-    }
-}
-
-impl Drop for PlanningScope {
-    fn drop(&mut self) {
-        PLANNING_STAGE.set(self.0);
-    }
-}
-
-/// Must run when PostgreSQL prepares a call of `function`.
+/// Must run before each message. PostgreSQL does not invalidate an entry for every change that would alter it, such as a new
+/// overload or a new type of a column that a variable copies.
 #[inline]
-pub unsafe fn observe_function(function: pg_sys::Oid) {
-    if PLANNING_STAGE.get() == PlanningStage::Started
-        && function.to_u32() >= pg_sys::FirstNormalObjectId
-        && pg_sys::func_volatile(function) as u8 == pg_sys::PROVOLATILE_IMMUTABLE
-        && pg_sys::getExtensionOfObject(pg_sys::ProcedureRelationId, function) == pg_sys::Oid::INVALID
-    {
-        PLANNING_STAGE.set(PlanningStage::Folding);
-        // No hook shows whether the function reads `current_user`.
-        if plan_settings::include_role() {
-            PLAN_SETTINGS.replace(plan_settings::capture_settings());
-        }
+pub unsafe fn check_catalog_position() {
+    let schema_lsn = ddl::shared::get_state().visible_schema_lsn.load(Ordering::Acquire);
+    if schema_lsn == SCHEMA_LSN.get() {
+        return;
+    }
+    // Only a new transaction is sure to process the change's invalidations, so an open one can still make outdated entries.
+    if !pg_sys::IsTransactionOrTransactionBlock() {
+        SCHEMA_LSN.set(schema_lsn);
+        discard_caches();
+    } else if HAS_FOREIGN_PLANS.get() {
+        discard_caches();
     }
 }
 
 #[pg_guard]
-unsafe extern "C-unwind" fn read_setting(call: pg_sys::FunctionCallInfo) -> pg_sys::Datum {
-    if PLANNING_STAGE.get() == PlanningStage::Folding {
-        HAS_PRIVATE_PLANS.set(true);
+unsafe extern "C-unwind" fn set_config(call: FunctionCallInfo) -> Datum {
+    super::record_settings_change();
+    let result = pg_sys::set_config_by_name(call);
+    super::check_changed_settings();
+    result
+}
+
+/// Must run for each call of the input function of a date or time.
+#[inline]
+pub unsafe fn check_time_literal(call: FunctionCallInfo) {
+    let text = CStr::from_ptr((*call).args.as_slice(1)[0].value.cast_mut_ptr());
+    let mut words = text.to_bytes().split(|byte| !byte.is_ascii_alphabetic());
+    if words.any(|word| RELATIVE_TIME_WORDS.iter().any(|other| word.eq_ignore_ascii_case(other))) {
+        mark_private();
     }
-    if (*call).nargs == 1 { pg_sys::show_config_by_name(call) } else { pg_sys::show_config_by_name_missing_ok(call) }
-}
-
-/// PostgreSQL does not cache the plans of a simple query.
-unsafe fn is_simple_query_text(text: *const c_char) -> bool {
-    super::is_simple_query() && text == pg_sys::debug_query_string
-}
-
-fn has_relative_time_literal(text: &[u8]) -> bool {
-    let literals = text.split(|&byte| byte == b'\'').skip(1).step_by(2);
-    let mut words = literals.flat_map(|literal| literal.split(|byte| !byte.is_ascii_alphabetic()));
-    words.any(|word| RELATIVE_TIME_WORDS.iter().any(|other| word.eq_ignore_ascii_case(other)))
 }
 
 #[pg_guard]
@@ -127,11 +153,7 @@ unsafe extern "C-unwind" fn observe_analysis(
     query: *mut pg_sys::Query,
     jumble_state: *mut pg_sys::JumbleState,
 ) {
-    let text = (*state).p_sourcetext;
     super::check_changed_settings();
-    if !text.is_null() && !is_simple_query_text(text) && !HAS_PRIVATE_PLANS.get() {
-        HAS_PRIVATE_PLANS.set(has_relative_time_literal(CStr::from_ptr(text).to_bytes()));
-    }
     super::prepare_analyzed_query(&*query);
     if let Some(hook) = NEXT_HOOK.get() {
         call_guarded!(hook(state, query, jumble_state));

@@ -1,73 +1,50 @@
-//! The parameters whose values a cached plan keeps.
+//! The parameters whose values a cached plan or a compiled function may keep.
 
-use std::cell::RefCell;
+use std::cell::Cell;
+use std::ffi::CStr;
+use std::mem::offset_of;
 
 use bytes::Bytes;
-use pgrx::pg_sys::{self, GucSource, config_generic, config_group};
+use pgrx::pg_sys::{self, GucSource, config_generic, dlist_node};
 
 use super::settings::{find_parameter, show_value, visit_parameters};
 use crate::ffi;
 use crate::local::BackendLocal;
 
-/// The parser, or a function that the planner evaluates, reads these.
-const CONSTANT_PARAMETERS: &[&[u8]] = &[
-    b"DateStyle",
-    b"IntervalStyle",
-    b"TimeZone",
-    b"array_nulls",
-    b"bytea_output",
-    b"default_text_search_config",
-    b"extra_float_digits",
-    b"lc_monetary",
-    b"standard_conforming_strings",
-    b"timezone_abbreviations",
-    b"transform_null_equals",
-    b"xmloption",
-];
-
-/// The parameters that the session has changed, with their values.
+/// The parameters that the session or a SET clause has assigned, including the role, with their values.
 pub type PlanSettings = Vec<(*mut config_generic, Bytes)>;
 
-/// A parameter, and its value at the login if that is known.
-type LoginValue = (*mut config_generic, Option<Bytes>);
+/// The head of PostgreSQL's private, circular list of the parameters that have another source than the built-in value.
+static LIST_HEAD: BackendLocal<Cell<*mut dlist_node>> = BackendLocal::new(Cell::new(std::ptr::null_mut()));
 
-static PARAMETERS: BackendLocal<RefCell<Vec<LoginValue>>> = BackendLocal::new(RefCell::new(Vec::new()));
-
-/// Must run while no session has set a parameter.
-pub unsafe fn record_login_values() {
-    let mut parameters = Vec::new();
-    visit_parameters(|name, parameter| {
-        let is_for_planner =
-            (config_group::QUERY_TUNING_METHOD..=config_group::QUERY_TUNING_OTHER).contains(&parameter.group);
-        let is_own = name.starts_with(b"waterline.") && parameter.flags as u32 & pg_sys::GUC_CUSTOM_PLACEHOLDER == 0;
-        if is_for_planner || is_own || CONSTANT_PARAMETERS.contains(&name) {
-            parameters.push((&raw mut *parameter, Some(show_value(parameter))));
-        }
-    });
-    PARAMETERS.replace(parameters);
-}
-
-/// Makes the role one of the plan settings. Returns whether it was not.
-pub unsafe fn include_role() -> bool {
-    let entry = (find_parameter(c"role"), None);
-    let is_new = PARAMETERS.borrow().last() != Some(&entry);
-    if is_new {
-        PARAMETERS.borrow_mut().push(entry);
+/// Must run before `capture_settings`.
+pub unsafe fn find_list_head() {
+    let mut links = Vec::new();
+    visit_parameters(|_, parameter| links.push(&raw mut parameter.nondef_link));
+    let mut link = &raw mut (*find_parameter(c"session_authorization")).nondef_link;
+    while links.contains(&link) {
+        link = (*link).next;
     }
-    is_new
+    LIST_HEAD.set(link);
 }
 
-/// A function's SET clause does not count, because it is the same for every session.
-unsafe fn is_set_by_session(parameter: &config_generic) -> bool {
-    let clause = parameter.stack.as_ref().filter(|entry| entry.state == pg_sys::GucStackState::GUC_SAVE);
-    clause.map_or(parameter.source, |entry| entry.source) == GucSource::PGC_S_SESSION
+/// Only `current_setting` and the like read a placeholder. They are not immutable, so a plan can keep its value only through a
+/// function that `plan_cache::mark_private` reports. A parameter with `GUC_NO_RESET` describes one transaction.
+unsafe fn may_affect_plans(parameter: &config_generic) -> bool {
+    let name = CStr::from_ptr(parameter.name).to_bytes();
+    parameter.flags as u32 & (pg_sys::GUC_CUSTOM_PLACEHOLDER | pg_sys::GUC_NO_RESET) == 0
+        && name != b"application_name"
+        && !name.ends_with(b"_timeout")
 }
 
 pub unsafe fn capture_settings() -> PlanSettings {
-    let get_change = |(parameter, login_value): &LoginValue| {
-        let value =
-            is_set_by_session(&**parameter).then(|| ffi::with_temporary_context(|| show_value(&mut **parameter)))?;
-        (Some(&value) != login_value.as_ref()).then_some((*parameter, value))
-    };
-    PARAMETERS.borrow().iter().filter_map(get_change).collect()
+    let head = LIST_HEAD.get();
+    let links = std::iter::successors(Some((*head).next), |&link| Some((*link).next)).take_while(|&link| link != head);
+    let mut settings: PlanSettings = links
+        .map(|link| link.byte_sub(offset_of!(config_generic, nondef_link)).cast::<config_generic>())
+        .filter(|&parameter| (*parameter).source == GucSource::PGC_S_SESSION && may_affect_plans(&*parameter))
+        .map(|parameter| (parameter, ffi::with_temporary_context(|| show_value(parameter))))
+        .collect();
+    settings.sort_unstable();
+    settings
 }

@@ -3,6 +3,7 @@
 #include "libpq/libpq.h"
 #include "miscadmin.h"
 #include "utils/funccache.h"
+#include "utils/guc_tables.h"
 #include "utils/hsearch.h"
 #include "utils/memutils.h"
 
@@ -30,6 +31,24 @@ typedef struct
 	void	   *trailing_fields[4];
 } HashTableLayout;
 
+/* Returns the hash table called name whose memory is a child of parent, or NULL. PostgreSQL exports none of those below. */
+static HTAB *
+find_hash_table(MemoryContext parent, const char *name)
+{
+	for (MemoryContext context = parent->firstchild; context != NULL; context = context->nextchild)
+	{
+		if (context->ident != NULL && strcmp(context->ident, name) == 0)
+		{
+			HashTableLayout *table = (HashTableLayout *) context->ident - 1;
+
+			if (table->context != context || table->name != context->ident)
+				elog(FATAL, "the hash tables of this PostgreSQL have an unknown layout");
+			return (HTAB *) table;
+		}
+	}
+	return NULL;
+}
+
 /* The private CachedFunctionHashEntry of funccache.c. */
 typedef struct
 {
@@ -37,23 +56,29 @@ typedef struct
 	CachedFunction *function;
 } FunctionCacheEntry;
 
-/* Makes each compiled function look as if it had been replaced. PostgreSQL has no interface for that. */
+/* Makes each compiled function look as if it had been replaced. */
 void
 waterline_invalidate_compiled_functions(void)
 {
-	for (MemoryContext context = TopMemoryContext->firstchild; context != NULL; context = context->nextchild)
-	{
-		if (context->ident != NULL && strcmp(context->ident, "Cached function hash") == 0)
-		{
-			HashTableLayout *table = (HashTableLayout *) context->ident - 1;
-			HASH_SEQ_STATUS scan;
-			FunctionCacheEntry *entry;
+	HTAB	   *table = find_hash_table(TopMemoryContext, "Cached function hash");
+	HASH_SEQ_STATUS scan;
+	FunctionCacheEntry *entry;
 
-			if (table->context != context || table->name != context->ident)
-				elog(FATAL, "the hash tables of this PostgreSQL have an unknown layout");
-			hash_seq_init(&scan, (HTAB *) table);
-			while ((entry = hash_seq_search(&scan)) != NULL)
-				entry->function->fn_xmin = InvalidTransactionId;
-		}
-	}
+	if (table == NULL)
+		return;
+	hash_seq_init(&scan, table);
+	while ((entry = hash_seq_search(&scan)) != NULL)
+		entry->function->fn_xmin = InvalidTransactionId;
+}
+
+/* Undefines placeholder. It must have been reset outside a transaction, so that it has no value and is in no list. */
+void
+waterline_remove_placeholder(struct config_generic *placeholder)
+{
+	HTAB	   *table = find_hash_table(GetMemoryChunkContext(placeholder), "GUC hash table");
+
+	if (table == NULL || hash_search(table, &placeholder->name, HASH_REMOVE, NULL) == NULL)
+		elog(FATAL, "the parameter table of this PostgreSQL has an unknown layout");
+	guc_free((char *) placeholder->name);
+	guc_free(placeholder);
 }

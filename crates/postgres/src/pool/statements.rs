@@ -24,18 +24,18 @@ use crate::local::BackendLocal;
 /// Bounds the plans without a name, and the names that are left from earlier batches.
 const MAX_RETAINED_COUNT: usize = 512;
 
-/// Follows the statement's text and a zero byte, which the gateway reads.
-#[derive(Serialize, Deserialize)]
-struct Definition {
+/// Follows the statement's text and a zero byte, which the gateway reads. It omits this for a statement that ends or begins a block.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Definition {
     /// Comes first, so that it can be decoded alone.
     is_execute: bool,
-    parameter_types: Vec<u32>,
+    pub parameter_types: Vec<u32>,
     /// `None` if the statement returns no rows.
     columns: Option<Vec<Column>>,
     has_standard_strings: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
 struct Column {
     name: CString,
     type_oid: u32,
@@ -63,26 +63,50 @@ struct Statements {
 
 static STATEMENTS: BackendLocal<RefCell<Option<Statements>>> = BackendLocal::new(RefCell::new(None));
 
+impl Definition {
+    pub unsafe fn describe_plan(plan: &CachedPlanSource) -> Self {
+        let describe_column = |column: &pg_sys::FormData_pg_attribute| Column {
+            name: CStr::from_ptr(column.attname.data.as_ptr()).to_owned(),
+            type_oid: column.atttypid.into(),
+            type_modifier: column.atttypmod,
+            collation_oid: column.attcollation.into(),
+            type_length: column.attlen,
+            is_by_value: column.attbyval,
+            alignment: column.attalign,
+            storage: column.attstorage,
+        };
+        Self {
+            is_execute: plan.commandTag == CommandTag::CMDTAG_EXECUTE,
+            parameter_types: (0..plan.num_params as usize).map(|index| (*plan.param_types.add(index)).into()).collect(),
+            columns: (!plan.resultDesc.is_null())
+                .then(|| ffi::get_attributes(plan.resultDesc).iter().map(describe_column).collect()),
+            has_standard_strings: pg_sys::standard_conforming_strings,
+        }
+    }
+
+    pub fn append_to(&self, output: Vec<u8>) -> Bytes {
+        postcard::to_extend(self, output).expect("a definition is serializable").into()
+    }
+
+    pub fn decode(encoded: &[u8]) -> Self {
+        match encoded {
+            [] => Self::default(),
+            _ => postcard::from_bytes(encoded).expect("a backend encoded the definition"),
+        }
+    }
+
+    /// Makes PostgreSQL refuse `plan` at its next use if its result type is not this one.
+    pub unsafe fn restore_columns(&self, plan: &mut CachedPlanSource) {
+        if Self::describe_plan(plan).columns != self.columns {
+            let _switch = ffi::ContextSwitch::new(plan.context);
+            plan.resultDesc = self.columns.as_deref().map_or(null_mut(), |columns| create_result_descriptor(columns));
+            plan.is_valid &= !pg_sys::stmt_requires_parse_analysis(plan.raw_parse_tree);
+        }
+    }
+}
+
 unsafe fn encode_definition(plan: &CachedPlanSource) -> Bytes {
-    let describe_column = |column: &pg_sys::FormData_pg_attribute| Column {
-        name: CStr::from_ptr(column.attname.data.as_ptr()).to_owned(),
-        type_oid: column.atttypid.into(),
-        type_modifier: column.atttypmod,
-        collation_oid: column.attcollation.into(),
-        type_length: column.attlen,
-        is_by_value: column.attbyval,
-        alignment: column.attalign,
-        storage: column.attstorage,
-    };
-    let definition = Definition {
-        is_execute: plan.commandTag == CommandTag::CMDTAG_EXECUTE,
-        parameter_types: (0..plan.num_params as usize).map(|index| (*plan.param_types.add(index)).into()).collect(),
-        columns: (!plan.resultDesc.is_null())
-            .then(|| ffi::get_attributes(plan.resultDesc).iter().map(describe_column).collect()),
-        has_standard_strings: pg_sys::standard_conforming_strings,
-    };
-    let text = CStr::from_ptr(plan.query_string).to_bytes_with_nul();
-    postcard::to_extend(&definition, text.to_vec()).expect("a definition is serializable").into()
+    Definition::describe_plan(plan).append_to(CStr::from_ptr(plan.query_string).to_bytes_with_nul().to_vec())
 }
 
 fn split_definition(definition: &[u8]) -> (&CStr, &[u8]) {
@@ -111,12 +135,16 @@ unsafe fn create_result_descriptor(columns: &[Column]) -> pg_sys::TupleDesc {
 /// Returns a saved plan. Does not read the catalog, since the transaction may be absent or aborted.
 unsafe fn create_plan(definition: &[u8]) -> *mut CachedPlanSource {
     let (text, encoded) = split_definition(definition);
-    let mut definition: Definition = postcard::from_bytes(encoded).expect("a backend encoded the definition");
+    let mut definition = Definition::decode(encoded);
     let text = text.as_ptr();
     // The client has had the parser's notices.
     let message_level = (&raw mut pg_sys::client_min_messages).replace(pg_sys::PGERROR as i32);
     let string_syntax = (&raw mut pg_sys::standard_conforming_strings).replace(definition.has_standard_strings);
+    // The text was accepted, whatever the session's `backslash_quote` and encoding are now.
+    let quote_syntax =
+        (&raw mut pg_sys::backslash_quote).replace(pg_sys::BackslashQuoteType::BACKSLASH_QUOTE_ON as i32);
     let tree = ffi::iter_pointers::<pg_sys::RawStmt>(pg_sys::pg_parse_query(text)).next();
+    pg_sys::backslash_quote = quote_syntax;
     pg_sys::standard_conforming_strings = string_syntax;
     pg_sys::client_min_messages = message_level;
 
@@ -146,7 +174,7 @@ unsafe fn create_plan(definition: &[u8]) -> *mut CachedPlanSource {
 }
 
 /// Stands in for the real plan where PostgreSQL would discard that plan, or its generic form.
-unsafe fn create_empty_plan() -> *mut CachedPlanSource {
+pub unsafe fn create_empty_plan() -> *mut CachedPlanSource {
     let plan = pg_sys::CreateCachedPlan(null_mut(), c"".as_ptr(), CommandTag::CMDTAG_UNKNOWN);
     (*plan).is_complete = true;
     plan

@@ -69,7 +69,8 @@ unsafe extern "C-unwind" fn observe_object_access(
         call_guarded!(next_hook(access, catalog, object, column, argument));
     }
     let is_drop = access == pg_sys::ObjectAccessType::OAT_DROP && catalog == pg_sys::DatabaseRelationId;
-    if !is_drop || object == pg_sys::MyDatabaseId || is_template(object) {
+    // The single-user process that prepares a new data directory has no sessions, although the gateway may still list old ones.
+    if !is_drop || !pg_sys::IsUnderPostmaster || object == pg_sys::MyDatabaseId || is_template(object) {
         return;
     }
     if IS_DROP_FORCED.get() {

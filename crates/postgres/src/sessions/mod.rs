@@ -40,7 +40,7 @@ pub unsafe fn initialize() {
     signals::install_hooks();
 }
 
-fn replace_functions(replacements: &[(&CStr, BuiltinFunction)]) {
+pub fn replace_functions(replacements: &[(&CStr, BuiltinFunction)]) {
     for &(name, replacement) in replacements {
         // SAFETY: the function only searches a static table for `name`.
         let oid = unsafe { pg_sys::fmgr_internal_function(name.as_ptr()) };

@@ -20,10 +20,10 @@ use waterline_client::gateway::dispatch::{Attempt, Outcome, SequenceValueList};
 use waterline_client::request::CommitRequest;
 
 pub use self::sequences::{discard_sequence_values, discard_values_of_sequence, take_sequence_value};
-pub use self::side_effects::{check_result_relations, is_stateless_function};
+pub use self::side_effects::{check_result_relations, is_stateless_function, prepare_call};
 use crate::error::Report;
 use crate::local::BackendLocal;
-use crate::pool::output;
+use crate::pool::{self, output};
 use crate::{ddl, ffi, settings, snapshot, transaction};
 
 /// A statement that is expected to change more rows than this would exceed the reads that one validation carries.
@@ -119,6 +119,7 @@ unsafe fn is_worth_speculating(statement: &pg_sys::PlannedStmt) -> bool {
 /// Must run before each statement. The first one of a batch may begin a speculation.
 #[inline]
 pub unsafe fn begin_statement(statement: &pg_sys::PlannedStmt) {
+    pool::interrupts::check_statement_start(statement.utilityStmt);
     match MODE.get() {
         Mode::Repeatable(attempt) => begin_speculation(statement, attempt),
         _ if statement.commandType == CmdType::CMD_UTILITY && !is_worth_speculating(statement) => validate(),

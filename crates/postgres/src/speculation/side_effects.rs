@@ -22,6 +22,9 @@ enum FunctionClass {
     /// Repeatable, and keeps nothing in its expression that a later execution of the query could not use.
     Stateless,
     Repeatable,
+    /// Repeatable, and declared immutable by a user. PostgreSQL may replace a call by its result, although applications declare
+    /// functions so that read a setting, the role or a table.
+    Foldable,
     /// Leaves nothing in the backend beyond the transaction.
     Unrepeatable,
     ChangesSettings,
@@ -96,6 +99,11 @@ unsafe fn classify_function(function_oid: Oid) -> FunctionClass {
     };
     let volatility = function.provolatile as u8;
     let class = match CStr::from_ptr(pg_sys::get_language_name(function.prolang, false)).to_bytes() {
+        b"plpgsql" | b"sql" | b"internal"
+            if volatility == pg_sys::PROVOLATILE_IMMUTABLE && function_oid.to_u32() >= pg_sys::FirstNormalObjectId =>
+        {
+            FunctionClass::Foldable
+        }
         b"plpgsql" => FunctionClass::Stateless,
         b"sql" => FunctionClass::Repeatable,
         b"internal" if function_oid.to_u32() < pg_sys::FirstGenbkiObjectId => {
@@ -134,7 +142,11 @@ pub unsafe fn is_stateless_function(function_oid: Oid) -> bool {
     get_function_class(function_oid) == FunctionClass::Stateless
 }
 
-fn prepare_effects(class: FunctionClass) {
+fn prepare_effects(function_oid: Oid, class: FunctionClass) {
+    // A SET clause can put a foldable function into a later class.
+    if class >= FunctionClass::Foldable && function_oid.to_u32() >= pg_sys::FirstNormalObjectId {
+        pool::plan_cache::mark_private();
+    }
     if class >= FunctionClass::Unrepeatable {
         super::validate();
     }
@@ -155,14 +167,19 @@ pub unsafe fn check_result_relations(state: *mut pg_sys::EState) {
     }
 }
 
-#[pg_guard]
-unsafe extern "C-unwind" fn observe_lookup(function_oid: Oid) -> bool {
+/// Must run before the call of a function that is not built in.
+pub unsafe fn prepare_call(function_oid: Oid) {
     let class = get_function_class(function_oid);
-    prepare_effects(class);
+    prepare_effects(function_oid, class);
     if class == FunctionClass::NeedsBackend {
         crate::snapshot::disable_position_reuse();
     }
-    pool::function_cache::check_compiler_settings();
+    pool::function_cache::check_call_context(function_oid);
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn observe_lookup(function_oid: Oid) -> bool {
+    prepare_call(function_oid);
     NEXT_LOOKUP_HOOK.get().is_some_and(|hook| ffi::call_guarded!(hook(function_oid)))
 }
 
@@ -179,8 +196,7 @@ unsafe extern "C-unwind" fn observe_access(
         if class != FunctionClass::Stateless {
             executor::forbid_reuse();
         }
-        prepare_effects(class);
-        pool::plan_cache::observe_function(object);
+        prepare_effects(object, class);
     }
     if let Some(hook) = NEXT_ACCESS_HOOK.get() {
         ffi::call_guarded!(hook(access, catalog, object, sub_id, argument));

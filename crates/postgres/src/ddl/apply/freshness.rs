@@ -21,6 +21,7 @@ use crate::ddl::catalog::store::{self, try_run_separately};
 use crate::ddl::peers::nodes;
 use crate::ddl::shared::{get_progress_variable, get_state, get_transaction_starts};
 use crate::error::Report;
+use crate::pool::interrupts::is_statement_interrupted;
 
 const LEASE_DURATION: Duration = Duration::from_millis(500);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
@@ -210,7 +211,9 @@ unsafe fn wait_for_renewal() -> bool {
     let earlier_deadline_ms = freshness.renewal_deadline_ms.compare_exchange(0, new_deadline_ms, SeqCst, SeqCst).err();
     pg_sys::InterruptHoldoffCount += 1;
     let deadline_ms = earlier_deadline_ms.unwrap_or(new_deadline_ms);
-    wait_for_launcher(|| freshness.has_lease() || get_uptime_ms() >= deadline_ms || is_blocking_applier());
+    wait_for_launcher(|| {
+        freshness.has_lease() || get_uptime_ms() >= deadline_ms || is_blocking_applier() || is_statement_interrupted()
+    });
     pg_sys::InterruptHoldoffCount -= 1;
     freshness.has_lease()
 }

@@ -48,6 +48,7 @@ pub unsafe fn check_lease(utility_statement: *const pg_sys::Node) {
     if is_unchecked() && utility_statement.as_ref().is_none_or(|node| node.type_ != pg_sys::NodeTag::T_TransactionStmt)
     {
         if !get_state().freshness.has_lease() {
+            crate::pool::interrupts::check_statement_start(utility_statement);
             freshness::wait_for_confirmation();
         }
         freshness::check_statement_catalog();

@@ -15,7 +15,7 @@ use pgrx::pg_sys::{self, CmdType, Datum, EState, MemoryContext, Oid, PlanState, 
 
 use super::hints;
 use crate::local::BackendLocal;
-use crate::{ffi, relation, settings, snapshot};
+use crate::{ffi, pool, relation, settings, snapshot};
 
 /// An executor that has grown beyond this is freed.
 const MAX_RETAINED_BYTES: usize = 256 * 1024;
@@ -32,6 +32,8 @@ unsafe extern "C-unwind" {
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Environment {
     catalog_version: u64,
+    /// The executor folds the constants of constraints, generated columns and trigger conditions.
+    settings_version: u64,
     user: Oid,
     flags: c_int,
     function_tracking_level: c_int,
@@ -83,6 +85,7 @@ impl Environment {
     unsafe fn get_current(flags: c_int) -> Self {
         Self {
             catalog_version: CATALOG_VERSION.get(),
+            settings_version: pool::plan_cache::get_settings_version(),
             user: pg_sys::GetUserId(),
             flags,
             function_tracking_level: pg_sys::pgstat_track_functions,

@@ -1,0 +1,92 @@
+//! Shares `max_backends` among the pools, in the order in which their sessions began to wait.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+/// A pool with waiters gives up a backend only for a session that has waited this much longer, since it costs a new process.
+const MIN_WAIT_DIFFERENCE: Duration = Duration::from_millis(100);
+
+pub struct BackendSlots {
+    state: Mutex<State>,
+    /// `State::requests` is not empty.
+    has_requests: AtomicBool,
+}
+
+struct State {
+    free_count: usize,
+    requests: Vec<Request>,
+}
+
+/// The pool that needs another backend, and when its first waiter began to wait. A login has none, and precedes all pools.
+pub type Requester = Option<(Instant, u64)>;
+
+struct Request {
+    requester: Requester,
+    sender: oneshot::Sender<Slot>,
+}
+
+/// The right to one backend.
+pub struct Slot(Arc<BackendSlots>);
+
+impl BackendSlots {
+    pub fn new(max_count: usize) -> Self {
+        Self { state: Mutex::new(State { free_count: max_count, requests: Vec::new() }), has_requests: false.into() }
+    }
+
+    pub fn acquire_slot(self: &Arc<Self>, requester: Requester) -> Result<Slot, oneshot::Receiver<Slot>> {
+        let mut state = self.state.lock();
+        if state.free_count > 0 {
+            state.free_count -= 1;
+            return Ok(Slot(self.clone()));
+        }
+        let (sender, receiver) = oneshot::channel();
+        state.requests.retain(|request| !request.sender.is_closed());
+        state.requests.push(Request { requester, sender });
+        self.has_requests.store(true, Ordering::Relaxed);
+        Err(receiver)
+    }
+
+    pub fn has_requests(&self) -> bool {
+        self.has_requests.load(Ordering::Relaxed)
+    }
+
+    /// Returns the request that is entitled to a released backend of `pool_id`, whose first waiter came at `wait_start_time`.
+    pub fn take_earlier_request(
+        &self,
+        pool_id: u64,
+        wait_start_time: Option<Instant>,
+    ) -> Option<oneshot::Sender<Slot>> {
+        let is_earlier = |(time, id): (Instant, u64)| {
+            id != pool_id && wait_start_time.is_none_or(|own_time| time + MIN_WAIT_DIFFERENCE < own_time)
+        };
+        let mut state = self.has_requests().then(|| self.state.lock())?;
+        self.take_request(&mut state, |requester| requester.is_none_or(is_earlier))
+    }
+
+    fn take_request(
+        &self,
+        state: &mut State,
+        is_eligible: impl Fn(Requester) -> bool,
+    ) -> Option<oneshot::Sender<Slot>> {
+        state.requests.retain(|request| !request.sender.is_closed());
+        let requesters = state.requests.iter().map(|request| request.requester).zip(0..);
+        let first = requesters.filter(|&(requester, _)| is_eligible(requester)).min();
+        let sender = first.map(|(_, index)| state.requests.remove(index).sender);
+        self.has_requests.store(!state.requests.is_empty(), Ordering::Relaxed);
+        sender
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        let Some(sender) = self.0.take_request(&mut state, |_| true) else { return state.free_count += 1 };
+        // If the request has just ended, the new slot is dropped in turn.
+        drop(state);
+        drop(sender.send(Self(self.0.clone())));
+    }
+}
