@@ -23,16 +23,21 @@ def find_spill_files(cluster: Cluster) -> list[Path]:
     return [path for path in paths if NOTE.encode() in path.read_bytes()]
 
 
+def flip_bit(cluster: Cluster) -> None:
+    [path] = find_spill_files(cluster)
+    with path.open("r+b") as file:
+        file.seek(file.read().index(NOTE.encode()) + NOTE.index("1"))
+        file.write(b"9")
+
+
 def run_large_transaction(cluster: Cluster, flips_bit: bool) -> None:
     with cluster.connect_postgres() as connection:
         connection.execute("CREATE TABLE refunds (id int PRIMARY KEY, note text)")
         connection.execute("SET waterline.transaction_memory = '1MB'; BEGIN")
         connection.execute(f"INSERT INTO refunds SELECT generate_series(1, {ROW_COUNT}), '{NOTE}'")
-        [path] = find_spill_files(cluster)
+        assert len(find_spill_files(cluster)) == 1
         if flips_bit:
-            with path.open("r+b") as file:
-                file.seek(file.read().index(NOTE.encode()) + NOTE.index("1"))
-                file.write(b"9")
+            flip_bit(cluster)
         try:
             connection.execute("COMMIT")
         except psycopg.errors.DataCorrupted:
@@ -42,10 +47,26 @@ def run_large_transaction(cluster: Cluster, flips_bit: bool) -> None:
     assert cluster.query("SELECT note, count(*) FROM refunds GROUP BY note ORDER BY note") == expected_rows
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_flipped_bit_is_not_committed(cluster: Cluster) -> None:
     run_large_transaction(cluster, flips_bit=True)
 
 
 def test_intact_file_is_committed_control(cluster: Cluster) -> None:
     run_large_transaction(cluster, flips_bit=False)
+
+
+def test_damaged_row_does_not_reach_a_deferred_trigger(cluster: Cluster) -> None:
+    """The trigger's rows are in another temporary file. The writes stay in memory."""
+    with cluster.connect_postgres() as connection:
+        connection.execute(
+            """CREATE TABLE refunds (id int PRIMARY KEY, note text); CREATE TABLE audit (note text);
+               CREATE FUNCTION audit_refund() RETURNS trigger LANGUAGE plpgsql AS
+                   'BEGIN INSERT INTO audit VALUES (NEW.note); RETURN NULL; END';
+               CREATE CONSTRAINT TRIGGER audit_refund AFTER INSERT ON refunds INITIALLY DEFERRED
+                   FOR EACH ROW EXECUTE FUNCTION audit_refund()"""
+        )
+        connection.execute(f"BEGIN; INSERT INTO refunds SELECT generate_series(1, 1000), rpad('{NOTE}', 10000)")
+        flip_bit(cluster)
+        with pytest.raises(psycopg.errors.DataCorrupted):
+            connection.execute("COMMIT")
+    assert cluster.query("TABLE audit") == []

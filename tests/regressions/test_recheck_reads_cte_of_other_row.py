@@ -51,7 +51,6 @@ def update_behind_writer(connect: Connect, subquery: str, setting: str = "SELECT
 
 
 @pytest.mark.parametrize("form", SUBQUERIES)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_row_gets_its_own_value(shared_cluster: Cluster, form: str) -> None:
     assert update_behind_writer(shared_cluster.connect_postgres, SUBQUERIES[form]) == EXPECTED_ROWS
 

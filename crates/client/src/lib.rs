@@ -12,6 +12,7 @@ mod row_batch;
 mod row_cache;
 pub mod sessions;
 mod shared_memory;
+mod spilled_block;
 mod transaction;
 mod write_set;
 
@@ -20,6 +21,7 @@ pub use cluster::{Client, SnapshotGuard};
 pub use request::{Storage, WaitPolicy};
 pub use row_batch::{CommandId, Origin, Row, RowBatch, RowRef};
 pub use row_cache::{CachedRowState, RowCache};
+pub use spilled_block::SpilledBlock;
 pub use transaction::{
     LockMark, MAX_PENDING_CHECK_COUNT, PrefetchedRange, Savepoint, Scan, ScanOptions, Snapshot, Transaction, Violation,
 };

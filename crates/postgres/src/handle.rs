@@ -15,7 +15,7 @@ use std::os::unix::fs::FileExt;
 use bytes::{Buf, BufMut, Bytes};
 use foldhash::HashMap;
 use pgrx::pg_sys::{self, ItemPointerData};
-use waterline_client::{CommandId, Origin, RowRef};
+use waterline_client::{CommandId, Origin, RowRef, SpilledBlock};
 use waterline_types::{Lsn, Result, TableId};
 
 use crate::error::{OrRaise, raise_unsupported};
@@ -23,7 +23,7 @@ use crate::local::BackendLocal;
 use crate::spill;
 
 const MAX_BUFFERED_BYTES: usize = 8 * 1024 * 1024;
-const READ_WINDOW_BYTES: usize = 4096;
+const BLOCK_BYTES: usize = 4096;
 const MAX_RETAINED_BYTES: usize = 64 * 1024;
 /// A check word, the table, the origin's command and number, and the lengths of the key and the row.
 const HEADER_BYTES: usize = 4 + 4 + 4 + 8 + 4 + 4;
@@ -57,6 +57,7 @@ struct HandleStore {
     start_position: u64,
     file: Option<File>,
     file_length: u64,
+    blocks: Vec<SpilledBlock>,
     buffer: Vec<u8>,
     /// A copy of the file from an offset. Triggers read their handles in the order of creation.
     read_window: (u64, Vec<u8>),
@@ -68,6 +69,7 @@ static STORE: BackendLocal<RefCell<HandleStore>> = BackendLocal::new(RefCell::ne
     start_position: 0,
     file: None,
     file_length: 0,
+    blocks: Vec::new(),
     buffer: Vec::new(),
     read_window: (0, Vec::new()),
     positions_by_version: None,
@@ -94,7 +96,10 @@ impl HandleStore {
                 None => self.file.insert(tempfile::tempfile_in(spill::DIRECTORY)?),
             };
             file.write_all_at(&self.buffer, self.file_length)?;
-            self.file_length += self.buffer.len() as u64;
+            for bytes in self.buffer.chunks(BLOCK_BYTES) {
+                self.blocks.push(SpilledBlock::new(self.file_length, bytes));
+                self.file_length += bytes.len() as u64;
+            }
             self.buffer.clear();
         }
         let position = self.get_end_position();
@@ -130,9 +135,12 @@ impl HandleStore {
         let (window_offset, window) = &mut self.read_window;
         if offset < *window_offset || offset + length as u64 > *window_offset + window.len() as u64 {
             let mut bytes = std::mem::take(window);
-            bytes.resize(length.max(READ_WINDOW_BYTES).min((self.file_length - offset) as usize), 0);
-            file.read_exact_at(&mut bytes, offset)?;
-            (*window_offset, *window) = (offset, bytes);
+            bytes.clear();
+            let blocks = &self.blocks[self.blocks.partition_point(|block| block.offsets.end <= offset)..];
+            for block in blocks.iter().take_while(|block| block.offsets.start < offset + length as u64) {
+                block.read_into(file, &mut bytes)?;
+            }
+            (*window_offset, *window) = (blocks.first().map_or(offset, |block| block.offsets.start), bytes);
         }
         Ok(Some(&window[(offset - *window_offset) as usize..][..length]))
     }
@@ -246,7 +254,7 @@ pub fn are_identifiers_exposed() -> bool {
 pub fn clear_handles() {
     let mut store = STORE.borrow_mut();
     store.start_position = Some(store.get_end_position()).filter(|&end| end < MAX_START_POSITION).unwrap_or(0);
-    (store.file, store.file_length, store.read_window) = Default::default();
+    (store.file, store.file_length, store.blocks, store.read_window) = Default::default();
     store.buffer.clear();
     store.buffer.shrink_to(MAX_RETAINED_BYTES);
     store.positions_by_version = None;

@@ -3,7 +3,6 @@
 use std::fs::File;
 use std::io::{Seek, SeekFrom, Write};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use fastbloom::BloomFilter;
@@ -12,6 +11,7 @@ use waterline_types::{KeyRange, Result};
 use super::OwnWrite;
 use super::memory::hash_key;
 use super::record::{Entry, Record, count_keys_below, get_key_prefix, preload_records};
+use crate::SpilledBlock;
 
 const BLOCK_BYTES: usize = 8 * 1024;
 const WRITE_BUFFER_BYTES: usize = 256 * 1024;
@@ -20,7 +20,7 @@ const FILTER_FALSE_POSITIVE_RATE: f64 = 0.002;
 /// The writes of a key may continue in the next block.
 struct BlockLocation {
     last_key: Box<[u8]>,
-    offsets: Range<u64>,
+    block: SpilledBlock,
 }
 
 #[derive(Default)]
@@ -51,13 +51,13 @@ impl Run {
             block_bytes += end_offset - entry.offset;
             let next_entry = entries.get(index + 1);
             if next_entry.is_none() || block_bytes >= BLOCK_BYTES {
-                let block_end = block_start + std::mem::take(&mut block_bytes) as u64;
-                blocks.push(BlockLocation { last_key: record.key.into(), offsets: block_start..block_end });
-                block_start = block_end;
-            }
-            if next_entry.is_none() || buffer.len() >= WRITE_BUFFER_BYTES - BLOCK_BYTES {
-                writer.write_all(&buffer)?;
-                buffer.clear();
+                let block = SpilledBlock::new(block_start, &buffer[buffer.len() - std::mem::take(&mut block_bytes)..]);
+                block_start = block.offsets.end;
+                blocks.push(BlockLocation { last_key: record.key.into(), block });
+                if next_entry.is_none() || buffer.len() >= WRITE_BUFFER_BYTES - 2 * BLOCK_BYTES {
+                    writer.write_all(&buffer)?;
+                    buffer.clear();
+                }
             }
         }
         let first_key = entries[0].get_key(arena).into();
@@ -110,9 +110,8 @@ impl Run {
     }
 
     pub fn read_block(&self, block_index: usize, block: &mut Block) -> Result<()> {
-        let offsets = &self.blocks[block_index].offsets;
-        block.bytes.resize((offsets.end - offsets.start) as usize, 0);
-        self.file.read_exact_at(&mut block.bytes, offsets.start)?;
+        block.bytes.clear();
+        self.blocks[block_index].block.read_into(&self.file, &mut block.bytes)?;
         block.entries.clear();
         let mut offset = 0;
         while offset < block.bytes.len() {

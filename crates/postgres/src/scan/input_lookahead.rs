@@ -151,7 +151,9 @@ unsafe extern "C-unwind" fn may_see_changes(node: *mut PlanState, _context: *mut
             is_volatile(window.startOffset) || is_volatile(window.endOffset)
         }
         NodeTag::T_CteScan => {
-            (*(*node.cast::<pg_sys::CteScanState>()).cteplanstate).type_ == NodeTag::T_ModifyTableState
+            // A recheck shares the stored result of a correlated WITH query, which would be that of a later row.
+            let query = &*(*(*node.cast::<pg_sys::CteScanState>()).cteplanstate).plan;
+            query.type_ == NodeTag::T_ModifyTable || !query.extParam.is_null()
         }
         // A recheck prunes partitions by the input's current parameters, which would be those of a later row. These fields
         // are set from the start only if no partition is pruned while the node runs.
