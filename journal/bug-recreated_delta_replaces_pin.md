@@ -3,6 +3,6 @@
 - **Found by** a model that tested tiering.
 - **Symptom:** after a long partition, a deposed metadata service recreated a collected delta. The collector stored it as a pin's checkpoint, and deleted the true one's files.
 - **Cause:** the search for an LSN returned the first delta that reached it, although no successor linked to that delta.
-- **Fix:** a replayed manifest is returned or cached only if it is the head or its successor links to it. Otherwise the search uses the next checkpoint. The collector also reads each checkpoint that it keeps, and rewrites a damaged one, before it deletes the deltas.
-- **Cost:** one more GET for a read of an old position, and one for each kept checkpoint in a collection (counted).
-- **Tests:** `tests/regressions/test_recreated_delta_replaces_pin.py`, `recreated_delta_does_not_replace_a_pinned_manifest`, `collector_rewrites_a_damaged_checkpoint_that_it_keeps`.
+- **Fix:** a replayed manifest is returned or cached only if it is the head or its successor links to it. Otherwise the search uses the next checkpoint.
+- **Cost:** one more GET for a read of an old position (counted).
+- **Tests:** `tests/regressions/test_recreated_delta_replaces_pin.py`, `recreated_delta_does_not_replace_a_pinned_manifest`.

@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from harness import Cluster, wait_until
 
 # Shortens the test. With the default, the collection happens after two hours.
@@ -45,7 +43,6 @@ def check_collection(start_cluster, is_checkpoint_damaged: bool) -> None:
     assert cluster.query("SELECT count(*) FROM orders") == [(row_count,)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_collection_keeps_the_deltas_of_a_damaged_checkpoint(start_cluster):
     check_collection(start_cluster, is_checkpoint_damaged=True)
 

@@ -3,8 +3,6 @@
 import time
 from pathlib import Path
 
-import pytest
-
 from harness import Cluster
 
 # Shortens the test. With the default, collection stops two hours after the damaged manifest was written.
@@ -44,7 +42,6 @@ def check_collection(start_cluster, is_delta_damaged: bool) -> None:
     assert not customers_path.exists()
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_dropped_table_is_collected_after_a_damaged_delta(start_cluster):
     check_collection(start_cluster, is_delta_damaged=True)
 

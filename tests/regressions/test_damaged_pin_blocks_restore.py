@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from harness import Cluster, wait_until
 
 
@@ -41,7 +39,6 @@ def check_restore(start_cluster, is_pin_damaged: bool) -> None:
     assert cluster.query("SELECT count(*) FROM orders") == [(4,)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_restore_in_place_with_a_damaged_pin(start_cluster):
     check_restore(start_cluster, is_pin_damaged=True)
 

@@ -29,7 +29,6 @@ def restored_cluster(start_shared_cluster) -> tuple[Cluster, int, int]:
 
 
 @pytest.mark.parametrize("engine", ["postgres", "query-server"])
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_read_at_lost_position_gives_its_rows_or_fails(restored_cluster, engine):
     cluster, _, lost_lsn = restored_cluster
     try:
@@ -39,7 +38,6 @@ def test_read_at_lost_position_gives_its_rows_or_fails(restored_cluster, engine)
     assert rows == [(0,)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_lost_position_cannot_be_pinned(restored_cluster):
     cluster, _, lost_lsn = restored_cluster
     with pytest.raises(CommandError):

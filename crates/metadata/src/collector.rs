@@ -104,7 +104,14 @@ impl Collector {
             Ok::<_, Error>(())
         };
         for &lsn in pinned_lsns.iter().filter(|&&lsn| lsn <= oldest.min_readable_lsn && lsn > Lsn::ZERO) {
-            keep_manifest(self.reader.load_first_for_lsn(lsn).await?).await?;
+            // Without the manifest, any file may be the pin's.
+            let manifest = self.reader.load_first_for_lsn(lsn).await.map_err(|cause| match cause.kind {
+                ErrorKind::Corrupt | ErrorKind::SnapshotTooOld => {
+                    error!(Corrupt, "{cause}; repair the manifest of LSN {lsn}, or release its pin")
+                }
+                _ => cause,
+            })?;
+            keep_manifest(manifest).await?;
         }
         keep_manifest(oldest.clone()).await?;
         // Manifests go first, so that a stored manifest never names a deleted file.

@@ -95,6 +95,11 @@ pub async fn restore_in_place(store: Arc<dyn ObjectStore>) -> Result<Arc<Manifes
     for (holder, lease) in head.control.leases.iter().filter(|(holder, _)| matches!(holder, LeaseHolder::Pin(_))) {
         match reader.load_for_lsn(lease.lsn).await {
             Err(error) if error.kind == ErrorKind::SnapshotTooOld => {}
+            // The pin stays, since its manifest may yet be repaired.
+            Err(error) if error.kind == ErrorKind::Corrupt => {
+                tracing::warn!(%error, "the pin at LSN {} is not readable", lease.lsn);
+                control.leases.insert(holder.clone(), *lease);
+            }
             result => drop(control.leases.insert(holder.clone(), result.map(|_| *lease)?)),
         }
     }
