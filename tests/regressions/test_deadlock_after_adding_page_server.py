@@ -3,7 +3,6 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
-import pytest
 
 from harness import Cluster
 from harness.polling import wait_until
@@ -52,7 +51,6 @@ def count_undetected_deadlocks(cluster: Cluster, restarts_old_servers: bool) -> 
     return sum("40P01" not in sqlstates[index : index + 2] for index in range(0, len(sqlstates), 2))
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_deadlocks_are_detected_after_a_page_server_was_added(cluster: Cluster):
     assert count_undetected_deadlocks(cluster, restarts_old_servers=False) == 0
 

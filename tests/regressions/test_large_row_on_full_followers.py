@@ -2,6 +2,8 @@
 
 import os
 import subprocess
+import threading
+import time
 from contextlib import ExitStack
 
 import psycopg
@@ -29,7 +31,14 @@ def insert_on_small_followers(cluster, row_count, row_bytes):
         cluster.start()
         for _ in range(20):
             if (leader := wait_until(cluster.get_leader)) != "log-0":
-                cluster.restart_node(leader)
+                # A paused follower is not chosen as the successor. The command returns once it has resumed.
+                [follower] = {"log-1", "log-2"} - {leader}
+                cluster.pause_node(follower)
+                time.sleep(1)
+                timer = threading.Timer(3, cluster.resume_node, [follower])
+                timer.start()
+                cluster.run_command("hand-over", leader)
+                timer.join()
         assert cluster.get_leader() == "log-0"
         cluster.query("CREATE TABLE attachments (content bytea)")
 
@@ -53,7 +62,6 @@ def insert_on_small_followers(cluster, row_count, row_bytes):
         assert refusal.value.sqlstate == "53100"
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_row_larger_than_free_space_is_refused(cluster):
     insert_on_small_followers(cluster, row_count=1, row_bytes=100_000_000)
 

@@ -66,7 +66,6 @@ def run_follower_fault(cluster: Cluster, is_disk_stalled: bool) -> None:
             cluster.resume_node(follower)
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_follower_with_stalled_disk_is_invisible(cluster: Cluster) -> None:
     run_follower_fault(cluster, is_disk_stalled=True)
 

@@ -7,6 +7,7 @@ mod deferred_requests;
 mod load;
 pub mod locks;
 mod node;
+mod peers;
 mod reads;
 mod recovery;
 mod replay;

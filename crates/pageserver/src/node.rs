@@ -12,7 +12,7 @@ use waterline_protocol::log::{FeedFilter, GetLayout, GetLogStatus, HEARTBEAT_INT
 use waterline_protocol::log_client::BackupHeartbeat;
 use waterline_protocol::page::PageRequest;
 use waterline_protocol::priority::raise_thread_priority;
-use waterline_protocol::transport::{Listener, Peer, Transport};
+use waterline_protocol::transport::{Listener, Transport};
 use waterline_protocol::{LogClient, LogFeed, NodeContext, Role};
 use waterline_types::control::Layout;
 use waterline_types::{ErrorKind, Lsn, Result, ShardSet, error};
@@ -22,6 +22,7 @@ use crate::budget::Budget;
 use crate::cold::ColdReader;
 use crate::load::monitor_load;
 use crate::locks::LockTable;
+use crate::peers::Peers;
 use crate::replay::{Replayer, get_assigned_shards};
 use crate::server::{Server, reject_request};
 use crate::store::Store;
@@ -85,6 +86,7 @@ pub struct Node {
     pub context: NodeContext,
     pub budget: Budget,
     transport: Transport,
+    pub peers: Peers,
     pub log: Arc<LogClient>,
     server: OnceLock<Arc<Server>>,
     /// The leader's position at the last heartbeat. It brings the watermark even while replay is paused.
@@ -104,6 +106,7 @@ async fn serve_node(context: NodeContext, request_runtime: &Handle, replay_runti
     };
     let node = Arc::new(Node {
         budget: Budget::for_node(&context.config, &context.node),
+        peers: Peers::new(&context, &transport),
         log,
         context,
         transport,
@@ -129,11 +132,6 @@ async fn serve_node(context: NodeContext, request_runtime: &Handle, replay_runti
 }
 
 impl Node {
-    pub fn connect_to_peers(&self) -> Vec<Peer<PageRequest>> {
-        let peers = self.context.config.iter_nodes(Role::Pageserver).filter(|peer| peer.name != self.context.node.name);
-        peers.map(|peer| Peer::new(&self.transport, &peer.address)).collect()
-    }
-
     /// Returns a layout that includes every change committed before the call.
     pub async fn fetch_current_layout(&self) -> Result<Layout> {
         let layout_lsn = self.log.get_read_position().await?.layout_lsn;
@@ -181,6 +179,7 @@ impl Node {
         let server = Arc::new(Server::new(store, cold, locks, request_runtime.clone(), manifest.watermark, timeline));
         *server.saved_store.lock() = saved_store.map(Arc::new);
         let control = waterline_types::ControlState::clone(&manifest.control);
+        self.peers.follow_layout(&layout);
         let replayer = Replayer::new(Arc::clone(&server), self.context.process.clone(), control, &layout);
         Ok((Arc::clone(self.server.get_or_init(|| server)), replayer))
     }
@@ -234,6 +233,7 @@ impl Node {
                 tokio::time::sleep(STALL_POLL_INTERVAL).await;
             }
             replayer.apply_batch(&batch).await;
+            self.peers.follow_layout(&replayer.control.layout);
             self.manifest_number.store(replayer.control.watermark.manifest_number, Ordering::Relaxed);
             let position = *self.log_position.borrow();
             replayer.serve_joined_shards(&position);

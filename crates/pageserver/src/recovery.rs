@@ -12,11 +12,10 @@ use waterline_columnar::manifest::Delta;
 use waterline_columnar::manifest::format::{get_delta_path, read_object};
 use waterline_protocol::LogFeed;
 use waterline_protocol::log::FeedFilter;
-use waterline_protocol::page::PageRequest;
-use waterline_protocol::transport::Peer;
 use waterline_types::{Lsn, Result, ShardSet, error};
 
 use crate::node::Node;
+use crate::peers::PagePeer;
 use crate::replica_copy::{ReplicaCopy, find_replicas};
 use crate::server::Server;
 use crate::store::{Lineage, RecordApplier, ReplayPosition, SavedStore};
@@ -46,7 +45,7 @@ impl Server {
 pub async fn recover_rows(
     node: &Node,
     server: &Server,
-    peers: &[Peer<PageRequest>],
+    peers: &[PagePeer],
     shards: ShardSet,
     finish_shards: impl Fn(ShardSet),
 ) {
@@ -80,7 +79,7 @@ pub async fn recover_rows(
 async fn recover_saved_layers(
     node: &Node,
     server: &Server,
-    peers: &[Peer<PageRequest>],
+    peers: &[PagePeer],
     saved: &SavedStore,
     shards: ShardSet,
 ) -> Result<ShardSet> {

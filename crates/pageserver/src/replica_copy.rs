@@ -9,10 +9,10 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tokio::task::block_in_place;
 use waterline_protocol::change_batch::{Change, ChangeBatchBuilder};
-use waterline_protocol::page::{CopyVersions, GetLayerSummary, LayerSummary, PageRequest, VersionPage};
-use waterline_protocol::transport::Peer;
+use waterline_protocol::page::{CopyVersions, GetLayerSummary, LayerSummary, VersionPage};
 use waterline_types::{ErrorKind, KeyRange, Lsn, Result, ShardSet, error};
 
+use crate::peers::PagePeer;
 use crate::server::Server;
 use crate::store::{CopiedVersions, Entry, ScanBounds, SplitWriter};
 
@@ -24,7 +24,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub struct ReplicaCopy<'a> {
     server: &'a Server,
-    peer: &'a Peer<PageRequest>,
+    peer: &'a PagePeer,
     pub summary: LayerSummary,
     /// This server's horizon in the summary's shards when the copy began.
     start_horizon: Lsn,
@@ -32,11 +32,7 @@ pub struct ReplicaCopy<'a> {
 
 /// Chooses for each of `shards` the replica with the lowest horizon. A shard never has two sources, because one may
 /// hold a version whose deletion the other has purged. That includes the source of an earlier, partial copy.
-pub async fn find_replicas<'a>(
-    server: &'a Server,
-    peers: &'a [Peer<PageRequest>],
-    shards: ShardSet,
-) -> Vec<ReplicaCopy<'a>> {
+pub async fn find_replicas<'a>(server: &'a Server, peers: &'a [PagePeer], shards: ShardSet) -> Vec<ReplicaCopy<'a>> {
     let mut shards_by_horizon = BTreeMap::<Lsn, ShardSet>::new();
     let view = server.store.get_view();
     for shard in shards.iter() {

@@ -300,7 +300,9 @@ pub fn get_required_lsn(request: &PageRequest) -> Lsn {
         PageRequest::ValidateReads(request, _) if request.snapshot_lsn == Lsn::MAX => {
             Lsn(request.transaction.session.0)
         }
-        PageRequest::ValidateReads(request, _) => request.snapshot_lsn.max(Lsn(request.transaction.session.0)),
+        PageRequest::ValidateReads(request, _) => {
+            request.snapshot_lsn.max(request.min_lsn).max(Lsn(request.transaction.session.0))
+        }
         PageRequest::ReserveKeys(request, _) => Lsn(request.transaction.session.0),
         PageRequest::Release(request, _) => Lsn(request.transaction.session.0),
         _ => Lsn::ZERO,

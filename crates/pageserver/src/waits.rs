@@ -64,13 +64,13 @@ impl Server {
 }
 
 pub async fn detect_deadlocks(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
-    let peers = node.connect_to_peers();
     let mut detector = DeadlockDetector::default();
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
         let mut graphs = vec![server.build_wait_graph().await];
         if !graphs[0].edges.is_empty() {
             // A server that does not answer loses its shards, and its waiters with them.
+            let peers = node.peers.list_peers();
             let calls = peers.iter().map(|peer| peer.call_with_timeout(&GetWaitGraph, CHECK_INTERVAL));
             graphs.extend(futures::future::join_all(calls).await.into_iter().flatten());
         }

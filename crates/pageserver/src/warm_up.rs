@@ -20,7 +20,6 @@ const PEER_TIMEOUT: Duration = Duration::from_millis(300);
 const WARM_UP_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub async fn warm_up_shards(node: Arc<Node>, server: Arc<Server>, loader: Arc<ResidentLoader>) -> Result<()> {
-    let peers = node.connect_to_peers();
     let add_shards = |target: &Mutex<ShardSet>, shards: ShardSet| {
         let mut target = target.lock();
         shards.iter().for_each(|shard| target.insert(shard));
@@ -34,6 +33,7 @@ pub async fn warm_up_shards(node: Arc<Node>, server: Arc<Server>, loader: Arc<Re
             sleep(CHECK_INTERVAL).await;
             continue;
         }
+        let peers = node.peers.list_peers();
         let deadline = tokio::time::Instant::now() + WARM_UP_TIMEOUT;
         let finished_shards = Mutex::new(ShardSet::EMPTY);
         let publish_finished_shards = async {

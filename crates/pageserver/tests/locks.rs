@@ -58,6 +58,7 @@ fn build_range_request(slot: u32, start: i64, end: i64) -> ValidateReads {
         shards: ShardSet::ALL,
         ranges,
         snapshot_lsn: Lsn::ZERO,
+        min_lsn: Lsn::ZERO,
         exempt_sessions: Vec::new(),
     }
 }

@@ -299,6 +299,8 @@ pub struct ValidateReads {
     pub shards: ShardSet,
     pub ranges: Vec<(TableId, KeyRange)>,
     pub snapshot_lsn: Lsn,
+    /// The owner applies this position first, so that it sees the changes that were acknowledged before the commit.
+    pub min_lsn: Lsn,
     /// The ranges neither wait for nor block these sessions, whose writers the caller has excluded by other means.
     pub exempt_sessions: Vec<SessionId>,
 }

@@ -166,7 +166,7 @@ impl ControlState {
             return abort(error);
         }
         for &(shard, epoch) in &commit.lock_epochs {
-            if self.layout.shards[shard.to_index()].epoch != epoch {
+            if epoch != Epoch::NO_GRANT && self.layout.shards[shard.to_index()].epoch != epoch {
                 return abort(error!(SerializationFailure, "locks were lost: the owner of shard {shard} changed"));
             }
         }

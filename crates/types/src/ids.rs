@@ -89,3 +89,8 @@ impl TableId {
     /// they are never escalated. PostgreSQL's own lock table bounds their number.
     pub const OBJECT_LOCKS: TableId = TableId(4);
 }
+
+impl Epoch {
+    /// Marks a shard of a commit in which the transaction relies on no lock. A real epoch is the LSN of a record.
+    pub const NO_GRANT: Epoch = Epoch(0);
+}

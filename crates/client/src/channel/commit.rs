@@ -5,7 +5,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tokio::task::JoinHandle;
 use waterline_types::footprint::REVOKED_RESERVATION_MESSAGE;
-use waterline_types::{Commit, ErrorKind, Footprint, Lsn, Record, Result, error};
+use waterline_types::{Commit, Epoch, ErrorKind, Footprint, Lsn, Record, Result, error};
 
 use super::deferred_locks::DeferredTargets;
 use super::{Channel, OpenTransaction};
@@ -81,11 +81,11 @@ impl Channel {
         if transaction.id.session != client.0.session.get_id() {
             return Err(error!(SessionFenced, "locks were lost: session {} was fenced", transaction.id.session));
         }
-        // A shard that never replied is listed too, so that its owner learns the outcome.
+        // A shard that granted nothing is listed too, so that its owner learns the outcome.
         let mut lock_epochs = transaction.granted_epochs.clone();
         let mut ungranted_shards = transaction.requested_shards;
         lock_epochs.iter().for_each(|&(shard, _)| ungranted_shards.remove(shard));
-        lock_epochs.extend(ungranted_shards.iter().map(|shard| (shard, client.0.router.get_epoch(shard))));
+        lock_epochs.extend(ungranted_shards.iter().map(|shard| (shard, Epoch::NO_GRANT)));
 
         let (id, intent_count) = (transaction.id, transaction.intent_count);
         Ok(Box::new(Commit {

@@ -87,6 +87,7 @@ pub(crate) struct Router {
     configured_addresses: BTreeMap<NodeName, String>,
     routes: RwLock<Routes>,
     schema_lsn: AtomicU64,
+    commit_lsn: AtomicU64,
     retry_timeout: Duration,
     pub delay_injector: DelayInjector,
 }
@@ -109,6 +110,7 @@ impl Router {
                 servers: BTreeMap::new(),
             }),
             schema_lsn: AtomicU64::new(0),
+            commit_lsn: AtomicU64::new(0),
             retry_timeout: Duration::from_millis(config.settings.retry_timeout_ms),
             delay_injector,
         }
@@ -124,6 +126,11 @@ impl Router {
         Lsn(self.schema_lsn.load(Ordering::Relaxed))
     }
 
+    /// Returns the last commit in any position that the client has fetched.
+    pub fn get_commit_lsn(&self) -> Lsn {
+        Lsn(self.commit_lsn.load(Ordering::Relaxed))
+    }
+
     pub fn observe_schema_change(&self, schema_lsn: Lsn) {
         self.schema_lsn.fetch_max(schema_lsn.0, Ordering::Relaxed);
     }
@@ -131,6 +138,7 @@ impl Router {
     /// Returns once the routes are those of `position` or newer.
     pub async fn advance_to(&self, position: &ReadPosition) -> Result<()> {
         self.observe_schema_change(position.schema_lsn);
+        self.commit_lsn.fetch_max(position.commit_lsn.0, Ordering::Relaxed);
         while self.routes.read().layout_lsn < position.layout_lsn {
             self.install_layout(&self.log.call_leader(&GetLayout).await?);
         }

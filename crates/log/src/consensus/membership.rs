@@ -38,6 +38,7 @@ pub(super) struct Peer {
     pub incarnation: Incarnation,
     pub reports_confirmed: bool,
     pub is_disk_full: bool,
+    pub free_bytes: u64,
     pub ticks_since_message: u64,
     /// On the leader: whether the acknowledgements of `incarnation` count.
     pub is_counted: bool,
@@ -63,6 +64,7 @@ impl Consensus {
                 incarnation: 0,
                 reports_confirmed: false,
                 is_disk_full: false,
+                free_bytes: u64::MAX,
                 ticks_since_message: u64::MAX,
                 is_counted: false,
                 acknowledged_read_round: 0,

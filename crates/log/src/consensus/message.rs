@@ -17,6 +17,10 @@ pub struct Envelope {
     pub is_confirmed: bool,
     /// Whether the sender's file system has no space for another segment.
     pub is_disk_full: bool,
+    /// The size of the entries that it can take at once.
+    pub free_bytes: u64,
+    /// The sender's own. That in a leader's message stops at what the receiver has acknowledged.
+    pub commit_index: u64,
     pub term: u64,
     pub message: PeerMessage,
 }

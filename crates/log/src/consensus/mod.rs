@@ -126,6 +126,7 @@ pub struct Consensus {
     incarnation: Incarnation,
     is_confirmed: bool,
     is_disk_full: bool,
+    free_bytes: u64,
     raft: Raft<EntryLog>,
     /// As of `applied_index`.
     membership: Membership,
@@ -145,6 +146,8 @@ pub struct Consensus {
     has_failed_campaign: bool,
     /// A leadership transfer that waits until this node can campaign.
     deferred_timeout: Option<Message>,
+    /// On a follower: an index that its leader has committed, and the ticks for which this node has lacked it.
+    awaited_commit: Option<(u64, u64)>,
     /// The last read round that this node started.
     read_round: u64,
     written_hard_state: HardState,
@@ -184,6 +187,7 @@ impl Consensus {
             incarnation: options.incarnation,
             is_confirmed: false,
             is_disk_full: false,
+            free_bytes: u64::MAX,
             raft,
             membership,
             configured_nodes: options.initial_members,
@@ -196,6 +200,7 @@ impl Consensus {
             is_leader_presumed_dead: true,
             has_failed_campaign: false,
             deferred_timeout: None,
+            awaited_commit: None,
             read_round: 0,
             written_hard_state: hard_state,
             is_sole_copy: None,
@@ -215,6 +220,9 @@ impl Consensus {
         self.raft.mut_store().reset_disk_read_budget();
         self.peers.iter_mut().for_each(|peer| peer.ticks_since_message = peer.ticks_since_message.saturating_add(1));
         self.has_failed_campaign &= self.raft.leader_id == raft::INVALID_ID;
+        let awaited_commit =
+            self.awaited_commit.filter(|&(index, _)| index > self.raft.raft_log.committed && !self.is_leader());
+        self.awaited_commit = awaited_commit.map(|(index, tick_count)| (index, tick_count + 1));
         if !self.is_leader() {
             return self.tick_election();
         }
@@ -310,8 +318,8 @@ impl Consensus {
         self.configured_nodes = names;
     }
 
-    pub fn set_disk_full(&mut self, is_disk_full: bool) {
-        self.is_disk_full = is_disk_full;
+    pub fn set_disk_space(&mut self, is_disk_full: bool, free_bytes: u64) {
+        (self.is_disk_full, self.free_bytes) = (is_disk_full, free_bytes);
     }
 
     /// Returns the messages to send and the writes to perform. Fails if the disk could not be read.

@@ -103,6 +103,8 @@ impl Consensus {
             to_incarnation: peer.incarnation,
             is_confirmed: self.is_confirmed,
             is_disk_full: self.is_disk_full,
+            free_bytes: self.free_bytes,
+            commit_index: self.raft.raft_log.committed,
             term,
             message,
         };

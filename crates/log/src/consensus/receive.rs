@@ -21,7 +21,10 @@ impl Consensus {
         }
         let peer = &mut self.peers[peer_index];
         (peer.ticks_since_message, peer.reports_confirmed) = (0, envelope.is_confirmed);
-        peer.is_disk_full = envelope.is_disk_full;
+        (peer.is_disk_full, peer.free_bytes) = (envelope.is_disk_full, envelope.free_bytes);
+        if self.raft.leader_id == peer.voter_id {
+            self.awaited_commit.get_or_insert((envelope.commit_index, 0));
+        }
         if envelope.to_incarnation == self.incarnation {
             self.dispatch_message(peer_index, envelope)?;
         } else {

@@ -4,7 +4,7 @@ use raft::StateRole;
 use waterline_types::{NodeName, Result, error};
 
 use super::membership::Peer;
-use super::{Consensus, ELECTION_TICKS, HEARTBEAT_TICKS, MAX_UNSYNCED_BYTES};
+use super::{Consensus, ELECTION_TICKS, HEARTBEAT_TICKS, MAX_UNSYNCED_BYTES, TICK_MS};
 use crate::entry::Membership;
 
 /// A member as this node sees it.
@@ -31,6 +31,11 @@ impl Consensus {
 
     pub fn is_disk_stalled(&self) -> bool {
         self.unsynced_bytes >= MAX_UNSYNCED_BYTES
+    }
+
+    /// Returns for how long this follower has lacked an entry that it knows to be committed.
+    pub fn get_lag_ms(&self) -> u64 {
+        self.awaited_commit.map_or(0, |(_, tick_count)| tick_count * TICK_MS)
     }
 
     pub fn is_confirmed(&self) -> bool {
@@ -93,6 +98,16 @@ impl Consensus {
         }
         let full_peer = self.peers.iter().find(|peer| peer.is_disk_full && peer.is_counted)?;
         (1 + self.iter_healthy_peers().count() < raft::majority(self.membership.len())).then_some(&full_peer.name)
+    }
+
+    /// On the leader: returns the node with the least free space in the majority that has the most, and that space.
+    pub fn find_limiting_file_system(&self) -> (&NodeName, u64) {
+        let followers = self.peers.iter().filter(|peer| peer.is_counted && self.is_reachable(peer));
+        let mut followers: Vec<_> = followers.map(|peer| (&peer.name, peer.free_bytes)).collect();
+        followers.sort_by_key(|&(_, free_bytes)| std::cmp::Reverse(free_bytes));
+        let required_followers = followers.into_iter().take(raft::majority(self.membership.len()) - 1);
+        required_followers
+            .fold((&self.name, self.free_bytes), |left, right| std::cmp::min_by_key(left, right, |node| node.1))
     }
 
     /// On the leader: fails if stopping `name` would stop the log.

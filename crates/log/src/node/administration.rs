@@ -5,6 +5,9 @@ use waterline_types::{NodeName, Result, error};
 
 use super::{CoordinatorOptions, LogNode};
 
+/// A single large entry can stall a follower for less than this.
+const REPORTED_LAG_MS: u64 = 3000;
+
 impl<S, R> LogNode<S, R> {
     /// `addresses` is left to the caller.
     pub fn get_status(&self) -> LogStatus {
@@ -33,6 +36,9 @@ impl<S, R> LogNode<S, R> {
             return leadership.sequencer.admission.describe_problem();
         }
         match self.consensus.get_leader() {
+            Some(leader) if self.consensus.is_disk_stalled() && self.consensus.get_lag_ms() >= REPORTED_LAG_MS => Some(
+                format!("takes no entries from the leader {leader}, because its disk has not synced the earlier ones"),
+            ),
             Some(_) if self.consensus.is_confirmed() => None,
             Some(leader) => Some(format!("catching up with the leader {leader}")),
             None => Some(self.describe_missing_leader()),
@@ -125,9 +131,9 @@ impl<S, R> LogNode<S, R> {
         }
     }
 
-    /// Reports whether the file system lacks the space for another segment.
-    pub fn set_disk_full(&mut self, is_disk_full: bool) {
-        self.consensus.set_disk_full(is_disk_full);
+    /// Reports whether the file system lacks the space for another segment, and how many bytes of entries it can take.
+    pub fn set_disk_space(&mut self, is_disk_full: bool, free_bytes: u64) {
+        self.consensus.set_disk_space(is_disk_full, free_bytes);
         self.retention.is_disk_full = is_disk_full;
     }
 

@@ -2,9 +2,13 @@
 //!
 //! Once a disk is half full, the admitted rate is its remaining room divided by [`SLOW_FILL_SECONDS`]. The rate settles
 //! where it equals the rate of folding. If folding has stopped, the room runs out and writes are refused.
+//!
+//! Records without row data pass for longer, but every record that a client can cause has a limit. The room above the
+//! last limit is kept for the records that lead to a truncation.
 
-use waterline_types::{ControlState, Error, NodeName, Record, error};
+use waterline_types::{ControlState, Error, NodeName, Record, Result, error};
 
+use super::{Attempt, DiskBudget};
 use crate::consensus::TICK_MS;
 
 const SLOW_FILL_SECONDS: u64 = 4;
@@ -51,14 +55,15 @@ pub(super) struct Admission {
     allowance_bytes: i64,
     /// A larger write is refused.
     free_bytes: u64,
+    refuses_transactions: bool,
+    refuses_control_records: bool,
     is_slowed: bool,
     /// Whether the last write was refused.
     is_refusing: bool,
     cause: String,
 }
 
-/// Returns the size of the new row data in `record`. Records without any always pass: in particular, the commit of
-/// admitted intents.
+/// Returns the size of the new row data in `record`. Only [`Admission::check_reserve`] limits the records without any.
 pub(super) fn get_metered_bytes(record: &Record) -> Option<usize> {
     record.get_writes().map(|writes| writes.as_bytes().len()).filter(|&byte_count| byte_count > 0)
 }
@@ -93,9 +98,54 @@ impl Admission {
         };
     }
 
-    /// Refuses all writes until the next update.
+    /// Follows each update. `log_bytes` includes the uncommitted records.
+    pub fn update_reserve(&mut self, log_bytes: u64, budget: DiskBudget) {
+        self.refuses_transactions = log_bytes >= budget.get_max_transaction_log_bytes();
+        self.refuses_control_records = log_bytes >= budget.get_max_control_log_bytes();
+    }
+
+    /// Refuses the writes beyond `free_bytes` until the next update.
+    pub fn limit_to_file_system(&mut self, node: &NodeName, free_bytes: u64) {
+        if free_bytes < self.free_bytes {
+            self.free_bytes = free_bytes;
+            self.cause = format!("the file system of {node} has only {free_bytes} bytes free for the log");
+        }
+    }
+
+    /// Refuses all transactions until the next update.
     pub fn refuse_all(&mut self, cause: String) {
-        (self.free_bytes, self.is_slowed, self.cause) = (0, true, cause);
+        (self.free_bytes, self.is_slowed, self.refuses_transactions, self.cause) = (0, true, true, cause);
+    }
+
+    /// Fails if `record` would take room that is reserved for more important ones.
+    pub fn check_reserve(&mut self, state: &ControlState, record: &Record, attempt: Attempt) -> Result<()> {
+        if !self.refuses_transactions {
+            return Ok(());
+        }
+        let transaction = match record {
+            Record::Commit(commit) => Some(commit.transaction),
+            Record::Intent(intent) => Some(intent.transaction),
+            Record::Abort { transaction, .. } => Some(*transaction),
+            _ => None,
+        };
+        match record {
+            // Undecided intents hold back the truncation.
+            _ if transaction.is_some_and(|transaction| state.open_intents.contains_key(&transaction)) => Ok(()),
+            Record::Commit(_) if attempt == Attempt::First => Err(self.refuse_write()),
+            Record::AllocateSequence { .. } | Record::SetSequence { .. } => Err(self.refuse_write()),
+            // The sender repeats these, since an earlier attempt may have an outcome or it cannot go on without them.
+            Record::Commit(_)
+            | Record::Intent(_)
+            | Record::Abort { .. }
+            | Record::OpenSession { .. }
+            | Record::SetLease { .. }
+            | Record::ReleaseLease(_)
+                if self.refuses_control_records =>
+            {
+                Err(error!(Unavailable, "{}", self.cause))
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn describe_problem(&self) -> Option<String> {
@@ -121,5 +171,38 @@ impl Admission {
         metrics::counter!("waterline_log_refused_writes_total").increment(1);
         self.is_refusing = true;
         error!(DiskFull, "{}", self.cause)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use waterline_types::record::Watermark;
+    use waterline_types::{Commit, ErrorKind, Intent, Lsn, TransactionId};
+
+    use super::*;
+
+    #[test]
+    fn the_last_room_is_kept_for_the_records_that_lead_to_a_truncation() {
+        let (mut state, mut admission) = (ControlState::default(), Admission::default());
+        let large_transaction = TransactionId { slot: 1, ..Default::default() };
+        state.apply(
+            Lsn(1),
+            &Record::Intent(Intent { transaction: large_transaction, index: 0, writes: Default::default() }),
+        );
+        let records = [
+            Record::Commit(Commit::default()),
+            Record::OpenSession { client_name: String::new() },
+            Record::Commit(Commit { transaction: large_transaction, ..Default::default() }),
+            Record::Watermark(Watermark::default()),
+        ];
+        for (log_bytes, expected_errors) in [
+            (750, [None; 4]),
+            (800, [Some(ErrorKind::DiskFull), None, None, None]),
+            (850, [Some(ErrorKind::DiskFull), Some(ErrorKind::Unavailable), None, None]),
+        ] {
+            admission.update_reserve(log_bytes, DiskBudget(1000));
+            let results = records.each_ref().map(|record| admission.check_reserve(&state, record, Attempt::First));
+            assert_eq!(results.map(|result| result.err().map(|error| error.kind)), expected_errors);
+        }
     }
 }

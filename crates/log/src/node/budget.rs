@@ -1,7 +1,7 @@
 //! How a log node divides its disk budget.
 
 /// Entries may fill 70% of the budget. The rest holds spare segments (12.5%), the unused ends of the first and last
-/// segment (6%), and the records that are never refused.
+/// segment (6%), and the records without row data. A log that grows beyond 70% has used up all spares but one.
 #[derive(Clone, Copy, Debug)]
 pub struct DiskBudget(pub u64);
 
@@ -17,6 +17,16 @@ impl DiskBudget {
     /// Writes are refused while the log is this large.
     pub fn get_max_log_bytes(self) -> u64 {
         self.0 / 10 * 7
+    }
+
+    /// Commits without writes and changes of sequences are refused while the log is this large.
+    pub fn get_max_transaction_log_bytes(self) -> u64 {
+        self.0 / 100 * 78
+    }
+
+    /// Only the records that lead to a truncation pass while the log is this large.
+    pub fn get_max_control_log_bytes(self) -> u64 {
+        self.0 / 100 * 84
     }
 
     /// This much of the log is kept even if it is tiered, so that a page server can restart without the manifest.

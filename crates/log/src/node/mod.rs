@@ -366,12 +366,17 @@ impl<S, R> LogNode<S, R> {
     fn update_admission(&mut self) {
         let Some(Leadership { sequencer, coordinator, .. }) = &mut self.leadership else { return };
         let mut disks = coordinator.list_page_server_disks();
+        let uncommitted_bytes = sequencer.get_uncommitted_bytes() as u64;
+        let log_bytes = self.retention.get_log_bytes() + uncommitted_bytes;
         disks.push(DiskUsage {
             node: self.consensus.get_name().clone(),
-            untiered_bytes: self.retention.get_log_bytes() + sequencer.get_uncommitted_bytes() as u64,
+            untiered_bytes: log_bytes,
             limit_bytes: self.disk_budget.get_max_log_bytes(),
         });
         sequencer.admission.update(&disks, &coordinator.describe_tiering_delay(&sequencer.state));
+        sequencer.admission.update_reserve(log_bytes, self.disk_budget);
+        let (node, free_bytes) = self.consensus.find_limiting_file_system();
+        sequencer.admission.limit_to_file_system(node, free_bytes.saturating_sub(uncommitted_bytes));
         if let Some(node) = self.consensus.find_blocking_full_disk() {
             sequencer.admission.refuse_all(format!("the file system of {node} has no space for the log"));
         }

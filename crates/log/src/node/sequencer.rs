@@ -100,6 +100,7 @@ impl<S> Sequencer<S> {
 
     /// Fails if `record` is turned away without an entry in the log.
     pub fn check_capacity(&mut self, record: &Record, attempt: Attempt) -> Result<()> {
+        self.admission.check_reserve(&self.state, record, attempt)?;
         let Some(byte_count) = get_metered_bytes(record) else { return Ok(()) };
         let is_first_commit = attempt == Attempt::First && matches!(record, Record::Commit(_));
         if is_first_commit && self.admission.decide_write(byte_count) == Decision::Refuse {

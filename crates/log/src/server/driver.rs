@@ -28,6 +28,8 @@ use crate::storage::SparePool;
 const MAX_REQUESTS_PER_STEP: usize = 4096;
 /// A reader holds back truncation for between one and two of these periods after its last request.
 const READER_PERIOD_TICKS: u64 = 3000 / TICK_MS;
+/// A follower that lags by this much sends its readers to other nodes.
+const MAX_FEED_LAG_MS: u64 = 200;
 
 type Node = LogNode<(Responder<Receipt>, Instant), Read>;
 
@@ -255,7 +257,7 @@ impl Driver {
         }
         self.reader_lsns[1] = self.reader_lsns[1].min(self.feed.take_reader_lsn());
         let allocation_error = self.spares.get_allocation_error();
-        self.node.set_disk_full(allocation_error.is_some());
+        self.node.set_disk_space(allocation_error.is_some(), self.spares.measure_room()?);
         self.node.tick(self.reader_lsns[0].min(self.reader_lsns[1]));
         for name in self.node.list_suspected_nodes() {
             self.peers.probe_node(name);
@@ -267,7 +269,7 @@ impl Driver {
     fn publish_status(&mut self, allocation_error: Option<String>) {
         let consensus = self.node.get_consensus();
         let has_leader = consensus.get_leader().is_some();
-        self.feed.set_availability(consensus.is_confirmed(), has_leader);
+        self.feed.set_availability(consensus.is_confirmed(), has_leader && consensus.get_lag_ms() < MAX_FEED_LAG_MS);
         let disk_problem = allocation_error.map(|cause| format!("cannot allocate a log segment: {cause}"));
         let state = self.node.get_state();
         let cluster_problem = match has_leader {

@@ -51,7 +51,8 @@ struct FeedState {
     /// The last committed entry with records of each term.
     term_ends: VecDeque<EntryId>,
     is_confirmed: bool,
-    has_leader: bool,
+    /// Whether new commits reach this node without delay. If not, a reader at its end must try another node.
+    is_current: bool,
     /// A suffix of the log.
     recent_batches: VecDeque<StoredBatch>,
     recent_bytes: usize,
@@ -93,9 +94,9 @@ impl Feed {
         }
     }
 
-    pub fn set_availability(&self, is_confirmed: bool, has_leader: bool) {
+    pub fn set_availability(&self, is_confirmed: bool, is_current: bool) {
         let mut state = self.state.lock();
-        (state.is_confirmed, state.has_leader) = (is_confirmed, has_leader);
+        (state.is_confirmed, state.is_current) = (is_confirmed, is_current);
     }
 
     pub fn take_reader_lsn(&self) -> Lsn {
@@ -256,7 +257,7 @@ impl FeedState {
     }
 
     fn should_wait(&self, after: Lsn) -> bool {
-        self.is_confirmed && self.has_leader && self.committed_lsn <= after
+        self.is_confirmed && self.is_current && self.committed_lsn <= after
     }
 
     fn look_up_batches(&self, after: Lsn) -> Result<Lookup> {
@@ -267,9 +268,9 @@ impl FeedState {
             return Err(error!(LogTruncated, "the log starts above LSN {}, not {after}", self.truncated_lsn));
         }
         if after >= self.committed_lsn {
-            return match self.has_leader && after == self.committed_lsn {
+            return match self.is_current && after == self.committed_lsn {
                 true => Ok(Lookup::Recent(Vec::new())),
-                false => Err(error!(Unavailable, "the log node has no leader, or has not reached LSN {after}")),
+                false => Err(error!(Unavailable, "the log node has no leader, lags, or has not reached LSN {after}")),
             };
         }
         let started_count = self.recent_batches.partition_point(|batch| batch.header.after <= after);

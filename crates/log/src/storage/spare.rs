@@ -64,6 +64,17 @@ impl SparePool {
         self.state.lock().allocation_error.clone()
     }
 
+    /// Returns the size of the entries that the file system can take at once. A large one extends a spare, and must leave
+    /// room for the next. One segment always fits until [`Self::get_allocation_error`] says otherwise.
+    pub fn measure_room(&self) -> io::Result<u64> {
+        Ok(self.measure_free_bytes()?.saturating_sub(self.segment_bytes).max(self.segment_bytes))
+    }
+
+    fn measure_free_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::statvfs(&self.directory)?;
+        Ok(statistics.f_bavail * statistics.f_frsize)
+    }
+
     pub(super) fn take_spare(&self) -> Option<PathBuf> {
         let path = self.state.lock().paths.pop();
         self.changed.notify_all();
@@ -123,8 +134,7 @@ impl SparePool {
 
     fn write_zeros(&self, path: &Path) -> io::Result<()> {
         // The rest is left for checkpoints, and for a segment that a restart must create.
-        let (statistics, required_bytes) = (rustix::fs::statvfs(&self.directory)?, 2 * self.segment_bytes);
-        let free_bytes = statistics.f_bavail * statistics.f_frsize;
+        let (free_bytes, required_bytes) = (self.measure_free_bytes()?, 2 * self.segment_bytes);
         if free_bytes < required_bytes {
             return Err(io::Error::other(format!("{free_bytes} bytes are free, and {required_bytes} are needed")));
         }
