@@ -72,3 +72,17 @@ def test_catalog_tables_and_rows_are_of_one_position(cluster, reader_index: int)
         assert import_count == table_count
         cluster.query("CREATE TABLE orders_2 (day int); INSERT INTO imports VALUES (2)")
         assert reader.execute(query).fetchall() == [(import_count, table_count)]
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_first_plan_has_the_partitions_of_its_snapshot(cluster, is_prepared: bool):
+    cluster.query("CREATE TABLE orders (day int) PARTITION BY LIST (day); CREATE TABLE imports (day int)")
+    query = "SELECT (SELECT count(*) FROM orders) - (SELECT count(*) FROM imports)"
+    differences = set()
+    with cluster.connect_postgres(1) as reader, ThreadPoolExecutor() as executor:
+        reader.execute("SET default_transaction_isolation = 'repeatable read'")
+        writer = executor.submit(import_days, cluster.get_postgres_url(0))
+        while not writer.done():
+            differences.update(reader.execute(query, prepare=is_prepared))
+        writer.result()
+    assert differences == {(0,)}

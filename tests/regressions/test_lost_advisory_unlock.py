@@ -5,8 +5,6 @@ import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
-import pytest
-
 from harness import Cluster
 
 
@@ -89,7 +87,6 @@ def run_unlock(cluster: Cluster, has_partition: bool) -> None:
             other.execute("SELECT pg_advisory_lock(2)")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_unlock_during_a_partition_frees_the_lock(start_cluster) -> None:
     run_unlock(start_cluster(computes=2), has_partition=True)
 

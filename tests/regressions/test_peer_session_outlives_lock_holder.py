@@ -6,7 +6,6 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
 import psycopg
-import pytest
 
 from harness import Cluster
 
@@ -87,7 +86,6 @@ def run_rolled_back_migration(cluster: Cluster, has_partition: bool) -> None:
                 raise AssertionError(f"orders is locked by {holders}; healthy: {cluster.is_healthy()}") from None
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_lock_ends_with_its_holder_after_a_partition(start_cluster) -> None:
     run_rolled_back_migration(start_cluster(computes=2), has_partition=True)
 

@@ -84,6 +84,8 @@ pub enum Request {
     ListLockWaits,
     ReportWaits(ReportWaits),
     Release(RangeInclusive<u32>),
+    /// Like `Release`, for a transaction that holds locks for others. It is repeated in the background until it succeeds.
+    ReleaseEventually(RangeInclusive<u32>),
     WriteIntent(WriteBatch),
     Commit(Box<CommitRequest>),
     Rollback,

@@ -14,7 +14,7 @@ use crate::request::{CommitRequest, Reply};
 use crate::{Client, Storage};
 
 /// After this long a rollback returns, and its locks are released in the background.
-const ROLLBACK_WAIT: Duration = Duration::from_secs(1);
+pub(super) const ROLLBACK_WAIT: Duration = Duration::from_secs(1);
 
 pub(crate) enum Prepared {
     Commit(Box<Commit>),

@@ -5,9 +5,11 @@
 
 use std::ops::RangeInclusive;
 
+use tokio::time::timeout;
 use waterline_protocol::page::Release;
 use waterline_types::{Result, ShardSet, error};
 
+use super::commit::ROLLBACK_WAIT;
 use super::locks::check_epochs;
 use super::{Channel, OpenTransaction};
 use crate::cluster::Target;
@@ -34,24 +36,27 @@ impl Channel {
         Ok(Reply::Done)
     }
 
-    /// If a commit that depends on the locks is undecided, releases them in the background once it is, and returns true.
-    pub(super) fn try_delay_release(&mut self, request_numbers: &RangeInclusive<u32>) -> bool {
-        let Some(OpenTransaction { id, requested_shards, delayed_releases: Some(releases), .. }) =
-            self.open_transaction.as_mut()
-        else {
-            return false;
-        };
-        if !self.client.0.session.has_dependents(*id) {
-            return false;
+    /// Releases the locks once the commits that depend on them are decided, and their owners answer.
+    pub(super) async fn release_eventually(&mut self, request_numbers: RangeInclusive<u32>) -> Result<Reply> {
+        let Some(transaction) = &mut self.open_transaction else { return Ok(Reply::Done) };
+        let (client, shards) = (self.client.clone(), transaction.requested_shards);
+        let release = Release { transaction: transaction.id, request_numbers: Some(request_numbers.clone()) };
+        let is_blocked = !transaction.delayed_releases.get_or_insert_default().is_empty()
+            || client.0.session.has_dependents(transaction.id);
+        if !is_blocked && matches!(timeout(ROLLBACK_WAIT, self.release_requests(request_numbers)).await, Ok(Ok(_))) {
+            return Ok(Reply::Done);
         }
-        let (client, shards) = (self.client.clone(), *requested_shards);
-        let release = Release { transaction: *id, request_numbers: Some(request_numbers.clone()) };
-        releases.spawn(async move {
+        self.get_or_begin_transaction().1.delayed_releases.get_or_insert_default().spawn(async move {
             client.0.session.wait_for_dependents(release.transaction).await;
-            // After a failure the locks are held until the transaction ends, which is safe.
-            let _ = client.0.router.call_shards(shards, Target::LockOwner, |_| release.clone(), |_, ()| Ok(())).await;
+            let call_owners =
+                || client.0.router.call_shards(shards, Target::LockOwner, |_| release.clone(), |_, ()| Ok(()));
+            while call_owners().await.is_err() {
+                tokio::time::sleep(ROLLBACK_WAIT).await;
+            }
         });
-        true
+        // A release that nothing delays any more must take effect before the reply.
+        let _ = timeout(ROLLBACK_WAIT, self.wait_for_delayed_releases()).await;
+        Ok(Reply::Done)
     }
 
     /// A delayed release must not free a key that the transaction has locked again.

@@ -54,7 +54,7 @@ struct OpenTransaction {
     unconfirmed_release: Option<u32>,
     granted_epochs: ShardEpochs,
     required_locks: Option<Box<LockProof>>,
-    /// `None` until the transaction has given a proof of its locks. Then the releases that wait for dependent commits.
+    /// `None` until the transaction holds locks for others. Then the releases that wait for their commits, or for an owner.
     delayed_releases: Option<Box<JoinSet<()>>>,
     intent_count: u32,
     background: background::BackgroundRequests,
@@ -189,7 +189,7 @@ impl Storage for Channel {
             }
             Request::ListLockWaits => Box::pin(self.client.list_lock_waits()).await.map(Reply::LockWaits),
             Request::ReportWaits(report) => Box::pin(self.client.report_waits(report)).await.map(Reply::Victims),
-            Request::Release(request_numbers) if self.try_delay_release(&request_numbers) => Ok(Reply::Done),
+            Request::ReleaseEventually(request_numbers) => Box::pin(self.release_eventually(request_numbers)).await,
             Request::Release(request_numbers) => Box::pin(self.release_requests(request_numbers)).await,
             Request::WriteIntent(writes) => Box::pin(self.write_intent(writes)).await,
             Request::Commit(request) => {

@@ -1,5 +1,7 @@
 //! Requests about locks and locked rows that take no lock themselves.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use waterline_protocol::page::{ReportWaits, TraceVersions, WaitEdge};
 use waterline_types::{ColumnMask, Lsn, Result, ShardSet, TableId};
@@ -14,6 +16,13 @@ impl<S: Storage> Transaction<S> {
     pub async fn get_lock_proof(&mut self, shards: ShardSet) -> Result<LockProof> {
         let reply = self.execute_request(Access::Pessimistic, |_| Request::GetLockProof(shards)).await?;
         expect_reply!(reply, Reply::LockProof(proof) => Ok(proof))
+    }
+
+    /// Like `release_locks`, for locks that outlast the transactions that rely on them. If one of those is undecided or an
+    /// owner does not answer, the release continues in the background, and later lock requests wait for it.
+    pub async fn release_locks_eventually(&mut self, request_numbers: RangeInclusive<u32>) -> Result<()> {
+        self.clear_cached_locks();
+        self.execute_request(Access::Independent, |_| Request::ReleaseEventually(request_numbers)).await.map(drop)
     }
 
     /// Makes the commit fail if the locks behind `proof` are lost before it.

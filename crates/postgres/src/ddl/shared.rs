@@ -57,6 +57,8 @@ pub struct PeerTransaction {
     pub node_name_hash: AtomicU32,
     /// The process of that node.
     pub client_pid: AtomicI32,
+    /// See `peers::liveness`. 0 until it is known.
+    pub token: AtomicU64,
 }
 
 static STATE: BackendLocal<Cell<*mut SharedState>> = BackendLocal::new(Cell::new(std::ptr::null_mut()));

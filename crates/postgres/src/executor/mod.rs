@@ -135,6 +135,7 @@ fn is_statement_error(error: &CaughtError) -> bool {
 #[pg_guard]
 unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
     ddl::check_lease(std::ptr::null());
+    ddl::align_cached_plan(&mut *query);
     // Compiled expressions call built-in functions by symbol, which would bypass the wrappers of `builtin`.
     (*(*query).plannedstmt).jitFlags = 0;
     speculation::begin_statement(&*(*query).plannedstmt);

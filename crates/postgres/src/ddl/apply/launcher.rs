@@ -15,7 +15,7 @@ use waterline_types::{Lsn, Record, Result, error};
 use super::{build_checks, progress, sql_types};
 use crate::ddl::catalog::object_ids;
 use crate::ddl::catalog::store::{self, HistoryEntry, try_run_separately};
-use crate::ddl::peers::nodes;
+use crate::ddl::peers::{liveness, nodes};
 use crate::ddl::shared::{get_state, request_rebuild};
 use crate::ddl::statements::databases::TEMPLATE0_OID;
 use crate::ddl::{apply, locks};
@@ -156,7 +156,7 @@ impl Launcher {
 
     unsafe fn check_membership(&mut self) -> Result<()> {
         self.last_membership_check = Instant::now();
-        nodes::terminate_orphaned_sessions()?;
+        liveness::terminate_orphaned_sessions()?;
         nodes::register_node()
     }
 

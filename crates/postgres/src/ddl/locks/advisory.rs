@@ -117,7 +117,7 @@ impl AdvisoryLock {
         let request_numbers = first_number..=session.storage.get_request_number();
         match result {
             Ok(_) => _ = session.locks.insert(self, request_numbers),
-            Err(_) => block_on(session.storage.release_locks(request_numbers))?,
+            Err(_) => block_on(session.storage.release_locks_eventually(request_numbers))?,
         }
         result.map(drop)
     }
@@ -214,7 +214,7 @@ pub unsafe fn release_unheld_locks() {
     let result = if locks.is_empty() {
         block_on(storage.rollback())
     } else {
-        released.into_iter().try_for_each(|numbers| block_on(storage.release_locks(numbers)))
+        released.into_iter().try_for_each(|numbers| block_on(storage.release_locks_eventually(numbers)))
     };
     if result.is_err() && locks.is_empty() {
         *slot = None;

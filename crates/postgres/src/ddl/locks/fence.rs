@@ -27,6 +27,7 @@ pub enum LockKind {
     Statistics,
     Advisory,
     Table,
+    Liveness,
 }
 
 /// The tables whose writers the current transaction has excluded.

@@ -5,6 +5,7 @@
 //! node catches up by itself (`freshness`).
 
 pub mod libpq;
+pub mod liveness;
 pub mod nodes;
 pub mod peer_session;
 
@@ -56,6 +57,8 @@ pub enum PeerRequest {
         target_name: String,
         node_name: String,
         pid: i32,
+        /// See `liveness`.
+        token: u64,
     },
     Lock {
         locks: Vec<HeldLock>,
@@ -147,6 +150,7 @@ impl Peer {
             target_name: node.name.clone(),
             node_name: nodes::get_own_name(),
             pid: pg_sys::MyProcPid,
+            token: liveness::acquire_token(),
         };
         let query = format!("BEGIN; {}", build_query(&request));
         let try_begin = |mut connection: PeerConnection| {
@@ -440,4 +444,5 @@ pub unsafe fn end_transaction() {
         peers.retain_mut(|peer| !pg_sys::proc_exit_inprogress && peer.connection.finish_query(deadline).is_ok());
         state.idle = peers;
     }
+    liveness::release_token();
 }

@@ -107,11 +107,12 @@ pub fn hash_name(name: &str) -> u32 {
 }
 
 /// Records that the current transaction holds locks for the process `client_pid` of the node `name`.
-pub unsafe fn begin_peer_transaction(name: &str, client_pid: i32) {
+pub unsafe fn begin_peer_transaction(name: &str, client_pid: i32, token: u64) {
     let try_claim = |pid: &std::sync::atomic::AtomicI32| {
         pid.compare_exchange(0, pg_sys::MyProcPid, Ordering::SeqCst, Ordering::SeqCst).is_ok()
     };
     if let Some(entry) = get_state().peer_transactions.iter().find(|entry| try_claim(&entry.pid)) {
+        entry.token.store(token, Ordering::SeqCst);
         entry.client_pid.store(client_pid, Ordering::SeqCst);
         entry.node_name_hash.store(hash_name(name), Ordering::SeqCst);
     }
@@ -121,29 +122,8 @@ pub unsafe fn end_peer_transaction() {
     for entry in
         get_state().peer_transactions.iter().filter(|entry| entry.pid.load(Ordering::SeqCst) == pg_sys::MyProcPid)
     {
+        entry.token.store(0, Ordering::SeqCst);
         entry.node_name_hash.store(0, Ordering::SeqCst);
         entry.pid.store(0, Ordering::SeqCst);
     }
-}
-
-/// Ends the local sessions that hold locks for a fenced node. A paused or cut-off node does not close them.
-pub unsafe fn terminate_orphaned_sessions() -> Result<()> {
-    let list_transactions = || {
-        let entries = get_state().peer_transactions.iter();
-        let pairs =
-            entries.map(|entry| (entry.pid.load(Ordering::SeqCst), entry.node_name_hash.load(Ordering::SeqCst)));
-        pairs.filter(|&(pid, hash)| pid != 0 && hash != 0).collect::<Vec<_>>()
-    };
-    let transactions = list_transactions();
-    if transactions.is_empty() {
-        return Ok(());
-    }
-    let live_hashes: Vec<_> = try_run_separately(list_live_names)?.iter().map(|name| hash_name(name)).collect();
-    for (pid, hash) in list_transactions() {
-        if transactions.contains(&(pid, hash)) && !live_hashes.contains(&hash) {
-            pgrx::log!("terminating process {pid}, which holds locks for a fenced compute node");
-            libc::kill(pid, libc::SIGTERM);
-        }
-    }
-    Ok(())
 }

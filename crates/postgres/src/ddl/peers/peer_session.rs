@@ -31,9 +31,9 @@ pub fn is_serving() -> bool {
 pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
     let payload = get_varlena_bytes((*call).args.as_slice(1)[0].value);
     match postcard::from_bytes(payload).map_err(Into::into).or_raise() {
-        PeerRequest::Begin { cluster_id, target_name, node_name, pid } => {
+        PeerRequest::Begin { cluster_id, target_name, node_name, pid, token } => {
             nodes::check_own_identity(cluster_id, &target_name).or_raise();
-            nodes::begin_peer_transaction(&node_name, pid);
+            nodes::begin_peer_transaction(&node_name, pid, token);
             IS_SERVING.set(true);
         }
         PeerRequest::Lock { locks } => {

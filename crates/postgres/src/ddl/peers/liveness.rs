@@ -1,0 +1,67 @@
+//! Ends the sessions that hold locks for a transaction of another node, once that transaction has ended.
+//!
+//! A ROLLBACK or a close can be lost, and a paused node sends neither. So the transaction locks a random key in storage, its
+//! token, for as long as it needs the sessions, and each launcher probes the tokens of its node's sessions.
+
+use std::cell::{Cell, RefCell};
+use std::sync::atomic::Ordering::SeqCst;
+
+use waterline_client::gateway::block_on;
+use waterline_client::{LockMode, WaitPolicy};
+use waterline_types::{ErrorKind, Result};
+
+use crate::ddl::catalog::store::{self, LOCKS, Storage};
+use crate::ddl::locks::fence::LockKind;
+use crate::ddl::shared::get_state;
+use crate::local::BackendLocal;
+use crate::transaction;
+
+/// The token of the current transaction.
+static TOKEN: BackendLocal<Cell<Option<u64>>> = BackendLocal::new(Cell::new(None));
+/// Holds the token. The transaction's own locks would end with a subtransaction.
+static CONNECTION: BackendLocal<RefCell<Option<Storage>>> = BackendLocal::new(RefCell::new(None));
+
+fn lock_token(storage: &mut Storage, token: u64, mode: LockMode) -> Result<()> {
+    let key = store::encode_key(&[LockKind::Liveness as i64, token as i64]);
+    block_on(storage.lock(LOCKS, &key, mode, WaitPolicy::NoWait, false)).map(drop)
+}
+
+/// Returns the token of the current transaction. If it cannot be locked, the other nodes end their sessions and are skipped.
+pub fn acquire_token() -> u64 {
+    TOKEN.get().unwrap_or_else(|| {
+        let mut token = 0_u64;
+        // SAFETY: `token` is valid for a write of its size.
+        unsafe { pgrx::pg_sys::pg_strong_random((&raw mut token).cast(), size_of_val(&token)) };
+        let storage = CONNECTION.take().map_or_else(transaction::connect, Ok);
+        let lock = |mut storage| lock_token(&mut storage, token, LockMode::InsertOrDelete).map(|()| storage);
+        CONNECTION.replace(storage.and_then(lock).ok());
+        TOKEN.set(Some(token));
+        token
+    })
+}
+
+pub fn release_token() {
+    if TOKEN.take().is_some() {
+        // Closing the connection releases the token too.
+        CONNECTION.borrow_mut().take_if(|storage| block_on(storage.rollback()).is_err());
+    }
+}
+
+pub unsafe fn terminate_orphaned_sessions() -> Result<()> {
+    for entry in &get_state().peer_transactions {
+        let read_entry = || (entry.pid.load(SeqCst), entry.token.load(SeqCst));
+        let (pid, token) = read_entry();
+        if pid == 0 || token == 0 {
+            continue;
+        }
+        match store::try_run_separately(|storage| lock_token(storage, token, LockMode::Probe)) {
+            Ok(()) if read_entry() == (pid, token) => {
+                pgrx::log!("terminating process {pid}, which holds locks for a transaction that has ended");
+                libc::kill(pid, libc::SIGTERM);
+            }
+            Err(error) if error.kind != ErrorKind::LockNotAvailable => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(())
+}
