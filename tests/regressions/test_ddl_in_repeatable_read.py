@@ -7,6 +7,7 @@ import psycopg
 import pytest
 
 from harness import Cluster
+from harness.sessions import open_sessions
 from harness.stock_postgres import run_stock_postgres
 
 STATEMENTS = [
@@ -43,7 +44,6 @@ def check_snapshot(connect: Callable[[], psycopg.Connection], statement: str) ->
 
 
 @pytest.mark.parametrize("statement", STATEMENTS)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_snapshot_survives_own_ddl(shared_cluster: Cluster, statement: str):
     check_snapshot(shared_cluster.connect_postgres, statement)
 
@@ -52,3 +52,19 @@ def test_snapshot_survives_own_ddl_control():
     with run_stock_postgres() as url:
         for statement in STATEMENTS:
             check_snapshot(lambda: psycopg.connect(url, autocommit=True), statement)
+
+
+@pytest.mark.parametrize("statement", [*STATEMENTS, "CLUSTER accounts USING by_id", "REINDEX TABLE accounts"])
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_own_ddl_fails_a_read_only_if_the_rows_have_changed(shared_cluster: Cluster, statement: str, is_changed: bool):
+    with open_sessions(shared_cluster, 0) as (migrator,), shared_cluster.connect_postgres(1) as writer:
+        writer.execute(f"SET search_path = {migrator.run('SHOW search_path')}")
+        migrator.run_checked(
+            """CREATE TYPE state AS ENUM ('open', 'closed'); CREATE TABLE accounts (id int, balance int, state state);
+               CREATE INDEX by_id ON accounts (id); INSERT INTO accounts VALUES (1, 1); SET enable_seqscan = off"""
+        )
+        migrator.run_checked("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        writer.execute(f"UPDATE accounts SET balance = 2 WHERE {is_changed}")
+        migrator.run_checked(statement)
+        allowed_results = {"1", "40001"} if is_changed and "INDEX" not in statement else {"1"}
+        assert migrator.run("SELECT balance FROM accounts WHERE id = 1 AND balance > 0") in allowed_results

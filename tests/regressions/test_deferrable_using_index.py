@@ -24,7 +24,6 @@ def check_promoted_index(connection: psycopg.Connection) -> None:
     connection.execute("UPDATE items SET position = 3 - position WHERE id IN (1, 2)")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_index_promoted_to_deferrable_constraint(cluster: Cluster):
     with cluster.connect_postgres() as connection:
         check_promoted_index(connection)
@@ -33,3 +32,18 @@ def test_index_promoted_to_deferrable_constraint(cluster: Cluster):
 def test_index_promoted_to_deferrable_constraint_control():
     with run_stock_postgres() as url, psycopg.connect(url, autocommit=True) as connection:
         check_promoted_index(connection)
+
+
+def test_foreign_key_beside_a_promoted_primary_key(cluster: Cluster):
+    with cluster.connect_postgres() as connection:
+        connection.execute(
+            """CREATE TABLE items (id int, parent_id int); INSERT INTO items VALUES (1, 1), (2, 1);
+               CREATE UNIQUE INDEX items_id ON items (id);
+               SET enable_seqscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off"""
+        )
+        connection.execute(
+            """ALTER TABLE items ADD CONSTRAINT items_key PRIMARY KEY USING INDEX items_id,
+                                 ADD FOREIGN KEY (parent_id) REFERENCES items (id)"""
+        )
+        with pytest.raises(psycopg.errors.ForeignKeyViolation):
+            connection.execute("DELETE FROM items WHERE id = 1")

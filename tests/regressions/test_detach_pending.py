@@ -28,7 +28,6 @@ def check_engines(cluster: Cluster, is_finalized: bool) -> None:
     assert results == {key: [(101,)] for key in results}
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_pending_detach(cluster: Cluster):
     check_engines(cluster, is_finalized=False)
 

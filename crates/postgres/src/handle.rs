@@ -8,6 +8,7 @@
 //! SQL sees in a transaction is its *canonical* one, by which `ctid` values are compared and printed.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::hash::BuildHasher;
 use std::os::unix::fs::FileExt;
@@ -63,6 +64,8 @@ struct HandleStore {
     read_window: (u64, Vec<u8>),
     /// The canonical handles. Present once the transaction has used `ctid` in SQL.
     positions_by_version: Option<HashMap<(TableId, Origin, Bytes), u64>>,
+    /// For a handle whose row DDL has moved, the position of its successor and the subtransaction of that DDL.
+    successors: BTreeMap<u64, (u64, pg_sys::SubTransactionId)>,
 }
 
 static STORE: BackendLocal<RefCell<HandleStore>> = BackendLocal::new(RefCell::new(HandleStore {
@@ -73,6 +76,7 @@ static STORE: BackendLocal<RefCell<HandleStore>> = BackendLocal::new(RefCell::ne
     buffer: Vec::new(),
     read_window: (0, Vec::new()),
     positions_by_version: None,
+    successors: BTreeMap::new(),
 }));
 
 fn get_check_word(position: u64) -> u32 {
@@ -215,7 +219,15 @@ pub fn visit_handle<T>(identifier: ItemPointerData, visit: impl FnOnce(TableId, 
 }
 
 #[inline]
-fn visit_position<T>(position: u64, visit: impl FnOnce(TableId, RowRef<'_>) -> T) -> Option<T> {
+fn visit_position<T>(mut position: u64, visit: impl FnOnce(TableId, RowRef<'_>) -> T) -> Option<T> {
+    while let Some(&(successor, _)) = STORE.borrow().successors.get(&position) {
+        position = successor;
+    }
+    visit_original(position, visit)
+}
+
+#[inline]
+fn visit_original<T>(position: u64, visit: impl FnOnce(TableId, RowRef<'_>) -> T) -> Option<T> {
     let result = STORE.borrow_mut().read_handle(position).map(|handle| handle.map(|(table, row)| visit(table, row)));
     result.or_raise()
 }
@@ -229,9 +241,25 @@ pub fn iter_handles_from(identifier: ItemPointerData) -> impl Iterator<Item = (u
     let mut next_position = get_position(identifier);
     std::iter::from_fn(move || {
         let (position, handle) = (next_position, visit_position(next_position, Handle::copy_from)?);
-        next_position += (HEADER_BYTES + handle.key.len() + handle.row.len()) as u64;
+        next_position += visit_original(position, |_, row| HEADER_BYTES + row.key.len() + row.row.len())? as u64;
         Some((position, handle))
     })
+}
+
+/// Iterates over the transaction's handles that have no successor, each with its position.
+pub fn iter_all_handles() -> impl Iterator<Item = (u64, Handle)> {
+    let first_identifier = to_identifier(STORE.borrow().start_position);
+    iter_handles_from(first_identifier).filter(|(position, _)| !STORE.borrow().successors.contains_key(position))
+}
+
+/// Makes the handle at `position` name the version that `successor` does, unless `subtransaction` aborts.
+pub fn forward_handle(position: u64, successor: ItemPointerData, subtransaction: pg_sys::SubTransactionId) {
+    STORE.borrow_mut().successors.insert(position, (get_position(successor), subtransaction));
+}
+
+/// The subtransactions inside `subtransaction` have higher ids.
+pub fn undo_forwarding(subtransaction: pg_sys::SubTransactionId) {
+    STORE.borrow_mut().successors.retain(|_, &mut (_, id)| id < subtransaction);
 }
 
 /// Returns the canonical identifier of the version that `identifier` names, unless it names none in this transaction.
@@ -258,4 +286,5 @@ pub fn clear_handles() {
     store.buffer.clear();
     store.buffer.shrink_to(MAX_RETAINED_BYTES);
     store.positions_by_version = None;
+    store.successors.clear();
 }

@@ -369,6 +369,8 @@ impl ControlState {
                 }
                 CatalogChange::SetSequence(sequence, state) => self.set_sequence(*sequence, *state),
                 CatalogChange::Touch => {}
+                CatalogChange::UnlinkPartition(table) => self.edit_table(*table, |table| table.parent = None),
+                CatalogChange::InvalidateIndex(table) => self.edit_table(*table, |table| table.index = None),
                 CatalogChange::InvalidateCatalogs { exempt_clients } => {
                     let sessions =
                         self.sessions.values_mut().filter(|each| !exempt_clients.contains(&each.client_name));
@@ -379,6 +381,10 @@ impl ControlState {
             }
             self.schema_lsn = self.lsn;
         }
+    }
+
+    fn edit_table(&mut self, id: TableId, edit: impl FnOnce(&mut TableDescriptor)) {
+        self.tables.get_mut(&id).map(Arc::make_mut).map(edit);
     }
 
     fn put_table(&mut self, mut table: TableDescriptor) {

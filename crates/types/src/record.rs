@@ -141,6 +141,10 @@ pub enum CatalogChange {
     InvalidateCatalogs {
         exempt_clients: Vec<String>,
     },
+    /// Clears the table's `parent`. Its `version` stays, because its writers were not excluded and are not affected.
+    UnlinkPartition(TableId),
+    /// Likewise clears `index`, for an index that writers may stop maintaining.
+    InvalidateIndex(TableId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -60,6 +60,7 @@ pub use self::peers::peer_session::serve_peer;
 use self::publish::local_objects;
 pub use self::publish::{prepare_commit, record_commit, record_unknown_outcome};
 pub use self::statements::databases::begin_database_drop;
+pub use self::statements::partitions::has_pending_triggers;
 use self::statements::{databases, refusals, sequence_rewrite};
 pub use self::statements::{is_running_reindex, run_utility};
 use crate::ffi::call_guarded;
@@ -141,11 +142,12 @@ unsafe extern "C-unwind" fn observe_transaction(event: pg_sys::XactEvent::Type, 
 #[pg_guard]
 unsafe extern "C-unwind" fn observe_subtransaction(
     event: pg_sys::SubXactEvent::Type,
-    _subtransaction: pg_sys::SubTransactionId,
+    subtransaction: pg_sys::SubTransactionId,
     _parent: pg_sys::SubTransactionId,
     _argument: *mut c_void,
 ) {
     if event == pg_sys::SubXactEvent::SUBXACT_EVENT_ABORT_SUB {
+        crate::handle::undo_forwarding(subtransaction);
         fence::clear_fenced_tables();
         sequence_rewrite::clear_copied_sequences();
     }

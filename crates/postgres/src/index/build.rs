@@ -41,7 +41,13 @@ pub unsafe extern "C-unwind" fn build_index(
     let snapshot = snapshot::resolve_for_scan(table, std::ptr::null_mut());
     let (row_count, entry_count) = match layout.kind {
         IndexKind::RowKey => rekey_table(table, index, &layout, snapshot),
-        _ => write_entries(table, index, &layout, snapshot),
+        _ => {
+            // In new storage, the table's own position decides.
+            if !table::is_new_storage(relation::get_storage_id(table)) {
+                table::record_build(relation::get_storage_id(table), layout.id, snapshot.lsn);
+            }
+            write_entries(table, index, &layout, snapshot)
+        }
     };
     ((*result).heap_tuples, (*result).index_tuples) = (row_count as f64, entry_count as f64);
     result
@@ -114,7 +120,9 @@ unsafe fn rekey_table(table: Relation, index: Relation, layout: &IndexLayout, sn
     // Some callers have only locked out writers.
     pg_sys::LockRelationOid((*table).rd_id, pg_sys::AccessExclusiveLock as pg_sys::LOCKMODE);
     let new_id = table::renew_storage(table);
+    table::record_build(old_id, new_id, snapshot.lsn);
     let command = get_build_command();
+    let mut relocation = table::Relocation::new(table, old_id, new_id);
     let counts = visit_rows(table, index, (old_id, snapshot), None, |row, values| {
         let mut key = layout.encode_values(values);
         if !key.is_constrained {
@@ -122,13 +130,22 @@ unsafe fn rekey_table(table: Relation, index: Relation, layout: &IndexLayout, sn
             key.values.push_encoded(row.key);
         }
         insert_distinct(index, values, new_id, (key.values.as_bytes(), row.row), command);
+        relocation.record_row(row, (key.values.as_bytes(), row.row), command);
     });
-    for other in &relation::get_layout(table).secondary_indexes {
-        if !pg_sys::ReindexIsProcessingIndex(other.oid) {
-            let other = relation::open_relation(other.oid);
-            table::declare_new_storage(table::renew_storage(other.as_ptr()));
-            write_entries(table, other.as_ptr(), &IndexLayout::new(other.as_ptr()), snapshot);
+    relocation.finish(|row| row.row.to_vec());
+    rebuild_older_indexes(table);
+    counts
+}
+
+/// Rebuilds the indexes whose storage was created before that of `table`, because they refer to the rows' old keys.
+pub unsafe fn rebuild_older_indexes(table: Relation) {
+    let layout = relation::get_layout(table);
+    for index in &layout.secondary_indexes {
+        if table::is_newer_storage(layout.id, index.id) && !pg_sys::ReindexIsProcessingIndex(index.oid) {
+            let index = relation::open_relation(index.oid);
+            table::declare_new_storage(table::renew_storage(index.as_ptr()));
+            let snapshot = snapshot::resolve_for_scan(table, std::ptr::null_mut());
+            write_entries(table, index.as_ptr(), &IndexLayout::new(index.as_ptr()), snapshot);
         }
     }
-    counts
 }

@@ -8,6 +8,7 @@ mod increments;
 mod lock;
 mod modify;
 mod moves;
+mod relocation;
 mod row_id;
 mod scan;
 mod storage;
@@ -25,9 +26,13 @@ pub use self::lock::{
     record_scan_lock, try_lock_if_absent,
 };
 pub use self::moves::find_committed_move;
+pub use self::relocation::Relocation;
 pub use self::row_id::is_generated_key;
 pub use self::scan::get_slot_scan;
-pub use self::storage::{clear_new_storage, declare_new_storage, is_new_storage, renew_storage};
+pub use self::storage::{
+    clear_new_storage, copy_table, declare_new_storage, is_built_above, is_new_storage, is_newer_storage, record_build,
+    renew_storage,
+};
 pub use self::wide_values::clear_wide_values;
 use crate::local::BackendLocal;
 use crate::slot;

@@ -5,8 +5,11 @@ use std::ffi::{c_char, c_void};
 
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, BlockNumber, MultiXactId, Relation, TransactionId};
-use waterline_types::TableId;
+use waterline_client::RowRef;
+use waterline_types::{Lsn, TableId};
 
+use super::Relocation;
+use crate::ddl::store;
 use crate::error::raise_unsupported;
 use crate::local::BackendLocal;
 use crate::scan::RowReader;
@@ -14,6 +17,8 @@ use crate::{ffi, relation, snapshot, transaction};
 
 /// The tables and indexes whose storage the current transaction has created, in that order.
 static NEW_STORAGE: BackendLocal<RefCell<Vec<TableId>>> = BackendLocal::new(RefCell::new(Vec::new()));
+/// The new storage that the transaction's snapshot cannot read, each with the position of the rows that it was built from.
+static BUILD_LSNS: BackendLocal<RefCell<Vec<(TableId, Lsn)>>> = BackendLocal::new(RefCell::new(Vec::new()));
 
 pub fn declare_new_storage(id: TableId) {
     transaction::with(|transaction| {
@@ -27,7 +32,31 @@ pub fn is_new_storage(id: TableId) -> bool {
     NEW_STORAGE.borrow().iter().rev().any(|&new_id| new_id == id)
 }
 
+/// Returns whether the current transaction created `id`, and `other_id` existed by then.
+pub fn is_newer_storage(id: TableId, other_id: TableId) -> bool {
+    let find_index = |id| NEW_STORAGE.borrow().iter().position(|&new_id| new_id == id);
+    find_index(id) > find_index(other_id)
+}
+
+/// Records that `target` is filled from the rows of `source` at `lsn`. Those are own writes, which every snapshot sees,
+/// so a snapshot from before the last change of `source` must not read it.
+pub unsafe fn record_build(source: TableId, target: TableId, lsn: Lsn) {
+    let Some(snapshot_lsn) = snapshot::get_fixed_lsn() else { return };
+    let has_changed = match is_new_storage(source) {
+        true => is_built_above(source, snapshot_lsn),
+        false => {
+            store::run_separately(store::fetch_current_control_state).write_lsns.get(&source) > Some(&snapshot_lsn)
+        }
+    };
+    BUILD_LSNS.borrow_mut().extend(has_changed.then_some((target, lsn)));
+}
+
+pub fn is_built_above(id: TableId, lsn: Lsn) -> bool {
+    BUILD_LSNS.borrow().iter().any(|&(built_id, build_lsn)| built_id == id && build_lsn > lsn)
+}
+
 pub fn clear_new_storage() {
+    BUILD_LSNS.borrow_mut().clear();
     NEW_STORAGE.borrow_mut().clear();
 }
 
@@ -76,20 +105,35 @@ pub unsafe extern "C-unwind" fn copy_rows(
     _dead_row_count: *mut f64,
 ) {
     (*frozen_xid, *min_multixact) = (pg_sys::InvalidTransactionId, pg_sys::InvalidTransactionId);
+    *row_count += copy_table(old_table, new_table) as f64;
+}
+
+/// Returns the number of rows.
+pub unsafe fn copy_table(old_table: Relation, new_table: Relation) -> u64 {
+    let mut row_count = 0;
     let snapshot = snapshot::resolve_for_scan(old_table, std::ptr::null_mut());
     let (old_layout, new_layout) = (relation::get_layout(old_table), relation::get_layout(new_table));
     let command = pg_sys::GetCurrentCommandId(true);
+    record_build(old_layout.id, new_layout.id, snapshot.lsn);
     let mut rows = RowReader::for_table(old_layout.id, snapshot);
+    let mut relocation = Relocation::new(old_table, old_layout.id, new_layout.id);
     crate::slot::with_slot(old_table, |slot| {
-        while let Some((_, row)) = rows.next_row() {
-            // Decoding fills in the missing values, which the rewritten table no longer defines.
+        // Decoding fills in the missing values, which the rewritten table no longer defines.
+        let convert_row = |row: RowRef<'_>| {
             crate::slot::store_row(slot, &old_layout.codec, row, crate::handle::get_placeholder(0));
             let mut new_row = Vec::new();
             old_layout.codec.encode(ffi::Datums::from_slot(slot), &mut new_row);
-            super::modify::insert_unkeyed_row(&new_layout, &new_row, command);
-            *row_count += 1.0;
+            new_row
+        };
+        while let Some((_, row)) = rows.next_row() {
+            let new_row = convert_row(row);
+            let key = super::modify::insert_unkeyed_row(&new_layout, &new_row, command);
+            relocation.record_row(row, (&key, &new_row), command);
+            row_count += 1;
         }
+        relocation.finish(convert_row);
     });
+    row_count
 }
 
 /// Compaction removes old versions. The report keeps autovacuum from returning to the table at once.

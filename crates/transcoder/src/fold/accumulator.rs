@@ -157,7 +157,10 @@ impl Accumulator {
     /// Records the descriptors that the control state has made of the commit's catalog changes.
     fn add_catalog_edits(&mut self, lsn: Lsn, commit: &Commit) {
         for change in &commit.catalog_changes {
-            let (CatalogChange::PutTable(TableDescriptor { id: table, .. }) | CatalogChange::DropTable(table)) = change
+            let (CatalogChange::PutTable(TableDescriptor { id: table, .. })
+            | CatalogChange::DropTable(table)
+            | CatalogChange::UnlinkPartition(table)
+            | CatalogChange::InvalidateIndex(table)) = change
             else {
                 continue;
             };

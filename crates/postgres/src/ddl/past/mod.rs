@@ -17,7 +17,7 @@ use self::rows::PastCatalog;
 use crate::ddl::catalog::{self, get_form, has_new_storage};
 use crate::ddl::locks::dependencies::add_nested_types;
 use crate::ffi::{get_attributes, with_temporary_context};
-use crate::{relation, settings};
+use crate::{relation, settings, table};
 
 /// Returns the storage that a table or a complete index had at `lsn`.
 pub unsafe fn find_storage_at(relation: pg_sys::Oid, lsn: Lsn) -> Option<TableId> {
@@ -46,6 +46,7 @@ pub unsafe fn exists_at(relation: Relation, lsn: Lsn) -> bool {
         }
     }
     let is_current = match has_new_storage(relation) {
+        true if table::is_built_above(relation::get_storage_id(relation), lsn) => return false,
         true => settings::get_read_lsn().is_none(),
         false => lsn >= super::get_schema_lsn() && relation::get_past_lsn().is_none(),
     };
@@ -68,6 +69,16 @@ unsafe fn has_storage_of_position(relation: Relation, lsn: Lsn) -> bool {
     }
 }
 
+/// A stored value of a composite type has one field for each attribute, by position.
+unsafe fn has_same_attributes(row_relation: pg_sys::Oid, past: PastCatalog) -> bool {
+    let describe = |each: &FormData_pg_attribute| {
+        (each.attnum > 0 && !each.attisdropped).then_some((each.attnum, each.atttypid.to_u32(), each.atttypmod))
+    };
+    let old_attributes = past.list_forms(catalog::ATTRIBUTE, Some(row_relation)).into_iter().filter_map(describe);
+    let descriptor = pg_sys::lookup_rowtype_tupdesc_copy(pg_sys::get_rel_type_id(row_relation), -1);
+    old_attributes.collect::<BTreeSet<_>>().into_iter().eq(get_attributes(descriptor).iter().filter_map(describe))
+}
+
 /// Returns whether the current definition of `table` decodes the rows that its storage of `lsn` holds.
 pub unsafe fn has_same_row_format(table: Relation, lsn: Lsn) -> bool {
     let past = PastCatalog(lsn);
@@ -80,6 +91,10 @@ pub unsafe fn has_same_row_format(table: Relation, lsn: Lsn) -> bool {
             return false;
         }
         add_nested_types(column.atttypid, &mut types);
+    }
+    let mut row_relations = types.iter().map(|&oid| pg_sys::get_typ_typrelid(oid.into()));
+    if row_relations.any(|oid| oid != pg_sys::Oid::INVALID && !has_same_attributes(oid, past)) {
+        return false;
     }
     let labels = past.list_forms::<FormData_pg_enum>(catalog::ENUM, None);
     labels.iter().filter(|label| types.contains(&label.enumtypid.to_u32())).all(|label| {

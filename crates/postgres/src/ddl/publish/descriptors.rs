@@ -11,7 +11,7 @@ use waterline_types::{SequenceId, TableDescriptor, TableId};
 
 use super::capture::{CapturedCatalog, CapturedRow, RowState};
 use crate::ddl::catalog::{self, FIRST_USER_OID, OpenRelation, get_form, has_new_storage, scan_catalog, to_string};
-use crate::ddl::statements::partitions;
+use crate::ddl::statements::partitions::{self, InheritanceForm, StoredTables};
 use crate::error::raise_unsupported;
 use crate::relation::{describe_relation, is_stored};
 
@@ -73,10 +73,31 @@ pub unsafe fn derive_changes(captured: &[CapturedCatalog], mut altered_relations
     let ancestors =
         get_rows(catalog::INHERITS).flat_map(|row| partitions::iter_affected_ancestors(get_form(row.tuple)));
     altered_relations.extend(ancestors.map(Oid::to_u32));
-    let puts = altered_relations
-        .into_iter()
-        .filter_map(|oid| get_put_change(&OpenRelation::try_open(oid.into(), pg_sys::AccessShareLock)?));
-    dropped.into_values().chain(puts).collect()
+    let stored_tables = StoredTables::default();
+    let puts = altered_relations.into_iter().filter_map(|oid| {
+        get_put_change(&OpenRelation::try_open(oid.into(), pg_sys::AccessShareLock)?, &stored_tables)
+    });
+    let new_rows =
+        [catalog::INHERITS, catalog::INDEX].into_iter().flat_map(|oid| get_rows(oid).map(move |row| (oid, row)));
+    let concurrent_changes = new_rows
+        .filter(|(_, row)| row.state == RowState::Inserted)
+        .filter_map(|(catalog, row)| get_concurrent_change(catalog, row.tuple));
+    dropped.into_values().chain(puts).chain(concurrent_changes).collect()
+}
+
+/// Returns the change for the first phase of a concurrent detach or index drop, after which the statement may stop for good.
+unsafe fn get_concurrent_change(catalog: u32, tuple: pg_sys::HeapTuple) -> Option<CatalogChange> {
+    let find_id = |oid| {
+        let class = catalog::find_cached_row(pg_sys::SysCacheIdentifier::RELOID, oid)?;
+        get_storage_id(get_form(class)).map(TableId)
+    };
+    if catalog == catalog::INDEX {
+        let index = get_form::<pg_sys::FormData_pg_index>(tuple);
+        find_id(index.indexrelid).filter(|_| !index.indisvalid).map(CatalogChange::InvalidateIndex)
+    } else {
+        let link = get_form::<InheritanceForm>(tuple);
+        find_id(link.child).filter(|_| link.is_detach_pending).map(CatalogChange::UnlinkPartition)
+    }
 }
 
 unsafe fn list_relations_of_renamed_namespaces(rows: &[&CapturedRow]) -> Vec<u32> {
@@ -95,7 +116,7 @@ unsafe fn list_relations_of_renamed_namespaces(rows: &[&CapturedRow]) -> Vec<u32
     classes.filter(|class| namespaces.contains(&class.relnamespace)).map(|class| class.oid.into()).collect()
 }
 
-unsafe fn get_put_change(relation: &OpenRelation) -> Option<CatalogChange> {
+unsafe fn get_put_change(relation: &OpenRelation, stored_tables: &StoredTables) -> Option<CatalogChange> {
     let class = relation.get_class();
     let id = get_storage_id(class).filter(|_| class.relpersistence as u8 != pg_sys::RELPERSISTENCE_TEMP)?;
     match class.relkind as u8 {
@@ -110,7 +131,9 @@ unsafe fn get_put_change(relation: &OpenRelation) -> Option<CatalogChange> {
         pg_sys::RELKIND_INDEX => _ = crate::index::describe_columns(relation.0),
         _ => {}
     }
-    let has_parent = class.relispartition && class.relkind as u8 != pg_sys::RELKIND_INDEX;
+    let has_parent = class.relkind as u8 != pg_sys::RELKIND_INDEX
+        && partitions::iter_ancestors(class.oid).next().is_some()
+        && class.relispartition;
     let mut descriptor = describe_relation(relation.0);
     if (*relation.0).rd_index.is_null() {
         crate::ddl::apply::sql_types::add_sql_types(relation, &mut descriptor);
@@ -120,8 +143,8 @@ unsafe fn get_put_change(relation: &OpenRelation) -> Option<CatalogChange> {
         namespace: to_string(pg_sys::get_namespace_name(class.relnamespace)),
         name: to_string(class.relname.data.as_ptr()),
         parent: has_parent.then(|| TableId(partitions::get_parent(class.oid).into())),
-        field_ids: if has_parent { partitions::list_field_ids(relation) } else { Vec::new() },
-        is_hidden: descriptor.is_hidden || partitions::has_unlinked_descendant(class.oid),
+        field_ids: if has_parent { partitions::list_field_ids(relation, stored_tables) } else { Vec::new() },
+        is_hidden: descriptor.is_hidden || !class.relispopulated || partitions::has_unlinked_descendant(class.oid),
         ..descriptor
     }))
 }

@@ -8,7 +8,7 @@ use waterline_client::WaitPolicy;
 
 use super::sequence_rewrite::{prepare_sequence_rewrite, require_copied_states};
 use super::type_changes::{check_reshaped_relations, force_rewrite, rewrite_renamed_labels};
-use super::{databases, partitions, queues};
+use super::{databases, index_changes, partitions, queues};
 use crate::ddl::catalog::{FIRST_USER_OID, OpenRelation, to_string};
 use crate::ddl::locks::{dependencies, fence, missed};
 use crate::ddl::peers;
@@ -101,7 +101,7 @@ pub unsafe fn finish_statement(statement: *mut Node) {
     }
     check_reshaped_relations();
     if (*statement).type_ == NodeTag::T_AlterTableStmt {
-        rebuild_promoted_index(&*statement.cast());
+        index_changes::rebuild_outdated_indexes(&*statement.cast());
         partitions::rewrite_attached_tables(&*statement.cast());
     }
 }
@@ -173,24 +173,6 @@ unsafe fn prepare_alter_table(statement: &pg_sys::AlterTableStmt) {
             }
             _ => {}
         }
-    }
-}
-
-/// A table is keyed by its primary key, and only a build of that index moves the rows.
-unsafe fn rebuild_promoted_index(statement: &pg_sys::AlterTableStmt) {
-    let promotes_index = iter_pointers::<pg_sys::AlterTableCmd>(statement.cmds).any(|command| {
-        let constraint = (*command).def.cast::<pg_sys::Constraint>();
-        (*command).subtype == AlterTableType::AT_AddConstraint
-            && (*constraint).contype == pg_sys::ConstrType::CONSTR_PRIMARY
-            && !(*constraint).indexname.is_null()
-    });
-    if promotes_index && let Some(table_oid) = find_shared_relation(statement.relation) {
-        pg_sys::CommandCounterIncrement();
-        let table = OpenRelation::open(table_oid, pg_sys::NoLock);
-        let (index, persistence) =
-            (pg_sys::RelationGetPrimaryKeyIndex(table.0, true), table.get_class().relpersistence);
-        drop(table);
-        pg_sys::reindex_index(std::ptr::null(), index, false, persistence, &pg_sys::ReindexParams::default());
     }
 }
 

@@ -3,6 +3,7 @@
 pub mod adaptations;
 pub mod concurrent_index;
 pub mod databases;
+mod index_changes;
 pub mod partitions;
 mod queues;
 pub mod refusals;
@@ -121,6 +122,7 @@ pub unsafe fn run_utility(
     // PostgreSQL modifies the tree that it runs, and `finish_statement` needs the original.
     let plan = pg_sys::copyObjectImpl(plan.cast()).cast::<pg_sys::PlannedStmt>();
     adaptations::prepare_statement((*plan).utilityStmt);
+    let foreign_key_plan = index_changes::split_foreign_keys(plan);
     let running_statement = RunningStatement(RUNNING_KIND.get(), IS_REINDEX.replace(tag == NodeTag::T_ReindexStmt));
     if running_statement.0 == StatementKind::Other {
         RUNNING_KIND.set(kind);
@@ -132,6 +134,11 @@ pub unsafe fn run_utility(
         run_statement(plan, true);
     }
     if kind == StatementKind::Definition && context != pg_sys::ProcessUtilityContext::PROCESS_UTILITY_SUBCOMMAND {
+        adaptations::finish_statement((*plan).utilityStmt);
+    }
+    if let Some(plan) = foreign_key_plan {
+        pg_sys::CommandCounterIncrement();
+        run_statement(plan, true);
         adaptations::finish_statement((*plan).utilityStmt);
     }
 }

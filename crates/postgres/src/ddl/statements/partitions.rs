@@ -6,15 +6,18 @@
 //! Only stored partitions are linked to their parent. A table with other descendants is hidden from analytics, which
 //! would otherwise return a part of its rows.
 
+use std::cell::OnceCell;
+
 use pgrx::pg_sys::{self, AlterTableType, Oid};
+use waterline_types::{ControlState, TableDescriptor};
 
 use super::adaptations::find_shared_relation;
 use super::type_changes::rewrite_table;
-use crate::ddl::catalog::OpenRelation;
+use crate::ddl::catalog::{OpenRelation, store};
 use crate::ddl::locks::HeldLock;
 use crate::ddl::peers;
 use crate::ffi::{call_guarded, get_attributes, iter_oids, iter_pointers};
-use crate::relation::is_stored;
+use crate::relation::{describe_relation, is_stored};
 
 /// Above the most columns that a table can have.
 const FIRST_UNMATCHED_FIELD_ID: i32 = 10_000;
@@ -26,11 +29,37 @@ unsafe extern "C-unwind" {
     fn get_partition_ancestors(partition: Oid) -> *mut pg_sys::List;
 }
 
-/// The first columns of `pg_inherits`.
+/// A row of `pg_inherits`.
 #[repr(C)]
 pub struct InheritanceForm {
     pub child: Oid,
     pub parent: Oid,
+    sequence_number: i32,
+    pub is_detach_pending: bool,
+}
+
+/// The descriptors in storage, which are fetched at their first use.
+#[derive(Default)]
+pub struct StoredTables(OnceCell<ControlState>);
+
+impl StoredTables {
+    /// Returns the field id that each column of `table` has or will get in storage, if `field_ids` are requested for it.
+    unsafe fn resolve_field_ids(&self, table: &OpenRelation, field_ids: Vec<i32>) -> Vec<i32> {
+        let control = self.0.get_or_init(|| store::run_separately(store::fetch_current_control_state));
+        let mut descriptor = TableDescriptor { field_ids, ..describe_relation(table.0) };
+        control.tables.get(&descriptor.id).inspect(|previous| descriptor.keep_field_ids(previous));
+        descriptor.iter_field_ids().collect()
+    }
+}
+
+/// Starts with the parent, and ends before a link whose detach is pending.
+pub unsafe fn iter_ancestors(relation: Oid) -> impl Iterator<Item = Oid> {
+    iter_oids(call_guarded!(get_partition_ancestors(relation)))
+}
+
+/// The triggers of a row that moved between partitions are queued on an ancestor.
+pub unsafe fn has_pending_triggers(table: Oid) -> bool {
+    iter_ancestors(table).chain([table]).any(|oid| pg_sys::AfterTriggerPendingOnRel(oid))
 }
 
 pub unsafe fn get_parent(partition: Oid) -> Oid {
@@ -63,7 +92,7 @@ pub unsafe fn iter_affected_ancestors(link: &InheritanceForm) -> impl Iterator<I
     let is_table = |&oid: &Oid| {
         matches!(pg_sys::get_rel_relkind(oid) as u8, pg_sys::RELKIND_RELATION | pg_sys::RELKIND_PARTITIONED_TABLE)
     };
-    iter_oids(call_guarded!(get_partition_ancestors(link.parent))).chain([link.parent]).filter(is_table)
+    iter_ancestors(link.parent).chain([link.parent]).filter(is_table)
 }
 
 /// Returns a table or an index, and its partitions at all levels.
@@ -74,20 +103,26 @@ pub unsafe fn list_partitions(relation: Oid) -> Vec<Oid> {
     }
 }
 
-/// Returns the root's attribute number for each column of `partition`, or nothing if they are its own.
-pub unsafe fn list_field_ids(partition: &OpenRelation) -> Vec<i32> {
-    let Some(root) = iter_oids(call_guarded!(get_partition_ancestors((*partition.0).rd_id))).last() else {
-        return Vec::new();
-    };
+/// Returns the root's field id for each column of `partition`, or nothing if those are its attribute numbers.
+pub unsafe fn list_field_ids(partition: &OpenRelation, stored_tables: &StoredTables) -> Vec<i32> {
+    let Some(root) = iter_ancestors((*partition.0).rd_id).last() else { return Vec::new() };
+    // A root that was a partition keeps the ids of its own former root.
+    let root_ids = stored_tables.resolve_field_ids(&OpenRelation::open(root, pg_sys::NoLock), Vec::new());
     let columns = get_attributes((*partition.0).rd_att);
-    let get_root_number =
-        |column: &pg_sys::FormData_pg_attribute| pg_sys::get_attnum(root, column.attname.data.as_ptr());
-    if columns.iter().all(|column| column.attisdropped || get_root_number(column) == column.attnum) {
+    let get_root_id = |column: &pg_sys::FormData_pg_attribute| {
+        root_ids[pg_sys::get_attnum(root, column.attname.data.as_ptr()) as usize - 1]
+    };
+    // A dropped column must not keep an id that the root may give to a new one.
+    let has_own_number = |column: &pg_sys::FormData_pg_attribute| match column.attisdropped {
+        true => root_ids.contains(&column.attnum.into()),
+        false => get_root_id(column) == i32::from(column.attnum),
+    };
+    if columns.iter().all(has_own_number) {
         return Vec::new();
     }
     let get_field_id = |column: &pg_sys::FormData_pg_attribute| match column.attisdropped {
         true => FIRST_UNMATCHED_FIELD_ID + i32::from(column.attnum),
-        false => get_root_number(column).into(),
+        false => get_root_id(column),
     };
     columns.iter().map(get_field_id).collect()
 }
@@ -98,10 +133,16 @@ pub unsafe fn rewrite_attached_tables(statement: &pg_sys::AlterTableStmt) {
     let attachments = commands.filter(|&command| (*command).subtype == AlterTableType::AT_AttachPartition);
     let tables =
         attachments.filter_map(|command| find_shared_relation((*(*command).def.cast::<pg_sys::PartitionCmd>()).name));
+    let stored_tables = StoredTables::default();
     for oid in tables.flat_map(|table| list_partitions(table)) {
         pg_sys::CommandCounterIncrement();
         let table = OpenRelation::open(oid, pg_sys::AccessShareLock);
-        if (*table.0).rd_index.is_null() && is_stored(table.0) && !list_field_ids(&table).is_empty() {
+        if !(*table.0).rd_index.is_null() || !is_stored(table.0) {
+            continue;
+        }
+        let field_ids = list_field_ids(&table, &stored_tables);
+        let expected = TableDescriptor { field_ids: field_ids.clone(), ..describe_relation(table.0) };
+        if !expected.iter_field_ids().eq(stored_tables.resolve_field_ids(&table, field_ids)) {
             drop(table);
             rewrite_table(oid);
         }

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::ffi::c_char;
 use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, NodeTag, Oid};
@@ -26,6 +27,18 @@ static RESHAPED_RELATIONS: BackendLocal<RefCell<Vec<Oid>>> = BackendLocal::new(R
 unsafe extern "C-unwind" {
     /// Closes `table`. `options` is a `ClusterParams`.
     fn cluster_rel(table: pg_sys::Relation, index: Oid, options: *mut u32);
+    fn make_new_heap(table: Oid, tablespace: Oid, access_method: Oid, persistence: c_char, lock_mode: i32) -> Oid;
+    fn finish_heap_swap(
+        table: Oid,
+        new_table: Oid,
+        is_catalog: bool,
+        swaps_toast_by_content: bool,
+        checks_constraints: bool,
+        is_internal: bool,
+        frozen_xid: pg_sys::TransactionId,
+        min_multixact: pg_sys::MultiXactId,
+        persistence: c_char,
+    );
     fn has_subclass(table: Oid) -> bool;
 }
 
@@ -152,7 +165,17 @@ pub unsafe fn rewrite_renamed_labels(statement: &pg_sys::AlterEnumStmt) {
 pub unsafe fn rewrite_table(oid: Oid) {
     pg_sys::CommandCounterIncrement();
     let table = pg_sys::table_open(oid, pg_sys::AccessExclusiveLock as i32);
-    call_guarded!(cluster_rel(table, Oid::INVALID, &mut 0));
+    if (*table).rd_refcnt > 1 || !pg_sys::AfterTriggerPendingOnRel(oid) {
+        return call_guarded!(cluster_rel(table, Oid::INVALID, &mut 0));
+    }
+    // `cluster_rel` refuses pending triggers because they name the old rows. Here their handles follow the rows.
+    let pg_sys::FormData_pg_class { reltablespace, relam, relpersistence, .. } = *(*table).rd_rel;
+    let new_oid = call_guarded!(make_new_heap(oid, reltablespace, relam, relpersistence, pg_sys::NoLock as i32));
+    crate::table::copy_table(table, OpenRelation::open(new_oid, pg_sys::NoLock).0);
+    pg_sys::table_close(table, pg_sys::NoLock as i32);
+    pg_sys::CommandCounterIncrement();
+    let no_id = pg_sys::InvalidTransactionId;
+    call_guarded!(finish_heap_swap(oid, new_oid, false, false, false, true, no_id, no_id, relpersistence));
 }
 
 /// Returns whether the stored values of the old type and modifier are also those of the new ones.

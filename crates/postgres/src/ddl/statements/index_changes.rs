@@ -1,0 +1,71 @@
+//! ALTER TABLE commands that keep a heap's index valid, but not the stored form of its entries.
+
+use std::ptr::null_mut;
+
+use pgrx::pg_sys::{self, AlterTableType, ConstrType, NodeTag};
+
+use super::adaptations::find_shared_relation;
+use crate::ddl::catalog::OpenRelation;
+use crate::ddl::locks::{self, HeldLock};
+use crate::ffi::iter_pointers;
+use crate::{index, relation};
+
+unsafe fn find_constraint<'a>(command: *mut pg_sys::AlterTableCmd) -> Option<&'a pg_sys::Constraint> {
+    ((*command).subtype == AlterTableType::AT_AddConstraint).then(|| &*(*command).def.cast())
+}
+
+/// Returns the constraints with USING INDEX that give their index another `IndexKind`.
+unsafe fn list_promotions(statement: &pg_sys::AlterTableStmt) -> Vec<&pg_sys::Constraint> {
+    let constraints = iter_pointers(statement.cmds).filter_map(|command| find_constraint(command));
+    constraints
+        .filter(|each| !each.indexname.is_null() && (each.contype == ConstrType::CONSTR_PRIMARY || each.deferrable))
+        .collect()
+}
+
+/// The validation of a foreign key may read a promoted index, which is rebuilt only after the statement. If `plan` has
+/// both, moves its foreign keys to the returned plan.
+pub unsafe fn split_foreign_keys(plan: *mut pg_sys::PlannedStmt) -> Option<*mut pg_sys::PlannedStmt> {
+    let get_statement = |plan: *mut pg_sys::PlannedStmt| &mut *(*plan).utilityStmt.cast::<pg_sys::AlterTableStmt>();
+    if (*(*plan).utilityStmt).type_ != NodeTag::T_AlterTableStmt || list_promotions(get_statement(plan)).is_empty() {
+        return None;
+    }
+    let (mut foreign_keys, mut others) = (null_mut(), null_mut());
+    for command in iter_pointers(get_statement(plan).cmds) {
+        let is_foreign_key = find_constraint(command).is_some_and(|each| each.contype == ConstrType::CONSTR_FOREIGN);
+        let list = if is_foreign_key { &mut foreign_keys } else { &mut others };
+        *list = pg_sys::lappend(*list, command.cast());
+    }
+    (!foreign_keys.is_null()).then(|| {
+        let copy = pg_sys::copyObjectImpl(plan.cast()).cast();
+        (get_statement(plan).cmds, get_statement(copy).cmds) = (others, foreign_keys);
+        copy
+    })
+}
+
+/// Must run after `statement`.
+pub unsafe fn rebuild_outdated_indexes(statement: &pg_sys::AlterTableStmt) {
+    for constraint in list_promotions(statement) {
+        let Some(table) = find_shared_relation(statement.relation) else { break };
+        pg_sys::CommandCounterIncrement();
+        // The index has taken the name of its constraint.
+        let name = if constraint.conname.is_null() { constraint.indexname } else { constraint.conname };
+        let index = pg_sys::get_relname_relid(name, pg_sys::get_rel_namespace(table));
+        let persistence = pg_sys::get_rel_persistence(table);
+        pg_sys::reindex_index(std::ptr::null(), index, false, persistence, &pg_sys::ReindexParams::default());
+    }
+    // PostgreSQL drops the indexes of a column whose type changes, and may attach their old storage after the primary
+    // key has moved the rows. The command may have reached children and typed tables, which it has locked.
+    let mut commands = iter_pointers::<pg_sys::AlterTableCmd>(statement.cmds);
+    if commands.any(|command| (*command).subtype == AlterTableType::AT_AlterColumnType) {
+        pg_sys::CommandCounterIncrement();
+        let locks = locks::list_held_locks(pg_sys::AccessExclusiveLock..=pg_sys::AccessExclusiveLock);
+        for oid in locks.iter().filter_map(HeldLock::get_relation_oid) {
+            if let Some(table) = OpenRelation::try_open(oid.into(), pg_sys::NoLock)
+                && (*table.0).rd_index.is_null()
+                && relation::is_stored(table.0)
+            {
+                index::rebuild_older_indexes(table.0);
+            }
+        }
+    }
+}
