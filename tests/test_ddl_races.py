@@ -164,7 +164,8 @@ def test_row_type_in_a_temporary_table_of_another_node_keeps_its_types(shared_cl
 
 
 def test_other_node_locks_a_table_before_its_index(cluster: Cluster) -> None:
-    cluster.query("CREATE TABLE takes_the_lower_oid_range ()")
+    # Each node leases its OIDs when it starts, so this gives compute-1 the higher range.
+    cluster.restart_node("compute-1")
     cluster.query("CREATE TABLE parcels (id int PRIMARY KEY, weight int)", compute_index=1)
     cluster.query("CREATE INDEX by_weight ON parcels (weight)")
     assert cluster.query("SELECT 'by_weight'::regclass < 'parcels'::regclass") == [(True,)]
