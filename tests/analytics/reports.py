@@ -58,8 +58,8 @@ class ReportGenerator:
         calls = ["count(*)", f"sum({column})", f"min({column})", f"max({column})", f"count(DISTINCT {column})"]
         return self.random.choice([*calls, f"percentile_disc(0.5) WITHIN GROUP (ORDER BY {column})"]) + " % 97"
 
-    def add_grouping(self, source: Relation) -> Relation:
-        keys = self.shuffle_columns()[: self.random.choice([0, 1, 1, 1, 2, 2, 2, 3])]
+    def add_grouping(self, source: Relation, key_count: int | None = None) -> Relation:
+        keys = self.shuffle_columns()[: key_count or self.random.choice([0, 1, 1, 1, 2, 2, 2, 3])]
         targets = [*keys, *(self.generate_aggregate() for _ in COLUMN_NAMES[len(keys) :])]
         tail = f"GROUP BY {', '.join(f's.{key}' for key in keys)}" if keys else ""
         # Each column has fewer than 128 values.
@@ -78,7 +78,7 @@ class ReportGenerator:
             # These are constant if the calls with one window see peers in the same order.
             f"100 * avg({constant}) OVER ({window} ROWS 6 PRECEDING)",
             f"row_number() OVER ({window}) - count(*) OVER ({window} ROWS UNBOUNDED PRECEDING)",
-            f"(lag({constant}, 1, 0) OVER ({window}) IS NULL)::int",
+            *[f"(lag({constant}, 1, 0) OVER ({window}) IS NULL)::int"] * 4,
         ]
         return f"abs({self.random.choice(calls)})::bigint % 97"
 
@@ -91,14 +91,14 @@ class ReportGenerator:
         kept = self.shuffle_columns()[: self.random.randint(1, 2)]
         if source.unique_columns:
             kept[0] = source.unique_columns[0]
-        calls = [self.generate_window_call(self.random.choice(windows)) for _ in range(3)]
-        targets = [*[*kept, *calls][:2], self.random.choice([calls[2], f"({calls[1]} + {calls[2]}) % 97"])]
+        calls = [self.generate_window_call(self.random.choice(windows)) for _ in range(self.random.randint(1, 4))]
+        targets = [*[*kept, *calls][:2], f"({' + '.join(calls)}) % 97"]
         unique_columns = ("a",) * bool(source.unique_columns)
         return Relation(format_select(targets, f"({source.sql}) AS s"), source.max_row_count, unique_columns)
 
-    def add_limit(self, source: Relation) -> Relation:
-        order = self.generate_order(list(source.unique_columns) or self.shuffle_columns())
-        count, offset = self.random.choice([1, 3, 5, 5, 40]), self.random.choice([0, 0, 0, 2])
+    def add_limit(self, source: Relation, keys: list[str] | None = None) -> Relation:
+        order = self.generate_order(keys or list(source.unique_columns) or self.shuffle_columns())
+        count, offset = self.random.choice([1, 3, 5, 5, 8]), self.random.choice([0, 0, 0, 2])
         sql = f"SELECT * FROM ({source.sql}) AS s {order} LIMIT {count} OFFSET {offset}"
         return Relation(sql, min(count, source.max_row_count), source.unique_columns)
 
@@ -114,8 +114,20 @@ class ReportGenerator:
         sql = f"({source.sql}) UNION {self.random.choice(['', 'ALL'])} ({other.sql})"
         return Relation(sql, source.max_row_count + other.max_row_count)
 
-    def add_join(self, source: Relation) -> Relation:
-        other = self.generate_relation(self.random.choice([0, 1, 1, 2]))
+    def add_cohorts(self, source: Relation) -> Relation:
+        """Joins `source` with its own groups, and groups the result again."""
+        return self.add_grouping(self.add_join(source, self.add_grouping(source, key_count=1)), key_count=2)
+
+    def add_ordered_join(self, source: Relation) -> Relation:
+        """Joins two sorted inputs, and keeps the sort key of each."""
+        streamed, key, other_key = self.shuffle_columns()
+        top = self.add_limit(self.generate_relation(0), [other_key, key, streamed])
+        ranked = format_select([streamed, key, f"rank() OVER (ORDER BY {streamed}) % 97"], f"({source.sql}) AS s")
+        join = f"({top.sql}) AS o {self.random.choice(['', 'RIGHT'])} JOIN ({ranked}) AS s ON s.b % 2 = o.{key} % 2"
+        return Relation(format_select(["s.a", f"o.{other_key}", "s.c"], join), source.max_row_count * top.max_row_count)
+
+    def add_join(self, source: Relation, other: Relation | None = None) -> Relation:
+        other = other or self.generate_relation(self.random.choice([0, 1, 1, 2]))
         while not other.unique_columns and source.max_row_count * other.max_row_count > MAX_JOIN_ROW_COUNT:
             other = self.random.choice([self.add_grouping, self.add_limit])(other)
         match_count = 1 if other.unique_columns else other.max_row_count
@@ -135,13 +147,16 @@ class ReportGenerator:
                 return Relation("SELECT a, b, c FROM sales", SALE_COUNT)
             return Relation("SELECT a, b, c FROM products", PRODUCT_COUNT, ("a",))
         steps: list[Callable[[Relation], Relation]] = [self.add_grouping, self.add_join, self.add_windows] * 3
-        step = self.random.choice([*steps, self.add_limit, self.add_filter, self.add_union])
-        return step(self.generate_relation(depth - 1))
+        steps += [self.add_limit, self.add_filter, self.add_union, self.add_cohorts, self.add_cohorts]
+        source = self.generate_relation(depth - 1)
+        if source.max_row_count <= SALE_COUNT:
+            steps += [self.add_ordered_join] * 2
+        return self.random.choice(steps)(source)
 
     def generate_statement(self) -> str:
         """Returns a statement whose rows are totally ordered."""
         source = self.generate_relation(self.random.randint(1, 4))
-        keys = self.shuffle_columns()[: self.random.randint(1, 3)]
+        keys = self.random.choice([self.shuffle_columns(), list(COLUMN_NAMES)])[: self.random.randint(1, 3)]
         key_list, order = ", ".join(keys), self.generate_order(keys)
         limit = self.random.choice(["LIMIT 3", "LIMIT 50", "LIMIT 2000"])
         statements = [
