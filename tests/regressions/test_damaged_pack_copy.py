@@ -7,14 +7,14 @@ import duckdb
 import psycopg
 import pytest
 
-from harness import Cluster
+from harness import Cluster, CommandError, reserve_ports
 
 ROW_COUNT = 200
 QUERY = "SELECT id, token FROM vouchers_0 ORDER BY id"
 
 
-def read_after_bit_flip(cluster: Cluster, table_count: int) -> None:
-    """Writes `table_count` tables in one fold, flips one bit of a value on the store's disk, and reads with DuckDB."""
+def flip_bit(cluster: Cluster, table_count: int) -> list[tuple[int, bytes]]:
+    """Writes `table_count` tables in one fold, and flips one bit of a value on the store's disk. Returns the rows."""
     generator = random.Random(1)
     expected_rows = [(index, generator.randbytes(24)) for index in range(ROW_COUNT)]
     values = ", ".join(f"({index}, '\\x{token.hex()}')" for index, token in expected_rows)
@@ -33,7 +33,11 @@ def read_after_bit_flip(cluster: Cluster, table_count: int) -> None:
         output.write(bytes([expected_rows[100][1][0] ^ 1]))
     with pytest.raises(psycopg.errors.DataCorrupted):
         cluster.query(QUERY)
+    return expected_rows
 
+
+def read_after_bit_flip(cluster: Cluster, table_count: int) -> None:
+    expected_rows = flip_bit(cluster, table_count)
     try:
         actual_rows = cluster.query(QUERY, "duckdb")
     except duckdb.Error:
@@ -41,9 +45,22 @@ def read_after_bit_flip(cluster: Cluster, table_count: int) -> None:
     assert [row for row in actual_rows if row not in expected_rows] == []
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_duckdb_does_not_read_a_damaged_packed_file(start_cluster) -> None:
     read_after_bit_flip(start_cluster(computes=1), table_count=40)
+
+
+@pytest.mark.parametrize("table_count", [2, 40])
+def test_restore_does_not_copy_a_damaged_file(start_cluster, tmp_path, table_count: int) -> None:
+    source, backup = start_cluster(computes=1), Cluster(tmp_path)
+    flip_bit(source, table_count)
+    with reserve_ports() as base_port:
+        backup.run_local("create", f"--base-port={base_port}", "--computes=1")
+        try:
+            for _ in range(2):
+                with pytest.raises(CommandError, match="checksum mismatch"):
+                    backup.run_command("restore", "--from", source.config_path)
+        finally:
+            backup.stop()
 
 
 def test_duckdb_does_not_read_a_damaged_file_control(start_cluster) -> None:

@@ -162,6 +162,9 @@ pub struct FileInfo {
     /// If set, the file's bytes are in a pack, and an object with its own name exists only if an engine has needed it.
     #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
     pub pack: Option<PackLocation>,
+    /// The CRC-32C of all bytes. `None` for a file that was published before manifest version 3.
+    #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
+    pub checksum: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

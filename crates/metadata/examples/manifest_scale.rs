@@ -27,7 +27,16 @@ const LATENCY: Duration = Duration::from_millis(30);
 fn describe_file(kind: FileKind, row_count: u64, lsn: Lsn) -> FileInfo {
     let directory = Extent { offset: FILE_BYTES, length: 4096, checksum: rand::random() };
     let name = FileName { table: TABLE, kind, id: FileId::generate() };
-    FileInfo { name, size_bytes: FILE_BYTES, row_count, min_lsn: lsn, max_lsn: lsn, directory, pack: None }
+    FileInfo {
+        name,
+        size_bytes: FILE_BYTES,
+        row_count,
+        min_lsn: lsn,
+        max_lsn: lsn,
+        directory,
+        pack: None,
+        checksum: None,
+    }
 }
 
 fn describe_data_file(index: u64, lsn: Lsn) -> Arc<DataFile> {

@@ -120,6 +120,7 @@ pub struct RestoreCopy {
     source: Arc<dyn ObjectStore>,
     view: View,
     target: Arc<dyn ObjectStore>,
+    target_reader: FileReader,
     target_root_uri: String,
 }
 
@@ -133,7 +134,7 @@ impl RestoreCopy {
         target_root_uri: String,
     ) -> Self {
         let view = View::new(FileReader::new(source.clone(), CACHE_BYTES), manifest, lsn);
-        Self { source, view, target, target_root_uri }
+        Self { source, view, target_reader: FileReader::new(target.clone(), CACHE_BYTES), target, target_root_uri }
     }
 
     /// Copies the files, then publishes them. A run that was interrupted can be repeated, and skips what it had copied.
@@ -167,7 +168,7 @@ impl RestoreCopy {
         // Only the files of the last fold can hold later rows or later columns, and nothing has been deleted from those.
         let (whole_files, partial_files): (Vec<_>, Vec<_>) =
             data_files.cloned().partition(|file| !is_inside_fold || file.info.max_lsn <= manifest.min_readable_lsn);
-        let copies = futures::stream::iter(&whole_files).map(|file| self.copy_object(&file.info));
+        let copies = futures::stream::iter(&whole_files).map(|file| self.copy_file(&file.info));
         copies.buffer_unordered(CONCURRENT_FILE_COUNT).try_collect::<()>().await?;
         outputs.row_files.extend(whole_files);
         for file in partial_files.iter().chain(history_files) {
@@ -182,6 +183,22 @@ impl RestoreCopy {
         let delete_files: Vec<_> = rewrites.buffer_unordered(CONCURRENT_FILE_COUNT).try_collect().await?;
         outputs.delete_files.extend(delete_files.into_iter().flatten().map(Arc::new));
         Ok(())
+    }
+
+    /// The target's store gives the copy a new checksum, which Iceberg engines trust. So the copy is verified, also if an
+    /// interrupted run or another file of its pack has made it.
+    async fn copy_file(&self, file: &FileInfo) -> Result<()> {
+        self.copy_object(file).await?;
+        let result = self.target_reader.verify_file(file).await;
+        if result.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt) {
+            // A later run must copy the repaired source again.
+            let path = file.get_object().0.to_path();
+            self.target
+                .delete(&path)
+                .await
+                .map_err(|cause| convert_store_error(format_args!("deleting {path}"), &cause))?;
+        }
+        result
     }
 
     async fn copy_object(&self, file: &FileInfo) -> Result<()> {

@@ -63,10 +63,28 @@ pub async fn verify_objects(store: &dyn ObjectStore, manifest: &Manifest) -> Rep
     }
 }
 
-/// Does what [`verify_objects`] does, then reads the rows and deletes that are in effect at the watermark.
+/// Checks the checksums of `file`, and of the copy that the catalog makes of a packed file for Iceberg engines.
+async fn verify_bytes(reader: &FileReader, file: &FileInfo) -> Result<()> {
+    reader.verify_file(file).await?;
+    if file.pack.is_none() {
+        return Ok(());
+    }
+    match reader.get_object_store().head(&file.name.to_path()).await {
+        Ok(_) => reader.verify_file(&FileInfo { pack: None, ..*file }).await,
+        Err(object_store::Error::NotFound { .. }) => Ok(()),
+        Err(cause) => Err(convert_store_error(format_args!("checking {}", file.name), &cause)),
+    }
+}
+
+/// Does what [`verify_objects`] does, and checks the bytes of every file, which covers all positions of the manifest.
+/// Then reads the rows and deletes that are in effect at the watermark.
 pub async fn verify_rows(store: Arc<dyn ObjectStore>, manifest: Arc<Manifest>) -> Report {
     let mut report = verify_objects(&*store, &manifest).await;
-    let view = View::new(FileReader::new(store, CACHE_BYTES), manifest.clone(), manifest.watermark);
+    let reader = FileReader::new(store, CACHE_BYTES);
+    let checks = futures::stream::iter(manifest.iter_files()).map(|file| verify_bytes(&reader, file));
+    let results: Vec<_> = checks.buffered(CONCURRENT_TABLE_COUNT).collect().await;
+    report.errors.extend(results.into_iter().filter_map(|result| Some(result.err()?.message)));
+    let view = View::new(reader, manifest.clone(), manifest.watermark);
     let checks = futures::stream::iter(manifest.control.tables.values()).map(async |table| {
         let task = tokio::spawn(verify_table(view.clone(), table.clone()));
         (table, task.await.unwrap_or_else(|cause| Err(error!(Internal, "the check panicked: {cause}"))))

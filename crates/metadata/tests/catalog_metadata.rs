@@ -35,6 +35,7 @@ fn add_file(manifest: &mut Manifest, random: &mut StdRng) {
         max_lsn: manifest.watermark,
         directory: Default::default(),
         pack: None,
+        checksum: None,
     };
     let file = DataFile {
         info,

@@ -22,7 +22,7 @@ fn create_policy() -> Policy {
 fn build_file(table: TableId, id: FileId, size_bytes: u64) -> Arc<DataFile> {
     let name = FileName { table, kind: FileKind::Data, id };
     let (min_lsn, max_lsn, directory, min_key, max_key, statistics) = Default::default();
-    let info = FileInfo { name, size_bytes, row_count: 1, min_lsn, max_lsn, directory, pack: None };
+    let info = FileInfo { name, size_bytes, row_count: 1, min_lsn, max_lsn, directory, pack: None, checksum: None };
     let (has_exceptional_values, level, is_rewrite) = Default::default();
     Arc::new(DataFile {
         info,

@@ -29,7 +29,7 @@ const MAX_GAP_BYTES: u64 = 64 << 10;
 /// Every read of a data file needs its deletes, so a delete file of such a size is copied to the disk whole.
 const MIRRORED_DELETE_BYTES: RangeInclusive<u64> = 64 << 10..=4 << 20;
 const FILTER_FETCH_LOCK_COUNT: usize = 64;
-const MAX_REQUEST_BYTES: u64 = 8 << 20;
+pub(super) const MAX_REQUEST_BYTES: u64 = 8 << 20;
 const MAX_CONCURRENT_REQUESTS: usize = 512;
 /// About what an open ordered scan holds apart from its reads ahead.
 const OPEN_SCAN_BYTES: u64 = 3 << 20;
@@ -409,22 +409,29 @@ impl FileReader {
         Ok(ranges.iter().map(|range| range.start).zip(buffers).collect())
     }
 
-    fn extract_extents(&self, file: &FileInfo, extents: &[Extent], parts: &[(u64, Bytes)]) -> Result<Vec<Bytes>> {
+    pub(super) fn extract_extents(
+        &self,
+        file: &FileInfo,
+        extents: &[Extent],
+        parts: &[(u64, Bytes)],
+    ) -> Result<Vec<Bytes>> {
         let extract = |extent: &Extent| {
             let (offset, buffer) = &parts[parts.partition_point(|(offset, _)| *offset <= extent.offset) - 1];
             let start = (extent.offset - offset) as usize;
             match buffer.get(start..start + extent.length as usize) {
                 Some(bytes) if crc32c::crc32c(bytes) == extent.checksum => Ok(buffer.slice_ref(bytes)),
-                _ => {
-                    // The object may be repaired, or the damage may have happened in transit.
-                    self.0.page_cache.remove(&(file.name.id, 0));
-                    self.0.page_cache.remove(&(file.get_object().0.id, 0));
-                    metrics::counter!("waterline_column_checksum_failures_total").increment(1);
-                    Err(error!(Corrupt, "checksum mismatch in bytes {:?} of {}", extent.get_range(), file.name))
-                }
+                _ => Err(self.report_checksum_mismatch(file, extent.get_range())),
             }
         };
         extents.iter().map(extract).collect()
+    }
+
+    pub(super) fn report_checksum_mismatch(&self, file: &FileInfo, range: Range<u64>) -> waterline_types::Error {
+        // The object may be repaired, or the damage may have happened in transit.
+        self.0.page_cache.remove(&(file.name.id, 0));
+        self.0.page_cache.remove(&(file.get_object().0.id, 0));
+        metrics::counter!("waterline_column_checksum_failures_total").increment(1);
+        error!(Corrupt, "checksum mismatch in bytes {range:?} of {}", file.name)
     }
 
     async fn load_whole_file(&self, file: &FileInfo) -> Result<Bytes> {
@@ -438,14 +445,7 @@ impl FileReader {
         }
     }
 
-    /// Returns the bytes of `file`, of which only the directory is verified.
-    pub async fn fetch_file(&self, file: &FileInfo) -> Result<Bytes> {
-        let bytes = self.fetch_range(file, 0..file.size_bytes).await?;
-        self.extract_extents(file, &[file.directory], &[(0, bytes.clone())])?;
-        Ok(bytes)
-    }
-
-    async fn fetch_range(&self, file: &FileInfo, range: Range<u64>) -> Result<Bytes> {
+    pub(super) async fn fetch_range(&self, file: &FileInfo, range: Range<u64>) -> Result<Bytes> {
         let (name, object_bytes) = file.get_object();
         let offset = file.pack.map_or(0, |pack| u64::from(pack.offset));
         let range = offset + range.start..offset + range.end;

@@ -13,6 +13,7 @@ mod packed_rows;
 mod partition_prefetch;
 mod row_group;
 mod scan;
+mod verification;
 mod view;
 
 pub use block::Row;

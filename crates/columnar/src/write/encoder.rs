@@ -51,6 +51,8 @@ pub(super) struct FileEncoder {
     min_lsn: Lsn,
     max_lsn: Lsn,
     lookup_bytes: u64,
+    /// Of the bytes that `take_bytes` has returned.
+    checksum: u32,
 }
 
 impl FileEncoder {
@@ -73,6 +75,7 @@ impl FileEncoder {
             row_groups: Vec::new(),
             min_lsn: Lsn::MAX,
             max_lsn: Lsn::ZERO,
+            checksum: 0,
             lookup_bytes: 0,
         })
     }
@@ -114,7 +117,9 @@ impl FileEncoder {
 
     /// Returns the bytes of the file that are final and were not returned before.
     pub fn take_bytes(&mut self) -> Bytes {
-        std::mem::take(self.writer.inner_mut()).into()
+        let bytes = std::mem::take(self.writer.inner_mut());
+        self.checksum = crc32c::crc32c_append(self.checksum, &bytes);
+        bytes.into()
     }
 
     /// Returns the descriptor and the last bytes of the file.
@@ -129,6 +134,7 @@ impl FileEncoder {
         };
         let directory_extent = self.write_section(&directory)?;
         self.writer.finish()?;
+        let last_bytes = self.take_bytes();
         let (first_group, last_group) =
             (&directory.row_groups[0], &directory.row_groups[directory.row_groups.len() - 1]);
         let file = DataFile {
@@ -140,6 +146,7 @@ impl FileEncoder {
                 max_lsn: self.max_lsn,
                 directory: directory_extent,
                 pack: None,
+                checksum: Some(self.checksum),
             },
             min_key: first_group.min_key.clone(),
             max_key: last_group.max_key.clone(),
@@ -150,7 +157,7 @@ impl FileEncoder {
             lookup_bytes: (self.options.page_copy_percent > 0).then_some(self.lookup_bytes),
             iceberg_columns: None,
         };
-        Ok((file, self.take_bytes()))
+        Ok((file, last_bytes))
     }
 
     fn close_row_group(&mut self) -> Result<()> {

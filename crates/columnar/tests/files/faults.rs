@@ -8,7 +8,7 @@ use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
-use waterline_columnar::{FileName, FileReader, ScanOptions, View, WriterOptions, open_object_store};
+use waterline_columnar::{FileInfo, FileName, FileReader, ScanOptions, View, WriterOptions, open_object_store};
 use waterline_protocol::config::{AccessKey, CredentialSource, ObjectStoreConfig, Secret};
 use waterline_types::{ColumnType, ErrorKind, Lsn, Result, Value};
 
@@ -51,6 +51,32 @@ async fn read_files(database: &Database) -> Vec<(FileName, Bytes)> {
     }
     assert_eq!(files.len(), 4);
     files
+}
+
+#[tokio::test]
+async fn verification_finds_any_damaged_byte() {
+    let database = create_database().await;
+    let manifest = open_view(&database).get_manifest().clone();
+    for file in manifest.iter_files() {
+        let path = file.name.to_path();
+        let bytes = open_view(&database).get_reader().fetch_file(file).await.unwrap();
+        let old_file = FileInfo { checksum: None, ..*file };
+        open_view(&database).get_reader().verify_file(&old_file).await.unwrap();
+        for offset in 0..bytes.len() {
+            let mut damaged = bytes.to_vec();
+            damaged[offset] ^= 1 << (offset % 8);
+            database.objects.put(&path, damaged.into()).await.unwrap();
+            let view = open_view(&database);
+            assert_eq!(view.get_reader().verify_file(file).await.unwrap_err().kind, ErrorKind::Corrupt);
+            assert_eq!(view.get_reader().fetch_file(file).await.unwrap_err().kind, ErrorKind::Corrupt);
+            // Without a checksum of the whole file, the checks still cover everything that Waterline reads.
+            if run_reads(&database, &open_view(&database)).await.iter().any(Result::is_err) {
+                assert!(view.get_reader().verify_file(&old_file).await.is_err(), "byte {offset} of {path}");
+                assert!(view.get_reader().fetch_file(&old_file).await.is_err(), "byte {offset} of {path}");
+            }
+        }
+        database.objects.put(&path, bytes.into()).await.unwrap();
+    }
 }
 
 #[tokio::test]

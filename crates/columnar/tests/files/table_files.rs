@@ -14,7 +14,16 @@ const ROWS_PER_FILE: u64 = 1000;
 fn build_info(kind: FileKind, id: FileId) -> FileInfo {
     let name = FileName { table: TABLE, kind, id };
     let directory = Extent::default();
-    FileInfo { name, size_bytes: 10, row_count: ROWS_PER_FILE, min_lsn: Lsn(1), max_lsn: Lsn(1), directory, pack: None }
+    FileInfo {
+        name,
+        size_bytes: 10,
+        row_count: ROWS_PER_FILE,
+        min_lsn: Lsn(1),
+        max_lsn: Lsn(1),
+        directory,
+        pack: None,
+        checksum: None,
+    }
 }
 
 fn change_files(files: &mut TableFiles, random: &mut StdRng) {
