@@ -28,14 +28,12 @@ def deploy_cluster(directory: Path, authority_day_count: int):
         yield cluster
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_status_warns_ten_days_before_the_authority_expires(tmp_path):
     with deploy_cluster(tmp_path, authority_day_count=10) as cluster:
         assert cluster.query("SELECT 1") == [(1,)]
         assert any("expire" in problem for problem in cluster.get_status()["problems"])
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_status_reports_the_expired_authority(tmp_path):
     with deploy_cluster(tmp_path, authority_day_count=-1) as cluster:
         with pytest.raises(psycopg.OperationalError, match="certificate verify failed"):

@@ -4,8 +4,6 @@ import contextlib
 import shutil
 from pathlib import Path
 
-import pytest
-
 from harness import CommandError
 from harness.cluster import run_process
 from harness.paths import WATERLINE_BINARY
@@ -23,7 +21,6 @@ def renew_certificate(tls_directory: Path) -> None:
         run_process(WATERLINE_BINARY, "config", "certificates", "--config", tls_directory.parent / "cluster.toml")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_renewal_without_the_authority_certificate_keeps_its_key(tmp_path):
     tls_directory = create_authority(tmp_path)
     expected_key = (tls_directory / "ca.key").read_text()
@@ -34,7 +31,6 @@ def test_renewal_without_the_authority_certificate_keeps_its_key(tmp_path):
     assert (tls_directory / "ca.key").read_text() == expected_key
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_renewal_with_the_key_of_another_authority_keeps_a_valid_certificate(tmp_path):
     tls_directory = create_authority(tmp_path / "production")
     shutil.copy(create_authority(tmp_path / "staging") / "ca.key", tls_directory)

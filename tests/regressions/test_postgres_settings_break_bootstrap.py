@@ -10,7 +10,6 @@ def check_setting(start_cluster, name: str, value: str) -> None:
 
 
 @pytest.mark.parametrize(("name", "value"), [("default_transaction_read_only", "on"), ("password_encryption", "md5")])
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_node_serves_with_a_setting(start_cluster, name, value):
     check_setting(start_cluster, name, value)
 

@@ -48,7 +48,6 @@ def check_reload(directory: Path, is_resolver_failing: bool) -> None:
             machine.wait()
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_reload_during_a_resolver_failure_stops_no_node(tmp_path):
     check_reload(tmp_path, is_resolver_failing=True)
 

@@ -7,9 +7,10 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+    PublicKeyData,
 };
 use rustls::client::verify_server_name;
 use rustls::pki_types::pem::PemObject;
@@ -17,7 +18,8 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
 use time::{Duration, OffsetDateTime};
 use waterline_protocol::ClusterConfig;
-use waterline_protocol::config::split_address;
+use waterline_protocol::config::{TlsConfig, split_address};
+use x509_parser::parse_x509_certificate;
 
 use crate::config_file::write_private_file;
 
@@ -32,18 +34,35 @@ pub struct NodeCertificate(CertificateDer<'static>);
 
 impl NodeCertificate {
     pub fn load(path: &Path) -> Result<Self> {
-        CertificateDer::from_pem_file(path).map(Self).with_context(|| format!("cannot load {}", path.display()))
+        Ok(Self(load_certificates(path)?.swap_remove(0)))
     }
 
     pub fn is_valid_for(&self, host: &str) -> bool {
         let (certificate, name) = (ParsedCertificate::try_from(&self.0).ok(), ServerName::try_from(host).ok());
         certificate.zip(name).is_some_and(|(certificate, name)| verify_server_name(&certificate, &name).is_ok())
     }
+}
 
-    /// Returns seconds since the Unix epoch.
-    pub fn get_expiry_time(&self) -> Result<i64> {
-        Ok(x509_parser::parse_x509_certificate(&self.0)?.1.validity().not_after.timestamp())
-    }
+/// Returns at least one certificate.
+fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let certificates = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let certificates = certificates.with_context(|| format!("cannot load {}", path.display()))?;
+    ensure!(!certificates.is_empty(), "{} has no certificate", path.display());
+    Ok(certificates)
+}
+
+/// Returns when the node's certificate or one of its issuers expires, in seconds since the Unix epoch. libpq also checks
+/// the validity of the authority, which rustls ignores.
+pub fn get_expiry_time(tls: &TlsConfig) -> Result<i64> {
+    let encoded = [load_certificates(&tls.certificate)?, load_certificates(&tls.ca_certificate)?].concat();
+    let certificates = encoded.iter().map(|bytes| Ok(parse_x509_certificate(bytes)?.1)).collect::<Result<Vec<_>>>()?;
+    // While an authority is renewed, the file may have both of its certificates.
+    let chain = std::iter::successors(certificates.first(), |certificate| {
+        let issuers = certificates.iter().filter(|other| other.subject() == certificate.issuer());
+        issuers.max_by_key(|issuer| issuer.validity().not_after)
+    });
+    let times = chain.take(certificates.len()).map(|certificate| certificate.validity().not_after.timestamp());
+    Ok(times.min().expect("the chain starts with the node's certificate"))
 }
 
 /// Returns the file that clients should trust: the bundle if it exists, and otherwise `ca_path`.
@@ -95,7 +114,7 @@ pub fn write_certificates(config: &ClusterConfig) -> Result<()> {
         "Wrote {} for {}, valid until {}.",
         tls.certificate.display(),
         hosts.join(", "),
-        parameters.not_after.date()
+        OffsetDateTime::from_unix_timestamp(get_expiry_time(tls)?)?.date()
     );
     println!("Copy it, its key, {} and {BUNDLE_FILE} to every machine.", tls.ca_certificate.display());
     println!("Keep {} elsewhere: only this command needs it.", ca_key_path.display());
@@ -115,8 +134,22 @@ fn load_or_create_authority(certificate_path: &Path, key_path: &Path) -> Result<
         let key_pem = fs::read_to_string(key_path).with_context(|| {
             format!("cannot read {}, the key of the existing CA {}", key_path.display(), certificate_path.display())
         })?;
-        return Ok(Issuer::from_ca_cert_pem(&fs::read_to_string(certificate_path)?, KeyPair::from_pem(&key_pem)?)?);
+        let key = KeyPair::from_pem(&key_pem)?;
+        ensure!(
+            parse_x509_certificate(&load_certificates(certificate_path)?[0])?.1.public_key().raw
+                == key.subject_public_key_info(),
+            "{} is not the key of the CA {}",
+            key_path.display(),
+            certificate_path.display()
+        );
+        return Ok(Issuer::from_ca_cert_pem(&fs::read_to_string(certificate_path)?, key)?);
     }
+    ensure!(
+        !key_path.exists(),
+        "{} exists without {}; copy that from a machine, or move the key away to create a new CA",
+        key_path.display(),
+        certificate_path.display()
+    );
     let mut parameters = create_parameters("Waterline CA", Vec::new(), CA_VALIDITY)?;
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];

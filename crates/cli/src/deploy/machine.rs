@@ -44,7 +44,7 @@ pub async fn run_machine(arguments: &MachineArguments) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut hangup = signal(SignalKind::hangup())?;
-    let mut nodes = select_nodes(arguments)?;
+    let mut nodes = select_nodes(arguments, &[])?;
     let host = arguments.host.as_deref().unwrap_or("this machine");
     ensure!(!nodes.is_empty(), "no node in {} has an address on {host}; check --host", arguments.config.display());
     let mut supervisor = Supervisor { arguments, program: std::env::current_exe()?, children: BTreeMap::new() };
@@ -54,7 +54,7 @@ pub async fn run_machine(arguments: &MachineArguments) -> Result<()> {
         }
         tokio::select! {
             () = tokio::time::sleep(RESTART_INTERVAL) => {}
-            _ = hangup.recv() => match select_nodes(arguments) {
+            _ = hangup.recv() => match select_nodes(arguments, &nodes) {
                 Ok(new_nodes) => nodes = new_nodes,
                 Err(error) => tracing::error!("the running nodes are unchanged: {error:#}"),
             },
@@ -65,11 +65,15 @@ pub async fn run_machine(arguments: &MachineArguments) -> Result<()> {
     supervisor.reconcile(&[], stop_signal).await
 }
 
-fn select_nodes(arguments: &MachineArguments) -> Result<Vec<NodeConfig>> {
+/// The hosts of `running_nodes` stay this machine's, since a bind also fails while the resolver or an interface is down.
+fn select_nodes(arguments: &MachineArguments, running_nodes: &[NodeConfig]) -> Result<Vec<NodeConfig>> {
     let mut nodes = ClusterConfig::load(&arguments.config)?.nodes;
     nodes.retain(|node| match &arguments.host {
         Some(host) => node.get_host() == host,
-        None => TcpListener::bind((node.get_host(), 0)).is_ok(),
+        None => {
+            running_nodes.iter().any(|running| running.get_host() == node.get_host())
+                || TcpListener::bind((node.get_host(), 0)).is_ok()
+        }
     });
     Ok(nodes)
 }

@@ -16,7 +16,7 @@ use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use waterline_protocol::NodeContext;
 use waterline_protocol::transport::{AcceptedStream, StreamListener};
 
-use crate::deploy::certificates::NodeCertificate;
+use crate::deploy::certificates::get_expiry_time;
 use crate::process::Process;
 use crate::status::{CERTIFICATE_EXPIRY_METRIC, ClusterStatus, DISK_BUDGET_METRIC, NodeReport, collect_status};
 
@@ -49,7 +49,7 @@ pub async fn spawn_listener(context: &NodeContext) -> Result<()> {
     let listener = StreamListener::bind(&context.node.admin_address, context.config.tls.as_ref(), "http/1.1").await?;
     let state = AdminState { context: context.clone(), metrics: PrometheusBuilder::new().install_recorder()? };
     if let Some(tls) = &context.config.tls {
-        gauge!(CERTIFICATE_EXPIRY_METRIC).set(NodeCertificate::load(&tls.certificate)?.get_expiry_time()? as f64);
+        gauge!(CERTIFICATE_EXPIRY_METRIC).set(get_expiry_time(tls)? as f64);
     }
     tokio::spawn(run_upkeep(state.metrics.clone()));
     tokio::spawn(axum::serve(AdminListener(listener), create_router(state)).into_future());

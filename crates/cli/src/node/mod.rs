@@ -9,12 +9,13 @@ mod shutdown;
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Args;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use waterline_protocol::{NodeContext, Role};
 
 pub use self::logging::LogOptions;
+use crate::private_directory::create_private_directory;
 use crate::target::Target;
 
 #[derive(Args)]
@@ -44,8 +45,7 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     memory::configure_allocation(&node);
     let file_limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: file_limit.maximum, ..file_limit })?;
-    std::fs::create_dir_all(&node.data_directory)
-        .with_context(|| format!("cannot create {}", node.data_directory.display()))?;
+    create_private_directory(&node.data_directory)?;
 
     let context =
         NodeContext { config_path: Some(arguments.target.get_config_path()?), ..NodeContext::new(config, node) };

@@ -51,8 +51,8 @@ fn describe_certificate_expiry(status: &ClusterStatus) -> Option<String> {
     let day_count = (OffsetDateTime::from_unix_timestamp(expiry_time).ok()? - OffsetDateTime::now_utc()).whole_days();
     (day_count < CERTIFICATE_WARNING_DAYS).then(|| {
         format!(
-            "The certificate of {name} expires in {day_count} days. Run `waterline config certificates`, copy the new \
-             files, and restart the machines one at a time."
+            "The certificate of {name}, or its authority, expires in {day_count} days. Run `waterline config \
+             certificates`, copy the new files, and restart the machines one at a time."
         )
     })
 }

@@ -101,8 +101,10 @@ impl Instance {
 
     pub async fn start_server(&self) -> anyhow::Result<Server<'_>> {
         self.create_data_directory().await?;
-        self.write_configuration()?;
+        // The operator's settings are for sessions, and would change what the bootstrap script does.
+        self.write_configuration(&[])?;
         self.bootstrap_catalog().await?;
+        self.write_configuration(&self.context.node.postgres_settings)?;
         let postmaster =
             self.build_command("postgres").env("GLIBC_TUNABLES", MALLOC_TUNABLES).stdin(Stdio::null()).spawn()?;
         Ok(Server { instance: self, postmaster })
@@ -136,8 +138,9 @@ impl Instance {
         self.account.take_ownership(&path)
     }
 
-    fn write_configuration(&self) -> anyhow::Result<()> {
-        let settings = settings::render_settings(&self.context, &self.installation, &self.connection_settings)?;
+    fn write_configuration(&self, user_lines: &[String]) -> anyhow::Result<()> {
+        let settings =
+            settings::render_settings(&self.context, &self.installation, &self.connection_settings, user_lines)?;
         self.write_file("postgresql.conf", settings)?;
         self.write_file("pg_hba.conf", settings::AUTHENTICATION_RULES)?;
         self.write_file(PEER_PASSWORD_FILE, self.derive_peer_password())?;

@@ -57,6 +57,7 @@ pub fn render_settings(
     context: &NodeContext,
     installation: &Installation,
     connections: &ConnectionSettings,
+    user_lines: &[String],
 ) -> anyhow::Result<String> {
     let library_directory = installation.extension_library.parent().context("the library has no directory")?;
     let work_memory_kib = (context.node.memory_budget.as_u64() / 1024 / 128).clamp(4 * 1024, 256 * 1024);
@@ -72,7 +73,6 @@ pub fn render_settings(
         ("waterline.max_purge_delay", context.config.settings.max_purge_delay_seconds.min(i32::MAX as u64).to_string()),
         ("waterline.node_address", context.node.address.clone()),
     ];
-    let user_lines = &context.node.postgres_settings;
     let libraries = match find_setting(user_lines, "shared_preload_libraries") {
         None | Some("") => PRELOADED_LIBRARIES.to_owned(),
         Some(user_libraries) => format!("{PRELOADED_LIBRARIES},{user_libraries}"),
