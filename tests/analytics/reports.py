@@ -129,7 +129,7 @@ class ReportGenerator:
     def add_join(self, source: Relation, other: Relation | None = None) -> Relation:
         other = other or self.generate_relation(self.random.choice([0, 1, 1, 2]))
         while not other.unique_columns and source.max_row_count * other.max_row_count > MAX_JOIN_ROW_COUNT:
-            other = self.random.choice([self.add_grouping, self.add_limit])(other)
+            other = self.add_grouping(other) if self.random.random() < 0.5 else self.add_limit(other)
         match_count = 1 if other.unique_columns else other.max_row_count
         other_key = self.random.choice(other.unique_columns or COLUMN_NAMES)
         condition = f"s.{self.random.choice(COLUMN_NAMES)} = o.{other_key}"
@@ -146,7 +146,8 @@ class ReportGenerator:
             if self.random.random() < 0.7:
                 return Relation("SELECT a, b, c FROM sales", SALE_COUNT)
             return Relation("SELECT a, b, c FROM products", PRODUCT_COUNT, ("a",))
-        steps: list[Callable[[Relation], Relation]] = [self.add_grouping, self.add_join, self.add_windows] * 3
+        steps: list[Callable[[Relation], Relation]] = [self.add_grouping, self.add_join, self.add_windows]
+        steps *= 3
         steps += [self.add_limit, self.add_filter, self.add_union, self.add_cohorts, self.add_cohorts]
         source = self.generate_relation(depth - 1)
         if source.max_row_count <= SALE_COUNT:
