@@ -2,6 +2,7 @@
 //! could show that a duplicate was accepted.
 
 mod hints;
+mod notices;
 mod result_rows;
 mod reuse;
 
@@ -35,6 +36,7 @@ pub unsafe fn install_hooks() {
     NEXT_END_HOOK.set((&raw mut pg_sys::ExecutorEnd_hook).replace(Some(end_query)));
     NEXT_UTILITY_HOOK.set((&raw mut pg_sys::ProcessUtility_hook).replace(Some(run_utility)));
     reuse::install_hooks();
+    notices::install_plugin();
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
