@@ -6,6 +6,7 @@ One thread drives all clients, so consecutive clients are served by the same bac
 import random
 import socket
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
 
 import psycopg
@@ -474,6 +475,34 @@ def test_malformed_sessions(server_urls, is_full_size):
             clients.disconnect_after(0, pad_last_header(bytes(data)))
             batch = generate_batch(generator, 1)
             clients.send_batches(1, [batch], batch)
+
+
+def test_long_stream_keeps_its_statements(server_urls):
+    """The gateway divides a stream that parses this many statements."""
+    close = build_message(b"C", b"Ss\0")
+    batches = [close + run_prepared("s", f"SELECT {number}") + run_prepared("", "SELECT") for number in range(20_000)]
+    with WireClient(server_urls[1]) as client, ThreadPoolExecutor(1) as executor:
+        client.log_in()
+        client.exchange_messages(build_parse("", "SELECT") + FLUSH, b"1")
+        executor.submit(client.socket.sendall, b"".join(batches))
+        for number in range(len(batches)):
+            assert dict(client.read_until())[b"D"][6:] == b"%d" % number
+            assert b"E" not in dict(client.read_until())
+        assert dict(client.exchange_messages(run_prepared("s")))[b"D"][6:] == b"%d" % number
+
+
+def test_later_backend_has_the_settings_of_the_login(server_urls):
+    options = """-e -c role=reader -c work_mem=3MB -c cursor_tuple_fraction=0.123456789 -c ignore_system_indexes=off
+        -c search_path=absent -c timezone=Japan -c app.tenant=a -c session_preload_libraries=pg_trgm"""
+    sql = """SELECT name, setting, source, reset_val, current_user, current_setting('app.tenant'),
+                    current_setting('is_superuser') FROM pg_settings ORDER BY 1"""
+    with ExitStack() as stack:
+        first, second = (
+            stack.enter_context(psycopg.connect(server_urls[1], options=options, client_encoding="latin1"))
+            for _ in range(2)
+        )
+        # The first block keeps the backend of the login.
+        assert first.execute(sql).fetchall() == second.execute(sql).fetchall()
 
 
 def test_clients_share_backends(shared_cluster: Cluster):

@@ -3,6 +3,7 @@
 import random
 import threading
 import time
+import uuid
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
@@ -47,6 +48,30 @@ def test_timeout_after_the_last_check_for_interrupts_fails_no_later_statement(sh
         fetch = wire.build_query("SET LOCAL statement_timeout = 20; FETCH 1 FROM slow")
         assert client.exchange_messages(fetch)[-1][0] == b"Z"
         assert client.exchange_messages(wire.build_query("ROLLBACK")) == [(b"C", b"ROLLBACK\0"), (b"Z", b"I")]
+
+
+def test_transaction_timeout_after_the_last_check_for_interrupts_ends_no_backend(shared_cluster: Cluster):
+    query = wire.build_query("""DECLARE slow CURSOR FOR SELECT md5(repeat('x', 100000000) || now());
+        SET transaction_timeout = 50; FETCH 1 FROM slow""")
+
+    def count_backend_starts() -> float:
+        return shared_cluster.get_metrics("compute-0")["waterline_compute_backend_starts_total"]
+
+    def try_late_timeout() -> bool:
+        """Returns false if the timeout came before the FETCH, and so ended its own session."""
+        url = shared_cluster.get_postgres_url()
+        with wire.WireClient(url) as client, wire.WireClient(url) as other_client:
+            application_name = uuid.uuid4().hex
+            client.log_in(application_name=application_name)
+            other_client.log_in(application_name=application_name)
+            if b"E" in dict(client.exchange_messages(query)):
+                return False
+            start_count = count_backend_starts()
+            assert b"E" not in dict(other_client.exchange_messages(wire.build_query("SELECT 1")))
+            assert count_backend_starts() == start_count
+            return True
+
+    wait_until(try_late_timeout)
 
 
 @pytest.mark.parametrize("sql", ["SELECT pg_sleep(600)", "UPDATE {table} SET id = id"])

@@ -251,6 +251,10 @@ def generate_program(
             transaction_count = max(transaction_count, 2)
         is_block = index == 0 and (has_ddl or shape == "open transaction")
         queues.append(grammar.generate_steps(index, transaction_count, is_block, is_block and has_ddl))
+    # A separate generator leaves the rest of each seed's program as it was.
+    flush_chooser = Chooser(f"{seed} flush")
+    if flush_chooser.random() < 0.25:
+        queues = [[replace(step, prefers_flush=flush_chooser.random() < 0.7) for step in queue] for queue in queues]
     steps: list[Step | Barrier] = []
     while shape == "open transaction" and not is_commit(queues[0][0]):
         steps.append(replace(queues[0].pop(0), timeout_seconds=1))

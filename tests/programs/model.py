@@ -45,6 +45,8 @@ class Step:
     session_index: int
     requests: tuple[Request, ...]
     timeout_seconds: float
+    # Inside a transaction block, a Flush then stands for the Sync of a request that succeeds.
+    prefers_flush: bool = False
 
 
 @dataclass(frozen=True)

@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from harness.wire import build_query
+from harness.wire import FLUSH, SYNC, build_query
 from programs.model import Barrier, ConnectionHistory, Operation, Program, Request, Session, Statement, Step
 from programs.schema import CACHE_WARMING_SQL, FINAL_QUERIES
 from programs.wire import Connection, RequestError, encode_request
@@ -27,6 +27,12 @@ def run_with_retries(connection: Connection, request: bytes) -> None:
                 raise
 
 
+def can_flush(requests: tuple[Request, ...]) -> bool:
+    """Only a Sync reports a changed transaction status or parameter."""
+    needs_sync = any(item.sql.startswith(("COMMIT", "ROLLBACK", "SET", "RESET")) for item in requests[0].statements)
+    return len(requests) == 1 and requests[0].is_extended and not needs_sync
+
+
 @dataclass
 class Client:
     history: ConnectionHistory
@@ -35,11 +41,17 @@ class Client:
     queued_steps: list[Step] = field(default_factory=list)
     pending_operations: list[Operation] = field(default_factory=list)
     messages: list[str] = field(default_factory=list)
+    # The pending request ends with a Flush.
+    is_flushed: bool = False
 
     def send_next_step(self) -> None:
         if self.connection and self.queued_steps and not self.pending_operations:
-            requests = self.queued_steps.pop(0).requests
+            step = self.queued_steps.pop(0)
+            requests = step.requests
             data = b"".join(map(encode_request, requests))
+            self.is_flushed = self.connection.transaction_status == "T" and step.prefers_flush and can_flush(requests)
+            if self.is_flushed:
+                data = data.removesuffix(SYNC) + FLUSH
             self.pending_operations = [Operation(request, time.monotonic()) for request in requests]
             self.history.operations += self.pending_operations
             try:
@@ -51,6 +63,8 @@ class Client:
         assert self.connection
         try:
             messages = self.connection.receive_messages()
+            if self.is_flushed:
+                messages += self.end_flushed_request(messages)
         except ConnectionError:
             self.record_disconnection()
             return
@@ -64,6 +78,16 @@ class Client:
                     operation.error_text = self.connection.last_error
                 self.messages = []
         self.send_next_step()
+
+    def end_flushed_request(self, new_messages: list[str]) -> list[str]:
+        """Returns the ReadyForQuery that a Sync would have given by now. After an error only a Sync can give it."""
+        assert self.connection
+        kinds = [message[0] for message in self.messages + new_messages]
+        is_complete = sum(kind in "Cs" for kind in kinds) == len(self.pending_operations[0].request.statements)
+        self.is_flushed = not is_complete and "E" not in kinds
+        if "E" in kinds:
+            self.connection.socket.sendall(SYNC)
+        return ["Z T"] if is_complete else []
 
     def record_disconnection(self) -> None:
         assert self.connection

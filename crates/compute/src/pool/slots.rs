@@ -90,3 +90,30 @@ impl Drop for Slot {
         drop(sender.send(Self(self.0.clone())));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn released_slot_goes_to_a_login_and_then_to_the_longest_wait() {
+        let (slots, now) = (Arc::new(BackendSlots::new(1)), Instant::now());
+        let Ok(mut slot) = slots.acquire_slot(None) else { panic!("the first slot is free") };
+        let requesters = [Some((now + MIN_WAIT_DIFFERENCE, 1)), Some((now, 2)), None];
+        let receivers = requesters.map(|requester| slots.acquire_slot(requester).err().unwrap());
+        for mut receiver in receivers.into_iter().rev() {
+            drop(slot);
+            slot = receiver.try_recv().unwrap();
+        }
+        assert!(!slots.has_requests());
+    }
+
+    #[test]
+    fn pool_with_waiters_yields_only_to_a_longer_wait_of_another_pool() {
+        let (slots, now) = (Arc::new(BackendSlots::new(0)), Instant::now());
+        let _receiver = slots.acquire_slot(Some((now, 1)));
+        assert!(slots.take_earlier_request(1, None).is_none());
+        assert!(slots.take_earlier_request(2, Some(now + MIN_WAIT_DIFFERENCE)).is_none());
+        assert!(slots.take_earlier_request(2, Some(now + 2 * MIN_WAIT_DIFFERENCE)).is_some());
+    }
+}

@@ -18,6 +18,8 @@ use crate::frontend::{ClientStream, Session};
 const READ_BYTES: usize = 128 * 1024;
 /// The start of a Parse or Close message, through its name.
 const INSPECTED_BYTES: usize = HEADER_BYTES + 1 + MAX_NAME_BYTES;
+/// A stream ends at its next Sync or Query once it has recorded this many changes of statements.
+const MAX_CHANGE_COUNT: usize = 16 * 1024;
 
 #[derive(Default)]
 pub struct Relay {
@@ -46,7 +48,10 @@ impl Relay {
         batch: &mut Batch,
     ) -> io::Result<()> {
         loop {
-            let is_stopped = self.inspect_messages(input, batch, session.is_draining());
+            // A draining node ends a session only between two batches.
+            let should_end =
+                session.is_draining() || self.changed_names.len() + batch.unnamed_changes.len() > MAX_CHANGE_COUNT;
+            let is_stopped = self.inspect_messages(input, batch, should_end);
             if !self.unsent_flush.is_empty() {
                 let written_bytes = socket.write(self.unsent_flush).await?;
                 self.unsent_flush.advance(written_bytes);
@@ -75,26 +80,27 @@ impl Relay {
         }
     }
 
-    /// Returns true if the stream must end before the next message, so that a draining node can end the session there.
-    fn inspect_messages(&mut self, input: &[u8], batch: &mut Batch, is_draining: bool) -> bool {
+    /// Returns true if `should_end` is true and the next message begins another batch.
+    fn inspect_messages(&mut self, input: &[u8], batch: &mut Batch, should_end: bool) -> bool {
         while let Some(rest) = input.get(self.inspected_bytes..)
             && let Some(length) = get_message_length(rest)
             && let Some(start) =
                 rest.get(..if matches!(rest[0], b'P' | b'C') { length.min(INSPECTED_BYTES) } else { HEADER_BYTES })
         {
             let tag = start[0];
-            let is_copy_message = matches!(tag, b'd' | b'c' | b'f');
-            // COPY ignores a Sync.
-            if is_draining && self.is_at_batch_end && !is_copy_message {
+            let needs_sync = matches!(tag, b'P' | b'B' | b'D' | b'E' | b'C');
+            let begins_batch = needs_sync || matches!(tag, b'Q' | b'F');
+            // COPY ignores a Sync, and needs the other messages.
+            if should_end && self.is_at_batch_end && begins_batch {
                 return true;
             }
-            if self.needs_flush && matches!(tag, b'P' | b'B' | b'D' | b'E' | b'Q' | b'F') {
+            if self.needs_flush && begins_batch {
                 if self.inspected_bytes > 0 {
                     return false;
                 }
                 (self.needs_flush, self.unsent_flush) = (false, FLUSH_MESSAGE);
             }
-            self.needs_sync = tag != b'S' && self.needs_sync || matches!(tag, b'P' | b'B' | b'D' | b'E' | b'C');
+            self.needs_sync = tag != b'S' && self.needs_sync || needs_sync;
             self.is_at_batch_end = !self.needs_sync && matches!(tag, b'S' | b'Q' | b'F');
             match find_statement(start) {
                 None | Some((StatementAccess::Use, _)) => batch.ends_with_execute |= start[0] == b'E',
@@ -105,7 +111,7 @@ impl Relay {
                 Some((_, name)) => self.changed_names.push(Bytes::copy_from_slice(name)),
             }
             batch.next_position.advance_past_request(start[0]);
-            batch.has_inexact_positions |= is_copy_message || matches!(tag, b'Q' | b'F');
+            batch.has_inexact_positions |= matches!(tag, b'Q' | b'F' | b'd' | b'c' | b'f');
             self.inspected_bytes += length;
         }
         false

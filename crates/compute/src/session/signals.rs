@@ -109,7 +109,7 @@ impl Signals {
                 continue;
             }
             self.has_signaled_backend = true;
-            queue.handle.set_cancel_request(true);
+            queue.handle.set_cancel_request(number == process::Signal::INT);
             // This fails only if the backend has exited.
             let _ = process::Pid::from_raw(pid).map(|pid| process::kill_process(pid, number));
         }

@@ -58,11 +58,13 @@ pub unsafe fn check_cancel_request() {
     }
 }
 
-/// Returns whether `check_statement_start` would raise an error for a query.
+/// Returns whether the next statement will fail at its start, if it is a query.
 pub unsafe fn is_statement_interrupted() -> bool {
     let has_cancel_request = || transaction::with_connection(|connection| Ok(connection.has_cancel_request()));
     ARRIVAL_TIME_NS.get().is_some()
-        && (get_remaining_ms().is_some_and(|remaining_ms| remaining_ms <= 0) || super::or_exit(has_cancel_request()))
+        && (is_exiting()
+            || get_remaining_ms().is_some_and(|remaining_ms| remaining_ms <= 0)
+            || super::or_exit(has_cancel_request()))
 }
 
 /// Must run before each statement, and before any wait of it for storage. `utility_statement` is null for any other.
