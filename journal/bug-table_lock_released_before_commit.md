@@ -12,4 +12,4 @@
 - **Cost.** Such a waiter fails with 40001. By count, each commit takes the gateway's slot mutex once more, and a strong lock
   waits for at most one more commit.
 - **Test.** `tests/regressions/test_table_lock_released_before_commit.py`. The forms in which the holder has only ROW EXCLUSIVE
-  passed before too. No test covers the fence at the start.
+  passed before too.

@@ -245,7 +245,7 @@ DML_LOCK_MODES = list(LOCK_CONFLICTS)[:3]
 
 @pytest.mark.parametrize("fault", [*FAULTS, "no session in either direction"])
 def test_lock_modes_conflict_as_in_postgres_on_a_node_without_the_lock(cluster: Cluster, fault: str):
-    """A partitioned table has no storage, and LOCK TABLE does not queue for a partition."""
+    """A partitioned table has no storage, and each request reaches it through its parent."""
     is_cut_off = fault not in FAULTS
     held_modes = [mode for mode in LOCK_CONFLICTS if not (is_cut_off and mode in DML_LOCK_MODES)]
     for mode in held_modes:

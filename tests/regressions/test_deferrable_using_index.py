@@ -37,8 +37,8 @@ def test_index_promoted_to_deferrable_constraint_control():
 def test_foreign_key_beside_a_promoted_primary_key(cluster: Cluster):
     with cluster.connect_postgres() as connection:
         connection.execute(
-            """CREATE TABLE items (id int, parent_id int); INSERT INTO items VALUES (1, 1), (2, 1);
-               CREATE UNIQUE INDEX items_id ON items (id);
+            """CREATE TABLE items (id int, parent_id int); INSERT INTO items SELECT generate_series(1, 2000), 1;
+               CREATE UNIQUE INDEX items_id ON items (id); ANALYZE items; SET enable_material = off;
                SET enable_seqscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off"""
         )
         connection.execute(

@@ -4,7 +4,7 @@ import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import psycopg
 import pytest
@@ -75,3 +75,14 @@ def test_table_lock_outlasts_a_terminated_commit(cluster: Cluster, holder_mode: 
         if get_summary(second_refund) == "40001":
             waiter.run_checked(f"ROLLBACK; {transaction}")
     assert cluster.query("SELECT count(*) FROM refunds") == [(1,)]
+
+
+def test_restarted_node_fences_its_earlier_session(start_cluster):
+    """A commit of the earlier process could otherwise pass a table lock, which exempts the node by its name."""
+    cluster = start_cluster({"settings.session_timeout_ms": 600_000})
+    cluster.query("CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1)")
+    with closing(cluster.connect_postgres(1)) as holder:
+        holder.execute("BEGIN; SELECT FROM orders FOR UPDATE")
+        cluster.kill_node("compute-1")
+    cluster.restart_node("compute-1")
+    cluster.run_psql("-c", "SET lock_timeout = '20s'; DELETE FROM orders")

@@ -270,11 +270,14 @@ impl<S, R> LogNode<S, R> {
     }
 
     pub fn renew_session(&mut self, session: SessionId) -> Result<ReadPosition> {
-        self.get_leadership()?.coordinator.renew_session(session);
+        let leadership = self.get_leadership()?;
+        leadership.coordinator.renew_session(session);
+        // A fence that is not committed yet counts, or the client would begin transactions that it then aborts.
+        let is_open = leadership.sequencer.state.sessions.contains_key(&session);
         if session.0 > self.state.lsn.0 {
             return Err(error!(WrongNode, "{} has not seen session {session} open", self.consensus.get_name()));
         }
-        if !self.state.sessions.contains_key(&session) {
+        if !is_open {
             return Err(error!(SessionFenced, "session {session} is fenced"));
         }
         Ok((&self.state).into())

@@ -50,6 +50,7 @@ pub unsafe fn check_lease(utility_statement: *const pg_sys::Node) {
         if !get_state().freshness.has_lease() {
             crate::pool::interrupts::check_statement_start(utility_statement);
             freshness::wait_for_confirmation();
+            pg_sys::AcceptInvalidationMessages();
         }
         freshness::check_statement_catalog();
         CHECKED_TIMESTAMP.set(pg_sys::GetCurrentStatementStartTimestamp());

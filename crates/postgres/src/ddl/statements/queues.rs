@@ -6,7 +6,7 @@ use pgrx::pg_sys::{self, AlterTableType, Node, NodeTag, ObjectType, Oid, RangeVa
 use waterline_client::WaitPolicy;
 
 use super::adaptations::find_shared_relation;
-use super::partitions::get_parent;
+use super::partitions::{get_parent, iter_inheritors};
 use crate::ddl::locks::{self, fence};
 use crate::ffi::iter_pointers;
 
@@ -21,12 +21,28 @@ const LOCKING_PRIVILEGES: u32 = pg_sys::ACL_UPDATE
 /// Must run before `statement` locks a relation.
 pub unsafe fn queue_statement(statement: *mut Node, wait_policy: WaitPolicy) {
     let names = list_locked_names(statement).into_iter().filter(|name| !name.is_null());
-    for oid in names.filter_map(|name| find_shared_relation(name)) {
-        for oid in list_locked_relations(statement, oid) {
+    for (oid, includes_children) in names.filter_map(|name| Some((find_shared_relation(name)?, (*name).inh))) {
+        let has_children = includes_children && locks_children(statement) && may_lock_relation(oid);
+        let children = has_children.then(|| iter_inheritors(oid).skip(1)).into_iter().flatten();
+        for oid in list_locked_relations(statement, oid).into_iter().chain(children) {
             if !locks::is_created_object(oid.into()) && may_lock_relation(oid) {
                 fence::lock_relation(oid, wait_policy);
             }
         }
+    }
+}
+
+/// Returns whether `statement` takes its lock on every partition or child too.
+unsafe fn locks_children(statement: *mut Node) -> bool {
+    let column_commands =
+        [AlterTableType::AT_AddColumn, AlterTableType::AT_AlterColumnType, AlterTableType::AT_DropColumn];
+    match (*statement).type_ {
+        NodeTag::T_AlterTableStmt => {
+            iter_pointers::<pg_sys::AlterTableCmd>((*statement.cast::<pg_sys::AlterTableStmt>()).cmds)
+                .all(|command| column_commands.contains(&(*command).subtype))
+        }
+        NodeTag::T_DropStmt => (*statement.cast::<pg_sys::DropStmt>()).removeType == ObjectType::OBJECT_TABLE,
+        tag => matches!(tag, NodeTag::T_LockStmt | NodeTag::T_TruncateStmt),
     }
 }
 
