@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from harness import Cluster
 
 ROW_COUNT = 1000
@@ -24,7 +22,6 @@ def run_failover(cluster: Cluster, restarts_node: bool) -> None:
     assert time.monotonic() - start_time < MAX_FAILOVER_SECONDS
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_failover_after_a_hand_over(cluster: Cluster) -> None:
     run_failover(cluster, restarts_node=False)
 

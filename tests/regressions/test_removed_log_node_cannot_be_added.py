@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 
 def check_addition(start_cluster, is_directory_emptied: bool) -> None:
     cluster = start_cluster(computes=1)
@@ -20,7 +18,6 @@ def check_addition(start_cluster, is_directory_emptied: bool) -> None:
     cluster.run_command("status", "--wait=30")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_removed_node_is_added_again(start_cluster):
     check_addition(start_cluster, is_directory_emptied=False)
 

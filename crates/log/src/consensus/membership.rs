@@ -169,7 +169,7 @@ impl Consensus {
     pub fn propose_addition(&mut self, name: &NodeName) -> Result<()> {
         let peer_index = self.register_peer(name);
         if !self.is_reachable(&self.peers[peer_index]) {
-            self.send(peer_index, super::PeerMessage::Hello);
+            self.send(peer_index, super::PeerMessage::Ping);
             return Err(error!(Unavailable, "log node {name} has not contacted the leader; start it first"));
         }
         let mut membership = self.membership.clone();

@@ -74,6 +74,8 @@ pub enum PeerMessage {
     ReadProbeResponse {
         round: u64,
     },
+    /// Asks for a `Hello`.
+    Ping,
 }
 
 impl PeerMessage {
@@ -154,7 +156,9 @@ impl PeerMessage {
             }
             Self::HeartbeatResponse => MessageType::MsgHeartbeatResponse,
             Self::TimeoutNow => MessageType::MsgTimeoutNow,
-            Self::Hello | Self::Committed(_) | Self::ReadProbe { .. } | Self::ReadProbeResponse { .. } => return None,
+            Self::Hello | Self::Ping | Self::Committed(_) | Self::ReadProbe { .. } | Self::ReadProbeResponse { .. } => {
+                return None;
+            }
         };
         Some(message)
     }

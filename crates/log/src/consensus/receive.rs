@@ -65,6 +65,7 @@ impl Consensus {
             | PeerMessage::HeartbeatResponse => {
                 from = self.peers[peer_index].get_replication_id();
             }
+            PeerMessage::Ping => self.send(peer_index, PeerMessage::Hello),
             PeerMessage::TimeoutNow => {
                 self.deferred_timeout = envelope.message.into_raft(from, envelope.term);
                 return Ok(());

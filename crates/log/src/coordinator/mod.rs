@@ -38,6 +38,8 @@ const DISCOVERY_TICKS: u64 = 300 / TICK_MS;
 const PROBATION_TICKS: u64 = 10_000 / TICK_MS;
 /// How long a hand-over keeps duties from a process that does not restart after all.
 const HAND_OVER_TICKS: u64 = 60_000 / TICK_MS;
+/// A process that is still running this long after its hand-over may take the duties of one that hands over later.
+const HAND_OVER_GRACE_TICKS: u64 = 10_000 / TICK_MS;
 /// How long an active transcoder or metadata service may report a problem before a standby is tried. If the cause is
 /// shared, as in an outage of the object store, they take turns at this interval.
 const PROBLEM_TIMEOUT_TICKS: u64 = 15_000 / TICK_MS;
@@ -195,10 +197,14 @@ impl Coordinator {
             return None;
         }
         let is_candidate = |record: &&NodeRecord| {
-            !self.is_handing_over(record) && (working_process.is_none() || record.heartbeat.problem.is_none())
+            self.can_take_duty(record, current) && (working_process.is_none() || record.heartbeat.problem.is_none())
         };
         let candidates = self.iter_live_nodes(role).filter(is_candidate);
-        let process = candidates.min_by_key(|record| record.heartbeat.problem.is_some())?.heartbeat.process.clone();
+        let process = candidates
+            .min_by_key(|record| (self.is_handing_over(record), record.heartbeat.problem.is_some()))?
+            .heartbeat
+            .process
+            .clone();
         tracing::info!(?singleton, node = %process.node, "activating");
         Some(Record::Activate { role: singleton, process })
     }
@@ -269,6 +275,21 @@ impl Coordinator {
 
     fn is_handing_over(&self, record: &NodeRecord) -> bool {
         self.tick_count < record.hand_over_end_tick
+    }
+
+    /// A process that has handed over takes a duty only if its `holder` has failed, or has asked to hand over much later.
+    fn can_take_duty(&self, record: &NodeRecord, holder: Option<&ProcessId>) -> bool {
+        let is_replaceable = |holder: &ProcessId| match self.nodes.get(&holder.node) {
+            _ if *holder == record.heartbeat.process => false,
+            _ if !self.is_responsive(&holder.node) => true,
+            None => false,
+            Some(other) => {
+                other.heartbeat.process != *holder
+                    || other.replay.is_stalled
+                    || record.hand_over_end_tick + HAND_OVER_GRACE_TICKS <= other.hand_over_end_tick
+            }
+        };
+        !self.is_handing_over(record) || holder.is_none_or(is_replaceable)
     }
 
     fn can_keep_duty(&self, process: &ProcessId) -> bool {

@@ -111,7 +111,7 @@ impl Coordinator {
     ) -> Option<&'a ProcessId> {
         let get_candidate = |node: &NodeName| {
             let record = self.get_ready_record(node, shard).filter(|_| placement.replicas.contains(node));
-            record.filter(|record| self.is_responsive(node) && !self.is_handing_over(record))
+            record.filter(|record| self.is_responsive(node) && self.can_take_duty(record, placement.owner.as_ref()))
         };
         let can_keep_shard = |owner: &&ProcessId| self.can_keep_duty(owner) && self.is_owner_working(shard, placement);
         let is_proven = |record: &&NodeRecord| record.probation_end_tick <= self.tick_count && !record.replay.is_slow;
@@ -123,7 +123,7 @@ impl Coordinator {
             }
             // Replicas often stall for one reason, and the first to recover must not take every shard.
             Some(owner) if self.is_stalled(owner) && self.can_keep_duty(owner) => { candidates }.find(is_proven),
-            _ => candidates.min_by_key(|record| record.replay.is_stalled),
+            _ => candidates.min_by_key(|record| (record.replay.is_stalled, self.is_handing_over(record))),
         };
         successor.map(|record| &record.heartbeat.process).or(placement.owner.as_ref())
     }

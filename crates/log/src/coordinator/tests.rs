@@ -324,11 +324,11 @@ fn only_a_silent_session_is_fenced() {
 #[test]
 fn a_silent_owner_without_a_successor_stays_a_replica() {
     let mut fixture = Fixture::new(3);
-    let owned_count = fixture.count_owned_shards("pageserver-0");
     fixture.running.remove("pageserver-0");
     fixture.warming_up.extend(fixture.running.keys().cloned());
     fixture.advance_ms(31_000);
-    assert_eq!(fixture.count_replicas("pageserver-0"), owned_count);
+    assert_ne!(fixture.count_owned_shards("pageserver-0"), 0);
+    assert_eq!(fixture.count_replicas("pageserver-0"), fixture.count_owned_shards("pageserver-0"));
     fixture.warming_up.clear();
     fixture.advance_ms(200);
     assert_eq!(fixture.count_replicas("pageserver-0"), 0);
@@ -362,4 +362,32 @@ fn a_standby_without_a_problem_takes_over_from_a_node_with_a_lasting_one() {
     fixture.failing_nodes.remove(&names[0]);
     fixture.advance_ms(100);
     assert_eq!(fixture.get_transcoder(), "transcoder-0");
+}
+
+#[test]
+fn a_node_that_has_handed_over_replaces_a_dead_one() {
+    let mut fixture = Fixture::new(2);
+    fixture.running.extend(["transcoder-0", "transcoder-1"].map(|name| (name.into(), (Role::Transcoder, 1))));
+    fixture.advance_ms(100);
+    for name in ["pageserver-0", "transcoder-0"] {
+        assert!(fixture.coordinator.hand_over(&name.into(), &fixture.state).is_err());
+    }
+    fixture.advance_ms(200);
+    assert_eq!((fixture.count_owned_shards("pageserver-0"), fixture.get_transcoder()), (0, "transcoder-1"));
+    fixture.running.retain(|name, _| name.ends_with('0'));
+    fixture.advance_ms(2000);
+    assert_eq!((fixture.count_owned_shards("pageserver-0"), fixture.get_transcoder()), (256, "transcoder-0"));
+    let lsn = fixture.state.lsn;
+    fixture.advance_ms(2000);
+    assert_eq!(fixture.state.lsn, lsn);
+}
+
+#[test]
+fn a_node_that_keeps_running_after_its_hand_over_accepts_a_later_one() {
+    let mut fixture = Fixture::new(2);
+    for (name, expected_count) in [("pageserver-0", 0), ("pageserver-1", 256)] {
+        assert!(fixture.coordinator.hand_over(&name.into(), &fixture.state).is_err());
+        fixture.advance_ms(10_000);
+        assert_eq!(fixture.count_owned_shards("pageserver-0"), expected_count);
+    }
 }
