@@ -5,8 +5,6 @@ import threading
 import time
 from contextlib import suppress
 
-import pytest
-
 from harness import Cluster, wait_until
 
 PIN_NAME = "nightly_backup"
@@ -82,7 +80,6 @@ def run_pin_rotation(cluster: Cluster, is_release_late: bool) -> None:
     assert PIN_NAME in cluster.run_command("pin list")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_late_release_keeps_the_new_pin(start_cluster) -> None:
     run_pin_rotation(start_cluster({"settings.retention_seconds": RETENTION_SECONDS}), is_release_late=True)
 

@@ -2,8 +2,6 @@
 
 import subprocess
 
-import pytest
-
 from harness import Cluster, wait_until
 
 
@@ -31,7 +29,6 @@ def check_pins(start_cluster, is_overlapping: bool) -> None:
     assert set(filter(None, outputs)) == {cluster.run_command("pin list")}
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_overlapping_commands_keep_every_reported_pin(start_cluster):
     check_pins(start_cluster, is_overlapping=True)
 

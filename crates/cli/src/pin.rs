@@ -1,12 +1,12 @@
 //! `waterline pin`: named positions that stay readable until they are released.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use waterline_protocol::LogClient;
 use waterline_protocol::log::GetControlState;
 use waterline_protocol::transport::Transport;
-use waterline_types::record::{Lease, LeaseHolder};
-use waterline_types::{Lsn, Record};
+use waterline_types::record::LeaseHolder;
+use waterline_types::{ControlState, ErrorKind, LeaseChange, Lsn, Record};
 
 use crate::target::Target;
 use crate::tier::request_fold;
@@ -49,7 +49,8 @@ pub async fn run_command(command: PinCommand) -> Result<()> {
                 "a pin's name has 1 to {MAX_NAME_BYTES} lowercase letters, digits and underscores; {name:?} does not"
             );
             let holder = LeaseHolder::Pin(name.clone());
-            ensure!(!control.leases.contains_key(&holder), "a pin named {name:?} exists; release it first");
+            let exists_message = format!("a pin named {name:?} exists; release it first");
+            ensure!(!control.leases.contains_key(&holder), exists_message);
             let lsn = match at_lsn.map(Lsn) {
                 Some(lsn) => lsn,
                 None => request_fold(&config, &transport, log.get_read_position().await?.commit_lsn).await?,
@@ -59,9 +60,10 @@ pub async fn run_command(command: PinCommand) -> Result<()> {
                 "LSN {lsn} is beyond the end of the log at {}",
                 control.lsn
             );
-            let receipt = log.submit(Record::SetLease { holder, lease: Lease { lsn, expiry_unix_ms: None } }).await?;
+            let state = replace_pin(&log, &holder, None, Some(lsn)).await?;
+            ensure!(get_pinned_lsn(&state, &holder) == Some(lsn), exists_message);
             // A pin serves as a backup only once the bucket records it.
-            request_fold(&config, &transport, receipt.lsn).await?;
+            request_fold(&config, &transport, state.lsn).await?;
             println!("{name} {lsn}");
         }
         PinCommand::List(_) => {
@@ -73,9 +75,35 @@ pub async fn run_command(command: PinCommand) -> Result<()> {
         }
         PinCommand::Release { name, .. } => {
             let holder = LeaseHolder::Pin(name.clone());
-            ensure!(control.leases.contains_key(&holder), "no pin is named {name:?}");
-            log.submit(Record::ReleaseLease(holder)).await?;
+            let lsn = get_pinned_lsn(&control, &holder).with_context(|| format!("no pin is named {name:?}"))?;
+            replace_pin(&log, &holder, Some(lsn), None).await?;
         }
     }
     Ok(())
+}
+
+fn get_pinned_lsn(state: &ControlState, holder: &LeaseHolder) -> Option<Lsn> {
+    state.leases.get(holder).map(|lease| lease.lsn)
+}
+
+/// Changes the pin only while it is at `old_lsn`. Returns a state in which it no longer is.
+async fn replace_pin(
+    log: &LogClient,
+    holder: &LeaseHolder,
+    old_lsn: Option<Lsn>,
+    lsn: Option<Lsn>,
+) -> Result<ControlState> {
+    let mut is_applied = false;
+    loop {
+        let state = log.call_leader(&GetControlState).await?;
+        if is_applied || get_pinned_lsn(&state, holder) != old_lsn {
+            return Ok(state);
+        }
+        let change = LeaseChange { holder: holder.clone(), lsn, version: state.get_lease_version(holder) + 1 };
+        match log.submit(Record::ChangeLease(change)).await {
+            // Another command, or an earlier copy of this request, has changed a pin.
+            Err(error) if error.kind == ErrorKind::SerializationFailure => {}
+            result => is_applied = result.map(|_| true)?,
+        }
+    }
 }

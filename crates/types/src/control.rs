@@ -53,6 +53,9 @@ pub struct ControlState {
     /// The positions that restores in place have skipped. A lost log may have assigned them, so they are not readable.
     #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
     pub skipped_ranges: Vec<Range<Lsn>>,
+    /// See [`crate::LeaseChange::version`]. `None` is the key of the pins.
+    #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
+    pub lease_versions: BTreeMap<Option<SessionId>, u64>,
 }
 
 /// Which process serves what.
@@ -120,16 +123,8 @@ impl ControlState {
                     None => reject(error!(SequenceExhausted, "sequence {sequence} has reached its limit")),
                 }
             }
-            Record::SetLease { holder: LeaseHolder::Session(session) | LeaseHolder::PinReader(session, _), .. }
-                if !self.sessions.contains_key(session) =>
-            {
-                reject(error!(SessionFenced, "session {session} is fenced"))
-            }
-            // It must cover every later position, and a pin keeps only its own.
-            Record::SetLease { holder: LeaseHolder::Session(_), lease } if lease.lsn < self.retention_floor => {
-                reject(self.build_floor_error(lease.lsn))
-            }
-            Record::SetLease { lease, .. } => self.check_retained(lease.lsn).map_or_else(reject, |()| Verdict::Append),
+            Record::SetLease { holder, lease } => self.validate_renewal(holder, lease),
+            Record::ChangeLease(change) => self.check_lease_change(change).into(),
             Record::AssignClusterId(_) if self.cluster.is_some() => Verdict::Reply(Ok(self.lsn)),
             Record::FenceCluster(message) if *message == self.fence_message => Verdict::Reply(Ok(self.lsn)),
             Record::Watermark(watermark) if watermark.lsn > self.lsn => reject(error!(
@@ -251,8 +246,8 @@ impl ControlState {
         self.fence_message.as_ref().map_or(Ok(()), |message| Err(error!(ClusterFenced, "{message}")))
     }
 
-    /// Fails with `SnapshotTooOld` unless `lsn` is readable. Below the floor, only pinned positions are.
-    pub fn check_retained(&self, lsn: Lsn) -> Result<()> {
+    /// Fails with `SnapshotTooOld` if a restore has skipped `lsn`.
+    pub fn check_not_skipped(&self, lsn: Lsn) -> Result<()> {
         if let Some(range) = self.skipped_ranges.iter().find(|range| range.contains(&lsn)) {
             let first_lsn = range.start;
             return Err(error!(
@@ -260,13 +255,19 @@ impl ControlState {
                 "snapshot too old: LSN {lsn} is not in this cluster, whose restore dropped the log from LSN {first_lsn}"
             ));
         }
+        Ok(())
+    }
+
+    /// Fails with `SnapshotTooOld` unless `lsn` is readable. Below the floor, only pinned positions are.
+    pub fn check_retained(&self, lsn: Lsn) -> Result<()> {
+        self.check_not_skipped(lsn)?;
         if lsn < self.retention_floor && !self.leases.values().any(|lease| lease.lsn == lsn) {
             return Err(self.build_floor_error(lsn));
         }
         Ok(())
     }
 
-    fn build_floor_error(&self, lsn: Lsn) -> crate::Error {
+    pub(crate) fn build_floor_error(&self, lsn: Lsn) -> crate::Error {
         error!(SnapshotTooOld, "snapshot too old: LSN {lsn} is below the retention floor {}", self.retention_floor)
     }
 
@@ -308,9 +309,8 @@ impl ControlState {
             Record::FenceSession(session) => {
                 self.sessions.remove(session);
                 self.open_intents.retain(|transaction, _| transaction.session != *session);
-                self.leases.retain(|holder, _| {
-                    !matches!(holder, LeaseHolder::Session(id) | LeaseHolder::PinReader(id, _) if id == session)
-                });
+                self.leases.retain(|holder, _| holder.get_session() != Some(*session));
+                self.lease_versions.remove(&Some(*session));
             }
             Record::AssignShards(assignments) => {
                 self.layout.lsn = lsn;
@@ -345,6 +345,7 @@ impl ControlState {
             }
             Record::FenceCluster(message) => self.fence_message.clone_from(message),
             Record::SetLease { holder, lease } => drop(self.leases.insert(holder.clone(), *lease)),
+            Record::ChangeLease(change) => self.apply_lease_change(change),
             Record::ReleaseLease(holder) => drop(self.leases.remove(holder)),
             Record::RaiseRetentionFloor { floor, now_unix_ms } => {
                 self.leases.retain(|_, lease| lease.expiry_unix_ms.is_none_or(|expiry| expiry > *now_unix_ms));

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    ClusterId, Epoch, Error, Footprint, Lsn, NodeName, ProcessId, SequenceId, SessionId, ShardId, ShardSet,
-    TableDescriptor, TableId, TransactionId, WriteBatch,
+    ClusterId, Epoch, Error, Footprint, LeaseChange, Lsn, NodeName, ProcessId, SequenceId, SessionId, ShardId,
+    ShardSet, TableDescriptor, TableId, TransactionId, WriteBatch,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,11 +48,12 @@ pub enum Record {
     },
     /// Announces a committed manifest.
     Watermark(Watermark),
-    /// Creates or renews a lease. Rejected below the retention floor.
+    /// Creates or renews a catalog's lease, and in formats 1 and 2 any other. Rejected below the retention floor.
     SetLease {
         holder: LeaseHolder,
         lease: Lease,
     },
+    /// Only in logs of formats 1 and 2.
     ReleaseLease(LeaseHolder),
     /// Removes the leases that have expired at `now_unix_ms`, then raises the retention floor toward `floor`,
     /// but not past any lease other than a pin.
@@ -68,6 +69,7 @@ pub enum Record {
     AssignClusterId(ClusterId),
     /// Makes the log refuse commits and read positions with this message, or with `None` serve them again.
     FenceCluster(Option<String>),
+    ChangeLease(LeaseChange),
 }
 
 impl Record {

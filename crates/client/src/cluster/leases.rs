@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use waterline_protocol::LogClient;
-use waterline_types::record::{Lease, LeaseHolder};
-use waterline_types::{ErrorKind, Lsn, Record, Result, SessionId};
+use waterline_types::record::LeaseHolder;
+use waterline_types::{ErrorKind, LeaseChange, Lsn, Record, Result, SessionId};
 
 use super::Session;
 
@@ -37,21 +37,68 @@ pub(super) struct Leases {
     log: Arc<LogClient>,
     session: Arc<Session>,
     guards: Mutex<Vec<Weak<AtomicU64>>>,
-    /// The lease in the log. Locked for the duration of a change, so that changes reach the log in order.
-    logged_lease: tokio::sync::Mutex<Option<(SessionId, Lsn)>>,
-    /// The leases on pinned positions, with their sessions. Changed only while `logged_lease` is locked.
-    pin_leases: Mutex<BTreeMap<Lsn, SessionId>>,
+    /// Locked for the duration of a change.
+    logged: tokio::sync::Mutex<LoggedLeases>,
+}
+
+/// What the log holds. A change that fails or is canceled may still take effect, until a later one has succeeded.
+#[derive(Default)]
+struct LoggedLeases {
+    session: SessionId,
+    last_version: u64,
+    /// The log keeps every position from this one on.
+    min_lsn: Option<Lsn>,
+    /// Whether the session's lease in the log may be lower than `min_lsn`.
+    is_in_doubt: bool,
+    /// The pinned positions that may have a lease, and whether they are known to.
+    pins: BTreeMap<Lsn, bool>,
+}
+
+impl LoggedLeases {
+    /// A fence has released the leases of an earlier session.
+    fn follow_session(&mut self, session: SessionId) {
+        if std::mem::replace(&mut self.session, session) != session {
+            self.is_in_doubt |= self.min_lsn.take().is_some();
+            self.pins.values_mut().for_each(|is_leased| *is_leased = false);
+        }
+    }
+
+    async fn submit_change(&mut self, log: &LogClient, holder: LeaseHolder, lsn: Option<Lsn>) -> Result<()> {
+        self.last_version += 1;
+        match log.submit(Record::ChangeLease(LeaseChange { holder, lsn, version: self.last_version })).await {
+            // Only an earlier copy of this request can have used its version.
+            Err(error) if error.kind == ErrorKind::SerializationFailure => Ok(()),
+            result => result.map(drop),
+        }
+    }
+
+    async fn set_session_lease(&mut self, log: &LogClient, lsn: Option<Lsn>) -> Result<()> {
+        let previous = (self.min_lsn, self.is_in_doubt);
+        (self.min_lsn, self.is_in_doubt) = (self.min_lsn.zip(lsn).map(|(old, new)| old.max(new)), true);
+        let result = self.submit_change(log, LeaseHolder::Session(self.session), lsn).await;
+        match &result {
+            Ok(()) => (self.min_lsn, self.is_in_doubt) = (lsn, false),
+            Err(error) if error.kind == ErrorKind::SnapshotTooOld => (self.min_lsn, self.is_in_doubt) = previous,
+            Err(_) => {}
+        }
+        result
+    }
+
+    async fn set_pin_lease(&mut self, log: &LogClient, lsn: Lsn, is_needed: bool) -> Result<()> {
+        self.pins.insert(lsn, false);
+        let result = self.submit_change(log, LeaseHolder::PinReader(self.session, lsn), is_needed.then_some(lsn)).await;
+        match &result {
+            Ok(()) if is_needed => drop(self.pins.insert(lsn, true)),
+            Err(error) if error.kind != ErrorKind::SnapshotTooOld => {}
+            _ => drop(self.pins.remove(&lsn)),
+        }
+        result
+    }
 }
 
 impl Leases {
     pub fn new(log: Arc<LogClient>, session: Arc<Session>) -> Self {
-        Self {
-            log,
-            session,
-            guards: Mutex::default(),
-            logged_lease: tokio::sync::Mutex::default(),
-            pin_leases: Mutex::default(),
-        }
+        Self { log, session, guards: Mutex::default(), logged: tokio::sync::Mutex::default() }
     }
 
     pub fn create_guard(&self) -> SnapshotGuard {
@@ -62,50 +109,21 @@ impl Leases {
 
     /// Returns once the log has a lease that keeps `lsn` readable.
     pub async fn acquire_lease(&self, lsn: Lsn) -> Result<SnapshotGuard> {
-        let mut logged_lease = self.logged_lease.lock().await;
-        let session = self.session.get_id();
+        let mut logged = self.logged.lock().await;
+        logged.follow_session(self.session.get_id());
         let is_skipped = self.log.bind_to_cluster().await?.skipped_ranges.iter().any(|range| range.contains(&lsn));
-        let is_covered = logged_lease.is_some_and(|(holder, leased_lsn)| holder == session && leased_lsn <= lsn)
-            || self.pin_leases.lock().get(&lsn) == Some(&session);
+        let is_covered = logged.min_lsn.is_some_and(|min_lsn| min_lsn <= lsn) || logged.pins.get(&lsn) == Some(&true);
         if is_skipped || !is_covered {
-            match self.submit_lease(LeaseHolder::Session(session), lsn).await {
-                Err(error) if error.kind == ErrorKind::SnapshotTooOld => self.lease_pin(session, lsn).await?,
-                result => *logged_lease = Some(result.map(|()| (session, lsn))?),
+            match logged.set_session_lease(&self.log, Some(lsn)).await {
+                Err(error) if error.kind == ErrorKind::SnapshotTooOld => {
+                    logged.set_pin_lease(&self.log, lsn, true).await?
+                }
+                result => result?,
             }
         }
         let guard = self.create_guard();
         guard.hold(lsn);
         Ok(guard)
-    }
-
-    async fn submit_lease(&self, holder: LeaseHolder, lsn: Lsn) -> Result<()> {
-        self.log.submit(Record::SetLease { holder, lease: Lease { lsn, expiry_unix_ms: None } }).await.map(drop)
-    }
-
-    async fn lease_pin(&self, session: SessionId, lsn: Lsn) -> Result<()> {
-        self.submit_lease(LeaseHolder::PinReader(session, lsn), lsn).await?;
-        self.pin_leases.lock().insert(lsn, session);
-        Ok(())
-    }
-
-    /// Releases the leases on pins that are not among `held_positions`, and moves the others to `session`.
-    async fn renew_pin_leases(&self, session: SessionId, held_positions: &[Lsn]) {
-        let pin_leases = self.pin_leases.lock().clone();
-        for (lsn, holder) in pin_leases {
-            let result = if !held_positions.contains(&lsn) {
-                // The record may take effect even if it fails, so `acquire_lease` must not rely on the lease again.
-                self.pin_leases.lock().insert(lsn, SessionId::default());
-                let result = self.log.submit(Record::ReleaseLease(LeaseHolder::PinReader(session, lsn))).await;
-                result.map(|_| _ = self.pin_leases.lock().remove(&lsn))
-            } else if holder != session {
-                self.lease_pin(session, lsn).await
-            } else {
-                continue;
-            };
-            if let Err(error) = result {
-                tracing::warn!(%error, "cannot renew the lease on pinned LSN {lsn}");
-            }
-        }
     }
 
     /// Returns the held positions in ascending order.
@@ -118,28 +136,32 @@ impl Leases {
 
     pub async fn renew_lease(self: Arc<Self>, retention: Duration) {
         let mut previous_positions = Vec::new();
-        // A snapshot that has already fallen below the floor must not keep the others from their lease. The floor never falls.
+        // A snapshot that is already below the floor, which never falls, must not keep the others from their lease.
         let mut rejected_lsn = None;
         loop {
             tokio::time::sleep((retention / 8).clamp(MIN_RENEWAL_INTERVAL, MAX_RENEWAL_INTERVAL)).await;
-            let mut logged_lease = self.logged_lease.lock().await;
-            let session = self.session.get_id();
+            let mut logged = self.logged.lock().await;
+            logged.follow_session(self.session.get_id());
             let mut positions = self.list_held_positions();
-            self.renew_pin_leases(session, &positions).await;
-            positions.retain(|lsn| !self.pin_leases.lock().contains_key(lsn));
+            for (lsn, is_leased) in logged.pins.clone() {
+                let is_needed = positions.contains(&lsn);
+                if !(is_needed && is_leased)
+                    && let Err(error) = logged.set_pin_lease(&self.log, lsn, is_needed).await
+                {
+                    tracing::warn!(%error, "cannot renew the lease on pinned LSN {lsn}");
+                }
+            }
+            positions.retain(|lsn| !logged.pins.contains_key(lsn));
             let oldest_lsn = positions.iter().copied().find(|&lsn| Some(lsn) > rejected_lsn);
-            let is_needed = |lsn: &Lsn| logged_lease.is_some() || previous_positions.contains(lsn);
-            let needed_lease = oldest_lsn.filter(is_needed).map(|lsn| (session, lsn));
+            let has_lease = logged.min_lsn.is_some() || logged.is_in_doubt;
+            let needed_lsn = oldest_lsn.filter(|lsn| has_lease || previous_positions.contains(lsn));
             previous_positions = positions;
-            let result = match needed_lease {
-                _ if needed_lease == *logged_lease => continue,
-                Some((_, lsn)) => self.submit_lease(LeaseHolder::Session(session), lsn).await,
-                None => self.log.submit(Record::ReleaseLease(LeaseHolder::Session(session))).await.map(drop),
-            };
-            match result {
-                Ok(()) => *logged_lease = needed_lease,
-                Err(error) if error.kind == ErrorKind::SnapshotTooOld => rejected_lsn = oldest_lsn,
-                Err(error) => tracing::warn!(%error, "cannot renew the snapshot lease"),
+            if needed_lsn != logged.min_lsn || logged.is_in_doubt {
+                match logged.set_session_lease(&self.log, needed_lsn).await {
+                    Ok(()) => {}
+                    Err(error) if error.kind == ErrorKind::SnapshotTooOld => rejected_lsn = oldest_lsn,
+                    Err(error) => tracing::warn!(%error, "cannot renew the snapshot lease"),
+                }
             }
         }
     }
