@@ -65,14 +65,11 @@ def test_position_that_a_restore_dropped_is_not_readable(start_cluster):
 def test_fenced_cluster_refuses_transactions_until_its_bucket_returns(start_cluster, tmp_path: Path):
     old = start_cluster(computes=1)
     create_orders(old)
-    store = old.get_config()["object_store"]
-    options = [f'--set=object_store.endpoint="{store["endpoint"]}"']
-    options += [f'--set=object_store.read_write.{key}="{value}"' for key, value in store["read_write"].items()]
     new = Cluster(tmp_path)
     own_objects = set(old.list_objects())
     with old.connect_postgres() as connection, reserve_ports() as base_port:
         connection.execute("BEGIN; INSERT INTO orders VALUES (2)")
-        new.run_local("create", f"--base-port={base_port}", *options)
+        new.run_local("create", f"--base-port={base_port}", "--computes=1", *old.format_bucket_options())
         try:
             new.run_command("restore")
         finally:

@@ -143,6 +143,14 @@ class Cluster:
     def get_config(self) -> dict[str, Any]:
         return tomllib.loads(self.config_path.read_text())
 
+    def format_bucket_options(self) -> list[str]:
+        """Returns the `--set` options that give another cluster this one's object store."""
+        store = self.get_config()["object_store"]
+        settings = {"object_store.endpoint": store["endpoint"]}
+        for name in ("read_write", "read_only"):
+            settings |= {f"object_store.{name}.{key}": value for key, value in store[name].items()}
+        return [f"--set={assignment}" for assignment in format_settings(settings)]
+
     def get_ca_path(self) -> Path | None:
         """Returns the CA certificate of a cluster with TLS."""
         tls = self.get_config().get("tls")
