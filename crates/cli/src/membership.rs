@@ -159,7 +159,7 @@ async fn accept_data_loss_risk(config: &ClusterConfig) -> Result<()> {
     let member_count = running.iter().map(|(_, _, status)| status.members.len()).max().unwrap_or(statuses.len());
     ensure!(
         running.len() > member_count / 2,
-        "only {} of {member_count} log nodes answer; start a majority first (an empty disk will do)",
+        "only {} of {member_count} log nodes answer; start a majority first, each with its own disk unless that is lost",
         running.len()
     );
     for (node, peer, _) in running {
