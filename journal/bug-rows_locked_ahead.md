@@ -8,6 +8,9 @@ reached, and their writers deadlocked with it.
 **Fix.** `scan/waits.rs` allows batches only if nothing between the rows can wait. A batch is released if an index entry is held,
 or if one of its rows was deleted or moved. An upsert's batch includes the other unique keys of its new rows.
 
+At first a deleted row also halved its batch. A DELETE behind another of the same 12,000 rows then made 72,279 requests instead of
+17,861, so the batch is now locked again without such rows.
+
 **Cost.** Other statements make one request for each row: those with a BEFORE trigger, an assigned unique column, most volatile
 functions, or an insert into a table with a unique index beside the change. Counted from the code.
 

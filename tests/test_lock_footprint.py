@@ -120,3 +120,20 @@ def test_lock_timeout_of_an_insert_is_not_a_skipped_row(shared_cluster: Cluster)
         waiter.run_checked("SET lock_timeout = '200ms'")
         sql = "INSERT INTO counters SELECT id + 1 FROM seats FOR UPDATE SKIP LOCKED"
         assert waiter.run(sql) == "55P03"
+
+
+def test_deleted_rows_do_not_split_their_batches(shared_cluster: Cluster) -> None:
+    def count_requests() -> float:
+        return shared_cluster.get_metrics("compute-0")["waterline_client_requests_total"]
+
+    with open_sessions(shared_cluster, 0, 1) as (waiter, other):
+        other.run_checked("CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs SELECT generate_series(1, 2000)")
+        other.run_checked("BEGIN; DELETE FROM jobs WHERE id % 4 > 0")
+        future = waiter.start_blocked("DELETE FROM jobs")
+        # Only a transaction that is older than a second reads the retention floor.
+        other.run_checked("SELECT pg_sleep(1)")
+        old_count = count_requests()
+        other.run_checked("COMMIT")
+        assert get_summary(future) == "DELETE 500"
+        # Each deleted row takes one request to look for a move, and one to read the retention floor.
+        assert count_requests() - old_count < 2 * 1500 + 500

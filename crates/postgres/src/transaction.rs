@@ -250,6 +250,7 @@ unsafe fn end_transaction() {
     handle::clear_handles();
     table::clear_new_storage();
     table::clear_wide_values();
+    table::deleted_versions::clear_versions();
     snapshot::end_transaction();
     crate::sequence::clear_old_values();
     crate::huge_pages::count_transaction();

@@ -9,11 +9,11 @@ use waterline_client::{LockMode, Origin, Row, WaitPolicy};
 use waterline_types::{ErrorKind, Lsn, Result, TableId};
 
 use crate::executor::{self, StatementKind};
-use crate::handle::{self, Handle};
 use crate::index::{IndexKind, IndexLayout};
 use crate::relation::{self, TableLayout};
+use crate::table::{self, Destination, deleted_versions};
 use crate::transaction::{self, StorageTransaction};
-use crate::{slot, snapshot, speculation, table};
+use crate::{handle, slot, snapshot, speculation};
 
 pub const MAX_BATCH_ROWS: usize = 2048;
 pub const MAX_BATCH_BYTES: usize = 4 * 1024 * 1024;
@@ -128,9 +128,27 @@ impl RowLocking {
             || executor::get_statement_kind() != StatementKind::PartialQuery && !speculation::is_reading_cache()
     }
 
-    /// Locks the given rows of each table, or none. Returns false if another transaction holds one of the locks, or has
-    /// deleted or moved a row.
+    /// Locks the given rows of each table that are not deleted, or none. Returns false if another transaction holds one of
+    /// the locks, or has moved a row.
     pub unsafe fn lock_rows(self, groups: &[RowGroup<'_>]) -> bool {
+        let deleted_count = deleted_versions::count_versions();
+        self.lock_remaining_rows(groups)
+            || deleted_versions::count_versions() > deleted_count && self.lock_remaining_rows(groups)
+    }
+
+    unsafe fn lock_remaining_rows(self, groups: &[RowGroup<'_>]) -> bool {
+        if deleted_versions::count_versions() == 0 {
+            return self.lock_all_rows(groups);
+        }
+        let is_remaining =
+            |identifier: &ItemPointerData| !handle::visit_handle(*identifier, deleted_versions::contains_version);
+        let identifiers: Vec<Vec<_>> =
+            groups.iter().map(|(_, identifiers)| identifiers.iter().copied().filter(is_remaining).collect()).collect();
+        let groups = groups.iter().zip(&identifiers).map(|(&(table, _), identifiers)| (table, &identifiers[..]));
+        self.lock_all_rows(&groups.collect::<Vec<_>>())
+    }
+
+    unsafe fn lock_all_rows(self, groups: &[RowGroup<'_>]) -> bool {
         let result = lock_all_or_none(|| match self {
             Self::Change(mode) => lock_target_rows(groups, mode),
             // These locks are cached with their rows, for the statements that usually follow.
@@ -155,12 +173,20 @@ unsafe fn lock_newest_versions(table: TableId, identifiers: &[ItemPointerData], 
     let rows: Vec<_> = identifiers.iter().map(|&identifier| handle::get_handle(identifier)).collect();
     let keys: Vec<_> = rows.iter().map(|row| row.key.clone()).collect();
     let versions = lock_keys(table, &keys, mode)?;
-    let has_kept_key = |(row, newest): (&Handle, Option<Row>)| match newest {
-        Some(Row { origin: Origin::Own { .. }, .. }) => true,
-        Some(Row { origin, .. }) => table::find_committed_move(row, Some(origin), Lsn::MAX).is_none(),
-        None => table::has_own_write_since(table, &row.key, 0),
-    };
-    rows.iter().zip(versions).all(has_kept_key).then_some(())
+    let mut has_deleted_row = false;
+    for (row, newest) in rows.iter().zip(versions).filter(|(row, _)| !table::has_own_write_since(table, &row.key, 0)) {
+        match table::find_committed_move(row, newest.map(|newest| newest.origin), Lsn::MAX)
+            .map(|found| found.destination)
+        {
+            None => {}
+            Some(Destination::Deleted) => {
+                deleted_versions::add_version(table, row.as_row());
+                has_deleted_row = true;
+            }
+            Some(_) => return None,
+        }
+    }
+    (!has_deleted_row).then_some(())
 }
 
 /// Iterates over the indexes in which a change in `mode` locks each row's entry.

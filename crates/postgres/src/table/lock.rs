@@ -165,6 +165,9 @@ pub unsafe fn lock_version(
     {
         return Outcome::Current;
     }
+    if super::deleted_versions::remove_version(layout.id, row.as_row()) {
+        return Outcome::Deleted;
+    }
     // A version that this transaction has replaced is skipped, so the lock of that write is not strengthened.
     let is_replaced = mode > LockMode::NoKeyUpdate
         && transaction::with(|transaction| transaction.get_own_write(layout.id, &row.key))

@@ -1,6 +1,7 @@
 //! The table access method.
 
 mod analyze;
+pub mod deleted_versions;
 mod fetch;
 mod foreign_keys;
 mod increment_plan;
@@ -25,7 +26,7 @@ pub use self::lock::{
     LockedRowScope, create_lock_mark, has_own_write_since, lock_if_absent, lock_key, lock_key_if_free, lock_stable_row,
     record_scan_lock, try_lock_if_absent,
 };
-pub use self::moves::find_committed_move;
+pub use self::moves::{Destination, find_committed_move};
 pub use self::relocation::Relocation;
 pub use self::row_id::is_generated_key;
 pub use self::scan::get_slot_scan;
