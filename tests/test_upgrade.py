@@ -1,7 +1,5 @@
 """A cluster of each earlier format version opens whole. Stock PostgreSQL runs the same history for comparison."""
 
-import tarfile
-import tempfile
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
@@ -15,6 +13,7 @@ from harness.engines import Row, attach_catalog, create_duckdb, normalize_rows
 from harness.oracle import run_statement
 from harness.ports import reserve_ports
 from harness.stock_postgres import run_stock_postgres
+from upgrade.archive import extract_archive
 from upgrade.history import (
     AFTER_PIN,
     BACKUP_DIRECTORY,
@@ -22,7 +21,6 @@ from upgrade.history import (
     CLERK_PASSWORD,
     PIN_NAME,
     UNFOLDED,
-    get_archive_path,
 )
 
 ANALYTICS_TABLES = ["scalars", "customers", "orders", "deletions"]
@@ -64,12 +62,8 @@ NEW_WRITES = [
 
 @pytest.fixture
 def archive_directory(format_version: int) -> Iterator[Path]:
-    with tempfile.TemporaryDirectory(prefix="waterline-") as directory:
-        with tarfile.open(get_archive_path(format_version)) as archive:
-            archive.extractall(directory, filter="data")
-        # Under root, PostgreSQL runs as another user.
-        Path(directory).chmod(0o711)
-        yield Path(directory)
+    with extract_archive(format_version) as directory:
+        yield directory
 
 
 @pytest.fixture

@@ -41,7 +41,6 @@ def count_after_change(cluster: Cluster, table: str, change: str, extra_settings
 
 
 @pytest.mark.parametrize("change", CHANGES)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_filter_after_schema_change(shared_cluster: Cluster, change: str) -> None:
     assert count_after_change(shared_cluster, f"cached_{change}", change, "") == 1000
 

@@ -5,7 +5,8 @@ import pytest
 from harness import Cluster
 from harness.readers import attach_engine, quote_identifier
 
-TABLE_NAMES = ["orders", "orders#2023", "bestellübersicht"]
+TABLE_NAMES = ["orders", "orders#2023", "bestellübersicht", "a", "a?b", "a b", "a%20b"]
+EXPECTED_ROWS = [[(index,)] for index in range(len(TABLE_NAMES))]
 
 
 @pytest.fixture(scope="module")
@@ -16,16 +17,32 @@ def cluster(shared_cluster: Cluster) -> Cluster:
     return shared_cluster
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
-def test_number_sign_does_not_select_another_table(cluster: Cluster) -> None:
+@pytest.fixture(scope="module")
+def reader(cluster: Cluster):
     with attach_engine(cluster, "clickhouse") as reader:
-        try:
-            rows = reader.read_rows("orders#2023")
-        except Exception:
-            return
-    assert rows == [(1,)]
+        yield reader
+
+
+@pytest.mark.parametrize("name", ["orders#2023", "a%20b"])
+def test_name_does_not_select_another_table(reader, name: str) -> None:
+    with pytest.raises(Exception, match="same request"):
+        reader.read_rows(name)
+
+
+def test_question_mark_is_part_of_the_name(reader) -> None:
+    assert [reader.read_rows(name) for name in ("a", "a?b")] == [[(3,)], [(4,)]]
+
+
+def test_percent_encoded_name_selects_its_table(reader) -> None:
+    for index, name in enumerate(TABLE_NAMES):
+        assert reader.read_rows("".join(f"%{byte:02X}" for byte in name.encode())) == [(index,)], name
+
+
+@pytest.mark.xfail(reason="known issue", strict=True)
+def test_clickhouse_reads_every_name(reader) -> None:
+    assert [reader.read_rows(name) for name in TABLE_NAMES] == EXPECTED_ROWS
 
 
 def test_duckdb_reads_every_name_control(cluster: Cluster) -> None:
     with attach_engine(cluster, "duckdb") as reader:
-        assert [reader.read_rows(name) for name in TABLE_NAMES] == [[(0,)], [(1,)], [(2,)]]
+        assert [reader.read_rows(name) for name in TABLE_NAMES] == EXPECTED_ROWS

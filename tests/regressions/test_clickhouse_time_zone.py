@@ -22,7 +22,6 @@ def compare_report(cluster: Cluster, monkeypatch: pytest.MonkeyPatch, table: str
     assert rows == cluster.query(REPORT.format(table=table)) == [("2024-03-01", 30), ("2024-03-02", 40)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_daily_revenue_outside_utc(shared_cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
     compare_report(shared_cluster, monkeypatch, "orders", "America/New_York")
 

@@ -1,25 +1,25 @@
-"""After the precision of a `numeric` is raised, an engine must filter the older files, or the catalog must refuse."""
+"""After the precision of a `numeric` is raised, an engine must filter the older files."""
 
-import contextlib
 from pathlib import Path
 
 import pytest
-from pyiceberg.exceptions import BadRequestError
 
 from harness import Cluster
 from harness.readers import attach_engine
 from harness.trino_server import start_trino
 
+PRECISIONS = {"widened": (12, 20), "rewritten": (12, 20), "narrow": (8, 14), "wide": (19, 38)}
+
 
 @pytest.fixture(scope="module")
 def cluster(shared_cluster: Cluster) -> Cluster:
-    for table in ("widened", "rewritten"):
+    for table, (old_precision, new_precision) in PRECISIONS.items():
         shared_cluster.query(
-            f"""CREATE TABLE {table} (id int PRIMARY KEY, total numeric(12,2));
+            f"""CREATE TABLE {table} (id int PRIMARY KEY, total numeric({old_precision},2));
                 INSERT INTO {table} SELECT n, n FROM generate_series(1, 100) n"""
         )
         shared_cluster.tier()
-        shared_cluster.query(f"ALTER TABLE {table} ALTER total TYPE numeric(20,2)")
+        shared_cluster.query(f"ALTER TABLE {table} ALTER total TYPE numeric({new_precision},2)")
     shared_cluster.query("VACUUM FULL rewritten")
     shared_cluster.tier()
     return shared_cluster
@@ -38,18 +38,16 @@ def count_in_pyiceberg(cluster: Cluster, table: str) -> int:
         return len(reader.read_rows(table, "total < 50000000000.00"))
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_trino_filter(count_in_trino) -> None:
-    try:
-        assert count_in_trino("widened") == 90
-    except Exception as error:
-        assert "Failed to load table" in str(error)
+    assert count_in_trino("widened") == 90
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
+def test_trino_filter_after_widening_of_a_wide_column(count_in_trino) -> None:
+    assert count_in_trino("wide") == 90
+
+
 def test_pyiceberg_filter(cluster: Cluster) -> None:
-    with contextlib.suppress(BadRequestError):
-        assert count_in_pyiceberg(cluster, "widened") == 100
+    assert [count_in_pyiceberg(cluster, table) for table in ("widened", "narrow")] == [100, 100]
 
 
 def test_rewritten_table_control(cluster: Cluster, count_in_trino) -> None:

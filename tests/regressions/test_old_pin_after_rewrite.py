@@ -1,48 +1,51 @@
-"""A pin from before the upgrade stays readable when its table is rewritten or dropped afterwards."""
+"""A pin from before the upgrade keeps its columns' types, whatever DDL runs afterwards."""
 
-import os
-import tempfile
 from collections.abc import Iterator
-from decimal import Decimal
-from pathlib import Path
 
+import psycopg
 import pytest
 
-from harness import Cluster, reserve_ports
+from harness import Cluster
+from harness.engines import Row
+from harness.stock_postgres import run_stock_postgres
+from upgrade.archive import extract_archive
+from upgrade.history import BEFORE_PIN, PIN_NAME
+
+QUERIES = [
+    "SELECT sum(total), max(status) FROM orders",
+    # The column `secret` was dropped between the pin and the upgrade.
+    "SELECT upper(email), secret FROM customers ORDER BY phone",
+    "SELECT max(amount), sum(listed), count(*) FILTER (WHERE code = 'ab') FROM fees",
+    "SELECT max(amount) FROM events",
+    "SELECT feeling > 'sad', duration > '1 day', address::text, numbers::text FROM structures",
+    "SELECT small, big, bounded FROM scalars ORDER BY id",
+]
+CHANGES = {
+    "none": [],
+    "rewrite": ["VACUUM FULL orders, customers, fees, events, structures, scalars"],
+    "drop": ["DROP TABLE orders, customers, fees, events, structures, scalars CASCADE", "DROP TYPE mood"],
+    "collation": ['ALTER TABLE customers ALTER phone TYPE text COLLATE "unicode"'],
+}
+
+
+@pytest.fixture(scope="module")
+def stock_rows() -> dict[str, list[Row]]:
+    with run_stock_postgres() as url, psycopg.connect(url, autocommit=True) as connection:
+        for script in BEFORE_PIN:
+            connection.execute(script)
+        return {sql: connection.execute(sql).fetchall() for sql in QUERIES}
 
 
 @pytest.fixture
-def upgraded() -> Iterator[tuple[Cluster, int]]:
-    """Yields an upgraded cluster and the position of a pin that the previous release created."""
-    if "WATERLINE_OLD_BINARY" not in os.environ:
-        pytest.skip("WATERLINE_OLD_BINARY is not set")
-    with tempfile.TemporaryDirectory(prefix="waterline-") as directory, reserve_ports() as base_port:
-        os.chmod(directory, 0o711)
-        cluster = Cluster(Path(directory))
-        cluster.binary = Path(os.environ["WATERLINE_OLD_BINARY"])
-        try:
-            cluster.start(base_port=base_port, computes=1)
-            cluster.query("CREATE TABLE orders (id int PRIMARY KEY, total numeric(8,2), status text)")
-            cluster.query("INSERT INTO orders SELECT generate_series(1, 100), 2.5, 'paid'")
-            pinned_lsn = int(cluster.run_command("pin create", "year_end").split()[1])
-            cluster.stop()
-            cluster.binary = Cluster.binary
-            cluster.start()
-            yield cluster, pinned_lsn
-        finally:
-            cluster.stop()
+def cluster() -> Iterator[Cluster]:
+    with extract_archive(1) as directory, Cluster.create(directory) as cluster:
+        yield cluster
 
 
-def check_pin(cluster: Cluster, pinned_lsn: int) -> None:
-    assert cluster.query("SELECT sum(total) FROM orders", "query-server", at_lsn=pinned_lsn) == [(Decimal(250),)]
-
-
-@pytest.mark.parametrize("sql", ["VACUUM FULL orders", "DROP TABLE orders"])
-@pytest.mark.xfail(reason="known issue", strict=True)
-def test_query_server_reads_the_pin_after_ddl(upgraded, sql):
-    upgraded[0].query(sql)
-    check_pin(*upgraded)
-
-
-def test_query_server_reads_the_pin_without_ddl_control(upgraded):
-    check_pin(*upgraded)
+@pytest.mark.parametrize("change", CHANGES)
+def test_query_server_reads_the_pin(cluster: Cluster, stock_rows, change: str) -> None:
+    [pin_line] = (line for line in cluster.run_command("pin list").splitlines() if line.startswith(PIN_NAME))
+    for sql in CHANGES[change]:
+        cluster.query(sql)
+    for sql in QUERIES:
+        assert cluster.query(sql, "query-server", at_lsn=int(pin_line.split()[1])) == stock_rows[sql], sql

@@ -1,10 +1,10 @@
-"""A PyIceberg filter on a column that older files lack must select PostgreSQL's rows, or the catalog must refuse."""
+"""A PyIceberg filter on a column that older files lack must select PostgreSQL's rows."""
 
 import pytest
-from pyiceberg.exceptions import BadRequestError
+from pyiceberg.expressions import EqualTo
 
 from harness import Cluster
-from harness.readers import attach_engine
+from harness.readers import attach_engine, convert_arrow_table, execute_python_settings
 
 CASES = {
     "date": ("date DEFAULT '2024-03-01'", "added = '2024-03-01'"),
@@ -13,6 +13,8 @@ CASES = {
     "timestamptz": ("timestamptz DEFAULT '2024-03-01 10:00+00'", "added = '2024-03-01T10:00:00+00:00'"),
     "uuid": ("uuid DEFAULT '00000000-0000-0000-0000-0000000000f1'", "added = '00000000-0000-0000-0000-0000000000f1'"),
     "no_default": ("int", "added != 3"),
+    "negation": ("int", "NOT (added = 3)"),
+    "disjunction": ("int", "added != 3 OR id < 5"),
 }
 
 
@@ -26,16 +28,10 @@ def compare_filter(cluster: Cluster, table: str, case: str, is_rewritten: bool) 
     cluster.tier()
     [(expected_count,)] = cluster.query(f"SELECT count(*) FROM {table} WHERE {condition}")
     with attach_engine(cluster, "pyiceberg") as reader:
-        try:
-            rows = reader.read_rows(table, condition)
-        except BadRequestError:
-            assert not is_rewritten
-            return
-    assert len(rows) == expected_count
+        assert len(reader.read_rows(table, condition)) == expected_count
 
 
 @pytest.mark.parametrize("case", CASES)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_filter_on_added_column(shared_cluster: Cluster, case: str) -> None:
     compare_filter(shared_cluster, f"orders_{case}", case, is_rewritten=False)
 
@@ -43,3 +39,22 @@ def test_filter_on_added_column(shared_cluster: Cluster, case: str) -> None:
 @pytest.mark.parametrize("case", CASES)
 def test_filter_on_added_column_control(shared_cluster: Cluster, case: str) -> None:
     compare_filter(shared_cluster, f"rewritten_{case}", case, is_rewritten=True)
+
+
+def test_filter_with_projection_limit_and_deletes(shared_cluster: Cluster) -> None:
+    for sql in (
+        "CREATE TABLE mixed AS SELECT generate_series(1, 100) AS id",
+        """ALTER TABLE mixed ADD "due.on" date DEFAULT '2024-03-01'; DELETE FROM mixed WHERE id % 10 = 0;
+           INSERT INTO mixed VALUES (101, '2024-03-01'), (102, NULL), (103, '2025-01-01')""",
+    ):
+        shared_cluster.query(sql)
+        shared_cluster.tier()
+    expected = shared_cluster.query("""SELECT id FROM mixed WHERE "due.on" = '2024-03-01' ORDER BY id""")
+    settings = shared_cluster.run_command("connect", "pyiceberg")
+    # A program runs the settings again before each report.
+    table = execute_python_settings(settings * 2)["catalog"].load_table("public.mixed")
+    scan = table.scan(EqualTo("due.on", "2024-03-01"), selected_fields=("id",))
+    assert sorted(convert_arrow_table(scan.to_arrow())) == expected
+    assert sorted(convert_arrow_table(scan.to_arrow_batch_reader().read_all())) == expected
+    assert scan.count() == len(expected)
+    assert len(scan.update(limit=7).to_arrow()) == 7

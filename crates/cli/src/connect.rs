@@ -99,6 +99,7 @@ pub async fn print_connection_settings(arguments: &ConnectArguments) -> Result<(
     Ok(())
 }
 
+const PYICEBERG_FILTERS: &str = include_str!("pyiceberg_filters.py");
 const POLARS_FUNCTION: &str = "def scan_table(name):\n    return polars.scan_iceberg(catalog.load_table(name))\n";
 
 impl Connection<'_> {
@@ -141,11 +142,14 @@ impl Connection<'_> {
         let tls = self.format_tls_option(|path| format!(", ssl={{\"cabundle\": {}}}", quote_python(path)));
         let [uri, database, token] = [self.uri, self.database, self.token].map(quote_python);
         format!(
-            "from pyiceberg.catalog.rest import RestCatalog\n\n\
+            "{PYICEBERG_FILTERS}\n\
+             from pyiceberg.catalog.rest import RestCatalog\n\n\
              catalog = RestCatalog(\"waterline\", uri={uri}, warehouse={database}, token={token}{tls})\n"
         )
     }
 
+    /// ClickHouse shows a `timestamp` in the session's time zone. Its condition cache identifies a column by file and
+    /// name, and a schema change can give that name to another column of the same file.
     fn format_clickhouse(&self, endpoint: &str, bucket: &str) -> String {
         let values = [
             format!("{}/v1", self.uri),
@@ -156,6 +160,8 @@ impl Connection<'_> {
         let [uri, database, header, storage] = values.map(|value| quote_sql(&value.replace('\\', "\\\\")));
         format!(
             "SET allow_database_iceberg = 1;\n\
+             SET session_timezone = 'UTC';\n\
+             SET use_query_condition_cache = 0;\n\
              DROP DATABASE IF EXISTS waterline;\n\
              CREATE DATABASE waterline ENGINE = DataLakeCatalog({uri})\n\
              SETTINGS catalog_type = 'rest', warehouse = {database}, auth_header = {header},\n    \

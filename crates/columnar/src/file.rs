@@ -209,11 +209,14 @@ pub struct DataFile {
 /// Describes the Parquet column that Iceberg engines read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IcebergColumn {
-    /// See [`compute_name_digest`].
+    /// [`compute_name_digest`] of the Parquet name. Format version 2 has that of the SQL name.
     pub name_digest: u16,
     pub derivation: Option<Derivation>,
     /// Whether a null in it stands for a value that its type cannot hold.
     pub has_unrepresentable_values: bool,
+    /// The precision of a stored decimal, which the table may have raised since. `None` in format version 2.
+    #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
+    pub decimal_precision: Option<u8>,
 }
 
 /// Ignores case, as some engines do.

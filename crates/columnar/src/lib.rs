@@ -24,7 +24,8 @@ pub use file::{
 pub use format::iceberg_values::{Derivation, convert_to_iceberg_value, get_iceberg_type};
 pub use format::rows_to_arrays::{Substitute, convert_rows};
 pub use format::schema::{
-    DELETE_FILE_PATH_FIELD_ID, DELETE_POSITION_FIELD_ID, Projection, get_arrow_schema, get_arrow_type,
+    DELETE_FILE_PATH_FIELD_ID, DELETE_POSITION_FIELD_ID, Projection, assign_parquet_names, format_generated_name,
+    get_arrow_schema, get_arrow_type,
 };
 pub use interval_tree::OverlappingFiles;
 pub use read::{FileReader, OrderedScanOptions, Row, Scan, ScanOptions, SortedRows, View};

@@ -3,7 +3,9 @@
 //! A statement reads all tables at one position, the newest or any retained one. The server keeps no state.
 
 mod catalog;
+mod catalog_rows;
 pub mod client;
+mod column_types;
 mod connection;
 mod engine;
 mod enums;

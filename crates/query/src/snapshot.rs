@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use waterline_client::{Client, SnapshotGuard};
 use waterline_columnar::View;
@@ -9,6 +10,8 @@ use waterline_protocol::LogFeed;
 use waterline_protocol::analytics::Tables;
 use waterline_protocol::log::FeedFilter;
 use waterline_types::{ControlState, ErrorKind, Lsn, Result, ShardSet};
+
+use crate::column_types::add_sql_types;
 
 pub struct Snapshot {
     pub client: Client,
@@ -49,17 +52,17 @@ impl SnapshotSource {
             }
             Some(lsn) => {
                 let guard = self.client.lease_history(lsn).await?;
-                let (mut tables, view) = self.open_history(lsn).await?;
-                if tables.values().any(|table| !table.is_hidden && table.lacks_sql_types()) {
-                    for (id, newer) in self.fetch_newest_tables().await?.1.iter() {
-                        tables.entry(*id).and_modify(|table| *table = Arc::new(table.with_sql_types_of(newer)));
-                    }
-                }
+                let (tables, view) = self.open_history(lsn).await?;
                 (lsn, Arc::new(tables), view, Some(guard))
             }
         };
         let guard = self.client.hold_snapshot(view.get_lsn());
-        Ok(Snapshot { client: self.client.clone(), lsn, tables, view, _guard: guard })
+        let mut snapshot = Snapshot { client: self.client.clone(), lsn, tables, view, _guard: guard };
+        if snapshot.tables.values().any(|table| !table.is_hidden && table.lacks_sql_types()) {
+            let (_, newest_tables) = self.fetch_newest_tables().await?;
+            snapshot.tables = Arc::new(add_sql_types(&snapshot, &newest_tables).boxed().await?);
+        }
+        Ok(snapshot)
     }
 
     async fn fetch_newest_tables(&self) -> Result<(Lsn, Arc<Tables>)> {

@@ -144,6 +144,31 @@ pub(crate) fn build_parquet_schema<'a>(
     Ok(Arc::new(Type::group_type_builder("table").with_fields(fields).build()?))
 }
 
+/// Returns the Parquet name of a column whose own name is not used, unless the table has a column of that name.
+pub fn format_generated_name(field_id: i32) -> String {
+    format!("_column_{field_id}")
+}
+
+/// Returns the name of the Parquet column that Iceberg engines read for each column of `table`. Names are unique in any
+/// case. Engines should match columns by field id, but Trino before 436 filters by name, so a generated name is no
+/// column's SQL name.
+pub fn assign_parquet_names(table: &TableDescriptor) -> Vec<String> {
+    let sql_names: foldhash::HashSet<_> = table.columns.iter().map(|column| column.name.to_lowercase()).collect();
+    let mut used_names = foldhash::HashSet::default();
+    let assign_name = |(column, field_id): (&Column, i32)| {
+        let is_usable = !column.is_dropped
+            && column.name.starts_with(char::is_alphabetic)
+            && column.name.chars().all(|character| character.is_alphanumeric() || character == '_')
+            && used_names.insert(column.name.to_lowercase());
+        let mut name = if is_usable { column.name.clone() } else { format_generated_name(field_id) };
+        while !is_usable && sql_names.contains(&name) {
+            name.push('_');
+        }
+        name
+    };
+    table.columns.iter().zip(table.iter_field_ids()).map(assign_name).collect()
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct FileSchema {
     pub columns: Vec<FileColumn>,
@@ -153,17 +178,11 @@ pub(crate) struct FileSchema {
 }
 
 impl FileSchema {
-    /// Readers match columns by field id, so names only have to be unique, whatever case a reader compares in.
     pub fn for_table(table: &TableDescriptor, last_hidden_column: HiddenColumn) -> Self {
-        let mut used_names = foldhash::HashSet::default();
         let mut derived_columns = Vec::new();
-        let columns = table.columns.iter().enumerate().map(|(position, column)| {
-            let is_usable = !column.is_dropped
-                && column.name.starts_with(char::is_alphabetic)
-                && column.name.chars().all(|character| character.is_alphanumeric() || character == '_')
-                && used_names.insert(column.name.to_lowercase());
+        let named_columns = table.columns.iter().zip(assign_parquet_names(table));
+        let columns = named_columns.enumerate().map(|(position, (column, name))| {
             let field_id = table.get_field_id(position);
-            let name = if is_usable { column.name.clone() } else { format!("_column_{field_id}") };
             let format = ColumnFormat { column_type: column.column_type, is_nullable: true };
             let Some(derivation) = Derivation::for_column(column) else { return FileColumn { name, field_id, format } };
             let column_type = derivation.get_column_type();

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BinaryViewBuilder, Int64Builder};
 use object_store::ObjectStore;
-use waterline_types::{Column, Lsn, Result, RowReader, TableDescriptor, Value, error};
+use waterline_types::{Column, ColumnType, Lsn, Result, RowReader, TableDescriptor, Value, error};
 
 use super::WriterOptions;
 use super::encoder::{FileEncoder, convert_encoding_error};
 use super::upload::Upload;
 use crate::format::iceberg_values::get_exceptional_text;
 use crate::format::rows_to_arrays::ColumnBuilder;
-use crate::format::schema::{FileSchema, HiddenColumn};
+use crate::format::schema::{FileSchema, HiddenColumn, assign_parquet_names};
 use crate::{DataFile, Derivation, FileId, FileKind, FileName, IcebergColumn, compute_name_digest};
 
 const MAX_BATCH_BYTES: usize = 2 << 20;
@@ -136,13 +136,22 @@ struct ValueColumnBuilder {
 }
 
 impl ValueColumnBuilder {
-    fn new(column: &Column) -> Self {
+    fn new((column, parquet_name): (&Column, String)) -> Self {
         let derivation = Derivation::for_column(column);
-        let name_digest = compute_name_digest(&column.name);
+        let name_digest = compute_name_digest(&parquet_name);
+        let decimal_precision = match column.column_type {
+            ColumnType::Decimal { precision, .. } => Some(precision),
+            _ => None,
+        };
         Self {
             stored_values: ColumnBuilder::new(column.column_type),
             derived_values: derivation.map(|derivation| (derivation, ColumnBuilder::new(derivation.get_column_type()))),
-            iceberg_column: IcebergColumn { name_digest, derivation, has_unrepresentable_values: false },
+            iceberg_column: IcebergColumn {
+                name_digest,
+                derivation,
+                has_unrepresentable_values: false,
+                decimal_precision,
+            },
         }
     }
 
@@ -177,7 +186,7 @@ impl BatchBuilder {
     fn new(table: &TableDescriptor) -> Self {
         Self {
             table_columns: table.columns.clone(),
-            columns: table.columns.iter().map(ValueColumnBuilder::new).collect(),
+            columns: table.columns.iter().zip(assign_parquet_names(table)).map(ValueColumnBuilder::new).collect(),
             keys: BinaryViewBuilder::new(),
             lsns: Int64Builder::new(),
             exceptional: BinaryViewBuilder::new(),

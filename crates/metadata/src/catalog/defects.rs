@@ -1,10 +1,18 @@
 //! The reasons why an Iceberg engine would read a column of a file wrongly. The catalog refuses such a read, and
 //! compaction rewrites the files that it can repair.
 
-use waterline_columnar::{DataFile, Derivation, compute_name_digest, convert_to_iceberg_value};
+use std::collections::HashMap;
+
+use waterline_columnar::{
+    DataFile, Derivation, IcebergColumn, assign_parquet_names, compute_name_digest, convert_to_iceberg_value,
+    format_generated_name,
+};
 use waterline_types::{Column, ColumnType, TableDescriptor};
 
 use super::schema::format_default;
+
+/// Parquet stores a decimal up to this precision as an integer, and a wider one as bytes.
+const MAX_INTEGER_PRECISION: u8 = 18;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Defect {
@@ -16,6 +24,10 @@ pub enum Defect {
     InexpressibleDefault,
     /// The file is of format version 1, whose footer has bounds for UUIDs.
     UuidBounds,
+    /// The file stores the decimal as an integer, and the column's precision has since outgrown that.
+    NarrowDecimal,
+    /// The file is of an earlier format version, which does not tell whether it has a `NarrowDecimal`.
+    UnknownPrecision,
     /// The file predates the column, which has a default.
     AbsentDefault,
     /// In the file, another column has this column's name.
@@ -25,10 +37,17 @@ pub enum Defect {
 }
 
 impl Defect {
-    /// Whether compaction rewrites the file at once. The other repairs wait for `waterline purge`, because only
-    /// outdated engines need them.
+    /// Whether compaction rewrites the file at once. The other repairs wait for `waterline purge`, because they follow
+    /// frequent schema changes and only outdated engines need them.
     pub fn is_repaired_automatically(self) -> bool {
-        matches!(self, Self::OutdatedEncoding | Self::InexpressibleDefault | Self::UuidBounds)
+        matches!(
+            self,
+            Self::OutdatedEncoding
+                | Self::InexpressibleDefault
+                | Self::UuidBounds
+                | Self::NarrowDecimal
+                | Self::UnknownPrecision
+        )
     }
 
     /// Returns the rest of a sentence that starts with the column's name.
@@ -38,19 +57,24 @@ impl Defect {
                 "has a value that its Iceberg type cannot hold, such as NaN, infinity or a number with too many digits; \
                  change the value and run `waterline purge`"
             }
-            Self::OutdatedEncoding | Self::UuidBounds => {
+            Self::OutdatedEncoding | Self::UuidBounds | Self::UnknownPrecision => {
                 "is in files of an earlier format, which this engine would read wrongly; read a position after \
                  compaction has rewritten them"
             }
             Self::InexpressibleDefault => {
                 "has a default that Iceberg cannot express; read a position after compaction has stored it in the files"
             }
+            Self::NarrowDecimal => {
+                "was widened beyond 18 digits, so Trino before 436 cannot filter the older files; read a position \
+                 after compaction has rewritten them"
+            }
             Self::AbsentDefault => {
                 "was added with a default, which the filters of Iceberg Java before 1.12 ignore; run `waterline purge`"
             }
             Self::AmbiguousName => "differs from another column only in case; rename one",
             Self::ReusedName => {
-                "has the former name of another column, which Trino before 436 confuses with it; run `waterline purge`"
+                "has the name that older files give another column, which Trino before 436 confuses with it; run \
+                 `waterline purge`"
             }
         }
     }
@@ -59,7 +83,10 @@ impl Defect {
 struct ExpectedColumn {
     position: usize,
     column_type: ColumnType,
+    /// Of the SQL name.
     name_digest: u16,
+    /// The position of the column whose generated name is this column's SQL name.
+    namesake_position: Option<usize>,
     derivation: Option<Derivation>,
     /// Whether it is unknown if the column needs a derivation.
     is_untyped_text: bool,
@@ -76,29 +103,35 @@ fn find_default_defect(column: &Column) -> Option<Defect> {
 
 pub struct DefectFinder {
     columns: Vec<ExpectedColumn>,
+    /// For each position, the digest of the name that a new file gives the column.
+    parquet_name_digests: Vec<u16>,
 }
 
 impl DefectFinder {
     pub fn new(table: &TableDescriptor) -> Self {
+        let generated_names: HashMap<_, _> = table.iter_field_ids().map(format_generated_name).zip(0..).collect();
         let live_columns = table.columns.iter().enumerate().filter(|(_, column)| !column.is_dropped);
         let columns = live_columns.map(|(position, column)| ExpectedColumn {
             position,
             column_type: column.column_type,
             name_digest: compute_name_digest(&column.name),
+            namesake_position: generated_names.get(&column.name.to_lowercase()).copied(),
             derivation: Derivation::for_column(column),
             is_untyped_text: column.sql_type.is_none() && column.column_type == ColumnType::Text,
             default_defect: find_default_defect(column),
         });
-        Self { columns: columns.collect() }
+        let parquet_name_digests = assign_parquet_names(table).iter().map(|name| compute_name_digest(name)).collect();
+        Self { columns: columns.collect(), parquet_name_digests }
     }
 
     /// Returns each defect of `file` with the position of its column.
     pub fn find_defects(&self, file: &DataFile) -> Vec<(usize, Defect)> {
         let stored_columns = file.iceberg_columns.as_deref().unwrap_or_default();
-        let has_own_name = |column: &&ExpectedColumn| {
-            stored_columns.get(column.position).is_some_and(|stored| stored.name_digest == column.name_digest)
-        };
-        let has_former_names = self.columns.iter().filter(has_own_name).count() < stored_columns.len();
+        let get_name_digest = |position: usize| stored_columns.get(position).map(|stored| stored.name_digest);
+        let has_former_name =
+            |position: usize| get_name_digest(position) != self.parquet_name_digests.get(position).copied();
+        let renamed_positions: Vec<_> =
+            (0..stored_columns.len()).filter(|&position| has_former_name(position)).collect();
         let version_1_statistics: Option<Vec<_>> =
             file.iceberg_columns.is_none().then(|| file.statistics.iter().collect());
         let mut defects = Vec::new();
@@ -107,16 +140,24 @@ impl DefectFinder {
             let defect = match (stored_columns.get(column.position), null_count) {
                 _ if column.is_untyped_text => Some(Defect::OutdatedEncoding),
                 (Some(stored), _) if stored.derivation != column.derivation => Some(Defect::OutdatedEncoding),
-                (Some(stored), _) => stored.has_unrepresentable_values.then_some(Defect::UnrepresentableValue),
+                (Some(stored), _) if stored.has_unrepresentable_values => Some(Defect::UnrepresentableValue),
+                (Some(stored), _) => find_precision_defect(column, Some(stored)),
                 (None, Some(null_count)) => {
                     find_version_1_defect(column, file.has_exceptional_values && null_count > 0)
                 }
                 (None, None) => column.default_defect,
             };
             defects.extend(defect.map(|defect| (column.position, defect)));
-            if has_former_names
-                && !has_own_name(&column)
-                && stored_columns.iter().any(|stored| stored.name_digest == column.name_digest)
+            let has_same_name = |&position: &usize| {
+                position != column.position && get_name_digest(position) == Some(column.name_digest)
+            };
+            // The digest in a file of an earlier format version does not show that the name was generated.
+            let may_have_same_name = |position: usize| {
+                position != column.position && position < file.get_column_count() && has_former_name(position)
+            };
+            if get_name_digest(column.position) != Some(column.name_digest)
+                && renamed_positions.iter().any(has_same_name)
+                || column.namesake_position.is_some_and(may_have_same_name)
             {
                 defects.push((column.position, Defect::ReusedName));
             }
@@ -133,6 +174,16 @@ fn find_version_1_defect(column: &ExpectedColumn, has_ambiguous_nulls: bool) -> 
             Some(Defect::OutdatedEncoding)
         }
         Uuid => Some(Defect::UuidBounds),
-        _ => None,
+        _ => find_precision_defect(column, None),
+    }
+}
+
+fn find_precision_defect(column: &ExpectedColumn, stored: Option<&IcebergColumn>) -> Option<Defect> {
+    if !matches!(column.column_type, ColumnType::Decimal { precision, .. } if precision > MAX_INTEGER_PRECISION) {
+        return None;
+    }
+    match stored.and_then(|stored| stored.decimal_precision) {
+        Some(precision) => (precision <= MAX_INTEGER_PRECISION).then_some(Defect::NarrowDecimal),
+        None => Some(Defect::UnknownPrecision),
     }
 }

@@ -35,6 +35,8 @@ pub struct ResolvedPosition {
     pub kind: ReadKind,
     /// The position whose lease keeps the manifest's files.
     lease_lsn: Lsn,
+    /// Whether the manifest may be a later one than the first at its watermark, because a client attached to it.
+    may_be_superseded: bool,
 }
 
 struct HeldLease {
@@ -42,6 +44,8 @@ struct HeldLease {
     kind: ReadKind,
     /// Until then, the lease still outlasts the longest scan.
     reusable_until: Instant,
+    /// Read after the lease was granted. It is above `lsn` only if a pin kept that position.
+    retention_floor: Lsn,
 }
 
 pub struct Positions {
@@ -148,7 +152,12 @@ impl Positions {
             return Err(error!(InvalidInput, "LSN {lsn} is above the watermark {watermark}; use the query server"));
         }
         if lsn >= latest.control.commit_lsn {
-            return Ok(ResolvedPosition { lease_lsn: latest.watermark, manifest: latest, kind });
+            return Ok(ResolvedPosition {
+                lease_lsn: latest.watermark,
+                manifest: latest,
+                kind,
+                may_be_superseded: false,
+            });
         }
         let manifest = self.manifests.get_or_insert_async(&(lsn, kind), self.reader.load_first_for_lsn(lsn)).await?;
         let watermark = manifest.watermark;
@@ -158,7 +167,7 @@ impl Positions {
                 "LSN {lsn} is not a watermark; the next one is {watermark}, and the query server reads any LSN"
             ));
         }
-        Ok(ResolvedPosition { manifest, kind, lease_lsn: lsn })
+        Ok(ResolvedPosition { manifest, kind, lease_lsn: lsn, may_be_superseded: kind == ReadKind::Fresh })
     }
 
     pub async fn fetch_pins(&self) -> Result<Vec<(String, Lsn)>> {
@@ -170,19 +179,32 @@ impl Positions {
         Ok(state.leases.into_iter().filter_map(select_pin).collect())
     }
 
-    /// Returns once the log keeps the position readable for the longest allowed scan. A lease on a fresh position
-    /// also covers every later one, so most requests write nothing to the log.
-    pub async fn lease_position(&self, position: &ResolvedPosition) -> Result<()> {
+    /// Keeps the position readable for the longest allowed scan. Returns false if that does not keep the files of its
+    /// manifest; resolving the position again then gives the manifest that is kept.
+    pub async fn lease_position(&self, position: &ResolvedPosition) -> Result<bool> {
         let (lsn, kind) = (position.lease_lsn, position.kind);
+        let retention_floor = self.acquire_lease(lsn, kind).await?;
+        if !position.may_be_superseded || retention_floor <= lsn {
+            return Ok(true);
+        }
+        let first = self.resolve_position(lsn, ReadKind::History).await?.manifest;
+        self.manifests.insert((lsn, kind), first.clone());
+        Ok(first.number == position.manifest.number)
+    }
+
+    /// Returns the retention floor. A lease on a fresh position also covers every later one, so most requests write
+    /// nothing to the log.
+    async fn acquire_lease(&self, lsn: Lsn, kind: ReadKind) -> Result<Lsn> {
         let acquire_lease = async {
             let mut leases = self.leases.lock().await;
             let now = Instant::now();
             leases.retain(|lease| lease.reusable_until > now);
-            if leases
-                .iter()
-                .any(|lease| lease.lsn == lsn || lease.lsn < lsn && [lease.kind, kind] == [ReadKind::Fresh; 2])
-            {
-                return Ok(());
+            let covers_position = |lease: &&HeldLease| {
+                lease.lsn == lsn
+                    || lease.lsn.max(lease.retention_floor) <= lsn && [lease.kind, kind] == [ReadKind::Fresh; 2]
+            };
+            if let Some(lease) = leases.iter().find(covers_position) {
+                return Ok(lease.retention_floor);
             }
             let reuse_period = self.max_scan_duration / 32;
             // Twice the period, so that another node's renewal cannot shorten the lease even if its clock is behind.
@@ -190,8 +212,10 @@ impl Positions {
             let lease = Lease { lsn, expiry_unix_ms };
             let record = Record::SetLease { holder: LeaseHolder::Catalog(lsn), lease };
             self.log.call_leader_with_timeout(&Submit(record), LOG_TIMEOUT).await?;
-            leases.push(HeldLease { lsn, kind, reusable_until: now + reuse_period });
-            Ok(())
+            let retention_floor =
+                self.log.call_leader_with_timeout(&GetControlState, LOG_TIMEOUT).await?.retention_floor;
+            leases.push(HeldLease { lsn, kind, reusable_until: now + reuse_period, retention_floor });
+            Ok(retention_floor)
         };
         tokio::time::timeout(2 * LOG_TIMEOUT, acquire_lease)
             .await

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::extract::{Path, Query, Request, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{StatusCode, Uri, header};
 use axum::middleware::{Next, from_fn_with_state, map_request};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -89,15 +89,20 @@ pub(super) async fn serve_requests(listener: StreamListener, catalog: Arc<Catalo
         .layer(from_fn_with_state(catalog.clone(), authenticate_request))
         .with_state(catalog);
     // A layer of `router` itself would run after the path is matched.
-    let router = Router::new().fallback_service(router).layer(map_request(escape_spaces_in_path));
+    let router = Router::new().fallback_service(router).layer(map_request(normalize_path));
     axum::serve(HttpListener(listener), router).await
 }
 
 /// Iceberg's Java library form-encodes names, so its `+` is a space. A client without its header means a plus sign.
-async fn escape_spaces_in_path(mut request: Request) -> Request {
-    if request.headers().contains_key("x-client-version")
-        && let Some(Ok(uri)) = request.uri().path_and_query().map(|path| path.as_str().replace('+', "%20").parse())
-    {
+/// ClickHouse does not encode a table's name, so what follows a `?` belongs to the name.
+async fn normalize_path(mut request: Request) -> Request {
+    let (path, headers) = (request.uri().path_and_query().map_or("", |path| path.as_str()), request.headers());
+    let normalized_path = match ClientLibrary::from_headers(headers) {
+        ClientLibrary::ClickHouse if request.uri().path().contains("/tables/") => path.replace('?', "%3F"),
+        _ if headers.contains_key("x-client-version") => path.replace('+', "%20"),
+        _ => return request,
+    };
+    if let Ok(uri) = normalized_path.parse() {
         *request.uri_mut() = uri;
     }
     request
@@ -113,7 +118,9 @@ async fn authenticate_request(State(catalog): CatalogState, mut request: Request
         let message = "the analytics token is missing or wrong".to_owned();
         return RestError(StatusCode::UNAUTHORIZED, "NotAuthorizedException", message).into_response();
     };
+    let client = ClientLibrary::from_headers(request.headers());
     request.extensions_mut().insert(principal);
+    request.extensions_mut().insert(client);
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let response = next.run(request).await;
     let status = response.status().as_u16();
@@ -193,10 +200,17 @@ async fn list_namespaces(
 struct Namespace {
     position: ResolvedPosition,
     tables: Vec<Arc<TableDescriptor>>,
+    client: ClientLibrary,
 }
 
 impl Namespace {
-    async fn resolve(catalog: &Catalog, principal: &Principal, prefix: &str, name: &str) -> Reply<Self> {
+    async fn resolve(
+        catalog: &Catalog,
+        principal: &Principal,
+        client: ClientLibrary,
+        prefix: &str,
+        name: &str,
+    ) -> Reply<Self> {
         let warehouse = parse_prefix(prefix)?;
         let report_missing = || {
             let message = format!("namespace {name:?} does not exist in database {:?}", warehouse.database);
@@ -207,17 +221,17 @@ impl Namespace {
         let kind = if warehouse.kind == WarehouseKind::History { ReadKind::History } else { ReadKind::Fresh };
         let position = catalog.positions.resolve_position(lsn, kind).await?;
         let tables = principal.iter_readable_tables(&position.manifest.control.tables);
-        let tables: Vec<_> =
-            tables.filter(|table| table.database == warehouse.database && table.namespace == schema).cloned().collect();
+        let tables = tables.filter(|table| table.database == warehouse.database);
+        let tables: Vec<_> = tables.filter(|table| client.matches_name(schema, &table.namespace)).cloned().collect();
         if tables.is_empty() {
             return Err(report_missing());
         }
-        Ok(Self { position, tables })
+        Ok(Self { position, tables, client })
     }
 
     /// `name` may be a table's name followed by `PARTIAL_SUFFIX`.
     fn find_table(&self, name: &str) -> Reply<&Arc<TableDescriptor>> {
-        let find_by_name = |name: &str| self.tables.iter().find(|table| table.name == name);
+        let find_by_name = |name: &str| self.tables.iter().find(|table| self.client.matches_name(name, &table.name));
         find_by_name(name).or_else(|| find_by_name(name.strip_suffix(PARTIAL_SUFFIX)?)).ok_or_else(|| {
             let message = format!("table {name:?} does not exist at position {}", self.position.manifest.watermark);
             RestError(StatusCode::NOT_FOUND, "NoSuchTableException", message)
@@ -235,9 +249,10 @@ impl Namespace {
 async fn load_namespace(
     State(catalog): CatalogState,
     Extension(principal): Extension<Principal>,
+    Extension(client): Extension<ClientLibrary>,
     Path((prefix, name)): Path<(String, String)>,
 ) -> Reply {
-    let namespace = Namespace::resolve(&catalog, &principal, &prefix, &name).await?;
+    let namespace = Namespace::resolve(&catalog, &principal, client, &prefix, &name).await?;
     let properties = json!({ "waterline.lsn": namespace.position.manifest.watermark.to_string() });
     Ok(Json(json!({ "namespace": [name], "properties": properties })))
 }
@@ -245,17 +260,19 @@ async fn load_namespace(
 async fn check_namespace(
     State(catalog): CatalogState,
     Extension(principal): Extension<Principal>,
+    Extension(client): Extension<ClientLibrary>,
     Path((prefix, name)): Path<(String, String)>,
 ) -> Reply<StatusCode> {
-    Namespace::resolve(&catalog, &principal, &prefix, &name).await.map(|_| StatusCode::NO_CONTENT)
+    Namespace::resolve(&catalog, &principal, client, &prefix, &name).await.map(|_| StatusCode::NO_CONTENT)
 }
 
 async fn list_tables(
     State(catalog): CatalogState,
     Extension(principal): Extension<Principal>,
+    Extension(client): Extension<ClientLibrary>,
     Path((prefix, name)): Path<(String, String)>,
 ) -> Reply {
-    let namespace = Namespace::resolve(&catalog, &principal, &prefix, &name).await?;
+    let namespace = Namespace::resolve(&catalog, &principal, client, &prefix, &name).await?;
     let identifiers = namespace.tables.iter().map(|table| json!({ "namespace": [name], "name": table.name }));
     Ok(Json(json!({ "identifiers": identifiers.collect::<Vec<_>>() })))
 }
@@ -263,9 +280,10 @@ async fn list_tables(
 async fn check_table(
     State(catalog): CatalogState,
     Extension(principal): Extension<Principal>,
+    Extension(client): Extension<ClientLibrary>,
     Path((prefix, namespace, table)): Path<(String, String, String)>,
 ) -> Reply<StatusCode> {
-    Namespace::resolve(&catalog, &principal, &prefix, &namespace).await?.find_table(&table)?;
+    Namespace::resolve(&catalog, &principal, client, &prefix, &namespace).await?.find_table(&table)?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -281,6 +299,27 @@ fn check_name_is_unique(table: &TableDescriptor, principal: &Principal, tables: 
     Err(error!(Unsupported, "{name} and {other_name} differ only in case; rename one, or use the query server").into())
 }
 
+/// ClickHouse puts a table's name into the URL as it is, so `a#b` arrives as `a`, and `a%20b` as the name `a b`.
+fn check_clickhouse_request(uri: &Uri, table: &TableDescriptor, namespace: &Namespace) -> Reply<()> {
+    let segment = uri.path().rsplit('/').next().unwrap_or_default();
+    let is_sent_as_segment = |name: &str| {
+        let before_fragment = name.split('#').next().unwrap_or_default();
+        before_fragment.strip_suffix('?').unwrap_or(before_fragment).replace('?', "%3F") == segment
+    };
+    let Some(other) = namespace.tables.iter().find(|other| other.id != table.id && is_sent_as_segment(&other.name))
+    else {
+        return Ok(());
+    };
+    Err(error!(
+        Unsupported,
+        "ClickHouse sends the same request for tables {:?} and {:?}; rename one, percent-encode every character of \
+         the name, or use the query server",
+        table.name,
+        other.name
+    )
+    .into())
+}
+
 /// Returns the table once `client` would read it correctly. Waits for compaction to repair the current files.
 async fn resolve_table(
     catalog: &Catalog,
@@ -290,7 +329,7 @@ async fn resolve_table(
 ) -> Reply<(Namespace, TableSource)> {
     let deadline = Instant::now() + REPAIR_TIMEOUT;
     loop {
-        let namespace = Namespace::resolve(catalog, principal, prefix, namespace).await?;
+        let namespace = Namespace::resolve(catalog, principal, client, prefix, namespace).await?;
         namespace.check_freshness(catalog)?;
         let manifest = &namespace.position.manifest;
         let table = namespace.find_table(name)?;
@@ -300,7 +339,7 @@ async fn resolve_table(
         let latest = catalog.positions.get_latest()?;
         let source = TableSource::new(manifest, table, &latest.control.tables, client)?;
         let omitted_column = source.omitted_columns.iter().min_by_key(|(_, defect)| defect.is_repaired_automatically());
-        let Some((column, defect)) = omitted_column.filter(|_| table.name == *name) else {
+        let Some((column, defect)) = omitted_column.filter(|_| client.matches_name(name, &table.name)) else {
             return Ok((namespace, source));
         };
         let is_current = manifest.watermark >= latest.control.commit_lsn;
@@ -339,14 +378,21 @@ fn check_current_grants(catalog: &Catalog, principal: &Principal, source: &Table
 async fn load_table(
     State(catalog): CatalogState,
     Extension(principal): Extension<Principal>,
+    Extension(client): Extension<ClientLibrary>,
     Path(path): Path<(String, String, String)>,
-    headers: HeaderMap,
+    uri: Uri,
 ) -> Reply {
-    let client = ClientLibrary::from_headers(&headers);
-    let (namespace, source) = resolve_table(&catalog, &principal, client, &path).await?;
-    check_current_grants(&catalog, &principal, &source)?;
-    // Without the lease, publishing could unpack a file that the collector has just deleted.
-    catalog.positions.lease_position(&namespace.position).await?;
+    let (namespace, source) = loop {
+        let (namespace, source) = resolve_table(&catalog, &principal, client, &path).await?;
+        if client == ClientLibrary::ClickHouse {
+            check_clickhouse_request(&uri, &source.descriptor, &namespace)?;
+        }
+        check_current_grants(&catalog, &principal, &source)?;
+        // Without the lease, publishing could unpack a file that the collector has just deleted.
+        if catalog.positions.lease_position(&namespace.position).await? {
+            break (namespace, source);
+        }
+    };
     let (published, scopes) = tokio::try_join!(
         catalog.publisher.publish_table(&source, namespace.position.manifest.number),
         catalog.credentials.get_scopes(&source, principal.can_read_all_tables()),

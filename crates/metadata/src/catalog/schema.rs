@@ -7,13 +7,15 @@ use serde_json::{Value as Json, json};
 use waterline_columnar::{convert_to_iceberg_value, get_iceberg_type};
 use waterline_types::{Column, ColumnType, Result, TableDescriptor, Value, error};
 
+use super::ClientLibrary;
+
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 
 /// Fields from `first_defaulted_position` on carry their `initial-default`, which needs format version 3.
-pub fn build_schema(table: &TableDescriptor, first_defaulted_position: usize) -> Result<Json> {
+pub fn build_schema(table: &TableDescriptor, first_defaulted_position: usize, client: ClientLibrary) -> Result<Json> {
     let mut fields = Vec::new();
     for (position, column) in table.columns.iter().enumerate().filter(|(_, column)| !column.is_dropped) {
-        let column_type = format_type(get_iceberg_type(column));
+        let column_type = format_type(client.adapt_type(get_iceberg_type(column)));
         let mut field =
             json!({ "id": table.get_field_id(position), "name": column.name, "required": false, "type": column_type });
         if position >= first_defaulted_position

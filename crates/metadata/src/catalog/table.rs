@@ -80,7 +80,7 @@ impl TableSource {
             files.map(|file| file.get_column_count()).min().unwrap_or(usize::MAX)
         };
         Ok(Self {
-            schema: build_schema(&descriptor, first_defaulted_position)?,
+            schema: build_schema(&descriptor, first_defaulted_position, client)?,
             descriptor,
             watermark: manifest.watermark,
             published_unix_ms: manifest.unix_ms,

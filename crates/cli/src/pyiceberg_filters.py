@@ -1,0 +1,35 @@
+import inspect
+
+import pyiceberg.io.pyarrow as arrow_io
+from pyiceberg import __version__ as pyiceberg_version
+from pyiceberg.expressions import AlwaysTrue
+from pyiceberg.expressions.visitors import bind, extract_field_ids, translate_column_names
+from pyiceberg.schema import Schema
+from pyiceberg.types import DecimalType, FixedType, UUIDType
+
+
+def read_filtered_batches(io, task, row_filter, projection, schema, *arguments):
+    """PyIceberg 0.12 binds a filter to each file's schema, which is wrong for an added or a widened column."""
+    read_batches = inspect.unwrap(read_filtered_batches)
+    fields = [schema.find_field(field_id) for field_id in extract_field_ids(row_filter)]
+    stored_ids = task.file.null_value_counts or {}
+    if all(field.field_id in stored_ids and not isinstance(field.field_type, DecimalType) for field in fields):
+        yield from read_batches(io, task, row_filter, projection, schema, *arguments)
+        return
+    fields = [field.model_copy(update={"name": f"_filter_{field.field_id}"}) for field in fields]
+    # Arrow compares UUIDs only as fixed-length bytes.
+    as_bytes = {"field_type": FixedType(16)}
+    compared = Schema(
+        *(field.model_copy(update=as_bytes) if field.field_type == UUIDType() else field for field in fields)
+    )
+    condition = arrow_io.expression_to_pyarrow(bind(compared, translate_column_names(row_filter, compared), True))
+    for batch in read_batches(io, task, AlwaysTrue(), Schema(*projection.fields, *fields), schema, *arguments):
+        table = arrow_io.pa.table(batch.select(range(len(projection))))
+        for name in (field.name for field in fields):
+            table = table.append_column(name, getattr(batch[name], "storage", batch[name]))
+        yield from table.filter(condition).select(range(len(projection))).to_batches()
+
+
+if pyiceberg_version.startswith("0.12."):
+    read_filtered_batches.__wrapped__ = inspect.unwrap(arrow_io._task_to_record_batches)
+    arrow_io._task_to_record_batches = read_filtered_batches

@@ -1,0 +1,102 @@
+//! Reads the system table that holds the rows of PostgreSQL's catalogs. It lacks the built-in rows that never changed.
+
+use std::ffi::CStr;
+
+use waterline_client::ScanOptions;
+use waterline_protocol::analytics::DEFAULT_DATABASE;
+use waterline_types::{KeyBuilder, KeyRange, Result, RowReader, SortOrder, TableId, Value, error};
+
+use crate::snapshot::Snapshot;
+
+/// Its keys start with the OIDs of the database and the catalog. A row holds a format version and a heap tuple.
+const CATALOG_ROWS: TableId = TableId(1);
+const FORMAT_VERSION: i64 = 1;
+const PG_DATABASE: u32 = 1262;
+const DEFAULT_DATABASE_OID: u32 = 5;
+/// Of `t_hoff` in a heap tuple.
+const HEADER_LENGTH_OFFSET: usize = 22;
+/// The offset of the name in the catalogs whose rows start with an OID and a name.
+pub const NAME_OFFSET: usize = 4;
+
+/// The columns of a heap tuple. Offsets are those of the catalog's `FormData` struct.
+pub struct CatalogRow(Vec<u8>);
+
+impl CatalogRow {
+    fn get_bytes<const N: usize>(&self, offset: usize) -> Result<&[u8; N]> {
+        let bytes = self.0.get(offset..).and_then(<[u8]>::first_chunk);
+        bytes.ok_or_else(|| error!(Corrupt, "a catalog row of {} bytes has no column at offset {offset}", self.0.len()))
+    }
+
+    pub fn get_u8(&self, offset: usize) -> Result<u8> {
+        Ok(self.get_bytes::<1>(offset)?[0])
+    }
+
+    pub fn get_u32(&self, offset: usize) -> Result<u32> {
+        Ok(u32::from_ne_bytes(*self.get_bytes(offset)?))
+    }
+
+    pub fn get_name(&self, offset: usize) -> Result<&str> {
+        let name = CStr::from_bytes_until_nul(self.get_bytes::<64>(offset)?).ok().and_then(|name| name.to_str().ok());
+        name.ok_or_else(|| error!(Corrupt, "a catalog row has no valid name at offset {offset}"))
+    }
+
+    /// Iterates over the non-null `text` columns from `offset`, up to the first that has no one-byte header.
+    pub fn iter_short_texts(&self, offset: usize) -> impl Iterator<Item = &[u8]> {
+        let mut rest = self.0.get(offset..).unwrap_or_default();
+        std::iter::from_fn(move || {
+            let header = rest.first().filter(|&header| header & 1 == 1)?;
+            rest.split_off(..usize::from(header >> 1))?.get(1..)
+        })
+    }
+}
+
+/// Returns the OID and the row of the database `name`. The default database has a row only once it has been changed.
+pub async fn fetch_database(snapshot: &Snapshot, name: &str) -> Result<(u32, Option<CatalogRow>)> {
+    for row in scan_catalog(snapshot, 0, PG_DATABASE).await? {
+        if row.get_name(NAME_OFFSET)? == name {
+            return Ok((row.get_u32(0)?, Some(row)));
+        }
+    }
+    if name != DEFAULT_DATABASE {
+        return Err(error!(Unsupported, "not supported by the query server: the catalog of database {name:?}"));
+    }
+    Ok((DEFAULT_DATABASE_OID, None))
+}
+
+pub async fn scan_catalog(snapshot: &Snapshot, database_oid: u32, catalog_oid: u32) -> Result<Vec<CatalogRow>> {
+    let mut prefix = KeyBuilder::new();
+    prefix.push_int(database_oid.into(), SortOrder::ASCENDING).push_int(catalog_oid.into(), SortOrder::ASCENDING);
+    let mut transaction = snapshot.client.open_transaction();
+    let range = KeyRange::for_prefix(&prefix.to_bytes());
+    let mut scan = transaction.open_scan(
+        CATALOG_ROWS,
+        range,
+        waterline_client::Snapshot::at(snapshot.lsn),
+        ScanOptions::default(),
+    );
+    let mut rows = Vec::new();
+    while let Some(mut batch) = transaction.next_batch(&mut scan).await? {
+        while let Some(row) = batch.next_row() {
+            let columns = decode_row(row.row);
+            rows.extend(
+                columns.ok_or_else(|| {
+                    error!(Corrupt, "a row of catalog {catalog_oid} is not in format {FORMAT_VERSION}")
+                })?,
+            );
+        }
+    }
+    Ok(rows)
+}
+
+/// Returns `Some(None)` for the tombstone of a built-in row, and `None` for a malformed row.
+fn decode_row(row: &[u8]) -> Option<Option<CatalogRow>> {
+    let [Value::Int(FORMAT_VERSION), Value::Bytes(payload)] = RowReader::new(row).collect::<Result<Vec<_>>>().ok()?[..]
+    else {
+        return None;
+    };
+    let (_database, _catalog, is_deleted, tuple): (u32, u32, bool, &[u8]) = postcard::from_bytes(payload).ok()?;
+    if is_deleted {
+        return Some(None);
+    }
+    Some(Some(CatalogRow(tuple.get(usize::from(*tuple.get(HEADER_LENGTH_OFFSET)?)..)?.to_vec())))
+}

@@ -1,0 +1,9 @@
+# ClickHouse read another table for some names
+
+Found by a model that tested analytics.
+
+- **Symptom.** `"orders#2023"` returned the rows of `orders`, `"a?b"` those of `a`, and `"a%20b"` those of `"a b"`.
+- **Cause.** ClickHouse puts the name into the URL without encoding it.
+- **Fix.** The catalog takes ClickHouse's query string as part of the name, which cures `?`. A fragment is never sent, and `%20` is how ClickHouse names a space, so the catalog answers 400 to a request that could mean two tables. A percent-encoded name reads any table. This stays a known issue.
+- **Cost.** While `orders#2023` exists, ClickHouse is also refused the plain name `orders`.
+- **Test.** `tests/regressions/test_clickhouse_table_names.py`

@@ -1,0 +1,9 @@
+# ClickHouse shifted every `timestamp` outside UTC
+
+Found by a model that tested analytics.
+
+- **Symptom.** With TZ=America/New_York, revenue by day differed from PostgreSQL's.
+- **Cause.** ClickHouse shows Iceberg's `timestamp` in the session's time zone.
+- **Fix.** The printed settings set `session_timezone` to UTC.
+- **Cost.** None. Each ClickHouse session must run the settings.
+- **Test.** `tests/regressions/test_clickhouse_time_zone.py`
