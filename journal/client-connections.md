@@ -76,3 +76,5 @@ The random sessions pass with 300,000 exchanges. The malformed sessions fail at 
 
 - A Flush with a body at the start of a batch is ignored, where PostgreSQL reports 08P01.
 - With that fixed in a trial: a truncated Parse inside COPY, followed by the end of the input, gets 08006 instead of 08P01.
+
+Both have since been fixed, and `test_malformed_message` has them. The malformed sessions now pass at full size (one run of 10,000).

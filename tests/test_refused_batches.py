@@ -117,3 +117,18 @@ def test_refused_stream_skips_messages_until_its_sync(shared_cluster: Cluster, c
     time.sleep(0.1)
     assert run_batch(client, build_call(INSERT) + build_query(INSERT) + SYNC) == ["I"]
     assert run_batch(client, build_query("SELECT 1")) == ["1", "SELECT 1", "I"]
+
+
+def test_batch_behind_a_set_that_waits_for_the_catalog_does_not_run(cluster: Cluster):
+    with WireClient(cluster.get_postgres_url()) as client:
+        client.log_in(statement_timeout="1000")
+        paused_nodes = cluster.get_node_names("log")[:2]
+        cluster.pause_node(*paused_nodes)
+        try:
+            # The node's catalog lease lasts 500 ms.
+            time.sleep(1)
+            client.socket.sendall(build_query("SET search_path = other") + build_query("SHOW search_path"))
+            assert summarize_reply(client.read_until()) == ["57014", "I"]
+        finally:
+            cluster.resume_node(*paused_nodes)
+        assert summarize_reply(client.read_until()) == ["40001", "I"]

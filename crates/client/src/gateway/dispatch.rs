@@ -243,6 +243,8 @@ pub struct Completion {
     pub outcome: Outcome,
     /// The message that caused each error.
     pub failed_messages: Vec<MessagePosition>,
+    /// An error was a conflict, a cancellation or a failure of the system: of class 40, 57 or 58.
+    pub has_transient_error: bool,
     pub has_speculated: bool,
     /// The batch took so little time that others could have waited behind it.
     pub is_short: bool,

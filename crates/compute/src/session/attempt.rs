@@ -13,7 +13,6 @@ use waterline_client::request::CommitRequest;
 use waterline_types::{Error, ErrorKind};
 
 use super::batch::Batch;
-use super::control::Command;
 use super::refusal::build_pipeline_error;
 use super::signals::{Deadline, Interruption, build_cancellation};
 use super::state::PortableState;
@@ -85,10 +84,7 @@ impl PooledSession {
     fn start_statement_timer(&mut self, batch: &Batch) {
         let deadline = Deadline::for_statement(self.state.timeouts.statement_ms);
         // PostgreSQL's SET does not reach its timeout, and clients rely on that.
-        self.statement_deadline = deadline.filter(|_| {
-            let mut commands = self.iter_batch_commands(batch).peekable();
-            commands.peek().is_none() || commands.any(|command| command != Command::Set)
-        });
+        self.statement_deadline = deadline.filter(|_| !self.has_only_set_commands(batch));
     }
 
     async fn run_attempts(&mut self, batch: Batch) -> Result<Bytes, End> {
@@ -218,6 +214,7 @@ impl PooledSession {
         if let Some(next_attempt) = next_attempt {
             return Ok(execution.discard_attempt(completion, next_attempt));
         }
+        self.check_failed_set(&execution.batch, &completion);
         self.learn_begin(&execution.batch, &completion);
         if let Some(settings) = settings {
             self.state.settings = settings;

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use waterline_client::gateway::dispatch::{BatchKind, TransactionModes};
+use waterline_client::gateway::dispatch::{BatchKind, Completion, TransactionModes};
 
 use super::batch::{Batch, get_message_length};
 use super::control::{Command, iter_commands};
@@ -20,10 +20,25 @@ const INPUT_PAUSE: Duration = Duration::from_millis(10);
 const MAX_HELD_BYTES: usize = 1024 * 1024;
 
 pub fn build_pipeline_error() -> ErrorResponse {
-    ErrorResponse::error("40001", "the statement was not run, because an earlier one of the pipeline failed in a queue")
+    ErrorResponse::error(
+        "40001",
+        "the statement was not run, because an earlier one of the pipeline failed while it waited",
+    )
 }
 
 impl PooledSession {
+    pub(super) fn has_only_set_commands(&self, batch: &Batch) -> bool {
+        let mut commands = self.iter_batch_commands(batch);
+        commands.next() == Some(Command::Set) && commands.all(|command| command == Command::Set)
+    }
+
+    /// Refuses the batches behind a SET that a backend has failed while it waited for its catalog. In a block they fail anyway.
+    pub(super) fn check_failed_set(&mut self, batch: &Batch, completion: &Completion) {
+        if completion.has_transient_error && !completion.is_in_transaction && self.has_only_set_commands(batch) {
+            self.held_output.get_or_insert_default();
+        }
+    }
+
     /// Returns the rest of the reply.
     pub(super) async fn refuse_batch(&mut self, batch: &Batch, error: &ErrorResponse) -> Result<Bytes, End> {
         if let Some(output) = self.try_answer_command(batch) {

@@ -335,6 +335,7 @@ unsafe fn complete_batch(streamed_names: Vec<Bytes>) {
             outcome: checks::take_request(&output).map_or(outcome, Outcome::Unchecked),
             output,
             failed_messages: output::take_failed_messages(),
+            has_transient_error: output::has_transient_error(),
             has_speculated: speculation::has_speculated(),
             is_short: get_monotonic_ns() < BATCH_START_NS.get() + MAX_SHORT_BATCH_NS,
             deferred_commit_count,
