@@ -25,13 +25,27 @@ def check_hot_rows(cluster, row_count):
     assert cluster.query("SELECT count(*) FROM orders WHERE note = 'x'", compute_index=1) == [(row_count,)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_hot_table_is_readable_in_an_outage(cluster):
     check_hot_rows(cluster, 110_000)
 
 
 def test_hot_table_is_readable_in_an_outage_control(cluster):
     check_hot_rows(cluster, 90_000)
+
+
+def test_scan_continues_when_the_outage_starts(cluster):
+    row_count = 400_000
+    cluster.query("CREATE TABLE orders (id integer PRIMARY KEY, note text)")
+    note = "sha512(id::text::bytea)"
+    cluster.query(f"INSERT INTO orders SELECT id, {note} FROM generate_series(1, {row_count}) AS id")
+    cluster.run_command("tier", "--compact")
+    cluster.query("DELETE FROM orders WHERE id % 1000 = 0; ANALYZE orders")
+    with cluster.connect_postgres(1, autocommit=False) as connection, connection.cursor("scan") as cursor:
+        connection.execute("SET cursor_tuple_fraction = 1")
+        rows = cursor.execute("SELECT * FROM orders").fetchmany(10)
+        cluster.set_object_store_faults(OUTAGE)
+        rows += cursor.fetchall()
+    assert sorted(row[0] for row in rows) == [key for key in range(1, row_count) if key % 1000]
 
 
 def check_cold_read_latency(cluster, reader_count):
@@ -50,7 +64,6 @@ def check_cold_read_latency(cluster, reader_count):
     assert max(durations) <= 10
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_concurrent_cold_reads_fail_in_time(cluster):
     check_cold_read_latency(cluster, 3)
 

@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use parking_lot::RwLock;
 use tokio::sync::Semaphore;
 use waterline_columnar::{ColumnStore, View};
-use waterline_types::{Direction, KeyRange, Lsn, Result, RowVersion, TableId, error};
+use waterline_types::{KeyRange, Lsn, Result, RowVersion, TableId, error};
 
 /// A cold read that takes longer fails, so that an object-store outage does not hold locks and clients.
 const COLD_READ_TIMEOUT: Duration = Duration::from_secs(8);
@@ -57,13 +57,14 @@ impl ColdReader {
 
     /// Loads a manifest whose number and watermark are at least those given, which have been published.
     ///
-    /// Insert checks stay on the previous manifest until the filters of compaction's outputs at `horizon` are cached.
+    /// Insert checks stay on the previous manifest until the filters at `horizon` are cached, and those at the watermark:
+    /// eviction can raise the horizon that far while the object store is down.
     pub async fn advance_manifest(&self, number: u64, watermark: Lsn, horizon: Lsn) -> Result<()> {
         self.column_store.advance_to_number(number).await?;
         self.column_store.advance_to(watermark).await?;
         let view = Arc::new(self.column_store.view_at(self.column_store.get_watermark()).await?);
         for _ in 0..MAX_PREFETCH_ATTEMPT_COUNT {
-            if prefetch_greatest_keys(&view, horizon).await {
+            if prefetch_greatest_keys(&view, horizon).await && prefetch_greatest_keys(&view, view.get_lsn()).await {
                 break;
             }
         }
@@ -80,9 +81,7 @@ impl ColdReader {
 
     /// Returns whether a column file with rows at or below `horizon` overlaps `range`.
     pub fn has_rows_in_range(&self, table: TableId, range: &KeyRange, horizon: Lsn) -> bool {
-        self.get_newest_view().get_table_files(table).is_some_and(|files| {
-            files.iter_overlapping_files(range.clone(), Direction::Forward).any(|file| file.info.min_lsn <= horizon)
-        })
+        self.get_newest_view().with_max_commit_lsn(horizon).has_rows_in_range(table, range)
     }
 
     pub async fn read_rows(&self, read: &ColdRead) -> Result<Vec<Option<RowVersion>>> {

@@ -3,7 +3,7 @@
 //! They are the rows of the column files committed at or below a base position B, masked by the page servers' changes
 //! in (B, L]. Any B from the eviction horizon to the watermark is correct. The horizon avoids object storage while a
 //! range is hot; the watermark spares the page servers a large scan. For a resident table B is 0, and the page
-//! servers return every row.
+//! servers return every row. A scan that has chosen the watermark continues from the horizon if the object store fails.
 
 use std::cmp::Ordering;
 
@@ -13,7 +13,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use waterline_columnar::{OrderedScanOptions, Projection, SortedRows};
 use waterline_protocol::change_batch::{Change, ChangeBatch};
 use waterline_protocol::page::GetChanges;
-use waterline_types::{ErrorKind, KeyRange, Lsn, Result, ShardSet};
+use waterline_types::{Error, ErrorKind, KeyRange, Lsn, Result, ShardSet};
 
 use super::reads::{MAX_CHANGES_PER_REQUEST, get_range_shards};
 use super::{Client, SnapshotGuard};
@@ -45,6 +45,12 @@ pub(crate) struct RangeScan {
     view_guard: Option<SnapshotGuard>,
     buffer_permit: Option<OwnedSemaphorePermit>,
     has_released_buffers: bool,
+    /// Whether B is the watermark by choice, so that the page servers may hold the rows too.
+    prefers_column_files: bool,
+    /// Why the scan has left the watermark. It fails with this error, and without a second wait, if it needs a file.
+    store_error: Option<Error>,
+    /// Of the rows that were returned so far.
+    last_key: Option<Vec<u8>>,
 }
 
 enum ColdSource {
@@ -93,6 +99,9 @@ impl RangeScan {
             view_guard: None,
             buffer_permit: None,
             has_released_buffers: false,
+            prefers_column_files: base_lsn.is_some(),
+            store_error: None,
+            last_key: None,
             batch_rows: row_count_hint
                 .unwrap_or(if reads_ahead { MAX_BATCH_ROWS } else { DEFAULT_FIRST_BATCH_ROWS })
                 .clamp(16, MAX_BATCH_ROWS),
@@ -117,6 +126,26 @@ impl RangeScan {
 
     /// Returns the next rows. The batch is empty only if the scan is complete.
     pub async fn read_batch(&mut self) -> Result<RowBatch> {
+        let batch = match self.merge_batch().await {
+            Err(error) if error.kind == ErrorKind::ObjectStore && self.prefers_column_files => {
+                (self.prefers_column_files, self.store_error, self.request.base_lsn) = (false, Some(error), None);
+                self.release_buffers();
+                self.merge_batch().await?
+            }
+            result => result?,
+        };
+        self.last_key = batch.get_last_row().map(|row| row.key.to_vec()).or(self.last_key.take());
+        self.has_released_buffers = false;
+        if self.buffer_permit.is_none() && batch.as_bytes().len() >= MIN_BUDGETED_BATCH_BYTES && !self.is_complete() {
+            self.buffer_permit = self.client.get_column_store().get_reader().try_reserve_open_scan();
+            if self.buffer_permit.is_none() {
+                self.release_buffers();
+            }
+        }
+        Ok(batch)
+    }
+
+    async fn merge_batch(&mut self) -> Result<RowBatch> {
         let mut builder = RowBatchBuilder::default();
         let mut row_count = 0;
         while row_count < self.batch_rows && builder.get_byte_count() < MAX_BATCH_BYTES {
@@ -141,21 +170,15 @@ impl RangeScan {
             self.merge_buffered_rows(&mut builder, MAX_BATCH_ROWS);
         }
         self.batch_rows = (self.batch_rows * 4).min(MAX_BATCH_ROWS);
-        let batch = builder.finish();
-        self.has_released_buffers = false;
-        if self.buffer_permit.is_none() && batch.as_bytes().len() >= MIN_BUDGETED_BATCH_BYTES && !self.is_complete() {
-            self.buffer_permit = self.client.get_column_store().get_reader().try_reserve_open_scan();
-            if self.buffer_permit.is_none() {
-                self.release_buffers(batch.get_last_row().expect("the batch is not empty").key);
-            }
-        }
-        Ok(batch)
+        Ok(builder.finish())
     }
 
     /// Drops what was read beyond `last_key`, so that the next batch opens both sources again.
-    fn release_buffers(&mut self, last_key: &[u8]) {
+    fn release_buffers(&mut self) {
         self.request.range = self.cold_options.key_range.clone();
-        self.request.range.advance_past(last_key, self.request.direction);
+        if let Some(last_key) = &self.last_key {
+            self.request.range.advance_past(last_key, self.request.direction);
+        }
         self.request.max_count = 0;
         self.changes = ChangeBatch::default();
         self.has_more_changes = true;
@@ -235,6 +258,9 @@ impl RangeScan {
                 let store = self.client.get_column_store();
                 store.advance_to(base_lsn).await?;
                 let view = store.view_at(lsn).await?.with_max_commit_lsn(base_lsn);
+                if let Some(error) = self.store_error.take_if(|_| view.has_rows_in_range(table, &key_range)) {
+                    return Err(error);
+                }
                 self.view_guard = Some(self.client.hold_snapshot(view.get_lsn()));
                 ColdSource::Open(
                     view.scan_sorted_rows(table, OrderedScanOptions { key_range, ..self.cold_options.clone() }),

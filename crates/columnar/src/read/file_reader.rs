@@ -104,6 +104,8 @@ struct Shared {
     index_cache: EntryCache,
     /// Decoded pages and small files.
     page_cache: EntryCache,
+    /// When and why the last load of an entry failed.
+    failed_loads: Cache<CacheKey, (Instant, waterline_types::Error)>,
     next_sweep_time: Mutex<Instant>,
     fetches_whole_packs: bool,
     read_sequences: ReadSequences,
@@ -149,6 +151,7 @@ impl FileReader {
             fetched_bytes: AtomicU64::new(0),
             index_cache: build_cache(cache_bytes / 3),
             page_cache: build_cache(cache_bytes - cache_bytes / 3),
+            failed_loads: Cache::new(MAX_CONCURRENT_REQUESTS),
             next_sweep_time: Mutex::new(Instant::now()),
             fetches_whole_packs: false,
             read_sequences: ReadSequences::default(),
@@ -278,7 +281,7 @@ impl FileReader {
             return Ok(entry);
         }
         let load = async { decode(self.load_extents(file, &[extent], Content::Indexes).await?.remove(0)) };
-        Box::pin(self.limit_wait(file, self.0.index_cache.get_or_insert_async(&key, load))).await
+        Box::pin(self.share_load(file, &self.0.index_cache, key, load)).await
     }
 
     pub(super) fn get_cached_directory(&self, file: &FileInfo) -> Option<Arc<Directory>> {
@@ -439,7 +442,7 @@ impl FileReader {
             let bytes = self.fetch_range(file, 0..file.size_bytes).await?;
             Ok(CacheEntry::Bytes(Bytes::copy_from_slice(&bytes)))
         };
-        match self.limit_wait(file, self.0.page_cache.get_or_insert_async(&(file.name.id, 0), load)).await? {
+        match self.share_load(file, &self.0.page_cache, (file.name.id, 0), load).await? {
             CacheEntry::Bytes(bytes) => Ok(bytes),
             _ => unreachable!("offset 0 names a whole file"),
         }
@@ -453,7 +456,7 @@ impl FileReader {
             return self.fetch_object_range(name, range).await;
         }
         let load = async { Ok(CacheEntry::Bytes(self.fetch_object_range(name, 0..object_bytes).await?)) };
-        match Box::pin(self.limit_wait(file, self.0.page_cache.get_or_insert_async(&(name.id, 0), load))).await? {
+        match Box::pin(self.share_load(file, &self.0.page_cache, (name.id, 0), load)).await? {
             CacheEntry::Bytes(pack) => Ok(pack.slice(range.start as usize..range.end as usize)),
             _ => unreachable!("offset 0 names a whole pack"),
         }
@@ -484,7 +487,25 @@ impl FileReader {
         Ok(bytes)
     }
 
-    /// Readers of one entry wait for a single load, and retry one by one when it fails. In an outage each attempt takes seconds.
+    /// Readers of one entry wait for a single load. They share its failure too, since in an outage each attempt takes
+    /// seconds. A reader that starts afterwards tries again.
+    async fn share_load(
+        &self,
+        file: &FileInfo,
+        cache: &EntryCache,
+        key: CacheKey,
+        load: impl Future<Output = Result<CacheEntry>>,
+    ) -> Result<CacheEntry> {
+        let start_time = Instant::now();
+        let load_unless_failed = async {
+            match self.0.failed_loads.get(&key) {
+                Some((failure_time, error)) if failure_time >= start_time => Err(error),
+                _ => load.await.inspect_err(|error| self.0.failed_loads.insert(key, (Instant::now(), error.clone()))),
+            }
+        };
+        self.limit_wait(file, cache.get_or_insert_async(&key, load_unless_failed)).await
+    }
+
     async fn limit_wait<T>(&self, file: &FileInfo, load: impl Future<Output = Result<T>>) -> Result<T> {
         let timeout = self.0.wait_timeout;
         let result = tokio::time::timeout(timeout, load).await;

@@ -26,6 +26,13 @@ impl View {
         is_possible
     }
 
+    /// Returns whether a file with visible rows overlaps `range`. Does no I/O.
+    pub fn has_rows_in_range(&self, table: TableId, range: &KeyRange) -> bool {
+        self.get_table_files(table).is_some_and(|files| {
+            files.iter_overlapping_files(range.clone(), Direction::Forward).any(|file| self.needs_file(&file))
+        })
+    }
+
     /// Returns whether `file` may contain `key`, or `None` if the cache does not tell.
     pub(super) fn check_cached_file(&self, file: &DataFile, key: &[u8]) -> Option<bool> {
         let (reader, file) = (self.get_reader(), &file.info);
