@@ -1,7 +1,20 @@
 """A PyIceberg filter on a column that older files lack must select PostgreSQL's rows."""
 
+from decimal import Decimal
+from pathlib import Path
+
+import pyarrow
+import pyarrow.parquet
 import pytest
 from pyiceberg.expressions import EqualTo
+from pyiceberg.io.pyarrow import ArrowScan, PyArrowFileIO
+from pyiceberg.manifest import DataFile, FileFormat
+from pyiceberg.partitioning import PartitionSpec
+from pyiceberg.schema import Schema
+from pyiceberg.table import FileScanTask
+from pyiceberg.table.metadata import new_table_metadata
+from pyiceberg.table.sorting import SortOrder
+from pyiceberg.types import DecimalType, NestedField, StructType
 
 from harness import Cluster
 from harness.readers import attach_engine, convert_arrow_table, execute_python_settings
@@ -58,3 +71,16 @@ def test_filter_with_projection_limit_and_deletes(shared_cluster: Cluster) -> No
     assert sorted(convert_arrow_table(scan.to_arrow_batch_reader().read_all())) == expected
     assert scan.count() == len(expected)
     assert len(scan.update(limit=7).to_arrow()) == 7
+
+
+def test_settings_keep_filters_on_nested_fields_of_other_catalogs(shared_cluster: Cluster, tmp_path: Path) -> None:
+    execute_python_settings(shared_cluster.run_command("connect", "pyiceberg"))
+    schema = Schema(NestedField(1, "price", StructType(NestedField(2, "net", DecimalType(6, 2)))))
+    rows = [{"price": {"net": Decimal(net)}} for net in ("1.00", "2.00")]
+    path = str(tmp_path / "prices.parquet")
+    pyarrow.parquet.write_table(pyarrow.Table.from_pylist(rows, schema.as_arrow()), path)
+    file = DataFile.from_args(file_path=path, file_format=FileFormat.PARQUET)
+    file.spec_id = 0
+    metadata = new_table_metadata(schema, PartitionSpec(), SortOrder(), str(tmp_path), {})
+    scan = ArrowScan(metadata, PyArrowFileIO(), schema, EqualTo("price.net", Decimal("2.00")))
+    assert scan.to_table([FileScanTask(file)]).to_pylist() == rows[1:]

@@ -13,7 +13,9 @@ def read_filtered_batches(io, task, row_filter, projection, schema, *arguments):
     read_batches = inspect.unwrap(read_filtered_batches)
     fields = [schema.find_field(field_id) for field_id in extract_field_ids(row_filter)]
     stored_ids = task.file.null_value_counts or {}
-    if all(field.field_id in stored_ids and not isinstance(field.field_type, DecimalType) for field in fields):
+    is_exact = all(field.field_id in stored_ids and not isinstance(field.field_type, DecimalType) for field in fields)
+    # Only the tables of other catalogs have nested fields.
+    if is_exact or any(field not in schema.fields for field in fields):
         yield from read_batches(io, task, row_filter, projection, schema, *arguments)
         return
     fields = [field.model_copy(update={"name": f"_filter_{field.field_id}"}) for field in fields]
