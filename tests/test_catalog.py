@@ -252,6 +252,8 @@ def test_store_checks_the_blocks_of_each_read_by_an_engine(start_cluster, extern
         with pytest.raises(OSError):
             stored.read_at(length, offset)
     # A read computes the checksums that a power loss has removed.
+    path.write_bytes(content)
     shutil.rmtree(cluster.directory / "object-store/checksums")
+    cluster.restart_node("object-store")
     assert stored.read_at(1, 3_000_001) == content[3_000_001:3_000_002]
     assert len(list((cluster.directory / "object-store/checksums").rglob("sample.crc"))) == 1

@@ -3,8 +3,6 @@
 import re
 from pathlib import Path
 
-import pytest
-
 TRANSACTION_COUNT = 800
 
 
@@ -27,7 +25,6 @@ def check_backlog_memory(cluster, key_function):
     assert peak_mib <= 2048, "the default memory_budget is 2048 MiB"
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_backlog_with_random_keys_fits_the_memory_budget(cluster):
     check_backlog_memory(cluster, "uuidv4()")
 

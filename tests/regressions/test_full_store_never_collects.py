@@ -45,7 +45,6 @@ def check_recovery(start_cluster, is_disk_full: bool) -> None:
         assert cluster.query("SELECT count(*) FROM orders", "duckdb") == [(2001,)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_tiering_resumes_when_the_garbage_of_a_full_store_expires(start_cluster):
     check_recovery(start_cluster, is_disk_full=True)
 

@@ -26,7 +26,6 @@ def check_peak_memory(start_cluster, role: str, default_bytes: int) -> None:
 
 
 @pytest.mark.parametrize("role", ["transcoder", "compactor"])
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_large_default_stays_within_the_budget(start_cluster, role):
     check_peak_memory(start_cluster, role, default_bytes=540_000)
 

@@ -2,11 +2,13 @@
 
 use std::io::{self, Write};
 use std::ops::Range;
+use std::sync::Arc;
 
 use futures::TryStreamExt;
 use s3s::dto::StreamingBlob;
 use s3s::{Body, S3Result, s3_error};
 use tempfile::NamedTempFile;
+use waterline_columnar::manifest::format::is_manifest_key;
 
 use crate::checksums::ObjectReader;
 use crate::storage::{Storage, convert_io_error};
@@ -20,7 +22,7 @@ pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> S3Result<T> 
     tokio::task::spawn_blocking(work).await.map_err(|error| s3_error!(InternalError, "disk task failed: {error}"))?
 }
 
-pub async fn receive_body(storage: &Storage, body: Option<StreamingBlob>) -> S3Result<NamedTempFile> {
+pub async fn receive_body(storage: &Arc<Storage>, key: &str, body: Option<StreamingBlob>) -> S3Result<NamedTempFile> {
     let mut staged = storage.create_staging_file().map_err(convert_io_error)?;
     let Some(mut body) = body else { return Ok(staged) };
     let mut total_bytes = 0;
@@ -40,7 +42,10 @@ pub async fn receive_body(storage: &Storage, body: Option<StreamingBlob>) -> S3R
         if total_bytes > MAX_BODY_BYTES {
             return Err(s3_error!(EntityTooLarge, "the body exceeds {MAX_BODY_BYTES} bytes"));
         }
+        let (storage, is_manifest) = (Arc::clone(storage), is_manifest_key(key));
         staged = run_blocking(move || {
+            let byte_count = chunks.iter().map(|chunk| chunk.len() as u64).sum();
+            storage.prepare_space(byte_count, is_manifest).map_err(convert_io_error)?;
             chunks.iter().try_for_each(|chunk| staged.write_all(chunk)).map_err(convert_io_error)?;
             Ok(staged)
         })

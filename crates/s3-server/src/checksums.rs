@@ -3,6 +3,9 @@
 //! An object's checksum file holds a header, its size, the CRC-32C of each block, and the CRC-32C of those, all little-endian.
 //! It is removed durably before its object changes, and written afterwards without a sync. So a crash can leave it
 //! missing or incomplete, and the next read then writes it again, but never leaves it with another version.
+//!
+//! That read checks the object against a digest of its checksums. The digest is an extended attribute of the object's
+//! file, so it is synced and renamed with the data. On a file system without those, the checksum file is synced instead.
 
 use std::fs::{self, File};
 use std::io;
@@ -10,11 +13,14 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytes::Bytes;
+use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
+use rustix::io::Errno;
 
 const BLOCK_BYTES: u64 = 64 << 10;
 /// The header is the version and then this. Version 1 has no header, and no object's size has these high bytes.
 const MAGIC: [u8; 4] = *b"WLCK";
 const FORMAT_VERSION: u32 = 2;
+const DIGEST_ATTRIBUTE: &str = "user.waterline.digest";
 
 pub struct BlockChecksums {
     size_bytes: u64,
@@ -29,6 +35,28 @@ impl BlockChecksums {
             file.read_exact_at(block, offset).map(|()| compute_checksum(block))
         });
         Ok(Self { size_bytes, checksums: checksums.collect::<io::Result<_>>()? })
+    }
+
+    /// Like [`Self::compute_for`], but fails if `file` has changed since [`Self::attach_digest`].
+    pub fn recompute_for(file: &File) -> io::Result<Self> {
+        let (checksums, mut digest) = (Self::compute_for(file)?, [0; 4]);
+        match fgetxattr(file, DIGEST_ATTRIBUTE, &mut digest) {
+            Ok(_) if digest != checksums.compute_digest() => Err(io::Error::other("the object fails its checksum")),
+            Ok(_) | Err(Errno::NODATA | Errno::OPNOTSUPP) => Ok(checksums),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Returns false if the file system has no extended attributes.
+    pub fn attach_digest(&self, file: &File) -> io::Result<bool> {
+        match fsetxattr(file, DIGEST_ATTRIBUTE, &self.compute_digest(), XattrFlags::empty()) {
+            Err(Errno::OPNOTSUPP) => Ok(false),
+            result => Ok(result.map(|()| true)?),
+        }
+    }
+
+    fn compute_digest(&self) -> [u8; 4] {
+        compute_checksum(&[&self.size_bytes.to_le_bytes(), self.checksums.as_flattened()].concat())
     }
 
     /// Returns `None` if the file is missing or incomplete.

@@ -7,6 +7,7 @@ mod checksums;
 mod faults;
 mod multipart;
 mod operations;
+mod reserve;
 mod server;
 mod sessions;
 mod storage;

@@ -37,7 +37,7 @@ impl S3 for Operations {
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
         let PutObjectInput { key, body, if_match, if_none_match, .. } = request.input;
         let if_none_match = if_none_match.filter(|_| request.extensions.get() != Some(&FaultAction::IgnoreCondition));
-        let staged = receive_body(&self.storage, body).await?;
+        let staged = receive_body(&self.storage, &key, body).await?;
         let (storage, condition) = (self.storage.clone(), WriteCondition { if_match, if_none_match });
         let version = run_blocking(move || storage.commit_object(&key, staged, &condition)).await?;
         Ok(S3Response::new(PutObjectOutput { e_tag: Some(version.to_etag()), ..Default::default() }))
@@ -150,7 +150,7 @@ impl S3 for Operations {
 
     async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Reply<UploadPartOutput> {
         let UploadPartInput { key, body, upload_id, part_number, .. } = request.input;
-        let staged = receive_body(&self.storage, body).await?;
+        let staged = receive_body(&self.storage, &key, body).await?;
         let uploads = self.uploads.clone();
         let etag = run_blocking(move || uploads.add_part(&upload_id, &key, part_number, staged)).await?;
         Ok(S3Response::new(UploadPartOutput { e_tag: Some(etag), ..Default::default() }))

@@ -18,6 +18,7 @@ use s3s::{S3Error, S3Result, s3_error};
 use tempfile::NamedTempFile;
 
 use crate::checksums::{BlockChecksums, ObjectReader, remove_checksums_durably};
+use crate::reserve::Reserve;
 
 const KEY_LOCK_COUNT: usize = 1024;
 const MAX_KEY_SEGMENT_BYTES: usize = 255;
@@ -81,6 +82,7 @@ pub struct Storage {
     bucket_directory: PathBuf,
     checksum_directory: PathBuf,
     staging_directory: PathBuf,
+    reserve: Reserve,
     index: RwLock<BTreeMap<String, ObjectVersion>>,
     key_locks: Vec<Mutex<()>>,
     key_hasher: RandomState,
@@ -95,6 +97,8 @@ impl Storage {
         create_directory_durably(&bucket_directory)?;
         let process_lock = File::open(&bucket_directory)?;
         process_lock.try_lock().map_err(|_| io::Error::other("another object store process uses this directory"))?;
+        let checksum_directory = data_directory.join("checksums").join(bucket);
+        create_directory_durably(&checksum_directory)?;
         let staging_directory = data_directory.join("staging");
         if staging_directory.exists() {
             fs::remove_dir_all(&staging_directory)?;
@@ -104,8 +108,9 @@ impl Storage {
         index_directory(&bucket_directory, "", &mut index)?;
         Ok(Self {
             bucket_directory,
-            checksum_directory: data_directory.join("checksums").join(bucket),
+            checksum_directory,
             staging_directory,
+            reserve: Reserve::open(&data_directory.join("reserve"))?,
             index: RwLock::new(index),
             key_locks: (0..KEY_LOCK_COUNT).map(|_| Mutex::new(())).collect(),
             key_hasher: RandomState::new(),
@@ -118,6 +123,15 @@ impl Storage {
         NamedTempFile::new_in(&self.staging_directory)
     }
 
+    /// Must precede each write of `byte_count` bytes of a request's body. Blocks on the disk.
+    pub fn prepare_space(&self, byte_count: u64, is_manifest: bool) -> io::Result<()> {
+        if is_manifest {
+            return self.reserve.release_space(byte_count);
+        }
+        let object_count = self.index.read().len();
+        self.reserve.refill_space(byte_count, object_count)
+    }
+
     /// Makes `staged` the durable content of `key` if `condition` holds. Blocks on the disk.
     pub fn commit_object(
         &self,
@@ -128,6 +142,7 @@ impl Storage {
         let path = self.resolve_path(key)?;
         let directory = path.parent().expect("an object path is below the bucket directory");
         let checksums = BlockChecksums::compute_for(staged.as_file()).map_err(convert_io_error)?;
+        let has_digest = checksums.attach_digest(staged.as_file()).map_err(convert_io_error)?;
         let checksum_path = self.get_checksum_path(key);
         let _key_guard = self.lock_key(key);
         let current = self.index.read().get(key).copied();
@@ -150,6 +165,11 @@ impl Storage {
         let version = write_durably().map_err(convert_io_error)?;
         self.index.write().insert(key.to_owned(), version);
         checksums.write_to(&checksum_path).map_err(convert_io_error)?;
+        if !has_digest {
+            // The directories above the file may be new too.
+            let mut paths = checksum_path.ancestors().take_while(|path| path.starts_with(&self.checksum_directory));
+            paths.try_for_each(|path| File::open(path)?.sync_all()).map_err(convert_io_error)?;
+        }
         Ok(version)
     }
 
@@ -164,7 +184,7 @@ impl Storage {
             if is_checked && checksums.is_none() {
                 let _key_guard = self.lock_key(key);
                 if get_indexed_version() == Some(version) {
-                    let computed = BlockChecksums::compute_for(&file).map_err(convert_io_error)?;
+                    let computed = BlockChecksums::recompute_for(&file).map_err(convert_io_error)?;
                     checksums.insert(computed).write_to(&path).map_err(convert_io_error)?;
                 }
             }

@@ -21,6 +21,12 @@ const ZSTD_LEVEL: i32 = 3;
 const DELTAS_PREFIX: &str = "manifest/deltas";
 const CHECKPOINTS_PREFIX: &str = "manifest/checkpoints";
 
+/// Returns whether `key`, with or without the cluster's prefix, is that of a delta or a checkpoint.
+pub fn is_manifest_key(key: &str) -> bool {
+    let directory = key.rsplit_once('/').map_or("", |(directory, _)| directory);
+    [DELTAS_PREFIX, CHECKPOINTS_PREFIX].iter().any(|prefix| directory.ends_with(prefix))
+}
+
 pub fn get_delta_path(number: u64) -> Path {
     Path::from(format!("{DELTAS_PREFIX}/{number:020}"))
 }

@@ -200,7 +200,11 @@ impl BatchBuilder {
         let mut values = RowReader::new(row);
         let mut overrides = Vec::new();
         for (position, builder) in self.columns.iter_mut().enumerate() {
-            let value = values.next().unwrap_or_else(|| self.table_columns[position].decode_missing_value())?;
+            let value = values.next().unwrap_or_else(|| {
+                // The batch has a copy of the missing value for each row.
+                self.size_bytes += self.table_columns[position].missing_value.len();
+                self.table_columns[position].decode_missing_value()
+            })?;
             if !builder.append_value(value) {
                 Value::Int(position as i64).encode(&mut overrides);
                 value.encode(&mut overrides);

@@ -33,6 +33,7 @@ pub struct FoldInput {
     /// The last descriptor of every table that existed at some point of the fold.
     pub(super) descriptors: BTreeMap<TableId, Arc<TableDescriptor>>,
     memory_bytes: usize,
+    overlap_bytes: usize,
 }
 
 impl FoldInput {
@@ -84,6 +85,11 @@ impl Accumulator {
     /// Returns the memory that the next fold takes once it is sorted.
     pub fn get_memory_bytes(&self) -> usize {
         self.input.memory_bytes
+    }
+
+    /// Returns the most memory by which the staged commits can take a partition of the next fold beyond its planned size.
+    pub fn get_overlap_bytes(&self) -> usize {
+        self.input.overlap_bytes
     }
 
     pub fn get_staged_bytes(&self) -> u64 {
@@ -181,6 +187,7 @@ impl Accumulator {
             let expected_count = commit.intent_count;
             return Err(error!(Internal, "commit {lsn} has {expected_count} intents, but {staged_count} are staged"));
         }
+        self.input.overlap_bytes += staged.as_ref().map_or(0, StagedIntents::get_max_overlap_bytes);
         self.input.staged_commits.extend(staged.map(|intents| (lsn, intents)));
         if !commit.writes.is_empty() {
             let entry_bytes = commit.writes.iter().count() * ENTRY_BYTES;

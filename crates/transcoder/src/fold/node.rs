@@ -122,7 +122,9 @@ impl Transcoder {
             // The log leader limits the undecided intents, so only committed ones can take the disk further.
             let is_disk_full =
                 staged_bytes >= max_staged_bytes && (folding_bytes > 0 || accumulator.has_staged_commits());
-            let is_full = is_disk_full || accumulator.get_memory_bytes() >= self.max_fold_bytes;
+            let is_full = is_disk_full
+                || accumulator.get_memory_bytes() >= self.max_fold_bytes
+                || accumulator.get_overlap_bytes() >= self.publisher.options.partition_bytes / 2;
             let foldable_range = accumulator.get_base_watermark().next()..=accumulator.get_lsn();
             let is_requested = self.waiting_requests.iter().any(|(lsn, _)| foldable_range.contains(lsn));
             let is_due = due_time <= Instant::now();

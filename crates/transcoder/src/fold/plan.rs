@@ -225,6 +225,10 @@ impl TableWrites<'_> {
         let find_partition = |key: &[u8]| boundaries.partition_point(|boundary| boundary.0 <= key) - 1;
         for &staged @ (_, _, segment) in &self.segments {
             for partition in &mut partitions[find_partition(&segment.first_key)..=find_partition(&segment.last_key)] {
+                // `choose_boundaries` has counted the segment only for the partition of its first key.
+                if *partition.start_key > *segment.first_key {
+                    partition.memory_bytes += segment.memory_bytes;
+                }
                 partition.segments.push(staged);
             }
         }

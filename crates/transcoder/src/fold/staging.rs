@@ -13,7 +13,12 @@ use waterline_types::{Replaced, Result, TableId, Write, WriteBatch, error};
 
 use super::plan::ENTRY_BYTES;
 
-/// The writes of one intent record to one table.
+/// A segment ends at this size in memory. A partition that overlaps a segment loads all of it.
+const TARGET_SEGMENT_BYTES: usize = 64 << 10;
+/// A segment is also this many times as large as its first key, which keeps the index small.
+const MIN_SEGMENT_TO_KEY_RATIO: usize = 256;
+
+/// Consecutive writes of one intent record to one table.
 pub struct Segment {
     pub table: TableId,
     pub first_key: Bytes,
@@ -53,10 +58,18 @@ impl StagedIntents {
         &self.segments
     }
 
+    /// Returns the most memory that a partition loads from segments that start below its first key.
+    pub fn get_max_overlap_bytes(&self) -> usize {
+        self.segments.iter().map(|segment| segment.memory_bytes).max().unwrap_or(0)
+    }
+
     pub fn append_batch(&mut self, batch: &WriteBatch) -> Result<()> {
         self.batch_count += 1;
         let all_writes: Vec<Write> = batch.iter().collect();
-        for writes in all_writes.chunk_by(|left, right| left.table == right.table) {
+        let mut remaining_writes = &all_writes[..];
+        while !remaining_writes.is_empty() {
+            let writes;
+            (writes, remaining_writes) = remaining_writes.split_at(count_segment_writes(remaining_writes));
             let part = if writes.len() == all_writes.len() { batch.clone() } else { writes.iter().copied().collect() };
             let bytes = part.as_bytes();
             self.file.write_all(bytes).map_err(|cause| error!(Io, "cannot stage intents on disk: {cause}"))?;
@@ -83,4 +96,16 @@ impl StagedIntents {
         }
         Bytes::from(bytes).try_into()
     }
+}
+
+/// Returns how many of `writes`, which is not empty, belong to its first segment.
+fn count_segment_writes(writes: &[Write]) -> usize {
+    let target_bytes = TARGET_SEGMENT_BYTES.max(MIN_SEGMENT_TO_KEY_RATIO * writes[0].key.len());
+    let mut memory_bytes = 0;
+    let is_in_segment = |write: &&Write| {
+        let has_capacity = memory_bytes < target_bytes;
+        memory_bytes += ENTRY_BYTES + write.key.len() + write.row.map_or(0, <[u8]>::len);
+        has_capacity && write.table == writes[0].table
+    };
+    writes.iter().take_while(is_in_segment).count()
 }
