@@ -1,8 +1,6 @@
-"""Column defaults that were accepted never keep a cluster from starting. The failing test takes 11 GB of memory."""
+"""Column defaults that were accepted never keep a cluster from starting."""
 
 import psycopg
-import pytest
-
 from harness import Cluster
 
 TABLE_COUNT = 8
@@ -26,7 +24,6 @@ def check_restart_after_adding_defaults(cluster: Cluster, default_byte_count: in
         assert cluster.query("SELECT count(*) FROM orders", engine) == [(1,)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_cluster_starts_after_large_defaults(start_cluster):
     check_restart_after_adding_defaults(start_cluster(computes=1, log_nodes=1, page_servers=1), 550_000)
 

@@ -3,8 +3,6 @@
 import secrets
 import time
 
-import pytest
-
 from harness import Cluster, wait_until
 
 RETENTION_SECONDS = 1
@@ -36,7 +34,6 @@ def erase_account(start_cluster, changes_key: bool) -> None:
     assert [email for email in (old_email, new_email) if is_in_layers(cluster, email)] == []
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_keys_of_a_deleted_row_leave_the_layers_after_a_key_change(start_cluster) -> None:
     erase_account(start_cluster, changes_key=True)
 

@@ -31,7 +31,6 @@ def wait_for_purge(cluster: Cluster, value: str) -> None:
     wait_until(lambda: not is_in_layers(cluster, value), "the layers' purge", 60, ignored_errors=(FileNotFoundError,))
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_purge_of_the_layers_continues_after_the_timeout(start_cluster):
     cluster = start_cluster(computes=1)
     value = store_and_delete_value(cluster)
@@ -48,3 +47,15 @@ def test_purge_without_a_timeout_control(start_cluster):
     value = store_and_delete_value(cluster)
     cluster.run_command("purge", "people")
     wait_for_purge(cluster, value)
+
+
+def test_page_server_that_was_stopped_purges_its_recovered_layers(start_cluster):
+    cluster = start_cluster(computes=1)
+    value = store_and_delete_value(cluster)
+    page_servers = cluster.get_node_names("pageserver")
+    cluster.kill_node(*page_servers)
+    cluster.run_command("purge", "people")
+    assert is_in_layers(cluster, value)
+    cluster.restart_node(*page_servers)
+    wait_for_purge(cluster, value)
+    assert cluster.query("SELECT count(*) FROM people") == [(1000,)]

@@ -4,15 +4,13 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use clap::Args;
-use waterline_columnar::manifest::rpc::{MetadataRequest, PurgeTables};
 use waterline_metadata::verify::has_table_name;
 use waterline_protocol::analytics::{Tables, collect_partitions};
 use waterline_protocol::log::GetControlState;
 use waterline_protocol::page::{PageRequest, PurgeLayers};
-use waterline_protocol::singleton::SingletonClient;
 use waterline_protocol::transport::{Peer, Transport};
 use waterline_protocol::{LogClient, Role};
-use waterline_types::{ErrorKind, TableId};
+use waterline_types::{ErrorKind, Record, TableId};
 
 use crate::target::Target;
 use crate::tier::{call_page_servers, request_fold, wait_for_catalog};
@@ -44,24 +42,22 @@ pub async fn purge_table(arguments: &PurgeArguments) -> Result<()> {
     ensure!(config.iter_nodes(Role::Compactor).next().is_some(), "the cluster has no compactor");
     let transport = Transport::new(&config)?;
     let log = LogClient::new(&config, &transport);
-    let lsn = log.get_read_position().await?.commit_lsn;
     let tables = list_tables(&log.call_leader(&GetControlState).await?.tables, &arguments.table)?;
-    let request = PurgeTables { tables, lsn };
-    let metadata = SingletonClient::<MetadataRequest>::new(&config, &transport, Role::Metadata);
+    // The cluster does everything from here on. The rest of the command only hastens it and waits.
+    let lsn = log.submit(Record::RequestPurge(tables)).await?.lsn;
     let timeout = Duration::from_secs(arguments.timeout);
     let run_purge = async {
         request_fold(&config, &transport, lsn).await?;
-        loop {
-            match metadata.call_active(&request).await {
-                Ok(0) => break,
+        let layer_purge_lsn = loop {
+            match log.call_leader(&GetControlState).await {
+                Ok(control) if !control.purge_requests.contains_key(&lsn) => break control.layer_purge_lsn,
                 Err(error) if error.kind != ErrorKind::Unavailable => return Err(error.into()),
                 _ => tokio::time::sleep(POLL_INTERVAL).await,
             }
-        }
-        // Only positions above the current watermark are certain to be served from the new files.
-        let watermark = request_fold(&config, &transport, log.get_read_position().await?.lsn).await?;
+        };
+        let watermark = request_fold(&config, &transport, layer_purge_lsn).await?;
         wait_for_catalog(&config, watermark).await?;
-        let request = PurgeLayers { tables: request.tables.clone(), lsn: watermark };
+        let request = PurgeLayers { lsn: watermark };
         let purge_layers = async |peer: Peer<PageRequest>| peer.call_with_timeout(&request, timeout).await;
         call_page_servers(&config, &transport, "purge", purge_layers).await
     };

@@ -70,6 +70,11 @@ impl ColumnStore {
         self.reader.get_disk_cache().map_or(0, |cache| cache.get_used_bytes())
     }
 
+    /// Removes from the disk cache the files that the newest manifest does not name. Blocks on the disk.
+    pub fn sweep_disk_cache(&self) {
+        self.reader.get_disk_cache().inspect(|cache| cache.sweep_files(&self.manifests.get_cached_latest()));
+    }
+
     pub fn get_reader(&self) -> &FileReader {
         &self.reader
     }

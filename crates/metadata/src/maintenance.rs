@@ -10,6 +10,7 @@ use waterline_types::schema::MOVED_ROWS;
 use waterline_types::{ErrorKind, Lsn, Record, Result};
 
 use crate::collector::Collector;
+use crate::planner::is_purge_finished;
 use crate::service::{ActiveService, Node};
 use crate::writer::write_checkpoint;
 
@@ -39,6 +40,21 @@ pub async fn log_watermarks(node: Arc<Node>) {
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }
         }
+    }
+}
+
+/// Logs each requested purge for which no column file is left to rewrite. The page servers then purge their layers.
+pub async fn finish_purges(node: Arc<Node>) {
+    loop {
+        let manifest = wait_for_manifest(&node, |manifest| !manifest.control.purge_requests.is_empty()).await;
+        for (&lsn, tables) in &manifest.control.purge_requests {
+            if is_purge_finished(&manifest, tables, lsn)
+                && let Err(error) = node.log.submit(Record::FinishPurge(lsn)).await
+            {
+                tracing::warn!(%error, %lsn, "cannot log the end of a purge");
+            }
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
     }
 }
 

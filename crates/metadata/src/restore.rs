@@ -89,6 +89,7 @@ pub async fn restore_in_place(store: Arc<dyn ObjectStore>) -> Result<Arc<Manifes
     let mut control = build_control_state(&head.control, lsn, &head, head.number + 1);
     control.skipped_ranges =
         [&head.control.skipped_ranges[..], std::slice::from_ref(&(head.watermark.next()..lsn))].concat();
+    control.purge_requests = head.control.purge_requests.clone();
     // The lost log may have raised the floor and released pins after the watermark, and their files may be gone.
     control.retention_floor = head.control.retention_floor.max(find_collected_watermark(&*store).await?);
     let reader = ManifestReader::new(store.clone());

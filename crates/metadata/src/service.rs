@@ -1,23 +1,22 @@
 //! The active metadata service: it answers workers' requests and commits their edits, one manifest at a time.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
-use waterline_columnar::manifest::rpc::{MetadataRequest, PublishCompaction, PublishFold, PurgeTables, TieringState};
+use waterline_columnar::manifest::rpc::{MetadataRequest, PublishCompaction, PublishFold, TieringState};
 use waterline_columnar::manifest::{Edit, Manifest, ManifestReader};
 use waterline_columnar::{FileId, get_root_uri};
 use waterline_protocol::log::GetControlState;
 use waterline_protocol::{LogClient, NodeContext};
 use waterline_types::record::Watermark;
-use waterline_types::{Epoch, Error, ErrorKind, Lsn, Record, Result, TableId, error};
+use waterline_types::{Epoch, Error, ErrorKind, Record, Result, error};
 
 use crate::expiry_clock::ExpiryClock;
 use crate::maintenance;
-use crate::planner::{Policy, PurgeRules};
+use crate::planner::Policy;
 use crate::scheduler::Scheduler;
 use crate::writer::{ManifestWriter, get_unix_ms};
 
@@ -87,7 +86,6 @@ struct Publication {
 pub struct ActiveService {
     pub node: Arc<Node>,
     scheduler: Mutex<Scheduler>,
-    requested_purges: Mutex<BTreeMap<TableId, Lsn>>,
     publications: mpsc::Sender<Publication>,
     /// When `waterline tier --compact` last asked. Files then get their page copies without a delay.
     last_state_request: Mutex<Option<Instant>>,
@@ -108,7 +106,6 @@ pub async fn serve_epoch(node: Arc<Node>, epoch: Epoch, requests: &mut mpsc::Rec
     let service = Arc::new(ActiveService {
         node,
         scheduler: Mutex::default(),
-        requested_purges: Mutex::default(),
         publications,
         last_state_request: Mutex::default(),
         start_time: Instant::now(),
@@ -116,6 +113,7 @@ pub async fn serve_epoch(node: Arc<Node>, epoch: Epoch, requests: &mut mpsc::Rec
     let mut tasks = tokio::task::JoinSet::new();
     tasks.spawn(maintenance::log_watermarks(service.node.clone()));
     tasks.spawn(maintenance::write_checkpoints(service.node.clone()));
+    tasks.spawn(maintenance::finish_purges(service.node.clone()));
     tasks.spawn(maintenance::collect_garbage(service.clone()));
     let handle_requests = async {
         while let Some(request) = requests.recv().await {
@@ -214,7 +212,6 @@ impl ActiveService {
                 self.scheduler.lock().finish_job(cancel.0);
                 responder.send(Ok(()));
             }
-            MetadataRequest::PurgeTables(purge, responder) => responder.send(Ok(self.request_purge(&purge))),
             MetadataRequest::GetTieringState(_, responder) => {
                 let was_awaited = self.is_compaction_awaited();
                 *self.last_state_request.lock() = Some(Instant::now());
@@ -230,28 +227,6 @@ impl ActiveService {
         }
     }
 
-    /// Returns the number of files that are still to be rewritten.
-    fn request_purge(&self, purge: &PurgeTables) -> u64 {
-        let manifest = self.node.reader.get_cached_latest();
-        let mut requested_purges = self.requested_purges.lock();
-        let mut total_count = 0;
-        for id in &purge.tables {
-            let file_count =
-                manifest.control.tables.get(id).zip(manifest.tables.get(id)).map_or(0, |(table, files)| {
-                    let rules = PurgeRules::new(table, files);
-                    files.get_data_files().values().filter(|file| rules.is_purged_on_request(file, purge.lsn)).count()
-                });
-            if file_count == 0 {
-                requested_purges.remove(id);
-            } else if requested_purges.get(id) < Some(&purge.lsn) {
-                requested_purges.insert(*id, purge.lsn);
-                self.scheduler.lock().expire_plan();
-            }
-            total_count += file_count as u64;
-        }
-        total_count
-    }
-
     fn is_compaction_awaited(&self) -> bool {
         self.last_state_request.lock().is_some_and(|time| time.elapsed() < STATE_REQUEST_TIMEOUT)
     }
@@ -264,9 +239,7 @@ impl ActiveService {
             return;
         };
         let config = &self.node.context.config;
-        let requested_purges = self.requested_purges.lock().clone();
-        let mut policy =
-            Policy { requested_purges, ..Policy::new(&config.settings, &get_root_uri(&config.object_store)) };
+        let mut policy = Policy::new(&config.settings, &get_root_uri(&config.object_store));
         if self.is_compaction_awaited() {
             policy.page_copy_delay = policy.page_copy_delay.and(Some(Duration::ZERO));
         }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::sleep;
 use waterline_protocol::page::PurgeLayers;
-use waterline_types::{ControlState, Lsn, Result, error};
+use waterline_types::{ControlState, Lsn, Result};
 
 use crate::node::Node;
 use crate::resident::{ResidentLoader, load_resident_tables};
@@ -20,7 +20,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const FAILURE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the log that a restart replays, and the cached rows that it loses.
 const MAX_MEMORY_TABLE_AGE: Duration = Duration::from_secs(10);
-const PURGE_FLUSH_TIMEOUT: Duration = Duration::from_secs(60);
+const PURGE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// A snapshot has a lease long before it is this old, or half the retention period if that is less.
 const MAX_UNLEASED_SNAPSHOT_AGE: Duration = Duration::from_secs(60);
 /// Bounds the time for which deleted data stays in the layer files.
@@ -31,6 +31,7 @@ pub fn spawn_tasks(tasks: &mut JoinSet<Result<()>>, node: &Arc<Node>, server: &A
     tasks.spawn(prefault_memory_tables(Arc::clone(server)));
     tasks.spawn(evict_layers(Arc::clone(server)));
     tasks.spawn(merge_layers(Arc::clone(node), Arc::clone(server)));
+    tasks.spawn(follow_purges(Arc::clone(node), Arc::clone(server)));
     tasks.spawn(save_checkpoints(Arc::clone(server)));
     tasks.spawn(follow_manifests(Arc::clone(node), Arc::clone(server)));
     tasks.spawn(prefetch_key_filters(Arc::clone(server)));
@@ -142,29 +143,55 @@ async fn merge_layers(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
     }
 }
 
+/// Carries out the purges that the manifest records, also those that this process or its predecessor has missed.
+async fn follow_purges(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
+    let store = &server.store;
+    loop {
+        sleep(5 * POLL_INTERVAL).await;
+        let request_lsn = server.cold.get_newest_view().get_manifest().control.layer_purge_lsn;
+        // Layers that are being recovered or copied cannot be linked below a purged deletion.
+        let is_warm = store.get_view().get_served_shards().is_subset(&node.warm_shards.lock());
+        if !is_warm || server.saved_store.lock().is_some() || server.get_applied_lsn() < request_lsn {
+            continue;
+        }
+        store.begin_purge(request_lsn);
+        if !store.is_purge_complete(request_lsn)
+            && let Err(error) = rewrite_due_layers(&server).await
+        {
+            tracing::warn!(%error, "cannot purge layers");
+            sleep(PURGE_RETRY_INTERVAL).await;
+        }
+    }
+}
+
 /// Does not wait for open snapshots. Those below the watermark read the column files from then on, as after an eviction.
-pub async fn purge_layers(server: &Server, request: &PurgeLayers) -> Result<()> {
-    server.wait_until_evictable(request.lsn).await?;
+async fn rewrite_due_layers(server: &Server) -> Result<()> {
     let limit = HistoryLimit::from_control(&server.cold.get_newest_view().get_manifest().control);
     server.wait_until_evictable(limit.lsn).await?;
-    let store = &server.store;
-    store.freeze_memory_table();
-    let deadline = Instant::now() + PURGE_FLUSH_TIMEOUT;
-    while store.get_unflushed_bytes() > 0 {
-        if Instant::now() >= deadline {
-            return Err(error!(Unavailable, "the memory tables were not flushed within {PURGE_FLUSH_TIMEOUT:?}"));
-        }
-        sleep(POLL_INTERVAL).await;
-    }
-    let start_time = SystemTime::now();
     let purge_layer = || {
         let _guard = server.rewrite_lock.lock();
-        let has_purged = store.purge_layer_of_tables(&limit, start_time, |table| request.tables.contains(&table));
+        let has_purged = server.store.continue_purge(&limit);
         release_unused_files(server);
         has_purged
     };
     while block_in_place(purge_layer)? {}
     Ok(())
+}
+
+/// Takes part in the work of [`follow_purges`], so that the caller learns of its errors and of its end.
+pub async fn purge_layers(server: &Server, request: &PurgeLayers) -> Result<()> {
+    server.wait_until_evictable(request.lsn).await?;
+    let request_lsn = server.cold.get_newest_view().get_manifest().control.layer_purge_lsn;
+    loop {
+        // A pass that follows the last rewrite releases the replaced files.
+        let is_complete = server.store.is_purge_complete(request_lsn);
+        rewrite_due_layers(server).await?;
+        if is_complete {
+            block_in_place(|| server.cold.column_store.sweep_disk_cache());
+            return Ok(());
+        }
+        sleep(5 * POLL_INTERVAL).await;
+    }
 }
 
 /// Replay announces manifests by number, which saves a LIST request. Heartbeats do so when replay is paused.

@@ -328,11 +328,9 @@ pub struct Evict {
     pub lsn: Lsn,
 }
 
-/// Waits until the published watermark reaches `lsn`, and removes the replaced versions and dropped columns of `tables`
-/// from the layer files.
+/// Waits until the published watermark reaches `lsn`, and the layers satisfy every purge that is logged up to there.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PurgeLayers {
-    pub tables: Vec<TableId>,
     pub lsn: Lsn,
 }
 

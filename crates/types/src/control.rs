@@ -21,6 +21,10 @@ use crate::{
 };
 
 const MAX_SLOT_COUNT: u32 = 1 << 17;
+/// Every node holds the descriptors, and receives them in one message of at most 384 MiB.
+const MAX_DESCRIPTOR_BYTES: usize = 128 << 20;
+/// The encoded size of a column's type and field id.
+const COLUMN_OVERHEAD_BYTES: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ControlState {
@@ -56,6 +60,12 @@ pub struct ControlState {
     /// See [`crate::LeaseChange::version`]. `None` is the key of the pins.
     #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
     pub lease_versions: BTreeMap<Option<SessionId>, u64>,
+    /// The tables of each [`Record::RequestPurge`] whose column files are still being rewritten.
+    #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
+    pub purge_requests: BTreeMap<Lsn, Vec<TableId>>,
+    /// The last [`Record::FinishPurge`]. No page server may keep data that was deleted below it.
+    #[serde(deserialize_with = "deserialize_since::<3, _, _>")]
+    pub layer_purge_lsn: Lsn,
 }
 
 /// Which process serves what.
@@ -127,6 +137,7 @@ impl ControlState {
             Record::ChangeLease(change) => self.check_lease_change(change).into(),
             Record::AssignClusterId(_) if self.cluster.is_some() => Verdict::Reply(Ok(self.lsn)),
             Record::FenceCluster(message) if *message == self.fence_message => Verdict::Reply(Ok(self.lsn)),
+            Record::FinishPurge(lsn) if !self.purge_requests.contains_key(lsn) => Verdict::Reply(Ok(self.lsn)),
             Record::Watermark(watermark) if watermark.lsn > self.lsn => reject(error!(
                 InvalidInput,
                 "watermark {} is beyond the end of the log at {}: the bucket belongs to another log",
@@ -194,11 +205,48 @@ impl ControlState {
         if let Some(error) = commit.catalog_changes.iter().find_map(|change| self.check_precondition(change)) {
             return abort(error);
         }
+        if let Err(error) = self.check_descriptor_bytes(commit) {
+            return abort(error);
+        }
         let logged_count = self.get_intent_count(commit.transaction);
         if logged_count != commit.intent_count {
             return abort(error!(Internal, "commit names {} intents, the log has {logged_count}", commit.intent_count));
         }
         Verdict::Append
+    }
+
+    /// A commit that does not increase the total passes, so that tables can always be dropped.
+    fn check_descriptor_bytes(&self, commit: &Commit) -> Result<()> {
+        let mut changed_bytes = BTreeMap::new();
+        for change in &commit.catalog_changes {
+            match change {
+                CatalogChange::PutTable(table) => {
+                    let old_columns = self.tables.get(&table.id).map_or(&[][..], |old_table| &old_table.columns);
+                    // `put_table` keeps the previous definition of a dropped column.
+                    let columns = table.columns.iter().enumerate().map(|(position, column)| {
+                        old_columns.get(position).filter(|_| column.is_dropped).unwrap_or(column)
+                    });
+                    changed_bytes.insert(table.id, columns.map(estimate_column_bytes).sum());
+                }
+                CatalogChange::DropTable(table) => drop(changed_bytes.insert(*table, 0)),
+                _ => {}
+            }
+        }
+        let get_table_bytes =
+            |table: &Arc<TableDescriptor>| table.columns.iter().map(estimate_column_bytes).sum::<usize>();
+        let old_bytes: usize = changed_bytes.keys().filter_map(|id| self.tables.get(id)).map(get_table_bytes).sum();
+        let new_bytes: usize = changed_bytes.values().sum();
+        if new_bytes <= old_bytes {
+            return Ok(());
+        }
+        match self.tables.values().map(get_table_bytes).sum::<usize>() - old_bytes + new_bytes {
+            ..=MAX_DESCRIPTOR_BYTES => Ok(()),
+            total_bytes => Err(error!(
+                LimitExceeded,
+                "the column definitions of all tables would take {total_bytes} bytes, and the limit is \
+                 {MAX_DESCRIPTOR_BYTES}. The default of an added column counts once for each partition, until VACUUM FULL"
+            )),
+        }
     }
 
     fn check_precondition(&self, change: &CatalogChange) -> Option<crate::Error> {
@@ -344,6 +392,11 @@ impl ControlState {
                 self.cluster = Some(ClusterIdentity { id: *id, first_lsn: lsn, ancestor_ids: Vec::new() });
             }
             Record::FenceCluster(message) => self.fence_message.clone_from(message),
+            Record::RequestPurge(tables) => drop(self.purge_requests.insert(lsn, tables.clone())),
+            Record::FinishPurge(request_lsn) => {
+                self.purge_requests.remove(request_lsn);
+                self.layer_purge_lsn = lsn;
+            }
             Record::SetLease { holder, lease } => drop(self.leases.insert(holder.clone(), *lease)),
             Record::ChangeLease(change) => self.apply_lease_change(change),
             Record::ReleaseLease(holder) => drop(self.leases.remove(holder)),
@@ -422,6 +475,10 @@ impl ControlState {
             session.outcomes[slot as usize] = Some(SlotOutcome { sequence, result, commit_bits });
         }
     }
+}
+
+fn estimate_column_bytes(column: &Column) -> usize {
+    COLUMN_OVERHEAD_BYTES + column.name.len() + column.missing_value.len()
 }
 
 /// Returns the next range of at most `count` values, or `None` if the sequence is exhausted.

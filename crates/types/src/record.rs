@@ -70,6 +70,10 @@ pub enum Record {
     /// Makes the log refuse commits and read positions with this message, or with `None` serve them again.
     FenceCluster(Option<String>),
     ChangeLease(LeaseChange),
+    /// Asks for the column files of these tables to be rewritten without what is deleted at this record's LSN.
+    RequestPurge(Vec<TableId>),
+    /// No column file is left for the request at this LSN, so the page servers purge their layers.
+    FinishPurge(Lsn),
 }
 
 impl Record {

@@ -60,7 +60,8 @@ impl RowStore {
         if !lsn.0.is_multiple_of(MAINTENANCE_PERIOD) {
             return Ok(());
         }
-        let limit = HistoryLimit { lsn: self.watermark.lsn, tables: [(TABLE, Vec::new())].into() };
+        let limit =
+            HistoryLimit { lsn: self.watermark.lsn, tables: [(TABLE, Vec::new())].into(), ..HistoryLimit::default() };
         match lsn.0 / MAINTENANCE_PERIOD % 5 {
             0 => while store.flush_memory_table()? {},
             1 => while store.merge_layers(&limit)? {},

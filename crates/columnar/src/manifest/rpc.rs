@@ -35,7 +35,6 @@ define_service! {
         PublishCompaction -> Watermark,
         CancelCompaction -> (),
         GetTieringState -> TieringState,
-        PurgeTables -> u64,
     }
 }
 
@@ -103,15 +102,6 @@ pub struct PublishCompaction {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CancelCompaction(pub FileId);
-
-/// Purges the files of `tables` without the usual delay, and returns how many are left. The caller repeats it until
-/// none is.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PurgeTables {
-    pub tables: Vec<TableId>,
-    /// Covers the deletes at or below this position.
-    pub lsn: Lsn,
-}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetTieringState;

@@ -4,17 +4,17 @@ mod data;
 mod deletes;
 mod purge;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use waterline_columnar::manifest::Manifest;
 use waterline_columnar::manifest::rpc::{CompactionJob, CompactionKind};
 use waterline_columnar::{FileId, FileInfo, compute_root_digest};
 use waterline_protocol::config::Settings;
+use waterline_types::TableId;
 use waterline_types::schema::MOVED_ROWS;
-use waterline_types::{Lsn, TableId};
 
-pub(crate) use self::purge::PurgeRules;
+pub(crate) use self::purge::is_purge_finished;
 
 /// Small files of one size tier are merged once there are this many. It is also the ratio between tiers.
 const TIER_FAN_IN: usize = 8;
@@ -30,8 +30,6 @@ pub struct Policy {
     pub page_copy_delay: Option<Duration>,
     /// Of the bucket's current URI.
     pub root_digest: u64,
-    /// The tables that `waterline purge` has named, each with the position of the request.
-    pub requested_purges: BTreeMap<TableId, Lsn>,
 }
 
 #[derive(Clone, Debug)]
@@ -81,7 +79,6 @@ impl Policy {
             page_copy_delay: (settings.page_copy_percent > 0)
                 .then(|| Duration::from_millis(settings.fold_interval_ms) * (TIER_FAN_IN as u32 + 2)),
             root_digest: compute_root_digest(root_uri),
-            requested_purges: BTreeMap::new(),
         }
     }
 
@@ -89,6 +86,7 @@ impl Policy {
     pub fn plan_jobs(&self, manifest: &Manifest, reserved: &BTreeSet<FileId>, now_unix_ms: u64) -> Vec<PlannedJob> {
         let mut plan = Plan { manifest_number: manifest.number, reserved: reserved.clone(), jobs: Vec::new() };
         let purge_delay = purge::compute_purge_delay(self, manifest);
+        let request_lsns = purge::list_request_lsns(manifest);
         for (id, files) in &manifest.tables {
             let Some(table) = manifest.control.tables.get(id) else { continue };
             if *id == MOVED_ROWS {
@@ -101,7 +99,7 @@ impl Policy {
             deletes::plan_delete_merges(&mut plan, files);
             // System tables are small, and their planner statistics are replaced only after a delay of their own.
             let delay = if *id < TableId::FIRST_USER { purge_delay.min(self.min_purge_delay) } else { purge_delay };
-            purge::plan_purges(&mut plan, self, table, files, delay, now_unix_ms);
+            purge::plan_purges(&mut plan, self, table, files, delay, request_lsns.get(id).copied(), now_unix_ms);
         }
         plan.jobs
     }

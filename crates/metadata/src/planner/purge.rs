@@ -3,12 +3,13 @@
 //! A file with a deleted row or a dropped column is rewritten once it is older than the purge delay. It was created
 //! before the deletion, so the data is gone within that delay, and no row is rewritten more than once in it.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 
 use waterline_columnar::manifest::Manifest;
 use waterline_columnar::manifest::rpc::CompactionKind;
 use waterline_columnar::{DataFile, FileInfo, MAX_WHOLE_FILE_BYTES, TableFiles};
-use waterline_types::{Lsn, TableDescriptor};
+use waterline_types::{Lsn, TableDescriptor, TableId};
 
 use super::{Plan, Policy};
 use crate::catalog::defects::{Defect, DefectFinder};
@@ -23,7 +24,21 @@ pub(super) fn compute_purge_delay(policy: &Policy, manifest: &Manifest) -> Durat
     Duration::from_secs(data_bytes / PURGE_BYTES_PER_SECOND).max(policy.min_purge_delay).min(policy.max_purge_delay)
 }
 
-pub struct PurgeRules<'a> {
+/// Returns the tables that `waterline purge` has named, each with the position of its last unfinished request.
+pub(super) fn list_request_lsns(manifest: &Manifest) -> BTreeMap<TableId, Lsn> {
+    let requests = manifest.control.purge_requests.iter();
+    requests.flat_map(|(&lsn, tables)| tables.iter().map(move |&table| (table, lsn))).collect()
+}
+
+/// Returns whether the request at `lsn` has no file of `tables` left to rewrite.
+pub fn is_purge_finished(manifest: &Manifest, tables: &[TableId], lsn: Lsn) -> bool {
+    tables.iter().filter_map(|id| manifest.control.tables.get(id).zip(manifest.tables.get(id))).all(|(table, files)| {
+        let rules = PurgeRules::new(table, files);
+        !files.get_data_files().values().any(|file| rules.is_purged_on_request(file, lsn))
+    })
+}
+
+struct PurgeRules<'a> {
     files: &'a TableFiles,
     dropped_positions: Vec<usize>,
     defect_finder: DefectFinder,
@@ -31,7 +46,7 @@ pub struct PurgeRules<'a> {
 }
 
 impl<'a> PurgeRules<'a> {
-    pub fn new(table: &TableDescriptor, files: &'a TableFiles) -> Self {
+    fn new(table: &TableDescriptor, files: &'a TableFiles) -> Self {
         let dropped_positions =
             (0..table.columns.len()).filter(|&position| table.columns[position].is_dropped).collect();
         Self { files, dropped_positions, defect_finder: DefectFinder::new(table), is_hidden: table.is_hidden }
@@ -55,7 +70,7 @@ impl<'a> PurgeRules<'a> {
     }
 
     /// Returns whether `waterline purge` at `lsn` rewrites `file`.
-    pub fn is_purged_on_request(&self, file: &DataFile, lsn: Lsn) -> bool {
+    fn is_purged_on_request(&self, file: &DataFile, lsn: Lsn) -> bool {
         self.has_obsolete_data(file, lsn) || self.has_defect(file, |defect| defect != Defect::UnrepresentableValue)
     }
 }
@@ -66,6 +81,7 @@ pub(super) fn plan_purges(
     table: &TableDescriptor,
     files: &TableFiles,
     purge_delay: Duration,
+    request_lsn: Option<Lsn>,
     now_unix_ms: u64,
 ) {
     let first_job_index = plan.jobs.len();
@@ -80,7 +96,7 @@ pub(super) fn plan_purges(
         let is_due = is_in_old_pack(&file.info)
             || lacks_page_copies && policy.page_copy_delay.is_some_and(|delay| age >= delay)
             || age >= purge_delay && rules.has_obsolete_data(file, Lsn::MAX)
-            || policy.requested_purges.get(&table.id).is_some_and(|&lsn| rules.is_purged_on_request(file, lsn))
+            || request_lsn.is_some_and(|lsn| rules.is_purged_on_request(file, lsn))
             || rules.has_defect(file, Defect::is_repaired_automatically);
         if is_due && plan.is_available(&file.info) {
             plan.add_job(

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
+use waterline_types::versions::decode_payload;
 use waterline_types::{Lsn, Result, TableId, error};
 
 use super::disk::{Disk, describe_io_error};
@@ -17,8 +18,10 @@ use super::stacked_layer::{Source, StackedLayer, Visibility};
 use super::view::{ResidentTable, View};
 use super::{ReplayPosition, Store, StoreOptions};
 
-/// The magic number and the format version, which is also that of the layer files.
-const FILE_HEADER: &[u8] = b"WLSTACK\x02";
+/// One byte with the format version follows it.
+const MAGIC: &[u8] = b"WLSTACK";
+const MIN_FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 const FILE_NAME: &str = "checkpoint";
 const TEMPORARY_FILE_NAME: &str = "checkpoint.new";
 
@@ -99,7 +102,7 @@ impl Store {
         let replay_position = *self.replay_position.lock();
         let view = self.get_view();
         let (checkpoint, files) = build_checkpoint(&view, replay_position, get_lineage());
-        let mut bytes = postcard::to_extend(&checkpoint, FILE_HEADER.to_vec())?;
+        let mut bytes = postcard::to_extend(&checkpoint, [MAGIC, &[FORMAT_VERSION]].concat())?;
         bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
         if bytes == state.bytes {
             return Ok(());
@@ -161,10 +164,11 @@ fn load_checkpoint(options: &StoreOptions, disk: &Arc<Disk>) -> Result<Option<Sa
         .split_last_chunk()
         .filter(|(contents, checksum)| crc32c::crc32c(contents).to_le_bytes() == **checksum)
         .ok_or_else(|| error!(Corrupt, "checksum mismatch in {}", path.display()))?;
-    let body = contents
-        .strip_prefix(FILE_HEADER)
-        .ok_or_else(|| error!(Corrupt, "{} does not have format version 2", path.display()))?;
-    let checkpoint: Checkpoint = postcard::from_bytes(body)?;
+    let Some([version @ MIN_FORMAT_VERSION..=FORMAT_VERSION, body @ ..]) = contents.strip_prefix(MAGIC) else {
+        let path = path.display();
+        return Err(error!(Corrupt, "{path} does not have format version {MIN_FORMAT_VERSION} to {FORMAT_VERSION}"));
+    };
+    let checkpoint: Checkpoint = decode_payload((*version).into(), body)?;
     let Checkpoint { lineage, position, .. } = checkpoint;
     if checkpoint.purged_lsn > position.lsn {
         return Ok(None);

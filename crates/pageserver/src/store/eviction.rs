@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use waterline_types::{Lsn, Result, ShardSet, TableId, error};
+use waterline_types::{ErrorKind, Lsn, Result, ShardSet, TableId, error};
 
 use super::stacked_layer::StackedLayer;
 use super::view::{ResidentTable, View};
-use super::{ScanBounds, Store};
+use super::{HistoryLimit, ScanBounds, Store};
 
 /// Layers beyond this share of the disk budget are aging.
 const AGING_PERCENT: u64 = 45;
@@ -59,7 +59,9 @@ impl Store {
     pub(super) fn mark_aging_layers(&self, view: &mut View) {
         let mut disk_bytes = view.resident_tables.values().map(|table| table.layer.get_disk_bytes()).sum::<u64>();
         for layer in view.layers.iter_mut().filter(|layer| layer.get_file().is_some()) {
-            layer.is_aging = disk_bytes > self.disk.budget_bytes / 100 * AGING_PERCENT;
+            // Rows that are still to be purged must not be copied to a memory table that counts as purged.
+            layer.is_aging = disk_bytes > self.disk.budget_bytes / 100 * AGING_PERCENT
+                && layer.get_purge_request_lsn() >= view.purge_request_lsn;
             disk_bytes += layer.get_disk_bytes();
         }
     }
@@ -75,6 +77,8 @@ impl Store {
 
     /// Evicts a damaged resident table, or else the oldest layer if it is entirely at or below `watermark`, which the
     /// store must have applied. Returns whether it evicted anything.
+    ///
+    /// If the disk has no space to refresh a resident table first, it evicts rows of other tables instead.
     pub fn evict_oldest_layer(&self, watermark: Lsn) -> bool {
         let view = self.get_view();
         if let Some((&table, _)) = view.resident_tables.iter().find(|(_, table)| table.layer.is_damaged()) {
@@ -84,10 +88,16 @@ impl Store {
         let Some(oldest) = view.layers.last().filter(|layer| layer.get_max_lsn() <= watermark) else { return false };
         let horizon = oldest.get_max_lsn();
         tracing::info!(%horizon, byte_count = oldest.get_disk_bytes(), "evicting a layer");
-        self.refresh_resident_tables(&view, horizon, watermark);
+        if !self.refresh_resident_tables(&view, horizon, watermark) {
+            // The incomplete copy has taken all free space.
+            self.delete_unused_files();
+            if self.evict_nonresident_rows(watermark).is_ok_and(|has_evicted| has_evicted) {
+                return true;
+            }
+        }
         self.update_view(|view| {
             if view.layers.pop_if(|layer| layer.is_identical(oldest)).is_some() {
-                view.raise_horizons(&oldest.visibility.shards, horizon);
+                view.raise_horizons(&oldest.visibility.shards, horizon, &BTreeSet::new());
                 metrics::counter!("waterline_pageserver_evicted_layers_total").increment(1);
                 metrics::counter!("waterline_pageserver_evicted_bytes_total").increment(oldest.get_disk_bytes());
             }
@@ -96,13 +106,36 @@ impl Store {
         true
     }
 
+    /// Rewrites the oldest layer at or below `watermark` that has rows of tables that are not resident, without those.
+    /// This needs no new copy of a resident table, whose changes stay in the layers. Returns false if there is none.
+    pub fn evict_nonresident_rows(&self, watermark: Lsn) -> Result<bool> {
+        let view = self.get_view();
+        let kept_tables: BTreeSet<TableId> = view.resident_tables.keys().copied().collect();
+        // The older layers have no other table, so no older version is uncovered.
+        let has_other_table = |layer: &&StackedLayer| layer.list_tables().iter().any(|id| !kept_tables.contains(id));
+        let input = view.layers.iter().rfind(has_other_table);
+        let Some(input) = input.filter(|layer| layer.get_max_lsn() <= watermark) else { return Ok(false) };
+        let inputs = std::slice::from_ref(input);
+        let output =
+            self.write_layer(inputs, &HistoryLimit::default(), |table, _| Ok(!kept_tables.contains(&table)))?;
+        self.update_view(|current| {
+            if current.backfill_count == view.backfill_count && current.replace_layers(inputs, output, Lsn::ZERO) {
+                current.raise_horizons(&input.visibility.shards, input.get_max_lsn(), &kept_tables);
+            }
+        });
+        self.sweep_page_cache();
+        Ok(true)
+    }
+
     /// Returns the disk space for all resident tables.
     pub fn get_max_resident_bytes(&self) -> u64 {
         self.disk.budget_bytes / 4
     }
 
     /// Moves the resident tables that are below `min_lsn` up to `lsn`, so that they no longer need the layers below.
-    pub(super) fn refresh_resident_tables(&self, view: &View, min_lsn: Lsn, lsn: Lsn) {
+    /// Returns false if the disk had no space for one of them.
+    pub(super) fn refresh_resident_tables(&self, view: &View, min_lsn: Lsn, lsn: Lsn) -> bool {
+        let mut has_space = true;
         for (&table, resident) in view.resident_tables.iter().filter(|(_, table)| table.lsn < min_lsn) {
             // A concurrent merge may have discarded the versions at `lsn`.
             let lsn = lsn.max(view.history_lsn);
@@ -115,9 +148,13 @@ impl Store {
                         *current = ResidentTable { layer, lsn };
                     }
                 }),
-                Err(error) => tracing::warn!(%table, %error, "cannot refresh a resident table, so it is evicted"),
+                Err(error) => {
+                    tracing::warn!(%table, %error, "cannot refresh a resident table");
+                    has_space &= error.kind != ErrorKind::DiskFull;
+                }
             }
         }
+        has_space
     }
 
     fn copy_resident_table(&self, view: &View, table: TableId, lsn: Lsn) -> Result<StackedLayer> {
@@ -131,17 +168,14 @@ impl Store {
         let mut writer = self.create_layer_writer()?;
         let _ = view.scan_stack(&bounds, true, |entry| {
             if writer.get_byte_count() > max_bytes {
-                return Err(error!(DiskFull, "its copy exceeds {max_bytes} bytes"));
+                return Err(error!(LimitExceeded, "its copy exceeds {max_bytes} bytes"));
             }
             entry.row.map_or(Ok(()), |_| writer.push_entry(table, entry)).map(ControlFlow::Continue)
         })?;
         let mut layer = writer.finish_layer(Lsn::ZERO)?;
         // The rows still have their dropped columns.
-        for file in
-            view.iter_all_layers().filter_map(StackedLayer::get_file).filter(|file| file.tables.contains_key(&table))
-        {
-            layer.descriptor.purge_time = layer.descriptor.purge_time.min(file.descriptor.purge_time);
-        }
+        layer.inherit_purge_state(view.iter_all_layers().filter(|input| input.list_tables().contains(&table)));
+        layer.descriptor.purge_request_lsn = layer.descriptor.purge_request_lsn.min(view.active.purge_request_lsn);
         Ok(StackedLayer::from_file(layer, bounds.shards))
     }
 
@@ -153,7 +187,7 @@ impl Store {
             view.layers.retain(|layer| layer.get_max_lsn() > lsn);
             view.layers.iter_mut().for_each(|layer| layer.visibility.evicted_lsn = lsn);
             view.resident_tables.clear();
-            view.raise_horizons(&ShardSet::ALL, lsn);
+            view.raise_horizons(&ShardSet::ALL, lsn, &BTreeSet::new());
         });
         self.disk.page_cache.clear();
     }

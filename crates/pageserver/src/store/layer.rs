@@ -33,6 +33,9 @@ pub struct LayerDescriptor {
     pub lsn_offset: Lsn,
     /// When its oldest contents were written or last purged.
     pub purge_time: SystemTime,
+    /// It satisfies the purge requests at or below this position. See [`Store::begin_purge`](super::Store::begin_purge).
+    #[serde(deserialize_with = "waterline_types::versions::deserialize_since::<3, _, _>")]
+    pub purge_request_lsn: Lsn,
 }
 
 pub struct Layer {

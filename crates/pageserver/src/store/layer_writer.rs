@@ -104,8 +104,14 @@ impl LayerWriter {
         self.file.append_bytes(&self.write_buffer)?;
         let max_lsn = self.tables.values().map(|index| index.blocks.get_lsn_bounds().max).max().unwrap_or_default();
         metrics::counter!("waterline_pageserver_layer_written_bytes_total").increment(self.file.byte_count);
-        let descriptor =
-            LayerDescriptor { file_id: self.file.id, footer, max_lsn, lsn_offset, purge_time: SystemTime::now() };
+        let descriptor = LayerDescriptor {
+            file_id: self.file.id,
+            footer,
+            max_lsn,
+            lsn_offset,
+            purge_time: SystemTime::now(),
+            purge_request_lsn: lsn_offset,
+        };
         Ok(Layer::new(self.file, descriptor, self.tables))
     }
 

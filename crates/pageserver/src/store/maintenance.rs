@@ -1,16 +1,16 @@
-//! Flushing, merging and purging. Each step builds its output from a view and then links it, or discards it if its
+//! Flushing and merging. Each step builds its output from a view and then links it, or discards it if its
 //! inputs changed meanwhile, so steps can run concurrently with each other, with eviction, with replay and with reads.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
-use std::time::SystemTime;
 
-use waterline_types::{ControlState, Lsn, Result, RowReader, ShardId, ShardSet, TableDescriptor, TableId, Value};
+use waterline_types::schema::MOVED_ROWS;
+use waterline_types::{ControlState, Lsn, Result, RowReader, ShardSet, TableDescriptor, TableId, Value};
 
 use super::layer::Layer;
 use super::stacked_layer::{StackedLayer, scan_layers};
 use super::view::View;
-use super::{DiskAccess, Entry, KeyHash, KeyRead, ScanBounds, Store};
+use super::{Entry, ScanBounds, Store};
 
 /// The number of layers of similar size that one merge combines.
 const MERGE_FAN_IN: usize = 6;
@@ -25,6 +25,8 @@ pub struct HistoryLimit {
     pub lsn: Lsn,
     /// The tables that exist at `lsn`, each with the positions of its dropped columns.
     pub tables: BTreeMap<TableId, Vec<usize>>,
+    /// The entries of `MOVED_ROWS` at or below it have expired. The log has no deletions for them.
+    pub retention_floor: Lsn,
 }
 
 impl HistoryLimit {
@@ -33,15 +35,16 @@ impl HistoryLimit {
             (0..table.columns.len()).filter(|&position| table.columns[position].is_dropped).collect()
         };
         let tables = control.tables.iter().map(|(&id, table)| (id, list_dropped_positions(table))).collect();
-        Self { lsn: control.lsn, tables }
+        Self { lsn: control.lsn, tables, retention_floor: control.retention_floor }
     }
 
-    fn get_dropped_positions(&self, table: TableId) -> &[usize] {
+    pub(super) fn get_dropped_positions(&self, table: TableId) -> &[usize] {
         self.tables.get(&table).map_or(&[], Vec::as_slice)
     }
 
-    fn is_dropped(&self, table: TableId, entry: Entry<'_>) -> bool {
-        entry.lsn <= self.lsn && !self.tables.contains_key(&table)
+    pub(super) fn is_dropped(&self, table: TableId, entry: Entry<'_>) -> bool {
+        let is_expired = table == MOVED_ROWS && entry.lsn <= self.retention_floor;
+        entry.lsn <= self.lsn && (is_expired || !self.tables.contains_key(&table))
     }
 }
 
@@ -88,78 +91,9 @@ impl Store {
         Ok(true)
     }
 
-    /// Rewrites the oldest layer that was last purged before `min_purge_time`, without the versions that any layer
-    /// replaces at or below `limit`, the deletions that hide nothing, and the dropped columns. Returns false if no layer
-    /// is due.
-    pub fn purge_layer(&self, limit: &HistoryLimit, min_purge_time: SystemTime) -> Result<bool> {
-        self.purge_layer_of_tables(limit, min_purge_time, |_| true)
-    }
-
-    /// Like [`Self::purge_layer`], among the layers that hold a table for which `is_selected` is true.
-    pub fn purge_layer_of_tables(
-        &self,
-        limit: &HistoryLimit,
-        min_purge_time: SystemTime,
-        is_selected: impl Fn(TableId) -> bool,
-    ) -> Result<bool> {
-        let view = self.get_view();
-        let is_due = |layer: &StackedLayer| {
-            layer.get_file().is_some_and(|file| file.descriptor.purge_time < min_purge_time)
-                && !layer.is_damaged()
-                && layer.list_tables().into_iter().any(&is_selected)
-        };
-        let Some(index) = view.layers.iter().rposition(is_due) else {
-            let mut copies = view.resident_tables.iter().filter(|(_, resident)| is_due(&resident.layer));
-            let Some((&table, resident)) = copies.find(|(table, _)| !limit.get_dropped_positions(**table).is_empty())
-            else {
-                return Ok(false);
-            };
-            return self.purge_resident_copy(table, &resident.layer, limit).map(|()| true);
-        };
-        let inputs = &view.layers[index..=index];
-        let mut purged_lsn = Lsn::ZERO;
-        let mut output = self.write_layer(inputs, limit, |table, entry| {
-            if limit.is_dropped(table, entry) || entry.lsn > limit.lsn {
-                return Ok(entry.lsn <= limit.lsn);
-            }
-            let (is_replaced, hides_version) = view.compare_with_other_layers(index, table, entry, limit.lsn)?;
-            let is_unused_deletion = entry.row.is_none() && !is_replaced && !hides_version;
-            purged_lsn = if is_unused_deletion { purged_lsn.max(entry.lsn) } else { purged_lsn };
-            Ok(is_replaced || is_unused_deletion)
-        })?;
-        output.descriptor.purge_time = SystemTime::now();
-        self.refresh_resident_tables(&view, inputs[0].get_max_lsn().min(limit.lsn), limit.lsn);
-        self.update_view(|current| {
-            // A layer that was linked below may hold a version that a purged deletion hid.
-            if current.backfill_count == view.backfill_count && current.replace_layers(inputs, output, limit.lsn) {
-                current.purged_lsn = current.purged_lsn.max(purged_lsn);
-                current.locally_purged_lsn = current.locally_purged_lsn.max(purged_lsn);
-                current.resident_tables.retain(|_, table| table.lsn >= purged_lsn);
-            }
-        });
-        self.sweep_page_cache();
-        Ok(true)
-    }
-
-    /// Removes the dropped columns. Deleted rows leave a copy when it is refreshed.
-    fn purge_resident_copy(&self, table: TableId, copy: &StackedLayer, limit: &HistoryLimit) -> Result<()> {
-        let mut output = self.write_layer(std::slice::from_ref(copy), limit, |_, _| Ok(false))?;
-        output.descriptor.purge_time = SystemTime::now();
-        self.update_view(|view| {
-            if let Some(current) =
-                view.resident_tables.get_mut(&table).filter(|current| current.layer.is_identical(copy))
-            {
-                current.layer = StackedLayer::from_file(output, copy.visibility.shards);
-                view.history_lsn = view.history_lsn.max(limit.lsn);
-            }
-        });
-        self.sweep_page_cache();
-        Ok(())
-    }
-
     /// Writes the versions of `inputs` that are not obsolete, without their dropped columns. Of a key's versions at or
     /// below `limit`, only the newest is written.
-    fn write_layer(
+    pub(super) fn write_layer(
         &self,
         inputs: &[StackedLayer],
         limit: &HistoryLimit,
@@ -180,48 +114,22 @@ impl Store {
             })?;
         }
         let mut layer = writer.finish_layer(Lsn::ZERO)?;
-        for input in inputs {
-            let descriptor = &mut layer.descriptor;
-            descriptor.max_lsn = descriptor.max_lsn.max(input.get_max_lsn());
-            if let Some(file) = input.get_file() {
-                descriptor.purge_time = descriptor.purge_time.min(file.descriptor.purge_time);
-            }
-        }
+        layer.descriptor.max_lsn =
+            inputs.iter().map(StackedLayer::get_max_lsn).fold(layer.descriptor.max_lsn, Lsn::max);
+        layer.inherit_purge_state(inputs);
         Ok(layer)
     }
 }
 
 impl View {
     /// Replaces the adjacent `inputs`, and returns whether they were still linked.
-    fn replace_layers(&mut self, inputs: &[StackedLayer], output: Layer, history_lsn: Lsn) -> bool {
+    pub(super) fn replace_layers(&mut self, inputs: &[StackedLayer], output: Layer, history_lsn: Lsn) -> bool {
         let is_input = |run: &[StackedLayer]| run.iter().zip(inputs).all(|(left, right)| left.is_identical(right));
         let Some(start) = self.layers.windows(inputs.len()).position(is_input) else { return false };
         let shards = inputs.iter().flat_map(|input| input.visibility.shards.iter()).collect();
         self.layers.splice(start..start + inputs.len(), [StackedLayer::from_file(output, shards)]);
         self.history_lsn = self.history_lsn.max(history_lsn);
         true
-    }
-
-    /// For an `entry` of layer `layer_index`, returns whether a newer layer replaces it at or below `lsn`, and whether
-    /// it is a deletion of a key that an older layer holds.
-    fn compare_with_other_layers(
-        &self,
-        layer_index: usize,
-        table: TableId,
-        entry: Entry<'_>,
-        lsn: Lsn,
-    ) -> Result<(bool, bool)> {
-        let read = KeyRead { table, key: entry.key, lsn, disk_access: DiskAccess::Blocking };
-        let hash = KeyHash::new(table, entry.key);
-        for (index, layer) in self.find_layers(table, entry.key, ShardId::for_key(entry.key)) {
-            if index < layer_index && layer.probe_key(&read, hash)?.version.is_some_and(|other| other.lsn > entry.lsn) {
-                return Ok((true, false));
-            }
-            if index > layer_index && (entry.row.is_some() || layer.probe_key(&read, hash)?.version.is_some()) {
-                return Ok((false, entry.row.is_none()));
-            }
-        }
-        Ok((false, false))
     }
 }
 

@@ -137,13 +137,21 @@ pub struct MemoryTable {
     capacity_bytes: usize,
     /// Every commit through this position is in an older layer.
     pub start_position: ReplayPosition,
+    /// The last purge request that had begun when the table was created.
+    pub purge_request_lsn: Lsn,
 }
 
 impl MemoryTable {
     /// Reserving the arena keeps its reallocation out of replay.
-    pub fn new(capacity_bytes: usize, start_position: ReplayPosition) -> Self {
+    pub fn new(capacity_bytes: usize, start_position: ReplayPosition, purge_request_lsn: Lsn) -> Self {
         let contents = Contents { arena: Arena(Vec::with_capacity(capacity_bytes)), ..Contents::default() };
-        Self { contents: RwLock::new(contents), ordered_indexes: Mutex::default(), capacity_bytes, start_position }
+        Self {
+            contents: RwLock::new(contents),
+            ordered_indexes: Mutex::default(),
+            capacity_bytes,
+            start_position,
+            purge_request_lsn,
+        }
     }
 
     /// Faults in the next part of the arena on the calling thread. On a virtual machine the first write to a huge page

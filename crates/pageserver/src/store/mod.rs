@@ -22,6 +22,7 @@ mod maintenance;
 mod memory_scan;
 mod memory_table;
 mod page;
+mod purge;
 mod record_applier;
 mod row_scan;
 mod split_writer;
@@ -115,7 +116,7 @@ pub struct Store {
 
 impl Store {
     fn new(options: StoreOptions, disk: Arc<Disk>) -> Self {
-        let active = MemoryTable::new(options.memory_table_bytes as usize, ReplayPosition::default());
+        let active = MemoryTable::new(options.memory_table_bytes as usize, ReplayPosition::default(), Lsn::ZERO);
         let view = RwLock::new(Arc::new(View::new(active)));
         Self { options, disk, view, replay_position: Mutex::default(), checkpoint: Mutex::default() }
     }
@@ -182,7 +183,10 @@ impl Store {
     /// Links every row of `table` in `shards` at `lsn`, unless changes above `lsn` were evicted or purged.
     /// The store must have applied `lsn`. Returns whether the table is now resident.
     pub fn add_resident_table(&self, table: TableId, writer: LayerWriter, lsn: Lsn, shards: ShardSet) -> Result<bool> {
-        let layer = StackedLayer::from_file(writer.finish_layer(Lsn::ZERO)?, shards);
+        let mut layer = writer.finish_layer(Lsn::ZERO)?;
+        // The column files at `lsn` were rewritten for every request at or below it.
+        layer.descriptor.purge_request_lsn = lsn;
+        let layer = StackedLayer::from_file(layer, shards);
         Ok(self.update_view(|view| {
             let is_usable = view.get_min_base_lsn(&shards).is_ok_and(|base_lsn| base_lsn <= lsn);
             if is_usable {
@@ -235,7 +239,11 @@ impl Store {
         contents.is_frozen = true;
         let key_count = contents.get_key_count();
         drop(contents);
-        let successor = MemoryTable::new(self.options.memory_table_bytes as usize, *self.replay_position.lock());
+        let successor = MemoryTable::new(
+            self.options.memory_table_bytes as usize,
+            *self.replay_position.lock(),
+            view.purge_request_lsn,
+        );
         let frozen = std::mem::replace(&mut view.active, Arc::new(successor));
         if key_count > 0 {
             view.layers.insert(0, StackedLayer::new(Source::Memory(frozen), ShardSet::ALL));

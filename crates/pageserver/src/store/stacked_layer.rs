@@ -63,6 +63,13 @@ impl StackedLayer {
         })
     }
 
+    pub fn get_purge_request_lsn(&self) -> Lsn {
+        match &self.source {
+            Source::Memory(table) => table.purge_request_lsn,
+            Source::File(layer) => layer.descriptor.purge_request_lsn,
+        }
+    }
+
     pub fn get_disk_bytes(&self) -> u64 {
         self.get_file().map_or(0, |layer| layer.file.byte_count)
     }

@@ -1,6 +1,6 @@
 //! A consistent set of layers, and reads from it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::{Arc, Weak};
 
@@ -15,8 +15,8 @@ use super::page::Entry;
 use super::stacked_layer::{Source, StackedLayer, scan_layers};
 use super::{KeyRead, Probe, Version};
 
-/// Every row of a table at `lsn`, in the layer's shards. `lsn` is never below the horizon of those shards, nor below
-/// the view's `purged_lsn`.
+/// Every row of a table at `lsn`, in the layer's shards. The layers have every change of the table above `lsn`, even
+/// if that is below the horizon. `lsn` is never below the view's `purged_lsn`.
 #[derive(Clone)]
 pub(super) struct ResidentTable {
     pub layer: StackedLayer,
@@ -54,6 +54,8 @@ pub struct View {
     pub(super) purged_lsn: Lsn,
     /// The part of `purged_lsn` that is due to this process.
     pub(super) locally_purged_lsn: Lsn,
+    /// The last purge request that has begun. Layers that do not satisfy it are still to be rewritten.
+    pub(super) purge_request_lsn: Lsn,
     /// The number of times that layers were linked below the others.
     pub(super) backfill_count: u64,
 }
@@ -84,16 +86,18 @@ impl View {
             history_lsn: Lsn::ZERO,
             purged_lsn: Lsn::ZERO,
             locally_purged_lsn: Lsn::ZERO,
+            purge_request_lsn: Lsn::ZERO,
             backfill_count: 0,
         }
     }
 
-    pub(super) fn raise_horizons(&mut self, shards: &ShardSet, lsn: Lsn) {
+    /// The layers have lost no version of `kept_tables`.
+    pub(super) fn raise_horizons(&mut self, shards: &ShardSet, lsn: Lsn, kept_tables: &BTreeSet<TableId>) {
         self.evicted_lsn = self.evicted_lsn.max(lsn);
         for shard in shards.iter() {
             self.horizons[shard.to_index()] = lsn.max(self.horizons[shard.to_index()]);
         }
-        self.resident_tables.retain(|_, table| table.lsn >= lsn);
+        self.resident_tables.retain(|id, table| table.lsn >= lsn || kept_tables.contains(id));
     }
 
     /// Inserts layers whose versions did not pass through the memory table.

@@ -209,7 +209,11 @@ impl Fixture {
     }
 
     pub fn get_history_limit(&self) -> HistoryLimit {
-        HistoryLimit { lsn: self.watermark, tables: self.versions.keys().map(|key| (key.0, Vec::new())).collect() }
+        HistoryLimit {
+            lsn: self.watermark,
+            tables: self.versions.keys().map(|key| (key.0, Vec::new())).collect(),
+            retention_floor: Lsn::ZERO,
+        }
     }
 
     pub fn save_checkpoint(&self) {
@@ -339,6 +343,9 @@ impl Fixture {
             548..560 => self.save_checkpoint(),
             560..564 => self.restart_store(),
             564..566 => self.replace_with_copy(),
+            566..572 => drop(self.store.evict_nonresident_rows(self.watermark).unwrap()),
+            572..574 => self.store.begin_purge(self.watermark),
+            574..586 => drop(self.store.continue_purge(&self.get_history_limit()).unwrap()),
             _ => self.check_point_read(),
         }
     }

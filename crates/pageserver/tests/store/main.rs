@@ -250,12 +250,41 @@ fn purge_removes_deleted_rows_their_keys_and_dropped_tables_from_the_files() {
     assert_eq!(count_stored_texts(&fixture), 3);
 
     let start_time = SystemTime::now();
-    let limit = HistoryLimit { lsn: fixture.lsn, tables: [(TABLE, Vec::new())].into() };
+    let limit = HistoryLimit { lsn: fixture.lsn, tables: [(TABLE, Vec::new())].into(), ..HistoryLimit::default() };
     while fixture.store.purge_layer(&limit, start_time).unwrap() {}
     fixture.store.delete_unused_files();
     assert_eq!(count_stored_texts(&fixture), 0);
     assert_eq!(count_local_rows(&fixture, 0..10), 10);
     assert!(fixture.store.get_view().get_resident_lsn(TABLE, &ShardSet::ALL).is_some());
+}
+
+#[test]
+fn purge_without_a_history_limit_leaves_the_layers_due() {
+    let mut fixture = Fixture::new(11, 1 << 30);
+    write_rows(&mut fixture, 0..10);
+    flush_all_rows(&mut fixture);
+    let start_time = SystemTime::now();
+    assert!(!fixture.store.purge_layer(&HistoryLimit::default(), start_time).unwrap());
+    assert!(fixture.store.purge_layer(&fixture.get_history_limit(), start_time).unwrap());
+}
+
+#[test]
+fn requested_purge_waits_for_a_flush_and_rewrites_each_earlier_layer_once() {
+    let mut fixture = Fixture::new(12, 1 << 30);
+    write_rows(&mut fixture, 0..100);
+    flush_all_rows(&mut fixture);
+    delete_rows(&mut fixture, 1..100);
+    fixture.store.begin_purge(fixture.lsn);
+    let limit = fixture.get_history_limit();
+    assert!(fixture.store.continue_purge(&limit).unwrap());
+    assert!(!fixture.store.continue_purge(&limit).unwrap() && !fixture.store.is_purge_complete(limit.lsn));
+
+    write_rows(&mut fixture, 0..1);
+    flush_all_rows(&mut fixture);
+    assert!(fixture.store.continue_purge(&limit).unwrap());
+    assert!(!fixture.store.continue_purge(&limit).unwrap() && fixture.store.is_purge_complete(limit.lsn));
+    assert!(get_linked_bytes(&fixture) < 2000);
+    assert_eq!(count_local_rows(&fixture, 0..100), 1);
 }
 
 #[test]
@@ -273,7 +302,7 @@ fn purge_removes_a_dropped_column_from_layers_and_resident_copies() {
     assert_eq!(count_marked_files(&fixture), 2);
 
     let start_time = SystemTime::now();
-    let limit = HistoryLimit { lsn: fixture.lsn, tables: [(TABLE, vec![1])].into() };
+    let limit = HistoryLimit { lsn: fixture.lsn, tables: [(TABLE, vec![1])].into(), ..HistoryLimit::default() };
     while fixture.store.purge_layer(&limit, start_time).unwrap() {}
     fixture.store.delete_unused_files();
     assert_eq!(count_marked_files(&fixture), 0);
