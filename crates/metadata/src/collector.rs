@@ -120,7 +120,27 @@ impl Collector {
         self.delete_objects(old_checkpoints.map(|name| name.to_path()).collect()).await?;
         let old_deltas = list_deltas(&*self.store, 0).await?.into_iter().filter(|&number| number < oldest.number);
         self.delete_objects(old_deltas.map(get_delta_path).collect()).await?;
-        self.sweep_files(&named_ids, oldest.min_new_file_id).await
+        let last = self.scan_unfolded_successors(oldest, &mut named_ids).await?;
+        self.sweep_files(&named_ids, last.min_new_file_id).await
+    }
+
+    /// While no fold follows `oldest`, as on a full disk, no later manifest can become the oldest. Returns the newest
+    /// one then, and adds to `named_ids` the files of all up to it. Otherwise returns `oldest`.
+    async fn scan_unfolded_successors(
+        &self,
+        oldest: &Arc<Manifest>,
+        named_ids: &mut HashSet<FileId>,
+    ) -> Result<Arc<Manifest>> {
+        let (mut current, head) = (oldest.clone(), self.reader.get_cached_latest());
+        if head.watermark != oldest.watermark {
+            return Ok(current);
+        }
+        let mut deltas = self.reader.read_deltas(oldest.number + 1..=head.number);
+        while let Some(delta) = deltas.try_next().await? {
+            current = Arc::new(current.apply_delta(&delta)?);
+            named_ids.extend(current.iter_object_ids());
+        }
+        Ok(if current.id == head.id { head } else { oldest.clone() })
     }
 
     /// Reads the checkpoint, because the deltas that could replace a damaged one are about to be deleted.

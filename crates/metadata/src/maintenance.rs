@@ -124,7 +124,7 @@ async fn run_collection(
     tracing::info!(oldest_manifest = oldest.number, ?result, "collected garbage");
     match result.min_undecided_file_id {
         // In an idle database no manifest would ever rule these files out.
-        Some(id) if node.reader.get_cached_latest().number == oldest.number => {
+        Some(id) if node.reader.get_cached_latest().watermark == oldest.watermark => {
             if id < service.get_min_new_file_id() {
                 service.publish_edit(Edit::Fence).await?;
             }
