@@ -3,7 +3,8 @@
 //! One rule covers replaced files, dropped tables and the leftovers of crashed jobs: a file is garbage if the oldest
 //! retained manifest does not name it and its id is below that manifest's `min_new_file_id`. No later manifest can
 //! add such a file, so the rule stays true however long the collector is paused, and depends on no clock. A pin below
-//! the oldest manifest keeps one checkpoint and the files that it names.
+//! the oldest manifest keeps one checkpoint and the files that it names. If no fold follows the oldest manifest, the
+//! rule is applied to it and all its successors together.
 
 use std::collections::HashSet;
 use std::sync::Arc;
