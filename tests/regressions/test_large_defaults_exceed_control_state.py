@@ -1,6 +1,7 @@
 """Column defaults that were accepted never keep a cluster from starting."""
 
 import psycopg
+
 from harness import Cluster
 
 TABLE_COUNT = 8

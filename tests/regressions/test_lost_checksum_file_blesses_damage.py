@@ -31,7 +31,7 @@ def require_local_store(external_store) -> None:
 
 def test_damaged_object_without_a_checksum_file_is_refused(start_cluster) -> None:
     cluster = start_cluster(computes=1)
-    with pytest.raises(OSError, match="fails its checksum|INTERNAL_FAILURE"):
+    with pytest.raises(OSError, match=r"fails its checksum|INTERNAL_FAILURE"):
         read_after_losing_checksums(cluster, is_damaged=True)
 
 
