@@ -1,6 +1,7 @@
 """`waterline files`, `verify`, `pin` and `restore`."""
 
 import json
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -239,5 +240,8 @@ def test_transaction_keeps_a_released_pin_while_an_older_one_is_read(start_clust
             connection.execute(f"SET waterline.read_lsn = {lsn}")
             connection.execute("BEGIN; SELECT FROM notes")
         cluster.run_command("pin release", "pin_2")
-        wait_for_collection()
+        # A collection runs every second.
+        time.sleep(4)
+        cluster.tier(evict=True)
+        assert any(path.name.endswith(f"-{pinned_lsns[1]:020}") for path in cluster.list_objects("checkpoints/*"))
         assert second.execute("SELECT value FROM numbers").fetchall() == [(2,)]

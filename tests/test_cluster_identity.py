@@ -4,10 +4,12 @@ import shutil
 import tarfile
 from pathlib import Path
 
+import duckdb
 import psycopg
 import pytest
 
 from harness import Cluster, CommandError, reserve_ports, wait_until
+from harness.engines import attach_catalog, create_duckdb
 from upgrade.history import get_archive_path
 
 ORDERS_QUERY = "SELECT id FROM orders ORDER BY id"
@@ -57,6 +59,10 @@ def test_position_that_a_restore_dropped_is_not_readable(start_cluster):
             assert cluster.query(ORDERS_QUERY, engine, at_lsn=kept_lsn) == [(1,)]
             with pytest.raises(Exception, match="restore dropped"):
                 cluster.query(ORDERS_QUERY, engine, at_lsn=lost_lsn)
+        token = cluster.get_config()["credentials"]["analytics_token"]
+        with create_duckdb() as connection, pytest.raises(duckdb.Error, match="restore dropped"):
+            attach_catalog(connection, cluster.get_catalog_uri(), "postgres.history", token, f"public_at_{lost_lsn}")
+            connection.execute(ORDERS_QUERY)
         for command in (["pin create", "lost"], ["verify"]):
             with pytest.raises(CommandError, match="restore dropped"):
                 cluster.run_command(*command, "--at-lsn", lost_lsn)

@@ -151,6 +151,7 @@ impl Positions {
             let watermark = latest.watermark;
             return Err(error!(InvalidInput, "LSN {lsn} is above the watermark {watermark}; use the query server"));
         }
+        latest.control.check_not_skipped(lsn)?;
         if lsn >= latest.control.commit_lsn {
             return Ok(ResolvedPosition {
                 lease_lsn: latest.watermark,
