@@ -216,6 +216,7 @@ fn needs_fold(control: &ControlState, record: &Record) -> bool {
             watermark.lsn == control.watermark.lsn || watermark.manifest_number > control.watermark.manifest_number + 1
         }
         Record::SetLease { holder, .. } | Record::ReleaseLease(holder) => matches!(holder, LeaseHolder::Pin(_)),
+        Record::ChangeLease(change) => matches!(change.holder, LeaseHolder::Pin(_)),
         Record::RaiseRetentionFloor { .. } => false,
         _ => true,
     }
