@@ -6,6 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from harness import wait_until
+
 OUTAGE = {"rules": [{"action": "fail"}]}
 
 
@@ -36,15 +38,25 @@ def test_hot_table_is_readable_in_an_outage_control(cluster):
 def test_scan_continues_when_the_outage_starts(cluster):
     row_count = 400_000
     cluster.query("CREATE TABLE orders (id integer PRIMARY KEY, note text)")
-    note = "sha512(id::text::bytea)"
+    # Its 100 MB do not compress, and exceed what a scan reads ahead.
+    note = " || ".join(f"sha512((4 * id + {offset})::text::bytea)" for offset in range(4))
     cluster.query(f"INSERT INTO orders SELECT id, {note} FROM generate_series(1, {row_count}) AS id")
     cluster.run_command("tier", "--compact")
     cluster.query("DELETE FROM orders WHERE id % 1000 = 0; ANALYZE orders")
-    with cluster.connect_postgres(1, autocommit=False) as connection, connection.cursor("scan") as cursor:
-        connection.execute("SET cursor_tuple_fraction = 1")
-        rows = cursor.execute("SELECT * FROM orders").fetchmany(10)
+
+    def has_scanned_column_files():
+        cluster.query("SELECT count(*) FROM orders", compute_index=1)
+        return cluster.get_metrics("compute-1").get('waterline_client_fast_paths_total{path="column_scan"}')
+
+    wait_until(has_scanned_column_files)
+    with cluster.connect_postgres(1) as holder, ThreadPoolExecutor(1) as executor:
+        holder.execute("SELECT pg_advisory_lock(1)")
+        sql = "SELECT id, md5(note), CASE WHEN id = 10 THEN pg_advisory_xact_lock(1)::text END FROM orders"
+        result = executor.submit(cluster.query, sql, compute_index=1)
+        wait_until(lambda: holder.execute("SELECT FROM pg_locks WHERE NOT granted").rowcount)
         cluster.set_object_store_faults(OUTAGE)
-        rows += cursor.fetchall()
+        holder.execute("SELECT pg_advisory_unlock(1)")
+        rows = result.result()
     assert sorted(row[0] for row in rows) == [key for key in range(1, row_count) if key % 1000]
 
 
