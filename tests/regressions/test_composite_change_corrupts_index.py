@@ -1,0 +1,39 @@
+"""A change of a type that an indexed function returns must keep the index correct, or fail with 0A000."""
+
+import psycopg
+import pytest
+
+from harness import Cluster
+from harness.oracle import run_statement
+from harness.stock_postgres import run_stock_postgres
+
+SCHEMA = """
+    CREATE TYPE account_key AS (region int, number int);
+    CREATE FUNCTION build_key(number int) RETURNS account_key IMMUTABLE LANGUAGE plpgsql AS
+        'DECLARE result public.account_key; BEGIN result.number := number; RETURN result; END';
+    CREATE TABLE accounts (id int PRIMARY KEY, number int);
+    CREATE UNIQUE INDEX ON accounts (build_key(number));
+    INSERT INTO accounts SELECT id, id FROM generate_series(1, 100) AS id"""
+CHANGES = ["DROP ATTRIBUTE region", "ADD ATTRIBUTE branch int"]
+
+
+def check_index(url: str, other_url: str, change: str) -> None:
+    with psycopg.connect(url, autocommit=True) as connection:
+        connection.execute(SCHEMA)
+        assert run_statement(connection, f"ALTER TYPE account_key {change}").sqlstate in (None, "0A000")
+    with psycopg.connect(other_url, autocommit=True, options="-c enable_seqscan=off") as connection:
+        rows = connection.execute("SELECT id FROM accounts WHERE build_key(number) = build_key(5)").fetchall()
+        sqlstate = run_statement(connection, "INSERT INTO accounts VALUES (1000, 5)").sqlstate
+        assert (rows, sqlstate) == ([(5,)], "23505")
+
+
+@pytest.mark.xfail(reason="known issue", strict=True)
+@pytest.mark.parametrize("change", CHANGES)
+def test_index_after_attribute_change(cluster: Cluster, change: str):
+    check_index(cluster.get_postgres_url(0), cluster.get_postgres_url(1), change)
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_index_after_attribute_change_control(change: str):
+    with run_stock_postgres() as url:
+        check_index(url, url, change)
