@@ -9,13 +9,8 @@ def list_checkpoints(cluster: Cluster) -> list[Path]:
     return [path for path in cluster.list_objects() if path.parent.name == "checkpoints"]
 
 
-def check_restore(start_cluster, is_pin_damaged: bool) -> None:
-    cluster = start_cluster({"settings.retention_seconds": 1, "settings.max_scan_seconds": 1}, computes=1)
-    cluster.query("CREATE TABLE orders (id serial PRIMARY KEY); INSERT INTO orders DEFAULT VALUES")
-    pinned_lsn = int(cluster.run_command("pin create", "last_year").split()[1])
-    for _ in range(3):
-        cluster.query("INSERT INTO orders DEFAULT VALUES")
-        cluster.tier()
+def wait_for_collection(cluster: Cluster, pinned_lsn: int) -> None:
+    """Waits until the only checkpoints are that of `pinned_lsn` and one that covers every commit."""
     commit_lsn = cluster.get_status()["commit_lsn"]
 
     def is_history_collected() -> bool:
@@ -23,6 +18,16 @@ def check_restore(start_cluster, is_pin_damaged: bool) -> None:
         return len(watermarks) == 2 and watermarks[0] == pinned_lsn and watermarks[1] >= commit_lsn
 
     wait_until(is_history_collected, "garbage collection")
+
+
+def check_restore(start_cluster, is_pin_damaged: bool) -> None:
+    cluster = start_cluster({"settings.retention_seconds": 1, "settings.max_scan_seconds": 1}, computes=1)
+    cluster.query("CREATE TABLE orders (id serial PRIMARY KEY); INSERT INTO orders DEFAULT VALUES")
+    pinned_lsn = int(cluster.run_command("pin create", "last_year").split()[1])
+    for _ in range(3):
+        cluster.query("INSERT INTO orders DEFAULT VALUES")
+        cluster.tier()
+    wait_for_collection(cluster, pinned_lsn)
     cluster.kill_node(*set(cluster.get_node_names()) - {"object-store"})
     if is_pin_damaged:
         pin_path = list_checkpoints(cluster)[0]

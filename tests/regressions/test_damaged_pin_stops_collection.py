@@ -4,7 +4,7 @@ import pytest
 
 from harness import Cluster, wait_until
 from harness.bucket import list_current_files
-from regressions.test_damaged_pin_blocks_restore import list_checkpoints
+from regressions.test_damaged_pin_blocks_restore import list_checkpoints, wait_for_collection
 
 SETTINGS = {"settings.retention_seconds": 1, "settings.max_scan_seconds": 1}
 
@@ -14,13 +14,7 @@ def check_collection(cluster: Cluster, is_pin_damaged: bool) -> None:
     pinned_lsn = int(cluster.run_command("pin create", "last_year").split()[1])
     cluster.query("CREATE TABLE customers AS SELECT md5(id::text) AS email FROM generate_series(1, 50000) AS id")
     cluster.tier()
-    commit_lsn = cluster.get_status()["commit_lsn"]
-
-    def is_history_collected() -> bool:
-        watermarks = [int(path.name.split("-")[1]) for path in list_checkpoints(cluster)]
-        return len(watermarks) == 2 and watermarks[0] == pinned_lsn and watermarks[1] >= commit_lsn
-
-    wait_until(is_history_collected, "garbage collection")
+    wait_for_collection(cluster, pinned_lsn)
     if is_pin_damaged:
         pin_path = list_checkpoints(cluster)[0]
         pin_path.write_bytes(bytes(pin_path.stat().st_size))
