@@ -6,7 +6,8 @@ Found by a model that tested recovery.
 
 **Cause.** The identifier carried the log position, and nothing checked it. Without the position, an import silently got a new one.
 
-**Fix.** The identifier is PostgreSQL's own. The position is in PostgreSQL's file of that snapshot, which lives as long as the exporting transaction.
+**Fix.** The position must equal the one in PostgreSQL's file of that snapshot, which lives as long as the exporting transaction. The first fix took the position
+out of the identifier, and caused [another bug](bug-snapshot_of_other_node_is_imported.md).
 A signed position was the alternative. It needs a key that changes at each start, since PostgreSQL's identifiers repeat after one.
 
 **Cost.** None.

@@ -6,7 +6,7 @@ Found by a model that tested analytics.
 
 **Cause.** Each reference was bound as a new quoted literal.
 
-**Fix.** A first pass records the type that each context asks for. Where they differ, the second pass gives all uses the type of the first
+**Fix.** A first pass records the type that each context asks for. The second pass gives all uses the type of the first
 (`sql/parameters.rs`). Remembering the first type in a single pass would be wrong, because the binder reads WHERE and GROUP BY before the select
 list, and PostgreSQL after it.
 

@@ -34,4 +34,5 @@ hash exchange.
 ## The generator
 
 `tests/analytics/reports.py` stacks groupings, joins, windows, limits and unions on 24,000 rows in three partitions. On a0916a8, 43 of 1,250 of
-its queries had a wrong answer.
+its queries had a wrong answer. Those that were read came from the limited groups and from the order of peers, and one from a dropped grouping key. It has not been
+seen to find the `lag` with a default or the false order of a join.

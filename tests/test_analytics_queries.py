@@ -153,7 +153,9 @@ def report(cluster: Cluster, postgres_url: str, is_full_size: bool) -> Report:
     return report
 
 
-@pytest.mark.parametrize(("engine", "max_refused_share"), [("query-server", 0.1), ("duckdb", 0.5)])
+@pytest.mark.parametrize(
+    ("engine", "max_refused_share"), [("query-server", 0.1), ("query-server reports", 0.001), ("duckdb", 0.5)]
+)
 def test_generated_queries_agree_with_postgres(report: Report, engine: str, max_refused_share: float) -> None:
     assert [difference for difference in report.differences if difference.startswith(engine)] == []
     assert report.get_refused_share(engine) < max_refused_share

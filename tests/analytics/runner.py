@@ -3,7 +3,7 @@
 import re
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from random import Random
 from typing import Any
@@ -160,9 +160,10 @@ def run_seed(cluster: Cluster, postgres_url: str, seed: int, query_count: int, r
         for join_method in ("hash", "merge"):
             with cluster.connect_query_server(join_method=join_method) as connection, connection.cursor() as cursor:
                 comparison = Comparison("query-server", partial(fetch_flight_rows, cursor), postgres, report)
+                reports = replace(comparison, engine="query-server reports")
                 for _ in range(query_count // 2):
                     comparison.check_expression(random)
                     sql, is_ordered = QueryGenerator(random).generate_statement()
                     comparison.check_query(f"/* join-method: {join_method} */ {sql}", is_ordered)
                     report_sql = ReportGenerator(report_random).generate_statement()
-                    comparison.check_query(f"/* join-method: {join_method} */ {report_sql}", is_ordered=True)
+                    reports.check_query(f"/* join-method: {join_method} */ {report_sql}", is_ordered=True)

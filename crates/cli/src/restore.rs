@@ -127,8 +127,10 @@ async fn prepare_bucket(
     let latest = ManifestReader::new(store.clone()).load_latest().await?;
     let prepared_nodes = list_prepared_nodes(store, &latest, config).await?;
     let Some(path) = &arguments.from else {
-        // Once all its nodes are prepared, the earlier restore's log may have assigned LSNs.
-        let is_in_progress = is_unused_restore(&latest) && prepared_nodes.len() < config.iter_nodes(Role::Log).count();
+        // A run for some of the nodes joins the others, also if it repeats one. One for all nodes may follow a complete
+        // restore whose log has assigned LSNs.
+        let node_count = config.iter_nodes(Role::Log).count();
+        let is_in_progress = is_unused_restore(&latest) && prepared_nodes.len().min(log_nodes.len()) < node_count;
         return Ok(match is_in_progress {
             true => complete_restore(store, latest).await?,
             false => restore_in_place(store.clone()).await?,

@@ -13,6 +13,8 @@ use datafusion::common::resources_err;
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation};
 
+const SORT_CONSUMER_PREFIX: &str = "ExternalSorter[";
+
 /// Clones share their counts.
 #[derive(Clone, Debug, Default)]
 pub struct QueryMemoryPool {
@@ -60,6 +62,9 @@ impl MemoryPool for QueryMemoryPool {
         let share_bytes = 4 * divided_bytes / self.consumer_count.load(Relaxed).max(1);
         let limit = if reservation.size() + additional <= share_bytes {
             self.capacity_bytes
+        } else if reservation.consumer().name().starts_with(SORT_CONSUMER_PREFIX) {
+            // The merge before a spill holds another copy of the keys, which can be larger than the rows.
+            self.capacity_bytes / 4
         } else if reservation.consumer().can_spill() {
             self.capacity_bytes / 2
         } else {

@@ -6,7 +6,7 @@
 //! Records without row data pass for longer, but every record that a client can cause has a limit. The room above the
 //! last limit is kept for the records that lead to a truncation.
 
-use waterline_types::{ControlState, Error, NodeName, Record, Result, error};
+use waterline_types::{ControlState, Error, NodeName, Record, Result, SequenceId, error};
 
 use super::{Attempt, DiskBudget};
 use crate::consensus::TICK_MS;
@@ -132,12 +132,18 @@ impl Admission {
             // Undecided intents hold back the truncation.
             _ if transaction.is_some_and(|transaction| state.open_intents.contains_key(&transaction)) => Ok(()),
             Record::Commit(_) if attempt == Attempt::First => Err(self.refuse_write()),
-            Record::AllocateSequence { .. } | Record::SetSequence { .. } => Err(self.refuse_write()),
+            // A compute node needs OIDs before it serves reads.
+            Record::AllocateSequence { sequence, .. } if *sequence != SequenceId::OBJECT_IDS => {
+                Err(self.refuse_write())
+            }
+            Record::SetSequence { .. } => Err(self.refuse_write()),
             // The sender repeats these, since an earlier attempt may have an outcome or it cannot go on without them.
             Record::Commit(_)
             | Record::Intent(_)
             | Record::Abort { .. }
             | Record::OpenSession { .. }
+            | Record::AllocateSequence { .. }
+            | Record::ChangeLease(_)
             | Record::SetLease { .. }
             | Record::ReleaseLease(_)
                 if self.refuses_control_records =>

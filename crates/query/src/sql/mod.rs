@@ -38,6 +38,9 @@ pub use self::udf::is_fallible;
 use crate::catalog::Catalog;
 use crate::engine::Strategy;
 
+/// Of the bindings that only infer the types of parameters.
+const MAX_TRIAL_COUNT: usize = 8;
+
 /// Lets `?` convert the errors of both libraries.
 pub struct BindError(pub DataFusionError);
 
@@ -99,12 +102,17 @@ pub fn bind_statement(
         budget: Budget::default(),
     };
     let statement = syntax::parse_statement(sql)?;
-    let mut first_pass = create_binder(ParameterTypes::default(), HashMap::new());
-    if parameters.is_some_and(|parameters| !parameters.is_empty()) {
-        // The second pass reports the errors that remain with the inferred types.
-        drop(bind_root(&mut first_pass, &statement, format));
+    let mut binder = create_binder(ParameterTypes::default(), HashMap::new());
+    for trial_number in 1..=MAX_TRIAL_COUNT {
+        let has_parameters = parameters.is_some_and(|parameters| !parameters.is_empty());
+        let has_failed = has_parameters && bind_root(&mut binder, &statement, format).is_err();
+        let parameter_types = binder.parameter_types.infer_types(has_failed && trial_number < MAX_TRIAL_COUNT);
+        binder = create_binder(parameter_types, binder.type_names);
+        if binder.parameter_types.is_final() {
+            break;
+        }
     }
-    bind_root(&mut create_binder(first_pass.parameter_types.infer_types(), first_pass.type_names), &statement, format)
+    bind_root(&mut binder, &statement, format)
 }
 
 fn bind_root(binder: &mut Binder, statement: &Node, format: ResultFormat) -> Result<(LogicalPlan, ResultColumns)> {

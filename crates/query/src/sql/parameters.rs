@@ -1,7 +1,7 @@
 //! Infers the types of string parameters. As in PostgreSQL, the first use that needs a type gives it to all uses.
 //!
-//! A first pass binds each use as a quoted literal, and records the types that the contexts ask for. The second pass
-//! casts the parameters for which those differ.
+//! A trial binds each use as a quoted literal, and records the types that the contexts ask for. Later bindings cast the
+//! parameters that have several uses.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -23,6 +23,7 @@ pub enum Clause {
     GroupBy,
     DistinctOn,
     Limit,
+    Window,
 }
 
 /// For each enclosing SELECT, outermost first, the number of uses before it and its current clause.
@@ -32,8 +33,10 @@ type AnalysisPosition = Vec<(usize, Clause)>;
 pub struct ParameterTypes {
     position: AnalysisPosition,
     uses: Vec<(AnalysisPosition, i32, Type)>,
-    /// By parameter number. `None` in the first pass.
-    inferred_types: Option<HashMap<i32, Type>>,
+    /// By parameter number, as is the next field.
+    reference_counts: HashMap<i32, usize>,
+    inferred_types: HashMap<i32, Type>,
+    is_final: bool,
 }
 
 impl ParameterTypes {
@@ -50,12 +53,14 @@ impl ParameterTypes {
         std::mem::replace(&mut self.position.last_mut().expect("a clause is inside a query").1, clause)
     }
 
-    /// In the first pass, marks the literal `value` as a use of parameter `number`. Returns the type to cast it to.
-    pub fn resolve_use(&self, value: &mut Value, number: i32) -> Type {
-        if let (None, Expr::Literal(_, metadata)) = (&self.inferred_types, &mut value.expression) {
+    /// Returns the type to cast the literal `value` of parameter `number` to. A trial marks one that has none yet.
+    pub fn resolve_use(&mut self, value: &mut Value, number: i32) -> Type {
+        *self.reference_counts.entry(number).or_default() += 1;
+        let inferred_type = self.inferred_types.get(&number).copied();
+        if let (None, false, Expr::Literal(_, metadata)) = (inferred_type, self.is_final, &mut value.expression) {
             *metadata = Some(BTreeMap::from([(NUMBER_KEY.to_owned(), number.to_string())]).into());
         }
-        self.inferred_types.as_ref().and_then(|types| types.get(&number).copied()).unwrap_or(Type::Unknown)
+        inferred_type.unwrap_or(Type::Unknown)
     }
 
     pub fn record_cast(&mut self, value: &Value, target: Type) {
@@ -68,17 +73,19 @@ impl ParameterTypes {
         }
     }
 
-    /// Returns the state for the second pass.
-    pub fn infer_types(mut self) -> Self {
+    /// Returns the state for the next binding. If this trial has failed for lack of a type that it has now inferred, the
+    /// next binding is another trial, which reaches further uses.
+    pub fn infer_types(mut self, may_repeat: bool) -> Self {
+        let old_count = self.inferred_types.len();
         self.uses.sort_by(|left, right| left.0.cmp(&right.0));
-        let mut first_types = HashMap::new();
-        let mut inferred_types = HashMap::new();
-        for (_, number, sql_type) in self.uses {
-            let first_type = *first_types.entry(number).or_insert(sql_type);
-            if first_type != sql_type {
-                inferred_types.insert(number, first_type);
-            }
+        for (_, number, sql_type) in self.uses.into_iter().filter(|each| self.reference_counts[&each.1] > 1) {
+            self.inferred_types.entry(number).or_insert(sql_type);
         }
-        Self { inferred_types: Some(inferred_types), ..Self::default() }
+        let is_final = !may_repeat || self.inferred_types.len() == old_count;
+        Self { inferred_types: self.inferred_types, is_final, ..Self::default() }
+    }
+
+    pub fn is_final(&self) -> bool {
+        self.is_final
     }
 }

@@ -1,10 +1,13 @@
 //! The names that a SELECT sees, and the work that its expressions defer to its plan.
 
+use std::collections::HashMap;
+
 use datafusion::common::{Column, JoinType};
 use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr};
 use pg_query::protobuf::WindowDef;
 use waterline_scalar::bail;
 
+use super::expression::WindowSpecification;
 use super::plan::{build_single_row, define_column, join_plans, project_plan};
 use super::relation::{Aggregation, Grouping};
 use super::value::Value;
@@ -125,6 +128,8 @@ pub struct Scope {
     pub is_aggregated: bool,
     /// The WINDOW clause. `Some` while a clause that allows window functions is bound.
     pub windows: Option<Vec<WindowDef>>,
+    /// By the text of their PARTITION BY and ORDER BY.
+    pub windows_with_subqueries: HashMap<String, WindowSpecification>,
     /// Separates the rows of a correlated subquery by outer row.
     pub partition_keys: Vec<Expr>,
     /// Whether the select list may still call `generate_series`, which then replaces `plan`.
@@ -143,6 +148,7 @@ impl Binder<'_> {
             aggregation: Aggregation::default(),
             is_aggregated: false,
             windows: None,
+            windows_with_subqueries: HashMap::new(),
             partition_keys: Vec::new(),
             allows_series: false,
         });

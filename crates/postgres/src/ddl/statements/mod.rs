@@ -97,10 +97,10 @@ pub unsafe fn run_utility(
     }
     let tag = (*(*plan).utilityStmt).type_;
     if tag == NodeTag::T_VariableSetStmt && exported_snapshot::is_import(&*(*plan).utilityStmt.cast()) {
-        run_statement(plan, is_read_only_tree);
+        let lsn = exported_snapshot::run_import(plan, |local_plan| run_statement(local_plan, false));
         // The indexes and the storage that a plan reads depend on the position.
         pg_sys::ResetPlanCache();
-        return crate::snapshot::import_position(exported_snapshot::read_position(&*(*plan).utilityStmt.cast()));
+        return crate::snapshot::import_position(lsn);
     }
     if tag == NodeTag::T_CopyStmt {
         past::check_copy(&*(*plan).utilityStmt.cast());

@@ -29,7 +29,7 @@ pub fn parse_comparison_operator(name: &str) -> Option<Operator> {
 pub fn find_operand_type(left: Type, right: Type) -> Option<Type> {
     let [left, right] = [left, right].map(Type::erase_bounds);
     Some(match (left, right) {
-        (Type::Unknown, Type::Unknown) => Type::Text,
+        (Type::Unknown, Type::Unknown | Type::Varchar) | (Type::Varchar, Type::Unknown) => Type::Text,
         (Type::Unknown, other) | (other, Type::Unknown) => other,
         _ if left == right => left,
         _ if left.get_category() != right.get_category() => return None,

@@ -7,13 +7,14 @@ use datafusion::logical_expr::{
     Expr, SortExpr, WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, lit,
 };
 use datafusion::scalar::ScalarValue;
-use pg_query::Node;
-use pg_query::protobuf::{FuncCall, SortBy, SortByDir, SortByNulls, WindowDef};
+use pg_query::protobuf::{FuncCall, LimitOption, SelectStmt, SetOperation, SortBy, SortByDir, SortByNulls, WindowDef};
+use pg_query::{Node, NodeEnum};
 use waterline_scalar::{Bounds, MAX_DECIMAL_PRECISION, Type, bail};
 
 use super::casts::resolve_unknown;
 use super::decimals::widen_decimal;
 use crate::sql::limits::check_count;
+use crate::sql::parameters::Clause;
 use crate::sql::plan::create_column;
 use crate::sql::scope::Deferred;
 use crate::sql::syntax::{expect_node, get_child};
@@ -33,6 +34,7 @@ const EXCLUSION: i32 = 0x38000;
 /// The memory pool does not count the preceding rows of a frame.
 const MAX_ROW_OFFSET: usize = 100_000;
 
+#[derive(Clone)]
 pub struct WindowSpecification {
     partition_keys: Vec<Expr>,
     ordering: Vec<SortExpr>,
@@ -135,6 +137,31 @@ impl Binder<'_> {
         cast(self.add_window(rank::rank_udwf(), Vec::new(), window), DataType::Int64)
     }
 
+    /// Equal clauses get equal keys. A subquery has new columns at each binding, so those of the first are kept.
+    fn bind_window_keys(&mut self, definition: &WindowDef) -> Result<WindowSpecification> {
+        let deferred_count = self.get_scope().deferred.len();
+        let partition_values = self.bind_expressions(&definition.partition_clause)?;
+        let partition_keys =
+            partition_values.iter().map(|value| self.build_equality_key(value)).collect::<Result<_>>()?;
+        let window = WindowSpecification::new(partition_keys, self.bind_sort_keys(&definition.order_clause)?);
+        let scope = self.get_scope();
+        if scope.deferred.len() == deferred_count {
+            return Ok(window);
+        }
+        // Unlike the parse trees, the text has no positions in the statement.
+        let clauses = NodeEnum::SelectStmt(Box::new(SelectStmt {
+            group_clause: definition.partition_clause.clone(),
+            sort_clause: definition.order_clause.clone(),
+            op: SetOperation::SetopNone.into(),
+            limit_option: LimitOption::Default.into(),
+            ..SelectStmt::default()
+        }));
+        let Ok(text) = clauses.deparse(pg_query::DeparseOptions::default()) else {
+            bail!(Unsupported, "this subquery in the keys of a window")
+        };
+        Ok(scope.windows_with_subqueries.entry(text).or_insert(window).clone())
+    }
+
     pub(super) fn bind_window_call(&mut self, name: &str, call: &FuncCall, window: &WindowDef) -> Result<Value> {
         let Some(named_windows) = self.get_scope().windows.take() else {
             bail!(Invalid, "the window function {name} is not allowed here")
@@ -143,15 +170,14 @@ impl Binder<'_> {
             bail!(Unsupported, "DISTINCT, ORDER BY or WITHIN GROUP in the window function {name}");
         }
         let definition = resolve_window(window, !window.name.is_empty(), &named_windows)?;
-        let partition_values = self.bind_expressions(&definition.partition_clause)?;
-        let partition_keys =
-            partition_values.iter().map(|value| self.build_equality_key(value)).collect::<Result<_>>()?;
-        let mut window = WindowSpecification::new(partition_keys, self.bind_sort_keys(&definition.order_clause)?);
+        let clause = self.parameter_types.set_clause(Clause::Window);
+        let mut window = self.bind_window_keys(&definition)?;
         let is_aggregate = super::aggregates::AGGREGATE_NAMES.contains(&name);
         let has_frame = is_aggregate || name.ends_with("_value");
         if has_frame {
             self.bind_frame(&definition, &mut window)?;
         }
+        self.parameter_types.set_clause(clause);
         // Rows reach the function in the order of an ordered subquery. That order must not split peers.
         let counts_peers =
             name.ends_with("rank") || name == "cume_dist" || window.frame.units != WindowFrameUnits::Rows;
