@@ -27,9 +27,9 @@ def shared_cluster(start_shared_cluster) -> Cluster:
     return start_shared_cluster({"settings.backend_pool_size": 2}, computes=1)
 
 
-def connect_clients(stack: ExitStack, url: str) -> list[WireClient]:
+def connect_clients(stack: ExitStack, url: str, **parameters: str) -> list[WireClient]:
     clients = [stack.enter_context(WireClient(url)) for _ in range(CLIENT_COUNT)]
-    assert all(client.log_in()[-1] == (b"Z", b"I") for client in clients)
+    assert all(client.log_in(**parameters)[-1] == (b"Z", b"I") for client in clients)
     return clients
 
 
@@ -122,8 +122,10 @@ def test_cancel_requests_that_race_with_completions_reach_only_their_target(shar
 
 def test_sessions_with_different_names_for_a_statement_share_its_plan(shared_cluster: Cluster):
     with ExitStack() as stack:
-        holder, *clients = connect_clients(stack, shared_cluster.get_postgres_url())[:4]
-        # Parse analysis warns about this precision, so each notice is a new plan.
+        # These parameters make the planner send each plan as a notice with the SQLSTATE 00000.
+        parameters = {"debug_print_plan": "on", "client_min_messages": "log"}
+        holder, *clients = connect_clients(stack, shared_cluster.get_postgres_url(), **parameters)[:4]
+        # Parse analysis also sends a notice, about this precision.
         for index, client in enumerate(clients):
             client.exchange_messages(build_parse(f"name{index}", "SELECT NULL::timestamp(7)") + SYNC)
         # The backend that has parsed the statements is no longer available.
@@ -136,5 +138,6 @@ def test_sessions_with_different_names_for_a_statement_share_its_plan(shared_clu
 
         replies = [call_statement(index % 3, index % 3) for index in range(9)]
         assert all(b"D" in reply for reply in replies)
+        assert replies[0][b"N"] == "00000"
         assert sum(b"N" in reply for reply in replies) < 3
         assert call_statement(0, 2)[b"E"] == "26000"
