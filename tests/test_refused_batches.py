@@ -2,7 +2,8 @@
 
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
 
@@ -132,3 +133,23 @@ def test_batch_behind_a_set_that_waits_for_the_catalog_does_not_run(cluster: Clu
         finally:
             cluster.resume_node(*paused_nodes)
         assert summarize_reply(client.read_until()) == ["40001", "I"]
+
+
+def test_pipeline_without_a_pause_behind_a_refused_set_ends_the_session(shared_cluster: Cluster, client: WireClient):
+    # A full socket buffer keeps a slow machine from causing a pause of the input.
+    chunk = build_query(f"{INSERT} /* {'x' * 200} */") * 1000
+
+    def send_until_closed() -> None:
+        with suppress(ConnectionError):
+            client.socket.sendall(build_query("SET search_path = other") + chunk)
+            while True:
+                client.socket.sendall(chunk)
+
+    with ThreadPoolExecutor(1) as executor:
+        with hold_all_backends(shared_cluster):
+            sending = executor.submit(send_until_closed)
+            assert summarize_reply(client.read_until()) == ["40001", "I"]
+        with suppress(ConnectionError):
+            while reply := client.read_until():
+                assert b"C" not in dict(reply)
+        sending.result()

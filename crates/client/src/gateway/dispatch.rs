@@ -23,6 +23,10 @@ pub enum Instruction {
     Exit,
 }
 
+/// For a batch behind a refused one. See `Completion::is_refused`.
+pub const PIPELINE_ERROR_MESSAGE: &str =
+    "the statement was not run, because an earlier one of the pipeline failed while it waited";
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Dispatch {
     /// A Parse or Close message that restores the unnamed statement. Its reply is not for the client.
@@ -34,6 +38,8 @@ pub struct Dispatch {
     pub attempt: Attempt,
     /// When `statement_timeout` began for the first statement, by `get_monotonic_ns`.
     pub arrival_time_ns: u64,
+    /// The batch follows a refused one, so the backend must fail all its statements but the transaction statements.
+    pub is_refused: bool,
     /// Covers the session's commits and insert checks.
     pub known_lsn: Lsn,
     pub position: Option<PrefetchedPosition>,
@@ -183,6 +189,8 @@ pub enum BackendEvent {
     /// The reply is the names and definitions of all the session's statements.
     ListStatements,
     Completed(Completion),
+    /// The backend refuses the rest of the stream, which must end before its next batch.
+    Refusing,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -243,8 +251,8 @@ pub struct Completion {
     pub outcome: Outcome,
     /// The message that caused each error.
     pub failed_messages: Vec<MessagePosition>,
-    /// An error was a conflict, a cancellation or a failure of the system: of class 40, 57 or 58.
-    pub has_transient_error: bool,
+    /// The batch has failed where PostgreSQL might have run it, so the batches pipelined behind it must not run.
+    pub is_refused: bool,
     pub has_speculated: bool,
     /// The batch took so little time that others could have waited behind it.
     pub is_short: bool,

@@ -13,7 +13,7 @@ use waterline_client::request::CommitRequest;
 use waterline_types::{Error, ErrorKind};
 
 use super::batch::Batch;
-use super::refusal::build_pipeline_error;
+use super::control::Command;
 use super::signals::{Deadline, Interruption, build_cancellation};
 use super::state::PortableState;
 use super::{End, PooledSession, READY_FOR_QUERY};
@@ -60,13 +60,16 @@ impl PooledSession {
     pub(super) async fn run_batch(&mut self, batch: Batch) -> Result<(), End> {
         let last_call = batch.iter_calls(|name| self.state.get_statement_text(name)).last();
         self.batch_start_time = self.session.begin_statement(last_call.map(|call| call.text));
+        if self.refusal.is_some() {
+            Box::pin(self.check_refusal_deadline()).await?;
+        }
         let own_output = match self.state.deferred_begin {
             Some(_) => self.try_answer_command(&batch),
             None => self.try_defer_begin(&batch),
         };
         let output = match own_output {
             Some(output) => output,
-            None if self.held_output.is_some() => Box::pin(self.refuse_batch(&batch, &build_pipeline_error())).await?,
+            None if self.refusal.is_some() => Box::pin(self.refuse_pipelined_batch(batch)).await?,
             None => self.run_attempts(batch).await?,
         };
         if !self.state.needs_backend(None) {
@@ -74,11 +77,16 @@ impl PooledSession {
         }
         let status = if self.state.is_in_transaction { output.last().copied().unwrap_or(b'T') } else { b'I' };
         self.session.end_statement(status);
-        match &mut self.held_output {
-            Some(held_output) => held_output.extend(output),
+        match &mut self.refusal {
+            Some(refusal) => refusal.held_output.extend(output),
             None => self.send_output(&output).await?,
         }
         Ok(())
+    }
+
+    fn has_only_set_commands(&self, batch: &Batch) -> bool {
+        let mut commands = self.iter_batch_commands(batch);
+        commands.next() == Some(Command::Set) && commands.all(|command| command == Command::Set)
     }
 
     fn start_statement_timer(&mut self, batch: &Batch) {
@@ -87,7 +95,7 @@ impl PooledSession {
         self.statement_deadline = deadline.filter(|_| !self.has_only_set_commands(batch));
     }
 
-    async fn run_attempts(&mut self, batch: Batch) -> Result<Bytes, End> {
+    pub(super) async fn run_attempts(&mut self, batch: Batch) -> Result<Bytes, End> {
         let calls = batch.iter_calls(|name| self.state.get_statement_text(name));
         let prediction =
             self.scheduler.prefetcher.as_ref().map(|prefetcher| prefetcher.predict_reads(self.pool.id, calls));
@@ -124,7 +132,8 @@ impl PooledSession {
                 Err(Interruption::Error(error)) => {
                     // The prefetch may hold a position.
                     self.channel.end_reads();
-                    return match execution.has_run {
+                    // PostgreSQL would have waited for the row too.
+                    return match execution.row_ticket.as_ref().is_some_and(Ticket::is_queued) {
                         true => Ok(self.fail_first_message(&execution.batch, &error)),
                         false => Box::pin(self.refuse_batch(&execution.batch, &error)).await,
                     };
@@ -214,7 +223,9 @@ impl PooledSession {
         if let Some(next_attempt) = next_attempt {
             return Ok(execution.discard_attempt(completion, next_attempt));
         }
-        self.check_failed_set(&execution.batch, &completion);
+        if completion.is_refused {
+            self.record_refused_batch(&execution.batch);
+        }
         self.learn_begin(&execution.batch, &completion);
         if let Some(settings) = settings {
             self.state.settings = settings;

@@ -62,6 +62,7 @@ impl PooledSession {
             kind: execution.batch.kind,
             attempt: execution.attempt,
             arrival_time_ns: execution.arrival_time_ns,
+            is_refused: self.refusal.is_some(),
             known_lsn: self.state.known_lsn,
             position: execution.prediction.as_ref().and_then(|prediction| prediction.position),
             session,
@@ -238,6 +239,7 @@ impl Exchange<'_> {
                 self.backend.link.send_message(&drained_relay.map(|relay| relay.changed_names)).await?;
                 self.client.send_bytes(&output).await?;
             }
+            BackendEvent::Refusing => self.relay.iter_mut().for_each(|relay| relay.is_refused = true),
             BackendEvent::ListStatements => {
                 self.backend.link.send_message(&self.state.statements.iter().collect::<Vec<_>>()).await?;
             }

@@ -26,6 +26,7 @@ use waterline_client::gateway::dispatch::{BackendEvent, Instruction};
 use self::batch::{Batch, BatchSplitter, Boundary};
 use self::begin::KnownBegin;
 pub use self::call::Call;
+use self::refusal::Refusal;
 use self::retry::RetryThrottle;
 use self::signals::{Deadline, Signals};
 use self::state::PortableState;
@@ -60,8 +61,8 @@ struct PooledSession {
     has_short_batches: bool,
     /// The process id of the backend that ran the last batch.
     last_backend_pid: i32,
-    /// Present while the session refuses the batches behind a refused one. It has their replies.
-    held_output: Option<Vec<u8>>,
+    /// Present while the session refuses the batches behind a refused one.
+    refusal: Option<Refusal>,
     /// Microseconds since the Unix epoch.
     batch_start_time: i64,
     /// Bounds the time of the current batch in all queues.
@@ -111,7 +112,7 @@ pub async fn serve_pooled_session(scheduler: &'static Scheduler, login: Login) {
         pool,
         backend,
         last_backend_pid: 0,
-        held_output: None,
+        refusal: None,
         batch_start_time: 0,
         statement_deadline: None,
         permit: None,
@@ -123,7 +124,7 @@ pub async fn serve_pooled_session(scheduler: &'static Scheduler, login: Login) {
     let Err(End(last_message)) = session.serve_batches().await;
     Box::pin(session.end_backend()).await;
     drop((session.session, session.channel, session.permit));
-    session.client.close_with(&[&session.held_output.unwrap_or_default(), &last_message[..]].concat()).await;
+    session.client.close_with(&[&session.refusal.unwrap_or_default().held_output, &last_message[..]].concat()).await;
 }
 
 impl PooledSession {
@@ -167,11 +168,11 @@ impl PooledSession {
                 Boundary::Incomplete if splitter.scanned_bytes > 0 => {
                     splitter.should_stream = !self.wait_for_input(Some(BATCH_TIMEOUT)).await?;
                 }
-                Boundary::Incomplete if self.held_output.is_some() => {
+                Boundary::Incomplete if self.refusal.is_some() => {
                     if ignored_bytes > 0 || !self.input.is_empty() {
                         Box::pin(self.wait_for_refused_input()).await?;
                     } else if Box::pin(self.release_held_output()).await? {
-                        self.held_output = None;
+                        self.refusal = None;
                     }
                 }
                 Boundary::Incomplete => {

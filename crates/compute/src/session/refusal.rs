@@ -1,42 +1,72 @@
-//! Ends a batch that no backend has run, after a timeout or a cancel request in a queue.
+//! Ends a batch after a timeout or a cancel request in a queue, and refuses the batches behind one that PostgreSQL might have run.
 //!
 //! PostgreSQL's BEGIN and SET wait for nothing, so clients send the statements that depend on them without reading the reply.
 //!
-//! **Invariant.** After a refused batch that starts a block, the session is in a failed block. No batch runs that the client had
-//! sent behind a refused one when the error left the gateway.
+//! **Invariant.** After a refused batch that starts a block, the session is in a failed block. If the text of a refused batch may
+//! change the session, no batch runs that the client had sent behind it when the error left the gateway.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
-use waterline_client::gateway::dispatch::{BatchKind, Completion, TransactionModes};
+use waterline_client::gateway::dispatch::{BatchKind, PIPELINE_ERROR_MESSAGE, TransactionModes};
 
 use super::batch::{Batch, get_message_length};
-use super::control::{Command, iter_commands};
+use super::control::{Command, iter_commands, may_change_session};
 use super::{End, PooledSession, READY_FOR_QUERY};
-use crate::frontend::wire::{ErrorResponse, HEADER_BYTES, parse_client_message};
+use crate::frontend::wire::{ErrorResponse, HEADER_BYTES, iter_messages, parse_client_message};
 
 /// The replies are held back until the client has sent nothing for this long, so that what it sends in reaction to them runs.
 const INPUT_PAUSE: Duration = Duration::from_millis(10);
 const MAX_HELD_BYTES: usize = 1024 * 1024;
+/// Ends the refusal of a pipeline that does not pause.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub fn build_pipeline_error() -> ErrorResponse {
-    ErrorResponse::error(
-        "40001",
-        "the statement was not run, because an earlier one of the pipeline failed while it waited",
-    )
+#[derive(Default)]
+pub struct Refusal {
+    pub held_output: Vec<u8>,
+    /// `None` until a batch arrives, and again after a pause or a backend's execution.
+    deadline: Option<Instant>,
+    /// Later batches may depend on a refused one.
+    may_change_session: bool,
 }
 
 impl PooledSession {
-    pub(super) fn has_only_set_commands(&self, batch: &Batch) -> bool {
-        let mut commands = self.iter_batch_commands(batch);
-        commands.next() == Some(Command::Set) && commands.all(|command| command == Command::Set)
+    /// Starts or continues the refusal of the batches behind `batch`.
+    pub(super) fn record_refused_batch(&mut self, batch: &Batch) {
+        let call_count = iter_messages(&batch.input).filter(|message| matches!(message.tag, b'Q' | b'B')).count();
+        let calls = batch.iter_calls(|name| self.state.get_statement_text(name));
+        // The gateway lacks the text of a stream, and of a pinned session's named statements.
+        let is_independent = batch.kind != BatchKind::Streamed
+            && (!self.state.is_pinned || batch.names.is_empty())
+            && calls.filter(|call| !may_change_session(call.text)).count() == call_count;
+        self.refusal.get_or_insert_default().may_change_session |= !is_independent;
     }
 
-    /// Refuses the batches behind a SET that a backend has failed while it waited for its catalog. In a block they fail anyway.
-    pub(super) fn check_failed_set(&mut self, batch: &Batch, completion: &Completion) {
-        if completion.has_transient_error && !completion.is_in_transaction && self.has_only_set_commands(batch) {
-            self.held_output.get_or_insert_default();
+    /// Must run before each batch of a refusal. After `REFUSAL_TIMEOUT` it ends the refusal if no batch can depend on a refused
+    /// one, and otherwise the session: without a pause nothing shows which batches the client has sent after it read the error.
+    pub(super) async fn check_refusal_deadline(&mut self) -> Result<(), End> {
+        let (now, Some(refusal)) = (Instant::now(), &mut self.refusal) else { return Ok(()) };
+        if now < *refusal.deadline.get_or_insert(now + REFUSAL_TIMEOUT) {
+            return Ok(());
         }
+        if refusal.may_change_session {
+            let message = "terminating connection because its pipeline continues behind a failed statement that may change the session";
+            return Err(ErrorResponse::fatal("40001", message).into());
+        }
+        self.send_held_output().await?;
+        self.refusal = None;
+        Ok(())
+    }
+
+    /// Returns the rest of the reply to a batch behind a refused one.
+    pub(super) async fn refuse_pipelined_batch(&mut self, batch: Batch) -> Result<Bytes, End> {
+        if !self.state.has_backend_transaction() {
+            return self.refuse_batch(&batch, &ErrorResponse::error("40001", PIPELINE_ERROR_MESSAGE)).await;
+        }
+        // Only the backend can fail or end its block. It sends errors directly, so the earlier replies must go first.
+        self.send_held_output().await?;
+        self.clear_refusal_deadline();
+        self.run_attempts(batch).await
     }
 
     /// Returns the rest of the reply.
@@ -54,9 +84,10 @@ impl PooledSession {
         if has_begin && !self.state.is_in_transaction {
             self.begin_deferred_block(TransactionModes::default());
         }
+        // The failure drops the unnamed statement, whose text this needs.
+        self.record_refused_batch(batch);
         let mut output = self.fail_first_message(batch, error);
-        let held_output = self.held_output.get_or_insert_default();
-        if batch.kind == BatchKind::Streamed {
+        if let Some(Refusal { held_output, .. }) = self.refusal.as_mut().filter(|_| batch.kind == BatchKind::Streamed) {
             held_output.extend(output.split_to(output.len() - READY_FOR_QUERY.len()));
             self.discard_stream(batch.input.is_empty()).await?;
         }
@@ -101,10 +132,21 @@ impl PooledSession {
     /// Returns true after it has sent the held output in a pause of the input, and false after input or a signal.
     pub(super) async fn release_held_output(&mut self) -> Result<bool, End> {
         let is_paused = !self.wait_for_input(Some(INPUT_PAUSE)).await?;
-        if let Some(output) = self.held_output.as_mut().filter(|output| is_paused || output.len() > MAX_HELD_BYTES) {
-            let output = std::mem::take(output);
-            self.send_output(&output).await?;
+        if is_paused {
+            self.clear_refusal_deadline();
+        }
+        if is_paused || self.refusal.as_ref().is_some_and(|refusal| refusal.held_output.len() > MAX_HELD_BYTES) {
+            self.send_held_output().await?;
         }
         Ok(is_paused)
+    }
+
+    fn clear_refusal_deadline(&mut self) {
+        self.refusal.iter_mut().for_each(|refusal| refusal.deadline = None);
+    }
+
+    async fn send_held_output(&mut self) -> Result<(), End> {
+        let output = self.refusal.as_mut().map(|refusal| std::mem::take(&mut refusal.held_output));
+        self.send_output(&output.unwrap_or_default()).await
     }
 }

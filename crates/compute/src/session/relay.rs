@@ -33,6 +33,8 @@ pub struct Relay {
     is_at_batch_end: bool,
     /// The last inspected message is a Parse, Bind, Describe, Execute or Close, or follows one with no Sync in between.
     needs_sync: bool,
+    /// The backend fails every further statement, so the stream must end.
+    pub is_refused: bool,
     /// The statements that the forwarded messages parse or close.
     pub changed_names: Vec<Bytes>,
 }
@@ -49,8 +51,9 @@ impl Relay {
     ) -> io::Result<()> {
         loop {
             // A draining node ends a session only between two batches.
-            let should_end =
-                session.is_draining() || self.changed_names.len() + batch.unnamed_changes.len() > MAX_CHANGE_COUNT;
+            let should_end = self.is_refused
+                || session.is_draining()
+                || self.changed_names.len() + batch.unnamed_changes.len() > MAX_CHANGE_COUNT;
             let is_stopped = self.inspect_messages(input, batch, should_end);
             if !self.unsent_flush.is_empty() {
                 let written_bytes = socket.write(self.unsent_flush).await?;

@@ -182,6 +182,8 @@ unsafe extern "C-unwind" fn end_query(query: *mut QueryDesc) {
 #[pg_guard]
 unsafe extern "C-unwind" fn run_query(query: *mut QueryDesc, direction: pg_sys::ScanDirection::Type, row_count: u64) {
     ddl::check_lease(std::ptr::null());
+    // A suspended portal resumes without `start_query`.
+    pool::interrupts::check_statement_start(std::ptr::null());
     ddl::locks::advisory::record_query();
     let _interceptor = result_rows::RowInterceptor::install((*query).dest);
     run_statement_step(StatementKind::from_query(query, row_count), query, || {

@@ -31,11 +31,37 @@ unsafe extern "C" {
     fn get_timeout_indicator(id: c_int, resets_indicator: bool) -> bool;
 }
 
-/// When the next statement arrived, if it is the first of its batch or of a stream's new messages.
-static ARRIVAL_TIME_NS: BackendLocal<Cell<Option<u64>>> = BackendLocal::new(Cell::new(None));
+/// How long the next statement has waited, if it is the first of its batch or of a stream's new messages. This excludes the time
+/// in which PostgreSQL reads it or runs earlier statements.
+static WAIT_DURATION_NS: BackendLocal<Cell<Option<u64>>> = BackendLocal::new(Cell::new(None));
+/// The start of a wait that is in progress.
+static WAIT_START_NS: BackendLocal<Cell<Option<u64>>> = BackendLocal::new(Cell::new(None));
+static IS_TIMEOUT_SHORTENED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 pub fn record_arrival(time_ns: u64) {
-    ARRIVAL_TIME_NS.set(Some(time_ns));
+    WAIT_DURATION_NS.set(Some(get_monotonic_ns().saturating_sub(time_ns)));
+}
+
+/// Counts the duration of `wait` against the next statement's timeout.
+pub fn measure_wait(wait: impl FnOnce()) {
+    WAIT_START_NS.set(Some(get_monotonic_ns()));
+    wait();
+    WAIT_DURATION_NS.set(get_wait_duration_ns());
+    WAIT_START_NS.set(None);
+}
+
+fn get_wait_duration_ns() -> Option<u64> {
+    let current_wait_ns = WAIT_START_NS.get().map_or(0, |start_ns| get_monotonic_ns().saturating_sub(start_ns));
+    Some(WAIT_DURATION_NS.get()? + current_wait_ns)
+}
+
+/// Returns whether a statement since the last ReadyForQuery has waited for at least half of its timeout before it began.
+pub fn is_timeout_shortened() -> bool {
+    IS_TIMEOUT_SHORTENED.get()
+}
+
+pub fn clear_shortened_timeout() {
+    IS_TIMEOUT_SHORTENED.set(false);
 }
 
 /// Returns whether the client has sent a cancel request since the batch began, or since the last call.
@@ -43,11 +69,10 @@ pub fn take_cancel_request() -> bool {
     super::or_exit(transaction::with_connection(|connection| Ok(connection.take_cancel_request())))
 }
 
-/// Returns the milliseconds that `statement_timeout` leaves to the next statement, if it is set.
-unsafe fn get_remaining_ms() -> Option<i64> {
-    let arrival_time_ns = ARRIVAL_TIME_NS.get().filter(|_| pg_sys::StatementTimeout > 0)?;
-    let elapsed_ms = get_monotonic_ns().saturating_sub(arrival_time_ns) / NANOSECONDS_PER_MILLISECOND;
-    Some(i64::from(pg_sys::StatementTimeout) - elapsed_ms as i64)
+/// Returns the milliseconds that the next statement has waited, if `statement_timeout` is set.
+unsafe fn get_wait_duration_ms() -> Option<i64> {
+    let duration_ns = get_wait_duration_ns().filter(|_| pg_sys::StatementTimeout > 0)?;
+    Some((duration_ns / NANOSECONDS_PER_MILLISECOND) as i64)
 }
 
 /// Raises the error of a cancel request that PostgreSQL may have discarded.
@@ -61,35 +86,35 @@ pub unsafe fn check_cancel_request() {
 /// Returns whether the next statement will fail at its start, if it is a query.
 pub unsafe fn is_statement_interrupted() -> bool {
     let has_cancel_request = || transaction::with_connection(|connection| Ok(connection.has_cancel_request()));
-    ARRIVAL_TIME_NS.get().is_some()
+    WAIT_DURATION_NS.get().is_some()
         && (is_exiting()
-            || get_remaining_ms().is_some_and(|remaining_ms| remaining_ms <= 0)
+            || get_wait_duration_ms().is_some_and(|wait_ms| wait_ms >= pg_sys::StatementTimeout.into())
             || super::or_exit(has_cancel_request()))
 }
 
 /// Must run before each statement, and before any wait of it for storage. `utility_statement` is null for any other.
 #[inline]
 pub unsafe fn check_statement_start(utility_statement: *const pg_sys::Node) {
-    if ARRIVAL_TIME_NS.get().is_none() {
+    if WAIT_DURATION_NS.get().is_none() {
         return;
     }
     match utility_statement.as_ref().map(|utility| utility.type_) {
         // In PostgreSQL these wait for nothing, and clients send statements behind them that rely on their success.
         Some(NodeTag::T_TransactionStmt | NodeTag::T_DiscardStmt) => {}
         // The statement may change the timeout.
-        Some(NodeTag::T_VariableSetStmt) => record_arrival(get_monotonic_ns()),
+        Some(NodeTag::T_VariableSetStmt) => WAIT_DURATION_NS.set(Some(0)),
         _ => {
-            let remaining_ms = get_remaining_ms().filter(|_| get_timeout_active(STATEMENT_TIMEOUT));
-            ARRIVAL_TIME_NS.set(None);
+            let wait_ms =
+                get_wait_duration_ms().filter(|&wait_ms| wait_ms > 0 && get_timeout_active(STATEMENT_TIMEOUT));
+            WAIT_DURATION_NS.set(None);
             check_cancel_request();
-            match remaining_ms {
-                Some(..=0) => Report::new("57014", "canceling statement due to statement timeout").raise(),
-                Some(remaining_ms) if remaining_ms < pg_sys::StatementTimeout.into() => {
-                    let time = pg_sys::GetCurrentTimestamp() + remaining_ms * 1000;
-                    enable_timeout_at(STATEMENT_TIMEOUT, time.min(get_timeout_finish_time(STATEMENT_TIMEOUT)));
-                }
-                _ => {}
+            let Some(wait_ms) = wait_ms else { return };
+            IS_TIMEOUT_SHORTENED.set(2 * wait_ms >= pg_sys::StatementTimeout.into());
+            let deadline = get_timeout_finish_time(STATEMENT_TIMEOUT) - wait_ms * 1000;
+            if deadline <= pg_sys::GetCurrentTimestamp() {
+                Report::new("57014", "canceling statement due to statement timeout").raise();
             }
+            enable_timeout_at(STATEMENT_TIMEOUT, deadline);
         }
     }
 }

@@ -15,6 +15,7 @@ pub mod output;
 pub mod plan_cache;
 mod plan_settings;
 mod protocol;
+pub mod refusal;
 mod settings;
 mod statements;
 mod unnamed;
@@ -249,10 +250,11 @@ unsafe fn join_pool() {
 
 unsafe fn flush_output() {
     let (is_report, ending) = (output::take_report_flag(), output::get_ending());
-    if let Ending::ReadyForQuery = ending
-        && pg_sys::IsAbortedTransactionBlockState()
-    {
-        unnamed::clear_failed_portal();
+    if let Ending::ReadyForQuery = ending {
+        interrupts::clear_shortened_timeout();
+        if pg_sys::IsAbortedTransactionBlockState() {
+            unnamed::clear_failed_portal();
+        }
     }
     match (STATE.get(), ending) {
         (State::Parked, Ending::Nothing) => return wait_for_batch(),
@@ -260,9 +262,7 @@ unsafe fn flush_output() {
         (State::Parked, _) | (_, Ending::Other) => output::send_early(),
         (_, Ending::CopyInResponse) => return begin_streaming(),
         (State::Running(BatchKind::Streamed), Ending::ReadyForQuery) => {
-            if protocol::count_unread_bytes() > 0 {
-                output::send_early();
-            } else if let Some(streamed_names) = request_reply(BackendEvent::Drained(output::take_bytes())) {
+            if let Some(streamed_names) = try_end_stream() {
                 return complete_batch(streamed_names);
             }
         }
@@ -273,9 +273,27 @@ unsafe fn flush_output() {
     }
 }
 
+/// Must run at each ReadyForQuery of a stream. If that has ended, returns the names of the statements that it parsed or closed.
+unsafe fn try_end_stream() -> Option<Vec<Bytes>> {
+    if refusal::is_refusing() {
+        send_event(BackendEvent::Refusing);
+    }
+    if protocol::count_unread_bytes() > 0 {
+        output::send_early();
+        return None;
+    }
+    // The gateway holds back the end of a refused batch's output, if that is in the completion.
+    let output = if refusal::is_refusing() { Bytes::new() } else { output::take_bytes() };
+    let streamed_names: Option<Vec<Bytes>> = request_reply(BackendEvent::Drained(output));
+    if streamed_names.is_none() && refusal::is_refusing() {
+        output::send_early();
+    }
+    streamed_names
+}
+
 /// Must run after the client's messages have arrived, and before PostgreSQL reads them.
 unsafe fn prepare_messages() {
-    ddl::wait_for_catalog_lease();
+    interrupts::measure_wait(|| ddl::wait_for_catalog_lease());
     plan_cache::check_catalog_position();
 }
 
@@ -302,6 +320,7 @@ fn may_be_converted(name: &Bytes) -> bool {
 }
 
 unsafe fn complete_batch(streamed_names: Vec<Bytes>) {
+    let is_refused = refusal::set_refusing(false);
     let next_dispatch = with_fatal_errors(|| {
         assert_eq!(protocol::count_unread_bytes(), 0, "only the end of a batch leads to ReadyForQuery");
         if streamed_names.iter().any(may_be_converted) {
@@ -335,7 +354,7 @@ unsafe fn complete_batch(streamed_names: Vec<Bytes>) {
             outcome: checks::take_request(&output).map_or(outcome, Outcome::Unchecked),
             output,
             failed_messages: output::take_failed_messages(),
-            has_transient_error: output::has_transient_error(),
+            is_refused,
             has_speculated: speculation::has_speculated(),
             is_short: get_monotonic_ns() < BATCH_START_NS.get() + MAX_SHORT_BATCH_NS,
             deferred_commit_count,
@@ -433,6 +452,7 @@ unsafe fn begin_batch(dispatch: Dispatch) {
     snapshot::set_prefetched_position(dispatch.position);
     let attempt = if IS_PINNED.get() { Attempt::Final } else { dispatch.attempt };
     speculation::begin_batch(attempt, dispatch.unused_sequence_values);
+    refusal::set_refusing(dispatch.is_refused);
     let prefix = unnamed::prepare_prefix(dispatch.prefix, dispatch.unnamed_definition);
     protocol::set_input(if prefix.is_empty() { dispatch.input } else { [prefix, dispatch.input].concat().into() });
 }

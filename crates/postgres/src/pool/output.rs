@@ -8,7 +8,7 @@ use bytes::{BufMut, Bytes};
 use waterline_client::gateway::dispatch::{BackendEvent, MessagePosition};
 
 use super::protocol::READY_FOR_QUERY;
-use super::{checks, unnamed};
+use super::{checks, refusal, unnamed};
 use crate::local::BackendLocal;
 use crate::speculation;
 
@@ -41,7 +41,6 @@ struct Output {
     /// The client's message that the next reply answers.
     position: MessagePosition,
     failed_messages: Vec<MessagePosition>,
-    has_transient_error: bool,
     /// A part of the output has left before the end of the batch.
     is_split: bool,
     /// The last message is a notice or an error, and its flush is still to come.
@@ -73,7 +72,6 @@ static OUTPUT: BackendLocal<RefCell<Output>> = BackendLocal::new(RefCell::new(Ou
     is_in_prefix: false,
     position: MessagePosition::FIRST,
     failed_messages: Vec::new(),
-    has_transient_error: false,
     is_split: false,
     is_reporting: false,
 }));
@@ -84,7 +82,6 @@ pub fn begin_batch(has_prefix: bool) {
     output.is_in_prefix = has_prefix;
     output.position = MessagePosition::FIRST;
     output.failed_messages.clear();
-    output.has_transient_error = false;
     output.is_split = false;
 }
 
@@ -139,11 +136,6 @@ pub fn take_report_flag() -> bool {
 /// Returns whether PostgreSQL has answered a message of the batch.
 pub fn has_replies() -> bool {
     OUTPUT.borrow().position != MessagePosition::FIRST
-}
-
-/// See `Completion::has_transient_error`.
-pub fn has_transient_error() -> bool {
-    OUTPUT.borrow().has_transient_error
 }
 
 pub fn take_failed_messages() -> Vec<MessagePosition> {
@@ -220,7 +212,8 @@ pub fn put_message(message_type: u8, body: &[u8]) {
         ERROR_RESPONSE => {
             output.is_in_prefix = false;
             output.failed_messages.push(position);
-            output.has_transient_error |= matches!(find_field(body, b'C'), [b'4', b'0', ..] | [b'5', b'7' | b'8', ..]);
+            // SAFETY: PostgreSQL is reporting the error of a batch.
+            unsafe { refusal::observe_error(find_field(body, b'C')) };
         }
         _ => output.position.advance_past_reply(message_type),
     }

@@ -42,9 +42,15 @@ unsafe fn is_unchecked() -> bool {
         && (*pg_sys::MyProc).roleId.to_u32() != get_state().get_peer_role_oid()
 }
 
+/// Returns whether the current message has yet to pass its check, or began on an outdated catalog.
+pub unsafe fn is_catalog_unconfirmed() -> bool {
+    is_unchecked() || freshness::find_change_missed_by_statement().is_some()
+}
+
 /// Must run before a statement or a function call has an effect or a result. `utility_statement` is null for any other.
 #[inline]
 pub unsafe fn check_lease(utility_statement: *const pg_sys::Node) {
+    crate::pool::refusal::check_refusal(utility_statement);
     if is_unchecked() && utility_statement.as_ref().is_none_or(|node| node.type_ != pg_sys::NodeTag::T_TransactionStmt)
     {
         if !get_state().freshness.has_lease() {

@@ -1,0 +1,65 @@
+"""A connection that keeps sending independent statements recovers from one timeout in the gateway's queue."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from threading import Event
+
+import pytest
+
+from harness import Cluster, wire
+from harness.wire import WireClient, build_query
+
+MAX_BACKENDS = 10
+# A full socket buffer keeps a slow machine from causing a pause of the input.
+CHUNK_STATEMENT_COUNT = 1000
+STATEMENT = build_query(f"SELECT 1 /* {'x' * 200} */")
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(start_shared_cluster) -> Cluster:
+    return start_shared_cluster({"settings.max_backends": MAX_BACKENDS}, computes=1)
+
+
+def list_last_errors(cluster: Cluster, holder_count: int) -> list[str]:
+    """Returns the errors of a statement that is sent 2 s after the first reply and the end of the overload."""
+    with ExitStack() as stack, ThreadPoolExecutor(2) as executor:
+        clients = [stack.enter_context(WireClient(cluster.get_postgres_url())) for _ in range(holder_count + 1)]
+        for connection in clients:
+            connection.log_in()
+        client, *holders = clients
+        client.exchange_messages(build_query("SET statement_timeout = 500"))
+        for holder in holders:
+            assert b"E" not in dict(holder.exchange_messages(build_query("BEGIN; SELECT")))
+        should_stop = Event()
+
+        def send_statements() -> None:
+            while not should_stop.is_set():
+                client.socket.sendall(STATEMENT * CHUNK_STATEMENT_COUNT)
+            client.socket.sendall(STATEMENT + wire.build_message(b"X"))
+
+        def read_last_reply() -> list[wire.Message]:
+            last_reply = []
+            while reply := client.read_until():
+                last_reply = reply
+            return last_reply
+
+        sending = executor.submit(send_statements)
+        try:
+            client.read_until()
+            reading = executor.submit(read_last_reply)
+            for holder in holders:
+                holder.exchange_messages(build_query("COMMIT"))
+            time.sleep(2)
+        finally:
+            should_stop.set()
+        sending.result()
+        return [wire.parse_error(body)["M"] for tag, body in reading.result() if tag == b"E"]
+
+
+def test_pipeline_recovers_after_the_overload(shared_cluster: Cluster):
+    assert list_last_errors(shared_cluster, MAX_BACKENDS) == []
+
+
+def test_pipeline_recovers_after_the_overload_control(shared_cluster: Cluster):
+    assert list_last_errors(shared_cluster, MAX_BACKENDS - 1) == []
