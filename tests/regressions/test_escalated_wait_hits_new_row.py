@@ -10,7 +10,7 @@ from harness import Cluster, wait_until
 STATEMENTS = ["DELETE FROM seats WHERE id = 1", "UPDATE seats SET owner = 'waiter' WHERE id = 1"]
 
 
-def replace_awaited_row(cluster: Cluster, row_count: int, statement: str) -> tuple[int, list]:
+def replace_awaited_row(cluster: Cluster, row_count: int, statement: str, pause_seconds: int = 3) -> tuple[int, list]:
     """Returns the number of rows that the waiting `statement` changed, and the final row of its key."""
     cluster.query("CREATE TABLE seats (id int PRIMARY KEY, owner text, price int)")
     cluster.query(f"INSERT INTO seats SELECT generate_series(1, {row_count}), 'old', 10")
@@ -24,10 +24,12 @@ def replace_awaited_row(cluster: Cluster, row_count: int, statement: str) -> tup
         sql = "SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
         with cluster.connect_postgres(1) as monitor:
             wait_until(lambda: monitor.execute(sql).rowcount, "the lock wait", 20)
-        holder.execute("DELETE FROM seats WHERE id = 1")
-        # The waiter now takes its snapshot. test_waiter_takes_snapshot_late.py covers a commit that comes first.
-        time.sleep(3)
-        holder.execute("INSERT INTO seats VALUES (1, 'new', 20); COMMIT")
+        delete, insert = "DELETE FROM seats WHERE id = 1", "INSERT INTO seats VALUES (1, 'new', 20); COMMIT"
+        if pause_seconds:
+            holder.execute(delete)
+            # The waiter now takes its snapshot. test_waiter_takes_snapshot_late.py runs this without the pause.
+            time.sleep(pause_seconds)
+        holder.execute(insert if pause_seconds else f"{delete}; {insert}")
         return result.result().rowcount, cluster.query("SELECT owner FROM seats WHERE id = 1")
 
 

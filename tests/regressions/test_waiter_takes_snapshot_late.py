@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Cluster, wait_until
+from regressions.test_escalated_wait_hits_new_row import STATEMENTS, replace_awaited_row
 
 
 @pytest.mark.xfail(reason="known issue", strict=True)
@@ -27,3 +28,10 @@ def test_waiter_that_resumes_after_the_commit_skips_the_new_row(start_cluster) -
         holder.execute("DELETE FROM seats WHERE id = 1; INSERT INTO seats VALUES (1, 'new'); COMMIT")
         cluster.resume_node("compute-1")
         assert result.result().rowcount == 0
+
+
+@pytest.mark.xfail(reason="known issue", strict=False)
+@pytest.mark.parametrize("row_count", [4_000, 40_000])
+@pytest.mark.parametrize("statement", STATEMENTS, ids=["delete", "update"])
+def test_waiter_skips_the_new_row_of_a_prompt_commit(cluster: Cluster, row_count: int, statement: str) -> None:
+    assert replace_awaited_row(cluster, row_count, statement, pause_seconds=0) == (0, [("new",)])

@@ -8,12 +8,12 @@ use raft::Progress;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState};
 use waterline_types::{NodeName, Result, error};
 
-use super::{Consensus, MAX_INFLIGHT_APPENDS};
+use super::{Consensus, MAX_INFLIGHT_APPENDS, TICK_MS};
 use crate::entry::{Incarnation, Membership, Payload};
 
 const LEARNER_BIT: u64 = 1 << 63;
-/// The number of committed entries that a node may lack when the majority starts to depend on it.
-const MAX_JOINING_LAG: u64 = 32;
+/// How far a node may lag when the majority starts to depend on it. A number of entries would depend on the load.
+const MAX_JOINING_LAG_TICKS: u64 = 2000 / TICK_MS;
 
 /// Returns a non-zero id without the learner bit.
 pub(super) fn get_voter_id(name: &str) -> u64 {
@@ -40,6 +40,8 @@ pub(super) struct Peer {
     pub is_disk_full: bool,
     pub free_bytes: u64,
     pub ticks_since_message: u64,
+    /// On the leader: the commit index that a joining node must reach, and the ticks since it was current.
+    pub joining_target: Option<(u64, u64)>,
     /// On the leader: whether the acknowledgements of `incarnation` count.
     pub is_counted: bool,
     pub acknowledged_read_round: u64,
@@ -66,6 +68,7 @@ impl Consensus {
                 is_disk_full: false,
                 free_bytes: u64::MAX,
                 ticks_since_message: u64::MAX,
+                joining_target: None,
                 is_counted: false,
                 acknowledged_read_round: 0,
                 announced_commit_index: 0,
@@ -187,7 +190,10 @@ impl Consensus {
             self.collect_raft_output();
         }
         let matched_index = self.raft.prs().get(learner_id).map_or(0, |progress| progress.matched);
-        if matched_index == 0 || matched_index + MAX_JOINING_LAG < self.raft.raft_log.committed {
+        let target = &mut self.peers[peer_index].joining_target;
+        target.take_if(|(_, tick_count)| *tick_count > MAX_JOINING_LAG_TICKS);
+        let (target_index, _) = *target.get_or_insert((self.raft.raft_log.committed, 0));
+        if matched_index == 0 || matched_index < target_index {
             let name = &self.peers[peer_index].name;
             return Err(error!(Unavailable, "log node {name} is copying the log; repeat the command"));
         }

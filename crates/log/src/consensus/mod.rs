@@ -218,7 +218,10 @@ impl Consensus {
 
     pub fn tick(&mut self) {
         self.raft.mut_store().reset_disk_read_budget();
-        self.peers.iter_mut().for_each(|peer| peer.ticks_since_message = peer.ticks_since_message.saturating_add(1));
+        for peer in &mut self.peers {
+            peer.ticks_since_message = peer.ticks_since_message.saturating_add(1);
+            peer.joining_target.iter_mut().for_each(|(_, tick_count)| *tick_count += 1);
+        }
         self.has_failed_campaign &= self.raft.leader_id == raft::INVALID_ID;
         let awaited_commit =
             self.awaited_commit.filter(|&(index, _)| index > self.raft.raft_log.committed && !self.is_leader());

@@ -34,6 +34,8 @@ pub struct Sampler {
     read_count: u64,
     /// Set if only part of the table is read.
     estimated_row_count: Option<u64>,
+    /// Their sorts would read a replaced value from storage at every comparison.
+    has_extended_statistics: bool,
     /// Those of the last supplied row.
     toast_pointers: Vec<ToastPointer>,
 }
@@ -58,6 +60,7 @@ impl Sampler {
             skip_factor: (sample.tiered_row_count.min(row_limit) / MIN_SUPPLIED_ROWS).max(1),
             read_count: 0,
             estimated_row_count: is_partial.then_some(sample.tiered_row_count),
+            has_extended_statistics: !pg_sys::RelationGetStatExtList(table).is_null(),
             toast_pointers: Vec::new(),
         }
     }
@@ -78,8 +81,10 @@ impl Sampler {
                         row,
                         handle::get_placeholder(self.read_count),
                     );
-                    self.toast_pointers =
-                        replace_wide_values(((*table).rd_id, self.layout.id), row, self.snapshot, slot);
+                    if !self.has_extended_statistics {
+                        self.toast_pointers =
+                            replace_wide_values(((*table).rd_id, self.layout.id), row, self.snapshot, slot);
+                    }
                     return true;
                 }
                 continue;
