@@ -27,7 +27,6 @@ def check_index(url: str, other_url: str, change: str) -> None:
         assert (rows, sqlstate) == ([(5,)], "23505")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 @pytest.mark.parametrize("change", CHANGES)
 def test_index_after_attribute_change(cluster: Cluster, change: str):
     check_index(cluster.get_postgres_url(0), cluster.get_postgres_url(1), change)
@@ -37,3 +36,15 @@ def test_index_after_attribute_change(cluster: Cluster, change: str):
 def test_index_after_attribute_change_control(change: str):
     with run_stock_postgres() as url:
         check_index(url, url, change)
+
+
+@pytest.mark.parametrize("result_type", ["account_key[]", "checked_key", "nested_key", "nested_key[]"])
+def test_change_is_refused_for_a_containing_type(shared_cluster: Cluster, result_type: str):
+    with shared_cluster.connect_postgres() as connection, connection.transaction(force_rollback=True):
+        connection.execute(
+            f"""CREATE TYPE account_key AS (region int, number int);
+                CREATE DOMAIN checked_key AS account_key; CREATE TYPE nested_key AS (key account_key);
+                CREATE FUNCTION build_key(int) RETURNS {result_type} IMMUTABLE LANGUAGE plpgsql AS 'BEGIN END';
+                CREATE TABLE accounts (number int); CREATE INDEX ON accounts (number, build_key(number))"""
+        )
+        assert run_statement(connection, "ALTER TYPE account_key ADD ATTRIBUTE branch int").sqlstate == "0A000"

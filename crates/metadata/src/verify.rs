@@ -11,7 +11,7 @@ use waterline_columnar::{
     FileId, FileInfo, FileName, FileReader, Projection, Row, TableFiles, View, convert_store_error,
 };
 use waterline_types::key::skip_components;
-use waterline_types::schema::{IndexDescriptor, REVERSE_ENTRY_PREFIX};
+use waterline_types::schema::{IndexCoverage, IndexDescriptor, REVERSE_ENTRY_PREFIX};
 use waterline_types::{Direction, KeyRange, Result, RowReader, TableDescriptor, TableId, Value, error};
 
 const CACHE_BYTES: u64 = 256 << 20;
@@ -103,8 +103,13 @@ pub async fn verify_rows(store: Arc<dyn ObjectStore>, manifest: Arc<Manifest>) -
         let Some((index, rows)) = descriptor.index.and_then(|index| Some((index, digests.get(&index.table)?))) else {
             continue;
         };
+        let is_consistent = match index.coverage {
+            IndexCoverage::Complete => entries == rows,
+            IndexCoverage::Partial => entries.count <= rows.count,
+            IndexCoverage::Invalid => continue,
+        };
         report.index_count += 1;
-        if if index.is_partial { entries.count > rows.count } else { entries != rows } {
+        if !is_consistent {
             let (name, entry_count, row_count) = (format_table_name(descriptor), entries.count, rows.count);
             report.errors.push(format!(
                 "index {name} ({id}): its {entry_count} entries do not match the {row_count} rows of its table; \

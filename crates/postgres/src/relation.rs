@@ -9,7 +9,7 @@ use std::rc::Rc;
 use foldhash::HashMap;
 use pgrx::pg_sys::{self, Datum, Oid, Relation};
 use pgrx::{PgRelation, pg_guard};
-use waterline_types::schema::IndexDescriptor;
+use waterline_types::schema::{IndexCoverage, IndexDescriptor};
 use waterline_types::{Column, ColumnType, Lsn, TableDescriptor, TableId};
 
 use crate::codec::RowCodec;
@@ -98,15 +98,17 @@ pub unsafe fn describe_relation(relation: Relation) -> TableDescriptor {
 /// Returns `None` for the primary key that the table is keyed by, whose storage holds no entries.
 unsafe fn describe_index(index: Relation) -> Option<IndexDescriptor> {
     let definition = &*(*index).rd_index;
-    (definition.indisvalid && !(definition.indisprimary && definition.indimmediate)).then(|| IndexDescriptor {
+    // Loading the predicate would run the table owner's immutable functions as the current user.
+    let has_predicate =
+        !pg_sys::heap_attisnull((*index).rd_indextuple, pg_sys::Anum_pg_index_indpred as i32, std::ptr::null_mut());
+    (!(definition.indisprimary && definition.indimmediate)).then(|| IndexDescriptor {
         table: get_storage_id(open_relation(definition.indrelid).as_ptr()),
         column_count: definition.indnkeyatts as _,
-        // Loading the predicate would run the table owner's immutable functions as the current user.
-        is_partial: !pg_sys::heap_attisnull(
-            (*index).rd_indextuple,
-            pg_sys::Anum_pg_index_indpred as i32,
-            std::ptr::null_mut(),
-        ),
+        coverage: match (definition.indisvalid, has_predicate) {
+            (false, _) => IndexCoverage::Invalid,
+            (true, true) => IndexCoverage::Partial,
+            (true, false) => IndexCoverage::Complete,
+        },
     })
 }
 

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::record::{
     CatalogChange, Lease, LeaseHolder, SequenceDefinition, SequenceRange, SequenceState, SingletonRole, Watermark,
 };
+use crate::schema::IndexCoverage;
 pub use crate::session::{Session, SlotOutcome};
 use crate::versions::deserialize_since;
 use crate::{
@@ -424,7 +425,9 @@ impl ControlState {
                 CatalogChange::SetSequence(sequence, state) => self.set_sequence(*sequence, *state),
                 CatalogChange::Touch => {}
                 CatalogChange::UnlinkPartition(table) => self.edit_table(*table, |table| table.parent = None),
-                CatalogChange::InvalidateIndex(table) => self.edit_table(*table, |table| table.index = None),
+                CatalogChange::InvalidateIndex(table) => self.edit_table(*table, |table| {
+                    table.index.iter_mut().for_each(|index| index.coverage = IndexCoverage::Invalid);
+                }),
                 CatalogChange::InvalidateCatalogs { exempt_clients } => {
                     let sessions =
                         self.sessions.values_mut().filter(|each| !exempt_clients.contains(&each.client_name));

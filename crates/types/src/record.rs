@@ -149,7 +149,7 @@ pub enum CatalogChange {
     },
     /// Clears the table's `parent`. Its `version` stays, because its writers were not excluded and are not affected.
     UnlinkPartition(TableId),
-    /// Likewise clears `index`, for an index that writers may stop maintaining.
+    /// Likewise sets `IndexCoverage::Invalid`, for an index that writers may stop maintaining.
     InvalidateIndex(TableId),
 }
 

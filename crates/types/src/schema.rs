@@ -168,7 +168,7 @@ pub struct TableDescriptor {
     pub is_hidden: bool,
     /// The partitioned table whose rows, for analytics, include this table's. A partitioned table has no rows itself.
     pub parent: Option<TableId>,
-    /// Set for a secondary index that has all its entries.
+    /// Set for a secondary index.
     pub index: Option<IndexDescriptor>,
 }
 
@@ -231,6 +231,15 @@ pub struct IndexDescriptor {
     pub table: TableId,
     /// The number of key components that hold indexed values.
     pub column_count: u16,
+    pub coverage: IndexCoverage,
+}
+
+/// Formats 1 and 2 store a boolean here, which has the encoding of the first two variants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IndexCoverage {
+    Complete,
     /// Some rows may have no entry.
-    pub is_partial: bool,
+    Partial,
+    /// Writers may not have maintained the index, so an entry may also have no row.
+    Invalid,
 }

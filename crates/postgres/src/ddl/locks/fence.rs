@@ -21,6 +21,8 @@ use crate::local::BackendLocal;
 use crate::relation::get_storage_id;
 use crate::{settings, snapshot, transaction};
 
+const FIRST_QUEUE_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(20);
+
 /// The first component of a key in `LOCKS`.
 pub enum LockKind {
     Relation,
@@ -69,11 +71,40 @@ pub(super) unsafe fn raise_lock_refusal(relation: Oid, wait_policy: WaitPolicy) 
 }
 
 /// Queues the statements of all nodes that take a self-conflicting lock on one relation, before any holds it locally.
-pub unsafe fn lock_relation(oid: Oid, wait_policy: WaitPolicy) {
-    let key = store::encode_key(&[LockKind::Relation as i64, oid.to_u32().into()]);
-    if !try_lock_keys(&[key], LockMode::Update, wait_policy) {
-        raise_lock_refusal(oid, wait_policy);
+/// The head of that queue may wait for the current transaction, if `holds_locks` is set. The statement then leaves the
+/// queue, and PostgreSQL's own lock queue orders the two.
+pub unsafe fn lock_relation(oid: Oid, wait_policy: WaitPolicy, holds_locks: bool) {
+    let keys = [store::encode_key(&[LockKind::Relation as i64, oid.to_u32().into()])];
+    let mut remaining = match wait_policy {
+        WaitPolicy::Block => Duration::MAX,
+        WaitPolicy::Timeout(timeout) => timeout,
+        _ => Duration::ZERO,
+    };
+    // The attempts grow, because the deadlock detector sees only a long wait.
+    let mut attempt_timeout = FIRST_QUEUE_ATTEMPT_TIMEOUT;
+    loop {
+        let is_last_attempt = !holds_locks || remaining <= attempt_timeout;
+        let attempt_policy = match wait_policy {
+            WaitPolicy::Timeout(_) if is_last_attempt => WaitPolicy::Timeout(remaining),
+            _ if is_last_attempt => wait_policy,
+            _ => WaitPolicy::Timeout(attempt_timeout),
+        };
+        if try_lock_keys(&keys, LockMode::Update, attempt_policy) || holds_locks && may_block_queued_statement(oid) {
+            return;
+        } else if is_last_attempt {
+            raise_lock_refusal(oid, wait_policy);
+        }
+        remaining -= attempt_timeout;
+        attempt_timeout *= 2;
     }
+}
+
+/// Returns whether DDL on this node waits for the current transaction, or may do so for `oid` after its current wait.
+unsafe fn may_block_queued_statement(oid: Oid) -> bool {
+    let holds_lock = pg_sys::CheckRelationOidLockedByMe(oid, pg_sys::AccessShareLock as i32, true);
+    locks::list_ddl_waiters().into_iter().any(|(pid, relation)| {
+        holds_lock && relation != oid || locks::get_blocking_pids(pid).contains(&{ pg_sys::MyProcPid })
+    })
 }
 
 /// Must run before `relation` is scanned. If the scan is part of DDL that excludes writers, excludes them on all

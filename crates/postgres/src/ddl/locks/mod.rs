@@ -171,9 +171,8 @@ pub unsafe fn list_ddl_locks() -> Vec<HeldLock> {
 
 /// Returns this backend's relation and object locks in `modes`, ordered by object and then by mode.
 pub unsafe fn list_held_locks(modes: RangeInclusive<u32>) -> Vec<HeldLock> {
-    let status = pg_sys::GetLockStatusData();
     let mut locks = Vec::new();
-    for instance in std::slice::from_raw_parts((*status).locks, (*status).nelements as usize) {
+    for instance in list_lock_instances() {
         let tag = instance.locktag;
         let is_object = matches!(tag.locktag_type.into(), LockTagType::LOCKTAG_RELATION | LockTagType::LOCKTAG_OBJECT);
         if instance.pid == pg_sys::MyProcPid && is_object {
@@ -187,10 +186,31 @@ pub unsafe fn list_held_locks(modes: RangeInclusive<u32>) -> Vec<HeldLock> {
             }));
         }
     }
-    pg_sys::pfree((*status).locks.cast());
-    pg_sys::pfree(status.cast());
     locks.sort_unstable();
     locks
+}
+
+unsafe fn list_lock_instances() -> Vec<pg_sys::LockInstanceData> {
+    let status = pg_sys::GetLockStatusData();
+    let instances = std::slice::from_raw_parts((*status).locks, (*status).nelements as usize).to_vec();
+    pg_sys::pfree((*status).locks.cast());
+    pg_sys::pfree(status.cast());
+    instances
+}
+
+/// Returns each process of this database that waits for a relation lock in a mode of DDL, with that relation.
+unsafe fn list_ddl_waiters() -> Vec<(i32, pg_sys::Oid)> {
+    let waits = list_lock_instances().into_iter().filter(|instance| {
+        u32::from(instance.locktag.locktag_type) == LockTagType::LOCKTAG_RELATION
+            && instance.locktag.locktag_field1 == pg_sys::MyDatabaseId.to_u32()
+            && instance.waitLockMode as u32 >= pg_sys::ShareUpdateExclusiveLock
+    });
+    waits.map(|instance| (instance.pid, instance.locktag.locktag_field2.into())).collect()
+}
+
+pub unsafe fn holds_shared_relation_lock() -> bool {
+    let locks = list_held_locks(pg_sys::AccessShareLock..=pg_sys::AccessExclusiveLock);
+    locks.iter().any(|lock| lock.get_relation_oid().is_some() && lock.is_visible_to_peers())
 }
 
 /// Returns the locks that other nodes must hold for the current transaction.

@@ -22,22 +22,36 @@ unsafe fn list_promotions(statement: &pg_sys::AlterTableStmt) -> Vec<&pg_sys::Co
         .collect()
 }
 
+unsafe fn adds_foreign_key(command: *mut pg_sys::AlterTableCmd) -> bool {
+    find_constraint(command).is_some_and(|constraint| constraint.contype == ConstrType::CONSTR_FOREIGN)
+}
+
+/// Returns whether PostgreSQL runs `command` after it has added the statement's foreign keys, and the order matters.
+unsafe fn follows_foreign_keys(command: *mut pg_sys::AlterTableCmd) -> bool {
+    use AlterTableType::*;
+    [AT_ValidateConstraint, AT_AlterConstraint, AT_ChangeOwner, AT_EnableTrigAll, AT_DisableTrigAll]
+        .contains(&(*command).subtype)
+}
+
 /// The validation of a foreign key may read a promoted index, which is rebuilt only after the statement. If `plan` has
-/// both, moves its foreign keys to the returned plan.
+/// both, moves its foreign keys, and the commands that must follow them, to the returned plan.
 pub unsafe fn split_foreign_keys(plan: *mut pg_sys::PlannedStmt) -> Option<*mut pg_sys::PlannedStmt> {
     let get_statement = |plan: *mut pg_sys::PlannedStmt| &mut *(*plan).utilityStmt.cast::<pg_sys::AlterTableStmt>();
     if (*(*plan).utilityStmt).type_ != NodeTag::T_AlterTableStmt || list_promotions(get_statement(plan)).is_empty() {
         return None;
     }
-    let (mut foreign_keys, mut others) = (null_mut(), null_mut());
+    let (mut moved_commands, mut others) = (null_mut(), null_mut());
     for command in iter_pointers(get_statement(plan).cmds) {
-        let is_foreign_key = find_constraint(command).is_some_and(|each| each.contype == ConstrType::CONSTR_FOREIGN);
-        let list = if is_foreign_key { &mut foreign_keys } else { &mut others };
+        let list =
+            if adds_foreign_key(command) || follows_foreign_keys(command) { &mut moved_commands } else { &mut others };
         *list = pg_sys::lappend(*list, command.cast());
     }
-    (!foreign_keys.is_null()).then(|| {
+    let needs_index = |command: *mut pg_sys::AlterTableCmd| {
+        adds_foreign_key(command) || (*command).subtype == AlterTableType::AT_ValidateConstraint
+    };
+    iter_pointers(moved_commands).any(needs_index).then(|| {
         let copy = pg_sys::copyObjectImpl(plan.cast()).cast();
-        (get_statement(plan).cmds, get_statement(copy).cmds) = (others, foreign_keys);
+        (get_statement(plan).cmds, get_statement(copy).cmds) = (others, moved_commands);
         copy
     })
 }

@@ -2,13 +2,17 @@
 //!
 //! A statement locks a relation locally before it asks the other nodes, so two that start together would deadlock.
 
+use std::cell::LazyCell;
+use std::ffi::c_char;
+
 use pgrx::pg_sys::{self, AlterTableType, Node, NodeTag, ObjectType, Oid, RangeVar};
 use waterline_client::WaitPolicy;
 
 use super::adaptations::find_shared_relation;
+use super::concurrent_index::is_concurrent_build;
 use super::partitions::{get_parent, iter_inheritors};
 use crate::ddl::locks::{self, fence};
-use crate::ffi::iter_pointers;
+use crate::ffi::{call_guarded, iter_pointers};
 
 /// Any of these permits a statement that queues. A role without one must get its error at once, and block nobody.
 const LOCKING_PRIVILEGES: u32 = pg_sys::ACL_UPDATE
@@ -18,15 +22,21 @@ const LOCKING_PRIVILEGES: u32 = pg_sys::ACL_UPDATE
     | pg_sys::ACL_TRIGGER
     | pg_sys::ACL_MAINTAIN;
 
+unsafe extern "C-unwind" {
+    fn get_relation_policy_oid(table: Oid, name: *const c_char, is_missing_ok: bool) -> Oid;
+    fn get_rewrite_oid(table: Oid, name: *const c_char, is_missing_ok: bool) -> Oid;
+}
+
 /// Must run before `statement` locks a relation.
 pub unsafe fn queue_statement(statement: *mut Node, wait_policy: WaitPolicy) {
+    let holds_locks = LazyCell::new(|| locks::holds_shared_relation_lock());
     let names = list_locked_names(statement).into_iter().filter(|name| !name.is_null());
     for (oid, includes_children) in names.filter_map(|name| Some((find_shared_relation(name)?, (*name).inh))) {
         let has_children = includes_children && locks_children(statement) && may_lock_relation(oid);
         let children = has_children.then(|| iter_inheritors(oid).skip(1)).into_iter().flatten();
         for oid in list_locked_relations(statement, oid).into_iter().chain(children) {
             if !locks::is_created_object(oid.into()) && may_lock_relation(oid) {
-                fence::lock_relation(oid, wait_policy);
+                fence::lock_relation(oid, wait_policy, *holds_locks);
             }
         }
     }
@@ -58,7 +68,9 @@ unsafe fn list_locked_relations(statement: *mut Node, oid: Oid) -> Vec<Oid> {
     let is_index =
         matches!(pg_sys::get_rel_relkind(oid) as u8, pg_sys::RELKIND_INDEX | pg_sys::RELKIND_PARTITIONED_INDEX);
     let owner = match (*statement).type_ {
-        NodeTag::T_DropStmt | NodeTag::T_ReindexStmt if is_index => pg_sys::IndexGetRelation(oid, true),
+        NodeTag::T_DropStmt if is_index => pg_sys::IndexGetRelation(oid, true),
+        // Without CONCURRENTLY, the lock on the table is SHARE, which does not conflict with itself.
+        NodeTag::T_ReindexStmt if is_index && is_concurrent_build(statement) => pg_sys::IndexGetRelation(oid, true),
         NodeTag::T_DropStmt
             if (*statement.cast::<pg_sys::DropStmt>()).removeType == ObjectType::OBJECT_TABLE
                 && pg_sys::get_rel_relispartition(oid) =>
@@ -85,7 +97,10 @@ unsafe fn list_locked_names(statement: *mut Node) -> Vec<*mut RangeVar> {
         NodeTag::T_AlterSeqStmt => vec![(*statement.cast::<pg_sys::AlterSeqStmt>()).sequence],
         NodeTag::T_ClusterStmt => vec![(*statement.cast::<pg_sys::ClusterStmt>()).relation],
         NodeTag::T_CreatePolicyStmt => vec![(*statement.cast::<pg_sys::CreatePolicyStmt>()).table],
-        NodeTag::T_CreateStmt => iter_pointers((*statement.cast::<pg_sys::CreateStmt>()).inhRelations).collect(),
+        NodeTag::T_CreateStmt => {
+            let create = &*statement.cast::<pg_sys::CreateStmt>();
+            iter_pointers(create.inhRelations).filter(|_| !is_skipped_creation(create)).collect()
+        }
         NodeTag::T_CreateTrigStmt => vec![(*statement.cast::<pg_sys::CreateTrigStmt>()).relation],
         NodeTag::T_DropStmt => list_dropped_names(&*statement.cast()),
         NodeTag::T_IndexStmt => vec![(*statement.cast::<pg_sys::IndexStmt>()).relation],
@@ -108,6 +123,13 @@ unsafe fn list_locked_names(statement: *mut Node) -> Vec<*mut RangeVar> {
     }
 }
 
+/// PostgreSQL skips the statement before it locks the parents.
+unsafe fn is_skipped_creation(statement: &pg_sys::CreateStmt) -> bool {
+    let name = statement.relation;
+    statement.if_not_exists
+        && pg_sys::get_relname_relid((*name).relname, pg_sys::RangeVarGetCreationNamespace(name)) != Oid::INVALID
+}
+
 /// Returns the table that `command` references, attaches, detaches or inherits from.
 unsafe fn find_other_table(command: *mut pg_sys::AlterTableCmd) -> Option<*mut RangeVar> {
     let definition = (*command).def;
@@ -123,14 +145,26 @@ unsafe fn find_other_table(command: *mut pg_sys::AlterTableCmd) -> Option<*mut R
 
 unsafe fn list_dropped_names(statement: &pg_sys::DropStmt) -> Vec<*mut RangeVar> {
     use ObjectType::*;
-    // The name of a table's trigger, policy or rule follows that of the table.
-    let suffix_length = match statement.removeType {
-        OBJECT_TABLE | OBJECT_VIEW | OBJECT_MATVIEW | OBJECT_SEQUENCE | OBJECT_INDEX => 0,
-        OBJECT_TRIGGER | OBJECT_POLICY | OBJECT_RULE => 1,
-        _ => return Vec::new(),
+    let objects = iter_pointers::<pg_sys::List>(statement.objects);
+    match statement.removeType {
+        OBJECT_TABLE | OBJECT_VIEW | OBJECT_MATVIEW | OBJECT_SEQUENCE | OBJECT_INDEX => {
+            objects.map(|names| pg_sys::makeRangeVarFromNameList(names)).collect()
+        }
+        OBJECT_TRIGGER | OBJECT_POLICY | OBJECT_RULE => {
+            objects.filter_map(|names| find_owning_table(statement.removeType, names)).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// Returns the table of the trigger, policy or rule `names`, if that object exists. Otherwise DROP keeps no lock.
+unsafe fn find_owning_table(object_type: ObjectType::Type, names: *mut pg_sys::List) -> Option<*mut RangeVar> {
+    let table_name = pg_sys::makeRangeVarFromNameList(pg_sys::list_copy_head(names, (*names).length - 1));
+    let (table, name) = (find_shared_relation(table_name)?, (*iter_pointers::<pg_sys::String>(names).last()?).sval);
+    let object = match object_type {
+        ObjectType::OBJECT_TRIGGER => pg_sys::get_trigger_oid(table, name, true),
+        ObjectType::OBJECT_POLICY => call_guarded!(get_relation_policy_oid(table, name, true)),
+        _ => call_guarded!(get_rewrite_oid(table, name, true)),
     };
-    let to_relation_name = |names: *mut pg_sys::List| {
-        pg_sys::makeRangeVarFromNameList(pg_sys::list_copy_head(names, (*names).length - suffix_length))
-    };
-    iter_pointers(statement.objects).map(to_relation_name).collect()
+    (object != Oid::INVALID).then_some(table_name)
 }

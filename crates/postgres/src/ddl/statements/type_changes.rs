@@ -1,6 +1,6 @@
 //! Type changes that keep a heap's datums valid, but not the stored form of values.
 
-use std::cell::RefCell;
+use std::cell::{LazyCell, RefCell};
 use std::collections::BTreeSet;
 use std::ffi::c_char;
 use std::ptr::null_mut;
@@ -13,7 +13,7 @@ use crate::codec::ValueCodec;
 use crate::codec::stable_text::{RenamedLabel, with_renamed_label};
 use crate::ddl::catalog::{self, DependencyForm, OpenRelation, get_form, scan_catalog, to_string};
 use crate::error::{Report, raise_unsupported};
-use crate::ffi::{allocate_zeroed, call_guarded, get_attributes, iter_oids};
+use crate::ffi::{allocate_zeroed, call_guarded};
 use crate::local::BackendLocal;
 use crate::relation::is_stored;
 
@@ -50,37 +50,52 @@ unsafe fn list_dependents(type_oid: Oid) -> Vec<DependencyForm> {
     tuples.into_iter().map(|tuple| *get_form::<DependencyForm>(tuple)).collect()
 }
 
-/// Adds the relations with values of `type_oid`, directly or inside another type.
-unsafe fn add_dependent_tables(type_oid: Oid, tables: &mut BTreeSet<u32>) {
-    for dependency in list_dependents(type_oid) {
-        if dependency.classid == pg_sys::TypeRelationId {
-            add_dependent_tables(dependency.objid, tables);
-        } else if dependency.classid == pg_sys::RelationRelationId && dependency.objsubid > 0 {
-            let Some(relation) = OpenRelation::try_open(dependency.objid, pg_sys::AccessShareLock) else { continue };
-            if !(*relation.0).rd_index.is_null() {
-                continue;
-            }
-            tables.insert(dependency.objid.into());
-            add_dependent_tables(relation.get_class().reltype, tables);
-        }
-    }
+/// The types and the relations that contain a type, directly or inside another type.
+#[derive(Default)]
+struct TypeUsers {
+    /// Includes the type itself.
+    types: BTreeSet<u32>,
+    relations: BTreeSet<u32>,
 }
 
-unsafe fn list_dependent_tables(type_oid: Oid) -> BTreeSet<u32> {
-    let mut tables = BTreeSet::new();
-    add_dependent_tables(type_oid, &mut tables);
-    tables.retain(|&oid| is_stored(OpenRelation::open(oid.into(), pg_sys::NoLock).0));
-    tables
+impl TypeUsers {
+    unsafe fn find_all(type_oid: Oid) -> Self {
+        let mut users = Self::default();
+        users.add_type(type_oid);
+        users
+    }
+
+    unsafe fn add_type(&mut self, type_oid: Oid) {
+        self.types.insert(type_oid.into());
+        for dependency in list_dependents(type_oid) {
+            if dependency.classid == pg_sys::TypeRelationId {
+                self.add_type(dependency.objid);
+            } else if dependency.classid == pg_sys::RelationRelationId
+                && dependency.objsubid > 0
+                && let Some(relation) = OpenRelation::try_open(dependency.objid, pg_sys::AccessShareLock)
+                && (*relation.0).rd_index.is_null()
+            {
+                self.relations.insert(dependency.objid.into());
+                self.add_type(relation.get_class().reltype);
+            }
+        }
+    }
+
+    unsafe fn iter_stored_tables(&self) -> impl Iterator<Item = Oid> {
+        self.relations
+            .iter()
+            .map(|&oid| Oid::from(oid))
+            .filter(|&oid| is_stored(OpenRelation::open(oid, pg_sys::NoLock).0))
+    }
 }
 
 /// Must run before another node's change of a column is applied. That node could not see the temporary tables here,
 /// whose values of the column's row type would be misread.
 pub unsafe fn check_temporary_values(old: &pg_sys::FormData_pg_attribute, new: &pg_sys::FormData_pg_attribute) {
-    let mut tables = BTreeSet::new();
-    if old.atttypid != new.atttypid && !new.attisdropped {
-        add_dependent_tables(pg_sys::get_rel_type_id(old.attrelid), &mut tables);
+    if old.atttypid == new.atttypid || new.attisdropped {
+        return;
     }
-    for table in tables.into_iter().map(Oid::from) {
+    for table in TypeUsers::find_all(pg_sys::get_rel_type_id(old.attrelid)).relations.into_iter().map(Oid::from) {
         let owner = pg_sys::GetTempNamespaceProcNumber(pg_sys::get_rel_namespace(table));
         let Some(&pg_sys::PGPROC { pid: pid @ 1.., .. }) = pg_sys::ProcNumberGetProc(owner).as_ref() else { continue };
         let name = to_string(pg_sys::get_rel_name(table));
@@ -92,21 +107,18 @@ pub unsafe fn check_temporary_values(old: &pg_sys::FormData_pg_attribute, new: &
     }
 }
 
-/// Returns a stored table with an index on an expression of `relation`'s row type.
-unsafe fn find_table_with_row_key(relation: &OpenRelation) -> Option<Oid> {
-    let row_type = relation.get_class().reltype;
-    // A whole-row reference records no dependency on its type.
-    let own_indexes = iter_oids(pg_sys::RelationGetIndexList(relation.0));
-    let dependents =
-        list_dependents(row_type).into_iter().filter(|object| object.classid == pg_sys::RelationRelationId);
-    let oids = own_indexes.chain(dependents.map(|object| object.objid));
-    oids.filter(|&oid| pg_sys::get_rel_relkind(oid) as u8 == pg_sys::RELKIND_INDEX).find_map(|oid| {
-        let index = OpenRelation::try_open(oid, pg_sys::AccessShareLock)?;
-        let mut key_types = get_attributes((*index.0).rd_att).iter().map(|column| column.atttypid);
-        key_types.find(|&key_type| key_type == row_type || pg_sys::get_element_type(key_type) == row_type)?;
-        let table = OpenRelation::try_open((*(*index.0).rd_index).indrelid, pg_sys::AccessShareLock)?;
-        is_stored(table.0).then_some((*table.0).rd_id)
-    })
+/// Returns the type of each indexed expression, with its table. `pg_depend` lacks the type of a function's result and
+/// of a whole-row reference.
+unsafe fn list_expression_key_types() -> Vec<(u32, Oid)> {
+    let rows = scan_catalog(&OpenRelation::open(catalog::INDEX.into(), pg_sys::AccessShareLock), Oid::INVALID, &mut []);
+    let mut key_types = Vec::new();
+    for index in rows.into_iter().map(|row| &*get_form::<pg_sys::FormData_pg_index>(row)) {
+        let table_columns = index.indkey.values.as_slice(index.indnatts as usize);
+        for (_, number) in table_columns.iter().zip(1..).filter(|(column, _)| **column == 0) {
+            key_types.push((pg_sys::get_atttype(index.indexrelid, number).into(), index.indrelid));
+        }
+    }
+    key_types
 }
 
 pub fn record_reshaped_relation(oid: Oid) {
@@ -119,10 +131,11 @@ pub fn clear_reshaped_relations() {
 
 /// Must run when the statement has ended, because CASCADE may drop a column and then the tables that store its row type.
 pub unsafe fn check_reshaped_relations() {
+    let key_types = LazyCell::new(|| list_expression_key_types());
     for oid in RESHAPED_RELATIONS.take() {
         let Some(relation) = OpenRelation::try_open(oid, pg_sys::NoLock) else { continue };
         if relation.get_class().reltype != Oid::INVALID {
-            check_row_type_is_unused(&relation);
+            check_row_type_is_unused(&relation, &key_types);
         }
         if crate::ddl::apply::sql_types::has_dropped_key_column(&relation) {
             drop(relation);
@@ -132,10 +145,14 @@ pub unsafe fn check_reshaped_relations() {
 }
 
 /// A stored value or key of a composite type has one field per attribute.
-unsafe fn check_row_type_is_unused(relation: &OpenRelation) {
+unsafe fn check_row_type_is_unused(relation: &OpenRelation, key_types: &[(u32, Oid)]) {
     let row_type = relation.get_class().reltype;
-    let storing_table = list_dependent_tables(row_type).pop_first().map(Oid::from);
-    if let Some(table) = storing_table.or_else(|| find_table_with_row_key(relation)) {
+    let users = TypeUsers::find_all(row_type);
+    let indexed_tables =
+        key_types.iter().filter(|(key_type, _)| users.types.contains(key_type)).map(|&(_, table)| table);
+    let is_stored_table =
+        |&oid: &Oid| OpenRelation::try_open(oid, pg_sys::AccessShareLock).is_some_and(|table| is_stored(table.0));
+    if let Some(table) = users.iter_stored_tables().chain(indexed_tables.filter(is_stored_table)).next() {
         let [type_name, table_name] =
             [pg_sys::format_type_be(row_type), pg_sys::get_rel_name(table)].map(|name| to_string(name));
         raise_unsupported(
@@ -157,7 +174,7 @@ pub unsafe fn rewrite_renamed_labels(statement: &pg_sys::AlterEnumStmt) {
     crate::ddl::locks::fence::acquire_cluster_locks();
     let label = RenamedLabel { enum_type, old_label: statement.oldVal, new_label: statement.newVal };
     with_renamed_label(label, || {
-        list_dependent_tables(enum_type).into_iter().for_each(|oid| rewrite_table(oid.into()))
+        TypeUsers::find_all(enum_type).iter_stored_tables().for_each(|oid| rewrite_table(oid))
     });
 }
 
