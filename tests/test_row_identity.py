@@ -154,3 +154,36 @@ def test_longest_key_can_be_changed(shared_cluster: Cluster) -> None:
         session.run_checked("CREATE TABLE blobs (id bytea PRIMARY KEY)")
         session.run_checked("INSERT INTO blobs VALUES (repeat('a', 16381)::bytea)")
         assert session.run("UPDATE blobs SET id = 'b' RETURNING length(id)") == "1"
+
+
+@pytest.mark.parametrize("index_kind", ["INDEX", "UNIQUE INDEX"])
+@pytest.mark.parametrize(
+    ("clauses", "expected"),
+    [
+        ("ORDER BY amount", "20 25 30 40 40"),
+        ("ORDER BY amount DESC", "40 40 30 25 20"),
+        ("WHERE amount IN (10, 25, 40, 50, 60) ORDER BY amount", "25 40 40"),
+    ],
+)
+def test_later_action_of_a_rule_merges_own_rows_with_those_of_its_snapshot(
+    shared_cluster: Cluster, index_kind: str, clauses: str, expected: str
+) -> None:
+    """Row 5 takes the value that row 4 has in the snapshot, and row 7 is not in the snapshot."""
+    with open_sessions(shared_cluster, 0, 1) as (updater, other):
+        updater.run_checked(
+            f"""CREATE TABLE items (id int PRIMARY KEY, amount int, note text); CREATE {index_kind} ON items (amount);
+                INSERT INTO items SELECT id, 10 * id FROM generate_series(1, 6) AS id;
+                CREATE TABLE results (position serial, id int, amount int); CREATE TABLE events (id int);
+                CREATE RULE change AS ON INSERT TO events DO INSTEAD (
+                    UPDATE items SET note = 'a' WHERE id IN (1, 5); DELETE FROM items WHERE id = 6;
+                    INSERT INTO results (id, amount) SELECT id, amount FROM items {clauses});
+                SET enable_seqscan = off; SET enable_sort = off"""
+        )
+        other.run_checked("BEGIN; INSERT INTO items VALUES (7, 5)")
+        for row_id, amount in [(1, 25), (4, 45), (5, 40), (6, 50)]:
+            other.run_checked(f"UPDATE items SET amount = {amount} WHERE id = {row_id}")
+        future = updater.start_blocked("INSERT INTO events VALUES (1)")
+        other.run_checked("COMMIT")
+        assert future.result().sqlstate is None
+        assert other.run("SELECT amount FROM results ORDER BY position") == expected
+        assert other.run("SELECT id FROM results WHERE amount = 40 ORDER BY id") == "4 5"

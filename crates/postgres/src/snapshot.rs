@@ -306,12 +306,6 @@ pub unsafe fn register_query(snapshot: pg_sys::Snapshot, is_cursor: bool) {
     if snapshot.is_null() || (*snapshot).snapshot_type != pg_sys::SnapshotType::SNAPSHOT_MVCC || parallel::is_worker() {
         return;
     }
-    // The actions of a rule share a snapshot. One that follows a conflict must see the commit that caused it.
-    let is_outdated =
-        |resolved| transaction::with_active(|transaction| transaction.has_replaced_newer_version(resolved));
-    if has_position(snapshot) && !uses_transaction_snapshot() && is_outdated(resolve(snapshot)) == Some(true) {
-        (*snapshot).speculativeToken = UNNUMBERED;
-    }
     let is_transaction_snapshot = assign_number(snapshot).is_none();
     if is_transaction_snapshot && !POSITIONS.borrow().is_latest_marked {
         (*pg_sys::GetLatestSnapshot()).speculativeToken = LATEST;

@@ -191,7 +191,7 @@ impl<S: Storage> Transaction<S> {
         self.exclusive_locks.clear();
         self.row_lock_count = 0;
         self.repeatable_insert_lsn = None;
-        self.newest_replaced_version = (Lsn::ZERO, 0);
+        self.replaced_versions = Default::default();
         self.prefetched_range = None;
         self.first_reply = None;
         self.new_tables.clear();

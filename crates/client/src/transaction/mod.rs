@@ -17,6 +17,7 @@ mod mode;
 mod prefetch;
 mod read_set;
 mod reinserted_keys;
+mod replaced_versions;
 mod scan;
 mod speculation;
 mod version_locks;
@@ -90,8 +91,7 @@ pub struct Transaction<S> {
     row_lock_count: u64,
     /// See `detect_reinserted_keys`.
     repeatable_insert_lsn: Option<Lsn>,
-    /// With the last command that replaced a version from that commit.
-    newest_replaced_version: (Lsn, CommandId),
+    replaced_versions: replaced_versions::ReplacedVersions,
     new_tables: HashSet<TableId>,
     catalog_changes: Vec<CatalogChange>,
     catalog_lsn: Option<Lsn>,
@@ -136,7 +136,7 @@ impl<S: Storage> Transaction<S> {
             exclusive_locks: Default::default(),
             row_lock_count: 0,
             repeatable_insert_lsn: None,
-            newest_replaced_version: (Lsn::ZERO, 0),
+            replaced_versions: Default::default(),
             new_tables: HashSet::default(),
             catalog_changes: Vec::new(),
             catalog_lsn: None,
@@ -411,11 +411,9 @@ impl<S: Storage> Transaction<S> {
         Origin::Own { number: self.writes.get_write_count() - 1, command }
     }
 
-    /// Returns whether `snapshot` sees an own write that replaced a version which is too new for it. The index entries
-    /// at its position then need not match that row.
-    pub fn has_replaced_newer_version(&self, snapshot: Snapshot) -> bool {
-        let (lsn, command) = self.newest_replaced_version;
-        !self.is_reading_cache() && lsn > snapshot.lsn.max(self.min_snapshot_lsn) && command < snapshot.command
+    /// Returns whether the transaction has written `key` in a command below `command`.
+    pub fn has_own_write_before(&mut self, table: TableId, key: &[u8], command: CommandId) -> Result<bool> {
+        Ok(self.writes.get(table, key, command)?.is_some())
     }
 
     /// Returns whether the transaction has written `key` in `command` or later.
@@ -468,7 +466,7 @@ impl<S: Storage> Transaction<S> {
     ) -> Result<()> {
         let replaced = match origin {
             Origin::Committed(lsn) if lsn != Lsn::MAX => {
-                self.newest_replaced_version = self.newest_replaced_version.max((lsn, command));
+                self.replaced_versions.record_version(table, command, lsn);
                 Replaced::Version(lsn)
             }
             _ => Replaced::Unknown,

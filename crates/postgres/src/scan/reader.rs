@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use waterline_client::gateway::block_on;
 use waterline_client::request::FirstRead;
 use waterline_client::{Origin, Row, RowBatch, RowRef, Scan, ScanOptions, Snapshot};
-use waterline_types::{ColumnMask, Direction, KeyRange, Replaced, TableId, error};
+use waterline_types::{ColumnMask, Direction, KeyRange, Lsn, Replaced, TableId, error};
 
 use crate::error::raise_error;
 use crate::index::IndexLayout;
@@ -54,11 +54,26 @@ pub(super) struct FetchedRow {
     pub row: Row,
 }
 
+/// The rows that a reader of an index returns, and where it finds their entries.
+enum EntrySource {
+    /// No row has been requested yet.
+    Undecided,
+    /// All rows, by the entries of the snapshot.
+    Snapshot,
+    /// The rows for which the snapshot has no own write, by the committed entries at its position. They are merged with
+    /// the rows of this `OwnRows` reader.
+    CommittedRows(Box<RowReader>),
+    /// The rows for which the snapshot has an own write. The own writes to the index are changes to the entries of the
+    /// replaced versions, so they are applied at this position, which has those versions.
+    OwnRows(Lsn),
+}
+
 pub struct RowReader {
     table: TableId,
     index: Option<Rc<IndexLayout>>,
     /// Must not change once a row has been read.
     pub(super) snapshot: Snapshot,
+    entry_source: EntrySource,
     options: ScanOptions,
     /// The other columns of a row that is read by key may be outdated.
     pub read_columns: ColumnMask,
@@ -93,6 +108,7 @@ impl RowReader {
         let expected_row_count = options.row_count_hint.map_or(MAX_KEYS_PER_READ, |count| count as usize);
         Self {
             table,
+            entry_source: if index.is_some() { EntrySource::Undecided } else { EntrySource::Snapshot },
             index,
             snapshot,
             options,
@@ -146,10 +162,38 @@ impl RowReader {
         if self.is_direct() && self.fetched_rows.is_empty() {
             return self.fill_batch().then(|| self.batch.next_row()).flatten().map(|row| (row.key, row));
         }
-        while self.fetched_rows.is_empty() && self.fetch_rows() {}
-        self.current_row = self.fetched_rows.pop_front();
+        if let EntrySource::Undecided = self.entry_source {
+            self.entry_source = self.choose_entry_source();
+        }
+        self.fill_fetched_rows();
+        self.current_row = self.take_preceding_own_row().or_else(|| self.fetched_rows.pop_front());
         let FetchedRow { scan_key, key, row } = self.current_row.as_ref()?;
         Some((scan_key, RowRef { key, origin: row.origin, row: &row.row }))
+    }
+
+    fn choose_entry_source(&self) -> EntrySource {
+        let lsn =
+            transaction::with_active(|transaction| transaction.find_newer_replaced_lsn(self.table, self.snapshot));
+        let Some(lsn) = lsn.flatten() else { return EntrySource::Snapshot };
+        let mut own_rows = self.create_similar(KeySet::default());
+        (own_rows.keys, own_rows.entry_source) = (self.keys.clone(), EntrySource::OwnRows(lsn));
+        EntrySource::CommittedRows(Box::new(own_rows))
+    }
+
+    #[inline]
+    fn fill_fetched_rows(&mut self) {
+        while self.fetched_rows.is_empty() && self.fetch_rows() {}
+    }
+
+    /// Returns the next row of the `OwnRows` reader, if there is one and it precedes `fetched_rows`.
+    #[inline]
+    fn take_preceding_own_row(&mut self) -> Option<FetchedRow> {
+        let EntrySource::CommittedRows(own_rows) = &mut self.entry_source else { return None };
+        own_rows.fill_fetched_rows();
+        let (direction, next_row) = (self.options.direction, self.fetched_rows.front());
+        own_rows.fetched_rows.pop_front_if(|own_row| {
+            next_row.is_none_or(|row| direction.compare_keys(&own_row.scan_key, &row.scan_key).is_lt())
+        })
     }
 
     /// Returns whether `batch` holds the rows themselves.
@@ -203,6 +247,14 @@ impl RowReader {
         self.index.as_ref().map_or(self.table, |index| index.id)
     }
 
+    fn get_scanned_snapshot(&self) -> Snapshot {
+        match self.entry_source {
+            EntrySource::Undecided | EntrySource::Snapshot => self.snapshot,
+            EntrySource::CommittedRows(_) => Snapshot { command: 0, ..self.snapshot },
+            EntrySource::OwnRows(lsn) => Snapshot { lsn, ..self.snapshot },
+        }
+    }
+
     /// Returns false at the end of the last range.
     #[inline]
     fn fill_batch(&mut self) -> bool {
@@ -231,18 +283,24 @@ impl RowReader {
             options.row_count_hint = Some(options.row_count_hint.unwrap_or(u32::MAX).min(max_row_count));
             options.reads_ahead = false;
         }
+        let snapshot = self.get_scanned_snapshot();
         let ranges = self.keys.ranges.drain(self.keys.ranges.len() - scan_count..);
         transaction::with(|transaction| {
-            self.scans.extend(ranges.map(|range| transaction.open_scan(table, range, self.snapshot, options.clone())));
+            self.scans.extend(ranges.map(|range| transaction.open_scan(table, range, snapshot, options.clone())));
             block_on(transaction.start_scans(&mut self.scans))
         });
     }
 
     /// Returns the rows of the leading `keys`. If those fill a reply, the next read asks for no more.
-    fn read_keys(&mut self, table: TableId, keys: &[Bytes], columns: ColumnMask) -> Vec<Option<Row>> {
-        let rows = transaction::with(|transaction| {
-            block_on(transaction.get_leading_columns(table, keys, columns, self.snapshot))
-        });
+    fn read_keys(
+        &mut self,
+        table: TableId,
+        keys: &[Bytes],
+        columns: ColumnMask,
+        snapshot: Snapshot,
+    ) -> Vec<Option<Row>> {
+        let rows =
+            transaction::with(|transaction| block_on(transaction.get_leading_columns(table, keys, columns, snapshot)));
         if rows.len() < keys.len() {
             self.keys_per_read = rows.len();
         }
@@ -261,7 +319,12 @@ impl RowReader {
             if keys.is_empty() {
                 return false;
             }
-            let rows = self.read_keys(self.get_scanned_table(), &keys, self.get_scanned_columns());
+            let rows = self.read_keys(
+                self.get_scanned_table(),
+                &keys,
+                self.get_scanned_columns(),
+                self.get_scanned_snapshot(),
+            );
             self.keys.ranges.truncate(self.keys.ranges.len() - rows.len());
             let found_rows = keys.into_iter().zip(rows).filter_map(|(key, row)| Some((key, row?)));
             self.fetched_rows.extend(found_rows.map(|(key, row)| FetchedRow { scan_key: key.clone(), key, row }));
@@ -285,8 +348,16 @@ impl RowReader {
     fn replace_entries_with_rows(&mut self) {
         let Some(index) = self.index.clone() else { return };
         let mut entries = std::mem::take(&mut self.fetched_rows);
+        if let EntrySource::CommittedRows(_) | EntrySource::OwnRows(_) = self.entry_source {
+            entries.retain(|entry| {
+                let (key, command) = (index.get_row_key(&entry.scan_key, &entry.row.row), self.snapshot.command);
+                let is_own =
+                    transaction::with(|transaction| transaction.has_own_write_before(self.table, &key, command));
+                is_own == matches!(self.entry_source, EntrySource::OwnRows(_))
+            });
+        }
         let keys: Vec<Bytes> = entries.iter().map(|entry| index.get_row_key(&entry.scan_key, &entry.row.row)).collect();
-        let rows = self.read_keys(self.table, &keys, self.read_columns);
+        let rows = self.read_keys(self.table, &keys, self.read_columns, self.snapshot);
         entries.drain(rows.len()..).rev().for_each(|entry| self.unread_entries.push_front(entry));
         for ((entry, key), row) in entries.into_iter().zip(keys).zip(rows) {
             if self.is_entry_hidden(&entry.row, &key, row.as_ref()) {
