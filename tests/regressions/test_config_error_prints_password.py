@@ -17,9 +17,9 @@ def check_error_omits_password(directory: Path, unquoted_password: str) -> None:
     assert unquoted_password not in str(error.value)
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
-def test_error_omits_a_numeric_password(tmp_path: Path):
-    check_error_omits_password(tmp_path, "1234567890123456789")
+@pytest.mark.parametrize("password", ["1234567890123456789", "123456789012345678901234567890", "12345678.123456"])
+def test_error_omits_a_numeric_password(tmp_path: Path, password: str):
+    check_error_omits_password(tmp_path, password)
 
 
 def test_error_omits_a_text_password_control(tmp_path: Path):

@@ -33,10 +33,17 @@ pub struct ClusterConfig {
     pub path: Option<PathBuf>,
 }
 
-/// A string that `Debug` does not print.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+/// A string that neither `Debug` nor a deserialization error prints.
+#[derive(Clone, PartialEq, Eq, Serialize)]
 #[serde(transparent)]
 pub struct Secret(pub String);
+
+impl<'de> Deserialize<'de> for Secret {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        // Serde's message for a wrong type quotes the value.
+        String::deserialize(deserializer).map(Self).map_err(|_| serde::de::Error::custom("expected a string in quotes"))
+    }
+}
 
 impl Secret {
     pub fn generate() -> Self {
