@@ -35,6 +35,8 @@ def list_writers(cluster: Cluster, batch: bytes, is_in_stream: bool = False) -> 
         for _ in range(2 + batch.count(build_query("COMMIT"))):
             client.read_until()
         client.exchange_messages(build_query("ROLLBACK"))
+        # The refusal has ended.
+        assert b"D" in dict(client.exchange_messages(build_query("SET statement_timeout = 0; SELECT 1")))
     return cluster.query("TABLE writers")
 
 
@@ -54,3 +56,8 @@ def test_insert_does_not_run_under_the_old_role(cluster: Cluster, batch: bytes, 
 
 def test_insert_does_not_run_under_the_old_role_control(cluster: Cluster):
     assert ("postgres",) not in list_writers(cluster, build_query("SET ROLE tenant"))
+
+
+@pytest.mark.parametrize("batch", [build_query("SET ROLE tenant"), build_call("SET ROLE tenant") + SYNC], ids=["query", "extended"])
+def test_insert_does_not_run_under_the_old_role_on_a_dedicated_backend(start_cluster, batch: bytes):
+    assert ("postgres",) not in list_writers(start_cluster({"settings.backend_pool_size": 0}), batch)

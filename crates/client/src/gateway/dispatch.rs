@@ -4,6 +4,8 @@
 //! [`Dispatch`], with the session state that it can observe. The backend answers at ReadyForQuery with a
 //! [`Completion`], which has the changes to that state.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -23,6 +25,11 @@ pub enum Instruction {
     Exit,
 }
 
+/// The replies to refused batches are held back until the client has sent nothing for this long, so that what it sends in reaction
+/// to them runs.
+pub const INPUT_PAUSE: Duration = Duration::from_millis(10);
+/// Ends the refusal of a pipeline that does not pause.
+pub const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// For a batch behind a refused one. See `Completion::is_refused`.
 pub const PIPELINE_ERROR_MESSAGE: &str =
     "the statement was not run, because an earlier one of the pipeline failed while it waited";

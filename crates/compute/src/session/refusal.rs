@@ -5,21 +5,19 @@
 //! **Invariant.** After a refused batch that starts a block, the session is in a failed block. If the text of a refused batch may
 //! change the session, no batch runs that the client had sent behind it when the error left the gateway.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::{Buf, Bytes};
-use waterline_client::gateway::dispatch::{BatchKind, PIPELINE_ERROR_MESSAGE, TransactionModes};
+use waterline_client::gateway::dispatch::{
+    BatchKind, INPUT_PAUSE, PIPELINE_ERROR_MESSAGE, REFUSAL_TIMEOUT, TransactionModes,
+};
 
 use super::batch::{Batch, get_message_length};
 use super::control::{Command, iter_commands, may_change_session};
 use super::{End, PooledSession, READY_FOR_QUERY};
 use crate::frontend::wire::{ErrorResponse, HEADER_BYTES, iter_messages, parse_client_message};
 
-/// The replies are held back until the client has sent nothing for this long, so that what it sends in reaction to them runs.
-const INPUT_PAUSE: Duration = Duration::from_millis(10);
 const MAX_HELD_BYTES: usize = 1024 * 1024;
-/// Ends the refusal of a pipeline that does not pause.
-const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Refusal {

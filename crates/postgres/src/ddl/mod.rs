@@ -45,7 +45,7 @@ use waterline_types::Lsn;
 
 pub use self::apply::freshness::{check_statement_catalog, get_transaction_catalog_lsn, wait_for_lease_expiry};
 pub use self::apply::launcher::{describe_process, wait_for_latch};
-pub use self::apply::lease_checks::{check_lease, is_catalog_unconfirmed, wait_for_catalog_lease};
+pub use self::apply::lease_checks::{check_lease, is_catalog_unconfirmed, is_peer_session, wait_for_catalog_lease};
 pub use self::apply::local_snapshots::{align_cached_plan, align_snapshots};
 pub use self::apply::progress::wait_for_schema;
 use self::apply::{build_checks, freshness, launcher, lease_checks, local_snapshots, progress};

@@ -21,7 +21,7 @@ const PARAMETER_DESCRIPTION: u8 = b't';
 const NO_DATA: u8 = b'n';
 const DATA_ROW: u8 = b'D';
 const COPY_DATA: u8 = b'd';
-const ERROR_RESPONSE: u8 = b'E';
+pub const ERROR_RESPONSE: u8 = b'E';
 const COPY_IN_RESPONSE: u8 = b'G';
 const NOTICE_RESPONSE: u8 = b'N';
 
@@ -188,7 +188,7 @@ fn discard_unvalidated_output() {
     output.position = output.valid_position;
 }
 
-fn find_field(body: &[u8], field_type: u8) -> &[u8] {
+pub fn find_field(body: &[u8], field_type: u8) -> &[u8] {
     body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(&[field_type])).unwrap_or_default()
 }
 
@@ -213,7 +213,7 @@ pub fn put_message(message_type: u8, body: &[u8]) {
             output.is_in_prefix = false;
             output.failed_messages.push(position);
             // SAFETY: PostgreSQL is reporting the error of a batch.
-            unsafe { refusal::observe_error(find_field(body, b'C')) };
+            unsafe { refusal::observe_error(body) };
         }
         _ => output.position.advance_past_reply(message_type),
     }

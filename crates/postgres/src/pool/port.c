@@ -22,6 +22,12 @@ waterline_count_port_input(void)
 	return MyProcPort->raw_buf_remaining + pq_buffer_remaining_data();
 }
 
+int
+waterline_get_port_socket(void)
+{
+	return MyProcPort->sock;
+}
+
 /* The private HTAB of dynahash.c. Its name follows it in memory, and identifies its memory context. */
 typedef struct
 {

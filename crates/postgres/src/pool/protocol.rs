@@ -5,10 +5,13 @@
 
 use std::cell::{Cell, RefCell};
 use std::ffi::{c_char, c_int, c_void};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pgrx::pg_guard;
 
+use super::output::ERROR_RESPONSE;
+use super::refusal;
 use crate::ffi::call_guarded;
 use crate::local::BackendLocal;
 
@@ -35,6 +38,7 @@ unsafe extern "C" {
     static BlockSig: libc::sigset_t;
     fn waterline_set_port_input(input: *const u8, byte_count: usize);
     fn waterline_count_port_input() -> usize;
+    fn waterline_get_port_socket() -> c_int;
 }
 
 static NEXT_AUTHENTICATION_HOOK: BackendLocal<Cell<AuthenticationHook>> = BackendLocal::new(Cell::new(None));
@@ -55,6 +59,20 @@ pub unsafe fn set_input(input: Bytes) {
 /// Returns the number of bytes that PostgreSQL can read without its socket.
 pub unsafe fn count_unread_bytes() -> usize {
     waterline_count_port_input()
+}
+
+/// Returns whether PostgreSQL has input to read within `timeout`.
+pub unsafe fn wait_for_input(timeout: Duration) -> bool {
+    let deadline = Instant::now() + timeout;
+    let mut request = libc::pollfd { fd: waterline_get_port_socket(), events: libc::POLLIN, revents: 0 };
+    while count_unread_bytes() == 0 {
+        let remaining_ms = deadline.saturating_duration_since(Instant::now()).as_millis() as c_int;
+        // A signal interrupts the call.
+        if let ready_count @ 0.. = libc::poll(&mut request, 1, remaining_ms) {
+            return ready_count > 0;
+        }
+    }
+    true
 }
 
 unsafe fn set_methods(methods: ProtocolMethods) {
@@ -79,10 +97,21 @@ unsafe extern "C-unwind" fn put_login_message(message_type: c_char, body: *const
         READY_FOR_QUERY if crate::settings::is_pooled() => {
             set_methods(ProtocolMethods { flush: flush_login, ..*socket_methods })
         }
-        READY_FOR_QUERY => PqCommMethods = socket_methods,
+        READY_FOR_QUERY if crate::ddl::is_peer_session() => PqCommMethods = socket_methods,
+        READY_FOR_QUERY => set_methods(ProtocolMethods { put_message: put_dedicated_message, ..*socket_methods }),
         _ => {}
     }
     call_guarded!(((*socket_methods).put_message)(message_type, body, length))
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn put_dedicated_message(message_type: c_char, body: *const c_char, length: usize) -> c_int {
+    match message_type as u8 {
+        ERROR_RESPONSE => refusal::observe_error(std::slice::from_raw_parts(body.cast(), length)),
+        READY_FOR_QUERY => refusal::end_refusal_at_pause(),
+        _ => {}
+    }
+    call_guarded!(((*SOCKET_METHODS.get()).put_message)(message_type, body, length))
 }
 
 #[pg_guard]

@@ -18,6 +18,8 @@ use crate::local::BackendLocal;
 static HAD_LEASE: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 /// The start time of the last message that passed the check.
 static CHECKED_TIMESTAMP: BackendLocal<Cell<pg_sys::TimestampTz>> = BackendLocal::new(Cell::new(0));
+/// The start time of the last message that waited for a confirmation.
+static WAITED_TIMESTAMP: BackendLocal<Cell<pg_sys::TimestampTz>> = BackendLocal::new(Cell::new(0));
 static NEXT_ANALYSIS_HOOK: BackendLocal<Cell<pg_sys::post_parse_analyze_hook_type>> =
     BackendLocal::new(Cell::new(None));
 static NEXT_LOG_HOOK: BackendLocal<Cell<pg_sys::emit_log_hook_type>> = BackendLocal::new(Cell::new(None));
@@ -39,12 +41,19 @@ unsafe fn is_unchecked() -> bool {
     !HAD_LEASE.get()
         && pg_sys::MyBackendType == pg_sys::BackendType::B_BACKEND
         && CHECKED_TIMESTAMP.get() != pg_sys::GetCurrentStatementStartTimestamp()
-        && (*pg_sys::MyProc).roleId.to_u32() != get_state().get_peer_role_oid()
+        && !is_peer_session()
 }
 
-/// Returns whether the current message has yet to pass its check, or began on an outdated catalog.
+#[inline]
+pub unsafe fn is_peer_session() -> bool {
+    (*pg_sys::MyProc).roleId.to_u32() == get_state().get_peer_role_oid()
+}
+
+/// Returns whether the current message found no lease and has yet to pass its check, or began on an outdated catalog.
 pub unsafe fn is_catalog_unconfirmed() -> bool {
-    is_unchecked() || freshness::find_change_missed_by_statement().is_some()
+    let found_no_lease =
+        crate::pool::is_pooled() || WAITED_TIMESTAMP.get() == pg_sys::GetCurrentStatementStartTimestamp();
+    found_no_lease && is_unchecked() || freshness::find_change_missed_by_statement().is_some()
 }
 
 /// Must run before a statement or a function call has an effect or a result. `utility_statement` is null for any other.
@@ -54,6 +63,7 @@ pub unsafe fn check_lease(utility_statement: *const pg_sys::Node) {
     if is_unchecked() && utility_statement.as_ref().is_none_or(|node| node.type_ != pg_sys::NodeTag::T_TransactionStmt)
     {
         if !get_state().freshness.has_lease() {
+            WAITED_TIMESTAMP.set(pg_sys::GetCurrentStatementStartTimestamp());
             crate::pool::interrupts::check_statement_start(utility_statement);
             freshness::wait_for_confirmation();
             pg_sys::AcceptInvalidationMessages();
