@@ -21,8 +21,10 @@ def shared_cluster(start_shared_cluster) -> Cluster:
     return start_shared_cluster({"settings.max_backends": MAX_BACKENDS}, computes=1)
 
 
-def list_last_errors(cluster: Cluster, holder_count: int) -> list[str]:
-    """Returns the errors of a statement that is sent 2 s after the first reply and the end of the overload."""
+def run_pipeline(
+    cluster: Cluster, holder_count: int, first_statement: bytes = STATEMENT, statement: bytes = STATEMENT
+) -> list[wire.Message]:
+    """Returns the reply to a statement that is sent 2 s after the first reply and the end of the overload."""
     with ExitStack() as stack, ThreadPoolExecutor(2) as executor:
         clients = [stack.enter_context(WireClient(cluster.get_postgres_url())) for _ in range(holder_count + 1)]
         for connection in clients:
@@ -34,9 +36,10 @@ def list_last_errors(cluster: Cluster, holder_count: int) -> list[str]:
         should_stop = Event()
 
         def send_statements() -> None:
+            client.socket.sendall(first_statement)
             while not should_stop.is_set():
-                client.socket.sendall(STATEMENT * CHUNK_STATEMENT_COUNT)
-            client.socket.sendall(STATEMENT + wire.build_message(b"X"))
+                client.socket.sendall(statement * CHUNK_STATEMENT_COUNT)
+            client.socket.sendall(statement + wire.build_message(b"X"))
 
         def read_last_reply() -> list[wire.Message]:
             last_reply = []
@@ -54,7 +57,12 @@ def list_last_errors(cluster: Cluster, holder_count: int) -> list[str]:
         finally:
             should_stop.set()
         sending.result()
-        return [wire.parse_error(body)["M"] for tag, body in reading.result() if tag == b"E"]
+        return reading.result()
+
+
+def list_last_errors(cluster: Cluster, holder_count: int, first_statement: bytes = STATEMENT) -> list[str]:
+    reply = run_pipeline(cluster, holder_count, first_statement)
+    return [wire.parse_error(body)["M"] for tag, body in reply if tag == b"E"]
 
 
 def test_pipeline_recovers_after_the_overload(shared_cluster: Cluster):

@@ -58,6 +58,8 @@ def test_insert_does_not_run_under_the_old_role_control(cluster: Cluster):
     assert ("postgres",) not in list_writers(cluster, build_query("SET ROLE tenant"))
 
 
-@pytest.mark.parametrize("batch", [build_query("SET ROLE tenant"), build_call("SET ROLE tenant") + SYNC], ids=["query", "extended"])
+@pytest.mark.parametrize(
+    "batch", [build_query("SET ROLE tenant"), build_call("SET ROLE tenant") + SYNC], ids=["query", "extended"]
+)
 def test_insert_does_not_run_under_the_old_role_on_a_dedicated_backend(start_cluster, batch: bytes):
     assert ("postgres",) not in list_writers(start_cluster({"settings.backend_pool_size": 0}), batch)
