@@ -94,3 +94,22 @@ def test_deadlock_through_queue_and_row_lock_is_detected(shared_cluster: Cluster
         second.execute(f"BEGIN; {lock}")
         outcomes = executor.map(run_statement, (first, second), (lock, update))
         assert {outcome.sqlstate for outcome in outcomes} == {None, "40P01"}
+
+
+@pytest.mark.parametrize("waiter_sql", ["TRUNCATE orders", "CREATE INDEX ON orders (id)", "REINDEX TABLE orders"])
+@pytest.mark.parametrize("second_sql", ["ALTER TABLE orders ADD code int", "CREATE INDEX ON orders (id, amount)"])
+def test_index_builder_passes_queued_ddl(shared_cluster: Cluster, waiter_sql: str, second_sql: str):
+    shared_cluster.query(TABLES)
+    with (
+        ThreadPoolExecutor() as executor,
+        shared_cluster.connect_postgres() as observer,
+        shared_cluster.connect_postgres() as waiter,
+        shared_cluster.connect_postgres() as holder,
+    ):
+        holder.execute("BEGIN; CREATE INDEX ON orders (amount)")
+        waiter_outcome = executor.submit(run_statement, waiter, waiter_sql)
+        waits = "SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+        wait_until(lambda: waiter_outcome.done() or observer.execute(waits).rowcount > 0)
+        holder_outcome = run_statement(holder, second_sql)
+        holder.execute("COMMIT")
+        assert [holder_outcome.sqlstate, waiter_outcome.result().sqlstate] == [None, None]

@@ -65,9 +65,10 @@ def test_skipped_ddl_control():
         assert run_counter_updates(url) == [None, None]
 
 
-def test_reindex_does_not_wait_for_index_creation(shared_cluster: Cluster):
+@pytest.mark.parametrize("target", ["INDEX by_value", "TABLE counters"])
+def test_reindex_does_not_wait_for_index_creation(shared_cluster: Cluster, target: str):
     shared_cluster.query(f"{TABLES}; CREATE INDEX by_value ON counters (value)")
     with shared_cluster.connect_postgres() as creator, shared_cluster.connect_postgres() as maintainer:
         creator.execute("BEGIN; CREATE INDEX ON counters (value DESC)")
         maintainer.execute("SET lock_timeout = '3s'")
-        maintainer.execute("REINDEX INDEX by_value")
+        maintainer.execute(f"REINDEX {target}")

@@ -30,6 +30,7 @@ pub enum LockKind {
     Advisory,
     Table,
     Liveness,
+    IndexCreation,
 }
 
 /// The tables whose writers the current transaction has excluded.
@@ -70,11 +71,11 @@ pub(super) unsafe fn raise_lock_refusal(relation: Oid, wait_policy: WaitPolicy) 
     Report::new("55P03", message).raise()
 }
 
-/// Queues the statements of all nodes that take a self-conflicting lock on one relation, before any holds it locally.
+/// Queues the statements of all nodes that take conflicting locks of DDL on one relation, before any holds it locally.
 /// The head of that queue may wait for the current transaction, if `holds_locks` is set. The statement then leaves the
 /// queue, and PostgreSQL's own lock queue orders the two.
-pub unsafe fn lock_relation(oid: Oid, wait_policy: WaitPolicy, holds_locks: bool) {
-    let keys = [store::encode_key(&[LockKind::Relation as i64, oid.to_u32().into()])];
+pub unsafe fn lock_relation(oid: Oid, kind: LockKind, mode: LockMode, wait_policy: WaitPolicy, holds_locks: bool) {
+    let keys = [store::encode_key(&[kind as i64, oid.to_u32().into()])];
     let mut remaining = match wait_policy {
         WaitPolicy::Block => Duration::MAX,
         WaitPolicy::Timeout(timeout) => timeout,
@@ -89,7 +90,7 @@ pub unsafe fn lock_relation(oid: Oid, wait_policy: WaitPolicy, holds_locks: bool
             _ if is_last_attempt => wait_policy,
             _ => WaitPolicy::Timeout(attempt_timeout),
         };
-        if try_lock_keys(&keys, LockMode::Update, attempt_policy) || holds_locks && may_block_queued_statement(oid) {
+        if try_lock_keys(&keys, mode, attempt_policy) || holds_locks && may_block_queued_statement(oid) {
             return;
         } else if is_last_attempt {
             raise_lock_refusal(oid, wait_policy);

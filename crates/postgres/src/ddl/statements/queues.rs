@@ -1,4 +1,4 @@
-//! Queues the statements of all nodes that take a self-conflicting lock on one relation.
+//! Queues the statements of all nodes that take conflicting locks of DDL on one relation.
 //!
 //! A statement locks a relation locally before it asks the other nodes, so two that start together would deadlock.
 
@@ -6,12 +6,14 @@ use std::cell::LazyCell;
 use std::ffi::c_char;
 
 use pgrx::pg_sys::{self, AlterTableType, Node, NodeTag, ObjectType, Oid, RangeVar};
-use waterline_client::WaitPolicy;
+use waterline_client::{LockMode, WaitPolicy};
 
 use super::adaptations::find_shared_relation;
 use super::concurrent_index::is_concurrent_build;
 use super::partitions::{get_parent, iter_inheritors};
-use crate::ddl::locks::{self, fence};
+use crate::ddl::catalog::{self, OpenRelation};
+use crate::ddl::locks;
+use crate::ddl::locks::fence::{self, LockKind};
 use crate::ffi::{call_guarded, iter_pointers};
 
 /// Any of these permits a statement that queues. A role without one must get its error at once, and block nobody.
@@ -36,10 +38,28 @@ pub unsafe fn queue_statement(statement: *mut Node, wait_policy: WaitPolicy) {
         let children = has_children.then(|| iter_inheritors(oid).skip(1)).into_iter().flatten();
         for oid in list_locked_relations(statement, oid).into_iter().chain(children) {
             if !locks::is_created_object(oid.into()) && may_lock_relation(oid) {
-                fence::lock_relation(oid, wait_policy, *holds_locks);
+                for (kind, mode) in list_queue_locks(statement, oid) {
+                    fence::lock_relation(oid, kind, mode, wait_policy, *holds_locks);
+                }
             }
         }
     }
+}
+
+/// Without CONCURRENTLY, CREATE INDEX and REINDEX lock the table in SHARE mode, which does not conflict with itself.
+/// Two CREATE INDEX statements still queue, because both may update the table's catalog row.
+unsafe fn list_queue_locks(statement: *mut Node, oid: Oid) -> Vec<(LockKind, LockMode)> {
+    let share_lock = (LockKind::Relation, LockMode::Share);
+    let may_share = !is_concurrent_build(statement) && !is_index(oid);
+    match (*statement).type_ {
+        NodeTag::T_IndexStmt if may_share => vec![(LockKind::IndexCreation, LockMode::Update), share_lock],
+        NodeTag::T_ReindexStmt if may_share => vec![share_lock],
+        _ => vec![(LockKind::Relation, LockMode::Update)],
+    }
+}
+
+unsafe fn is_index(oid: Oid) -> bool {
+    matches!(pg_sys::get_rel_relkind(oid) as u8, pg_sys::RELKIND_INDEX | pg_sys::RELKIND_PARTITIONED_INDEX)
 }
 
 /// Returns whether `statement` takes its lock on every partition or child too.
@@ -57,6 +77,9 @@ unsafe fn locks_children(statement: *mut Node) -> bool {
 }
 
 unsafe fn may_lock_relation(oid: Oid) -> bool {
+    // An index has the privileges of its table.
+    let table = pg_sys::IndexGetRelation(oid, true);
+    let oid = if table == Oid::INVALID { oid } else { table };
     let (role, mut is_missing) = (pg_sys::GetUserId(), false);
     pg_sys::pg_class_aclcheck_ext(oid, role, LOCKING_PRIVILEGES.into(), &mut is_missing)
         == pg_sys::AclResult::ACLCHECK_OK
@@ -65,12 +88,9 @@ unsafe fn may_lock_relation(oid: Oid) -> bool {
 
 /// Returns the relations that `statement` locks for the one that it names as `oid`, in the order of their locks.
 unsafe fn list_locked_relations(statement: *mut Node, oid: Oid) -> Vec<Oid> {
-    let is_index =
-        matches!(pg_sys::get_rel_relkind(oid) as u8, pg_sys::RELKIND_INDEX | pg_sys::RELKIND_PARTITIONED_INDEX);
     let owner = match (*statement).type_ {
-        NodeTag::T_DropStmt if is_index => pg_sys::IndexGetRelation(oid, true),
-        // Without CONCURRENTLY, the lock on the table is SHARE, which does not conflict with itself.
-        NodeTag::T_ReindexStmt if is_index && is_concurrent_build(statement) => pg_sys::IndexGetRelation(oid, true),
+        NodeTag::T_DropStmt | NodeTag::T_ReindexStmt if is_index(oid) => pg_sys::IndexGetRelation(oid, true),
+        NodeTag::T_ReindexStmt if !is_concurrent_build(statement) => return [vec![oid], list_indexes(oid)].concat(),
         NodeTag::T_DropStmt
             if (*statement.cast::<pg_sys::DropStmt>()).removeType == ObjectType::OBJECT_TABLE
                 && pg_sys::get_rel_relispartition(oid) =>
@@ -80,6 +100,17 @@ unsafe fn list_locked_relations(statement: *mut Node, oid: Oid) -> Vec<Oid> {
         _ => Oid::INVALID,
     };
     [owner, oid].into_iter().filter(|&oid| oid != Oid::INVALID).collect()
+}
+
+/// Does not lock `table`.
+unsafe fn list_indexes(table: Oid) -> Vec<Oid> {
+    let indexes = OpenRelation::open(catalog::INDEX.into(), pg_sys::AccessShareLock);
+    let key = catalog::build_oid_key(pg_sys::Anum_pg_index_indrelid as i16, table);
+    let rows = catalog::scan_catalog(&indexes, pg_sys::IndexIndrelidIndexId.into(), &mut [key]);
+    let mut oids: Vec<_> =
+        rows.into_iter().map(|row| catalog::get_form::<pg_sys::FormData_pg_index>(row).indexrelid).collect();
+    oids.sort_unstable_by_key(|oid| oid.to_u32());
+    oids
 }
 
 /// A name may be null. CREATE TABLE adds its foreign keys with an ALTER TABLE of their own.
