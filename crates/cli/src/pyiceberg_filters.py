@@ -2,15 +2,37 @@ import inspect
 
 import pyiceberg.io.pyarrow as arrow_io
 from pyiceberg import __version__ as pyiceberg_version
+from pyiceberg import expressions
 from pyiceberg.expressions import AlwaysTrue
 from pyiceberg.expressions.visitors import bind, extract_field_ids, translate_column_names
 from pyiceberg.schema import Schema
-from pyiceberg.types import DecimalType, FixedType, UUIDType
+from pyiceberg.types import DecimalType, DoubleType, FixedType, FloatType, UUIDType
+
+
+def apply_postgres_semantics(condition):
+    """Rewrites a bound filter so that Arrow evaluates it for NULL and NaN as PostgreSQL does."""
+    if isinstance(condition, (expressions.And, expressions.Or)):
+        return type(condition)(apply_postgres_semantics(condition.left), apply_postgres_semantics(condition.right))
+    if isinstance(condition, expressions.Not):
+        return expressions.Not(apply_postgres_semantics(condition.child))
+    # Arrow's IN is false for NULL, so its negation is true. A redundant comparison makes both NULL.
+    if isinstance(condition, expressions.BoundIn):
+        return condition | expressions.BoundEqualTo(condition.term, next(iter(condition.literals)))
+    if isinstance(condition, expressions.BoundNotIn):
+        return condition & expressions.BoundNotEqualTo(condition.term, next(iter(condition.literals)))
+    # In PostgreSQL, NaN is greater than every number.
+    is_lower_bound = isinstance(condition, (expressions.BoundGreaterThan, expressions.BoundGreaterThanOrEqual))
+    if is_lower_bound and isinstance(condition.term.ref().field.field_type, (FloatType, DoubleType)):
+        return condition | expressions.BoundIsNaN(condition.term)
+    return condition
 
 
 def read_filtered_batches(io, task, row_filter, projection, schema, *arguments):
     """PyIceberg 0.12 binds a filter to each file's schema, which is wrong for an added or a widened column."""
     read_batches = inspect.unwrap(read_filtered_batches)
+    # The tables of other catalogs keep PyIceberg's semantics.
+    if "waterline.lsn" in io.properties:
+        row_filter = apply_postgres_semantics(row_filter)
     fields = [schema.find_field(field_id) for field_id in extract_field_ids(row_filter)]
     stored_ids = task.file.null_value_counts or {}
     is_exact = all(field.field_id in stored_ids and not isinstance(field.field_type, DecimalType) for field in fields)
