@@ -103,7 +103,6 @@ impl Session {
                 spill::reserve_disk_space,
             );
         }
-        self.transaction.set_check_wait_policy(ddl::get_wait_policy());
         if self.get_savepoint_level() < NESTING_LEVEL.get() {
             let savepoint = self.create_savepoint()?;
             self.savepoints.push((NESTING_LEVEL.get(), savepoint));
@@ -192,6 +191,11 @@ pub fn raise_storage_error(error: Error) -> ! {
 #[inline]
 pub fn get_pending_check_count() -> Option<u64> {
     with_active(|transaction| transaction.has_pending_checks().then(|| transaction.get_check_count())).flatten()
+}
+
+/// Returns whether a pending check was made by an insert under `lock_timeout`.
+pub fn can_checks_time_out() -> bool {
+    with_active(|transaction| transaction.can_checks_time_out()) == Some(true)
 }
 
 /// Verifies the keys that were inserted without waiting, and raises the first duplicate.

@@ -4,6 +4,7 @@ mod cluster;
 mod hand_over;
 mod history;
 mod increments;
+mod insert_checks;
 mod intents;
 mod planned_move;
 mod reservations;

@@ -55,9 +55,19 @@ impl<S: Storage> Transaction<S> {
         Ok(())
     }
 
-    /// Sets how long an insert check waits for another writer of its key. `policy` is `Block` or `Timeout`.
-    pub fn set_check_wait_policy(&mut self, policy: WaitPolicy) {
-        self.check_wait_policy = policy;
+    /// Sets how long the checks of later inserts wait for another writer of their key. `policy` is `Block` or `Timeout`.
+    /// If it changes, the pending checks run first, under the policy of their own inserts.
+    #[inline]
+    pub async fn set_check_wait_policy(&mut self, policy: WaitPolicy) -> Result<()> {
+        if policy != self.check_wait_policy {
+            Box::pin(self.check_inserts()).await?;
+            self.check_wait_policy = policy;
+        }
+        Ok(())
+    }
+
+    pub fn can_checks_time_out(&self) -> bool {
+        self.has_pending_checks() && self.check_wait_policy != WaitPolicy::Block
     }
 
     pub fn has_pending_checks(&self) -> bool {
@@ -75,7 +85,14 @@ impl<S: Storage> Transaction<S> {
     }
 
     /// Locks the inserted keys and verifies that they were absent.
+    ///
+    /// A check that has failed is reported again without a request. Its request may have left locks on later keys, so
+    /// a wait for its own key could deadlock.
     pub async fn check_inserts(&mut self) -> Result<()> {
+        let first_number = self.check_count - self.pending_checks.len() as u64;
+        if let Some(check_index) = self.failed_check_number.and_then(|number| number.checked_sub(first_number)) {
+            return Err(self.report_failed_check(check_index as usize, Lsn::ZERO));
+        }
         if self.has_pending_checks() {
             self.prepare_access(Access::Positioned).await?;
         }
@@ -321,6 +338,7 @@ impl<S: Storage> Transaction<S> {
     pub(super) fn report_failed_check(&mut self, check_index: usize, applied_lsn: Lsn) -> Error {
         self.observe_lsn(applied_lsn);
         self.passed_check_count = self.check_count - (self.pending_checks.len() - check_index) as u64;
+        self.failed_check_number = Some(self.passed_check_count);
         let (table, key) = self.pending_checks[check_index].clone();
         self.report_violation(Violation { table, key })
     }

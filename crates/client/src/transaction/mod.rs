@@ -77,6 +77,8 @@ pub struct Transaction<S> {
     check_count: u64,
     /// The number of checks that precede the insert of the last violation.
     passed_check_count: u64,
+    /// The number of checks that precede the last one that failed.
+    failed_check_number: Option<u64>,
     check_wait_policy: WaitPolicy,
     started_attempt: Option<background_locks::StartedAttempt>,
     violation: Option<Violation>,
@@ -127,6 +129,7 @@ impl<S: Storage> Transaction<S> {
             pending_checks: Vec::new(),
             check_count: 0,
             passed_check_count: 0,
+            failed_check_number: None,
             check_wait_policy: WaitPolicy::Block,
             started_attempt: None,
             violation: None,

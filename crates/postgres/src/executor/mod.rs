@@ -17,7 +17,7 @@ use pgrx::pg_sys::{self, QueryDesc};
 pub use self::result_rows::discard_rows_after_duplicate;
 pub use self::reuse::forbid_reuse;
 use crate::local::BackendLocal;
-use crate::{ctid, ddl, ffi, handle, parallel, pool, sequence, settings, snapshot, speculation, table, transaction};
+use crate::{ctid, ddl, ffi, handle, parallel, pool, sequence, snapshot, speculation, table, transaction};
 
 static NEXT_START_HOOK: BackendLocal<Cell<pg_sys::ExecutorStart_hook_type>> = BackendLocal::new(Cell::new(None));
 static NEXT_RUN_HOOK: BackendLocal<Cell<pg_sys::ExecutorRun_hook_type>> = BackendLocal::new(Cell::new(None));
@@ -130,7 +130,7 @@ fn is_statement_error(error: &CaughtError) -> bool {
     let code = unsafe { geterrcode() };
     let sqlstate = [0, 6, 12, 18, 24].map(|shift| (code >> shift & 0x3f) as u8 + b'0');
     // The checks themselves may have reached `lock_timeout`.
-    let may_be_timeout = &sqlstate == b"55P03" && settings::get_lock_timeout().is_some();
+    let may_be_timeout = &sqlstate == b"55P03" && transaction::can_checks_time_out();
     !may_be_timeout && !matches!(&sqlstate[..2], b"08" | b"40" | b"53" | b"57" | b"58" | b"XX")
 }
 

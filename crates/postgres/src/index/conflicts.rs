@@ -15,7 +15,8 @@ use waterline_types::TableId;
 use super::layout::{IndexKind, IndexLayout};
 use crate::executor::{self, StatementKind};
 use crate::local::BackendLocal;
-use crate::{table, transaction};
+use crate::relation::{self, TableLayout};
+use crate::{ffi, handle, table, transaction};
 
 /// The search for one row, between two of its arbiter indexes.
 struct Search {
@@ -29,15 +30,40 @@ struct Search {
 
 static SEARCH: BackendLocal<RefCell<Option<Search>>> = BackendLocal::new(RefCell::new(None));
 
-/// Must be called when the row is inserted.
-pub fn end_conflict_search() {
-    SEARCH.take();
+/// The placeholder of a row that was not inserted. An inserted row has a handle or the placeholder 0.
+const ABANDONED_ROW_NUMBER: u64 = 1;
+
+/// Returns whether `end_conflict_search` has abandoned the insertion of the row that has `identifier`.
+pub fn is_abandoned(identifier: pg_sys::ItemPointerData) -> bool {
+    handle::get_position(identifier) == ABANDONED_ROW_NUMBER
+}
+
+/// Must be called before the row in `slot` is inserted. Returns false if the insertion is abandoned, because it had to
+/// release its locks. The indexes then report a conflict, and the executor searches again.
+///
+/// Other inserts lock their keys in index order, so waiting for a key that precedes a locked one could deadlock.
+pub unsafe fn end_conflict_search(table: pg_sys::Relation, slot: *mut pg_sys::TupleTableSlot) -> bool {
+    let Some(mut search) = SEARCH.take().filter(Search::is_current) else { return true };
+    let Some((locked_table, key)) = search.lock_preceding_keys(&relation::get_layout(table), slot) else { return true };
+    search.release_locks();
+    table::lock_if_absent(locked_table, &key);
+    search.release_locks();
+    (*slot).tts_tid = handle::get_placeholder(ABANDONED_ROW_NUMBER);
+    false
+}
+
+unsafe fn get_subtransaction() -> (pg_sys::LocalTransactionId, pg_sys::SubTransactionId) {
+    ((*pg_sys::MyProc).vxid.lxid, pg_sys::GetCurrentSubTransactionId())
+}
+
+/// Returns the table or index in which the keys of `index`, which belongs to `table`, are locked.
+fn get_locked_table(table: TableId, index: &IndexLayout) -> TableId {
+    if index.kind == IndexKind::RowKey { table } else { index.id }
 }
 
 /// Returns the key and the newest version of a row that has `key` in `index`, or the key of an earlier arbiter index.
 pub unsafe fn find_conflict(table: TableId, index: &Rc<IndexLayout>, key: Bytes) -> Option<(Bytes, Row)> {
-    let subtransaction = ((*pg_sys::MyProc).vxid.lxid, pg_sys::GetCurrentSubTransactionId());
-    let search = SEARCH.take().filter(|search| search.subtransaction == subtransaction);
+    let search = SEARCH.take().filter(Search::is_current);
     // One request then takes the lock that the statement needs in either case.
     if search.is_none()
         && index.kind == IndexKind::RowKey
@@ -46,7 +72,7 @@ pub unsafe fn find_conflict(table: TableId, index: &Rc<IndexLayout>, key: Bytes)
         return table::lock_key(table, &key, LockMode::NoKeyUpdate, false).map(|row| (key, row));
     }
     let mut search = search.unwrap_or_else(|| Search {
-        subtransaction,
+        subtransaction: get_subtransaction(),
         mark: table::create_lock_mark(),
         keys: Vec::new(),
         locked_count: 0,
@@ -54,7 +80,7 @@ pub unsafe fn find_conflict(table: TableId, index: &Rc<IndexLayout>, key: Bytes)
     search.keys.push((index.clone(), key));
     while let Some((index, key)) = search.keys.get(search.locked_count).cloned() {
         pgrx::check_for_interrupts!();
-        let locked_table = if index.kind == IndexKind::RowKey { table } else { index.id };
+        let locked_table = get_locked_table(table, &index);
         let result = match search.locked_count {
             0 => Some(table::lock_if_absent(locked_table, &key)),
             _ => table::try_lock_if_absent(locked_table, &key),
@@ -81,6 +107,37 @@ pub unsafe fn find_conflict(table: TableId, index: &Rc<IndexLayout>, key: Bytes)
 }
 
 impl Search {
+    fn is_current(&self) -> bool {
+        // SAFETY: rows are inserted only by a backend, inside a transaction.
+        self.subtransaction == unsafe { get_subtransaction() }
+    }
+
+    /// Locks the row's absent keys in the unique indexes that precede an arbiter index, up to the first duplicate. Returns
+    /// the key that it would have to wait for, if any.
+    unsafe fn lock_preceding_keys(
+        &self,
+        layout: &TableLayout,
+        slot: *mut pg_sys::TupleTableSlot,
+    ) -> Option<(TableId, Bytes)> {
+        let is_arbiter = |index: &IndexLayout| self.keys.iter().any(|(arbiter, _)| arbiter.oid == index.oid);
+        let last_position = layout.secondary_indexes.iter().rposition(|index| is_arbiter(index))?;
+        // Computing the key of an index with reverse entries could call a user's function a second time.
+        let unique_indexes = layout.secondary_indexes[..last_position]
+            .iter()
+            .filter(|index| index.kind == IndexKind::Unique && !index.has_reverse_entries);
+        for index in layout.primary_key.iter().chain(unique_indexes).filter(|index| !is_arbiter(index)) {
+            let key = ffi::with_temporary_context(|| index.compute_key(slot));
+            let Some(key) = key.filter(|key| key.is_constrained) else { continue };
+            let (locked_table, key) = (get_locked_table(layout.id, index), key.values.to_bytes());
+            match table::try_lock_if_absent(locked_table, &key) {
+                Some(None) => {}
+                None if !table::has_stable_row(locked_table, &key) => return Some((locked_table, key)),
+                _ => break,
+            }
+        }
+        None
+    }
+
     fn release_locks(&mut self) {
         transaction::with(|transaction| block_on(transaction.release_locks_since(self.mark)));
         (self.mark, self.locked_count) = (table::create_lock_mark(), 0);

@@ -15,7 +15,7 @@ use super::layout::Evaluator;
 use crate::error::{Report, raise_error};
 use crate::ffi::{self, Datums};
 use crate::local::BackendLocal;
-use crate::{executor, handle, relation, slot, snapshot, transaction};
+use crate::{ddl, executor, handle, relation, slot, snapshot, transaction};
 
 unsafe extern "C-unwind" {
     fn RelidByRelfilenumber(tablespace: Oid, relfilenumber: Oid) -> Oid;
@@ -137,6 +137,7 @@ pub unsafe fn insert_unique_key(table: TableId, key: &[u8], row: &[u8], command:
     let snapshot_lsn = snapshot::uses_transaction_snapshot().then(snapshot::get_fixed_lsn).flatten();
     let result = transaction::try_with(|transaction| {
         snapshot_lsn.into_iter().for_each(|lsn| transaction.detect_reinserted_keys(lsn));
+        block_on(transaction.set_check_wait_policy(ddl::get_wait_policy()))?;
         block_on(transaction.insert(table, key, row, command))
     });
     let Err(error) = result else { return };

@@ -9,7 +9,7 @@ use waterline_client::{CommandId, LockMode, Origin, ScanOptions, Snapshot};
 use waterline_types::{KeyRange, Replaced, error};
 
 use super::layout::{IndexEntry, IndexKey, IndexKind, IndexLayout};
-use super::violation;
+use super::{conflicts, violation};
 use crate::error::raise_error;
 use crate::ffi::Datums;
 use crate::handle::{self, Handle};
@@ -130,7 +130,8 @@ unsafe fn has_remaining_duplicates(index: &IndexLayout, key: &IndexKey) -> bool 
     entry_keys.filter(|entry_key| lock_key(index.id, entry_key, LockMode::Probe, true).is_some()).nth(1).is_some()
 }
 
-/// Returns false if the entry may be a duplicate, which makes PostgreSQL check it again when the constraint is due.
+/// Returns false if the entry may be a duplicate, which makes PostgreSQL check it again when the constraint is due,
+/// or repeat the search for a conflict if this is an arbiter index.
 #[pg_guard]
 #[allow(clippy::too_many_arguments)]
 pub unsafe extern "C-unwind" fn insert_tuple(
@@ -143,6 +144,9 @@ pub unsafe extern "C-unwind" fn insert_tuple(
     _is_unchanged: bool,
     _info: *mut pg_sys::IndexInfo,
 ) -> bool {
+    if conflicts::is_abandoned(*identifier) {
+        return false;
+    }
     let definition = &*(*index_relation).rd_index;
     let is_recheck = check == IndexUniqueCheck::UNIQUE_CHECK_EXISTING;
     if definition.indisprimary && definition.indimmediate

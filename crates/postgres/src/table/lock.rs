@@ -71,7 +71,7 @@ unsafe fn request_lock(
 ) -> Option<Option<Row>> {
     snapshot::check_writable();
     // The timeout of an insert check must not pass for a conflict on the requested key.
-    if policy == WaitPolicy::NoWait && settings::get_lock_timeout().is_some() {
+    if policy == WaitPolicy::NoWait && transaction::can_checks_time_out() {
         transaction::check_inserts();
     }
     match transaction::try_with(|transaction| block_on(request(transaction, policy))) {
@@ -113,6 +113,11 @@ pub unsafe fn lock_stable_row(table: TableId, key: &Bytes, mode: LockMode) -> Op
 /// Locks a key unless that has to wait, and returns whether it did.
 pub unsafe fn lock_key_if_free(table: TableId, key: &Bytes, mode: LockMode) -> bool {
     try_lock_key(table, key, mode, WaitPolicy::NoWait, false).is_some()
+}
+
+/// Returns whether `key` exists and no other transaction is inserting or deleting it. Does not wait.
+pub unsafe fn has_stable_row(table: TableId, key: &Bytes) -> bool {
+    try_lock_key(table, key, LockMode::Probe, WaitPolicy::NoWait, false).flatten().is_some()
 }
 
 /// Returns a mark after which all locks can be released again.

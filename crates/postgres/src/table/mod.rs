@@ -23,8 +23,8 @@ use pgrx::pg_sys::{self, TableAmRoutine};
 pub use self::foreign_keys::install_hooks;
 pub use self::increments::KeyedUpdate;
 pub use self::lock::{
-    LockedRowScope, create_lock_mark, has_own_write_since, lock_if_absent, lock_key, lock_key_if_free, lock_stable_row,
-    record_scan_lock, try_lock_if_absent,
+    LockedRowScope, create_lock_mark, has_own_write_since, has_stable_row, lock_if_absent, lock_key, lock_key_if_free,
+    lock_stable_row, record_scan_lock, try_lock_if_absent,
 };
 pub use self::moves::{Destination, find_committed_move};
 pub use self::relocation::Relocation;

@@ -181,18 +181,19 @@ pub unsafe extern "C-unwind" fn insert_row_speculatively(
     _bulk_state: *mut BulkInsertStateData,
     _token: u32,
 ) {
-    index::end_conflict_search();
-    insert_slots(table, &[slot], command);
+    if index::end_conflict_search(table, slot) {
+        insert_slots(table, &[slot], command);
+    }
 }
 
 #[pg_guard]
 pub unsafe extern "C-unwind" fn complete_speculation(
     _table: Relation,
-    _slot: *mut TupleTableSlot,
+    slot: *mut TupleTableSlot,
     _token: u32,
     has_succeeded: bool,
 ) {
-    assert!(has_succeeded, "a speculative insertion holds the locks on its keys");
+    assert_ne!(has_succeeded, index::is_abandoned((*slot).tts_tid), "exactly the abandoned insertions are repeated");
 }
 
 /// `crosscheck` is the transaction's snapshot when a foreign key action runs at the newest position. It must not
