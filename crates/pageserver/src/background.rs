@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::sleep;
 use waterline_protocol::page::PurgeLayers;
-use waterline_types::{ControlState, Lsn, Result};
+use waterline_types::{ControlState, ErrorKind, Lsn, Result};
 
 use crate::node::Node;
 use crate::resident::{ResidentLoader, load_resident_tables};
@@ -21,6 +21,8 @@ const FAILURE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the log that a restart replays, and the cached rows that it loses.
 const MAX_MEMORY_TABLE_AGE: Duration = Duration::from_secs(10);
 const PURGE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// A rewrite competes for free space with flushes and large transactions, and waits this long for eviction to free some.
+const PURGE_SPACE_TIMEOUT: Duration = Duration::from_secs(120);
 /// A snapshot has a lease long before it is this old, or half the retention period if that is less.
 const MAX_UNLEASED_SNAPSHOT_AGE: Duration = Duration::from_secs(60);
 /// Bounds the time for which deleted data stays in the layer files.
@@ -174,8 +176,17 @@ async fn rewrite_due_layers(server: &Server) -> Result<()> {
         release_unused_files(server);
         has_purged
     };
-    while block_in_place(purge_layer)? {}
-    Ok(())
+    let mut progress_time = Instant::now();
+    loop {
+        match block_in_place(purge_layer) {
+            Ok(false) => return Ok(()),
+            Ok(true) => progress_time = Instant::now(),
+            Err(error) if error.kind == ErrorKind::DiskFull && progress_time.elapsed() < PURGE_SPACE_TIMEOUT => {
+                sleep(FAILURE_RETRY_INTERVAL).await;
+            }
+            Err(error) => return Err(error),
+        }
+    }
 }
 
 /// Takes part in the work of [`follow_purges`], so that the caller learns of its errors and of its end.

@@ -78,8 +78,13 @@ impl ParameterTypes {
     pub fn infer_types(mut self, may_repeat: bool) -> Self {
         let old_count = self.inferred_types.len();
         self.uses.sort_by(|left, right| left.0.cmp(&right.0));
-        for (_, number, sql_type) in self.uses.into_iter().filter(|each| self.reference_counts[&each.1] > 1) {
-            self.inferred_types.entry(number).or_insert(sql_type);
+        let mut first_types = HashMap::new();
+        for (_, number, sql_type) in self.uses {
+            let first_type = *first_types.entry(number).or_insert(sql_type);
+            // One reference can have several uses, as the left operand of BETWEEN has.
+            if self.reference_counts[&number] > 1 || sql_type != first_type {
+                self.inferred_types.entry(number).or_insert(first_type);
+            }
         }
         let is_final = !may_repeat || self.inferred_types.len() == old_count;
         Self { inferred_types: self.inferred_types, is_final, ..Self::default() }
