@@ -15,7 +15,8 @@ CONDITIONS = {
 def cluster(start_shared_cluster) -> Cluster:
     cluster = start_shared_cluster(computes=1)
     cluster.query(
-        """CREATE TABLE offers (id int PRIMARY KEY, starts_on date, ends_at timestamp, created_at timestamp, ends_on date);
+        """CREATE TABLE offers
+               (id int PRIMARY KEY, starts_on date, ends_at timestamp, created_at timestamp, ends_on date);
            INSERT INTO offers VALUES (1, '2024-02-01', '2024-02-25 06:00', '2024-02-01', '2024-02-25')"""
     )
     return cluster

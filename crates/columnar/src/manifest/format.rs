@@ -20,11 +20,13 @@ const FORMAT_VERSION: u32 = 3;
 const ZSTD_LEVEL: i32 = 3;
 const DELTAS_PREFIX: &str = "manifest/deltas";
 const CHECKPOINTS_PREFIX: &str = "manifest/checkpoints";
+/// A writer tests the store's conditional put here before its first delta.
+pub const PROBES_PREFIX: &str = "manifest/probes";
 
-/// Returns whether `key`, with or without the cluster's prefix, is that of a delta or a checkpoint.
+/// Returns whether `key`, with or without the cluster's prefix, is that of a delta, a checkpoint or a probe.
 pub fn is_manifest_key(key: &str) -> bool {
     let directory = key.rsplit_once('/').map_or("", |(directory, _)| directory);
-    [DELTAS_PREFIX, CHECKPOINTS_PREFIX].iter().any(|prefix| directory.ends_with(prefix))
+    [DELTAS_PREFIX, CHECKPOINTS_PREFIX, PROBES_PREFIX].iter().any(|prefix| directory.ends_with(prefix))
 }
 
 pub fn get_delta_path(number: u64) -> Path {

@@ -4,11 +4,12 @@
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use waterline_columnar::convert_store_error;
+use waterline_columnar::manifest::format::PROBES_PREFIX;
 use waterline_types::{Result, error};
 
 /// Creates one new object twice, and deletes it. Fails with `Unsupported` if the second put succeeds.
 pub(super) async fn check_conditional_put(store: &dyn ObjectStore) -> Result<()> {
-    let path = Path::from(format!("manifest/probes/{:032x}", rand::random::<u128>()));
+    let path = Path::from(format!("{PROBES_PREFIX}/{:032x}", rand::random::<u128>()));
     let convert_error = |cause| convert_store_error("testing its conditional put", &cause);
     let create_object = async || match store.put_opts(&path, "probe".into(), PutMode::Create.into()).await {
         Ok(_) => Ok(true),
