@@ -1,0 +1,41 @@
+"""ALTER ATTRIBUTE TYPE is refused, or keeps an index on a function that returns the composite type correct."""
+
+import psycopg
+import pytest
+
+from harness import Cluster
+from harness.oracle import run_statement
+from harness.stock_postgres import run_stock_postgres
+
+# Single digits have the same order in both collations, so PostgreSQL's index stays valid.
+SCHEMA = """
+    CREATE TYPE order_key AS (code text COLLATE "C");
+    CREATE FUNCTION build_key(number int) RETURNS order_key IMMUTABLE LANGUAGE plpgsql
+        AS 'DECLARE key public.order_key; BEGIN key.code = number; RETURN key; END';
+    CREATE TABLE orders (id int PRIMARY KEY, number int);
+    INSERT INTO orders SELECT n, n FROM generate_series(1, 5) AS n;
+    CREATE UNIQUE INDEX ON orders (build_key(number))
+"""
+EXPECTED_RESULT = ([(3,)], "23505")
+
+
+def probe_index_after_collation_change(url: str) -> tuple[list, str | None]:
+    """Returns the rows of an index look-up, and the SQLSTATE of an INSERT of a duplicate key."""
+    with psycopg.connect(url, autocommit=True) as connection:
+        connection.execute(SCHEMA)
+        outcome = run_statement(connection, 'ALTER TYPE order_key ALTER ATTRIBUTE code TYPE text COLLATE "und-x-icu"')
+        assert outcome.sqlstate in (None, "0A000")
+    with psycopg.connect(url, autocommit=True) as connection:
+        connection.execute("SET enable_seqscan = off")
+        rows = connection.execute("SELECT id FROM orders WHERE build_key(number) = build_key(3)").fetchall()
+        return rows, run_statement(connection, "INSERT INTO orders VALUES (9, 3)").sqlstate
+
+
+@pytest.mark.xfail(reason="known issue", strict=True)
+def test_index_survives_collation_change(shared_cluster: Cluster):
+    assert probe_index_after_collation_change(shared_cluster.get_postgres_url()) == EXPECTED_RESULT
+
+
+def test_index_survives_collation_change_control():
+    with run_stock_postgres() as url:
+        assert probe_index_after_collation_change(url) == EXPECTED_RESULT
