@@ -139,7 +139,8 @@ def test_corrupt_pages_on_both_replicas_are_repaired(start_replica_pair):
     insert_items(cluster, range(20_000))
     cluster.tier()
     for path in cluster.directory.glob("pageserver-*/layers/*"):
-        with path.open("r+b") as file:
+        # A running page server renames and deletes files.
+        with suppress(FileNotFoundError), path.open("r+b") as file:
             for offset in range(100, path.stat().st_size, 4000):
                 file.seek(offset)
                 file.write(b"corrupt")

@@ -9,6 +9,7 @@ import pytest
 
 from harness import ENGINES, Cluster, CommandError, wait_until
 from harness.bucket import list_current_files
+from harness.layers import list_layers_with_value
 
 MARKER = b"zz-secret"
 SHORT_PERIODS = {"settings.retention_seconds": 1, "settings.fold_interval_ms": 200}
@@ -106,10 +107,10 @@ def test_command_purges_the_layer_files_of_page_servers(start_cluster) -> None:
     cluster.query(f"INSERT INTO notes VALUES ('a', '{dropped_value}', '{kept_value}'), ('{deleted_key}', '', '')")
 
     def list_stored_values() -> list[str]:
-        content = b"".join(path.read_bytes() for path in cluster.directory.glob("pageserver-*/layers/*.layer"))
-        return [value for value in (dropped_value, deleted_key, kept_value) if value[4:].encode() in content]
+        values = (dropped_value, deleted_key, kept_value)
+        return [value for value in values if list_layers_with_value(cluster, value[4:])]
 
-    wait_until(lambda: len(list_stored_values()) == 3, "a flush", ignored_errors=(FileNotFoundError,))
+    wait_until(lambda: len(list_stored_values()) == 3, "a flush")
     with cluster.connect_postgres() as earlier_reader:
         cluster.query("ALTER TABLE notes DROP secret")
         earlier_reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM notes")

@@ -4,15 +4,13 @@ import secrets
 import time
 
 from harness import Cluster, wait_until
+from harness.layers import list_layers_with_value
 
 RETENTION_SECONDS = 1
 
 
 def is_in_layers(cluster: Cluster, value: str) -> bool:
-    # LZ4 stores a random value as it is.
-    return any(
-        value[4:].encode() in path.read_bytes() for path in cluster.directory.glob("pageserver-*/layers/*.layer")
-    )
+    return bool(list_layers_with_value(cluster, value[4:]))
 
 
 def erase_account(start_cluster, changes_key: bool) -> None:

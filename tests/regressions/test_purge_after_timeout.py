@@ -5,13 +5,11 @@ import secrets
 import pytest
 
 from harness import Cluster, CommandError, wait_until
+from harness.layers import list_layers_with_value
 
 
 def is_in_layers(cluster: Cluster, value: str) -> bool:
-    """LZ4 stores a random value as it is."""
-    return any(
-        value[4:].encode() in path.read_bytes() for path in cluster.directory.glob("pageserver-*/layers/*.layer")
-    )
+    return bool(list_layers_with_value(cluster, value[4:]))
 
 
 def store_and_delete_value(cluster: Cluster) -> str:
