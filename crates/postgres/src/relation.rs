@@ -137,7 +137,8 @@ unsafe fn find_past_layout(table: Relation, lsn: Lsn) -> Option<Rc<TableLayout>>
             past::has_same_row_format(table, lsn).then(|| TableLayout { id, ..TableLayout::new(table) })?;
         for index in layout.primary_key.iter_mut().chain(&mut layout.secondary_indexes) {
             let index = Rc::get_mut(index).expect("a new layout is not shared");
-            let has_same_keys = past::was_primary_key(index.oid, lsn) == (index.kind == IndexKind::RowKey);
+            let has_same_keys = past::was_primary_key(index.oid, lsn) == (index.kind == IndexKind::RowKey)
+                && past::has_same_row_types(open_relation(index.oid).as_ptr(), lsn);
             // `ddl::exists_at` rejects an index that keeps its current storage.
             index.id = past::find_storage_at(index.oid, lsn).filter(|_| has_same_keys).unwrap_or(index.id);
         }

@@ -50,7 +50,7 @@ pub unsafe fn list_locks() -> Vec<HeldLock> {
 }
 
 /// Adds `type_oid` and the types inside it, unless they are built in.
-pub unsafe fn add_nested_types(type_oid: Oid, types: &mut BTreeSet<u32>) {
+unsafe fn add_nested_types(type_oid: Oid, types: &mut BTreeSet<u32>) {
     if type_oid.to_u32() < FIRST_USER_OID || !types.insert(type_oid.into()) {
         return;
     }
@@ -63,16 +63,21 @@ pub unsafe fn add_nested_types(type_oid: Oid, types: &mut BTreeSet<u32>) {
     }
 }
 
+/// Returns the types of the columns of `relation` and the types inside them, unless they are built in.
+pub unsafe fn list_nested_types(relation: pg_sys::Relation) -> BTreeSet<u32> {
+    let mut types = BTreeSet::new();
+    let column_types: Vec<_> = get_attributes((*relation).rd_att).iter().map(|column| column.atttypid).collect();
+    column_types.into_iter().for_each(|oid| add_nested_types(oid, &mut types));
+    types
+}
+
 /// A stored value has the attributes of a composite type and the label of an enum. DDL on those types looks for the
 /// tables that store them, so it must wait for a transaction whose table, column or index it cannot see yet.
 pub unsafe fn lock_stored_types(relation: pg_sys::Relation) {
     if !crate::ddl::publish::capture::may_have_changes() {
         return;
     }
-    let mut types = BTreeSet::new();
-    let column_types: Vec<_> = get_attributes((*relation).rd_att).iter().map(|column| column.atttypid).collect();
-    column_types.into_iter().for_each(|oid| add_nested_types(oid, &mut types));
-    for oid in types.into_iter().map(Oid::from) {
+    for oid in list_nested_types(relation).into_iter().map(Oid::from) {
         // The caller caches its result beyond a subtransaction. After an error, the abort restores the owner.
         let owner = (&raw mut pg_sys::CurrentResourceOwner).replace(pg_sys::TopTransactionResourceOwner);
         let mode = pg_sys::AccessShareLock as i32;

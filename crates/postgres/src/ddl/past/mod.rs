@@ -15,7 +15,7 @@ use waterline_types::{Lsn, TableId};
 pub use self::queries::{PlannerSettings, check_copy, check_plan, restrict_relation};
 use self::rows::PastCatalog;
 use crate::ddl::catalog::{self, get_form, has_new_storage};
-use crate::ddl::locks::dependencies::add_nested_types;
+use crate::ddl::locks::dependencies::list_nested_types;
 use crate::ffi::{get_attributes, with_temporary_context};
 use crate::{relation, settings, table};
 
@@ -69,10 +69,21 @@ unsafe fn has_storage_of_position(relation: Relation, lsn: Lsn) -> bool {
     }
 }
 
-/// A stored value of a composite type has one field for each attribute, by position.
+/// Returns whether the composite types inside the columns of `relation` have the attributes that they had at `lsn`.
+pub unsafe fn has_same_row_types(relation: Relation, lsn: Lsn) -> bool {
+    let mut row_relations = list_nested_types(relation).into_iter().map(|oid| pg_sys::get_typ_typrelid(oid.into()));
+    row_relations.all(|oid| oid == pg_sys::Oid::INVALID || has_same_attributes(oid, PastCatalog(lsn)))
+}
+
+/// A stored value or key of a composite type has one field for each attribute, by position.
 unsafe fn has_same_attributes(row_relation: pg_sys::Oid, past: PastCatalog) -> bool {
     let describe = |each: &FormData_pg_attribute| {
-        (each.attnum > 0 && !each.attisdropped).then_some((each.attnum, each.atttypid.to_u32(), each.atttypmod))
+        (each.attnum > 0 && !each.attisdropped).then_some((
+            each.attnum,
+            each.atttypid.to_u32(),
+            each.atttypmod,
+            each.attcollation.to_u32(),
+        ))
     };
     let old_attributes = past.list_forms(catalog::ATTRIBUTE, Some(row_relation)).into_iter().filter_map(describe);
     let descriptor = pg_sys::lookup_rowtype_tupdesc_copy(pg_sys::get_rel_type_id(row_relation), -1);
@@ -83,19 +94,17 @@ unsafe fn has_same_attributes(row_relation: pg_sys::Oid, past: PastCatalog) -> b
 pub unsafe fn has_same_row_format(table: Relation, lsn: Lsn) -> bool {
     let past = PastCatalog(lsn);
     let old_columns = past.list_forms::<FormData_pg_attribute>(catalog::ATTRIBUTE, Some((*table).rd_id));
-    let mut types = BTreeSet::new();
     for column in get_attributes((*table).rd_att).iter().filter(|column| !column.attisdropped) {
         let describe = |each: &FormData_pg_attribute| (each.attnum, each.atttypid, each.atttypmod, each.attcollation);
         // A rewrite clears the value that stands for a column in older rows.
         if !old_columns.iter().any(|old_column| describe(old_column) == describe(column) && !old_column.atthasmissing) {
             return false;
         }
-        add_nested_types(column.atttypid, &mut types);
     }
-    let mut row_relations = types.iter().map(|&oid| pg_sys::get_typ_typrelid(oid.into()));
-    if row_relations.any(|oid| oid != pg_sys::Oid::INVALID && !has_same_attributes(oid, past)) {
+    if !has_same_row_types(table, lsn) {
         return false;
     }
+    let types = list_nested_types(table);
     let labels = past.list_forms::<FormData_pg_enum>(catalog::ENUM, None);
     labels.iter().filter(|label| types.contains(&label.enumtypid.to_u32())).all(|label| {
         catalog::find_cached_row(pg_sys::SysCacheIdentifier::ENUMOID, label.oid).is_some_and(|row| {

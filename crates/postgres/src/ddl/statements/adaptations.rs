@@ -7,7 +7,7 @@ use pgrx::pg_sys::{self, AlterTableType, Node, NodeTag, Oid, RangeVar};
 use waterline_client::WaitPolicy;
 
 use super::sequence_rewrite::{prepare_sequence_rewrite, require_copied_states};
-use super::type_changes::{check_reshaped_relations, force_rewrite, rewrite_renamed_labels};
+use super::type_changes::{adapt_reshaped_relations, force_rewrite, rewrite_renamed_labels};
 use super::{databases, index_changes, partitions, queues};
 use crate::ddl::catalog::{FIRST_USER_OID, OpenRelation, to_string};
 use crate::ddl::locks::{dependencies, fence, missed};
@@ -99,7 +99,7 @@ pub unsafe fn finish_statement(statement: *mut Node) {
     if capture::may_have_changes() && pg_sys::MyXactFlags as u32 & pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE == 0 {
         peers::acquire_locks(&dependencies::list_locks());
     }
-    check_reshaped_relations();
+    adapt_reshaped_relations();
     if (*statement).type_ == NodeTag::T_AlterTableStmt {
         index_changes::rebuild_outdated_indexes(&*statement.cast());
         partitions::rewrite_attached_tables(&*statement.cast());

@@ -56,6 +56,11 @@ pub unsafe fn split_foreign_keys(plan: *mut pg_sys::PlannedStmt) -> Option<*mut 
     })
 }
 
+pub unsafe fn reindex_index(index: pg_sys::Oid) {
+    let persistence = pg_sys::get_rel_persistence(index);
+    pg_sys::reindex_index(std::ptr::null(), index, false, persistence, &pg_sys::ReindexParams::default());
+}
+
 /// Must run after `statement`.
 pub unsafe fn rebuild_outdated_indexes(statement: &pg_sys::AlterTableStmt) {
     for constraint in list_promotions(statement) {
@@ -63,9 +68,7 @@ pub unsafe fn rebuild_outdated_indexes(statement: &pg_sys::AlterTableStmt) {
         pg_sys::CommandCounterIncrement();
         // The index has taken the name of its constraint.
         let name = if constraint.conname.is_null() { constraint.indexname } else { constraint.conname };
-        let index = pg_sys::get_relname_relid(name, pg_sys::get_rel_namespace(table));
-        let persistence = pg_sys::get_rel_persistence(table);
-        pg_sys::reindex_index(std::ptr::null(), index, false, persistence, &pg_sys::ReindexParams::default());
+        reindex_index(pg_sys::get_relname_relid(name, pg_sys::get_rel_namespace(table)));
     }
     // PostgreSQL drops the indexes of a column whose type changes, and may attach their old storage after the primary
     // key has moved the rows. The command may have reached children and typed tables, which it has locked.

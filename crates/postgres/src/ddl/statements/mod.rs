@@ -164,6 +164,7 @@ unsafe extern "C-unwind" fn observe_object_access(
     if matches!(access, OAT_POST_CREATE | OAT_POST_ALTER) {
         dependencies::record_changed_object(catalog, object);
     }
+    let is_column_definition = catalog == pg_sys::RelationRelationId && column > 0 && is_running_ddl();
     match access {
         // A FunctionCall message reaches no other hook.
         OAT_FUNCTION_EXECUTE => crate::ddl::check_lease(std::ptr::null()),
@@ -172,7 +173,8 @@ unsafe extern "C-unwind" fn observe_object_access(
             locks::record_created_object(object.into());
             object_ids::renew_lease().or_raise();
         }
-        OAT_POST_CREATE | OAT_DROP if catalog == pg_sys::RelationRelationId && column > 0 && is_running_ddl() => {
+        OAT_POST_CREATE | OAT_DROP if is_column_definition => type_changes::record_reshaped_relation(object),
+        OAT_POST_ALTER if is_column_definition && type_changes::has_new_type(object, column as i16) => {
             type_changes::record_reshaped_relation(object);
         }
         _ => {}

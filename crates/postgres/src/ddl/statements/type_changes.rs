@@ -11,7 +11,7 @@ use waterline_types::ColumnType;
 
 use crate::codec::ValueCodec;
 use crate::codec::stable_text::{RenamedLabel, with_renamed_label};
-use crate::ddl::catalog::{self, DependencyForm, OpenRelation, get_form, scan_catalog, to_string};
+use crate::ddl::catalog::{self, Catalog, DependencyForm, OpenRelation, get_form, scan_catalog, to_string};
 use crate::error::{Report, raise_unsupported};
 use crate::ffi::{allocate_zeroed, call_guarded};
 use crate::local::BackendLocal;
@@ -21,7 +21,7 @@ const DEPEND_REFERENCE_INDEX: u32 = 2674;
 const REFERENCED_CATALOG_COLUMN: i16 = 4;
 const REFERENCED_OBJECT_COLUMN: i16 = 5;
 
-/// The relations to which the running statement has added a column, or from which it has dropped one.
+/// The relations in which the running statement has added or dropped a column, or changed the type of one.
 static RESHAPED_RELATIONS: BackendLocal<RefCell<Vec<Oid>>> = BackendLocal::new(RefCell::new(Vec::new()));
 
 unsafe extern "C-unwind" {
@@ -107,7 +107,7 @@ pub unsafe fn check_temporary_values(old: &pg_sys::FormData_pg_attribute, new: &
     }
 }
 
-/// Returns the type of each indexed expression, with its table. `pg_depend` lacks the type of a function's result and
+/// Returns the type of each indexed expression, with its index. `pg_depend` lacks the type of a function's result and
 /// of a whole-row reference.
 unsafe fn list_expression_key_types() -> Vec<(u32, Oid)> {
     let rows = scan_catalog(&OpenRelation::open(catalog::INDEX.into(), pg_sys::AccessShareLock), Oid::INVALID, &mut []);
@@ -115,10 +115,23 @@ unsafe fn list_expression_key_types() -> Vec<(u32, Oid)> {
     for index in rows.into_iter().map(|row| &*get_form::<pg_sys::FormData_pg_index>(row)) {
         let table_columns = index.indkey.values.as_slice(index.indnatts as usize);
         for (_, number) in table_columns.iter().zip(1..).filter(|(column, _)| **column == 0) {
-            key_types.push((pg_sys::get_atttype(index.indexrelid, number).into(), index.indrelid));
+            key_types.push((pg_sys::get_atttype(index.indexrelid, number).into(), index.indexrelid));
         }
     }
     key_types
+}
+
+pub fn has_same_type(old: &pg_sys::FormData_pg_attribute, new: &pg_sys::FormData_pg_attribute) -> bool {
+    (old.atttypid, old.atttypmod, old.attcollation) == (new.atttypid, new.atttypmod, new.attcollation)
+}
+
+/// Returns whether the current command has changed the type, modifier or collation of `column`. The system cache has
+/// the old row until the command counter is incremented.
+pub unsafe fn has_new_type(relation: Oid, column: i16) -> bool {
+    let attributes = Catalog::open(catalog::ATTRIBUTE, pg_sys::AccessShareLock);
+    let old_row = pg_sys::SearchSysCacheCopyAttNum(relation, column);
+    !old_row.is_null()
+        && attributes.find_rows(old_row).iter().any(|&row| !has_same_type(get_form(old_row), get_form(row)))
 }
 
 pub fn record_reshaped_relation(oid: Oid) {
@@ -130,36 +143,51 @@ pub fn clear_reshaped_relations() {
 }
 
 /// Must run when the statement has ended, because CASCADE may drop a column and then the tables that store its row type.
-pub unsafe fn check_reshaped_relations() {
+pub unsafe fn adapt_reshaped_relations() {
     let key_types = LazyCell::new(|| list_expression_key_types());
+    let mut outdated_indexes = BTreeSet::new();
     for oid in RESHAPED_RELATIONS.take() {
         let Some(relation) = OpenRelation::try_open(oid, pg_sys::NoLock) else { continue };
-        if relation.get_class().reltype != Oid::INVALID {
-            check_row_type_is_unused(&relation, &key_types);
+        let row_type = relation.get_class().reltype;
+        if row_type != Oid::INVALID {
+            let users = TypeUsers::find_all(row_type);
+            check_row_type_is_unused(row_type, &users);
+            let keys = key_types.iter().filter(|(key_type, _)| users.types.contains(key_type));
+            outdated_indexes.extend(keys.map(|(_, index)| index.to_u32()));
         }
         if crate::ddl::apply::sql_types::has_dropped_key_column(&relation) {
             drop(relation);
             rewrite_table(oid);
         }
     }
+    outdated_indexes.into_iter().for_each(|index| rebuild_index(index.into()));
 }
 
-/// A stored value or key of a composite type has one field per attribute.
-unsafe fn check_row_type_is_unused(relation: &OpenRelation, key_types: &[(u32, Oid)]) {
-    let row_type = relation.get_class().reltype;
-    let users = TypeUsers::find_all(row_type);
-    let indexed_tables =
-        key_types.iter().filter(|(key_type, _)| users.types.contains(key_type)).map(|&(_, table)| table);
-    let is_stored_table =
-        |&oid: &Oid| OpenRelation::try_open(oid, pg_sys::AccessShareLock).is_some_and(|table| is_stored(table.0));
-    if let Some(table) = users.iter_stored_tables().chain(indexed_tables.filter(is_stored_table)).next() {
+/// The key of a composite value has one field per attribute, whose encoding depends on its type and collation.
+unsafe fn rebuild_index(oid: Oid) {
+    pg_sys::CommandCounterIncrement();
+    let table = pg_sys::IndexGetRelation(oid, true);
+    if !OpenRelation::try_open(table, pg_sys::AccessShareLock).is_some_and(|table| is_stored(table.0)) {
+        return;
+    }
+    pg_sys::LockRelationOid(table, pg_sys::ShareLock as i32);
+    pg_sys::LockRelationOid(oid, pg_sys::AccessExclusiveLock as i32);
+    crate::ddl::locks::fence::acquire_cluster_locks();
+    if OpenRelation::try_open(oid, pg_sys::NoLock).is_some_and(|index| (*(*index.0).rd_index).indisready) {
+        super::index_changes::reindex_index(oid);
+    }
+}
+
+/// A stored value of a composite type has one field per attribute.
+unsafe fn check_row_type_is_unused(row_type: Oid, users: &TypeUsers) {
+    if let Some(table) = users.iter_stored_tables().next() {
         let [type_name, table_name] =
             [pg_sys::format_type_be(row_type), pg_sys::get_rel_name(table)].map(|name| to_string(name));
         raise_unsupported(
             format_args!(
                 "adding or dropping an attribute of {type_name} while table \"{table_name}\" stores that type"
             ),
-            "Change the column to jsonb or text, or drop the index, and restore it afterwards.",
+            "Change the column to jsonb or text, and restore it afterwards.",
         );
     }
 }
