@@ -137,12 +137,19 @@ unsafe fn rekey_table(table: Relation, index: Relation, layout: &IndexLayout, sn
     counts
 }
 
-/// Rebuilds the indexes whose storage was created before that of `table`, because they refer to the rows' old keys.
+/// Returns whether `index` has entries from before `table` got its current storage, which refer to the rows' old keys.
+pub unsafe fn has_outdated_entries(table: Relation, index: Relation) -> bool {
+    let definition = &*(*index).rd_index;
+    !(definition.indisprimary && definition.indimmediate)
+        && table::is_newer_storage(relation::get_storage_id(table), relation::get_storage_id(index))
+}
+
+/// Rebuilds the indexes of `table` that have outdated entries.
 pub unsafe fn rebuild_older_indexes(table: Relation) {
     let layout = relation::get_layout(table);
     for index in &layout.secondary_indexes {
-        if table::is_newer_storage(layout.id, index.id) && !pg_sys::ReindexIsProcessingIndex(index.oid) {
-            let index = relation::open_relation(index.oid);
+        let index = relation::open_relation(index.oid);
+        if has_outdated_entries(table, index.as_ptr()) && !pg_sys::ReindexIsProcessingIndex(index.oid()) {
             table::declare_new_storage(table::renew_storage(index.as_ptr()));
             let snapshot = snapshot::resolve_for_scan(table, std::ptr::null_mut());
             write_entries(table, index.as_ptr(), &IndexLayout::new(index.as_ptr()), snapshot);

@@ -23,7 +23,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, IndexAmRoutine, IndexBulkDeleteResult, IndexVacuumInfo, Relation};
 
 pub use self::backfill::fill_index;
-pub use self::build::rebuild_older_indexes;
+pub use self::build::{has_outdated_entries, rebuild_older_indexes};
 pub use self::conflicts::{end_conflict_search, is_abandoned};
 pub use self::layout::{IndexKind, IndexLayout, KeyColumn, describe_columns};
 pub use self::point_scan::{install_point_scan, is_point_scan};
