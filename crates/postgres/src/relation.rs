@@ -4,6 +4,7 @@
 //! Any other table keeps the keys that its rows already have, and gives new rows generated ones.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use foldhash::HashMap;
@@ -95,16 +96,18 @@ pub unsafe fn describe_relation(relation: Relation) -> TableDescriptor {
     }
 }
 
+/// Loading the predicate would run the table owner's immutable functions as the current user.
+unsafe fn has_predicate(index: Relation) -> bool {
+    !pg_sys::heap_attisnull((*index).rd_indextuple, pg_sys::Anum_pg_index_indpred as i32, std::ptr::null_mut())
+}
+
 /// Returns `None` for the primary key that the table is keyed by, whose storage holds no entries.
 unsafe fn describe_index(index: Relation) -> Option<IndexDescriptor> {
     let definition = &*(*index).rd_index;
-    // Loading the predicate would run the table owner's immutable functions as the current user.
-    let has_predicate =
-        !pg_sys::heap_attisnull((*index).rd_indextuple, pg_sys::Anum_pg_index_indpred as i32, std::ptr::null_mut());
     (!(definition.indisprimary && definition.indimmediate)).then(|| IndexDescriptor {
         table: get_storage_id(open_relation(definition.indrelid).as_ptr()),
         column_count: definition.indnkeyatts as _,
-        coverage: match (definition.indisvalid, has_predicate) {
+        coverage: match (definition.indisvalid, has_predicate(index)) {
             (false, _) => IndexCoverage::Invalid,
             (true, true) => IndexCoverage::Partial,
             (true, false) => IndexCoverage::Complete,
@@ -172,6 +175,21 @@ unsafe fn cache_layout(table: Relation) -> Rc<TableLayout> {
     }
 }
 
+/// Returns `TableLayout::key_columns`. `RelationGetIndexAttrBitmap` would lock every index, so the build of one index
+/// would wait for a REINDEX of another.
+unsafe fn list_key_columns(table: Relation) -> Vec<usize> {
+    let mut positions = BTreeSet::new();
+    for index in ffi::iter_oids(pg_sys::RelationGetIndexList(table)).map(|oid| open_relation(oid)) {
+        let definition = &*index.rd_index;
+        let numbers = definition.indkey.values.as_slice(definition.indnkeyatts as usize);
+        // An expression has the attribute number 0.
+        if definition.indisunique && !numbers.contains(&0) && !has_predicate(index.as_ptr()) {
+            positions.extend(numbers.iter().map(|&number| number as usize - 1));
+        }
+    }
+    Vec::from_iter(positions)
+}
+
 impl TableLayout {
     unsafe fn new(table: Relation) -> Self {
         ddl::lock_stored_types(table);
@@ -182,15 +200,13 @@ impl TableLayout {
             .map(|index| Rc::new(IndexLayout::new(index.as_ptr())));
         let (mut primary_keys, secondary_indexes): (Vec<_>, Vec<_>) =
             indexes.partition(|index| index.kind == IndexKind::RowKey);
-        let key_attributes =
-            pg_sys::RelationGetIndexAttrBitmap(table, pg_sys::IndexAttrBitmapKind::INDEX_ATTR_BITMAP_KEY);
         Self {
             id: get_storage_id(table),
             descriptor: (*table).rd_att,
             codec: Rc::new(RowCodec::new((*table).rd_att)),
             primary_key: primary_keys.pop(),
             secondary_indexes,
-            key_columns: ffi::iter_attribute_numbers(key_attributes).map(|number| number as usize - 1).collect(),
+            key_columns: list_key_columns(table),
             has_user_triggers: ffi::get_triggers(table).iter().any(|trigger| !trigger.tgisinternal),
         }
     }
