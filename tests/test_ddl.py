@@ -229,11 +229,6 @@ def test_node_local_features_are_refused_with_a_hint(first, sql):
         ("CREATE VIEW r AS SELECT 1 AS a; CREATE TABLE t (v r)", "CREATE OR REPLACE VIEW r AS SELECT 1 AS a, 2 AS b"),
         ("CREATE TABLE p (a int); CREATE TABLE r () INHERITS (p); CREATE TABLE t (v r)", "ALTER TABLE p ADD b int"),
         ("CREATE DOMAIN d AS int; CREATE TYPE r AS (a d, b int); CREATE TABLE t (v r)", "DROP DOMAIN d CASCADE"),
-        ("CREATE TABLE t (a int); CREATE INDEX ON t ((t))", "ALTER TABLE t ADD b int"),
-        (
-            "CREATE TYPE r AS (a int); CREATE TABLE t (a int); CREATE INDEX ON t ((ROW(a)::r))",
-            "ALTER TYPE r ADD ATTRIBUTE b int",
-        ),
     ],
 )
 def test_a_stored_row_type_keeps_its_attributes(first, setup, change):

@@ -1,4 +1,4 @@
-"""ALTER ATTRIBUTE TYPE is refused, or keeps an index on a function that returns the composite type correct."""
+"""ALTER ATTRIBUTE TYPE keeps an index on a function that returns the composite type correct."""
 
 import psycopg
 import pytest
@@ -24,14 +24,13 @@ def probe_index_after_collation_change(url: str) -> tuple[list, str | None]:
     with psycopg.connect(url, autocommit=True) as connection:
         connection.execute(SCHEMA)
         outcome = run_statement(connection, 'ALTER TYPE order_key ALTER ATTRIBUTE code TYPE text COLLATE "und-x-icu"')
-        assert outcome.sqlstate in (None, "0A000")
+        assert outcome.sqlstate is None
     with psycopg.connect(url, autocommit=True) as connection:
         connection.execute("SET enable_seqscan = off")
         rows = connection.execute("SELECT id FROM orders WHERE build_key(number) = build_key(3)").fetchall()
         return rows, run_statement(connection, "INSERT INTO orders VALUES (9, 3)").sqlstate
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_index_survives_collation_change(shared_cluster: Cluster):
     assert probe_index_after_collation_change(shared_cluster.get_postgres_url()) == EXPECTED_RESULT
 
@@ -39,3 +38,13 @@ def test_index_survives_collation_change(shared_cluster: Cluster):
 def test_index_survives_collation_change_control():
     with run_stock_postgres() as url:
         assert probe_index_after_collation_change(url) == EXPECTED_RESULT
+
+
+@pytest.mark.parametrize("rewrite", ["SELECT", "VACUUM FULL orders"])
+def test_older_snapshot_skips_index_with_old_encoding(cluster: Cluster, rewrite: str):
+    cluster.query(SCHEMA)
+    with cluster.connect_postgres(1, options="-c enable_seqscan=off") as reader:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")
+        cluster.query('ALTER TYPE order_key ALTER ATTRIBUTE code TYPE text COLLATE "und-x-icu"')
+        cluster.query(rewrite)
+        assert reader.execute("SELECT id FROM orders WHERE build_key(number) = build_key(3)").fetchall() == [(3,)]

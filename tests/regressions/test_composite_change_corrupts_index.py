@@ -1,4 +1,4 @@
-"""A change of a type that an indexed function returns must keep the index correct, or fail with 0A000."""
+"""A change of a type that an indexed function returns must keep the index correct."""
 
 import psycopg
 import pytest
@@ -20,7 +20,7 @@ CHANGES = ["DROP ATTRIBUTE region", "ADD ATTRIBUTE branch int"]
 def check_index(url: str, other_url: str, change: str) -> None:
     with psycopg.connect(url, autocommit=True) as connection:
         connection.execute(SCHEMA)
-        assert run_statement(connection, f"ALTER TYPE account_key {change}").sqlstate in (None, "0A000")
+        assert run_statement(connection, f"ALTER TYPE account_key {change}").sqlstate is None
     with psycopg.connect(other_url, autocommit=True, options="-c enable_seqscan=off") as connection:
         rows = connection.execute("SELECT id FROM accounts WHERE build_key(number) = build_key(5)").fetchall()
         sqlstate = run_statement(connection, "INSERT INTO accounts VALUES (1000, 5)").sqlstate
@@ -38,13 +38,31 @@ def test_index_after_attribute_change_control(change: str):
         check_index(url, url, change)
 
 
-@pytest.mark.parametrize("result_type", ["account_key[]", "checked_key", "nested_key", "nested_key[]"])
-def test_change_is_refused_for_a_containing_type(shared_cluster: Cluster, result_type: str):
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "ARRAY[build_key({})]",
+        "build_key({})::checked_key",
+        "ROW(build_key({}))::nested_key",
+        "ARRAY[ROW(build_key({}))::nested_key]",
+    ],
+)
+def test_index_on_containing_type_is_rebuilt(shared_cluster: Cluster, expression: str):
     with shared_cluster.connect_postgres() as connection, connection.transaction(force_rollback=True):
         connection.execute(
-            f"""CREATE TYPE account_key AS (region int, number int);
-                CREATE DOMAIN checked_key AS account_key; CREATE TYPE nested_key AS (key account_key);
-                CREATE FUNCTION build_key(int) RETURNS {result_type} IMMUTABLE LANGUAGE plpgsql AS 'BEGIN END';
-                CREATE TABLE accounts (number int); CREATE INDEX ON accounts (number, build_key(number))"""
+            f"""{SCHEMA}; CREATE DOMAIN checked_key AS account_key; CREATE TYPE nested_key AS (key account_key);
+                CREATE INDEX ON accounts (({expression.format("number")}));
+                ALTER TYPE account_key DROP ATTRIBUTE region; SET LOCAL enable_seqscan = off"""
         )
-        assert run_statement(connection, "ALTER TYPE account_key ADD ATTRIBUTE branch int").sqlstate == "0A000"
+        query = f"SELECT id FROM accounts WHERE {expression.format('number')} = {expression.format(5)}"
+        assert connection.execute(query).fetchall() == [(5,)]
+
+
+@pytest.mark.parametrize("change", ["ADD branch int DEFAULT 7", "DROP region"])
+def test_whole_row_index_is_rebuilt(shared_cluster: Cluster, change: str):
+    with shared_cluster.connect_postgres() as connection, connection.transaction(force_rollback=True):
+        connection.execute(
+            f"""CREATE TABLE accounts AS SELECT 1 AS region, 5 AS number; CREATE UNIQUE INDEX ON accounts ((accounts));
+                ALTER TABLE accounts {change}"""
+        )
+        assert run_statement(connection, "INSERT INTO accounts TABLE accounts").sqlstate == "23505"

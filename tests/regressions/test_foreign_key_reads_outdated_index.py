@@ -1,7 +1,6 @@
 """A foreign key that is validated in the ALTER TABLE that changes the rows' keys must read rebuilt indexes."""
 
 import psycopg
-import pytest
 
 from harness import Cluster
 from harness.stock_postgres import run_stock_postgres
@@ -23,7 +22,6 @@ def add_foreign_key(connection: psycopg.Connection) -> None:
     assert connection.execute("SELECT code FROM products WHERE name = 'n5'").fetchall() == [("c5",)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_foreign_key_is_added_with_a_key_collation_change(cluster: Cluster):
     with cluster.connect_postgres() as connection:
         add_foreign_key(connection)

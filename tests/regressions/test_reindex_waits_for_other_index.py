@@ -3,7 +3,6 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
-import pytest
 
 from harness import Cluster
 from harness.oracle import run_statement
@@ -37,12 +36,10 @@ def reindex_in_parallel(url: str) -> set[str | None]:
         return set().union(*executor.map(collect_sqlstates, INDEX_NAMES))
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_reindex_does_not_wait_for_other_index(shared_cluster: Cluster):
     assert reindex_beside_open_reindex(shared_cluster.get_postgres_url()) is None
 
 
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_parallel_reindex_does_not_deadlock(shared_cluster: Cluster):
     assert reindex_in_parallel(shared_cluster.get_postgres_url()) == {None}
 
