@@ -1,12 +1,14 @@
 """A PyIceberg filter must select PostgreSQL's rows when the column's type cannot hold its constant."""
 
+from datetime import datetime
+
 import pytest
+from pyiceberg.expressions import EqualTo, GreaterThanOrEqual
 
 from harness import Cluster
-from harness.readers import attach_engine
+from harness.readers import PyIcebergReader, attach_engine
 
 
-@pytest.mark.xfail(reason="known issue", strict=True, raises=AssertionError)
 @pytest.mark.parametrize(("table", "condition"), [("ranges", "quantity < 3000000000"), ("fractions", "quantity > 1.5")])
 def test_constant_outside_column_type(shared_cluster: Cluster, table: str, condition: str) -> None:
     shared_cluster.query(f"CREATE TABLE {table} (quantity int); INSERT INTO {table} VALUES (2), (NULL)")
@@ -14,3 +16,50 @@ def test_constant_outside_column_type(shared_cluster: Cluster, table: str, condi
     expected = shared_cluster.query(f"SELECT * FROM {table} WHERE {condition}")
     with attach_engine(shared_cluster, "pyiceberg") as reader:
         assert reader.read_rows(table, condition) == expected
+
+
+STORED_VALUES = {
+    "int": "-2147483648, -2, 0, 1, 2, 2147483647",
+    "bigint": "-9223372036854775808, -2, 1, 2, 9223372036854775807",
+    "numeric(4,2)": "-99.99, -1.5, 0.1, 1.5, 1.51, 99.99",
+    "numeric": "-1.5, 0.1, 1.505, 999999999999999999.99999999999999999999",
+    "real": "-Infinity, -1.5, 0.1, 1.505, 16777216, Infinity, NaN",
+    "float8": "-Infinity, 0.1, 1.505, 16777217, Infinity, NaN",
+}
+CONSTANTS = ["-1.5", "0.1", "1.505", "2", "2.0", "16777217", "2147483647.5", "3000000000", str(2**63), str(-(10**39))]
+
+
+@pytest.mark.parametrize("column_type", STORED_VALUES)
+def test_each_operator_and_its_negation(shared_cluster: Cluster, column_type: str) -> None:
+    table = f"constants_{list(STORED_VALUES).index(column_type)}"
+    values = f"'{{NULL, {STORED_VALUES[column_type]}}}'::{column_type}[]"
+    shared_cluster.query(f"CREATE TABLE {table} (value {column_type}, id int)")
+    shared_cluster.query(f"INSERT INTO {table} SELECT * FROM unnest({values}) WITH ORDINALITY")
+    shared_cluster.tier()
+    constants = CONSTANTS + (["'Infinity'", "'-Infinity'", "'0.1'"] if column_type in ("real", "float8") else [])
+    templates = [operator + " {0}" for operator in ("=", "!=", "<", "<=", ">", ">=")] + ["IN ({0})"]
+    predicates = [template.format(constant) for template in templates for constant in constants]
+    predicates += ["IN (0.1, 1.505)", "IN (2.0, 0.9)", "NOT IN (2, 3000000000)", "BETWEEN -1.5 AND 1.505"]
+    mismatches = {}
+    with attach_engine(shared_cluster, "pyiceberg") as reader:
+        for condition in (f"{prefix}(value {predicate})" for prefix in ("", "NOT ") for predicate in predicates):
+            expected = shared_cluster.query(f"SELECT id FROM {table} WHERE {condition} ORDER BY id")
+            actual = sorted(row[1:] for row in reader.read_rows(table, condition))
+            if actual != expected:
+                mismatches[condition] = (actual, expected)
+    assert not mismatches
+
+
+def test_python_constants_in_chained_filters(shared_cluster: Cluster) -> None:
+    shared_cluster.query("CREATE TABLE prices AS SELECT '2024-01-01'::date AS day, 1.10::numeric(4,2) AS price")
+    shared_cluster.tier()
+    with attach_engine(shared_cluster, "pyiceberg") as reader:
+        assert isinstance(reader, PyIcebergReader)
+        scan = reader.catalog.load_table("public.prices").scan()
+        for condition, expected_count in [
+            (GreaterThanOrEqual("day", datetime(2024, 1, 1, 12)), 0),
+            (GreaterThanOrEqual("day", datetime(2024, 1, 1)), 1),
+            (EqualTo("PRICE", 1.101), 0),
+            (EqualTo("price", 1.1), 1),
+        ]:
+            assert len(scan.filter(condition).with_case_sensitive(False).to_arrow()) == expected_count, condition

@@ -100,6 +100,7 @@ pub async fn print_connection_settings(arguments: &ConnectArguments) -> Result<(
 }
 
 const PYICEBERG_FILTERS: &str = include_str!("pyiceberg_filters.py");
+const PYICEBERG_CONSTANTS: &str = include_str!("pyiceberg_constants.py");
 const POLARS_FUNCTION: &str = "def scan_table(name):\n    return polars.scan_iceberg(catalog.load_table(name))\n";
 
 impl Connection<'_> {
@@ -142,7 +143,7 @@ impl Connection<'_> {
         let tls = self.format_tls_option(|path| format!(", ssl={{\"cabundle\": {}}}", quote_python(path)));
         let [uri, database, token] = [self.uri, self.database, self.token].map(quote_python);
         format!(
-            "{PYICEBERG_FILTERS}\n\
+            "{PYICEBERG_FILTERS}\n{PYICEBERG_CONSTANTS}\n\
              from pyiceberg.catalog.rest import RestCatalog\n\n\
              catalog = RestCatalog(\"waterline\", uri={uri}, warehouse={database}, token={token}{tls})\n"
         )
