@@ -95,13 +95,20 @@ impl Principal {
 
     /// Returns whether a grant covers the rows of `table`, directly or as a partition.
     pub fn can_read_rows(&self, table: &Arc<TableDescriptor>, tables: &Tables) -> bool {
-        let ancestors = std::iter::successors(Some(table), |table| tables.get(&table.parent?));
-        ancestors.take(tables.len()).any(|table| self.can_read_table(table))
+        iter_ancestors(table, tables).any(|table| self.can_read_table(table))
     }
 
     pub fn iter_readable_tables<'a>(&self, tables: &'a Tables) -> impl Iterator<Item = &'a Arc<TableDescriptor>> {
         tables.values().filter(|table| self.can_read_table(table))
     }
+}
+
+/// Iterates over `table` and the partitioned tables above it.
+pub fn iter_ancestors<'a>(
+    table: &'a Arc<TableDescriptor>,
+    tables: &'a Tables,
+) -> impl Iterator<Item = &'a Arc<TableDescriptor>> {
+    std::iter::successors(Some(table), |table| tables.get(&table.parent?)).take(tables.len())
 }
 
 /// Returns the tables whose rows make up `root`: itself, followed by its partitions at every depth.

@@ -9,7 +9,7 @@ use object_store::aws::{AwsAuthorizer, AwsCredential};
 use object_store::client::{HttpClient, HttpConnector, HttpRequestBody, ReqwestConnector};
 use quick_cache::sync::Cache;
 use serde::Deserialize;
-use waterline_columnar::get_root_uri;
+use waterline_columnar::{FileName, get_root_uri};
 use waterline_protocol::ClusterConfig;
 use waterline_protocol::analytics::{CREDENTIAL_REUSE_SECONDS, CredentialVending};
 use waterline_types::{Result, error};
@@ -66,8 +66,13 @@ impl CredentialVendor {
     }
 
     /// Returns at least one scope. The first covers the Iceberg metadata.
-    pub async fn get_scopes(&self, source: &TableSource, can_read_all_tables: bool) -> Result<Vec<StorageScope>> {
-        let groups = self.create_policy_formatter().group_key_prefixes(source, can_read_all_tables);
+    pub async fn get_scopes(
+        &self,
+        source: &TableSource,
+        excluded_files: &[FileName],
+        can_read_all_tables: bool,
+    ) -> Result<Vec<StorageScope>> {
+        let groups = self.create_policy_formatter().group_key_prefixes(source, excluded_files, can_read_all_tables);
         let scopes = stream::iter(groups).map(|key_prefixes| async move {
             Ok(StorageScope { properties: self.get_storage_properties(&key_prefixes).await?, key_prefixes })
         });

@@ -10,6 +10,7 @@ mod client;
 mod credentials;
 pub(crate) mod defects;
 mod freshness;
+mod grants;
 mod names;
 mod positions;
 mod publisher;
@@ -30,6 +31,7 @@ use waterline_protocol::{ClusterConfig, LogClient, NodeContext};
 
 pub use self::client::ClientLibrary;
 use self::credentials::CredentialVendor;
+use self::grants::GrantChecker;
 use self::positions::Positions;
 pub use self::publisher::Publisher;
 pub use self::table::{PublishedTable, TableSource};
@@ -38,6 +40,7 @@ struct Catalog {
     config: Arc<ClusterConfig>,
     positions: Positions,
     publisher: Publisher,
+    grants: GrantChecker,
     credentials: CredentialVendor,
 }
 
@@ -55,6 +58,7 @@ pub async fn serve_catalog(
     let max_scan_duration = std::time::Duration::from_secs(config.settings.max_scan_seconds);
     let catalog = Arc::new(Catalog {
         positions: Positions::new(&config.settings, reader.clone(), log, latest),
+        grants: GrantChecker::new(store.clone(), reader.clone()),
         publisher: Publisher::new(store, get_root_uri(&config.object_store), max_scan_duration),
         credentials: CredentialVendor::new(config.clone())?,
         config,

@@ -12,7 +12,7 @@ use axum::routing::get;
 use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use waterline_columnar::get_root_uri;
+use waterline_columnar::{FileName, get_root_uri};
 use waterline_protocol::analytics::{CredentialVending, DEFAULT_DATABASE, Principal, Tables};
 use waterline_protocol::transport::{AcceptedStream, StreamListener};
 use waterline_types::{Error, ErrorKind, Lsn, TableDescriptor, error};
@@ -356,16 +356,19 @@ async fn resolve_table(
     }
 }
 
-/// Credentials read every file of a table's storage, also those that were written after the position.
-fn check_current_grants(catalog: &Catalog, principal: &Principal, source: &TableSource) -> Reply<()> {
+/// Returns the files of the table's storage that the credentials must not read.
+async fn check_current_grants(
+    catalog: &Catalog,
+    principal: &Principal,
+    source: &TableSource,
+    position: &ResolvedPosition,
+) -> Reply<Vec<FileName>> {
     if principal.can_read_all_tables() || catalog.config.analytics.credential_vending == CredentialVending::None {
-        return Ok(());
+        return Ok(Vec::new());
     }
-    let latest = catalog.positions.get_latest()?;
-    let tables = &latest.control.tables;
-    let mut current_tables = source.iter_partition_ids().chain([source.descriptor.id]).filter_map(|id| tables.get(&id));
-    if current_tables.all(|table| principal.can_read_rows(table, tables)) {
-        return Ok(());
+    let ids = source.list_storage_ids();
+    if let Some(excluded_files) = catalog.grants.list_excluded_files(principal, ids, &position.manifest).await? {
+        return Ok(excluded_files);
     }
     let message = format!(
         "table {:?} or one of its partitions has left the token's grants since position {}; read that position \
@@ -382,20 +385,20 @@ async fn load_table(
     Path(path): Path<(String, String, String)>,
     uri: Uri,
 ) -> Reply {
-    let (namespace, source) = loop {
+    let (namespace, source, excluded_files) = loop {
         let (namespace, source) = resolve_table(&catalog, &principal, client, &path).await?;
         if client == ClientLibrary::ClickHouse {
             check_clickhouse_request(&uri, &source.descriptor, &namespace)?;
         }
-        check_current_grants(&catalog, &principal, &source)?;
+        let excluded_files = check_current_grants(&catalog, &principal, &source, &namespace.position).await?;
         // Without the lease, publishing could unpack a file that the collector has just deleted.
         if catalog.positions.lease_position(&namespace.position).await? {
-            break (namespace, source);
+            break (namespace, source, excluded_files);
         }
     };
     let (published, scopes) = tokio::try_join!(
         catalog.publisher.publish_table(&source, namespace.position.manifest.number),
-        catalog.credentials.get_scopes(&source, principal.can_read_all_tables()),
+        catalog.credentials.get_scopes(&source, &excluded_files, principal.can_read_all_tables()),
     )?;
     // The object store or the log may have taken seconds.
     namespace.check_freshness(&catalog)?;

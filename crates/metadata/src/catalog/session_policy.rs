@@ -1,7 +1,9 @@
 //! The key prefixes that reading a table needs, and the STS session policies that allow them.
 
+use std::collections::BTreeSet;
+
 use serde_json::json;
-use waterline_columnar::{ICEBERG_PREFIX, TABLES_PREFIX, get_table_prefix};
+use waterline_columnar::{FileName, ICEBERG_PREFIX, TABLES_PREFIX, get_table_prefix};
 
 use super::table::TableSource;
 
@@ -35,11 +37,23 @@ impl PolicyFormatter {
 
     /// Returns the key prefixes, relative to the cluster's, in groups that fit one session each. The first has the
     /// Iceberg metadata. Some engines use only that one, so a client that may read every table gets no other.
-    pub fn group_key_prefixes(&self, source: &TableSource, can_read_all_tables: bool) -> Vec<Vec<String>> {
+    pub fn group_key_prefixes(
+        &self,
+        source: &TableSource,
+        excluded_files: &[FileName],
+        can_read_all_tables: bool,
+    ) -> Vec<Vec<String>> {
         let metadata_prefix = format!("{ICEBERG_PREFIX}/{}/", source.descriptor.id);
         // DuckDB applies a single credential to the whole bucket, so even a table without files lists two prefixes.
-        let partition_ids = source.iter_partition_ids().filter(|&id| id != source.descriptor.id);
-        let file_prefixes = [source.descriptor.id].into_iter().chain(partition_ids).map(get_table_prefix);
+        let file_prefixes = source.list_storage_ids().into_iter().flat_map(|id| {
+            let list_keys = |names: &[FileName]| -> Vec<_> {
+                names.iter().filter(|name| name.table == id).map(FileName::to_string).collect()
+            };
+            match &list_keys(excluded_files)[..] {
+                [] => BTreeSet::from([get_table_prefix(id)]),
+                excluded_keys => find_separating_prefixes(list_keys(&source.list_file_names()), excluded_keys),
+            }
+        });
         let groups = self.split_prefixes([metadata_prefix.clone()].into_iter().chain(file_prefixes));
         if groups.len() == 1 || !can_read_all_tables {
             return groups;
@@ -61,6 +75,17 @@ impl PolicyFormatter {
         groups.push(group);
         groups
     }
+}
+
+/// Returns the fewest prefixes that match all `keys` and none of `excluded_keys`. All keys are ASCII.
+fn find_separating_prefixes(keys: Vec<String>, excluded_keys: &[String]) -> BTreeSet<String> {
+    let shorten_key = |mut key: String| {
+        let get_common_length =
+            |other: &String| key.bytes().zip(other.bytes()).take_while(|(left, right)| left == right).count();
+        key.truncate(excluded_keys.iter().map(get_common_length).max().map_or(key.len(), |length| length + 1));
+        key
+    };
+    keys.into_iter().map(shorten_key).collect()
 }
 
 #[cfg(test)]

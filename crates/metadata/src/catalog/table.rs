@@ -93,8 +93,14 @@ impl TableSource {
         self.schema["schema-id"].as_u64().expect("a schema has an id")
     }
 
-    pub fn iter_partition_ids(&self) -> impl Iterator<Item = TableId> {
-        self.partitions.iter().map(|(partition, _)| partition.id)
+    /// Returns the table's id, followed by those of its partitions that have files.
+    pub(super) fn list_storage_ids(&self) -> Vec<TableId> {
+        let partition_ids = self.partitions.iter().map(|(partition, _)| partition.id);
+        [self.descriptor.id].into_iter().chain(partition_ids.filter(|&id| id != self.descriptor.id)).collect()
+    }
+
+    pub(super) fn list_file_names(&self) -> Vec<FileName> {
+        self.group_files().iter().flat_map(FileGroup::list_files).map(|file| file.name).collect()
     }
 
     /// A group ends at a file whose random id says so. So adding or removing a file changes only its own group,
