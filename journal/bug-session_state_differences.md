@@ -5,5 +5,4 @@
 - **Cause:** Settings were carried as SHOW prints them. Libraries and the cursor counter belong to the process. A restored statement was parsed under the current `backslash_quote`.
 - **Fix:** Real values are carried exactly. The settings list the libraries of the session's backends, and the next backend loads them. The counter follows the session. It has no symbol, so a backend finds it by creating four portals and watching the server's data. Renaming new portals instead was rejected: a cursor that is opened again under its generated name looks the same as a new one.
 - **Cost:** A search of the server's zeroed data at each backend's start. A session can see the parameters of a library that only another session has used. Not measured.
-- **Still open:** `pg_stat_xact_user_tables` can show the unreported counts of a backend's earlier sessions.
 - **Tests:** `tests/regressions/test_session_state_differences.py`, "prepared statement with an escaped quote" in `tests/test_session_isolation.py`.

@@ -1,7 +1,5 @@
 """`statement_timeout` must bound a statement in a batch of several that the gateway runs again after a conflict."""
 
-import pytest
-
 from harness import Cluster
 from harness.stock_postgres import run_stock_postgres
 from regressions.test_rerun_restarts_statement_timeout import TIMEOUT_SECONDS, measure_statement_seconds
@@ -10,7 +8,6 @@ BATCH = "SELECT settle(2.4); SELECT 1"
 MAX_SECONDS = TIMEOUT_SECONDS + 1.5
 
 
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_batch_ends_by_its_timeout(cluster: Cluster):
     assert measure_statement_seconds(cluster.get_postgres_url(0), cluster.get_postgres_url(1), BATCH) < MAX_SECONDS
 

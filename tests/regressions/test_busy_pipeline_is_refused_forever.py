@@ -1,5 +1,6 @@
 """A connection that keeps sending independent statements recovers from one timeout in the gateway's queue."""
 
+import select
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -11,6 +12,7 @@ from harness import Cluster, wire
 from harness.wire import WireClient, build_query
 
 MAX_BACKENDS = 10
+MAX_OVERLOAD_SECONDS = 5
 # A full socket buffer keeps a slow machine from causing a pause of the input.
 CHUNK_STATEMENT_COUNT = 1000
 STATEMENT = build_query(f"SELECT 1 /* {'x' * 200} */")
@@ -24,7 +26,9 @@ def shared_cluster(start_shared_cluster) -> Cluster:
 def run_pipeline(
     cluster: Cluster, holder_count: int, first_statement: bytes = STATEMENT, statement: bytes = STATEMENT
 ) -> list[wire.Message]:
-    """Returns the reply to a statement that is sent 2 s after the first reply and the end of the overload."""
+    """Returns the reply to a statement that is sent 2 s after the end of the overload.
+
+    The overload lasts until the first reply, or for `MAX_OVERLOAD_SECONDS`."""
     with ExitStack() as stack, ThreadPoolExecutor(2) as executor:
         clients = [stack.enter_context(WireClient(cluster.get_postgres_url())) for _ in range(holder_count + 1)]
         for connection in clients:
@@ -49,7 +53,7 @@ def run_pipeline(
 
         sending = executor.submit(send_statements)
         try:
-            client.read_until()
+            select.select([client.socket], [], [], MAX_OVERLOAD_SECONDS)
             reading = executor.submit(read_last_reply)
             for holder in holders:
                 holder.exchange_messages(build_query("COMMIT"))

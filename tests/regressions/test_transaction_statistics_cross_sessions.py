@@ -1,7 +1,6 @@
 """`pg_stat_xact_user_tables` must not show a session the counts of other sessions."""
 
 import psycopg
-import pytest
 
 from harness import Cluster
 from harness.stock_postgres import run_stock_postgres
@@ -19,7 +18,6 @@ def list_inserted_counts(url: str) -> list[int]:
     return counts
 
 
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_reader_has_no_insert_count(cluster: Cluster):
     assert set(list_inserted_counts(cluster.get_postgres_url())) == {0}
 

@@ -28,7 +28,7 @@ pub enum Instruction {
 /// The replies to refused batches are held back until the client has sent nothing for this long, so that what it sends in reaction
 /// to them runs.
 pub const INPUT_PAUSE: Duration = Duration::from_millis(10);
-/// Ends the refusal of a pipeline that does not pause.
+/// Ends the session of a refused pipeline that does not pause.
 pub const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// For a batch behind a refused one. See `Completion::is_refused`.
 pub const PIPELINE_ERROR_MESSAGE: &str =

@@ -5,9 +5,13 @@
 use std::sync::LazyLock;
 
 use bytes::{BufMut, Bytes};
+use futures::FutureExt;
 use metrics::Counter;
+use tokio::io::AsyncReadExt;
 use waterline_client::Storage;
-use waterline_client::gateway::dispatch::{Attempt, Completion, MessagePosition, Outcome, SequenceValueList};
+use waterline_client::gateway::dispatch::{
+    Attempt, BatchKind, Completion, MessagePosition, Outcome, SequenceValueList,
+};
 use waterline_client::gateway::get_monotonic_ns;
 use waterline_client::request::CommitRequest;
 use waterline_types::{Error, ErrorKind};
@@ -17,6 +21,7 @@ use super::control::Command;
 use super::signals::{Deadline, Interruption, build_cancellation};
 use super::state::PortableState;
 use super::{End, PooledSession, READY_FOR_QUERY};
+use crate::frontend::Signal;
 use crate::frontend::wire::{ErrorResponse, iter_messages};
 use crate::pool::Grant;
 use crate::prefetch::Prediction;
@@ -45,7 +50,7 @@ pub struct Execution {
     /// See `Dispatch::arrival_time_ns`.
     pub arrival_time_ns: u64,
     /// A backend has run the batch.
-    has_run: bool,
+    pub has_run: bool,
     /// A cancel request arrived during the last execution.
     was_canceled: bool,
 }
@@ -60,9 +65,7 @@ impl PooledSession {
     pub(super) async fn run_batch(&mut self, batch: Batch) -> Result<(), End> {
         let last_call = batch.iter_calls(|name| self.state.get_statement_text(name)).last();
         self.batch_start_time = self.session.begin_statement(last_call.map(|call| call.text));
-        if self.refusal.is_some() {
-            Box::pin(self.check_refusal_deadline()).await?;
-        }
+        self.check_refusal_deadline()?;
         let own_output = match self.state.deferred_begin {
             Some(_) => self.try_answer_command(&batch),
             None => self.try_defer_begin(&batch),
@@ -84,15 +87,16 @@ impl PooledSession {
         Ok(())
     }
 
-    fn has_only_set_commands(&self, batch: &Batch) -> bool {
+    fn has_only_commands(&self, batch: &Batch, is_match: fn(Command) -> bool) -> bool {
         let mut commands = self.iter_batch_commands(batch);
-        commands.next() == Some(Command::Set) && commands.all(|command| command == Command::Set)
+        commands.next().is_some_and(is_match) && commands.all(is_match)
     }
 
-    fn start_statement_timer(&mut self, batch: &Batch) {
+    pub(super) fn start_statement_timer(&mut self, batch: &Batch) {
         let deadline = Deadline::for_statement(self.state.timeouts.statement_ms);
         // PostgreSQL's SET does not reach its timeout, and clients rely on that.
-        self.statement_deadline = deadline.filter(|_| !self.has_only_set_commands(batch));
+        self.statement_deadline =
+            deadline.filter(|_| !self.has_only_commands(batch, |command| command == Command::Set));
     }
 
     pub(super) async fn run_attempts(&mut self, batch: Batch) -> Result<Bytes, End> {
@@ -100,8 +104,10 @@ impl PooledSession {
         let prediction =
             self.scheduler.prefetcher.as_ref().map(|prefetcher| prefetcher.predict_reads(self.pool.id, calls));
         self.start_statement_timer(&batch);
+        // Each statement has its own timeout, and a second attempt would start all of them again.
+        let has_many_timeouts = self.statement_deadline.is_some() && batch.has_many_statements();
         let mut execution = Execution {
-            attempt: if self.state.can_repeat(&batch) { Attempt::Cached } else { Attempt::Final },
+            attempt: if self.state.can_repeat(&batch) && !has_many_timeouts { Attempt::Cached } else { Attempt::Final },
             batch,
             unused_sequence_values: SequenceValueList::new(),
             prediction,
@@ -117,29 +123,48 @@ impl PooledSession {
                 self.permit = None;
             }
             match result {
-                Ok(Some(output)) => return Ok(output),
+                Ok(Some(output)) => {
+                    if execution.was_canceled {
+                        self.forward_cancel_request(&execution.batch);
+                    }
+                    return Ok(output);
+                }
                 Ok(None) if execution.was_canceled => {
                     return Ok(self.fail_first_message(&execution.batch, &build_cancellation()));
                 }
-                Ok(None) => {
-                    DISCARDED_ATTEMPTS.increment(1);
-                    // Each statement has its own timeout, so the time of the others must not count against the first.
-                    if execution.batch.has_many_statements() {
-                        self.start_statement_timer(&execution.batch);
-                        execution.arrival_time_ns = get_monotonic_ns();
-                    }
-                }
+                Ok(None) => DISCARDED_ATTEMPTS.increment(1),
                 Err(Interruption::Error(error)) => {
                     // The prefetch may hold a position.
                     self.channel.end_reads();
                     // PostgreSQL would have waited for the row too.
-                    return match execution.row_ticket.as_ref().is_some_and(Ticket::is_queued) {
-                        true => Ok(self.fail_first_message(&execution.batch, &error)),
-                        false => Box::pin(self.refuse_batch(&execution.batch, &error)).await,
-                    };
+                    if execution.row_ticket.as_ref().is_some_and(Ticket::is_queued) {
+                        return Ok(self.fail_first_message(&execution.batch, &error));
+                    }
+                    let output = Box::pin(self.refuse_batch(&execution.batch, &error)).await?;
+                    if error == build_cancellation() {
+                        self.forward_cancel_request(&execution.batch);
+                    }
+                    return Ok(output);
                 }
                 Err(Interruption::End(end)) => return Err(end),
             }
+        }
+    }
+
+    /// Must run after a cancel request has arrived during `batch`. A BEGIN or SET succeeds nevertheless. PostgreSQL would have been
+    /// running the statement behind it by then, if the client has sent one, so that one gets the request.
+    fn forward_cancel_request(&mut self, batch: &Batch) {
+        let ignores_request = |command| matches!(command, Command::Begin(..) | Command::Set);
+        if self.refusal.is_some()
+            || batch.kind == BatchKind::Streamed
+            || !self.has_only_commands(batch, ignores_request)
+        {
+            return;
+        }
+        // The next read reports a lost client again.
+        let _ = self.client.read_buf(&mut self.input).now_or_never();
+        if !self.input.is_empty() {
+            self.session.send_signal(Signal::Cancel);
         }
     }
 
@@ -224,7 +249,7 @@ impl PooledSession {
             return Ok(execution.discard_attempt(completion, next_attempt));
         }
         if completion.is_refused {
-            self.record_refused_batch(&execution.batch);
+            self.refusal.get_or_insert_default();
         }
         self.learn_begin(&execution.batch, &completion);
         if let Some(settings) = settings {
@@ -249,7 +274,7 @@ impl PooledSession {
             && !self.state.has_backend_transaction()
             && let Some(retry_time) = self.retry_throttle.begin_transaction(&execution.batch)
         {
-            Box::pin(self.wait_in_queue(None, tokio::time::sleep_until(retry_time))).await?;
+            Box::pin(self.wait_for_capacity(execution, None, tokio::time::sleep_until(retry_time))).await?;
         }
         if execution.row_ticket.is_none() {
             execution.row_ticket = execution.contended_lock.clone().map(|lock| scheduler.row_queues.take_ticket(lock));
@@ -264,7 +289,7 @@ impl PooledSession {
         let admission = scheduler.admission.as_ref().filter(|_| !self.state.has_backend_transaction());
         let mut permit = admission.map(|admission| admission.request_permit());
         if let Some(permit) = permit.as_mut().filter(|permit| !permit.is_admitted()) {
-            self.wait_in_queue(get_deadline(), permit.wait_for_admission()).await?;
+            self.wait_for_capacity(execution, get_deadline(), permit.wait_for_admission()).await?;
         }
         if let Some(prediction) = &mut execution.prediction {
             prediction.fetch_reads(&scheduler.gateway, &mut self.channel).await;
@@ -274,7 +299,7 @@ impl PooledSession {
             let grant = match self.pool.acquire_backend(&self.state.settings, remaining_queue_count > 0) {
                 Ok(grant) => grant,
                 Err(receiver) => self
-                    .wait_in_queue(get_deadline(), receiver)
+                    .wait_for_capacity(execution, get_deadline(), receiver)
                     .await?
                     .expect("a pool answers its waiters")
                     .map_err(End)?,
@@ -291,7 +316,7 @@ impl PooledSession {
         Ok(())
     }
 
-    async fn wait_in_queue<T>(
+    pub(super) async fn wait_in_queue<T>(
         &mut self,
         deadline: Option<Deadline>,
         wait: impl Future<Output = T>,

@@ -1,5 +1,4 @@
-//! Recognizes the statements that only begin or end a transaction block, or change a setting, and those that leave the session as it
-//! is. It is all the SQL that the gateway reads.
+//! Recognizes the statements that only begin or end a transaction block, or change a setting. It is all the SQL that the gateway reads.
 
 use waterline_client::gateway::dispatch::{IsolationLevel, TransactionModes};
 
@@ -88,7 +87,7 @@ impl<'a> Lexer<'a> {
 
     fn parse_command(&mut self) -> Option<Command> {
         let word = self.take_token()?;
-        let is_any = |keywords: &[&str]| is_any_keyword(word, keywords);
+        let is_any = |keywords: &[&str]| keywords.iter().any(|keyword| word.eq_ignore_ascii_case(keyword.as_bytes()));
         if is_any(&["set", "reset", "discard"]) {
             while !self.accept_statement_end() {
                 self.take_token();
@@ -107,10 +106,6 @@ impl<'a> Lexer<'a> {
         self.accept_statement_end()
             .then(|| if is_any(&["commit", "end"]) { Command::Commit } else { Command::Rollback })
     }
-}
-
-fn is_any_keyword(token: &[u8], keywords: &[&str]) -> bool {
-    keywords.iter().any(|keyword| token.eq_ignore_ascii_case(keyword.as_bytes()))
 }
 
 /// Returns the length of the block comment that `text` starts with. Such comments nest.
@@ -140,74 +135,10 @@ pub fn iter_commands(text: &[u8]) -> impl Iterator<Item = Command> {
     })
 }
 
-/// Returns false only if `text` has nothing but a leading BEGIN, the end of a block, and queries or changes of rows that name no
-/// function.
-pub fn may_change_session(text: &[u8]) -> bool {
-    const FIRST_KEYWORDS: &[&str] =
-        &["select", "insert", "update", "delete", "with", "values", "table", "show", "commit", "end", "rollback"];
-    /// These precede a parenthesis that is not a function's.
-    const LIST_KEYWORDS: &[&str] =
-        &["select", "from", "where", "and", "or", "not", "in", "any", "as", "on", "using", "values", "exists"];
-    let mut lexer = Lexer(text);
-    if let Some(Command::Begin(..)) = iter_commands(text).next() {
-        lexer.parse_command();
-    }
-    let mut previous_token: &[u8] = b";";
-    while let Some(mut token) = lexer.take_token() {
-        let is_stateless = match (previous_token, token) {
-            (_, b";") => true,
-            (b";", _) => is_any_keyword(token, FIRST_KEYWORDS),
-            (_, b"(") => {
-                is_any_keyword(previous_token, LIST_KEYWORDS)
-                    || matches!(previous_token, [byte] if byte.is_ascii_punctuation() && *byte != b'_')
-            }
-            // The lexer cannot find the end of a dollar-quoted string, or of one with escapes.
-            (_, [b'$', rest @ ..]) => !rest.is_empty() && rest.iter().all(u8::is_ascii_digit),
-            _ => !token.contains(&b'\\') && !is_any_keyword(token, &["into"]),
-        };
-        if !is_stateless {
-            return true;
-        }
-        // A column list may follow these.
-        if is_any_keyword(token, &["insert"]) && lexer.accept_tokens(&["into"]) {
-            while lexer.take_token().is_some() && lexer.accept_tokens(&["."]) {}
-            token = b",";
-        } else if is_any_keyword(token, &["on"]) {
-            lexer.accept_tokens(&["conflict"]);
-        }
-        previous_token = token;
-    }
-    false
-}
-
 #[cfg(test)]
 mod tests {
     use super::Command::*;
     use super::*;
-
-    #[test]
-    fn only_plain_statements_leave_the_session_unchanged() {
-        for text in [
-            "SELECT 1 /* f() */",
-            "BEGIN; INSERT INTO s.t (a) VALUES ($1, ('f()')) ON CONFLICT (a) DO NOTHING; COMMIT",
-            "UPDATE t SET a = (1) WHERE b IN (SELECT b FROM u)",
-        ] {
-            assert!(!may_change_session(text.as_bytes()), "{text}");
-        }
-        for text in [
-            "SET ROLE a",
-            "SELECT 1; RESET ALL",
-            "SELECT 1; BEGIN",
-            "SELECT f ()",
-            "SELECT \"f\"()",
-            "INSERT INTO t VALUES (f())",
-            "SELECT 1 INTO TEMP t",
-            "SELECT $$'$$, f(), $$'$$",
-            "SELECT E'\\'', f(), ''",
-        ] {
-            assert!(may_change_session(text.as_bytes()), "{text}");
-        }
-    }
 
     #[test]
     fn only_whole_valid_statements_are_recognized() {

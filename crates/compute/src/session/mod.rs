@@ -7,6 +7,7 @@ mod call;
 mod control;
 mod exchange;
 mod follow;
+mod queue_wait;
 mod refusal;
 mod relay;
 mod retry;

@@ -2,8 +2,8 @@
 //!
 //! PostgreSQL's BEGIN and SET wait for nothing, so clients send the statements that depend on them without reading the reply.
 //!
-//! **Invariant.** After a refused batch that starts a block, the session is in a failed block. If the text of a refused batch may
-//! change the session, no batch runs that the client had sent behind it when the error left the gateway.
+//! **Invariant.** After a refused batch that starts a block, the session is in a failed block. No batch runs between a
+//! refused one and the next pause of the input, whatever their text: a view or a trigger can change the role or a setting too.
 
 use std::time::Instant;
 
@@ -13,9 +13,9 @@ use waterline_client::gateway::dispatch::{
 };
 
 use super::batch::{Batch, get_message_length};
-use super::control::{Command, iter_commands, may_change_session};
+use super::control::{Command, iter_commands};
 use super::{End, PooledSession, READY_FOR_QUERY};
-use crate::frontend::wire::{ErrorResponse, HEADER_BYTES, iter_messages, parse_client_message};
+use crate::frontend::wire::{ErrorResponse, HEADER_BYTES, parse_client_message};
 
 const MAX_HELD_BYTES: usize = 1024 * 1024;
 
@@ -24,36 +24,19 @@ pub struct Refusal {
     pub held_output: Vec<u8>,
     /// `None` until a batch arrives, and again after a pause or a backend's execution.
     deadline: Option<Instant>,
-    /// Later batches may depend on a refused one.
-    may_change_session: bool,
 }
 
 impl PooledSession {
-    /// Starts or continues the refusal of the batches behind `batch`.
-    pub(super) fn record_refused_batch(&mut self, batch: &Batch) {
-        let call_count = iter_messages(&batch.input).filter(|message| matches!(message.tag, b'Q' | b'B')).count();
-        let calls = batch.iter_calls(|name| self.state.get_statement_text(name));
-        // The gateway lacks the text of a stream, and of a pinned session's named statements.
-        let is_independent = batch.kind != BatchKind::Streamed
-            && (!self.state.is_pinned || batch.names.is_empty())
-            && calls.filter(|call| !may_change_session(call.text)).count() == call_count;
-        self.refusal.get_or_insert_default().may_change_session |= !is_independent;
-    }
-
-    /// Must run before each batch of a refusal. After `REFUSAL_TIMEOUT` it ends the refusal if no batch can depend on a refused
-    /// one, and otherwise the session: without a pause nothing shows which batches the client has sent after it read the error.
-    pub(super) async fn check_refusal_deadline(&mut self) -> Result<(), End> {
-        let (now, Some(refusal)) = (Instant::now(), &mut self.refusal) else { return Ok(()) };
+    /// Must run before each batch. Ends the session if a refusal outlasts `REFUSAL_TIMEOUT`: without a pause, each batch has arrived
+    /// before the error of the previous one has left.
+    pub(super) fn check_refusal_deadline(&mut self) -> Result<(), End> {
+        let Some(refusal) = &mut self.refusal else { return Ok(()) };
+        let now = Instant::now();
         if now < *refusal.deadline.get_or_insert(now + REFUSAL_TIMEOUT) {
             return Ok(());
         }
-        if refusal.may_change_session {
-            let message = "terminating connection because its pipeline continues behind a failed statement that may change the session";
-            return Err(ErrorResponse::fatal("40001", message).into());
-        }
-        self.send_held_output().await?;
-        self.refusal = None;
-        Ok(())
+        let message = "terminating connection because its pipeline continues behind a failed statement that may change the session";
+        Err(ErrorResponse::fatal("40001", message).into())
     }
 
     /// Returns the rest of the reply to a batch behind a refused one.
@@ -82,8 +65,7 @@ impl PooledSession {
         if has_begin && !self.state.is_in_transaction {
             self.begin_deferred_block(TransactionModes::default());
         }
-        // The failure drops the unnamed statement, whose text this needs.
-        self.record_refused_batch(batch);
+        self.refusal.get_or_insert_default();
         let mut output = self.fail_first_message(batch, error);
         if let Some(Refusal { held_output, .. }) = self.refusal.as_mut().filter(|_| batch.kind == BatchKind::Streamed) {
             held_output.extend(output.split_to(output.len() - READY_FOR_QUERY.len()));

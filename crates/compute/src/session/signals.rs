@@ -161,6 +161,11 @@ impl Deadline {
         (timeout_ms > 0).then(build)
     }
 
+    /// Has no effect if the deadline is later than `time`.
+    pub fn postpone_to(&mut self, time: tokio::time::Instant) {
+        self.time = self.time.max(time);
+    }
+
     pub fn for_statement(timeout_ms: u32) -> Option<Self> {
         Self::new(timeout_ms.into(), "57014", "canceling statement due to statement timeout")
     }

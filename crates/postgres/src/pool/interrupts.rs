@@ -37,6 +37,8 @@ static WAIT_DURATION_NS: BackendLocal<Cell<Option<u64>>> = BackendLocal::new(Cel
 /// The start of a wait that is in progress.
 static WAIT_START_NS: BackendLocal<Cell<Option<u64>>> = BackendLocal::new(Cell::new(None));
 static IS_TIMEOUT_SHORTENED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+/// The cancel request is for a statement that PostgreSQL has yet to read.
+static IS_CANCEL_RETAINED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 pub fn record_arrival(time_ns: u64) {
     WAIT_DURATION_NS.set(Some(get_monotonic_ns().saturating_sub(time_ns)));
@@ -65,8 +67,26 @@ pub fn clear_shortened_timeout() {
 }
 
 /// Returns whether the client has sent a cancel request since the batch began, or since the last call.
-pub fn take_cancel_request() -> bool {
+fn take_cancel_request() -> bool {
+    IS_CANCEL_RETAINED.set(false);
     super::or_exit(transaction::with_connection(|connection| Ok(connection.take_cancel_request())))
+}
+
+fn has_cancel_request() -> bool {
+    super::or_exit(transaction::with_connection(|connection| Ok(connection.has_cancel_request())))
+}
+
+/// Must run after each wait of a stream for the catalog lease. A request that ended the wait is for the stream's next statement, if
+/// the client has sent one, however many Flush messages precede that.
+pub fn retain_cancel_request(has_unread_input: impl FnOnce() -> bool) {
+    IS_CANCEL_RETAINED.set(has_cancel_request() && has_unread_input());
+}
+
+/// Discards a request that arrived during an earlier statement of the stream, or while it had none.
+pub fn discard_earlier_cancel_request() {
+    if !IS_CANCEL_RETAINED.get() {
+        take_cancel_request();
+    }
 }
 
 /// Returns the milliseconds that the next statement has waited, if `statement_timeout` is set.
@@ -85,11 +105,10 @@ pub unsafe fn check_cancel_request() {
 
 /// Returns whether the next statement will fail at its start, if it is a query.
 pub unsafe fn is_statement_interrupted() -> bool {
-    let has_cancel_request = || transaction::with_connection(|connection| Ok(connection.has_cancel_request()));
     WAIT_DURATION_NS.get().is_some()
         && (is_exiting()
             || get_wait_duration_ms().is_some_and(|wait_ms| wait_ms >= pg_sys::StatementTimeout.into())
-            || super::or_exit(has_cancel_request()))
+            || has_cancel_request())
 }
 
 /// Must run before each statement, and before any wait of it for storage. `utility_statement` is null for any other.
@@ -122,6 +141,7 @@ pub unsafe fn check_statement_start(utility_statement: *const pg_sys::Node) {
 /// Must run after each batch. PostgreSQL would report a timeout that followed the batch's last check for interrupts to the
 /// client of the next one.
 pub unsafe fn clear_timeouts() {
+    IS_CANCEL_RETAINED.set(false);
     get_timeout_indicator(LOCK_TIMEOUT, true);
     get_timeout_indicator(STATEMENT_TIMEOUT, true);
     // The gateway times the session. This timer would end a backend that other sessions use.

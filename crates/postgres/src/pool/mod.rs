@@ -22,6 +22,7 @@ mod unnamed;
 
 use std::cell::Cell;
 use std::ffi::{CStr, c_char};
+use std::time::Duration;
 
 use bytes::Bytes;
 use pgrx::pg_sys::{self, NodeTag};
@@ -299,13 +300,13 @@ unsafe fn prepare_messages() {
 
 /// Runs at each Flush and ReadyForQuery of a stream. The gateway puts a Flush before the messages that it has newly received.
 unsafe fn begin_streamed_messages() {
-    // A cancel request so far was for an earlier statement.
     if output::has_replies() {
-        interrupts::take_cancel_request();
+        interrupts::discard_earlier_cancel_request();
         interrupts::record_arrival(get_monotonic_ns());
     }
     snapshot::discard_position();
     with_fatal_errors(|| prepare_messages());
+    interrupts::retain_cancel_request(|| protocol::wait_for_input(Duration::ZERO));
 }
 
 fn begin_streaming() {
@@ -419,6 +420,8 @@ unsafe fn begin_batch(dispatch: Dispatch) {
         let has_applied_settings = settings.map(|settings| settings::apply_settings(settings)).is_some();
         if is_new_client {
             plan_cache::switch_client(has_applied_settings);
+            // The `pg_stat_xact_*` views show all the counts that the process has yet to report.
+            pg_sys::pgstat_report_stat(true);
         } else if has_applied_settings {
             plan_cache::check_plan_settings();
         }
@@ -430,6 +433,9 @@ unsafe fn begin_batch(dispatch: Dispatch) {
         deferred_begin = begin;
     }
     prepare_messages();
+    if dispatch.kind == BatchKind::Streamed {
+        interrupts::retain_cancel_request(|| true);
+    }
     if let Some(begin) = deferred_begin {
         begin::begin_block(begin);
     }

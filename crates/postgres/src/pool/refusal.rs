@@ -14,6 +14,7 @@ use super::{interrupts, protocol};
 use crate::ddl;
 use crate::error::Report;
 use crate::local::BackendLocal;
+use crate::speculation::RAISE_ROUTINE;
 
 static IS_REFUSING: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 /// When a dedicated backend whose input has not paused ends its session.
@@ -31,7 +32,7 @@ pub fn set_refusing(is_refusing: bool) -> bool {
 /// Must run for the `body` of each ErrorResponse that is sent to the client, before its transaction aborts.
 pub unsafe fn observe_error(body: &[u8]) {
     let is_refusal = match find_field(body, b'C') {
-        _ if find_field(body, b'V') != b"ERROR" => false,
+        _ if find_field(body, b'V') != b"ERROR" || find_field(body, b'R') == RAISE_ROUTINE => false,
         b"58000" => true,
         b"57014" if interrupts::is_timeout_shortened() => true,
         [b'4', b'0', ..] | [b'5', b'7' | b'8', ..] => ddl::is_catalog_unconfirmed(),

@@ -31,7 +31,7 @@ const MAX_CHANGED_ROWS: f64 = 16.0;
 const SERIALIZATION_FAILURE: &[u8] = b"40001";
 const LOCK_NOT_AVAILABLE: &[u8] = b"55P03";
 /// The C function that reports the errors of PL/pgSQL's RAISE.
-const RAISE_ROUTINE: &[u8] = b"exec_stmt_raise";
+pub const RAISE_ROUTINE: &[u8] = b"exec_stmt_raise";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Mode {
