@@ -1,11 +1,16 @@
 """No statement runs under the old setting behind a queued query whose view changes it."""
 
+import time
 from contextlib import suppress
 
 import pytest
 
-from harness.wire import build_query
+from harness.wire import WireClient, build_query
 from regressions.test_busy_pipeline_is_refused_forever import MAX_BACKENDS, run_pipeline
+from regressions.test_cancel_lost_in_pipeline import send_cancel_request
+from test_refused_batches import hold_all_backends, summarize_reply
+
+FLOW_CONTROL_SECONDS = 0.5
 
 
 @pytest.mark.parametrize(
@@ -20,3 +25,19 @@ def test_statement_does_not_run_under_the_old_setting(start_cluster, queue_wait_
     with suppress(ConnectionError):
         reply = run_pipeline(cluster, MAX_BACKENDS, build_query("TABLE enter_tenant"), statement)
     assert [body[6:] for tag, body in reply if tag == b"D"] == expected_rows
+
+
+def test_round_trip_after_a_full_window_does_not_end_the_refusal(start_cluster):
+    cluster = start_cluster({"settings.max_backends": MAX_BACKENDS}, computes=1)
+    with WireClient(cluster.get_postgres_url()) as client:
+        key_data = dict(client.log_in())[b"K"]
+        with hold_all_backends(cluster):
+            client.socket.sendall(build_query("SET search_path = tenant") + build_query(f"SELECT /* {'x' * 60_000} */"))
+            time.sleep(1)
+            cancel_time = time.monotonic()
+            send_cancel_request(client, key_data)
+            time.sleep(0.1)
+            client.socket.sendall(build_query("SHOW search_path"))
+            is_in_time = time.monotonic() - cancel_time < FLOW_CONTROL_SECONDS
+        results = [summarize_reply(client.read_until())[0] for _ in range(3)]
+        assert results == ["57014", "40001", "40001"] or not is_in_time

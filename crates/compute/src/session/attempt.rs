@@ -249,7 +249,9 @@ impl PooledSession {
             return Ok(execution.discard_attempt(completion, next_attempt));
         }
         if completion.is_refused {
-            self.refusal.get_or_insert_default();
+            self.refusal
+                .get_or_insert_default()
+                .record_input(execution.batch.input.len() + execution.batch.streamed_bytes);
         }
         self.learn_begin(&execution.batch, &completion);
         if let Some(settings) = settings {

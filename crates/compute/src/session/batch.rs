@@ -97,6 +97,8 @@ pub struct UnnamedChange {
 
 pub struct Batch {
     pub input: Bytes,
+    /// The length of the messages that the relay has forwarded after `input`.
+    pub streamed_bytes: usize,
     pub kind: BatchKind,
     /// The named statements, each with whether the batch parses or closes it.
     pub names: SmallVec<[(Bytes, bool); 1]>,
@@ -119,6 +121,7 @@ impl Batch {
     pub fn new(input: Bytes, kind: BatchKind) -> Self {
         let mut batch = Self {
             input: Bytes::new(),
+            streamed_bytes: 0,
             kind,
             names: SmallVec::new(),
             needs_unnamed: false,

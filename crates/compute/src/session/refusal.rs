@@ -5,7 +5,7 @@
 //! **Invariant.** After a refused batch that starts a block, the session is in a failed block. No batch runs between a
 //! refused one and the next pause of the input, whatever their text: a view or a trigger can change the role or a setting too.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use waterline_client::gateway::dispatch::{
@@ -18,12 +18,29 @@ use super::{End, PooledSession, READY_FOR_QUERY};
 use crate::frontend::wire::{ErrorResponse, HEADER_BYTES, parse_client_message};
 
 const MAX_HELD_BYTES: usize = 1024 * 1024;
+/// Half of Linux's initial receive window.
+const MIN_WINDOW_BYTES: usize = 32 * 1024;
+/// How long input that flow control has stopped may take to resume.
+const FLOW_CONTROL_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Refusal {
     pub held_output: Vec<u8>,
     /// `None` until a batch arrives, and again after a pause or a backend's execution.
     deadline: Option<Instant>,
+    /// The input that was refused since `min_end_time` last advanced.
+    refused_bytes: usize,
+    /// Until then a pause may be the round trip that reopens the receive window, with more of the pipeline already sent.
+    min_end_time: Option<Instant>,
+}
+
+impl Refusal {
+    pub fn record_input(&mut self, byte_count: usize) {
+        self.refused_bytes += byte_count;
+        if self.refused_bytes >= MIN_WINDOW_BYTES {
+            (self.refused_bytes, self.min_end_time) = (0, Some(Instant::now() + FLOW_CONTROL_TIMEOUT));
+        }
+    }
 }
 
 impl PooledSession {
@@ -65,7 +82,7 @@ impl PooledSession {
         if has_begin && !self.state.is_in_transaction {
             self.begin_deferred_block(TransactionModes::default());
         }
-        self.refusal.get_or_insert_default();
+        self.refusal.get_or_insert_default().record_input(batch.input.len());
         let mut output = self.fail_first_message(batch, error);
         if let Some(Refusal { held_output, .. }) = self.refusal.as_mut().filter(|_| batch.kind == BatchKind::Streamed) {
             held_output.extend(output.split_to(output.len() - READY_FOR_QUERY.len()));
@@ -85,6 +102,7 @@ impl PooledSession {
             };
             parse_client_message(&self.input[..HEADER_BYTES])?;
             let tag = self.input[0];
+            self.refusal.get_or_insert_default().record_input(remaining_bytes);
             while remaining_bytes > self.input.len() {
                 remaining_bytes -= self.input.len();
                 self.input.clear();
@@ -111,7 +129,9 @@ impl PooledSession {
 
     /// Returns true after it has sent the held output in a pause of the input, and false after input or a signal.
     pub(super) async fn release_held_output(&mut self) -> Result<bool, End> {
-        let is_paused = !self.wait_for_input(Some(INPUT_PAUSE)).await?;
+        let min_end_time = self.refusal.as_ref().and_then(|refusal| refusal.min_end_time);
+        let min_pause = min_end_time.map_or(Duration::ZERO, |time| time.saturating_duration_since(Instant::now()));
+        let is_paused = !self.wait_for_input(Some(INPUT_PAUSE.max(min_pause))).await?;
         if is_paused {
             self.clear_refusal_deadline();
         }

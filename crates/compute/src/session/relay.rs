@@ -115,6 +115,7 @@ impl Relay {
             }
             batch.next_position.advance_past_request(start[0]);
             batch.has_inexact_positions |= matches!(tag, b'Q' | b'F' | b'd' | b'c' | b'f');
+            batch.streamed_bytes += length;
             self.inspected_bytes += length;
         }
         false
