@@ -27,7 +27,7 @@ def replace_awaited_row(cluster: Cluster, row_count: int, statement: str, pause_
         delete, insert = "DELETE FROM seats WHERE id = 1", "INSERT INTO seats VALUES (1, 'new', 20); COMMIT"
         if pause_seconds:
             holder.execute(delete)
-            # The waiter now takes its snapshot. test_waiter_takes_snapshot_late.py runs this without the pause.
+            # test_waiter_takes_snapshot_late.py runs this without the pause.
             time.sleep(pause_seconds)
         holder.execute(insert if pause_seconds else f"{delete}; {insert}")
         return result.result().rowcount, cluster.query("SELECT owner FROM seats WHERE id = 1")

@@ -1,7 +1,5 @@
 """Two actions of a rule can update one row, also if a concurrent transaction has changed its primary key."""
 
-import pytest
-
 from harness import Cluster
 from harness.sessions import get_summary, open_sessions
 
@@ -24,7 +22,6 @@ def run_rule_behind_update(cluster: Cluster, assignment: str) -> tuple[str, str]
         return get_summary(future), updater.run("SELECT id, amount, note FROM items")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_rule_follows_changed_primary_key(shared_cluster: Cluster) -> None:
     assert run_rule_behind_update(shared_cluster, "id = 2") == ("INSERT 0 0", "2,1,changed")
 

@@ -30,7 +30,6 @@ def archive_behind_update(cluster: Cluster, write_sql: str, column: str) -> str:
 
 
 @pytest.mark.parametrize(("write_sql", "expected"), WRITES)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_index_scan_returns_every_row(shared_cluster: Cluster, write_sql: str, expected: str) -> None:
     assert archive_behind_update(shared_cluster, write_sql, "position") == expected
 

@@ -120,6 +120,9 @@ pub enum Reply {
         check_index: usize,
         applied_lsn: Lsn,
     },
+    /// The checks have passed, and the wait for a stable key has ended. The position covers the checks and the commits
+    /// that were acknowledged before the request. It is from the start of the wait, and a speculation's reads hold at it.
+    KeyInTransition(Lsn),
     AttemptFailed,
     /// A position at which a speculation's reads hold, and which covers the grants of its locks.
     Validated(Lsn),
@@ -192,7 +195,8 @@ pub enum WaitPolicy {
     Timeout(Duration),
     /// Fails with `LockNotAvailable` at once.
     NoWait,
-    /// As `Block` or `Timeout`, but fails with `KeyInTransition` instead of waiting for an insert or a delete.
+    /// As `Block` or `Timeout`, but fails with `KeyInTransition` instead of waiting for an insert or a delete. That ends
+    /// a speculation, and the newest known position is then from the start of the wait.
     WhileKeyIsStable(Option<Duration>),
 }
 

@@ -275,6 +275,14 @@ fn assign_position(lsn: Lsn) -> Lsn {
     lsn
 }
 
+/// Must directly follow a lock request that has failed with `KeyInTransition`. Gives the waiting statement the position
+/// from the start of its wait, since a new one could include the commit that it waited for.
+pub unsafe fn assign_wait_position() {
+    assign_position(transaction::with(|transaction| block_on(transaction.get_next_snapshot_lsn())));
+    // This applies the schema of that position.
+    fetch_newest_lsn();
+}
+
 /// Gives a statement's snapshot its position at once, and the catalog rows of that position.
 pub unsafe fn align_statement_snapshot(snapshot: pg_sys::Snapshot) {
     if !parallel::is_worker()

@@ -120,7 +120,8 @@ impl OpenTransaction {
     }
 
     /// A failed increment would run again with an exclusive lock, and so fail the next ones. It waits instead, in
-    /// statement order and without the other deferred locks, which cannot deadlock where PostgreSQL would not.
+    /// statement order and without the other deferred locks, which cannot deadlock where PostgreSQL would not. It
+    /// does not wait for a deletion, after which the key may belong to another row.
     async fn wait_for_increment_locks(
         &mut self,
         client: &Client,
@@ -133,15 +134,17 @@ impl OpenTransaction {
         let timeout = increments.iter().map(|increment| increment.lock_timeout).min().unwrap_or_default();
         let lock_in_order = async {
             for target in deferred.targets.iter().filter(|target| target.mode == LockMode::Increment) {
-                call.lock_targets(std::slice::from_ref(target), WaitPolicy::Block).await?;
+                call.lock_targets(std::slice::from_ref(target), WaitPolicy::WhileKeyIsStable(None)).await?;
             }
             Ok(())
         };
         match tokio::time::timeout(timeout, lock_in_order).await {
             Ok(Ok(())) => deferred.try_lock_targets(call).await,
-            Err(_) | Ok(Err(waterline_types::Error { kind: ErrorKind::Deadlock | ErrorKind::Canceled, .. })) => {
-                Ok(None)
-            }
+            Err(_)
+            | Ok(Err(waterline_types::Error {
+                kind: ErrorKind::Deadlock | ErrorKind::Canceled | ErrorKind::KeyInTransition,
+                ..
+            })) => Ok(None),
             Ok(Err(error)) => Err(error),
         }
     }

@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::try_join_all;
+use futures::{FutureExt, TryFutureExt};
 use smallvec::SmallVec;
 use waterline_protocol::page::{Contention, Lock, LockMode, LockReply, LockTarget, LockWait, Release, ShardEpochs};
 use waterline_types::{ErrorKind, Lsn, Result, RowVersion, ShardId, ShardSet, TableId, TransactionId, error};
@@ -66,6 +66,14 @@ impl<'a> LockCall<'a> {
             _ => {}
         }
         Box::pin(self.lock_reserved_targets(targets, wait_policy)).await
+    }
+
+    /// Returns `None` instead of the error `KeyInTransition`.
+    async fn lock_stable_targets(&self, targets: &[LockTarget], wait_policy: WaitPolicy) -> Result<Option<Grant>> {
+        match self.lock_targets(targets, wait_policy).await {
+            Err(error) if error.kind == ErrorKind::KeyInTransition => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     /// An absent key may be in a commit that its owner has not applied yet. If not, its reservation has to end first.
@@ -269,7 +277,7 @@ impl Channel {
         if is_probe || requires_row || requires_absence {
             transaction.granted_epochs.iter().for_each(|&(shard, _)| unlocked_shards.remove(shard));
         }
-        let reply = match request.has_read_position {
+        let reply = match request.has_read_position && !matches!(request.wait_policy, WaitPolicy::WhileKeyIsStable(_)) {
             true => self.acquire_locks(request).await?,
             false => self.acquire_locks_with_position(request).await?,
         };
@@ -291,13 +299,16 @@ impl Channel {
     async fn acquire_locks_with_position(&mut self, mut request: LockRequest) -> Result<Reply> {
         let client = self.client.clone();
         let known_schema_lsn = client.0.router.get_schema_lsn();
+        let guard = matches!(request.wait_policy, WaitPolicy::WhileKeyIsStable(_)).then(|| self.snapshot_guard.clone());
+        let position =
+            client.fetch_read_position().inspect_ok(|position| guard.iter().for_each(|guard| guard.hold(position.lsn)));
         let first_attempt = self.acquire_locks(request.clone()).map(|result| match result {
             Err(error) if error.kind != ErrorKind::LockNotAvailable || request.wait_policy != WaitPolicy::NoWait => {
                 Err(error)
             }
             result => Ok(result),
         });
-        let (mut result, position) = tokio::try_join!(first_attempt, client.fetch_read_position())?;
+        let (mut result, position) = tokio::try_join!(first_attempt, position)?;
         let may_have_lagged = match result {
             // The holder may have ended since the transaction's snapshot.
             Err(_) => position.lsn > request.min_lsn,
@@ -314,7 +325,10 @@ impl Channel {
             request.min_lsn = request.min_lsn.max(position.lsn);
             result = Box::pin(self.acquire_locks(request)).await;
         }
-        let reply = result?;
+        let reply = match result? {
+            Reply::KeyInTransition(lsn) => Reply::KeyInTransition(lsn.max(position.lsn)),
+            reply => reply,
+        };
         self.check_granted_epochs().map(|()| reply)
     }
 
@@ -366,9 +380,10 @@ impl Channel {
                 Err(error) => Err(CheckFailure::Error(error)),
             }
         };
-        let run_targets = async { target_call.lock_targets(&targets, wait_policy).await.map_err(CheckFailure::Error) };
+        let run_targets =
+            async { target_call.lock_stable_targets(&targets, wait_policy).await.map_err(CheckFailure::Error) };
         let mut applied_lsn = Lsn::ZERO;
-        let mut reply = match tokio::try_join!(run_checks, run_targets) {
+        let reply = match tokio::try_join!(run_checks, run_targets) {
             Ok((check_reply, target_reply)) => {
                 transaction.record_epochs(&check_reply.epochs)?;
                 applied_lsn = check_reply.applied_lsn;
@@ -391,7 +406,7 @@ impl Channel {
                         }
                     }
                     target_call = create_call(3, min_lsn);
-                    target_call.lock_targets(&targets, wait_policy).await.map(Ok)
+                    target_call.lock_stable_targets(&targets, wait_policy).await.map(Ok)
                 };
                 match Box::pin(lock_in_order).await? {
                     Ok(reply) => reply,
@@ -399,6 +414,7 @@ impl Channel {
                 }
             }
         };
+        let Some(mut reply) = reply else { return Ok(Reply::KeyInTransition(applied_lsn)) };
         transaction.record_epochs(&reply.epochs)?;
         if let (Some(predecessor), [None]) = (reply.predecessor, &reply.versions[..]) {
             return Err(error!(SerializationFailure, "the preceding transaction {predecessor} handed over no row"));

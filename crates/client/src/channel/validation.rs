@@ -1,5 +1,6 @@
 //! Takes the locks of a speculative transaction, and validates its cached reads before its commit does.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -14,6 +15,8 @@ use crate::row_cache::RowCacheWriter;
 
 /// An outdated read can lead to a lock that the transaction does not need, so a longer wait is validated.
 const UNVALIDATED_WAIT: Duration = Duration::from_millis(100);
+/// The first validation supplies the waiting statement's snapshot. Most waits are shorter, and need no request for it.
+const FIRST_VALIDATION_DELAY: Duration = Duration::from_millis(10);
 
 impl Client {
     pub(super) fn get_row_cache_writer(&self) -> Result<&RowCacheWriter> {
@@ -29,16 +32,19 @@ impl Client {
         Ok(position.lsn)
     }
 
-    /// Never returns if the reads are valid, and raises `valid_lsn` to each position at which they were.
-    async fn detect_outdated_reads(&self, reads: &CachedReads, valid_lsn: &mut Lsn) -> Error {
+    /// Never returns if the reads are valid, and calls `accept_lsn` with each position at which they were.
+    async fn detect_outdated_reads(&self, reads: &CachedReads, mut accept_lsn: impl FnMut(Lsn)) -> Error {
+        tokio::time::sleep(FIRST_VALIDATION_DELAY).await;
+        let mut reads = reads.clone();
         loop {
-            tokio::time::sleep(UNVALIDATED_WAIT).await;
-            let mut renewed_reads = reads.clone();
-            renewed_reads.rows.iter_mut().for_each(|read| read.valid_lsn = read.valid_lsn.max(*valid_lsn));
-            match self.validate_cached_reads(&renewed_reads).await {
-                Ok(lsn) => *valid_lsn = lsn,
+            match self.validate_cached_reads(&reads).await {
+                Ok(lsn) => {
+                    reads.rows.iter_mut().for_each(|read| read.valid_lsn = read.valid_lsn.max(lsn));
+                    accept_lsn(lsn);
+                }
                 Err(error) => return error,
             }
+            tokio::time::sleep(UNVALIDATED_WAIT).await;
         }
     }
 }
@@ -80,8 +86,18 @@ impl Channel {
         }
         let call =
             self.get_or_begin_transaction().1.create_lock_call(&client, request.request_number, &deferred.targets);
-        let deferred_locks = async { deferred.check_grant(&client, deferred.try_lock_targets(call).await?) };
-        let mut valid_lsn = Lsn::ZERO;
+        let granted_lsn = OnceLock::new();
+        let deferred_locks = async {
+            let grant = deferred.check_grant(&client, deferred.try_lock_targets(call).await?);
+            grant.inspect(|grant| _ = granted_lsn.set(grant.applied_lsn))
+        };
+        let (mut first_valid_lsn, mut valid_lsn, guard) = (None, Lsn::ZERO, self.snapshot_guard.clone());
+        let accept_lsn = |lsn| {
+            valid_lsn = lsn;
+            if granted_lsn.get().is_some_and(|&granted_lsn| granted_lsn <= lsn) {
+                guard.hold(*first_valid_lsn.get_or_insert(lsn));
+            }
+        };
         let second_request = (request.requires_row && !deferred.targets.is_empty()).then(|| LockRequest {
             request_number: request.request_number + NUMBERS_PER_LOCK_ATTEMPT,
             ..request.clone()
@@ -94,17 +110,26 @@ impl Channel {
         let (deferred_reply, result) = tokio::select! {
             biased;
             replies = async { tokio::try_join!(deferred_locks, target_locks) } => replies?,
-            error = client.detect_outdated_reads(&validation.reads, &mut valid_lsn) => return Err(error),
+            error = client.detect_outdated_reads(&validation.reads, accept_lsn) => return Err(error),
         };
         if valid_lsn > Lsn::ZERO {
             self.get_or_begin_transaction().1.renewed_reads =
-                Some(Box::new(RenewedReads { reads: validation.reads, valid_lsn }));
+                Some(Box::new(RenewedReads { reads: validation.reads.clone(), valid_lsn }));
         }
         self.get_or_begin_transaction().1.record_epochs(&deferred_reply.epochs)?;
-        match (result?, second_request) {
+        let reply = match (result?, second_request) {
             // An absent target was released at once, so the previous holder of a deferred lock may have inserted it since.
             (Reply::Locked { versions, .. }, Some(request)) if versions.iter().all(Option::is_none) => {
-                Box::pin(self.acquire_locks(request)).await
+                Box::pin(self.acquire_locks(request)).await?
+            }
+            (reply, _) => reply,
+        };
+        match (reply, first_valid_lsn) {
+            (Reply::KeyInTransition(_), Some(lsn)) => Ok(Reply::KeyInTransition(lsn)),
+            (Reply::KeyInTransition(_), None) => {
+                let lsn = client.validate_cached_reads(&validation.reads).await?;
+                guard.hold(lsn);
+                Ok(Reply::KeyInTransition(lsn))
             }
             (reply, _) => Ok(reply),
         }

@@ -21,6 +21,7 @@ const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Keeps the lowest position that it was given readable.
+#[derive(Clone)]
 pub struct SnapshotGuard(Arc<AtomicU64>);
 
 impl SnapshotGuard {

@@ -146,7 +146,7 @@ impl<S: Storage> Transaction<S> {
         let targets = vec![LockTarget { table, key: key.clone(), mode, returns_row: true }];
         let request = LockRequest { requires_absence: true, ..self.build_lock_request(targets, wait_policy) };
         let reply = self.execute_request(Access::Pessimistic, |_| Request::Lock(request)).await?;
-        Ok(self.accept_lock_reply(reply, None)?.pop().flatten().map(Row::from))
+        Ok(self.accept_lock_reply(reply, None).await?.pop().flatten().map(Row::from))
     }
 
     /// Locks `keys` in no particular order, with at most one request. `requires_row` takes effect only if all the
@@ -355,7 +355,7 @@ impl<S: Storage> Transaction<S> {
             Request::Lock(transaction.build_target_request(targets, wait_policy, requires_row))
         };
         let reply = self.execute_request(Access::Positioned, build_request).await?;
-        self.accept_lock_reply(reply, table)
+        self.accept_lock_reply(reply, table).await
     }
 
     pub(super) fn build_target_request(
@@ -371,13 +371,18 @@ impl<S: Storage> Transaction<S> {
     }
 
     /// `target_table` must be set if the request accepted a hand-over.
-    pub(super) fn accept_lock_reply(
+    pub(super) async fn accept_lock_reply(
         &mut self,
         reply: Reply,
         target_table: Option<TableId>,
     ) -> Result<Vec<Option<RowVersion>>> {
         if let Reply::Violation { check_index, applied_lsn } = reply {
             return Err(self.report_failed_check(check_index, applied_lsn));
+        }
+        if let Reply::KeyInTransition(lsn) = reply {
+            self.pending_checks.clear();
+            Box::pin(self.end_speculation_at(lsn)).await?;
+            return Err(error!(KeyInTransition, "another transaction is inserting or deleting the key"));
         }
         let Reply::Locked { versions, applied_lsn, has_waited } = reply else {
             return Err(error!(Internal, "unexpected reply {reply:?}"));

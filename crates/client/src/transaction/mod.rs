@@ -94,6 +94,8 @@ pub struct Transaction<S> {
     /// See `detect_reinserted_keys`.
     repeatable_insert_lsn: Option<Lsn>,
     replaced_versions: replaced_versions::ReplacedVersions,
+    /// Ascending by id.
+    unique_indexes: Vec<replaced_versions::UniqueIndex>,
     new_tables: HashSet<TableId>,
     catalog_changes: Vec<CatalogChange>,
     catalog_lsn: Option<Lsn>,
@@ -140,6 +142,7 @@ impl<S: Storage> Transaction<S> {
             row_lock_count: 0,
             repeatable_insert_lsn: None,
             replaced_versions: Default::default(),
+            unique_indexes: Vec::new(),
             new_tables: HashSet::default(),
             catalog_changes: Vec::new(),
             catalog_lsn: None,
@@ -200,6 +203,7 @@ impl<S: Storage> Transaction<S> {
         if !self.is_reading_cache() {
             self.check_inserts().await?;
         }
+        self.record_index_inserts();
         Ok(self.newest_known_lsn)
     }
 

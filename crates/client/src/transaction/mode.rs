@@ -77,6 +77,20 @@ impl<S: Storage> Transaction<S> {
         self.prepare_access(Access::Pessimistic).await
     }
 
+    /// Like `validate_speculation`, but continues at `lsn`, at which the cached reads are known to hold.
+    pub(super) async fn end_speculation_at(&mut self, lsn: Lsn) -> Result<()> {
+        let lsn = lsn.max(self.newest_known_lsn);
+        let mut min_snapshot_lsn = self.min_snapshot_lsn;
+        if let Mode::Cached(validation) = &mut self.mode {
+            validation.reads.rows.clear();
+            min_snapshot_lsn = lsn;
+        }
+        // The only locks that this takes are those of increments, on versions that precede `lsn`.
+        self.validate_speculation().await?;
+        (self.newest_known_lsn, self.min_snapshot_lsn) = (lsn, min_snapshot_lsn);
+        Ok(())
+    }
+
     pub fn is_speculating(&self) -> bool {
         !matches!(self.mode, Mode::Pessimistic)
     }

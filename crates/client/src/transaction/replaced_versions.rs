@@ -1,11 +1,12 @@
 //! Tracks how new the committed versions are that the transaction's writes have replaced.
 //!
 //! The actions of a rule share a position and see each other's writes, so a snapshot can see a write that replaced a
-//! version above its position. The index entries at that position need not match such a row.
+//! version above its position. The index entries at that position need not match such a row. Likewise an own entry of a
+//! unique index hides the committed one that was deleted above the position.
 
 use std::collections::BTreeMap;
 
-use waterline_types::{Lsn, TableId};
+use waterline_types::{Lsn, Result, TableId};
 
 use super::{Snapshot, Transaction};
 use crate::{CommandId, Storage};
@@ -29,12 +30,55 @@ impl ReplacedVersions {
     }
 }
 
+/// A unique secondary index into which the transaction inserts.
+pub(super) struct UniqueIndex {
+    pub id: TableId,
+    pub table: TableId,
+    /// The lowest command that has inserted since `record_index_inserts`.
+    unrecorded_command: Option<CommandId>,
+}
+
 impl<S: Storage> Transaction<S> {
-    /// If `snapshot` sees an own write to `table` that replaced a version above its position, returns a position that has
-    /// all the replaced versions. Their rows are locked, so any later position has them too.
-    pub fn find_newer_replaced_lsn(&self, table: TableId, snapshot: Snapshot) -> Option<Lsn> {
+    /// Must precede each `insert` into the unique index `id` of `table`. The row of an entry is the key of its table row.
+    #[inline]
+    pub fn declare_index_insert(&mut self, id: TableId, table: TableId, command: CommandId) {
+        match self.unique_indexes.binary_search_by_key(&id, |index| index.id) {
+            Ok(position) => {
+                let lowest_command = self.unique_indexes[position].unrecorded_command.get_or_insert(command);
+                *lowest_command = command.min(*lowest_command);
+            }
+            Err(position) => {
+                self.unique_indexes.insert(position, UniqueIndex { id, table, unrecorded_command: Some(command) })
+            }
+        }
+    }
+
+    /// Takes each new entry to replace a deletion at the newest known position, which covers the checks that have passed.
+    /// Under a transaction's snapshot, `detect_reinserted_keys` applies instead.
+    pub(super) fn record_index_inserts(&mut self) {
+        for index in &mut self.unique_indexes {
+            if let Some(command) = index.unrecorded_command.take().filter(|_| self.repeatable_insert_lsn.is_none()) {
+                self.replaced_versions.record_version(index.table, command, self.newest_known_lsn);
+            }
+        }
+    }
+
+    /// If `snapshot` sees an own write to `table` that may have replaced a version above its position, returns a position
+    /// that has all the replaced versions. Their rows are locked, so any later position has them too.
+    pub async fn find_newer_replaced_lsn(&mut self, table: TableId, snapshot: Snapshot) -> Result<Option<Lsn>> {
+        if self.is_reading_cache() {
+            return Ok(None);
+        }
+        let is_visible = |command| command < snapshot.command && self.repeatable_insert_lsn.is_none();
+        if self
+            .unique_indexes
+            .iter()
+            .any(|index| index.table == table && index.unrecorded_command.is_some_and(is_visible))
+        {
+            self.check_inserts().await?;
+            self.record_index_inserts();
+        }
         let lsn = self.replaced_versions.get_newest_lsn(table, snapshot.command);
-        (!self.is_reading_cache() && lsn > snapshot.lsn.max(self.min_snapshot_lsn))
-            .then(|| lsn.max(self.newest_known_lsn))
+        Ok((lsn > snapshot.lsn.max(self.min_snapshot_lsn)).then(|| lsn.max(self.newest_known_lsn)))
     }
 }

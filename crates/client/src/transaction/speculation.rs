@@ -155,7 +155,7 @@ impl<S: Storage> Transaction<S> {
             self.mode = Mode::Cached(remaining);
             self.pending_checks.clear();
         }
-        let versions = self.accept_lock_reply(result?, Some(target.table))?;
+        let versions = self.accept_lock_reply(result?, Some(target.table)).await?;
         if requires_row && versions[0].is_none() {
             // This absence is neither locked nor validated, so it holds only if the earlier locks are exclusive.
             self.convert_increments(|_| true);

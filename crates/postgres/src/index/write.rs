@@ -180,6 +180,7 @@ pub unsafe extern "C-unwind" fn insert_tuple(
         if index.has_reverse_entries {
             violation::save_description(index.id, &entry.key, violation::describe_values(index_relation, values));
         }
+        transaction::with_active(|transaction| transaction.declare_index_insert(index.id, layout.id, command));
         violation::insert_unique_key(index.id, &entry.key, &entry.row, command);
     } else {
         write_unconstrained_entry(index, &entry, command);

@@ -173,8 +173,8 @@ impl RowReader {
 
     fn choose_entry_source(&self) -> EntrySource {
         let lsn =
-            transaction::with_active(|transaction| transaction.find_newer_replaced_lsn(self.table, self.snapshot));
-        let Some(lsn) = lsn.flatten() else { return EntrySource::Snapshot };
+            transaction::with(|transaction| block_on(transaction.find_newer_replaced_lsn(self.table, self.snapshot)));
+        let Some(lsn) = lsn else { return EntrySource::Snapshot };
         let mut own_rows = self.create_similar(KeySet::default());
         (own_rows.keys, own_rows.entry_source) = (self.keys.clone(), EntrySource::OwnRows(lsn));
         EntrySource::CommittedRows(Box::new(own_rows))

@@ -19,7 +19,8 @@ use crate::{ffi, settings, slot, speculation, transaction};
 
 /// PostgreSQL's timeouts do not cover the wait of a commit, so it takes at most this share of them.
 const TIMEOUT_DIVISOR: u32 = 10;
-const MAX_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+/// A waiting increment has no snapshot, so it must run again before its wait shows in `pg_stat_activity`.
+const MAX_LOCK_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// An UPDATE whose input is one index scan. It lives in the query's memory.
 pub struct KeyedUpdate {

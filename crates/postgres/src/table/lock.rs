@@ -6,7 +6,7 @@ use bytes::Bytes;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, ItemPointerData, LockTupleMode, LockWaitPolicy, Relation, TM_FailureData, TM_Result};
 use waterline_client::gateway::block_on;
-use waterline_client::{CommandId, LockMark, LockMode, Origin, Row, RowRef, WaitPolicy};
+use waterline_client::{CommandId, LockMark, LockMode, Origin, Row, RowRef, Snapshot, WaitPolicy};
 use waterline_types::{ErrorKind, Lsn, Result, TableId};
 
 use super::modify::ChangedColumns;
@@ -107,7 +107,11 @@ pub unsafe fn lock_key(table: TableId, key: &Bytes, mode: LockMode, requires_row
 /// Locks the row that has `key`, if any. Returns `None` if another transaction is inserting or deleting it, because
 /// then the newest version may not descend from the one in the statement's snapshot.
 pub unsafe fn lock_stable_row(table: TableId, key: &Bytes, mode: LockMode) -> Option<Option<Row>> {
-    try_lock_key(table, key, mode, WaitPolicy::WhileKeyIsStable(settings::get_lock_timeout()), true)
+    let row = try_lock_key(table, key, mode, WaitPolicy::WhileKeyIsStable(settings::get_lock_timeout()), true);
+    if row.is_none() {
+        snapshot::assign_wait_position();
+    }
+    row
 }
 
 /// Locks a key unless that has to wait, and returns whether it did.
@@ -180,7 +184,12 @@ pub unsafe fn lock_version(
     let mode = if is_replaced { LockMode::NoKeyUpdate } else { mode };
     let policy = if is_waiting { ddl::get_wait_policy() } else { WaitPolicy::NoWait };
     let mark = transaction::with(|transaction| Ok(transaction.create_lock_mark()));
-    let Some(newest) = try_lock_key(layout.id, &row.key, mode, policy, true) else { return Outcome::WouldBlock };
+    // A deletion ends the speculation. It would otherwise run again, and find the row that has the key by then.
+    let newest = (is_waiting && speculation::is_speculating()).then(|| lock_stable_row(layout.id, &row.key, mode));
+    let mark = if let Some(None) = newest { create_lock_mark() } else { mark };
+    let Some(newest) = newest.flatten().or_else(|| try_lock_key(layout.id, &row.key, mode, policy, true)) else {
+        return Outcome::WouldBlock;
+    };
     if newest.as_ref().is_some_and(|newest| newest.origin == row.origin) {
         let is_invisible = row.origin.get_command() >= Some(command);
         return if is_invisible { Outcome::Invisible } else { Outcome::Current };
@@ -241,6 +250,7 @@ pub fn convert_mode(mode: LockTupleMode::Type) -> LockMode {
 unsafe fn lock_newest_version(
     layout: &TableLayout,
     mut outcome: Outcome,
+    command: CommandId,
     lock: impl Fn(&Handle) -> Outcome,
 ) -> (Option<Handle>, Outcome) {
     loop {
@@ -259,11 +269,26 @@ unsafe fn lock_newest_version(
                     let Row { origin, row } =
                         lock_key(layout.id, &moved.key, LockMode::KeyShare, true).expect("the row is locked");
                     outcome = Outcome::Updated(Handle { origin, row, ..moved });
+                } else if matches!(outcome, Outcome::ChangedBySelf(write_command) if write_command < command) {
+                    // An earlier action of a rule has followed the same move.
+                    let Some(version) = find_own_descendant(&moved, command) else { return (None, Outcome::Deleted) };
+                    outcome = match lock(&version) {
+                        Outcome::Current => Outcome::Updated(version),
+                        outcome => outcome,
+                    };
                 }
             }
             _ => return (None, outcome),
         }
     }
+}
+
+/// Returns what the commands below `command`, one of which has written `row`, have made of it.
+unsafe fn find_own_descendant(row: &Handle, command: CommandId) -> Option<Handle> {
+    let snapshot = Snapshot { lsn: transaction::with(|transaction| Ok(transaction.get_newest_known_lsn())), command };
+    let key = moves::find_visible_key(row, snapshot)?;
+    let version = transaction::with(|transaction| block_on(transaction.get(row.table, &key, snapshot)))?;
+    Some(Handle { table: row.table, origin: version.origin, key, row: version.row })
 }
 
 /// Returns whether the updates from `row` to the committed version `newest` do not conflict with FOR KEY SHARE: they kept
@@ -352,7 +377,7 @@ pub unsafe extern "C-unwind" fn lock_row(
     if u32::from(flags) & pg_sys::TUPLE_LOCK_FLAG_FIND_LAST_VERSION != 0 {
         (*failure).traversed = matches!(outcome, Outcome::Updated(_) | Outcome::Moved(_));
         let newest;
-        (newest, outcome) = lock_newest_version(&layout, outcome, lock);
+        (newest, outcome) = lock_newest_version(&layout, outcome, command, lock);
         if let Some(newest) = newest {
             sequence::record_locking_read();
             *identifier = handle::create_handle(layout.id, newest.as_row());
