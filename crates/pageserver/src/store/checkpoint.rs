@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
-use waterline_types::versions::decode_payload;
 use waterline_types::{Lsn, Result, TableId, error};
 
 use super::disk::{Disk, describe_io_error};
@@ -20,7 +19,7 @@ use super::{ReplayPosition, Store, StoreOptions};
 
 /// One byte with the format version follows it.
 const MAGIC: &[u8] = b"WLSTACK";
-const MIN_FORMAT_VERSION: u8 = 2;
+/// A checkpoint of version 2 can claim a horizon whose layers it omits, so none is used.
 const FORMAT_VERSION: u8 = 3;
 const FILE_NAME: &str = "checkpoint";
 const TEMPORARY_FILE_NAME: &str = "checkpoint.new";
@@ -164,11 +163,10 @@ fn load_checkpoint(options: &StoreOptions, disk: &Arc<Disk>) -> Result<Option<Sa
         .split_last_chunk()
         .filter(|(contents, checksum)| crc32c::crc32c(contents).to_le_bytes() == **checksum)
         .ok_or_else(|| error!(Corrupt, "checksum mismatch in {}", path.display()))?;
-    let Some([version @ MIN_FORMAT_VERSION..=FORMAT_VERSION, body @ ..]) = contents.strip_prefix(MAGIC) else {
-        let path = path.display();
-        return Err(error!(Corrupt, "{path} does not have format version {MIN_FORMAT_VERSION} to {FORMAT_VERSION}"));
+    let Some([FORMAT_VERSION, body @ ..]) = contents.strip_prefix(MAGIC) else {
+        return Err(error!(Corrupt, "{} does not have format version {FORMAT_VERSION}", path.display()));
     };
-    let checkpoint: Checkpoint = decode_payload((*version).into(), body)?;
+    let checkpoint: Checkpoint = postcard::from_bytes(body)?;
     let Checkpoint { lineage, position, .. } = checkpoint;
     if checkpoint.purged_lsn > position.lsn {
         return Ok(None);

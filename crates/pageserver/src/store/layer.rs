@@ -34,7 +34,6 @@ pub struct LayerDescriptor {
     /// When its oldest contents were written or last purged.
     pub purge_time: SystemTime,
     /// It satisfies the purge requests at or below this position. See [`Store::begin_purge`](super::Store::begin_purge).
-    #[serde(deserialize_with = "waterline_types::versions::deserialize_since::<3, _, _>")]
     pub purge_request_lsn: Lsn,
 }
 

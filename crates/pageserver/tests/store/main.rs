@@ -401,6 +401,25 @@ fn checkpoint_has_the_layers_that_were_copied_while_a_memory_table_was_frozen() 
     assert_eq!(count_local_rows(&fixture, 1000..1020), 20);
 }
 
+/// Without layers, versions 2 and 3 have the same body.
+#[test]
+fn checkpoint_of_format_version_2_is_not_trusted() {
+    for version in [2, 3] {
+        let fixture = Fixture::new(15, 1 << 30);
+        fixture.save_checkpoint();
+        let path = fixture.directory.path().join("checkpoint");
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes.truncate(bytes.len() - 4);
+        bytes["WLSTACK".len()] = version;
+        bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
+        std::fs::write(path, bytes).unwrap();
+        assert_eq!(
+            waterline_pageserver::store::Store::open(fixture.options.clone()).unwrap().1.is_some(),
+            version == 3
+        );
+    }
+}
+
 #[test]
 fn no_second_source_is_linked_below_a_purged_deletion() {
     let mut fixture = Fixture::new(14, 1 << 30);
