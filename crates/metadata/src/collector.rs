@@ -3,10 +3,11 @@
 //! One rule covers replaced files, dropped tables and the leftovers of crashed jobs: a file is garbage if the oldest
 //! retained manifest does not name it and its id is below that manifest's `min_new_file_id`. No later manifest can
 //! add such a file, so the rule stays true however long the collector is paused, and depends on no clock. A pin below
-//! the oldest manifest keeps one checkpoint and the files that it names. If no fold follows the oldest manifest, the
-//! rule is applied to it and all its successors together.
+//! the oldest manifest keeps one checkpoint and the files that it names, or, while that is damaged, all files up to its
+//! [`PinBound`]. If no fold follows the oldest manifest, the rule is applied to it and all its successors together.
 
 use std::collections::HashSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
@@ -17,14 +18,23 @@ use waterline_columnar::manifest::{Manifest, ManifestReader};
 use waterline_columnar::{FileId, FileName, TABLES_PREFIX, convert_store_error};
 use waterline_types::{Error, ErrorKind, Lsn, Result, error};
 
+use crate::pin_bounds::{PinBound, find_max_stored_file_id, list_pin_bounds};
 use crate::writer::write_checkpoint;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SweepResult {
     pub deleted_file_count: u64,
     pub deleted_bytes: u64,
     /// The lowest id among the files that the manifest does not name, but that a later manifest may.
     pub min_undecided_file_id: Option<FileId>,
+    /// Why the manifest of a pin is not readable.
+    pub pin_damage: Option<Error>,
+}
+
+/// Returns the numbers of the deltas and checkpoints that the manifest of `lsn` may be rebuilt from.
+fn find_repair_range(checkpoints: &[CheckpointName], lsn: Lsn, oldest_number: u64) -> RangeInclusive<u64> {
+    let (lower, upper) = checkpoints.split_at(checkpoints.partition_point(|name| name.watermark < lsn));
+    lower.last().map_or(0, |name| name.number)..=upper.first().map_or(oldest_number, |name| name.number)
 }
 
 pub struct Collector {
@@ -104,25 +114,46 @@ impl Collector {
             }
             Ok::<_, Error>(())
         };
+        let bounds = list_pin_bounds(&*self.store).await?;
+        let (mut damaged_ranges, mut max_kept_id, mut pin_damage) = (Vec::new(), None, None);
         for &lsn in pinned_lsns.iter().filter(|&&lsn| lsn <= oldest.min_readable_lsn && lsn > Lsn::ZERO) {
-            // Without the manifest, any file may be the pin's.
-            let manifest = self.reader.load_first_for_lsn(lsn).await.map_err(|cause| match cause.kind {
-                ErrorKind::Corrupt | ErrorKind::SnapshotTooOld => {
-                    error!(Corrupt, "{cause}; repair the manifest of LSN {lsn}, or release its pin")
+            let stored_id = bounds.iter().filter(|bound| bound.lsn == lsn).map(|bound| bound.max_file_id).min();
+            let max_file_id = match self.reader.load_first_for_lsn(lsn).await {
+                Ok(manifest) => {
+                    keep_manifest(manifest.clone()).await?;
+                    manifest.iter_object_ids().max().unwrap_or_default()
                 }
-                _ => cause,
-            })?;
-            keep_manifest(manifest).await?;
+                Err(cause) if matches!(cause.kind, ErrorKind::Corrupt | ErrorKind::SnapshotTooOld) => {
+                    pin_damage = Some(error!(Corrupt, "{cause}; repair the manifest of LSN {lsn}, or release its pin"));
+                    damaged_ranges.push(find_repair_range(&checkpoints, lsn, oldest.number));
+                    let max_file_id = match stored_id {
+                        Some(id) => id,
+                        None => find_max_stored_file_id(&*self.store).await?,
+                    };
+                    max_kept_id = max_kept_id.max(Some(max_file_id));
+                    max_file_id
+                }
+                Err(error) => return Err(error),
+            };
+            if stored_id != Some(max_file_id) {
+                PinBound { lsn, max_file_id }.write_object(&*self.store).await?;
+            }
         }
         keep_manifest(oldest.clone()).await?;
         // Manifests go first, so that a stored manifest never names a deleted file.
+        let is_old =
+            |number: u64| number < oldest.number && !damaged_ranges.iter().any(|range| range.contains(&number));
         let old_checkpoints =
-            checkpoints.iter().filter(|name| name.number < oldest.number && !kept_numbers.contains(&name.number));
-        self.delete_objects(old_checkpoints.map(|name| name.to_path()).collect()).await?;
-        let old_deltas = list_deltas(&*self.store, 0).await?.into_iter().filter(|&number| number < oldest.number);
+            checkpoints.iter().filter(|name| is_old(name.number) && !kept_numbers.contains(&name.number));
+        let old_bounds =
+            bounds.iter().filter(|bound| bound.lsn <= oldest.min_readable_lsn && !pinned_lsns.contains(&bound.lsn));
+        let old_paths = old_checkpoints.map(|name| name.to_path()).chain(old_bounds.map(|bound| bound.to_path()));
+        self.delete_objects(old_paths.collect()).await?;
+        let old_deltas = list_deltas(&*self.store, 0).await?.into_iter().filter(|&number| is_old(number));
         self.delete_objects(old_deltas.map(get_delta_path).collect()).await?;
         let last = self.scan_unfolded_successors(oldest, &mut named_ids).await?;
-        self.sweep_files(&named_ids, last.min_new_file_id).await
+        let is_kept = |id: &FileId| Some(*id) <= max_kept_id || named_ids.contains(id);
+        Ok(SweepResult { pin_damage, ..self.sweep_files(is_kept, last.min_new_file_id).await? })
     }
 
     /// While no fold follows `oldest`, as on a full disk, no later manifest can become the oldest. Returns the newest
@@ -152,12 +183,12 @@ impl Collector {
         }
     }
 
-    async fn sweep_files(&self, named_ids: &HashSet<FileId>, min_new_file_id: FileId) -> Result<SweepResult> {
+    async fn sweep_files(&self, is_kept: impl Fn(&FileId) -> bool, min_new_file_id: FileId) -> Result<SweepResult> {
         let (mut result, mut garbage) = (SweepResult::default(), Vec::new());
         let mut objects = self.store.list(Some(&TABLES_PREFIX.into()));
         while let Some(object) = objects.next().await {
             let object = object.map_err(|cause| convert_store_error("listing column files", &cause))?;
-            let id = FileName::parse_path(&object.location).map(|name| name.id).filter(|id| !named_ids.contains(id));
+            let id = FileName::parse_path(&object.location).map(|name| name.id).filter(|id| !is_kept(id));
             match id {
                 Some(id) if id < min_new_file_id => {
                     result.deleted_file_count += 1;

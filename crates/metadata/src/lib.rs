@@ -1,11 +1,12 @@
 //! The metadata role: the one writer of the manifest, the planner of compactions, the garbage collector, and the
-//! Iceberg REST catalog. It keeps no state outside the object store and the log.
+//! Iceberg REST catalog. It needs no state outside the object store and the log.
 
 pub mod catalog;
 pub mod collector;
 mod expiry_clock;
 mod maintenance;
 mod node;
+mod pin_bounds;
 pub mod planner;
 pub mod restore;
 pub mod scheduler;

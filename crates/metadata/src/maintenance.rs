@@ -90,7 +90,7 @@ pub async fn collect_garbage(service: Arc<ActiveService>) {
         }
         // An outage is reported by the nodes that it affects, and ends long before the next collection.
         let damage = failure.filter(|error| error.kind == ErrorKind::Corrupt);
-        service.node.set_collection_problem(damage.map(|error| format!("garbage collection is stopped: {error}")));
+        service.node.set_collection_problem(damage.map(|error| format!("garbage collection is incomplete: {error}")));
     }
 }
 
@@ -129,9 +129,11 @@ async fn run_collection(
                 service.publish_edit(Edit::Fence).await?;
             }
         }
+        // The pin's other files become garbage when it is repaired.
+        _ if result.pin_damage.is_some() => {}
         _ => *finished_state = state,
     }
-    Ok(())
+    result.pin_damage.map_or(Ok(()), Err)
 }
 
 /// Removes from the newest manifest the files that no position above `retention_floor` needs.

@@ -9,11 +9,11 @@ use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
 use serde_json::json;
 use waterline_columnar::manifest::format::{CheckpointName, encode_object, get_delta_path, list_deltas};
 use waterline_columnar::manifest::{Edit, FoldEdit, Manifest, ManifestReader};
-use waterline_columnar::{FileId, open_object_store};
+use waterline_columnar::{FileId, FileKind, FileName, open_object_store};
 use waterline_metadata::collector::Collector;
 use waterline_metadata::writer::{ManifestWriter, write_checkpoint};
 use waterline_s3_server::{AccessKey, Server, ServerOptions};
-use waterline_types::{ControlState, Epoch, ErrorKind, Lsn, Result};
+use waterline_types::{ControlState, Epoch, ErrorKind, Lsn, Result, TableId};
 
 struct Fixture {
     server: Arc<Server>,
@@ -169,6 +169,29 @@ async fn recreated_delta_does_not_replace_a_pinned_manifest() {
         assert_eq!(commit_fold(&mut paused_writer).await.unwrap_err().kind, ErrorKind::WrongNode);
         assert_eq!(fixture.create_reader().load_for_lsn(second_pin.watermark).await.unwrap(), second_pin);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pin_that_is_damaged_before_its_first_collection_keeps_only_the_files_of_that_time() {
+    let fixture = Fixture::start().await;
+    let mut writer = fixture.take_over(1).await.unwrap();
+    let pin = commit_folds(&mut writer, 3).await;
+    commit_folds(&mut writer, 40).await;
+    writer.commit_edit(Edit::Fence, FileId(10)).await.unwrap();
+    let oldest = commit_folds(&mut writer, 1).await;
+    write_checkpoint(&*fixture.store, oldest.clone()).await.unwrap();
+    let delta = fixture.store.get(&get_delta_path(2)).await.unwrap().bytes().await.unwrap();
+    fixture.store.put(&get_delta_path(2), "damaged".into()).await.unwrap();
+    let paths = [1, 2].map(|id| FileName { table: TableId(1), kind: FileKind::Data, id: FileId(id) }.to_path());
+    for path in &paths {
+        fixture.store.put(path, "rows".into()).await.unwrap();
+        let collector = Collector::new(fixture.store.clone(), fixture.create_reader());
+        assert!(collector.collect_below(&oldest, &[pin.watermark]).await.unwrap().pin_damage.is_some());
+    }
+    assert!(fixture.store.head(&paths[0]).await.is_ok());
+    assert!(fixture.store.head(&paths[1]).await.is_err());
+    fixture.store.put(&get_delta_path(2), delta.into()).await.unwrap();
+    assert_eq!(fixture.create_reader().load_for_lsn(pin.watermark).await.unwrap(), pin);
 }
 
 #[tokio::test(flavor = "multi_thread")]

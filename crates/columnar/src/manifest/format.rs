@@ -22,11 +22,14 @@ const DELTAS_PREFIX: &str = "manifest/deltas";
 const CHECKPOINTS_PREFIX: &str = "manifest/checkpoints";
 /// A writer tests the store's conditional put here before its first delta.
 pub const PROBES_PREFIX: &str = "manifest/probes";
+pub const PIN_BOUNDS_PREFIX: &str = "manifest/pin-bounds";
 
-/// Returns whether `key`, with or without the cluster's prefix, is that of a delta, a checkpoint or a probe.
+/// Returns whether `key`, with or without the cluster's prefix, is that of a delta, a checkpoint, a probe or a pin's bound.
 pub fn is_manifest_key(key: &str) -> bool {
     let directory = key.rsplit_once('/').map_or("", |(directory, _)| directory);
-    [DELTAS_PREFIX, CHECKPOINTS_PREFIX, PROBES_PREFIX].iter().any(|prefix| directory.ends_with(prefix))
+    [DELTAS_PREFIX, CHECKPOINTS_PREFIX, PROBES_PREFIX, PIN_BOUNDS_PREFIX]
+        .iter()
+        .any(|prefix| directory.ends_with(prefix))
 }
 
 pub fn get_delta_path(number: u64) -> Path {
