@@ -15,7 +15,7 @@ use waterline_types::record::SingletonRole;
 use waterline_types::{Epoch, ErrorKind, Record, error};
 
 use crate::catalog::serve_catalog;
-use crate::expiry_clock::ExpiryClock;
+use crate::expiry_clock::{ExpiryClock, load_samples, save_samples};
 use crate::service::{Node, serve_epoch};
 
 const WORKER_THREAD_COUNT: usize = 4;
@@ -44,9 +44,10 @@ async fn serve_node(context: NodeContext) -> anyhow::Result<()> {
         reader,
         log,
         latest: watch::Sender::new(None),
-        expiry_clock: ExpiryClock::new(Instant::now(), step_delay).into(),
+        expiry_clock: ExpiryClock::new(Instant::now(), step_delay, load_samples(&context.node.data_directory)).into(),
         collection_problem: Default::default(),
     });
+    tokio::spawn(save_samples(node.clone()));
 
     let (assignment_sender, assignment) = watch::channel(Assignment::default());
     let (request_sender, requests) = mpsc::channel(REQUEST_QUEUE_LENGTH);

@@ -54,9 +54,11 @@ impl Node {
         }
     }
 
-    /// Returns the Unix time in milliseconds at which leases and history are judged.
+    /// Returns the Unix time in milliseconds at which leases and history are judged. A manifest must have been loaded.
     pub fn read_expiry_clock(&self) -> u64 {
-        self.expiry_clock.lock().record_time(Instant::now(), get_unix_ms())
+        let mut clock = self.expiry_clock.lock();
+        clock.initialize_samples(Instant::now(), self.reader.get_cached_latest().unix_ms);
+        clock.record_time(Instant::now(), get_unix_ms())
     }
 
     pub fn set_latest(&self, manifest: Arc<Manifest>) {
@@ -95,6 +97,8 @@ pub struct ActiveService {
 /// Takes over the manifest and serves `requests` until another writer takes over.
 pub async fn serve_epoch(node: Arc<Node>, epoch: Epoch, requests: &mut mpsc::Receiver<MetadataRequest>) -> Result<()> {
     check_log_reaches_manifest(&node).await?;
+    // Before this node's clock reaches a manifest.
+    node.read_expiry_clock();
     let observed_node = node.clone();
     let observe_error = Box::new(move |error: &Error| observed_node.report_error(error));
     let writer = ManifestWriter::take_over(node.store.clone(), node.reader.clone(), epoch, observe_error).await?;
