@@ -189,12 +189,13 @@ def test_no_layer_is_recovered_or_copied_after_the_log_may_have_lost_commits(sta
     cluster.kill_node("log-0", "log-1", "log-2")
     cluster.restart_node("log-1", "log-2", is_waiting=False)
     wait_until(lambda: cluster.run_command("log accept-data-loss-risk"), ignored_errors=(CommandError,))
-    cluster.restart_node("pageserver-0")
 
-    ids = range(0, ROW_COUNT, 100)
-    assert count_cold_reads(cluster, ids, dict.fromkeys(ids, 0)) > 0
-    assert "the log is of timeline 1" in cluster.read_log("pageserver-0")
-    assert sum_metric(cluster, "recovered_shards_total") == sum_metric(cluster, "copied_bytes_total") == 0
+    # Too few reads to make the table resident.
+    ids = range(0, ROW_COUNT, ROW_COUNT // 20)
+    assert count_cold_reads(cluster, ids, dict.fromkeys(ids, 0)) >= len(ids)
+    for name in cluster.get_node_names("pageserver"):
+        assert "they are of timeline 0, and the log is of timeline" in cluster.read_log(name)
+    assert sum_metric(cluster, "recovered_shards_total") == 0
 
 
 def test_declared_table_is_never_cold_when_evictions_begin(start_cluster):

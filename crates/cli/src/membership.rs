@@ -1,17 +1,20 @@
 //! `waterline log` and `waterline hand-over`.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use futures::future::join_all;
 use waterline_protocol::log::{
-    AcceptDataLossRisk, ChangeMembership, GetLayout, GetLogStatus, HandOver, LogRequest, LogStatus,
+    AcceptDataLossRisk, ChangeMembership, GetControlState, GetLayout, GetLogStatus, HandOver, LogRequest, LogStatus,
+    get_timeline,
 };
 use waterline_protocol::transport::{Peer, Transport};
 use waterline_protocol::{ClusterConfig, LogClient, NodeConfig, Role};
+use waterline_types::control::UNCHECKED_TIMELINE_MESSAGE;
 
+use crate::status::StatusClient;
 use crate::table::format_table;
 use crate::target::Target;
 
@@ -19,6 +22,7 @@ use crate::target::Target;
 pub const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(15);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const START_TIMEOUT: Duration = Duration::from_secs(20);
+const RESTART_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Subcommand)]
@@ -162,14 +166,55 @@ async fn accept_data_loss_risk(config: &ClusterConfig) -> Result<()> {
         "only {} of {member_count} log nodes answer; start a majority first, each with its own disk unless that is lost",
         running.len()
     );
+    // The clock covers a timeline that the running nodes' disks have lost.
+    let timelines = running.iter().map(|(_, _, status)| get_timeline(status.term) + 1);
+    let timeline = timelines.fold(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(), u64::max);
+    let status_client = StatusClient::new(config)?;
+    let nodes = config.nodes.iter().filter(|node| !matches!(node.role, Role::Log | Role::ObjectStore));
+    let reports = status_client.fetch_reports(nodes.clone()).await;
+    let restarting_nodes = nodes.zip(reports).filter_map(|(node, report)| report.and(Some(node))).collect();
+    let mut is_accepted = false;
     for (node, peer, _) in running {
-        match peer.call_with_timeout(&AcceptDataLossRisk, STATUS_TIMEOUT).await {
-            Ok(()) => println!("{} now trusts its disk", node.name),
+        match peer.call_with_timeout(&AcceptDataLossRisk { timeline }, STATUS_TIMEOUT).await {
+            Ok(()) => {
+                is_accepted = true;
+                println!("{} now trusts its disk", node.name);
+            }
             // The first overrides can be enough for an election.
             Err(error) => println!("{}: {error}", node.name),
         }
     }
-    let position = LogClient::new(config, &Transport::new(config)?).get_read_position().await?;
-    println!("the log continues above LSN {}", position.lsn);
+    let log = LogClient::new(config, &Transport::new(config)?);
+    if is_accepted {
+        wait_for_timeline(&log, timeline).await?;
+        wait_for_restarts(&status_client, restarting_nodes, timeline).await;
+    }
+    println!("the log continues above LSN {}", log.get_read_position().await?.lsn);
     Ok(())
+}
+
+/// Waits until a metadata service has compared the bucket with `timeline`, and fails if the cluster stays fenced.
+async fn wait_for_timeline(log: &LogClient, timeline: u64) -> Result<()> {
+    let deadline = Instant::now() + RESTART_TIMEOUT;
+    loop {
+        let state = log.call_leader(&GetControlState).await?;
+        let has_begun = state.cluster.as_ref().is_some_and(|cluster| cluster.get_history().timeline >= timeline);
+        let is_checked = has_begun && state.fence_message.as_deref() != Some(UNCHECKED_TIMELINE_MESSAGE);
+        if is_checked || Instant::now() >= deadline {
+            return Ok(state.check_unfenced()?);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn wait_for_restarts(client: &StatusClient, mut nodes: Vec<&NodeConfig>, timeline: u64) {
+    let deadline = Instant::now() + RESTART_TIMEOUT;
+    while !nodes.is_empty() && Instant::now() < deadline {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let mut reports = client.fetch_reports(nodes.iter().copied()).await.into_iter();
+        nodes.retain(|_| {
+            !reports.next().flatten().is_some_and(|report| report.status.is_ready && report.timelines == [timeline])
+        });
+    }
+    nodes.iter().for_each(|node| println!("{} is not ready yet; see `waterline status`", node.name));
 }

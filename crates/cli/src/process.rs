@@ -4,6 +4,7 @@
 
 use std::collections::HashSet;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Child, Command};
 use std::time::Duration;
 
@@ -25,6 +26,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 pub fn spawn_in_new_session(command: &mut Command) -> std::io::Result<Child> {
     // SAFETY: the closure makes only a system call, which is safe between `fork` and `exec`.
     unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) }.spawn()
+}
+
+/// Replaces this process by `program`, with the same arguments and further environment `variables`.
+pub fn execute_again(program: &Path, variables: &[(&str, &str)]) -> std::io::Error {
+    let mut arguments = std::env::args_os();
+    let program_name = arguments.next().unwrap_or_default();
+    Command::new(program).arg0(program_name).args(arguments).envs(variables.iter().copied()).exec()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -80,11 +88,8 @@ impl Process {
         let (mut tree, mut generation) = (Vec::new(), vec![*self]);
         while !generation.is_empty() {
             generation.iter().try_for_each(&mut visit)?;
-            let parent_pids: HashSet<_> = generation.iter().map(|parent| parent.pid).collect();
-            tree.append(&mut generation);
-            let statistics = procfs::process::all_processes()?.filter_map(|process| process.ok()?.stat().ok());
-            generation
-                .extend(statistics.filter(|child| parent_pids.contains(&child.ppid)).map(|child| Self::from(&child)));
+            let children = list_children(&generation)?;
+            tree.extend(std::mem::replace(&mut generation, children));
         }
         Ok(tree)
     }
@@ -117,6 +122,10 @@ impl Process {
         Ok(())
     }
 
+    pub async fn stop_children(&self, signal: Signal) -> Result<()> {
+        try_join_all(list_children(&[*self])?.iter().map(|child| child.stop_tree(signal))).await.map(drop)
+    }
+
     /// Asks the process to exit, and kills whatever remains of its tree after `STOP_TIMEOUT`.
     async fn stop_tree(&self, signal: Signal) -> Result<()> {
         let tree = self.signal_tree(Signal::CONT)?;
@@ -128,6 +137,12 @@ impl Process {
         }
         Ok(())
     }
+}
+
+fn list_children(parents: &[Process]) -> Result<Vec<Process>> {
+    let parent_pids: HashSet<_> = parents.iter().map(|parent| parent.pid).collect();
+    let statistics = procfs::process::all_processes()?.filter_map(|process| process.ok()?.stat().ok());
+    Ok(statistics.filter(|child| parent_pids.contains(&child.ppid)).map(|child| Process::from(&child)).collect())
 }
 
 /// Stops each role before those that it uses. `signal` is SIGTERM for a hand-over first, or SIGINT.

@@ -4,10 +4,12 @@
 //! Each restore draws a new cluster id, so no log, process or bucket of the old cluster can mix with the new one.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use object_store::buffered::BufWriter;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use waterline_columnar::manifest::format::{list_checkpoints, list_deltas};
 use waterline_columnar::manifest::{CatalogEdit, Edit, FoldEdit, Manifest, ManifestReader, NewFiles};
 use waterline_columnar::{
@@ -28,6 +30,26 @@ use crate::writer::ManifestWriter;
 const SKIPPED_LSN_COUNT: u64 = 1 << 32;
 const CACHE_BYTES: u64 = 256 << 20;
 const CONCURRENT_FILE_COUNT: usize = 8;
+/// How often each node looks for the object at [`get_replacement_path`].
+pub const REPLACEMENT_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Covers one poll, its request to the bucket, and the commit of the fence.
+const FENCE_DELAY: Duration = REPLACEMENT_POLL_INTERVAL.saturating_mul(3);
+
+/// The object exists once a restore in place has replaced cluster `id`.
+pub fn get_replacement_path(id: ClusterId) -> Path {
+    format!("manifest/replaced/{id}").into()
+}
+
+/// Returns once a replaced cluster that still runs, and has a node that reaches the bucket, has fenced its log.
+async fn fence_ancestors(store: &dyn ObjectStore, head: &Manifest) -> Result<()> {
+    // An interrupted restore may have written no marker for its predecessor.
+    for path in head.cluster.iter().flat_map(|cluster| &cluster.ancestor_ids).map(|&id| get_replacement_path(id)) {
+        let result = store.put(&path, PutPayload::new()).await;
+        result.map_err(|cause| convert_store_error(format_args!("writing {path}"), &cause))?;
+    }
+    tokio::time::sleep(FENCE_DELAY).await;
+    Ok(())
+}
 
 /// Returns whether `manifest` was written by a restore, and no cluster has run on it since.
 pub fn is_unused_restore(manifest: &Manifest) -> bool {
@@ -86,6 +108,7 @@ pub async fn restore_in_place(store: Arc<dyn ObjectStore>) -> Result<Arc<Manifes
     let lsn = Lsn(latest.watermark.0 + SKIPPED_LSN_COUNT);
     let mut writer = take_over(&store, draw_identity(&latest), Epoch(lsn.0)).await?;
     let head = writer.get_head().clone();
+    fence_ancestors(&*store, &head).await?;
     let mut control = build_control_state(&head.control, lsn, &head, head.number + 1);
     control.skipped_ranges =
         [&head.control.skipped_ranges[..], std::slice::from_ref(&(head.watermark.next()..lsn))].concat();

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
 use waterline_columnar::{ColumnStore, open_object_store};
-use waterline_protocol::log::{FeedFilter, GetLayout, GetLogStatus, HEARTBEAT_INTERVAL, NodeHeartbeat, ReadPosition};
+use waterline_protocol::log::{FeedFilter, GetLayout, HEARTBEAT_INTERVAL, NodeHeartbeat, ReadPosition};
 use waterline_protocol::log_client::BackupHeartbeat;
 use waterline_protocol::page::PageRequest;
 use waterline_protocol::priority::raise_thread_priority;
@@ -162,9 +162,10 @@ impl Node {
             self.budget.column_disk_bytes,
         )?;
         let report_error = |problem| self.problems.lock().startup = problem;
-        column_store.bind_to_log(self.log.wait_for_identity(report_error).await);
+        let identity = self.log.wait_for_identity(report_error).await;
+        column_store.bind_to_log(identity);
         let layout = self.wait_for_shards().await;
-        let timeline = self.fetch_timeline().await;
+        let timeline = identity.cluster.get_history().timeline;
         let manifest = loop {
             match column_store.refresh().await {
                 Ok(manifest) => break manifest,
@@ -182,19 +183,6 @@ impl Node {
         self.peers.follow_layout(&layout);
         let replayer = Replayer::new(Arc::clone(&server), self.context.process.clone(), control, &layout);
         Ok((Arc::clone(self.server.get_or_init(|| server)), replayer))
-    }
-
-    /// Follows a call that the leader has answered, so the status is the leader's.
-    async fn fetch_timeline(&self) -> u64 {
-        loop {
-            if self.log.get_read_position().await.is_ok()
-                && let Ok(status) = self.log.call_leader(&GetLogStatus).await
-                && status.leader.is_some()
-            {
-                return status.get_timeline();
-            }
-            tokio::time::sleep(RETRY_INTERVAL).await;
-        }
     }
 
     /// Returns a layout that places a shard on this node. Until then the node is a standby.

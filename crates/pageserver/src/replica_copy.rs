@@ -45,7 +45,7 @@ pub async fn find_replicas<'a>(server: &'a Server, peers: &'a [PagePeer], shards
     drop(view);
     let mut copies = Vec::new();
     for (start_horizon, mut shards) in shards_by_horizon {
-        let request = GetLayerSummary { timeline: server.timeline, shards, lsn: start_horizon };
+        let request = GetLayerSummary { shards, lsn: start_horizon };
         let replies = join_all(peers.iter().map(|peer| peer.call_with_timeout(&request, SUMMARY_TIMEOUT))).await;
         let mut sources: Vec<_> =
             peers.iter().zip(replies).filter_map(|(peer, reply)| Some((peer, reply.ok()?))).collect();
@@ -76,7 +76,7 @@ impl ReplicaCopy<'_> {
     async fn has_uncopied_versions(&self) -> Result<bool> {
         let shards = self.summary.shards;
         let lsn = self.server.store.get_view().get_horizon(&shards)?;
-        let request = GetLayerSummary { timeline: self.server.timeline, shards, lsn };
+        let request = GetLayerSummary { shards, lsn };
         Ok(self.peer.call_with_timeout(&request, SUMMARY_TIMEOUT).await?.horizon < lsn)
     }
 
@@ -94,21 +94,14 @@ impl ReplicaCopy<'_> {
 
     /// See [`CopyVersions`] for the parameters.
     async fn copy_interval(&self, base_lsn: Option<Lsn>, lsn: Lsn) -> Result<()> {
-        let Server { store, timeline, .. } = self.server;
+        let store = &self.server.store;
         let shards = self.summary.shards;
         let linked_lsn = base_lsn.map_or(self.start_horizon, |_| lsn);
         let mut copied = CopiedVersions { shards, base_lsn, lsn: linked_lsn, limits: Default::default() };
         let mut writer = store.create_split_writer()?;
         for &table in &self.summary.tables {
-            let mut request = CopyVersions {
-                timeline: *timeline,
-                table,
-                shards,
-                base_lsn,
-                lsn,
-                min_applied_lsn: self.start_horizon,
-                after: None,
-            };
+            let mut request =
+                CopyVersions { table, shards, base_lsn, lsn, min_applied_lsn: self.start_horizon, after: None };
             loop {
                 store.check_backfill_space(&writer)?;
                 let page = self.peer.call_with_timeout(&request, PAGE_TIMEOUT).await?;
@@ -144,12 +137,10 @@ impl ReplicaCopy<'_> {
 
 impl Server {
     pub fn summarize_layers(&self, request: &GetLayerSummary) -> Result<LayerSummary> {
-        self.check_timeline(request.timeline)?;
         Ok(self.store.get_view().summarize_layers(request.shards, request.lsn))
     }
 
     pub fn export_versions(&self, request: &CopyVersions) -> Result<VersionPage> {
-        self.check_timeline(request.timeline)?;
         let CopyVersions { table, shards, base_lsn, lsn, .. } = *request;
         let (after_key, after_lsn) = request.after.clone().unwrap_or((Bytes::new(), Lsn::MAX));
         let bounds = ScanBounds {
@@ -173,12 +164,5 @@ impl Server {
             None => view.export_cached_rows(&bounds, push_version)?,
         };
         Ok(VersionPage { versions: versions.finish(), is_complete: flow.is_continue(), limits: view.get_limits() })
-    }
-
-    fn check_timeline(&self, timeline: u64) -> Result<()> {
-        if timeline != self.timeline {
-            return Err(error!(InvalidInput, "this page server replayed timeline {}, not {timeline}", self.timeline));
-        }
-        Ok(())
     }
 }

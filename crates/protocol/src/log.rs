@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use waterline_types::control::Layout;
 use waterline_types::record::SequenceRange;
-use waterline_types::{ControlState, Lsn, NodeName, ProcessId, Record, SessionId, ShardSet};
+use waterline_types::{ControlState, HistoryId, Lsn, NodeName, ProcessId, Record, SessionId, ShardSet};
 
 use crate::changed_keys::{ChangedKeys, FollowChanges};
 use crate::{Role, define_service};
@@ -20,6 +20,7 @@ define_service! {
         GetTerm -> TermReport,
         GetLayout -> Layout,
         GetControlState -> ControlState,
+        GetHistory -> Option<HistoryId>,
         SessionHeartbeat -> ReadPosition,
         NodeHeartbeat -> ReadPosition,
         Fetch -> FetchReply,
@@ -130,6 +131,10 @@ pub struct GetLayout;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetControlState;
 
+/// Returns the history at the leader's committed position, or `None` before the cluster has an id.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetHistory;
+
 pub const HEARTBEAT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
 
 /// Keeps a session open, or fails with `SessionFenced`. The reply is committed but is not a read index.
@@ -224,14 +229,12 @@ pub struct LogStatus {
     pub truncated_lsn: Lsn,
 }
 
-/// [`AcceptDataLossRisk`] advances the term to a multiple of this, above any that a lost leader can have used.
+/// A timeline has this many terms, so its first is above any that a lost leader can have used.
 pub const OVERRIDE_TERM_STEP: u64 = 1 << 20;
 
-impl LogStatus {
-    /// Returns a number that changes with every [`AcceptDataLossRisk`], after which LSNs may be assigned again.
-    pub fn get_timeline(&self) -> u64 {
-        self.term / OVERRIDE_TERM_STEP
-    }
+/// See [`HistoryId::timeline`].
+pub fn get_timeline(term: u64) -> u64 {
+    term / OVERRIDE_TERM_STEP
 }
 
 /// Prepares a node for a restart: moves the leadership, lock ownership or active role that its current process has
@@ -249,4 +252,7 @@ pub enum ChangeMembership {
 /// The operator's override, sent to each running log node when no leader can be elected: the node vouches for its
 /// own disk. If that disk is old, acknowledged commits can be lost. A node that knows a leader refuses.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct AcceptDataLossRisk;
+pub struct AcceptDataLossRisk {
+    /// Must be above every timeline that the cluster has had.
+    pub timeline: u64,
+}

@@ -79,8 +79,6 @@ pub struct Changes {
 /// Asks a replica what it can supply of `shards` at or below `lsn`, which it applies first.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetLayerSummary {
-    /// See [`crate::log::LogStatus::get_timeline`]. The request fails unless the replica started on the same one.
-    pub timeline: u64,
     pub shards: ShardSet,
     pub lsn: Lsn,
 }
@@ -101,7 +99,6 @@ pub struct LayerSummary {
 /// Returns the next page of a table's versions, in ascending key order and, within a key, descending LSN order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CopyVersions {
-    pub timeline: u64,
     pub table: TableId,
     pub shards: ShardSet,
     /// Selects every version in (`base_lsn`, `lsn`]. `None` selects the newest version of each key whose newest version

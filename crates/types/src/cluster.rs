@@ -16,6 +16,23 @@ impl fmt::Display for ClusterId {
     }
 }
 
+/// Processes exchange requests only within one history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryId {
+    pub cluster: ClusterId,
+    /// 0 until `waterline log accept-data-loss-risk` changes it, after which LSNs may be assigned again.
+    pub timeline: u64,
+}
+
+impl fmt::Display for HistoryId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.timeline {
+            0 => write!(formatter, "cluster {}", self.cluster),
+            timeline => write!(formatter, "timeline {timeline} of cluster {}", self.cluster),
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterIdentity {
     pub id: ClusterId,
@@ -24,13 +41,26 @@ pub struct ClusterIdentity {
     pub first_lsn: Lsn,
     /// The clusters that this one was restored from, oldest first.
     pub ancestor_ids: Vec<ClusterId>,
+    /// The position and the timeline of each [`Record::BeginTimeline`](crate::Record::BeginTimeline), oldest first.
+    pub timeline_starts: Vec<(Lsn, u64)>,
 }
 
 impl ClusterIdentity {
     /// Returns the identity of a cluster that is restored from `source`.
     pub fn for_restore(id: ClusterId, source: Option<&Self>) -> Self {
         let ancestor_ids = source.iter().flat_map(|source| source.ancestor_ids.iter().chain([&source.id])).copied();
-        Self { id, first_lsn: Lsn(1), ancestor_ids: ancestor_ids.collect() }
+        Self { id, first_lsn: Lsn(1), ancestor_ids: ancestor_ids.collect(), timeline_starts: Vec::new() }
+    }
+
+    pub fn get_history(&self) -> HistoryId {
+        HistoryId { cluster: self.id, timeline: self.timeline_starts.last().map_or(0, |&(_, timeline)| timeline) }
+    }
+
+    /// Returns the first position at which the records of two timelines of one cluster may differ.
+    pub fn find_divergence(&self, other: &Self) -> Option<Lsn> {
+        let pairs = self.timeline_starts.iter().zip(&other.timeline_starts);
+        let common_count = pairs.take_while(|(own_start, other_start)| own_start == other_start).count();
+        [self, other].iter().filter_map(|cluster| cluster.timeline_starts.get(common_count)).map(|&(lsn, _)| lsn).min()
     }
 
     /// Returns whether a log or manifest that has reached `lsn` and has `id` can belong to this cluster.

@@ -26,6 +26,9 @@ const MAX_SLOT_COUNT: u32 = 1 << 17;
 const MAX_DESCRIPTOR_BYTES: usize = 128 << 20;
 /// The encoded size of a column's type and field id.
 const COLUMN_OVERHEAD_BYTES: usize = 16;
+/// The fence of [`Record::BeginTimeline`].
+pub const UNCHECKED_TIMELINE_MESSAGE: &str = "after `waterline log accept-data-loss-risk` the cluster is fenced until \
+    a metadata service has compared the bucket with the log; start one, and the object store";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ControlState {
@@ -390,7 +393,12 @@ impl ControlState {
             }
             Record::Watermark(_) => {}
             Record::AssignClusterId(id) => {
-                self.cluster = Some(ClusterIdentity { id: *id, first_lsn: lsn, ancestor_ids: Vec::new() });
+                let (ancestor_ids, timeline_starts) = Default::default();
+                self.cluster = Some(ClusterIdentity { id: *id, first_lsn: lsn, ancestor_ids, timeline_starts });
+            }
+            Record::BeginTimeline(timeline) => {
+                self.cluster.iter_mut().for_each(|cluster| cluster.timeline_starts.push((lsn, *timeline)));
+                self.fence_message = Some(UNCHECKED_TIMELINE_MESSAGE.to_owned());
             }
             Record::FenceCluster(message) => self.fence_message.clone_from(message),
             Record::RequestPurge(tables) => drop(self.purge_requests.insert(lsn, tables.clone())),

@@ -74,6 +74,9 @@ pub enum Record {
     RequestPurge(Vec<TableId>),
     /// No column file is left for the request at this LSN, so the page servers purge their layers.
     FinishPurge(Lsn),
+    /// The first record after `waterline log accept-data-loss-risk`. It fences the cluster until a metadata service has
+    /// taken over the manifest, and so has seen that no lost record was folded.
+    BeginTimeline(u64),
 }
 
 impl Record {

@@ -63,7 +63,7 @@ impl Cluster {
                     let process = start_log_node(host, inbox, self.disks[&name].clone(), &self.log_settings);
                     let trusts_old_disk = self.world.planted_fault == Some(PlantedFault::VoteWithOldDisk);
                     if trusts_old_disk && self.damaged_nodes.contains(&name) {
-                        process.borrow_mut().node.accept_data_loss_risk().expect("a new process knows no leader");
+                        process.borrow_mut().node.accept_data_loss_risk(0).expect("a new process knows no leader");
                     }
                     self.log_processes.insert(name, process);
                 }

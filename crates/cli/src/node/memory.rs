@@ -1,9 +1,8 @@
 //! Trades CPU for memory on a node whose budget is small. See journal/page-server-threads.md.
 
-use std::os::unix::process::CommandExt;
-use std::process::Command;
-
 use waterline_protocol::{NodeConfig, Role};
+
+use crate::process::execute_again;
 
 /// Transparent huge pages add about 170 MB of untouched memory to a busy process, which a small budget cannot spare.
 const MIN_HUGE_PAGE_BUDGET_BYTES: u64 = 2 << 30;
@@ -18,12 +17,8 @@ pub(super) fn configure_allocation(node: &NodeConfig) {
         && matches!(node.role, Role::Pageserver | Role::Transcoder | Role::Compactor)
         && std::env::var_os(PURGE_DELAY_VARIABLE).is_none()
     {
-        let mut arguments = std::env::args_os();
-        let program_name = arguments.next().unwrap_or_default();
-        let error = std::env::current_exe().map_or_else(
-            |error| error,
-            |path| Command::new(path).arg0(program_name).args(arguments).env(PURGE_DELAY_VARIABLE, "0").exec(),
-        );
+        let error = std::env::current_exe()
+            .map_or_else(|error| error, |path| execute_again(&path, &[(PURGE_DELAY_VARIABLE, "0")]));
         tracing::warn!(%error, "cannot set {PURGE_DELAY_VARIABLE}; the node may exceed its memory budget");
     }
     if budget_bytes >= MIN_HUGE_PAGE_BUDGET_BYTES {

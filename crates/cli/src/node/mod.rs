@@ -1,6 +1,7 @@
 //! `waterline node`: one role in one process, with logging and the admin listener.
 
 mod admin;
+mod history_watch;
 mod log_probe;
 mod logging;
 mod memory;
@@ -74,6 +75,9 @@ fn start_admin_thread(context: &NodeContext) -> Result<()> {
         }
         if !matches!(context.node.role, Role::Log | Role::ObjectStore) {
             log_probe::spawn_log_probe(context.clone())?;
+        }
+        if context.node.role != Role::ObjectStore {
+            history_watch::spawn_history_watch(context)?;
         }
         admin::spawn_listener(context).await
     })?;

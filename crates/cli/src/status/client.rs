@@ -8,6 +8,7 @@ use futures::future::join_all;
 use reqwest::StatusCode;
 use serde::{Deserialize, Serialize};
 use waterline_protocol::config::Secret;
+use waterline_protocol::log_client::list_bound_histories;
 use waterline_protocol::node::NodeStatus;
 use waterline_protocol::{ClusterConfig, NodeConfig, NodeContext};
 use waterline_types::ProcessId;
@@ -20,6 +21,9 @@ pub struct NodeReport {
     pub process: ProcessId,
     pub pid: u32,
     pub status: NodeStatus,
+    /// The timelines whose records the process has used. It restarts if one is not that of the log.
+    #[serde(default)]
+    pub timelines: Vec<u64>,
     /// The node's metrics by name, labels included.
     pub metrics: BTreeMap<String, f64>,
 }
@@ -33,7 +37,14 @@ impl NodeReport {
             Some((name.to_owned(), value.parse::<f64>().ok().filter(|value| value.is_finite())?))
         });
         let status = context.get_status();
-        Self { process: context.process.clone(), pid: std::process::id(), status, metrics: samples.collect() }
+        let timelines = list_bound_histories().iter().map(|history| history.timeline).collect();
+        Self {
+            process: context.process.clone(),
+            pid: std::process::id(),
+            status,
+            timelines,
+            metrics: samples.collect(),
+        }
     }
 }
 

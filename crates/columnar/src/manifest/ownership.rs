@@ -11,7 +11,7 @@ pub(super) fn check_ownership(manifest: &Manifest, log: &LogIdentity) -> Result<
     let (own_id, id) = (log.cluster.id, manifest.cluster.as_ref().map(|cluster| cluster.id));
     // An epoch is an LSN too.
     if log.cluster.matches_state(id, manifest.watermark.max(Lsn(manifest.epoch.0))) {
-        return Ok(());
+        return check_timeline(manifest, log);
     }
     let owner = id.map_or_else(|| "a cluster of an earlier format".to_owned(), |id| format!("cluster {id}"));
     if manifest.cluster.as_ref().is_some_and(|cluster| cluster.ancestor_ids.contains(&own_id)) {
@@ -30,6 +30,19 @@ pub(super) fn check_ownership(manifest: &Manifest, log: &LogIdentity) -> Result<
         WrongCluster,
         "the bucket holds {owner}, but the log is that of cluster {own_id}. Check {SETTINGS}{restore_advice}"
     ))
+}
+
+fn check_timeline(manifest: &Manifest, log: &LogIdentity) -> Result<()> {
+    match manifest.cluster.as_ref().and_then(|cluster| cluster.find_divergence(&log.cluster)) {
+        Some(lsn) if lsn <= manifest.watermark => Err(error!(
+            ClusterFenced,
+            "{} is fenced: the bucket has the records from LSN {lsn} to {} of another timeline, which `waterline log \
+             accept-data-loss-risk` has dropped from the log. Stop every node, and continue with `waterline restore`",
+            log.cluster.get_history(),
+            manifest.watermark
+        )),
+        _ => Ok(()),
+    }
 }
 
 /// For a bucket that lacks manifest `number` and its successors.

@@ -197,9 +197,9 @@ impl Consensus {
     }
 
     /// The operator's override: treats this node's disk as current. Commits that it has lost may be lost for good.
-    pub fn accept_data_loss_risk(&mut self) {
+    pub fn accept_data_loss_risk(&mut self, timeline: u64) {
         self.is_confirmed = true;
-        let term = (self.raft.term + 1).next_multiple_of(OVERRIDE_TERM_STEP);
+        let term = (self.raft.term + 1).max(timeline * OVERRIDE_TERM_STEP);
         self.raft.become_follower(term, raft::INVALID_ID);
         self.is_leader_presumed_dead = true;
         self.collect_raft_output();

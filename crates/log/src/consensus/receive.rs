@@ -1,7 +1,7 @@
 //! Filters incoming messages before the library sees them.
 
 use raft::StateRole;
-use waterline_protocol::log::OVERRIDE_TERM_STEP;
+use waterline_protocol::log::get_timeline;
 use waterline_types::{Result, error};
 
 use super::entry_log::build_snapshot;
@@ -101,14 +101,12 @@ impl Consensus {
         };
         match std::iter::once(previous).chain(entry_ids).find(is_conflict) {
             None => Ok(()),
-            Some(id) if leader_term / OVERRIDE_TERM_STEP > self.get_entry_term(id.index) / OVERRIDE_TERM_STEP => {
-                Err(error!(
-                    Internal,
-                    "committed entry {} differs from the leader's: `waterline log accept-data-loss-risk` dropped commits \
+            Some(id) if get_timeline(leader_term) > get_timeline(self.get_entry_term(id.index)) => Err(error!(
+                Internal,
+                "committed entry {} differs from the leader's: `waterline log accept-data-loss-risk` dropped commits \
                  that only this data directory has; keep it, and start the node with an empty one",
-                    id.index
-                ))
-            }
+                id.index
+            )),
             Some(id) => Err(error!(
                 Internal,
                 "committed entry {} differs from that of the leader of term {leader_term}: this data directory may have \

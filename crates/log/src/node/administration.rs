@@ -105,12 +105,12 @@ impl<S, R> LogNode<S, R> {
         Err(error!(Unavailable, "the membership change is not committed yet"))
     }
 
-    pub fn accept_data_loss_risk(&mut self) -> Result<()> {
+    pub fn accept_data_loss_risk(&mut self, timeline: u64) -> Result<()> {
         if let Some(leader) = self.consensus.get_leader() {
             return Err(error!(InvalidInput, "no override is needed: {leader} is the leader"));
         }
         tracing::warn!("the operator has accepted the risk that this node's disk lacks acknowledged commits");
-        self.consensus.accept_data_loss_risk();
+        self.consensus.accept_data_loss_risk(timeline);
         Ok(())
     }
 

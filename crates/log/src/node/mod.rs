@@ -16,7 +16,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use waterline_protocol::batch::{BatchHeader, Compression, PlainBatch, decode_batch};
-use waterline_protocol::log::{LeaderPosition, NodeHeartbeat, PositionWithChanges, ReadPosition, Receipt};
+use waterline_protocol::log::{
+    LeaderPosition, NodeHeartbeat, PositionWithChanges, ReadPosition, Receipt, get_timeline,
+};
 use waterline_types::{ClusterId, ControlState, Error, Lsn, NodeName, Record, Result, SessionId, error};
 
 pub(crate) use self::admission::DiskUsage;
@@ -353,6 +355,10 @@ impl<S, R> LogNode<S, R> {
                 // An incarnation is random and not 0.
                 let id = ClusterId(self.consensus.get_term_report().incarnation);
                 sequencer.append(Record::AssignClusterId(id)).expect("it is not an abort record");
+            }
+            let timeline = get_timeline(term);
+            if sequencer.state.cluster.as_ref().is_some_and(|cluster| cluster.get_history().timeline != timeline) {
+                sequencer.append(Record::BeginTimeline(timeline)).expect("it is not an abort record");
             }
             let coordinator = Coordinator::new(self.coordinator_options.clone());
             self.leadership = Some(Leadership {

@@ -7,12 +7,12 @@ use tokio::sync::mpsc::{Receiver, UnboundedReceiver, UnboundedSender};
 use tokio::time::MissedTickBehavior;
 
 use waterline_protocol::batch::Compression;
-use waterline_protocol::log::{LeaderPosition, LogRequest, LogStatus, ReadPosition, Receipt};
+use waterline_protocol::log::{LeaderPosition, LogRequest, LogStatus, ReadPosition, Receipt, get_timeline};
 use waterline_protocol::transport::{ReplyBatch, Responder, Transport};
 use waterline_protocol::utilization::UtilizationMeter;
 use waterline_protocol::{NodeContext, Role};
 use waterline_types::control::Layout;
-use waterline_types::{ControlState, Lsn, Record, Result};
+use waterline_types::{ClusterIdentity, ControlState, HistoryId, Lsn, Record, Result};
 
 use super::Event;
 use super::cluster_filter::{AppliedHistory, ClusterFilter};
@@ -39,6 +39,7 @@ pub(super) enum Read {
     LeaderPosition(Responder<LeaderPosition>),
     Layout(Responder<Layout>),
     ControlState(Responder<ControlState>),
+    History(Responder<Option<HistoryId>>),
 }
 
 impl Read {
@@ -55,6 +56,8 @@ impl Read {
             }
             Self::Layout(responder) => replies.add_reply(responder, state.map(|state| state.layout.clone())),
             Self::ControlState(responder) => replies.add_reply(responder, state.cloned()),
+            Self::History(responder) => replies
+                .add_reply(responder, state.map(|state| state.cluster.as_ref().map(ClusterIdentity::get_history))),
         }
     }
 }
@@ -186,6 +189,7 @@ impl Driver {
             LogRequest::GetTerm(_, responder) => responder.send(Ok(node.get_consensus().get_term_report())),
             LogRequest::GetLayout(_, responder) => node.request_read(Read::Layout(responder)),
             LogRequest::GetControlState(_, responder) => node.request_read(Read::ControlState(responder)),
+            LogRequest::GetHistory(_, responder) => node.request_read(Read::History(responder)),
             LogRequest::SessionHeartbeat(heartbeat, responder) => responder.send(node.renew_session(heartbeat.0)),
             LogRequest::NodeHeartbeat(heartbeat, responder) => responder.send(node.record_heartbeat(heartbeat)),
             LogRequest::GetLogStatus(_, responder) => {
@@ -195,7 +199,9 @@ impl Driver {
             }
             LogRequest::HandOver(request, responder) => responder.send(node.hand_over(&request.0)),
             LogRequest::ChangeMembership(change, responder) => responder.send(node.change_membership(&change)),
-            LogRequest::AcceptDataLossRisk(_, responder) => responder.send(node.accept_data_loss_risk()),
+            LogRequest::AcceptDataLossRisk(request, responder) => {
+                responder.send(node.accept_data_loss_risk(request.timeline))
+            }
             LogRequest::Fetch(..) => unreachable!("the listener passes fetches to the feed"),
         }
         Ok(())
@@ -204,7 +210,9 @@ impl Driver {
     fn process_output(&mut self) -> Result<()> {
         let output = self.node.take_output()?;
         if let Some(cluster) = &self.node.get_state().cluster {
-            self.listener_transport.bind_to_cluster(cluster.id);
+            // The term changes before any record of its timeline exists, so no earlier process can see one.
+            let timeline = get_timeline(self.node.get_consensus().get_term());
+            self.listener_transport.bind_to_history(HistoryId { cluster: cluster.id, timeline });
         }
         let compression = self.compression;
         for (id, batch) in output.plain_batches {

@@ -54,10 +54,17 @@ impl ManifestWriter {
         observe_error: ErrorObserver,
     ) -> Result<Self> {
         probe::check_conditional_put(&*store).await?;
+        let own_id = cluster.as_ref().map(|cluster| cluster.id);
+        let get_timeline = |cluster: Option<&ClusterIdentity>| {
+            cluster.filter(|cluster| Some(cluster.id) == own_id).map_or(0, |cluster| cluster.get_history().timeline)
+        };
         let mut writer = Self { store, reader, cluster, epoch, head: Arc::default(), observe_error };
         loop {
             writer.head = writer.reader.load_latest().await?;
-            if writer.head.epoch > epoch {
+            // A timeline may assign the epochs of its predecessor again.
+            if (get_timeline(writer.head.cluster.as_ref()), writer.head.epoch)
+                > (get_timeline(writer.cluster.as_ref()), epoch)
+            {
                 let newer_epoch = writer.head.epoch;
                 return Err(error!(
                     WrongNode,

@@ -2,11 +2,26 @@
 
 use std::ops::Range;
 
+use parking_lot::Mutex;
 use waterline_types::record::Watermark;
-use waterline_types::{ClusterIdentity, ControlState, Lsn, Result};
+use waterline_types::{ClusterIdentity, ControlState, HistoryId, Lsn, Result};
 
 use super::{LogClient, RETRY_INTERVAL};
 use crate::log::GetControlState;
+
+static BOUND_HISTORIES: Mutex<Vec<HistoryId>> = Mutex::new(Vec::new());
+
+/// Returns the distinct histories that the clients of this process have bound to.
+pub fn list_bound_histories() -> Vec<HistoryId> {
+    BOUND_HISTORIES.lock().clone()
+}
+
+fn register_history(history: HistoryId) {
+    let mut histories = BOUND_HISTORIES.lock();
+    if !histories.contains(&history) {
+        histories.push(history);
+    }
+}
 
 /// What the log knew of its bucket when the process started.
 #[derive(Clone, Debug)]
@@ -18,16 +33,19 @@ pub struct LogIdentity {
 }
 
 impl LogClient {
-    /// Afterwards the client's transport, and each of its clones, refuses the processes of any other cluster.
+    /// Afterwards the client's transport, and each of its clones, refuses the processes of any other history.
     pub async fn bind_to_cluster(&self) -> Result<&LogIdentity> {
         loop {
             if let Some(identity) = self.identity.get() {
-                self.directory.transport.bind_to_cluster(identity.cluster.id);
+                self.directory.transport.bind_to_history(identity.cluster.get_history());
                 return Ok(identity);
             }
             let ControlState { cluster, watermark, skipped_ranges, .. } = self.call_leader(&GetControlState).await?;
             match cluster {
-                Some(cluster) => drop(self.identity.set(LogIdentity { cluster, watermark, skipped_ranges })),
+                Some(cluster) => {
+                    register_history(cluster.get_history());
+                    drop(self.identity.set(LogIdentity { cluster, watermark, skipped_ranges }));
+                }
                 // The leader has appended the id, but not committed it yet.
                 None => tokio::time::sleep(RETRY_INTERVAL).await,
             }

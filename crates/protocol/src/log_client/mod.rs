@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use waterline_types::{ErrorKind, NodeName, Record, Result, error};
 
 pub use self::backup_heartbeat::BackupHeartbeat;
-pub use self::identity::LogIdentity;
+pub use self::identity::{LogIdentity, list_bound_histories};
 use crate::log::{GetLogStatus, LogRequest, LogStatus, Receipt, Submit, SubmitOnce};
 use crate::transport::{Call, Peer, Transport};
 use crate::{ClusterConfig, Role};

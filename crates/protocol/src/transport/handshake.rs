@@ -1,7 +1,8 @@
 //! Connection set-up: TLS, the protocol version, authentication and the cluster id.
 
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use serde::Serialize;
@@ -10,7 +11,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::{TlsAcceptor, TlsConnector, rustls};
-use waterline_types::{ClusterId, Error, Result, error};
+use waterline_types::{ClusterId, Error, HistoryId, Result, error};
 
 use super::frame::{FrameReader, encode_frame};
 use super::node_list::NodeList;
@@ -27,6 +28,13 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 type Connector = Arc<dyn Fn(&str) -> DuplexStream + Send + Sync>;
 
+/// A [`HistoryId`] that every request can read without a lock. `cluster` is 0 until it is set, and then never changes.
+#[derive(Default)]
+struct BoundHistory {
+    cluster: AtomicU64,
+    timeline: AtomicU64,
+}
+
 /// The credentials with which a process makes and accepts connections.
 #[derive(Clone)]
 pub struct Transport {
@@ -35,7 +43,7 @@ pub struct Transport {
     request_batching: RequestBatching,
     connector: Option<Connector>,
     /// Shared by clones.
-    cluster_id: Arc<OnceLock<ClusterId>>,
+    history: Arc<BoundHistory>,
     node_list: Arc<NodeList>,
 }
 
@@ -47,7 +55,7 @@ impl Transport {
             tls,
             request_batching: config.settings.request_batching,
             connector: None,
-            cluster_id: Arc::default(),
+            history: Arc::default(),
             node_list: Arc::new(NodeList::new(config)),
         })
     }
@@ -59,7 +67,7 @@ impl Transport {
             tls: None,
             request_batching: RequestBatching::Remote,
             connector: None,
-            cluster_id: Arc::default(),
+            history: Arc::default(),
             node_list: Arc::default(),
         }
     }
@@ -72,7 +80,7 @@ impl Transport {
             tls: None,
             request_batching: RequestBatching::Remote,
             connector: Some(Arc::new(connect)),
-            cluster_id: Arc::default(),
+            history: Arc::default(),
             node_list: Arc::default(),
         }
     }
@@ -82,10 +90,12 @@ impl Transport {
         Self { request_batching, ..self }
     }
 
-    /// Refuses the processes of other clusters from now on. Earlier connections were not checked, so they are replaced.
-    pub fn bind_to_cluster(&self, id: ClusterId) {
-        if !self.is_simulated() {
-            self.cluster_id.get_or_init(|| id);
+    /// Refuses the processes of other histories from now on. Earlier connections were not checked, so they are replaced.
+    /// Only the timeline may differ between two calls.
+    pub fn bind_to_history(&self, history: HistoryId) {
+        if !self.is_simulated() && self.get_history() != Some(history) {
+            self.history.timeline.store(history.timeline, Ordering::Release);
+            self.history.cluster.store(history.cluster.0, Ordering::Release);
         }
     }
 
@@ -94,8 +104,9 @@ impl Transport {
         self.node_list.get_nodes()
     }
 
-    pub(super) fn get_cluster_id(&self) -> Option<ClusterId> {
-        self.cluster_id.get().copied()
+    pub(super) fn get_history(&self) -> Option<HistoryId> {
+        let cluster = ClusterId(self.history.cluster.load(Ordering::Acquire));
+        (cluster.0 != 0).then(|| HistoryId { cluster, timeline: self.history.timeline.load(Ordering::Acquire) })
     }
 
     pub fn should_batch_requests(&self, address: &str) -> bool {
@@ -133,7 +144,7 @@ impl Transport {
             }
             None => Box::new(socket),
         };
-        write_frame(&mut stream, &(MAGIC, PROTOCOL_VERSION, service, &self.secret.0, self.get_cluster_id())).await?;
+        write_frame(&mut stream, &(MAGIC, PROTOCOL_VERSION, service, &self.secret.0, self.get_history())).await?;
         let mut reader = FrameReader::default();
         postcard::from_bytes::<Result<()>>(&reader.read_frame(&mut stream, MAX_HANDSHAKE_BYTES).await?)??;
         Ok((stream, reader))
@@ -156,15 +167,15 @@ impl Transport {
         if (magic, version) != (MAGIC, PROTOCOL_VERSION) {
             return Err(error!(Unsupported, "peer has protocol version {version}, expected {PROTOCOL_VERSION}"));
         }
-        let (requested_service, secret, caller_id) = postcard::from_bytes::<(&str, &str, Option<ClusterId>)>(rest)?;
+        let (requested_service, secret, caller_id) = postcard::from_bytes::<(&str, &str, Option<HistoryId>)>(rest)?;
         if !self.secret.matches(secret) {
             return Err(error!(Unauthorized, "credentials.cluster_secret does not match"));
         }
-        if let Some((own_id, caller_id)) = self.get_cluster_id().zip(caller_id).filter(|(own, caller)| own != caller) {
+        if let Some((own_id, caller_id)) = self.get_history().zip(caller_id).filter(|(own, caller)| own != caller) {
             return Err(error!(
                 Unauthorized,
-                "the node belongs to cluster {own_id}, and its caller to cluster {caller_id}; check the addresses in \
-                 the configuration, and restart any process that was started before a restore"
+                "the node belongs to {own_id}, and its caller to {caller_id}; check the addresses in the configuration, \
+                 and restart any process that was started before a restore or on another timeline"
             ));
         }
         if requested_service != service {

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
-use waterline_types::{ClusterId, Error, ErrorKind, NodeName, Result, error};
+use waterline_types::{Error, ErrorKind, HistoryId, NodeName, Result, error};
 
 use super::frame::{MAX_FRAME_BYTES, OutputQueue, Urgency};
 use super::handshake::HANDSHAKE_TIMEOUT;
@@ -39,7 +39,7 @@ struct Connection {
     output: OutputQueue,
     calls: Mutex<PendingCalls>,
     /// That of the transport when the connection was opened.
-    cluster_id: Option<ClusterId>,
+    history: Option<HistoryId>,
 }
 
 /// The fixed hasher makes calls fail in a reproducible order.
@@ -197,8 +197,8 @@ impl<S: Service> Peer<S> {
     }
 
     fn get_connection(&self) -> Result<Arc<Connection>> {
-        let (mut current, cluster_id) = (self.connection.lock(), self.transport.get_cluster_id());
-        if let Some((_, task)) = current.take_if(|(connection, _)| connection.cluster_id != cluster_id) {
+        let (mut current, history) = (self.connection.lock(), self.transport.get_history());
+        if let Some((_, task)) = current.take_if(|(connection, _)| connection.history != history) {
             task.abort();
         }
         if let Some((connection, _)) = &*current
@@ -209,7 +209,7 @@ impl<S: Service> Peer<S> {
             }
             return Ok(connection.clone());
         }
-        let connection = Arc::new(Connection { cluster_id, ..Connection::default() });
+        let connection = Arc::new(Connection { history, ..Connection::default() });
         let mut task = ConnectionTask { connection: connection.clone(), address: self.address.clone(), cause: None };
         let (transport, node_name) = (self.transport.clone(), self.node_name.clone());
         let handle = self.runtime.spawn(async move {
