@@ -203,6 +203,8 @@ def test_write_fails_after_a_failover_took_the_advisory_lock(cluster: Cluster):
     with cluster.connect_postgres() as connection:
         connection.execute("CREATE TABLE protected (id int); SELECT pg_advisory_lock(1)")
         cluster.restart_node(*cluster.get_node_names("pageserver"))
+        # The lock is lost only once the log has its owner's new epoch, under which another session can take it.
+        assert cluster.query("SELECT pg_try_advisory_xact_lock(1)", compute_index=1) == [(True,)]
         with pytest.raises(errors.SerializationFailure, match="advisory"):
             connection.execute("INSERT INTO protected VALUES (1)")
         connection.execute("SELECT pg_advisory_unlock(1), pg_advisory_lock(1); INSERT INTO protected VALUES (2)")
