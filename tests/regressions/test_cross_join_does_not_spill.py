@@ -1,7 +1,5 @@
 """A CROSS JOIN on the query server must succeed whichever of its inputs exceeds `memory_budget`."""
 
-import pytest
-
 LARGE_INPUT = "(SELECT md5(n::text) AS digest FROM generate_series(1, 5000000) AS n) AS large"
 SMALL_INPUT = "(SELECT md5(n::text) AS digest FROM generate_series(1, 2) AS n) AS small"
 
@@ -12,7 +10,6 @@ def check_cross_join(start_cluster, left_input: str, right_input: str) -> None:
     assert cluster.query(sql, "query-server") == [(10_000_000, 64)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_cross_join_with_a_large_left_input(start_cluster):
     check_cross_join(start_cluster, LARGE_INPUT, SMALL_INPUT)
 

@@ -32,13 +32,45 @@ def check_distinct_memory(cluster, description_bytes):
     assert get_peak_mib(cluster, "query-0") <= 2048
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_query_server_distinct_fits_the_default_budget(cluster):
     check_distinct_memory(cluster, 320_000)
 
 
 def test_query_server_distinct_fits_the_default_budget_control(cluster):
     check_distinct_memory(cluster, 3_200)
+
+
+@pytest.fixture(scope="module")
+def wide_cluster(start_shared_cluster):
+    cluster = start_shared_cluster({"query.memory_budget": "512MiB"}, computes=1)
+    cluster.query(
+        """CREATE TABLE products AS SELECT id, repeat(md5(id::text), 3125) AS body FROM generate_series(0, 3) AS id;
+        CREATE TABLE orders AS SELECT id, id % 4 AS product_id FROM generate_series(1, 9000) AS id;
+        CREATE TABLE extended AS TABLE orders"""
+    )
+    cluster.tier()
+    cluster.query(f"ALTER TABLE extended ADD body text DEFAULT '{'x' * 100_000}'")
+    cluster.tier()
+    return cluster
+
+
+JOINED = "orders JOIN products ON products.id = product_id"
+
+
+@pytest.mark.parametrize(
+    "sql, expected",
+    [
+        ("SELECT sum(length(body)) FROM extended", 900_000_000),
+        ("SELECT sum(length(body || 'x')) FROM extended WHERE id % 2 = 0", 450_004_500),
+        (f"SELECT sum(length(body || 'x')) FROM {JOINED}", 900_009_000),
+        (f"SELECT count(*) FROM (SELECT DISTINCT orders.id, body FROM {JOINED}) AS pairs", 9000),
+        (f"SELECT orders.id FROM {JOINED} ORDER BY body, orders.id OFFSET 8999", 8999),
+    ],
+)
+def test_query_server_fits_wide_rows_in_512_mib(wide_cluster, sql, expected):
+    wide_cluster.restart_node("query-0")
+    assert wide_cluster.query(sql, "query-server") == [(expected,)]
+    assert get_peak_mib(wide_cluster, "query-0") <= 512
 
 
 def check_scan_memory(start_cluster, scan_count):
@@ -53,7 +85,6 @@ def check_scan_memory(start_cluster, scan_count):
     assert get_peak_mib(cluster, "compute-0") <= 512
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_compute_node_scans_fit_a_budget_of_512_mib(start_cluster):
     check_scan_memory(start_cluster, 8)
 

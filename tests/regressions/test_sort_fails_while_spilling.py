@@ -20,10 +20,14 @@ def cluster(start_shared_cluster) -> Cluster:
 
 
 @pytest.mark.parametrize("repeat_count", [6, 10, 16])
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_sort_by_long_key_spills(cluster: Cluster, repeat_count: int) -> None:
     for _ in range(3):
         assert cluster.query(RANKING.format(repeat_count), "query-server") == [(ROW_COUNT,)]
+
+
+def test_sort_with_an_offset_spills(cluster: Cluster) -> None:
+    sql = f"SELECT id FROM events ORDER BY {{}}, id OFFSET {ROW_COUNT - 3}"
+    assert cluster.query(sql.format("repeat(digest, 16)"), "query-server") == cluster.query(sql.format("digest"))
 
 
 def test_sort_by_short_key_control(cluster: Cluster) -> None:

@@ -19,6 +19,7 @@ use waterline_protocol::ClusterConfig;
 use waterline_protocol::analytics::{DEFAULT_DATABASE, Principal};
 use waterline_types::{Lsn, error};
 
+use crate::batch_size::BatchLimit;
 use crate::catalog::{Catalog, TableSummary};
 use crate::enums::fetch_enum_labels;
 use crate::memory::QueryMemoryPool;
@@ -35,6 +36,8 @@ pub const MAX_RUNNING_STATEMENT_COUNT: usize = 8;
 const SPILLING_PARTITION_COUNT: usize = 2;
 /// A merge holds a batch of each sorted run.
 const SPILLING_BATCH_ROW_COUNT: usize = 1024;
+/// One operator's batches, which the pool does not count, may take this share of its size.
+const BATCH_MEMORY_DIVISOR: usize = 8;
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A client that leaves a result unread would otherwise hold its admission and its snapshot without limit.
@@ -202,27 +205,32 @@ impl Engine {
         let _running = RunningStatement::count_start();
         let mut catalog = self.open_catalog(scope).await?;
         let memory_pool = Arc::new(self.memory_pool.clone());
-        let mut start_statement = async |strategy| {
+        let mut start_statement = async |strategy, max_batch_row_count, batch_limit: &Arc<BatchLimit>| {
             let (plan, columns) = bind_statement(&mut catalog, statement, scope.format, strategy).await?;
             let environment =
                 Arc::new(RuntimeEnv { memory_pool: memory_pool.clone(), ..RuntimeEnv::clone(&self.environment) });
-            let config = self.build_session_config(strategy);
-            let mut batches = start_plan(&plan, config, environment, self.compute_runtime.clone()).await?;
+            let config = self.build_session_config(strategy, max_batch_row_count);
+            let mut batches = start_plan(&plan, config, environment, batch_limit, self.compute_runtime.clone()).await?;
             Ok::<_, DataFusionError>((batches.try_next().await?, batches, columns))
         };
-        let (mut next_batch, mut batches, columns) = match start_statement(scope.strategy).await {
-            Err(error)
-                if scope.strategy == Strategy::InMemory
-                    && matches!(error.find_root(), DataFusionError::ResourcesExhausted(_)) =>
-            {
-                metrics::counter!("waterline_query_spilling_retries_total").increment(1);
-                // The failed attempt's tasks end when they next yield. Each of their reservations refers to the pool.
-                while Arc::strong_count(&memory_pool) > 1 {
-                    tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
+        let (mut strategy, mut max_batch_row_count) = (scope.strategy, usize::MAX);
+        let (mut next_batch, mut batches, columns) = loop {
+            let batch_limit = Arc::new(BatchLimit::new(self.memory_pool.capacity_bytes / BATCH_MEMORY_DIVISOR));
+            match (start_statement(strategy, max_batch_row_count, &batch_limit).await, batch_limit.decide_restart()) {
+                (_, Some(row_count)) => max_batch_row_count = row_count,
+                (Err(error), None)
+                    if strategy == Strategy::InMemory
+                        && matches!(error.find_root(), DataFusionError::ResourcesExhausted(_)) =>
+                {
+                    metrics::counter!("waterline_query_spilling_retries_total").increment(1);
+                    strategy = Strategy::Spilling;
                 }
-                start_statement(Strategy::Spilling).await?
+                (started, None) => break started?,
             }
-            started => started?,
+            // The failed attempt's tasks end when they next yield. Each of their reservations refers to the pool.
+            while Arc::strong_count(&memory_pool) > 1 {
+                tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
+            }
         };
         // A failed send means that the client has gone, and this future is about to be dropped.
         drop(header.send((catalog.get_lsn(), columns.schema.clone())));
@@ -247,10 +255,12 @@ impl Engine {
         })
     }
 
-    fn build_session_config(&self, strategy: Strategy) -> SessionConfig {
+    fn build_session_config(&self, strategy: Strategy, max_batch_row_count: usize) -> SessionConfig {
         let mut config = SessionConfig::new().with_create_default_catalog_and_schema(false);
         let options = config.options_mut();
         options.execution.spill_compression = SpillCompression::Lz4Frame;
+        // A sort would join small batches into runs, and then count a run's strings once for each batch in it.
+        options.execution.sort_in_place_threshold_bytes = 0;
         let running_count = MAX_RUNNING_STATEMENT_COUNT - self.execution_slots.available_permits();
         options.execution.target_partitions = (self.max_partition_count / running_count.max(1)).max(1);
         if strategy == Strategy::Spilling {
@@ -258,6 +268,7 @@ impl Engine {
             options.execution.target_partitions = SPILLING_PARTITION_COUNT;
             config = config.with_batch_size(SPILLING_BATCH_ROW_COUNT);
         }
-        config
+        let batch_row_count = config.batch_size().min(max_batch_row_count);
+        config.with_batch_size(batch_row_count)
     }
 }

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array};
+use arrow::compute::take;
+use arrow::datatypes::{DataType, FieldRef, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::MemoryConsumer;
@@ -21,10 +22,14 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Pla
 use datafusion::scalar::ScalarValue;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
+use crate::batch_size::{BatchLimit, BatchMeter, OutputTotals, count_batch_string_bytes, slice_batch};
+
 const YIELD_INTERVAL: Duration = Duration::from_millis(10);
 /// A join that takes longer than this for one slice gets smaller ones.
 const MAX_SLICE_DURATION: Duration = Duration::from_millis(100);
 const FIRST_SLICE_ROW_COUNT: usize = 32;
+/// A batch with fewer string bytes stays whole, whatever the batch size.
+const MIN_SPLIT_BYTES: usize = 1 << 20;
 
 /// By partition, the output rows whose memory is still reserved.
 type RowCounts = Arc<[AtomicUsize]>;
@@ -38,14 +43,17 @@ enum Guard {
     /// Reserves memory for the input rows of a window operator, until `CountRows` has seen them in its output.
     Reserve(RowCounts),
     CountRows(RowCounts),
-    /// Copies strings out of shared buffers, which a sort would count in full for every batch that refers to them.
+    /// Cuts batches to the batch size, and copies them out of shared buffers, which a sort would count in full for every
+    /// batch that refers to them.
     Compact,
     /// Gives each batch the declared schema, which a nested loop join requires of its build side. The batches of a
     /// materialized plan can differ from it in nullability.
     SetSchema,
+    /// Cuts wide batches to the batch size, which scans exceed, and requests a smaller one if it is too large.
+    LimitBytes(Arc<BatchLimit>, Arc<OutputTotals>),
 }
 
-pub fn add_guards(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
+pub fn add_guards(plan: Arc<dyn ExecutionPlan>, batch_limit: &Arc<BatchLimit>) -> Result<Arc<dyn ExecutionPlan>> {
     let wrap_plan = |input, guard| -> Arc<dyn ExecutionPlan> { Arc::new(GuardExec { input, guard }) };
     let guard_node = |node: Arc<dyn ExecutionPlan>| {
         let mut children: Vec<_> = node.children().into_iter().cloned().collect();
@@ -68,7 +76,10 @@ pub fn add_guards(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>
             children[index] = wrap_plan(children[index].clone(), guard);
         }
         let node = replace_children_if_necessary(node, children)?;
-        Ok(Transformed::yes(output_guard.into_iter().fold(node, wrap_plan)))
+        let is_string = |field: &FieldRef| matches!(field.data_type(), DataType::Utf8View | DataType::BinaryView);
+        let has_strings = node.name() != "UnorderedExec" && node.schema().fields().iter().any(is_string);
+        let size_guard = has_strings.then(|| Guard::LimitBytes(batch_limit.clone(), Arc::default()));
+        Ok(Transformed::yes(size_guard.into_iter().chain(output_guard).fold(node, wrap_plan)))
     };
     Ok(plan.transform_up(guard_node)?.data)
 }
@@ -81,6 +92,17 @@ fn yield_periodically(input: impl Stream<Item = Result<RecordBatch>>) -> impl St
         }
         Some((input.next().await?, (input, resumed_at)))
     })
+}
+
+fn split_batches(
+    input: SendableRecordBatchStream,
+    get_max_row_count: impl Fn(&RecordBatch) -> usize,
+) -> impl Stream<Item = Result<RecordBatch>> {
+    let split_batch = move |batch| {
+        let max_row_count = get_max_row_count(&batch);
+        stream::iter(slice_batch(batch, max_row_count).map(Ok))
+    };
+    input.map_ok(split_batch).try_flatten()
 }
 
 struct Slicer {
@@ -119,18 +141,18 @@ pub fn count_string_bytes(array: &ArrayRef) -> usize {
 }
 
 fn compact_batch(batch: RecordBatch) -> Result<RecordBatch> {
-    let compact_array = |array: &ArrayRef| -> ArrayRef {
-        match array.data_type() {
+    let compact_array = |array: &ArrayRef| -> Result<ArrayRef> {
+        Ok(match array.data_type() {
             _ if count_string_bytes(array) > array.get_buffer_memory_size() => array.clone(),
             DataType::Utf8View => Arc::new(array.as_string_view().gc()),
             DataType::BinaryView => Arc::new(array.as_binary_view().gc()),
-            _ => array.clone(),
-        }
+            _ => take(array, &UInt32Array::from_iter_values(0..array.len() as u32), None)?,
+        })
     };
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     Ok(RecordBatch::try_new_with_options(
         batch.schema(),
-        batch.columns().iter().map(compact_array).collect(),
+        batch.columns().iter().map(compact_array).collect::<Result<_>>()?,
         &options,
     )?)
 }
@@ -180,6 +202,8 @@ impl ExecutionPlan for GuardExec {
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let input = self.input.execute(partition, context.clone())?;
+        let config = context.session_config();
+        let batch_row_count = config.batch_size();
         let batches = match self.guard.clone() {
             Guard::Yield => input.boxed(),
             Guard::Slice => {
@@ -205,7 +229,14 @@ impl ExecutionPlan for GuardExec {
             Guard::CountRows(row_counts) => {
                 input.inspect_ok(move |batch| _ = row_counts[partition].fetch_add(batch.num_rows(), Relaxed)).boxed()
             }
-            Guard::Compact => input.map(|batch| compact_batch(batch?)).boxed(),
+            Guard::Compact => split_batches(input, move |_| batch_row_count).map(|batch| compact_batch(batch?)).boxed(),
+            Guard::LimitBytes(limit, totals) => {
+                let mut meter = BatchMeter::new(limit, totals, batch_row_count, config.target_partitions());
+                let slices = split_batches(input, move |batch| {
+                    if count_batch_string_bytes(batch) < MIN_SPLIT_BYTES { usize::MAX } else { batch_row_count }
+                });
+                slices.map(move |slice| slice.and_then(|slice| meter.add_batch(&slice).map(|()| slice))).boxed()
+            }
             Guard::SetSchema => {
                 let schema = self.schema();
                 input.map(move |batch| replace_schema(batch?, schema.clone())).boxed()

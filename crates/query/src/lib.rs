@@ -2,6 +2,7 @@
 //!
 //! A statement reads all tables at one position, the newest or any retained one. The server keeps no state.
 
+mod batch_size;
 mod catalog;
 mod catalog_rows;
 pub mod client;
@@ -56,6 +57,8 @@ const MIN_IO_THREAD_COUNT: usize = 4;
 const THREAD_STACK_BYTES: usize = 256 << 20;
 /// The pages that one partition of a scan fetches ahead.
 const PARTITION_BYTES: u64 = 32 << 20;
+/// Without a bound, one merge of spilled runs takes all free memory, and leaves none for a sort that has just spilled.
+const MAX_MERGED_RUN_COUNT: usize = 16;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 const MANIFEST_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
@@ -94,6 +97,7 @@ async fn serve_node(context: NodeContext, compute_runtime: Handle) -> anyhow::Re
     let environment = RuntimeEnvBuilder::new()
         .with_temp_file_path(spill_directory)
         .with_max_temp_directory_size(node.disk_budget.0)
+        .with_max_spill_merge_fan_in(MAX_MERGED_RUN_COUNT)
         .build_arc()?;
     let transport = Transport::new(config)?;
     let column_store = ColumnStore::open_for_scans(&config.object_store, cache_bytes, Handle::current())?;

@@ -18,7 +18,7 @@ const SORT_CONSUMER_PREFIX: &str = "ExternalSorter[";
 /// Clones share their counts.
 #[derive(Clone, Debug, Default)]
 pub struct QueryMemoryPool {
-    capacity_bytes: usize,
+    pub capacity_bytes: usize,
     used_bytes: Arc<AtomicUsize>,
     consumer_count: Arc<AtomicUsize>,
 }

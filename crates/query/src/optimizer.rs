@@ -18,6 +18,7 @@ use datafusion::prelude::SessionConfig;
 use futures::{Stream, StreamExt, stream};
 use tokio::runtime::Handle;
 
+use crate::batch_size::BatchLimit;
 use crate::guard::add_guards;
 use crate::requirements::EnforceRequirements;
 use crate::sql::is_fallible;
@@ -66,6 +67,7 @@ pub async fn start_plan(
     plan: &LogicalPlan,
     mut config: SessionConfig,
     environment: Arc<RuntimeEnv>,
+    batch_limit: &Arc<BatchLimit>,
     compute_runtime: Handle,
 ) -> Result<impl Stream<Item = Result<RecordBatch>> + Unpin + use<>> {
     // The check compares nullability, which the binder does not track.
@@ -81,7 +83,7 @@ pub async fn start_plan(
     let physical_plan = state.query_planner().create_physical_plan(&plan, &state).await?;
     let mut batches = {
         let _runtime_guard = compute_runtime.enter();
-        execute_stream(add_guards(physical_plan)?, state.task_ctx())?
+        execute_stream(add_guards(physical_plan, batch_limit)?, state.task_ctx())?
     };
     Ok(stream::poll_fn(move |context| {
         let _runtime_guard = compute_runtime.enter();

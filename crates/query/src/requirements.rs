@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use datafusion::common::JoinType;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::Result;
@@ -13,6 +14,7 @@ use datafusion::physical_expr::{Distribution, LexOrdering};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
+use datafusion::physical_plan::joins::{CrossJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMergeExec;
@@ -30,7 +32,10 @@ impl PhysicalOptimizerRule for EnforceRequirements {
     fn optimize(&self, plan: Plan, config: &ConfigOptions) -> Result<Plan> {
         let enforce_node = |node: Plan| match node.downcast_ref::<SortExec>() {
             Some(sort) => Ok(Transformed::yes(build_parallel_sort(sort, config))),
-            None => sort_inputs(distribute_inputs(node, config.execution.target_partitions)?).map(Transformed::yes),
+            None => {
+                let node = distribute_inputs(replace_cross_join(node, config)?, config.execution.target_partitions)?;
+                sort_inputs(node).map(Transformed::yes)
+            }
         };
         Ok(plan.transform_up(enforce_node)?.data)
     }
@@ -53,6 +58,14 @@ fn build_parallel_sort(sort: &SortExec, config: &ConfigOptions) -> Plan {
     let fetch = sort.fetch().filter(|_| config.optimizer.prefer_hash_join);
     let sorted = sort_partitions(hide_properties(sort.input().clone()), sort.expr().clone()).with_fetch(fetch);
     Arc::new(SortPreservingMergeExec::new(sort.expr().clone(), Arc::new(sorted)).with_fetch(sort.fetch()))
+}
+
+/// A cross join cannot spill, so the strategy that avoids hash joins uses a nested loop join without a condition.
+fn replace_cross_join(node: Plan, config: &ConfigOptions) -> Result<Plan> {
+    let Some(join) = node.downcast_ref::<CrossJoinExec>().filter(|_| !config.optimizer.prefer_hash_join) else {
+        return Ok(node);
+    };
+    Ok(Arc::new(NestedLoopJoinExec::try_new(join.left().clone(), join.right().clone(), None, &JoinType::Inner, None)?))
 }
 
 fn distribute_inputs(node: Plan, partition_count: usize) -> Result<Plan> {

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use arrow::array::{
     ArrayRef, AsArray, BinaryViewBuilder, BooleanBuilder, Decimal128Builder, FixedSizeBinaryBuilder, Int32Builder,
-    Int64Builder, RecordBatch, RecordBatchOptions, StringViewBuilder, make_array, new_null_array,
+    Int64Builder, RecordBatch, RecordBatchOptions, StringViewBuilder, UInt32Array, make_array, new_null_array,
 };
+use arrow::compute::take;
 use arrow::datatypes::{DataType, Decimal128Type, SchemaRef};
 use waterline_types::{Column, ColumnType, Result, RowReader, TableDescriptor, Value, error};
 
@@ -166,10 +167,10 @@ pub(crate) fn build_missing_array(
         return Ok(new_null_array(&get_arrow_type(column.column_type), row_count));
     }
     let mut builder = ColumnBuilder::new(column.column_type);
-    for _ in 0..row_count {
-        builder.append_or_substitute(value, column, substitute)?;
-    }
-    builder.finish()
+    builder.append_or_substitute(value, column, substitute)?;
+    // The rows share one copy of a string.
+    take(&builder.finish()?, &UInt32Array::from_value(0, row_count), None)
+        .map_err(|cause| error!(Internal, "cannot repeat the default of column {:?}: {cause}", column.name))
 }
 
 /// A file keeps the precision that a decimal column had when it was written. Its arrays get that of `schema`.

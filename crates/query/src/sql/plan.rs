@@ -1,5 +1,6 @@
 //! Constructors of plan nodes. Unlike DataFusion's builder, they neither resolve names nor convert types.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -77,8 +78,24 @@ fn combine_conjuncts(conditions: Vec<Expr>) -> Result<Option<Expr>> {
     Ok((count > 0).then(|| combine_conditions(Operator::And, conditions)))
 }
 
-pub fn sort_plan(plan: LogicalPlan, keys: Vec<SortExpr>) -> LogicalPlan {
-    if keys.is_empty() { plan } else { LogicalPlan::Sort(Sort { expr: keys, input: plan.into(), fetch: None }) }
+/// Replaces each of `keys` by a column. A sort reserves memory only for its input, not for the keys that it computes.
+pub fn project_sort_keys<'a>(plan: LogicalPlan, keys: impl Iterator<Item = &'a mut Expr>) -> Result<LogicalPlan> {
+    let mut columns: HashMap<Expr, Expr> = HashMap::new();
+    let mut definitions = Vec::new();
+    for key in keys.filter(|key| key.try_as_col().is_none()) {
+        let define_key = |definition: &Expr| {
+            let column = create_column("sort_key");
+            definitions.push(define_column(&column, definition.clone()));
+            column
+        };
+        *key = columns.entry(key.clone()).or_insert_with_key(define_key).clone();
+    }
+    if definitions.is_empty() { Ok(plan) } else { append_columns(plan, definitions) }
+}
+
+pub fn sort_plan(plan: LogicalPlan, mut keys: Vec<SortExpr>) -> Result<LogicalPlan> {
+    let plan = project_sort_keys(plan, keys.iter_mut().map(|key| &mut key.expr))?;
+    Ok(if keys.is_empty() { plan } else { LogicalPlan::Sort(Sort { expr: keys, input: plan.into(), fetch: None }) })
 }
 
 pub fn join_plans(

@@ -14,6 +14,7 @@ use super::limits::{check_inlined_size, check_plan_size};
 use super::plan::{project_plan, sort_plan};
 use super::syntax::expect_node;
 use super::{Binder, Result};
+use crate::batch_size::{count_batch_string_bytes, slice_batch};
 use crate::status::wrap_error;
 
 const MAX_WIDE_PRECISION: u8 = 76;
@@ -84,11 +85,8 @@ fn convert_array(array: &ArrayRef, sql_type: Type, target: &DataType) -> datafus
 
 /// The rows of a batch may share one long string, which conversion copies for each of them.
 pub fn split_batch(batch: &RecordBatch) -> impl Iterator<Item = RecordBatch> {
-    let byte_count: usize = batch.columns().iter().map(crate::guard::count_string_bytes).sum();
-    let row_count = (batch.num_rows() * MAX_SLICE_BYTES / byte_count.max(1)).max(1);
-    (0..batch.num_rows())
-        .step_by(row_count)
-        .map(move |start| batch.slice(start, row_count.min(batch.num_rows() - start)))
+    let row_count = batch.num_rows() * MAX_SLICE_BYTES / count_batch_string_bytes(batch).max(1);
+    slice_batch(batch.clone(), row_count.max(1))
 }
 
 impl ResultColumns {
@@ -119,7 +117,7 @@ impl Binder<'_> {
         let relation = self.bind_uncorrelated_query(expect_node!(statement, SelectStmt))?;
         let relation = self.project_relation(relation)?;
         let expressions = relation.columns.iter().map(|column| column.value.expression.clone()).collect();
-        let plan = project_plan(sort_plan(relation.plan, relation.ordering), expressions)?;
+        let plan = project_plan(sort_plan(relation.plan, relation.ordering)?, expressions)?;
         let plan = std::mem::take(&mut self.shared_plans).add_to_plan(plan)?;
         check_plan_size(&plan)?;
         check_inlined_size(&plan)?;

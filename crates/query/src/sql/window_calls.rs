@@ -8,7 +8,7 @@ use datafusion::logical_expr::expr::WindowFunctionParams;
 use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr, Window};
 
 use super::limits::check_plan_size;
-use super::plan::define_column;
+use super::plan::{define_column, project_sort_keys};
 use super::scope::Deferred;
 use super::{Binder, Result};
 
@@ -29,6 +29,13 @@ impl WindowCall {
     fn get_parameters(&self) -> &WindowFunctionParams {
         let Expr::WindowFunction(function) = &self.call else { unreachable!("{} is not a window function", self.call) };
         &function.params
+    }
+
+    fn get_parameters_mut(&mut self) -> &mut WindowFunctionParams {
+        match &mut self.call {
+            Expr::WindowFunction(function) => &mut function.params,
+            call => unreachable!("{call} is not a window function"),
+        }
     }
 
     /// Returns the ORDER BY of the statement, and the key for RANGE offsets.
@@ -65,14 +72,17 @@ impl Binder<'_> {
             }
             _ => true,
         });
-        for WindowCall { call, .. } in &mut windows {
-            let Expr::WindowFunction(function) = call else { unreachable!("{call} is not a window function") };
-            function.params.partition_by.extend(scope.partition_keys.clone());
+        for parameters in windows.iter_mut().map(WindowCall::get_parameters_mut) {
+            parameters.partition_by.extend(scope.partition_keys.clone());
             if let Some(key) = &range_key {
-                function.params.order_by = vec![key.clone()];
+                parameters.order_by = vec![key.clone()];
             }
         }
         self.require_columns(windows.iter().map(|window| &window.call), None)?;
+        let keys = windows.iter_mut().map(WindowCall::get_parameters_mut).flat_map(|parameters| {
+            parameters.partition_by.iter_mut().chain(parameters.order_by.iter_mut().map(|key| &mut key.expr))
+        });
+        self.update_plan(|plan| project_sort_keys(plan, keys))?;
         let calls = windows.into_iter().map(|window| define_column(&window.column, window.call)).collect();
         self.update_plan(|plan| Ok(LogicalPlan::Window(Window::try_new(calls, plan.into())?)))?;
         check_plan_size(&self.get_scope().plan)

@@ -240,7 +240,7 @@ impl Binder<'_> {
             return self.apply_filter(vec![lit(false)]);
         } else if !has_ties && self.get_scope().partition_keys.is_empty() {
             self.require_columns(ordering.iter().map(|key| &key.expr), None)?;
-            return self.update_plan(|plan| Ok(limit_plan(sort_plan(plan, ordering.to_vec()), offset, count)));
+            return self.update_plan(|plan| Ok(limit_plan(sort_plan(plan, ordering.to_vec())?, offset, count)));
         }
         let window = WindowSpecification::new(Vec::new(), ordering.to_vec());
         let row_number = self.number_rows(&window);
