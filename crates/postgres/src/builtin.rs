@@ -42,12 +42,17 @@ pub fn replace_function(function_oid: u32, name: &CStr, replacement: BuiltinFunc
         .function
         .filter(|&function| entry_name == name && function as usize == symbol as usize)
         .ok_or_else(|| error!(Unsupported, "built-in function {function_oid} is not PostgreSQL's own {name:?}"))?;
-    let address = ptr::from_ref(entry).expose_provenance() + std::mem::offset_of!(BuiltinEntry, function);
-    set_page_protection(address, libc::PROT_READ | libc::PROT_WRITE)?;
-    // SAFETY: the page is writable, and the postmaster has one thread.
-    unsafe { ptr::write_volatile(address as *mut BuiltinFunction, replacement) };
-    set_page_protection(address, libc::PROT_READ)?;
+    // SAFETY: the entry is part of a constant table, and this is the postmaster.
+    unsafe { overwrite_constant(&raw const entry.function, Some(replacement))? };
     Ok(original)
+}
+
+/// Must run in the postmaster, which has one thread. `field` must be a function pointer in a constant table of the server.
+pub unsafe fn overwrite_constant<T>(field: *const T, value: T) -> Result<()> {
+    let address = field.expose_provenance();
+    set_page_protection(address, libc::PROT_READ | libc::PROT_WRITE)?;
+    ptr::write_volatile(address as *mut T, value);
+    set_page_protection(address, libc::PROT_READ)
 }
 
 /// Returns the OID of the entry that a call reached. A function in language `internal` is another name for one.

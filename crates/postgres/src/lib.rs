@@ -31,6 +31,7 @@ mod snapshot;
 mod speculation;
 mod spill;
 mod table;
+mod temporary_tables;
 mod transaction;
 mod waits;
 
@@ -47,6 +48,7 @@ pub unsafe extern "C-unwind" fn _PG_init() {
     settings::define_settings();
     parallel::define_settings();
     spill::initialize();
+    temporary_tables::install_hooks();
     slot::initialize_operations();
     table::initialize_routine();
     table::install_hooks();

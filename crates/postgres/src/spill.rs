@@ -21,7 +21,7 @@ static NEXT_STARTUP_HOOK: BackendLocal<Cell<pg_sys::shmem_startup_hook_type>> = 
 pub unsafe fn initialize() {
     GucRegistry::define_int_guc(
         c"waterline.disk_budget",
-        c"Disk space for the temporary files of all open transactions.",
+        c"Disk space for temporary tables and the temporary files of all open transactions.",
         c"The node sets it to its disk_budget.",
         &DISK_BUDGET_MIB,
         1,
@@ -54,11 +54,16 @@ pub fn reserve_disk_space(byte_count: usize) -> Result<()> {
     get_node_bytes().fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes).map_err(|_| {
         error!(
             DiskFull,
-            "the temporary files of open transactions exceed the compute node's disk_budget of {budget_mib} MiB"
+            "temporary tables and the temporary files of open transactions exceed the compute node's disk_budget of {budget_mib} MiB"
         )
     })?;
     OWN_BYTES.set(OWN_BYTES.get() + byte_count);
     Ok(())
+}
+
+/// Accounts for files that already exist, and so can take the node past its budget.
+pub fn replace_used_bytes(old_byte_count: usize, new_byte_count: usize) {
+    get_node_bytes().fetch_add(new_byte_count.wrapping_sub(old_byte_count), Ordering::Relaxed);
 }
 
 pub fn release_disk_space() {

@@ -36,7 +36,7 @@ use waterline_types::Result;
 
 use self::output::Ending;
 use crate::local::BackendLocal;
-use crate::{ddl, ffi, sequence, sessions, snapshot, speculation, transaction};
+use crate::{ddl, ffi, sequence, sessions, snapshot, speculation, temporary_tables, transaction};
 
 const MAX_SHORT_BATCH_NS: u64 = 1_000_000;
 
@@ -180,6 +180,7 @@ pub unsafe fn prepare_utility(plan: &pg_sys::PlannedStmt, text: *const c_char) {
         tag => {
             bind_all_statements();
             record_settings_change();
+            temporary_tables::prepare_ddl();
             // Until its commit, DDL changes the catalog of one session only.
             if is_pooled() && tag != NodeTag::T_ExplainStmt {
                 plan_cache::isolate_caches();
@@ -253,6 +254,7 @@ unsafe fn flush_output() {
     let (is_report, ending) = (output::take_report_flag(), output::get_ending());
     if let Ending::ReadyForQuery = ending {
         interrupts::clear_shortened_timeout();
+        temporary_tables::update_disk_usage();
         if pg_sys::IsAbortedTransactionBlockState() {
             unnamed::clear_failed_portal();
         }

@@ -108,7 +108,10 @@ unsafe extern "C-unwind" fn put_login_message(message_type: c_char, body: *const
 unsafe extern "C-unwind" fn put_dedicated_message(message_type: c_char, body: *const c_char, length: usize) -> c_int {
     match message_type as u8 {
         ERROR_RESPONSE => refusal::observe_error(std::slice::from_raw_parts(body.cast(), length)),
-        READY_FOR_QUERY => refusal::end_refusal_at_pause(),
+        READY_FOR_QUERY => {
+            crate::temporary_tables::update_disk_usage();
+            refusal::end_refusal_at_pause();
+        }
         _ => {}
     }
     call_guarded!(((*SOCKET_METHODS.get()).put_message)(message_type, body, length))
