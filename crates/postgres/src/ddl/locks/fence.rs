@@ -118,19 +118,23 @@ pub unsafe fn fence_writers(relation: pg_sys::Relation) -> bool {
 
 #[cold]
 unsafe fn fence_scanned_relation(relation: pg_sys::Relation) -> bool {
-    let is_locked = |mode: u32| pg_sys::CheckRelationLockedByMe(relation, mode as i32, true);
+    let is_locked = |oid, mode: u32| pg_sys::CheckRelationOidLockedByMe(oid, mode as i32, true);
     let table = get_storage_id(relation);
     if has_new_storage(relation) || !(*relation).rd_index.is_null() {
         return false;
     }
-    if is_locked(pg_sys::ShareLock) {
+    if is_locked((*relation).rd_id, pg_sys::ShareLock) {
         if !FENCED_TABLES.borrow().contains(&table) {
             acquire_cluster_locks();
         }
         return true;
     }
-    if statements::is_maintenance() && is_locked(pg_sys::ShareUpdateExclusiveLock) {
-        crate::ddl::statistics::begin_analysis(relation);
+    if statements::is_maintenance() {
+        // ANALYZE of a partitioned table scans only its partitions.
+        let tables = statements::partitions::iter_ancestors((*relation).rd_id).chain([(*relation).rd_id]);
+        for oid in tables.filter(|&oid| is_locked(oid, pg_sys::ShareUpdateExclusiveLock)) {
+            crate::ddl::statistics::begin_analysis(OpenRelation::open(oid, pg_sys::NoLock).0);
+        }
     }
     false
 }
