@@ -96,7 +96,10 @@ unsafe fn find_local_objects(captured: &[CapturedCatalog]) -> bool {
         let columns = OidColumns::find(catalog);
         for row in rows {
             let oid = catalog.get_oid(row.tuple, 0);
-            if oid >= FIRST_USER_OID && !is_local_object(oid) && columns.has_local_object(catalog, row.tuple) {
+            if oid >= FIRST_USER_OID
+                && !is_local_object(oid)
+                && (columns.has_local_object(catalog, row.tuple) || is_catalog_copy(catalog, row.tuple))
+            {
                 // A table that `CREATE TABLE ... OF` made from a temporary type is permanent itself.
                 let is_permanent_table = catalog.oid == catalog::CLASS && is_permanent_user_relation(row.tuple);
                 has_found_object |= !is_permanent_table && LOCAL_OIDS.borrow_mut().insert(oid);
@@ -104,6 +107,12 @@ unsafe fn find_local_objects(captured: &[CapturedCatalog]) -> bool {
         }
     }
     has_found_object
+}
+
+/// Returns whether `tuple` describes the table into which VACUUM FULL or CLUSTER rewrites a system catalog.
+unsafe fn is_catalog_copy(catalog: &Catalog, tuple: pg_sys::HeapTuple) -> bool {
+    catalog.oid == catalog::CLASS
+        && (1..FIRST_USER_OID).contains(&get_form::<pg_sys::FormData_pg_class>(tuple).relrewrite.to_u32())
 }
 
 pub unsafe fn is_permanent_user_relation(tuple: pg_sys::HeapTuple) -> bool {
