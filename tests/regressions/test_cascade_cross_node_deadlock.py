@@ -2,8 +2,6 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from harness import Cluster
 from harness.oracle import run_statement
 
@@ -22,7 +20,6 @@ def list_errors(cluster: Cluster, compute_indexes: list[int]) -> list[str]:
         return [sqlstate for sqlstates in results for sqlstate in sqlstates if sqlstate]
 
 
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_cascade_queues_across_nodes(cluster: Cluster):
     assert list_errors(cluster, [0, 1]) == []
 

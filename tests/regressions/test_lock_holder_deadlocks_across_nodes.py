@@ -2,8 +2,6 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from harness import Cluster, wait_until
 from harness.oracle import run_statement
 
@@ -24,7 +22,6 @@ def list_sqlstates(cluster: Cluster, waiter_index: int) -> list[str | None]:
         return [holder_outcome.sqlstate, waiter_outcome.result().sqlstate]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_lock_holder_passes_ddl_of_another_node(shared_cluster: Cluster):
     assert list_sqlstates(shared_cluster, waiter_index=1) == [None, None]
 

@@ -2,12 +2,10 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from harness import Cluster
+from harness.sessions import get_summary, open_sessions
 
 
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_vacuum_full_queues_across_nodes(cluster: Cluster):
     cluster.query("CREATE TABLE orders AS SELECT generate_series(1, 1000) AS id")
 
@@ -18,3 +16,12 @@ def test_vacuum_full_queues_across_nodes(cluster: Cluster):
 
     with ThreadPoolExecutor() as pool:
         list(pool.map(run_vacuums, (0, 1)))
+
+
+def test_vacuum_full_yields_to_lock_holder(shared_cluster: Cluster):
+    with open_sessions(shared_cluster, 0, 1) as (holder, maintainer):
+        holder.run_checked("CREATE TABLE orders AS SELECT 1 AS id")
+        holder.run_checked("BEGIN; TABLE orders")
+        vacuum = maintainer.start_blocked("VACUUM FULL orders")
+        holder.run_checked("ALTER TABLE orders ADD total int DEFAULT 2; COMMIT")
+        assert (get_summary(vacuum), maintainer.run("TABLE orders")) == ("VACUUM", "1,2")

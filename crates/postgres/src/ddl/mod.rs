@@ -61,7 +61,7 @@ use self::publish::local_objects;
 pub use self::publish::{prepare_commit, record_commit, record_unknown_outcome};
 pub use self::statements::databases::begin_database_drop;
 pub use self::statements::partitions::has_pending_triggers;
-use self::statements::{databases, refusals, sequence_rewrite};
+use self::statements::{databases, refusals, remote_dependents, sequence_rewrite};
 pub use self::statements::{is_running_reindex, run_utility};
 use crate::ffi::call_guarded;
 
@@ -133,6 +133,7 @@ unsafe extern "C-unwind" fn observe_transaction(event: pg_sys::XactEvent::Type, 
     locks::end_transaction();
     advisory::end_transaction();
     dependencies::end_transaction();
+    remote_dependents::clear_changes();
     fence::clear_fenced_tables();
     sequence_rewrite::clear_copied_sequences();
     local_objects::end_transaction(is_committed);

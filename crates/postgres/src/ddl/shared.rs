@@ -59,6 +59,8 @@ pub struct PeerTransaction {
     pub client_pid: AtomicI32,
     /// See `peers::liveness`. 0 until it is known.
     pub token: AtomicU64,
+    /// Describes the running request. See `restarts`.
+    pub can_yield: AtomicBool,
 }
 
 static STATE: BackendLocal<Cell<*mut SharedState>> = BackendLocal::new(Cell::new(std::ptr::null_mut()));

@@ -4,6 +4,7 @@
 //! another time here, which is enough because an edge counts only if it is seen repeatedly.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use pgrx::pg_sys::{self, LOCKMODE, PGPROC};
 
@@ -17,6 +18,16 @@ pub struct LocalWait {
 }
 
 impl LocalWait {
+    /// `start_time` is 0 for a moment after the wait has begun.
+    pub unsafe fn is_older_than(&self, age: Duration) -> bool {
+        self.start_time != 0 && self.start_time + (age.as_micros() as u64) < pg_sys::GetCurrentTimestamp() as u64
+    }
+
+    /// Returns whether the holder has the lock in a mode of DDL.
+    pub unsafe fn is_held_by_ddl(&self) -> bool {
+        list_holder_pids(self.lock, pg_sys::ShareUpdateExclusiveLock as LOCKMODE).contains(&self.holder_pid)
+    }
+
     /// Ends the wait with 40P01, as PostgreSQL's own check does, unless it has ended.
     pub unsafe fn fail(&self) {
         with_partition(self.lock, pg_sys::LWLockMode::LW_EXCLUSIVE, |hash| {

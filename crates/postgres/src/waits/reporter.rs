@@ -46,6 +46,10 @@ pub unsafe extern "C-unwind" fn waterline_run_wait_reporter(_argument: pg_sys::D
     }
 }
 
+unsafe fn is_waiting_for_peer(process: *mut pg_sys::PGPROC) -> bool {
+    get_wait_event(process).load(Ordering::Relaxed) == PEER_WAIT_EVENT
+}
+
 struct Report {
     node: u32,
     /// By pid, the client of each session that holds locks for another node.
@@ -64,13 +68,14 @@ impl Report {
             let (node, pid) = (entry.node_name_hash.load(Ordering::SeqCst), entry.client_pid.load(Ordering::SeqCst));
             (node != 0).then(|| (entry.pid.load(Ordering::SeqCst), Participant::Process { node, pid }))
         });
-        let waiting_processes = iter_processes().filter(|&process| {
-            is_waiting_for_storage(process) || get_wait_event(process).load(Ordering::Relaxed) == PEER_WAIT_EVENT
-        });
+        let waiting_processes =
+            iter_processes().filter(|&process| is_waiting_for_storage(process) || is_waiting_for_peer(process));
         let waiting_pids =
             waiting_processes.map(|process| (*process).pid).filter(|&pid| pid != pg_sys::MyProcPid).collect();
         let mut report = Self { node, clients: clients.collect(), waiting_pids, local_waits: Vec::new() };
-        for wait in list_local_waits() {
+        let waits = list_local_waits();
+        let yielded_pids = report.fail_yielding_requests(&waits);
+        for wait in waits.into_iter().filter(|wait| !yielded_pids.contains(&(*wait.waiter).pid)) {
             let pid = (*wait.waiter).pid;
             // Another node's request leaves the queue from time to time.
             if !(wait.is_queued_behind && report.clients.contains_key(&wait.holder_pid)) {
@@ -86,6 +91,34 @@ impl Report {
             }
         }
         report
+    }
+
+    /// Ends the waits of the requests that can yield, if the holder may be waiting for the locks that their statement has on
+    /// other nodes. Returns the waiters' pids. See `ddl::statements::restarts`.
+    unsafe fn fail_yielding_requests(&self, waits: &[LocalWait]) -> BTreeSet<i32> {
+        let entries = get_state().peer_transactions.iter().filter(|entry| entry.can_yield.load(Ordering::SeqCst));
+        let mut pids: BTreeSet<_> = entries.map(|entry| entry.pid.load(Ordering::SeqCst)).collect();
+        pids.retain(|&pid| {
+            let mut own_waits = waits.iter().filter(|wait| (*wait.waiter).pid == pid && !wait.is_queued_behind);
+            // A shorter wait is usually for a holder that is committing.
+            let wait = own_waits.find(|wait| wait.is_older_than(REPORT_INTERVAL) && self.may_be_in_cycle(wait, waits));
+            wait.inspect(|wait| wait.fail()).is_some()
+        });
+        pids
+    }
+
+    /// Returns false for a holder that only runs DML, because yielding to those could starve a statement.
+    unsafe fn may_be_in_cycle(&self, wait: &LocalWait, waits: &[LocalWait]) -> bool {
+        let Some(holder) = iter_processes().find(|&process| (*process).pid == wait.holder_pid) else { return false };
+        // A transaction that has changed the catalog waits in storage for the head of the history.
+        let may_be_publishing = (*holder).xid != pg_sys::InvalidTransactionId && is_waiting_for_storage(holder);
+        self.clients.contains_key(&wait.holder_pid)
+            || is_waiting_for_peer(holder)
+            || may_be_publishing
+            || wait.is_held_by_ddl()
+            || waits.iter().any(|other| {
+                other.waiter == holder && other.holder_pid == (*wait.waiter).pid && !other.is_queued_behind
+            })
     }
 
     /// Returns whether the report had edges.

@@ -7,6 +7,7 @@ pub mod lease_checks;
 pub mod local_snapshots;
 pub mod progress;
 pub mod sql_types;
+pub mod temporary_dependents;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
@@ -50,6 +51,9 @@ pub unsafe fn apply_changes(entry: &HistoryEntry) {
     pg_sys::AcceptInvalidationMessages();
     for change in entry.changes.iter().filter(|change| change.catalog == catalog::DATABASE) {
         databases::apply_change(change, entry.template_name.as_deref());
+    }
+    if get_state().has_catalog.load(Ordering::SeqCst) {
+        with_temporary_context(|| temporary_dependents::drop_dependents(&entry.changes));
     }
     let mut new_sequences = Vec::new();
     for changes in entry.changes.chunk_by(|left, right| left.catalog == right.catalog) {

@@ -27,7 +27,8 @@ pub const NAMESPACE: u32 = 2615;
 pub const SHARED_DEPEND: u32 = 1214;
 pub const STATISTIC: u32 = 2619;
 pub const CLASS_OID_INDEX: u32 = 2662;
-pub const DEPENDER_INDEX: u32 = 2673;
+const DEPENDER_INDEX: u32 = 2673;
+const DEPEND_REFERENCE_INDEX: u32 = 2674;
 const SHARED_DEPENDER_INDEX: u32 = 1232;
 const FIRST_UNPINNED_OID: u32 = 12000;
 /// Objects below this OID exist on every node from its creation.
@@ -37,7 +38,7 @@ unsafe extern "C-unwind" {
     fn toast_flatten_tuple(tuple: pg_sys::HeapTuple, descriptor: pg_sys::TupleDesc) -> pg_sys::HeapTuple;
 }
 
-/// The leading columns of `pg_depend`.
+/// A row of `pg_depend`.
 #[derive(Clone, Copy)]
 #[repr(C)]
 pub struct DependencyForm {
@@ -46,6 +47,29 @@ pub struct DependencyForm {
     pub objsubid: i32,
     pub refclassid: Oid,
     pub refobjid: Oid,
+    pub refobjsubid: i32,
+    deptype: u8,
+}
+
+impl DependencyForm {
+    pub fn has_type(&self, dependency_type: pg_sys::DependencyType::Type) -> bool {
+        u32::from(self.deptype) == dependency_type
+    }
+}
+
+/// Returns the dependencies of `object`, a row of `catalog`, and of its columns.
+pub unsafe fn list_dependencies(catalog: Oid, object: Oid) -> Vec<DependencyForm> {
+    scan_dependencies(DEPENDER_INDEX, [build_oid_key(1, catalog), build_oid_key(2, object)])
+}
+
+/// Returns the dependencies on `object`, a row of `catalog`, and on its columns.
+pub unsafe fn list_dependents(catalog: Oid, object: Oid) -> Vec<DependencyForm> {
+    scan_dependencies(DEPEND_REFERENCE_INDEX, [build_oid_key(4, catalog), build_oid_key(5, object)])
+}
+
+unsafe fn scan_dependencies(index: u32, mut keys: [pg_sys::ScanKeyData; 2]) -> Vec<DependencyForm> {
+    let dependencies = OpenRelation::open(DEPEND.into(), pg_sys::AccessShareLock);
+    scan_catalog(&dependencies, index.into(), &mut keys).into_iter().map(|tuple| *get_form(tuple)).collect()
 }
 
 /// The new state of one catalog row.

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use pgrx::pg_sys::{self, Oid};
 
-use crate::ddl::catalog::{self, DependencyForm, FIRST_USER_OID, OpenRelation, get_form};
+use crate::ddl::catalog::{self, FIRST_USER_OID, OpenRelation};
 use crate::ddl::locks::{self, HeldLock};
 use crate::ffi::get_attributes;
 use crate::local::BackendLocal;
@@ -27,7 +27,6 @@ pub fn end_transaction() {
 }
 
 pub unsafe fn list_locks() -> Vec<HeldLock> {
-    let dependencies = OpenRelation::open(catalog::DEPEND.into(), pg_sys::AccessShareLock);
     for (catalog_oid, object) in CHANGED_OBJECTS.take() {
         if catalog_oid == pg_sys::RelationRelationId
             && pg_sys::CheckRelationOidLockedByMe(object, pg_sys::AccessExclusiveLock as i32, false)
@@ -35,9 +34,7 @@ pub unsafe fn list_locks() -> Vec<HeldLock> {
         {
             lock_stored_types(relation.0);
         }
-        let keys = &mut [catalog::build_oid_key(1, catalog_oid), catalog::build_oid_key(2, object)];
-        for row in catalog::scan_catalog(&dependencies, catalog::DEPENDER_INDEX.into(), keys) {
-            let dependency = get_form::<DependencyForm>(row);
+        for dependency in catalog::list_dependencies(catalog_oid, object) {
             if dependency.refclassid == pg_sys::RelationRelationId {
                 REFERENCED_RELATIONS.borrow_mut().insert(dependency.refobjid.into());
             }

@@ -21,9 +21,11 @@ use waterline_types::{ClusterId, Lsn, SequenceId};
 
 use self::libpq::{Failure, PeerConnection};
 use self::nodes::Node;
+use crate::ddl::apply::temporary_dependents::{CatalogObject, ObjectChange};
 use crate::ddl::catalog::store::{self, HistoryEntry};
 use crate::ddl::catalog::to_string;
 use crate::ddl::locks::HeldLock;
+use crate::ddl::statements::restarts;
 use crate::error::{OrRaise, Report};
 use crate::local::BackendLocal;
 use crate::settings;
@@ -62,6 +64,8 @@ pub enum PeerRequest {
     },
     Lock {
         locks: Vec<HeldLock>,
+        /// See `restarts`. A request that yields fails with 40P01.
+        can_yield: bool,
     },
     /// Releases those of the locks that are held.
     Unlock {
@@ -88,6 +92,33 @@ pub enum PeerRequest {
         sequence: SequenceId,
         lsn: Lsn,
     },
+    /// Releases each lock as soon as it is granted, so it never waits while it holds one.
+    WaitForLocks {
+        locks: Vec<HeldLock>,
+    },
+    CheckTemporaryDependents {
+        changes: Vec<(CatalogObject, ObjectChange)>,
+    },
+}
+
+/// Only shows whether a session is alive.
+const EMPTY_REQUEST: PeerRequest = PeerRequest::Lock { locks: Vec::new(), can_yield: false };
+
+/// The error of a request that waits for locks.
+struct Refusal {
+    node_name: String,
+    sqlstate: &'static str,
+    message: String,
+}
+
+impl Refusal {
+    fn raise(self) -> ! {
+        let detail = match self.sqlstate {
+            "2BP01" | "0A000" => format!("The temporary object is on {}.", self.node_name),
+            _ => format!("The lock is held on {}.", self.node_name),
+        };
+        Report::new(self.sqlstate, self.message).with_detail(detail).raise()
+    }
 }
 
 struct Peer {
@@ -173,9 +204,8 @@ impl Peer {
         self.connection.finish_query(Instant::now() + timeout)
     }
 
-    unsafe fn attempt_locks(&mut self, locks: &[HeldLock], timeout: Duration) -> Result<(), Failure> {
-        let (request, timeout_ms) =
-            (build_query(&PeerRequest::Lock { locks: locks.to_vec() }), timeout.as_millis().max(1));
+    unsafe fn attempt_request(&mut self, request: &PeerRequest, timeout: Duration) -> Result<(), Failure> {
+        let (request, timeout_ms) = (build_query(request), timeout.as_millis().max(1));
         let query = format!("SAVEPOINT locks; SET LOCAL lock_timeout = {timeout_ms}; {request}; RELEASE locks");
         let result = self.run_query(&query, timeout + RESPONSE_TIMEOUT);
         if let Err(Failure::Statement { .. }) = result {
@@ -184,16 +214,16 @@ impl Peer {
         result
     }
 
-    /// Returns `Failure::Statement` if the locks were refused, and any other failure if the node is lost.
-    unsafe fn acquire_locks(&mut self, locks: &[HeldLock], deadline: Option<Instant>) -> Result<(), Failure> {
+    /// Returns `Failure::Statement` if `request` was refused, and any other failure if the node is lost.
+    unsafe fn run_attempts(&mut self, request: &PeerRequest, deadline: Option<Instant>) -> Result<(), Failure> {
         let mut attempt_timeout = FIRST_LOCK_ATTEMPT_TIMEOUT;
         // An interrupt during an attempt closes the session, with the locks that must outlast a subtransaction.
-        let holdoff_count = u32::from(pg_sys::IsSubTransaction());
+        let holdoff_count = u32::from(restarts::has_user_subtransaction());
         loop {
             let remaining =
                 deadline.map_or(Duration::MAX, |deadline| deadline.saturating_duration_since(Instant::now()));
             pg_sys::InterruptHoldoffCount += holdoff_count;
-            let result = self.attempt_locks(locks, attempt_timeout.min(remaining));
+            let result = self.attempt_request(request, attempt_timeout.min(remaining));
             pg_sys::InterruptHoldoffCount -= holdoff_count;
             let is_timeout = matches!(&result, Err(Failure::Statement { sqlstate, .. }) if sqlstate == "55P03");
             if !is_timeout || remaining <= attempt_timeout || crate::transaction::is_interrupted() {
@@ -277,28 +307,55 @@ pub unsafe fn acquire_locks_within(locks: &[HeldLock], timeout: Option<Duration>
     }
     crate::ddl::release::register_callback();
     PEERS.borrow_mut().requested_locks.extend(&locks);
-    let (mut peers, mut refusal) = (take_active_peers(), None);
-    let deadline = timeout.map(|timeout| Instant::now() + timeout);
-    peers.retain_mut(|peer| match refusal.is_none().then(|| peer.acquire_locks(&locks, deadline)) {
-        None | Some(Ok(())) => true,
-        Some(Err(Failure::Statement { sqlstate, message })) => {
-            let sqlstate = if sqlstate == "40P01" { "40P01" } else { "55P03" };
-            refusal =
-                Some(Report::new(sqlstate, message).with_detail(format!("The lock is held on {}.", peer.node.name)));
-            true
+    let can_yield = restarts::can_restart();
+    if let Err(refusal) = try_locking_request(&PeerRequest::Lock { locks: locks.clone(), can_yield }, timeout, None) {
+        if can_yield && refusal.sqlstate == "40P01" {
+            restarts::record_yielded_request(refusal.node_name.clone(), locks);
         }
-        Some(Err(failure)) => {
-            report_skipped(&peer.node, &failure);
-            false
-        }
-    });
-    PEERS.borrow_mut().active = Some(peers);
-    pgrx::check_for_interrupts!();
-    if let Some(refusal) = refusal {
         refusal.raise();
     }
     PEERS.borrow_mut().granted_locks.extend(locks);
     true
+}
+
+/// Returns once each of `locks` has been free on the node `node_name`.
+pub unsafe fn wait_for_locks(node_name: &str, locks: Vec<HeldLock>) {
+    try_locking_request(&PeerRequest::WaitForLocks { locks }, settings::get_lock_timeout(), Some(node_name))
+        .unwrap_or_else(|refusal| refusal.raise());
+}
+
+/// Runs a request that may wait for locks on one node after another. Its failure ends no session.
+pub unsafe fn run_locking_request(request: &PeerRequest, timeout: Option<Duration>) {
+    try_locking_request(request, timeout, None).unwrap_or_else(|refusal| refusal.raise());
+}
+
+/// A `node_name` selects one node.
+unsafe fn try_locking_request(
+    request: &PeerRequest,
+    timeout: Option<Duration>,
+    node_name: Option<&str>,
+) -> Result<(), Refusal> {
+    let (mut peers, mut result) = (take_active_peers(), Ok(()));
+    let deadline = timeout.map(|timeout| Instant::now() + timeout);
+    peers.retain_mut(|peer| {
+        let is_selected = result.is_ok() && node_name.is_none_or(|name| name == peer.node.name);
+        match is_selected.then(|| peer.run_attempts(request, deadline)) {
+            None | Some(Ok(())) => true,
+            Some(Err(Failure::Statement { sqlstate, message })) => {
+                let sqlstate =
+                    ["40P01", "2BP01", "0A000"].into_iter().find(|&code| code == sqlstate).unwrap_or("55P03");
+                result = Err(Refusal { node_name: peer.node.name.clone(), sqlstate, message });
+                true
+            }
+            Some(Err(failure)) => {
+                report_skipped(&peer.node, &failure);
+                false
+            }
+        }
+    });
+    PEERS.borrow_mut().active = Some(peers);
+    pgrx::check_for_interrupts!();
+    result
 }
 
 /// Drops the sessions that fail. Returns the error of one that refused the request.
@@ -337,7 +394,7 @@ pub unsafe fn broadcast(request: &PeerRequest) {
 /// Opens the sessions, or drops those that have ended.
 pub unsafe fn refresh_sessions() {
     add_late_nodes();
-    broadcast(&PeerRequest::Lock { locks: Vec::new() });
+    broadcast(&EMPTY_REQUEST);
     pgrx::check_for_interrupts!();
 }
 
@@ -347,12 +404,12 @@ pub unsafe fn add_late_nodes() {
     if PEERS.borrow().registry.as_ref().is_none_or(|(_, time)| time.elapsed() < MAX_REGISTRY_AGE) {
         return;
     }
-    broadcast(&PeerRequest::Lock { locks: Vec::new() });
+    broadcast(&EMPTY_REQUEST);
     let locking_nodes = list_locking_nodes();
-    let locks: Vec<_> = PEERS.borrow().granted_locks.iter().copied().collect();
+    let request = PeerRequest::Lock { locks: PEERS.borrow().granted_locks.iter().copied().collect(), can_yield: false };
     for node in read_registry().into_iter().filter(|node| !locking_nodes.contains(&node.name)) {
         if let Some(mut peer) = Peer::begin(node, None)
-            && peer.attempt_locks(&locks, Duration::ZERO).is_ok()
+            && peer.attempt_request(&request, Duration::ZERO).is_ok()
         {
             PEERS.borrow_mut().active.get_or_insert_default().push(peer);
         }

@@ -12,7 +12,7 @@ use waterline_types::record::CatalogChange;
 use waterline_types::{ClusterId, KeyBuilder, KeyRange, Result, SortOrder, error};
 
 use crate::ddl::catalog::store::{self, NODES, Storage, try_run_separately};
-use crate::ddl::shared::{get_setting, get_state};
+use crate::ddl::shared::{PeerTransaction, get_setting, get_state};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Node {
@@ -118,10 +118,17 @@ pub unsafe fn begin_peer_transaction(name: &str, client_pid: i32, token: u64) {
     }
 }
 
+unsafe fn find_peer_transaction() -> Option<&'static PeerTransaction> {
+    get_state().peer_transactions.iter().find(|entry| entry.pid.load(Ordering::SeqCst) == pg_sys::MyProcPid)
+}
+
+pub unsafe fn set_can_yield(can_yield: bool) {
+    find_peer_transaction().inspect(|entry| entry.can_yield.store(can_yield, Ordering::SeqCst));
+}
+
 pub unsafe fn end_peer_transaction() {
-    for entry in
-        get_state().peer_transactions.iter().filter(|entry| entry.pid.load(Ordering::SeqCst) == pg_sys::MyProcPid)
-    {
+    if let Some(entry) = find_peer_transaction() {
+        entry.can_yield.store(false, Ordering::SeqCst);
         entry.token.store(0, Ordering::SeqCst);
         entry.node_name_hash.store(0, Ordering::SeqCst);
         entry.pid.store(0, Ordering::SeqCst);

@@ -30,15 +30,23 @@ pub fn is_serving() -> bool {
 
 pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
     let payload = get_varlena_bytes((*call).args.as_slice(1)[0].value);
-    match postcard::from_bytes(payload).map_err(Into::into).or_raise() {
+    let request = postcard::from_bytes(payload).map_err(Into::into).or_raise();
+    nodes::set_can_yield(matches!(request, PeerRequest::Lock { can_yield: true, .. }));
+    match request {
         PeerRequest::Begin { cluster_id, target_name, node_name, pid, token } => {
             nodes::check_own_identity(cluster_id, &target_name).or_raise();
             nodes::begin_peer_transaction(&node_name, pid, token);
             IS_SERVING.set(true);
         }
-        PeerRequest::Lock { locks } => {
+        PeerRequest::Lock { locks, .. } => {
             acquire_locks(locks);
             crate::transaction::wait_for_deferred_commits();
+        }
+        PeerRequest::WaitForLocks { locks } => {
+            for lock in locks {
+                lock.acquire();
+                lock.release();
+            }
         }
         PeerRequest::Unlock { locks } => {
             let portal_owner = (&raw mut pg_sys::CurrentResourceOwner).replace(pg_sys::TopTransactionResourceOwner);
@@ -69,6 +77,7 @@ pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
         }
         PeerRequest::CheckDatabaseIsUnused { database } => databases::check_is_unused(database.into(), "database"),
         PeerRequest::CheckTemplateIsUnused { template } => databases::lock_unused_template(template.into()),
+        PeerRequest::CheckTemporaryDependents { changes } => apply::temporary_dependents::check_changes(&changes),
         PeerRequest::DiscardSequenceRange { sequence, lsn } => get_state().sequence_ranges.discard_range(sequence, lsn),
     }
     Datum::null()

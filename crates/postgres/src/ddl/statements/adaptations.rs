@@ -8,7 +8,7 @@ use waterline_client::WaitPolicy;
 
 use super::sequence_rewrite::{prepare_sequence_rewrite, require_copied_states};
 use super::type_changes::{adapt_reshaped_relations, force_rewrite, rewrite_renamed_labels};
-use super::{databases, index_changes, partitions, queues};
+use super::{databases, index_changes, partitions, queues, remote_dependents, restarts};
 use crate::ddl::catalog::{FIRST_USER_OID, OpenRelation, to_string};
 use crate::ddl::locks::{dependencies, fence, missed};
 use crate::ddl::peers;
@@ -63,7 +63,7 @@ pub unsafe fn prepare_statement(statement: *mut Node) {
             if !is_forced {
                 check_database_is_unused(drop.dbname);
             }
-            databases::lock_dropped_database(drop.dbname);
+            restarts::run_in_subtransaction(|| databases::lock_dropped_database(drop.dbname));
         }
         NodeTag::T_RenameStmt => {
             let rename = &*statement.cast::<pg_sys::RenameStmt>();
@@ -99,6 +99,7 @@ pub unsafe fn finish_statement(statement: *mut Node) {
     if capture::may_have_changes() && pg_sys::MyXactFlags as u32 & pg_sys::XACT_FLAGS_ACCESSEDTEMPNAMESPACE == 0 {
         peers::acquire_locks(&dependencies::list_locks());
     }
+    remote_dependents::check_recorded_changes();
     adapt_reshaped_relations();
     if (*statement).type_ == NodeTag::T_AlterTableStmt {
         index_changes::rebuild_outdated_indexes(&*statement.cast());

@@ -7,6 +7,8 @@ mod index_changes;
 pub mod partitions;
 mod queues;
 pub mod refusals;
+pub mod remote_dependents;
+pub mod restarts;
 pub mod sequence_rewrite;
 pub mod type_changes;
 
@@ -16,6 +18,7 @@ use std::ffi::{c_int, c_void};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, NodeTag, Oid};
 
+use crate::ddl::apply::temporary_dependents::{CatalogObject, ObjectChange};
 use crate::ddl::catalog::object_ids;
 use crate::ddl::locks::{dependencies, fence, missed};
 use crate::ddl::{locks, past};
@@ -37,6 +40,8 @@ enum StatementKind {
 static RUNNING_KIND: BackendLocal<Cell<StatementKind>> = BackendLocal::new(Cell::new(StatementKind::Other));
 /// The innermost such statement is REINDEX.
 static IS_REINDEX: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+/// How the innermost such statement drops objects.
+static DROP_KIND: BackendLocal<Cell<ObjectChange>> = BackendLocal::new(Cell::new(ObjectChange::DropRestrict));
 static mut NEXT_ACCESS_HOOK: pg_sys::object_access_hook_type = None;
 
 pub unsafe fn install_hooks() {
@@ -71,15 +76,17 @@ fn classify_statement(tag: NodeTag) -> StatementKind {
     }
 }
 
-/// Restores `RUNNING_KIND` and `IS_REINDEX`.
-struct RunningStatement(StatementKind, bool);
+/// Restores `RUNNING_KIND`, `IS_REINDEX` and `DROP_KIND`.
+struct RunningStatement(StatementKind, bool, ObjectChange);
 
 impl Drop for RunningStatement {
     fn drop(&mut self) {
         RUNNING_KIND.set(self.0);
         IS_REINDEX.set(self.1);
+        DROP_KIND.set(self.2);
         if std::thread::panicking() {
             type_changes::clear_reshaped_relations();
+            remote_dependents::clear_changes();
         }
     }
 }
@@ -119,11 +126,29 @@ pub unsafe fn run_utility(
     // An index build would start parallel workers before the table access method can refuse it.
     pg_sys::max_parallel_maintenance_workers = 0;
     object_ids::renew_lease().or_raise();
+    if RUNNING_KIND.get() != StatementKind::Other {
+        return run_attempt(plan, kind, context, run_statement);
+    }
+    // The rollback of a transaction releases the portal's cached plan.
+    let plan = pg_sys::copyObjectImpl(plan.cast()).cast::<pg_sys::PlannedStmt>();
+    restarts::run_with_restarts((*plan).utilityStmt, || run_attempt(plan, kind, context, &run_statement));
+}
+
+unsafe fn run_attempt(
+    plan: *mut pg_sys::PlannedStmt,
+    kind: StatementKind,
+    context: pg_sys::ProcessUtilityContext::Type,
+    run_statement: impl Fn(*mut pg_sys::PlannedStmt, bool),
+) {
     // PostgreSQL modifies the tree that it runs, and `finish_statement` needs the original.
     let plan = pg_sys::copyObjectImpl(plan.cast()).cast::<pg_sys::PlannedStmt>();
     adaptations::prepare_statement((*plan).utilityStmt);
     let foreign_key_plan = index_changes::split_foreign_keys(plan);
-    let running_statement = RunningStatement(RUNNING_KIND.get(), IS_REINDEX.replace(tag == NodeTag::T_ReindexStmt));
+    let running_statement = RunningStatement(
+        RUNNING_KIND.get(),
+        IS_REINDEX.replace(pgrx::is_a((*plan).utilityStmt, NodeTag::T_ReindexStmt)),
+        DROP_KIND.replace(remote_dependents::classify_drops((*plan).utilityStmt)),
+    );
     if running_statement.0 == StatementKind::Other {
         RUNNING_KIND.set(kind);
     }
@@ -164,6 +189,10 @@ unsafe extern "C-unwind" fn observe_object_access(
     if matches!(access, OAT_POST_CREATE | OAT_POST_ALTER) {
         dependencies::record_changed_object(catalog, object);
     }
+    let address = CatalogObject { catalog: catalog.into(), oid: object.into(), column };
+    if access == OAT_DROP && is_running_ddl() {
+        remote_dependents::record_change(address, DROP_KIND.get());
+    }
     let is_column_definition = catalog == pg_sys::RelationRelationId && column > 0 && is_running_ddl();
     match access {
         // A FunctionCall message reaches no other hook.
@@ -175,6 +204,7 @@ unsafe extern "C-unwind" fn observe_object_access(
         }
         OAT_POST_CREATE | OAT_DROP if is_column_definition => type_changes::record_reshaped_relation(object),
         OAT_POST_ALTER if is_column_definition && type_changes::has_new_type(object, column as i16) => {
+            remote_dependents::record_change(address, ObjectChange::AlterColumnType);
             type_changes::record_reshaped_relation(object);
         }
         _ => {}

@@ -149,13 +149,16 @@ pub unsafe fn rewrite_attached_tables(statement: &pg_sys::AlterTableStmt) {
     }
 }
 
-/// DETACH PARTITION CONCURRENTLY has waited only for the local statements that may still route rows to the partition.
-pub unsafe fn wait_for_users_of_parent(statement: &pg_sys::AlterTableStmt) {
-    let is_concurrent_detach = |command: *mut pg_sys::AlterTableCmd| match (*command).subtype {
+pub unsafe fn is_concurrent_detach(statement: &pg_sys::AlterTableStmt) -> bool {
+    iter_pointers::<pg_sys::AlterTableCmd>(statement.cmds).any(|command| match (*command).subtype {
         AlterTableType::AT_DetachPartition => (*(*command).def.cast::<pg_sys::PartitionCmd>()).concurrent,
         subtype => subtype == AlterTableType::AT_DetachPartitionFinalize,
-    };
-    if iter_pointers(statement.cmds).any(is_concurrent_detach)
+    })
+}
+
+/// DETACH PARTITION CONCURRENTLY has waited only for the local statements that may still route rows to the partition.
+pub unsafe fn wait_for_users_of_parent(statement: &pg_sys::AlterTableStmt) {
+    if is_concurrent_detach(statement)
         && let Some(parent) = find_shared_relation(statement.relation)
     {
         peers::acquire_locks(&[HeldLock::for_barrier(parent)]);

@@ -1,6 +1,7 @@
 //! Queues the statements of all nodes that take conflicting locks of DDL on one relation.
 //!
-//! A statement locks a relation locally before it asks the other nodes, so two that start together would deadlock.
+//! A statement locks a relation locally before it asks the other nodes, so of two that start together, one would have
+//! to start again (`restarts`).
 
 use std::cell::LazyCell;
 use std::ffi::c_char;
@@ -114,7 +115,7 @@ unsafe fn list_indexes(table: Oid) -> Vec<Oid> {
 }
 
 /// A name may be null. CREATE TABLE adds its foreign keys with an ALTER TABLE of their own.
-unsafe fn list_locked_names(statement: *mut Node) -> Vec<*mut RangeVar> {
+pub unsafe fn list_locked_names(statement: *mut Node) -> Vec<*mut RangeVar> {
     match (*statement).type_ {
         NodeTag::T_AlterTableStmt => {
             let alter = &*statement.cast::<pg_sys::AlterTableStmt>();

@@ -11,15 +11,11 @@ use waterline_types::ColumnType;
 
 use crate::codec::ValueCodec;
 use crate::codec::stable_text::{RenamedLabel, with_renamed_label};
-use crate::ddl::catalog::{self, Catalog, DependencyForm, OpenRelation, get_form, scan_catalog, to_string};
+use crate::ddl::catalog::{self, Catalog, OpenRelation, get_form, scan_catalog, to_string};
 use crate::error::{Report, raise_unsupported};
 use crate::ffi::{allocate_zeroed, call_guarded};
 use crate::local::BackendLocal;
 use crate::relation::is_stored;
-
-const DEPEND_REFERENCE_INDEX: u32 = 2674;
-const REFERENCED_CATALOG_COLUMN: i16 = 4;
-const REFERENCED_OBJECT_COLUMN: i16 = 5;
 
 /// The relations in which the running statement has added or dropped a column, or changed the type of one.
 static RESHAPED_RELATIONS: BackendLocal<RefCell<Vec<Oid>>> = BackendLocal::new(RefCell::new(Vec::new()));
@@ -42,14 +38,6 @@ unsafe extern "C-unwind" {
     fn has_subclass(table: Oid) -> bool;
 }
 
-unsafe fn list_dependents(type_oid: Oid) -> Vec<DependencyForm> {
-    let dependencies = OpenRelation::open(catalog::DEPEND.into(), pg_sys::AccessShareLock);
-    let columns = [(REFERENCED_CATALOG_COLUMN, pg_sys::TypeRelationId), (REFERENCED_OBJECT_COLUMN, type_oid)];
-    let mut keys = columns.map(|(column, oid)| catalog::build_oid_key(column, oid));
-    let tuples = scan_catalog(&dependencies, DEPEND_REFERENCE_INDEX.into(), &mut keys);
-    tuples.into_iter().map(|tuple| *get_form::<DependencyForm>(tuple)).collect()
-}
-
 /// The types and the relations that contain a type, directly or inside another type.
 #[derive(Default)]
 struct TypeUsers {
@@ -67,7 +55,7 @@ impl TypeUsers {
 
     unsafe fn add_type(&mut self, type_oid: Oid) {
         self.types.insert(type_oid.into());
-        for dependency in list_dependents(type_oid) {
+        for dependency in catalog::list_dependents(pg_sys::TypeRelationId, type_oid) {
             if dependency.classid == pg_sys::TypeRelationId {
                 self.add_type(dependency.objid);
             } else if dependency.classid == pg_sys::RelationRelationId

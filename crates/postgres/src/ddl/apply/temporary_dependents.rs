@@ -1,0 +1,136 @@
+//! Makes the DDL of another node respect the temporary objects here, which its own catalog lacks.
+//!
+//! The statement only locks and checks them, because it may be rolled back to a savepoint. Applying its entry drops them.
+
+use std::collections::BTreeSet;
+
+use pgrx::pg_sys::{self, DependencyType, FormData_pg_attribute, ObjectAddress};
+use serde::{Deserialize, Serialize};
+
+use crate::ddl::catalog::{self, Catalog, DependencyForm, RowChange, get_form, to_string};
+use crate::ddl::statements::type_changes::has_same_type;
+use crate::error::Report;
+
+/// An `ObjectAddress`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CatalogObject {
+    pub catalog: u32,
+    pub oid: u32,
+    /// 0 stands for the whole object.
+    pub column: i32,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum ObjectChange {
+    DropRestrict,
+    DropCascade,
+    AlterColumnType,
+}
+
+impl CatalogObject {
+    fn to_address(self) -> ObjectAddress {
+        ObjectAddress { classId: self.catalog.into(), objectId: self.oid.into(), objectSubId: self.column }
+    }
+
+    fn from_dependent(row: &DependencyForm) -> Self {
+        Self { catalog: row.classid.into(), oid: row.objid.into(), column: row.objsubid }
+    }
+
+    fn from_referenced(row: &DependencyForm) -> Self {
+        Self { catalog: row.refclassid.into(), oid: row.refobjid.into(), column: row.refobjsubid }
+    }
+
+    unsafe fn format_description(self) -> String {
+        pg_sys::getObjectDescription(&self.to_address(), true).as_ref().map(|text| to_string(text)).unwrap_or_default()
+    }
+
+    /// Returns the member of a temporary schema that this object is or belongs to, such as the table of a trigger.
+    pub unsafe fn find_temporary_owner(self) -> Option<Self> {
+        let (mut candidates, mut visited_oids) = (vec![self], BTreeSet::from([self.oid]));
+        while let Some(object) = candidates.pop() {
+            for row in catalog::list_dependencies(object.catalog.into(), object.oid.into()) {
+                if row.refclassid == pg_sys::NamespaceRelationId && pg_sys::isAnyTempNamespace(row.refobjid) {
+                    return Some(Self { column: 0, ..object });
+                }
+                if !row.has_type(DependencyType::DEPENDENCY_NORMAL) && visited_oids.insert(row.refobjid.into()) {
+                    candidates.push(Self::from_referenced(&row));
+                }
+            }
+        }
+        None
+    }
+
+    /// Returns the rows of the temporary objects that depend on this one, each with its `find_temporary_owner`.
+    unsafe fn list_temporary_dependents(self) -> Vec<(DependencyForm, Self)> {
+        let rows = catalog::list_dependents(self.catalog.into(), self.oid.into()).into_iter();
+        rows.filter(|row| self.column == 0 || row.refobjsubid == self.column)
+            .filter_map(|row| Some((row, Self::from_dependent(&row).find_temporary_owner()?)))
+            .collect()
+    }
+
+    /// Returns the object that must be dropped to drop this one, such as the view of a `_RETURN` rule.
+    unsafe fn find_deletion_target(self) -> Self {
+        let rows = catalog::list_dependencies(self.catalog.into(), self.oid.into());
+        rows.iter()
+            .find(|row| row.objsubid == self.column && row.has_type(DependencyType::DEPENDENCY_INTERNAL))
+            .map_or(self, |row| Self::from_referenced(row).find_deletion_target())
+    }
+}
+
+/// Waits for the users of the dependent temporary objects, and raises PostgreSQL's error if one forbids its change.
+pub unsafe fn check_changes(changes: &[(CatalogObject, ObjectChange)]) {
+    for &(object, change) in changes {
+        for (_, owner) in object.list_temporary_dependents() {
+            pg_sys::AcquireDeletionLock(&owner.to_address(), 0);
+        }
+        // The holder of a lock may have dropped its object.
+        let dependents = object.list_temporary_dependents();
+        let Some((_, owner)) = dependents.iter().find(|(row, _)| row.has_type(DependencyType::DEPENDENCY_NORMAL))
+        else {
+            continue;
+        };
+        let name = object.format_description();
+        let report = match change {
+            ObjectChange::DropCascade => continue,
+            ObjectChange::DropRestrict => {
+                Report::new("2BP01", format!("cannot drop {name} because {} depends on it", owner.format_description()))
+            }
+            ObjectChange::AlterColumnType => Report::new(
+                "0A000",
+                format!("cannot alter the type of {name} because {} depends on it", owner.format_description()),
+            ),
+        };
+        report.raise();
+    }
+}
+
+/// Returns the object that `change` drops, or the column whose type it changes.
+unsafe fn find_removed_object(catalog: &Catalog, change: &RowChange) -> Option<CatalogObject> {
+    if change.is_deleted {
+        let oid = catalog.has_oid_column().then(|| catalog.get_object_oid(change.to_tuple()))?;
+        return Some(CatalogObject { catalog: catalog.oid, oid, column: 0 });
+    }
+    let tuple = (catalog.oid == catalog::ATTRIBUTE).then(|| change.to_tuple())?;
+    let new = get_form::<FormData_pg_attribute>(tuple);
+    // A dropped column has no type.
+    (!has_same_type(get_form(*catalog.find_rows(tuple).first()?), new)).then(|| CatalogObject {
+        catalog: catalog::CLASS,
+        oid: new.attrelid.into(),
+        column: new.attnum.into(),
+    })
+}
+
+/// Must run before `changes` are applied. A node that the statement skipped drops its objects even without CASCADE.
+pub unsafe fn drop_dependents(changes: &[RowChange]) {
+    let mut targets = BTreeSet::new();
+    for changes in changes.chunk_by(|left, right| left.catalog == right.catalog) {
+        let catalog = Catalog::open(changes[0].catalog, pg_sys::AccessShareLock);
+        let objects = changes.iter().filter_map(|change| find_removed_object(&catalog, change));
+        let dependents = objects.flat_map(|object| object.list_temporary_dependents());
+        targets.extend(dependents.map(|(row, _)| CatalogObject::from_dependent(&row).find_deletion_target()));
+    }
+    let addresses = pg_sys::new_object_addresses();
+    targets.iter().for_each(|target| pg_sys::add_exact_object_address(&target.to_address(), addresses));
+    let flags = pg_sys::PERFORM_DELETION_INTERNAL | pg_sys::PERFORM_DELETION_QUIETLY;
+    pg_sys::performMultipleDeletions(addresses, pg_sys::DropBehavior::DROP_CASCADE, flags as i32);
+}

@@ -1,0 +1,162 @@
+//! Runs a statement again if it has locked an object here that a transaction of another node has locked there.
+//!
+//! PostgreSQL has no hook before it takes a lock, so a statement holds its locks locally while it asks the other nodes. On one
+//! server it would hold nothing until it had them. So a request *yields* if it waits for a transaction that may be waiting
+//! for those (`waits::reporter`): the statement is rolled back, waits on that one node, and starts again.
+
+use std::cell::{Cell, RefCell};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
+use pgrx::pg_sys::panic::CaughtError;
+use pgrx::pg_sys::{self, Node, NodeTag};
+
+use super::adaptations::find_shared_relation;
+use super::{concurrent_index, partitions, queues};
+use crate::ddl::locks::HeldLock;
+use crate::ddl::peers;
+use crate::local::BackendLocal;
+
+/// What is rolled back to release the locks of a statement.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RollbackScope {
+    /// A subtransaction that only the statement runs in.
+    Subtransaction { nesting_level: i32 },
+    /// Any transaction that the statement has started itself.
+    Transaction { initial_id: pg_sys::LocalTransactionId },
+}
+
+/// A node's name, and the locks that were requested there.
+type LockRequest = (String, Vec<HeldLock>);
+
+static SCOPE: BackendLocal<Cell<Option<RollbackScope>>> = BackendLocal::new(Cell::new(None));
+/// The request whose error is being raised.
+static YIELDED_REQUEST: BackendLocal<RefCell<Option<LockRequest>>> = BackendLocal::new(RefCell::new(None));
+
+/// Returns whether an error that is raised now reaches a statement that can start again.
+pub unsafe fn can_restart() -> bool {
+    let current_level = pg_sys::GetCurrentTransactionNestLevel();
+    SCOPE.get().is_some_and(|scope| match scope {
+        RollbackScope::Subtransaction { nesting_level } => nesting_level == current_level,
+        RollbackScope::Transaction { initial_id } => initial_id != (*pg_sys::MyProc).vxid.lxid && current_level == 1,
+    })
+}
+
+/// Returns whether a savepoint or an exception block lets the transaction continue after an error.
+pub unsafe fn has_user_subtransaction() -> bool {
+    let own_count = i32::from(matches!(SCOPE.get(), Some(RollbackScope::Subtransaction { .. })));
+    pg_sys::GetCurrentTransactionNestLevel() > 1 + own_count
+}
+
+/// The caller must then raise an error.
+pub fn record_yielded_request(node_name: String, locks: Vec<HeldLock>) {
+    YIELDED_REQUEST.replace(Some((node_name, locks)));
+}
+
+/// Calls `run_attempt`, which runs `statement`, until it has not yielded.
+pub unsafe fn run_with_restarts(statement: *mut Node, run_attempt: impl Fn()) {
+    use NodeTag::*;
+    let mut names = queues::list_locked_names(statement);
+    names.retain(|name| !name.is_null());
+    let relation = names.iter().find_map(|&name| find_shared_relation(name));
+    let is_partitioned = |oid| {
+        matches!(
+            pg_sys::get_rel_relkind(oid) as u8,
+            pg_sys::RELKIND_PARTITIONED_TABLE | pg_sys::RELKIND_PARTITIONED_INDEX
+        )
+    };
+    match (*statement).type_ {
+        _ if relation.is_none() && !names.is_empty() || has_committed_phases(statement) => run_attempt(),
+        // These commit after each table, and running them twice does no harm.
+        T_VacuumStmt | T_ClusterStmt | T_ReindexStmt if relation.is_none_or(is_partitioned) => {
+            run_in_own_transactions(run_attempt)
+        }
+        T_AlterDomainStmt
+        | T_AlterObjectSchemaStmt
+        | T_AlterOwnerStmt
+        | T_AlterPolicyStmt
+        | T_AlterSeqStmt
+        | T_AlterTableStmt
+        | T_ClusterStmt
+        | T_CommentStmt
+        | T_CreatePolicyStmt
+        | T_CreateStatsStmt
+        | T_CreateStmt
+        | T_CreateTrigStmt
+        | T_DropOwnedStmt
+        | T_DropRoleStmt
+        | T_DropStmt
+        | T_GrantRoleStmt
+        | T_IndexStmt
+        | T_LockStmt
+        | T_ReassignOwnedStmt
+        | T_RefreshMatViewStmt
+        | T_ReindexStmt
+        | T_RenameStmt
+        | T_RuleStmt
+        | T_TruncateStmt
+        | T_ViewStmt => run_in_subtransaction(run_attempt),
+        // PostgreSQL refuses the use of a label that a subtransaction has added.
+        T_AlterEnumStmt if !(*statement.cast::<pg_sys::AlterEnumStmt>()).oldVal.is_null() => {
+            run_in_subtransaction(run_attempt)
+        }
+        _ => run_attempt(),
+    }
+}
+
+unsafe fn has_committed_phases(statement: *mut Node) -> bool {
+    match (*statement).type_ {
+        NodeTag::T_AlterTableStmt => partitions::is_concurrent_detach(&*statement.cast()),
+        NodeTag::T_DropStmt => (*statement.cast::<pg_sys::DropStmt>()).concurrent,
+        _ => concurrent_index::is_concurrent_build(statement),
+    }
+}
+
+fn try_attempt(scope: RollbackScope, run_attempt: impl Fn()) -> std::thread::Result<()> {
+    let enclosing_scope = SCOPE.replace(Some(scope));
+    let result = catch_unwind(AssertUnwindSafe(run_attempt));
+    SCOPE.set(enclosing_scope);
+    result
+}
+
+pub unsafe fn run_in_subtransaction(run_attempt: impl Fn()) {
+    let (context, owner) = (pg_sys::CurrentMemoryContext, pg_sys::CurrentResourceOwner);
+    let end_subtransaction = |end: unsafe fn()| {
+        end();
+        pg_sys::MemoryContextSwitchTo(context);
+        pg_sys::CurrentResourceOwner = owner;
+    };
+    loop {
+        pg_sys::BeginInternalSubTransaction(std::ptr::null());
+        pg_sys::MemoryContextSwitchTo(context);
+        let scope = RollbackScope::Subtransaction { nesting_level: pg_sys::GetCurrentTransactionNestLevel() };
+        let Err(panic) = try_attempt(scope, &run_attempt) else {
+            return end_subtransaction(pg_sys::ReleaseCurrentSubTransaction);
+        };
+        let request = YIELDED_REQUEST.take();
+        pg_sys::MemoryContextSwitchTo(context);
+        let error =
+            matches!(panic.downcast_ref(), Some(CaughtError::PostgresError(_))).then(|| pg_sys::CopyErrorData());
+        pg_sys::FlushErrorState();
+        end_subtransaction(pg_sys::RollbackAndReleaseCurrentSubTransaction);
+        match (request, error) {
+            (Some((node_name, locks)), _) => peers::wait_for_locks(&node_name, locks),
+            (None, Some(error)) => pg_sys::ReThrowError(error),
+            (None, None) => resume_unwind(panic),
+        }
+    }
+}
+
+unsafe fn run_in_own_transactions(run_attempt: impl Fn()) {
+    let context = pg_sys::CurrentMemoryContext;
+    let scope = RollbackScope::Transaction { initial_id: (*pg_sys::MyProc).vxid.lxid };
+    while let Err(panic) = try_attempt(scope, &run_attempt) {
+        let Some((node_name, locks)) = YIELDED_REQUEST.take() else { resume_unwind(panic) };
+        pg_sys::FlushErrorState();
+        pg_sys::AbortCurrentTransaction();
+        pg_sys::StartTransactionCommand();
+        pg_sys::MemoryContextSwitchTo(context);
+        peers::wait_for_locks(&node_name, locks);
+        // The statement pops the snapshot that it starts with.
+        pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
+    }
+}
