@@ -1,7 +1,5 @@
 """A cursor must return the rows of the position at which it was declared, whatever `waterline.read_lsn` is later."""
 
-import pytest
-
 from harness import Cluster
 from harness.engines import Row
 
@@ -31,12 +29,10 @@ def fetch_around_statement(cluster: Cluster, table: str, statement: str) -> list
         return rows + cursor.fetchall()
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_cursor_keeps_its_position_after_reset(shared_cluster: Cluster) -> None:
     assert fetch_around_statement(shared_cluster, "refunds", "RESET waterline.read_lsn") == OLD_ROWS
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_two_cursors_read_two_positions(shared_cluster: Cluster) -> None:
     lsns = move_row(shared_cluster, "compared")
     with shared_cluster.connect_postgres() as connection, connection.transaction():

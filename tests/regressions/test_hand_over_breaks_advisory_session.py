@@ -3,7 +3,6 @@
 import time
 
 import psycopg
-import pytest
 
 from harness import Cluster
 
@@ -35,7 +34,6 @@ def list_lock_errors(cluster: Cluster, locks_per_transaction: int) -> list[str]:
         return errors
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_session_locks_after_releasing_two_locks_at_once(cluster: Cluster):
     assert list_lock_errors(cluster, locks_per_transaction=2) == []
 

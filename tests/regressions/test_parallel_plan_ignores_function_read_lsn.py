@@ -24,7 +24,6 @@ def cluster(shared_cluster: Cluster) -> Cluster:
     return shared_cluster
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_function_reads_its_position_in_parallel_plan(cluster: Cluster) -> None:
     assert "Gather" in str(cluster.query(f"EXPLAIN {REPORT}"))
     assert cluster.query(REPORT) == [(ROW_COUNT,)]

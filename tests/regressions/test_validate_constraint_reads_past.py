@@ -27,7 +27,6 @@ def is_violated_constraint_validated(cluster: Cluster, kind: str, is_reading_pas
 
 
 @pytest.mark.parametrize("kind", CONSTRAINTS)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_validation_under_read_lsn(shared_cluster: Cluster, kind: str) -> None:
     assert not is_violated_constraint_validated(shared_cluster, kind, is_reading_past=True)
 

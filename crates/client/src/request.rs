@@ -85,7 +85,8 @@ pub enum Request {
     ReportWaits(ReportWaits),
     Release(RangeInclusive<u32>),
     /// Like `Release`, for a transaction that holds locks for others. It is repeated in the background until it succeeds.
-    ReleaseEventually(RangeInclusive<u32>),
+    /// With the shards in which the transaction still holds locks.
+    ReleaseEventually(RangeInclusive<u32>, ShardSet),
     WriteIntent(WriteBatch),
     Commit(Box<CommitRequest>),
     Rollback,

@@ -9,7 +9,7 @@ use std::ffi::{CStr, CString};
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_sys};
 use waterline_types::Lsn;
 
-use crate::{snapshot, transaction};
+use crate::{settings, snapshot, transaction};
 
 const POSITION_SETTING: &CStr = c"waterline.parallel_lsn";
 
@@ -49,27 +49,15 @@ pub unsafe fn run_with_position(query: *mut pg_sys::QueryDesc, run: impl FnOnce(
         return run();
     }
     let lsn = snapshot::resolve((*query).snapshot).lsn;
-    // A transaction with an id may have changed the catalog, which workers would see without its storage.
-    let lsn = transaction::with(|transaction| Ok(transaction.get_shareable_lsn(lsn)))
-        .filter(|_| pg_sys::GetTopTransactionIdIfAny() == pg_sys::InvalidTransactionId);
+    // A transaction with an id may have changed the catalog, which workers would see without its storage. Under
+    // `waterline.read_lsn`, a function that resets that setting needs the current position, which workers lack.
+    let lsn = transaction::with(|transaction| Ok(transaction.get_shareable_lsn(lsn))).filter(|_| {
+        pg_sys::GetTopTransactionIdIfAny() == pg_sys::InvalidTransactionId && settings::get_read_lsn().is_none()
+    });
     let Some(lsn) = lsn else {
         // The executor starts workers only in the first run of a query.
         (*query).already_executed = true;
         return run();
     };
-    let text = CString::new(lsn.0.to_string()).expect("digits are not zero bytes");
-    // After an error, the end of the transaction or subtransaction restores the setting.
-    let nesting_level = pg_sys::NewGUCNestLevel();
-    pg_sys::set_config_option(
-        POSITION_SETTING.as_ptr(),
-        text.as_ptr(),
-        pg_sys::GucContext::PGC_SUSET,
-        pg_sys::GucSource::PGC_S_SESSION,
-        pg_sys::GucAction::GUC_ACTION_SAVE,
-        true,
-        0,
-        false,
-    );
-    run();
-    pg_sys::AtEOXact_GUC(true, nesting_level);
+    settings::run_with_lsn(POSITION_SETTING, Some(lsn), run);
 }

@@ -21,6 +21,9 @@ static IS_SPECULATION_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static ARE_INCREMENTS_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static IS_EXECUTOR_REUSE_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
 static IS_INPUT_LOOKAHEAD_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(true);
+pub const READ_LSN_SETTING: &CStr = c"waterline.read_lsn";
+
+static SUSPENDED_READ_LSN: BackendLocal<Cell<Option<Lsn>>> = BackendLocal::new(Cell::new(None));
 static READ_LSN_TEXT: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(Some(c""));
 static READ_LSN: BackendLocal<Cell<Option<Lsn>>> = BackendLocal::new(Cell::new(None));
 
@@ -118,7 +121,7 @@ pub unsafe fn define_settings() {
         GucFlags::default(),
     );
     GucRegistry::define_string_guc_with_hooks(
-        c"waterline.read_lsn",
+        READ_LSN_SETTING,
         c"Log position that queries read at.",
         c"While it is set, writes and row locks are refused. Empty means the newest position.",
         &READ_LSN_TEXT,
@@ -161,7 +164,52 @@ unsafe extern "C-unwind" fn assign_read_lsn(text: *const c_char, _extra: *mut c_
 }
 
 pub fn get_read_lsn() -> Option<Lsn> {
+    READ_LSN.get().filter(|&lsn| Some(lsn) != SUSPENDED_READ_LSN.get())
+}
+
+/// Unlike `get_read_lsn`, also returns a suspended value.
+pub fn get_configured_read_lsn() -> Option<Lsn> {
     READ_LSN.get()
+}
+
+/// Hides the current value from `get_read_lsn` until it is dropped. Unlike a SET clause, it may span transactions.
+pub struct ReadLsnSuspension {
+    outer_lsn: Option<Lsn>,
+}
+
+pub fn suspend_read_lsn() -> Option<ReadLsnSuspension> {
+    get_read_lsn().map(|lsn| ReadLsnSuspension { outer_lsn: replace_suspended_lsn(Some(lsn)) })
+}
+
+impl Drop for ReadLsnSuspension {
+    fn drop(&mut self) {
+        replace_suspended_lsn(self.outer_lsn);
+    }
+}
+
+fn replace_suspended_lsn(lsn: Option<Lsn>) -> Option<Lsn> {
+    // SAFETY: the call only marks plans as invalid.
+    unsafe { pg_sys::ResetPlanCache() };
+    SUSPENDED_READ_LSN.replace(lsn)
+}
+
+/// Calls `run` while `setting` is `lsn`, as a function's SET clause would.
+pub unsafe fn run_with_lsn(setting: &CStr, lsn: Option<Lsn>, run: impl FnOnce()) {
+    let text = CString::new(lsn.map_or_else(String::new, |lsn| lsn.0.to_string())).expect("digits are not zero bytes");
+    // After an error, the end of the transaction or subtransaction restores the setting.
+    let nesting_level = pg_sys::NewGUCNestLevel();
+    pg_sys::set_config_option(
+        setting.as_ptr(),
+        text.as_ptr(),
+        pg_sys::GucContext::PGC_SUSET,
+        pg_sys::GucSource::PGC_S_SESSION,
+        pg_sys::GucAction::GUC_ACTION_SAVE,
+        true,
+        0,
+        false,
+    );
+    run();
+    pg_sys::AtEOXact_GUC(true, nesting_level);
 }
 
 pub fn are_increments_enabled() -> bool {

@@ -250,7 +250,7 @@ pub unsafe fn has_position(snapshot: pg_sys::Snapshot) -> bool {
 }
 
 unsafe fn get_snapshot_lsn(snapshot: pg_sys::Snapshot) -> Lsn {
-    if let Some(lsn) = parallel::get_position().or_else(get_history_lsn) {
+    if let Some(lsn) = get_history_lsn().or_else(|| parallel::get_position()) {
         return lsn;
     }
     if (*snapshot).snapshot_type != pg_sys::SnapshotType::SNAPSHOT_MVCC {
@@ -328,6 +328,8 @@ pub unsafe fn register_query(snapshot: pg_sys::Snapshot, is_cursor: bool) {
 pub unsafe fn resolve(snapshot: pg_sys::Snapshot) -> Snapshot {
     let lsn = get_snapshot_lsn(snapshot);
     match (*snapshot).snapshot_type {
+        // The transaction's own writes are later than any past position.
+        _ if settings::get_read_lsn().is_some() => Snapshot { lsn, command: 0 },
         pg_sys::SnapshotType::SNAPSHOT_MVCC => Snapshot { lsn, command: (*snapshot).curcid },
         _ => Snapshot::at(lsn),
     }
@@ -403,7 +405,7 @@ pub fn check_concurrent_insert(table: TableId, key: &Bytes) {
 /// Raises an error if the session reads at a past position.
 #[inline]
 pub fn check_writable() {
-    if let Some(lsn) = settings::get_read_lsn() {
+    if let Some(lsn) = settings::get_configured_read_lsn() {
         Report::new("25006", format!("cannot write or lock rows while waterline.read_lsn is set to {lsn}"))
             .with_hint("Run RESET waterline.read_lsn.")
             .raise();

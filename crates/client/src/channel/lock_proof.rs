@@ -37,8 +37,14 @@ impl Channel {
     }
 
     /// Releases the locks once the commits that depend on them are decided, and their owners answer.
-    pub(super) async fn release_eventually(&mut self, request_numbers: RangeInclusive<u32>) -> Result<Reply> {
+    pub(super) async fn release_eventually(
+        &mut self,
+        request_numbers: RangeInclusive<u32>,
+        held_shards: ShardSet,
+    ) -> Result<Reply> {
         let Some(transaction) = &mut self.open_transaction else { return Ok(Reply::Done) };
+        // A new owner of another shard takes nothing from the holder, and must not fail its later requests.
+        transaction.granted_epochs.retain(|(shard, _)| held_shards.contains(*shard));
         let (client, shards) = (self.client.clone(), transaction.requested_shards);
         let release = Release { transaction: transaction.id, request_numbers: Some(request_numbers.clone()) };
         let is_blocked = !transaction.delayed_releases.get_or_insert_default().is_empty()

@@ -189,7 +189,9 @@ impl Storage for Channel {
             }
             Request::ListLockWaits => Box::pin(self.client.list_lock_waits()).await.map(Reply::LockWaits),
             Request::ReportWaits(report) => Box::pin(self.client.report_waits(report)).await.map(Reply::Victims),
-            Request::ReleaseEventually(request_numbers) => Box::pin(self.release_eventually(request_numbers)).await,
+            Request::ReleaseEventually(request_numbers, held_shards) => {
+                Box::pin(self.release_eventually(request_numbers, held_shards)).await
+            }
             Request::Release(request_numbers) => Box::pin(self.release_requests(request_numbers)).await,
             Request::WriteIntent(writes) => Box::pin(self.write_intent(writes)).await,
             Request::Commit(request) => {

@@ -186,7 +186,7 @@ pub(super) async fn serve_message(
 async fn execute_until_canceled(channel: &mut Channel, request: Request, stream: &mut MessageStream) -> Result<Reply> {
     let canceled = || Err(error!(Canceled, "the request was canceled"));
     match request {
-        Request::Release(_) | Request::ReleaseEventually(_) | Request::Rollback => channel.execute(request).await,
+        Request::Release(_) | Request::ReleaseEventually(..) | Request::Rollback => channel.execute(request).await,
         Request::Commit(request) => {
             let prepared = tokio::select! {
                 biased;

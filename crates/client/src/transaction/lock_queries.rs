@@ -20,9 +20,15 @@ impl<S: Storage> Transaction<S> {
 
     /// Like `release_locks`, for locks that outlast the transactions that rely on them. If one of those is undecided or an
     /// owner does not answer, the release continues in the background, and later lock requests wait for it.
-    pub async fn release_locks_eventually(&mut self, request_numbers: RangeInclusive<u32>) -> Result<()> {
+    pub async fn release_locks_eventually(
+        &mut self,
+        request_numbers: RangeInclusive<u32>,
+        held_shards: ShardSet,
+    ) -> Result<()> {
         self.clear_cached_locks();
-        self.execute_request(Access::Independent, |_| Request::ReleaseEventually(request_numbers)).await.map(drop)
+        self.execute_request(Access::Independent, |_| Request::ReleaseEventually(request_numbers, held_shards))
+            .await
+            .map(drop)
     }
 
     /// Makes the commit fail if the locks behind `proof` are lost before it.

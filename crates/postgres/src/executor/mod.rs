@@ -3,6 +3,7 @@
 
 mod hints;
 mod notices;
+mod past_position;
 mod result_rows;
 mod reuse;
 
@@ -153,6 +154,7 @@ unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
         None => pg_sys::standard_ExecutorStart(query, flags),
     }
     drop(scope);
+    past_position::start_query(query);
     if is_explain_only {
         return;
     }
@@ -173,6 +175,7 @@ unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn end_query(query: *mut QueryDesc) {
+    past_position::end_query(query);
     match NEXT_END_HOOK.get() {
         Some(hook) => ffi::call_guarded!(hook(query)),
         None => reuse::end_executor(query),
@@ -187,9 +190,11 @@ unsafe extern "C-unwind" fn run_query(query: *mut QueryDesc, direction: pg_sys::
     ddl::locks::advisory::record_query();
     let _interceptor = result_rows::RowInterceptor::install((*query).dest);
     run_statement_step(StatementKind::from_query(query, row_count), query, || {
-        parallel::run_with_position(query, || match NEXT_RUN_HOOK.get() {
-            Some(hook) => ffi::call_guarded!(hook(query, direction, row_count)),
-            None => pg_sys::standard_ExecutorRun(query, direction, row_count),
+        past_position::run_query(query, || {
+            parallel::run_with_position(query, || match NEXT_RUN_HOOK.get() {
+                Some(hook) => ffi::call_guarded!(hook(query, direction, row_count)),
+                None => pg_sys::standard_ExecutorRun(query, direction, row_count),
+            })
         });
     });
 }
@@ -245,6 +250,7 @@ unsafe extern "C-unwind" fn run_utility(
     if snapshot::uses_transaction_snapshot() && pg_sys::ActiveSnapshotSet() && pg_sys::IsTransactionState() {
         snapshot::register_query(pg_sys::GetActiveSnapshot(), false);
     }
+    let _suspension = past_position::suspend_for_validation((*statement).utilityStmt);
     run_statement_step(StatementKind::Utility, std::ptr::null(), || {
         if !sequence::run_copy(statement, text, environment, completion) {
             ddl::run_utility(statement, is_read_only_tree, context, run_statement);

@@ -5,7 +5,7 @@
 //! belong to one long transaction that never commits. The gateway keeps them until the log has the outcome of each commit
 //! that was made under them.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, LazyCell, RefCell};
 use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::ops::RangeInclusive;
@@ -15,7 +15,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 use waterline_client::gateway::block_on;
 use waterline_client::{LockMode, WaitPolicy};
-use waterline_types::{ErrorKind, Result, ShardId};
+use waterline_types::{ErrorKind, Result, ShardId, ShardSet};
 
 use super::fence::{LockKind, get_wait_policy};
 use crate::builtin::{BuiltinFunction, get_builtin_oid, replace_function};
@@ -73,6 +73,18 @@ pub fn install_hooks() {
     ORIGINALS.replace(FUNCTIONS.map(|(oid, name)| replace_function(oid, name, call_function).or_raise()).into());
 }
 
+unsafe fn collect_shards(locks: &BTreeMap<AdvisoryLock, RangeInclusive<u32>>) -> ShardSet {
+    let mut shards = ShardSet::EMPTY;
+    // The early exit keeps the release of many locks, one by one, from taking quadratic time.
+    for lock in locks.keys() {
+        shards.insert(ShardId::for_key(&lock.encode_key()));
+        if shards == ShardSet::ALL {
+            break;
+        }
+    }
+    shards
+}
+
 impl AdvisoryLock {
     unsafe fn to_tag(self) -> pg_sys::LOCKTAG {
         pg_sys::LOCKTAG {
@@ -117,7 +129,9 @@ impl AdvisoryLock {
         let request_numbers = first_number..=session.storage.get_request_number();
         match result {
             Ok(_) => _ = session.locks.insert(self, request_numbers),
-            Err(_) => block_on(session.storage.release_locks_eventually(request_numbers))?,
+            Err(_) => {
+                block_on(session.storage.release_locks_eventually(request_numbers, collect_shards(&session.locks)))?
+            }
         }
         result.map(drop)
     }
@@ -192,8 +206,7 @@ pub unsafe fn require_held_locks() {
         && !locks.is_empty()
         && (has_writes() || HAS_RUN_QUERY.get() && !HAS_UNLOCKED.get())
     {
-        let shards = locks.keys().map(|lock| ShardId::for_key(&lock.encode_key())).collect();
-        let proof = block_on(storage.get_lock_proof(shards)).unwrap_or_else(|error| {
+        let proof = block_on(storage.get_lock_proof(collect_shards(locks))).unwrap_or_else(|error| {
             pgrx::check_for_interrupts!();
             Report::new("40001", format!("the session's advisory locks were lost: {error}"))
                 .with_hint("Release the advisory locks and take them again.")
@@ -214,7 +227,8 @@ pub unsafe fn release_unheld_locks() {
     let result = if locks.is_empty() {
         block_on(storage.rollback())
     } else {
-        released.into_iter().try_for_each(|numbers| block_on(storage.release_locks_eventually(numbers)))
+        let held_shards = LazyCell::new(|| collect_shards(locks));
+        released.into_iter().try_for_each(|numbers| block_on(storage.release_locks_eventually(numbers, *held_shards)))
     };
     if result.is_err() && locks.is_empty() {
         *slot = None;
