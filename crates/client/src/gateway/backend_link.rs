@@ -40,6 +40,11 @@ impl QueueHandle {
     pub fn set_cancel_request(&self, is_requested: bool) {
         self.0.mailbox.set_cancel_request(is_requested);
     }
+
+    /// Must run after a streamed statement without a Flush has arrived, and before the backend can read it.
+    pub fn record_new_input(&self) {
+        self.0.mailbox.record_new_input();
+    }
 }
 
 /// An event or a storage request.

@@ -213,6 +213,11 @@ impl Connection {
         self.mailbox.take_cancel_request()
     }
 
+    /// See `QueueHandle::record_new_input`.
+    pub fn take_new_input_flag(&self) -> bool {
+        self.mailbox.take_new_input_flag()
+    }
+
     pub fn get_deferred_commit_count(&self) -> u64 {
         self.mailbox.get_deferred_commit_count().load(std::sync::atomic::Ordering::Relaxed)
     }

@@ -17,6 +17,7 @@ const END_OF_READS_INDEX: usize = 0;
 const IDLE_STATE_INDEX: usize = 1;
 const DEFERRED_COMMIT_COUNT_INDEX: usize = 2;
 const CANCEL_REQUEST_INDEX: usize = 3;
+const NEW_INPUT_INDEX: usize = 4;
 /// The two directions and the dispatch queue follow the header.
 const HEADER_WORDS: usize = 8;
 /// A state word, then the chunk.
@@ -84,6 +85,15 @@ impl Mailbox {
 
     pub fn take_cancel_request(&self) -> bool {
         self.take_flag(CANCEL_REQUEST_INDEX)
+    }
+
+    /// Records that a stream has received a statement which no Flush precedes.
+    pub fn record_new_input(&self) {
+        self.0.get_words()[NEW_INPUT_INDEX].store(1, Ordering::SeqCst);
+    }
+
+    pub fn take_new_input_flag(&self) -> bool {
+        self.take_flag(NEW_INPUT_INDEX)
     }
 
     fn take_flag(&self, index: usize) -> bool {

@@ -177,11 +177,12 @@ impl Exchange<'_> {
     }
 
     async fn read_message(&mut self) -> Result<BackendMessage> {
-        let Backend { link, socket, was_signaled, .. } = self.backend;
+        let Backend { link, socket, queue, was_signaled, .. } = self.backend;
         if let Some(relay) = &mut self.relay {
+            let batch = &mut self.execution.batch;
             tokio::select! {
                 biased;
-                _ = relay.forward_input(self.session, self.client, self.input, socket, &mut self.execution.batch) => {}
+                _ = relay.forward_input(self.session, self.client, self.input, socket, &queue.shared.handle, batch) => {}
                 message = link.read_message() => return message,
             }
             // The client has ended its input.
@@ -231,7 +232,7 @@ impl Exchange<'_> {
         match event {
             BackendEvent::Output(output) => self.client.send_bytes(&output).await?,
             BackendEvent::Streaming(output) => {
-                self.relay.get_or_insert_default();
+                self.relay.get_or_insert_with(|| Relay::new(&self.execution.batch));
                 self.client.send_bytes(&output).await?;
             }
             BackendEvent::Drained(output) => {

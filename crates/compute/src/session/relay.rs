@@ -2,7 +2,8 @@
 //! waits for replies before its Sync.
 //!
 //! **Invariant.** The backend reads a Flush before each statement that has arrived after the dispatch. It then does what it does before
-//! a batch: it drops its read position, and checks its catalog.
+//! a batch: it drops its read position, and checks its catalog. A flag in the mailbox replaces the Flush before a Query or FunctionCall
+//! that follows extended messages. PostgreSQL would raise their `statement_timeout` at that Flush, and skip all input until a Sync.
 
 use std::io;
 use std::os::fd::AsRawFd;
@@ -10,6 +11,8 @@ use std::os::fd::AsRawFd;
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
+use waterline_client::gateway::QueueHandle;
+use waterline_client::gateway::dispatch::BatchKind;
 
 use super::batch::{Batch, MAX_NAME_BYTES, StatementAccess, find_statement, get_message_length};
 use crate::frontend::wire::{FLUSH_MESSAGE, HEADER_BYTES};
@@ -33,6 +36,8 @@ pub struct Relay {
     is_at_batch_end: bool,
     /// The last inspected message is a Parse, Bind, Describe, Execute or Close, or follows one with no Sync in between.
     needs_sync: bool,
+    /// The extended messages of the dispatch or after it may have left the timer of `statement_timeout` running.
+    may_have_timer: bool,
     /// The backend fails every further statement, so the stream must end.
     pub is_refused: bool,
     /// The statements that the forwarded messages parse or close.
@@ -40,6 +45,10 @@ pub struct Relay {
 }
 
 impl Relay {
+    pub fn new(batch: &Batch) -> Self {
+        Self { may_have_timer: batch.kind == BatchKind::Streamed && !batch.input.is_empty(), ..Self::default() }
+    }
+
     /// Forwards input until the client closes the connection, and adds its messages to `batch`. Cancel safe.
     pub async fn forward_input(
         &mut self,
@@ -47,6 +56,7 @@ impl Relay {
         client: &mut ClientStream,
         input: &mut BytesMut,
         socket: &mut UnixStream,
+        handle: &QueueHandle,
         batch: &mut Batch,
     ) -> io::Result<()> {
         loop {
@@ -54,7 +64,7 @@ impl Relay {
             let should_end = self.is_refused
                 || session.is_draining()
                 || self.changed_names.len() + batch.unnamed_changes.len() > MAX_CHANGE_COUNT;
-            let is_stopped = self.inspect_messages(input, batch, should_end);
+            let is_stopped = self.inspect_messages(input, handle, batch, should_end);
             if !self.unsent_flush.is_empty() {
                 let written_bytes = socket.write(self.unsent_flush).await?;
                 self.unsent_flush.advance(written_bytes);
@@ -84,7 +94,7 @@ impl Relay {
     }
 
     /// Returns true if `should_end` is true and the next message begins another batch.
-    fn inspect_messages(&mut self, input: &[u8], batch: &mut Batch, should_end: bool) -> bool {
+    fn inspect_messages(&mut self, input: &[u8], handle: &QueueHandle, batch: &mut Batch, should_end: bool) -> bool {
         while let Some(rest) = input.get(self.inspected_bytes..)
             && let Some(length) = get_message_length(rest)
             && let Some(start) =
@@ -97,12 +107,15 @@ impl Relay {
             if should_end && self.is_at_batch_end && begins_batch {
                 return true;
             }
-            if self.needs_flush && begins_batch {
+            if self.needs_flush && self.may_have_timer && matches!(tag, b'Q' | b'F') {
+                handle.record_new_input();
+            } else if self.needs_flush && begins_batch {
                 if self.inspected_bytes > 0 {
                     return false;
                 }
                 (self.needs_flush, self.unsent_flush) = (false, FLUSH_MESSAGE);
             }
+            self.may_have_timer = needs_sync || self.may_have_timer && !matches!(tag, b'S' | b'Q' | b'F');
             self.needs_sync = tag != b'S' && self.needs_sync || needs_sync;
             self.is_at_batch_end = !self.needs_sync && matches!(tag, b'S' | b'Q' | b'F');
             match find_statement(start) {

@@ -311,6 +311,21 @@ unsafe fn begin_streamed_messages() {
     interrupts::retain_cancel_request(|| protocol::wait_for_input(Duration::ZERO));
 }
 
+/// Returns whether the stream has received a Query or FunctionCall without a Flush since the last call.
+#[inline]
+pub fn take_new_input_flag() -> bool {
+    STATE.get() == State::Running(BatchKind::Streamed)
+        && or_exit(transaction::with_connection(|connection| Ok(connection.take_new_input_flag())))
+}
+
+/// Replaces `begin_streamed_messages` for such a message, except for the lease. Runs in its first hook, or in an earlier statement's.
+pub unsafe fn begin_unflushed_message() {
+    interrupts::discard_earlier_cancel_request();
+    interrupts::record_arrival(get_monotonic_ns());
+    snapshot::discard_position();
+    plan_cache::check_catalog_position();
+}
+
 fn begin_streaming() {
     bind_all_statements();
     STATE.set(State::Running(BatchKind::Streamed));

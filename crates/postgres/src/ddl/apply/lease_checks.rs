@@ -35,6 +35,14 @@ pub unsafe fn wait_for_catalog_lease() {
     HAD_LEASE.set(freshness::wait_for_lease());
 }
 
+/// Returns whether a message has arrived that `wait_for_catalog_lease` has not covered.
+#[inline]
+fn observe_new_input() -> bool {
+    let has_new_input = crate::pool::take_new_input_flag();
+    HAD_LEASE.set(HAD_LEASE.get() && !has_new_input);
+    has_new_input
+}
+
 /// Catching up may depend on the session of another node, so that one is exempt.
 #[inline]
 unsafe fn is_unchecked() -> bool {
@@ -60,6 +68,9 @@ pub unsafe fn is_catalog_unconfirmed() -> bool {
 #[inline]
 pub unsafe fn check_lease(utility_statement: *const pg_sys::Node) {
     crate::pool::refusal::check_refusal(utility_statement);
+    if observe_new_input() {
+        crate::pool::begin_unflushed_message();
+    }
     if is_unchecked() && utility_statement.as_ref().is_none_or(|node| node.type_ != pg_sys::NodeTag::T_TransactionStmt)
     {
         if !get_state().freshness.has_lease() {
@@ -94,8 +105,11 @@ fn may_depend_on_catalog(error_code: i32) -> bool {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn replace_unchecked_error(error: *mut pg_sys::ErrorData) {
-    if (*error).elevel == pg_sys::PGERROR as i32
-        && may_depend_on_catalog((*error).sqlerrcode)
+    let needs_catalog = (*error).elevel == pg_sys::PGERROR as i32 && may_depend_on_catalog((*error).sqlerrcode);
+    if needs_catalog {
+        observe_new_input();
+    }
+    if needs_catalog
         && is_unchecked()
         && (!get_state().freshness.has_lease() || freshness::find_change_missed_by_statement().is_some())
     {
