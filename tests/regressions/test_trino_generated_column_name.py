@@ -17,8 +17,8 @@ def query_trino(shared_cluster, tmp_path_factory):
     shared_cluster.tier()
     properties = shared_cluster.run_command("connect", "trino", "--object-store-key")
     with start_trino(tmp_path_factory.mktemp("trino"), properties) as trino:
-        schema = trino.query("SHOW SCHEMAS LIKE 'public_at_%'")[0][0]
-        yield lambda sql: trino.query(sql, schema)
+        # A position that a later commit has superseded keeps its files, so only the newest one shows a purge.
+        yield lambda sql: trino.query(sql, trino.query("SHOW SCHEMAS LIKE 'public_at_%'")[0][0])
 
 
 def test_filter_on_generated_name(query_trino):

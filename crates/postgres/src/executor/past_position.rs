@@ -31,8 +31,15 @@ pub(super) unsafe fn run_query(query: *mut QueryDesc, run: impl FnOnce()) {
     if lsn == settings::get_read_lsn() { run() } else { settings::run_with_lsn(settings::READ_LSN_SETTING, lsn, run) }
 }
 
-/// A constraint or a partition bound must hold for the current rows, so the statements that check one ignore the setting.
+/// The statements that check a constraint or a partition bound, or rewrite a table, need its current rows.
 pub(super) unsafe fn suspend_for_validation(statement: *mut pg_sys::Node) -> Option<settings::ReadLsnSuspension> {
-    matches!((*statement).type_, NodeTag::T_AlterTableStmt | NodeTag::T_AlterDomainStmt | NodeTag::T_CreateStmt)
-        .then(settings::suspend_read_lsn)?
+    matches!(
+        (*statement).type_,
+        NodeTag::T_AlterTableStmt
+            | NodeTag::T_AlterDomainStmt
+            | NodeTag::T_CreateStmt
+            | NodeTag::T_ClusterStmt
+            | NodeTag::T_VacuumStmt
+    )
+    .then(settings::suspend_read_lsn)?
 }

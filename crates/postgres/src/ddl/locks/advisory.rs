@@ -15,7 +15,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 use waterline_client::gateway::block_on;
 use waterline_client::{LockMode, WaitPolicy};
-use waterline_types::{ErrorKind, Result, ShardId, ShardSet};
+use waterline_types::{Error, ErrorKind, Result, ShardId, ShardSet};
 
 use super::fence::{LockKind, get_wait_policy};
 use crate::builtin::{BuiltinFunction, get_builtin_oid, replace_function};
@@ -68,6 +68,8 @@ static SESSION: BackendLocal<RefCell<Option<Session>>> = BackendLocal::new(RefCe
 /// Whether the current transaction has run a query, and whether it has called an unlock function.
 static HAS_RUN_QUERY: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 static HAS_UNLOCKED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+/// Why the locks were lost, if the current transaction has released one after writing under it.
+static LOSS_ERROR: BackendLocal<RefCell<Option<Error>>> = BackendLocal::new(RefCell::new(None));
 
 pub fn install_hooks() {
     ORIGINALS.replace(FUNCTIONS.map(|(oid, name)| replace_function(oid, name, call_function).or_raise()).into());
@@ -146,6 +148,7 @@ unsafe extern "C-unwind" fn call_function(call: FunctionCallInfo) -> Datum {
     transaction::check_inserts();
     if name.contains("_unlock") {
         HAS_UNLOCKED.set(true);
+        check_locks_before_release();
         let result = call_guarded!(original(call));
         release_unheld_locks();
         return result;
@@ -196,22 +199,43 @@ pub fn record_query() {
 pub fn end_transaction() {
     HAS_RUN_QUERY.set(false);
     HAS_UNLOCKED.set(false);
+    LOSS_ERROR.take();
+}
+
+fn has_writes() -> bool {
+    transaction::with_active(|transaction| transaction.has_writes()) == Some(true)
+}
+
+/// The commit proves only the locks that remain, so those that protected the writes so far are checked here.
+unsafe fn check_locks_before_release() {
+    if let Some(Session { storage, locks }) = &mut *SESSION.borrow_mut()
+        && !locks.is_empty()
+        && has_writes()
+        && let Err(error) = block_on(storage.get_lock_proof(collect_shards(locks)))
+    {
+        LOSS_ERROR.replace(Some(error));
+    }
+}
+
+fn raise_lost_locks(error: Error) -> ! {
+    pgrx::check_for_interrupts!();
+    Report::new("40001", format!("the session's advisory locks were lost: {error}"))
+        .with_hint("Release the advisory locks and take them again.")
+        .raise()
 }
 
 /// Makes the commit fail if a failover takes the session's locks before it. Releasing them one by one must still succeed.
 #[inline]
 pub unsafe fn require_held_locks() {
-    let has_writes = || transaction::with_active(|transaction| transaction.has_writes()) == Some(true);
+    if let Some(error) = LOSS_ERROR.take().filter(|_| has_writes()) {
+        raise_lost_locks(error);
+    }
     if let Some(Session { storage, locks }) = &mut *SESSION.borrow_mut()
         && !locks.is_empty()
         && (has_writes() || HAS_RUN_QUERY.get() && !HAS_UNLOCKED.get())
     {
-        let proof = block_on(storage.get_lock_proof(collect_shards(locks))).unwrap_or_else(|error| {
-            pgrx::check_for_interrupts!();
-            Report::new("40001", format!("the session's advisory locks were lost: {error}"))
-                .with_hint("Release the advisory locks and take them again.")
-                .raise()
-        });
+        let proof =
+            block_on(storage.get_lock_proof(collect_shards(locks))).unwrap_or_else(|error| raise_lost_locks(error));
         if has_writes() {
             transaction::with(|transaction| block_on(transaction.require_locks(proof)));
         }

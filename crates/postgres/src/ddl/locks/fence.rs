@@ -17,6 +17,7 @@ use crate::ddl::locks::missed;
 use crate::ddl::publish::capture;
 use crate::ddl::{locks, peers, statements};
 use crate::error::Report;
+use crate::executor::{StatementKind, get_statement_kind};
 use crate::local::BackendLocal;
 use crate::relation::get_storage_id;
 use crate::{settings, snapshot, transaction};
@@ -120,7 +121,8 @@ pub unsafe fn fence_writers(relation: pg_sys::Relation) -> bool {
 unsafe fn fence_scanned_relation(relation: pg_sys::Relation) -> bool {
     let is_locked = |oid, mode: u32| pg_sys::CheckRelationOidLockedByMe(oid, mode as i32, true);
     let table = get_storage_id(relation);
-    if has_new_storage(relation) || !(*relation).rd_index.is_null() {
+    let is_past_query = settings::get_read_lsn().is_some() && get_statement_kind() != StatementKind::Utility;
+    if has_new_storage(relation) || !(*relation).rd_index.is_null() || is_past_query {
         return false;
     }
     if is_locked((*relation).rd_id, pg_sys::ShareLock) {
