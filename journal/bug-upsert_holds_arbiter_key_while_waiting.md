@@ -10,7 +10,8 @@ releases the row's locks, waits, and makes the executor search again, as after a
 
 **Cost.** One more round trip for each such index and each inserted row, counted from the code. An upsert on the primary key has none.
 
-**Not covered.** A preceding unique index with reverse entries is not locked ahead, because its key can call a user's function. And if
-a duplicate is deleted just after the upsert has seen it, the check waits with the arbiter key held. Neither case was tested.
+**Two more cases.** The first fix did not lock ahead in an index with reverse entries, and that deadlocked too. Its key is now computed
+twice, as PostgreSQL computes an arbiter's. It also left a duplicate to the later check, which could wait with the arbiter key held. That
+was not reproduced; the duplicate is now reported at once.
 
 **Test.** `tests/regressions/test_upsert_holds_arbiter_key_while_waiting.py` fails without the fix. It also has each outcome of the wait.

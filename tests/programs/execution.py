@@ -21,8 +21,7 @@ class Action(Enum):
     RUN = auto()
     # Raises 40001 in a request whose client got 40P01 or a permitted 40001.
     FAIL = auto()
-    # An INSERT finds its duplicate without waiting for a transaction that updates that row's other columns. Or NOWAIT
-    # or SKIP LOCKED meets a lock that a concurrent request took ahead of its order.
+    # NOWAIT or SKIP LOCKED meets a lock that a concurrent request took ahead of its order.
     REPORT_CONFLICT = auto()
     # Rolls back a transaction that a node fault ended, and skips its remaining requests.
     ABORT = auto()
@@ -34,18 +33,10 @@ Transition = tuple[int, Action]
 State = tuple[int, ...]
 
 
-def drop_unconfirmed_output(reply: list[str]) -> list[str]:
-    """Drops the rows and notices of an incomplete last statement, which can precede a deferred check for duplicates."""
-    start_index = max((index for index, message in enumerate(reply) if message[0] in "Cs"), default=-1)
-    return [message for index, message in enumerate(reply) if index < start_index or message[0] not in "DNT"]
-
-
 class ExpectedReply:
     def __init__(self, operation: Operation, allows_serialization_failure: bool) -> None:
         self.operation = operation
         self.messages = [ROLLBACK_ERROR.sub(r"\g<1>40001", message) for message in operation.reply or []]
-        if "E 23505" in self.messages:
-            self.messages = drop_unconfirmed_output(self.messages)
         codes = {match[2] for message in operation.reply or [] for match in ROLLBACK_ERROR.finditer(message)}
         self.allows_failure = "40P01" in codes or (bool(codes) and allows_serialization_failure)
         matches = [match for message in self.messages if (match := TRACE.search(message))]
@@ -68,8 +59,6 @@ class ExpectedReply:
     def matches_reply(self, reply: list[str], is_complete: bool) -> bool:
         if self.operation.reply is None:
             return True
-        if "E 23505" in self.messages:
-            reply = drop_unconfirmed_output(reply)
         if self.allows_failure and self.messages[-2] == "E 40001":
             # The injected error need not be at the same message as the real one.
             if is_complete and reply[-2:] != self.messages[-2:]:
@@ -191,10 +180,6 @@ class Execution:
                 transitions.append((index, Action.RUN))
             if expected.allows_failure:
                 transitions.append((index, Action.FAIL))
-            is_at_insert = backend.status == Status.AT_BREAKPOINT and backend.breakpoint_kind == "insert"
-            has_other_writer = any(other.has_written for other in self.replay.backends if other is not backend)
-            if is_at_insert and has_other_writer and self.replay.has_duplicate(backend):
-                transitions.append((index, Action.REPORT_CONFLICT))
             is_at_lock = backend.status == Status.AT_BREAKPOINT and backend.breakpoint_kind == "lock"
             if is_at_lock and self.has_concurrent_request(index):
                 transitions.append((index, Action.REPORT_CONFLICT))

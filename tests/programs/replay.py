@@ -161,11 +161,6 @@ class Replay:
         if flag:
             self.controller.run_query(f"SELECT pg_advisory_unlock({pid}, {flag})")
 
-    def has_duplicate(self, backend: Backend) -> bool:
-        """Returns whether the row that `backend` is about to insert duplicates a committed one."""
-        table, key, link = backend.breakpoint_detail.split()
-        return self.controller.run_query(f"SELECT replay.has_duplicate('{table}', {key}, {link})") == ["t"]
-
     def wait_for_backends(self) -> None:
         """Returns when every backend is idle, at a breakpoint, or blocked by another backend."""
         while running := {backend.connection: backend for backend in self.backends if backend.status == Status.RUNNING}:

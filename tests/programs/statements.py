@@ -140,8 +140,7 @@ class StatementGrammar:
         row_count = 2 if self.chooser.choose_flag("several rows", 0.15) else 1
         rows = [f"({self.generate_key()}, {self.generate_key()}, {self.generate_amount()})" for _ in range(row_count)]
         action = self.chooser.choose_option("conflict action", ("", "", "", " ON CONFLICT DO NOTHING", UPSERT_CLAUSE))
-        arguments = "0, v.link, false" if action == UPSERT_CLAUSE else f"v.id, v.link, {bool(action)}"
-        call = f"break_at_insert('{table}', {arguments})"
+        call = f"break_at_insert('{table}', v.id, v.link)"
         source = f"/*+SELECT * FROM (*/VALUES {', '.join(rows)}/*+) v (id, link, amount) WHERE replay.{call}*/"
         return self.create_change(f"INSERT INTO {table} AS t (id, link, amount) {source}{action}", row_count == 1)
 
@@ -150,7 +149,7 @@ class StatementGrammar:
         key = self.chooser.randrange(5, 1000)
         link = self.generate_key()
         source = f"SELECT {key}, {link}, coalesce(value, 0) % 100 FROM ({self.generate_aggregate().sql}) v"
-        condition = f"/*+ WHERE replay.break_at_insert('{table}', {key}, {link}, false)*/"
+        condition = f"/*+ WHERE replay.break_at_insert('{table}', {key}, {link})*/"
         return self.create_change(f"INSERT INTO {table} AS t (id, link, amount) {source}{condition}")
 
     def generate_update(self) -> Query:
@@ -168,7 +167,7 @@ class StatementGrammar:
             key = self.generate_key()
             assignment = f"{column} = {key}"
             keys = f"{key}, 0" if column == "id" else f"0, {key}"
-            where_clause += f"/*+ AND (t.{column} = {key} OR replay.break_at_insert('{table}', {keys}, false))*/"
+            where_clause += f"/*+ AND (t.{column} = {key} OR replay.break_at_insert('{table}', {keys}))*/"
         return self.create_change(f"UPDATE {table} t SET {assignment} {where_clause}", is_single_row)
 
     def generate_delete(self) -> Query:

@@ -7,7 +7,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
-import pytest
 
 from harness import Cluster
 from harness.stock_postgres import run_stock_postgres
@@ -73,17 +72,14 @@ def count_events_after_sleep(url: str) -> list[int]:
     return counts
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_trigger_reads_order_committed_before_its_row(cluster: Cluster) -> None:
     assert copy_refunds(cluster.get_postgres_url()) == [10] * ROUND_COUNT
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_later_rows_of_one_copy_read_new_commits(cluster: Cluster) -> None:
     assert count_stale_reads_in_one_copy(cluster.get_postgres_url()) == 0
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_first_read_after_sleep_includes_commit(cluster: Cluster) -> None:
     assert count_events_after_sleep(cluster.get_postgres_url()) == [1, 2, 3, 4]
 

@@ -6,10 +6,23 @@ from harness import Cluster
 from harness.oracle import Oracle
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_empty_table_evaluates_no_bound(shared_cluster: Cluster) -> None:
     with Oracle.connect(shared_cluster) as oracle:
         oracle.check_statements(
             "CREATE TABLE events (tenant int)",
             "SELECT * FROM events WHERE tenant = (SELECT 1 / count(*) FROM events)",
+        )
+
+
+@pytest.mark.parametrize("bound", ["(SELECT 1 / $2)", "invert_number($2)", "1 / $2"])
+def test_bound_fails_only_if_a_row_reaches_it(shared_cluster: Cluster, bound: str) -> None:
+    with Oracle.connect(shared_cluster) as oracle:
+        oracle.check_statements(
+            f"""CREATE TABLE events (id int PRIMARY KEY, kind int, tenant int);
+                INSERT INTO events SELECT id, id / 1000, id % 3 FROM generate_series(1, 5000) id;
+                CREATE FUNCTION invert_number(n int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN 1 / n; END';
+                SET plan_cache_mode = force_generic_plan;
+                CREATE FUNCTION list_events(int, int) RETURNS SETOF int LANGUAGE plpgsql AS
+                    'BEGIN RETURN QUERY SELECT id FROM events WHERE kind >= $1 AND tenant = {bound}; END'""",
+            *(f"SELECT list_events({kind}, {divisor})" for kind in (9, 3, 0) for divisor in (0, 1)),
         )

@@ -52,3 +52,24 @@ def test_upsert_reports_a_duplicate_of_a_locked_row(shared_cluster: Cluster) -> 
         locker.run_checked("CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE); INSERT INTO users VALUES (1)")
         locker.run_checked("BEGIN; SELECT FROM users FOR UPDATE")
         assert inserter.run("INSERT INTO users VALUES (1, 'a') ON CONFLICT (email) DO NOTHING") == "23505"
+
+
+@pytest.mark.parametrize("key_sql", ["id", "negate_number(id)"])
+@pytest.mark.parametrize(
+    "writer_sql",
+    [
+        "BEGIN; INSERT INTO users VALUES (1)",
+        "INSERT INTO users VALUES (1); COMMIT; BEGIN; UPDATE users SET email = NULL",
+    ],
+)
+def test_wait_for_any_index_holds_no_arbiter_key(shared_cluster: Cluster, key_sql: str, writer_sql: str) -> None:
+    with open_sessions(shared_cluster, 0, 1) as (waiter, writer):
+        writer.run_checked(
+            f"""CREATE FUNCTION negate_number(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN -n; END';
+                CREATE TABLE users (id int, email text);
+                CREATE UNIQUE INDEX ON users ({key_sql}); CREATE UNIQUE INDEX ON users (email)"""
+        )
+        writer.run_checked(writer_sql)
+        future = waiter.start_blocked("INSERT INTO users VALUES (1, 'a') ON CONFLICT (email) DO NOTHING")
+        writer.run_checked("UPDATE users SET email = 'a'; DELETE FROM users; COMMIT")
+        assert get_summary(future) == "INSERT 0 1"

@@ -211,6 +211,8 @@ pub(crate) const NUMBERS_PER_LOCK_REQUEST: u32 = 2 * NUMBERS_PER_LOCK_ATTEMPT;
 pub struct LockRequest {
     pub request_number: u32,
     pub checks: Vec<(TableId, Bytes)>,
+    /// At least the secondary indexes among `checks`, each with its table.
+    pub indexed_tables: Vec<(TableId, TableId)>,
     pub targets: Vec<LockTarget>,
     /// Applies to `targets`.
     pub wait_policy: WaitPolicy,

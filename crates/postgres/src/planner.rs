@@ -74,7 +74,9 @@ unsafe fn check_system_columns(
                 // Each process numbers the rows by itself, so the plan must run without its workers.
                 (*statement).parallelModeNeeded = false;
             }
-            pg_sys::TableOidAttributeNumber | pg_sys::MaxTransactionIdAttributeNumber => {}
+            // A worker would take the leader's locks for those of another transaction.
+            pg_sys::MaxTransactionIdAttributeNumber => (*statement).parallelModeNeeded = false,
+            pg_sys::TableOidAttributeNumber => {}
             _ => raise_unsupported("reading xmin, cmin or cmax", "For optimistic locking, keep a version column."),
         }
     }

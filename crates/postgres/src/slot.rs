@@ -12,7 +12,7 @@ use waterline_types::ColumnMask;
 use crate::codec::{RowCodec, ValueMemory};
 use crate::error::raise_unsupported;
 use crate::local::BackendLocal;
-use crate::{executor, ffi};
+use crate::{executor, ffi, table};
 
 /// What the executor will do with the rows that a scan stores in a slot. The default assumes nothing.
 #[derive(Clone, Copy, Default)]
@@ -159,7 +159,7 @@ unsafe extern "C-unwind" fn get_system_attribute(
         pg_sys::MinTransactionIdAttributeNumber if slot.is_own_write => pg_sys::GetCurrentTransactionId(),
         pg_sys::MinTransactionIdAttributeNumber => pg_sys::FrozenTransactionId,
         pg_sys::MaxTransactionIdAttributeNumber if slot.inherits_lock => pg_sys::GetCurrentTransactionId(),
-        pg_sys::MaxTransactionIdAttributeNumber => pg_sys::InvalidTransactionId,
+        pg_sys::MaxTransactionIdAttributeNumber => table::fetch_xmax(slot.base.base.tts_tid),
         _ => raise_unsupported("reading cmin or cmax", "Row versions have no command identifiers."),
     };
     transaction_id.into_inner().into()

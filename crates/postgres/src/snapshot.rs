@@ -38,7 +38,9 @@ const MAX_SPECULATION_NS: u64 = 1_000_000_000;
 struct PositionRequest {
     /// Identifies the client message. `None` if the gateway asked, for all the messages that it passed on together.
     message_start: Option<pg_sys::TimestampTz>,
+    copied_byte_count: i64,
     time_ns: u64,
+    /// When the backend made the request, or got its batch.
     first_use_ns: u64,
 }
 
@@ -46,11 +48,27 @@ impl PositionRequest {
     unsafe fn new() -> Self {
         let message_start = Some(pg_sys::GetCurrentStatementStartTimestamp());
         let time_ns = get_monotonic_ns();
-        Self { message_start, time_ns, first_use_ns: time_ns }
+        Self { message_start, copied_byte_count: get_copied_byte_count(), time_ns, first_use_ns: time_ns }
     }
 
     fn is_recent(&self, max_age_ns: u64) -> bool {
         get_monotonic_ns() < self.first_use_ns + max_age_ns
+    }
+}
+
+/// Returns a number that changes whenever COPY FROM has read more input, which is a new client message.
+#[inline]
+unsafe fn get_copied_byte_count() -> i64 {
+    pg_sys::MyBEEntry
+        .as_ref()
+        .map_or(0, |entry| entry.st_progress_param[pg_sys::PROGRESS_COPY_BYTES_PROCESSED as usize])
+}
+
+/// Must run before COPY FROM.
+pub unsafe fn prepare_copy() {
+    discard_position();
+    if !pg_sys::pgstat_track_activities {
+        disable_position_reuse();
     }
 }
 
@@ -62,7 +80,8 @@ struct Positions {
     transaction_lsn: Option<Lsn>,
     leased_history_lsn: Option<Lsn>,
     last_request: Option<PositionRequest>,
-    prefetched: Option<PrefetchedPosition>,
+    /// With the time at which its batch began.
+    prefetched: Option<(PrefetchedPosition, u64)>,
     is_reuse_disabled: bool,
     is_latest_marked: bool,
     has_read_replaced_storage: bool,
@@ -107,16 +126,19 @@ pub fn disable_position_reuse() {
 pub fn set_prefetched_position(position: Option<PrefetchedPosition>) {
     let mut positions = POSITIONS.borrow_mut();
     positions.last_request = None;
-    positions.prefetched = position;
+    positions.prefetched = position.map(|position| (position, get_monotonic_ns()));
 }
 
 unsafe fn accept_prefetched_position() {
-    let Some(PrefetchedPosition { position, request_time_ns }) = POSITIONS.borrow_mut().prefetched.take() else {
+    let Some((PrefetchedPosition { position, request_time_ns }, first_use_ns)) =
+        POSITIONS.borrow_mut().prefetched.take()
+    else {
         return;
     };
     transaction::with(|transaction| Ok(transaction.observe_position(position)));
     ddl::wait_for_schema(position.schema_lsn);
-    let request = PositionRequest { message_start: None, time_ns: request_time_ns, first_use_ns: get_monotonic_ns() };
+    let request =
+        PositionRequest { message_start: None, time_ns: request_time_ns, first_use_ns, ..PositionRequest::new() };
     POSITIONS.borrow_mut().last_request = Some(request);
 }
 
@@ -148,6 +170,7 @@ unsafe fn has_recent_position() -> bool {
     !is_reuse_disabled
         && last_request.is_some_and(|request| {
             request.message_start.is_none_or(|start| start == pg_sys::GetCurrentStatementStartTimestamp())
+                && request.copied_byte_count == get_copied_byte_count()
                 && request.time_ns > lock_releases::get_last_release_ns()
                 && request.is_recent(POSITION_REUSE_NS)
         })

@@ -29,6 +29,7 @@ struct Session {
     /// The state at the start of each subtransaction that has used storage, with its nesting level.
     savepoints: Vec<(i32, Savepoint)>,
     /// A duplicate that a subtransaction found for the enclosing statement. It may be deleted before that one checks again.
+    /// Also the error of `try_check_inserts`.
     enclosing_violation: Option<Error>,
 }
 
@@ -203,6 +204,17 @@ pub fn check_inserts() {
     if with_active(|transaction| transaction.has_pending_checks()) == Some(true) {
         with(|transaction| block_on(transaction.check_inserts()));
     }
+}
+
+/// Like `check_inserts`, where no error can be raised. If it returns false, the next use of the transaction raises the error.
+/// It leaves the checks of a speculation to its validation.
+pub fn try_check_inserts() -> bool {
+    let Ok(mut session) = SESSION.try_borrow_mut() else { return true };
+    let Some(Session { transaction, enclosing_violation, is_active: true, .. }) = &mut *session else { return true };
+    if enclosing_violation.is_none() && !transaction.can_defer_checks() {
+        *enclosing_violation = block_on(transaction.check_inserts()).err();
+    }
+    enclosing_violation.is_none()
 }
 
 pub fn is_in_subtransaction() -> bool {

@@ -6,6 +6,7 @@ pub mod change_batch;
 mod change_feed;
 pub mod changed_keys;
 pub mod config;
+mod lock_mode;
 pub mod log;
 pub mod log_client;
 mod log_feed;

@@ -12,6 +12,7 @@ use waterline_types::{
 
 use crate::change_batch::ChangeBatch;
 use crate::define_service;
+pub use crate::lock_mode::LockMode;
 
 define_service! {
     pub enum PageRequest {
@@ -143,37 +144,6 @@ pub struct TraceVersions {
     pub lsn: Lsn,
 }
 
-/// PostgreSQL's four row-lock modes and three more, weakest first. `Share` and `Increment` are not comparable.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum LockMode {
-    /// Only waits until it is certain whether the key exists. It is never held.
-    Probe,
-    KeyShare,
-    Share,
-    /// Held together by transactions that only add to columns of the row, in any order.
-    Increment,
-    NoKeyUpdate,
-    Update,
-    /// As `Update`, by a transaction that changes whether the key exists.
-    InsertOrDelete,
-}
-
-impl LockMode {
-    pub fn conflicts_with(self, other: LockMode) -> bool {
-        match (self.min(other), self.max(other)) {
-            (Self::Probe, stronger) => stronger == Self::InsertOrDelete,
-            (Self::KeyShare, stronger) => stronger >= Self::Update,
-            (Self::Share, Self::Share) | (Self::Increment, Self::Increment) => false,
-            _ => true,
-        }
-    }
-
-    /// Returns whether a holder of `self` needs no lock in mode `other`.
-    pub fn implies_mode(self, other: LockMode) -> bool {
-        self >= other && (self, other) != (Self::Increment, Self::Share)
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LockTarget {
     pub table: TableId,
@@ -209,7 +179,7 @@ pub struct Lock {
     pub request_number: u32,
     pub targets: Vec<LockTarget>,
     pub wait: LockWait,
-    /// The reply may have a predecessor. Applies only to a single target of mode `NoKeyUpdate` or stronger.
+    /// The reply may have a predecessor. Applies only to a single target of mode `ForNoKeyUpdate` or stronger.
     pub accepts_hand_over: bool,
     /// The owner applies this position first. It must cover any commit that wrote a target without locking it and,
     /// if the request does not wait, any commit whose locks the caller expects to be gone.

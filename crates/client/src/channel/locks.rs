@@ -177,15 +177,6 @@ impl<'a> LockCall<'a> {
         }
         Ok(merged)
     }
-
-    /// Reports a duplicate without waiting for the transactions that have only locked or updated it.
-    async fn lock_inserted_key(&self, check: &LockTarget, wait_policy: WaitPolicy) -> Result<Grant> {
-        let probe = LockTarget { mode: LockMode::Probe, ..check.clone() };
-        match self.lock_targets(&[probe], wait_policy).await? {
-            reply if reply.versions[0].is_some() => Ok(reply),
-            _ => self.lock_targets(std::slice::from_ref(check), wait_policy).await,
-        }
-    }
 }
 
 fn iter_shards(targets: &[LockTarget]) -> impl Iterator<Item = ShardId> {
@@ -260,7 +251,7 @@ pub(super) fn build_check_target((table, key): (TableId, Bytes)) -> LockTarget {
 
 /// Why the insert checks did not pass at the first attempt.
 enum CheckFailure {
-    Duplicate { check_index: usize, reply: Box<Grant> },
+    Duplicate { check_index: usize },
     Contended,
     Error(waterline_types::Error),
 }
@@ -273,7 +264,7 @@ impl Channel {
         let mut unlocked_shards: ShardSet = iter_shards(&request.targets).collect();
         request.checks.iter().for_each(|(_, key)| unlocked_shards.remove(ShardId::for_key(key)));
         let LockRequest { requires_row, requires_absence, .. } = request;
-        let is_probe = request.targets.iter().all(|target| target.mode == LockMode::Probe);
+        let is_probe = request.targets.iter().all(|target| target.mode.is_probe());
         if is_probe || requires_row || requires_absence {
             transaction.granted_epochs.iter().for_each(|&(shard, _)| unlocked_shards.remove(shard));
         }
@@ -345,6 +336,7 @@ impl Channel {
         let LockRequest {
             request_number,
             checks,
+            indexed_tables,
             targets,
             wait_policy,
             check_wait_policy,
@@ -373,7 +365,7 @@ impl Channel {
         let run_checks = async {
             match check_call.lock_targets(&checks, WaitPolicy::NoWait).await {
                 Ok(reply) => match reply.versions.iter().position(Option::is_some) {
-                    Some(check_index) => Err(CheckFailure::Duplicate { check_index, reply: Box::new(reply) }),
+                    Some(check_index) => Err(CheckFailure::Duplicate { check_index }),
                     None => Ok(reply),
                 },
                 Err(error) if error.kind == ErrorKind::LockNotAvailable => Err(CheckFailure::Contended),
@@ -383,22 +375,35 @@ impl Channel {
         let run_targets =
             async { target_call.lock_stable_targets(&targets, wait_policy).await.map_err(CheckFailure::Error) };
         let mut applied_lsn = Lsn::ZERO;
-        let reply = match tokio::try_join!(run_checks, run_targets) {
+        let mut result = tokio::try_join!(run_checks, run_targets);
+        if let Err(CheckFailure::Duplicate { check_index }) = result {
+            let (call, check) = (create_call(0, known_lsn), &checks[check_index]);
+            match Box::pin(transaction.find_duplicate(call, check, &indexed_tables, WaitPolicy::NoWait)).await {
+                Ok(Some(reply)) => {
+                    transaction.record_epochs(&reply.epochs)?;
+                    return Ok(Reply::Violation { check_index, applied_lsn: reply.applied_lsn });
+                }
+                Err(error) if error.kind != ErrorKind::LockNotAvailable => result = Err(CheckFailure::Error(error)),
+                _ => {}
+            }
+        }
+        let reply = match result {
             Ok((check_reply, target_reply)) => {
                 transaction.record_epochs(&check_reply.epochs)?;
                 applied_lsn = check_reply.applied_lsn;
                 target_reply
             }
-            Err(CheckFailure::Duplicate { check_index, reply }) => {
-                transaction.record_epochs(&reply.epochs)?;
-                return Ok(Reply::Violation { check_index, applied_lsn: reply.applied_lsn });
-            }
             Err(CheckFailure::Error(error)) => return Err(error),
-            Err(CheckFailure::Contended) => {
+            Err(CheckFailure::Contended | CheckFailure::Duplicate { .. }) => {
                 let lock_in_order = async {
                     transaction.release_locks(router, Some(request_number..=request_number + 1)).await?;
                     for (index, check) in checks.iter().enumerate() {
-                        let reply = create_call(2, min_lsn).lock_inserted_key(check, check_wait_policy).await?;
+                        let call = create_call(2, min_lsn);
+                        let reply =
+                            match transaction.find_duplicate(call, check, &indexed_tables, check_wait_policy).await? {
+                                Some(reply) => reply,
+                                None => call.lock_targets(std::slice::from_ref(check), check_wait_policy).await?,
+                            };
                         transaction.record_epochs(&reply.epochs)?;
                         applied_lsn = applied_lsn.max(reply.applied_lsn);
                         if reply.versions[0].is_some() {

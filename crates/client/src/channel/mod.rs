@@ -4,6 +4,7 @@ mod background;
 mod commit;
 mod cursors;
 mod deferred_locks;
+mod duplicates;
 mod first_read;
 mod hand_over;
 mod lock_proof;

@@ -187,6 +187,7 @@ impl<S: Storage> Transaction<S> {
         self.pending_checks.clear();
         self.started_attempt = None;
         self.held_locks.clear();
+        self.announcements = None;
         self.locked_versions = None;
         self.exclusive_locks.clear();
         self.row_lock_count = 0;

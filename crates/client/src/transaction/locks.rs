@@ -134,7 +134,7 @@ impl<S: Storage> Transaction<S> {
         key: &Bytes,
         wait_policy: WaitPolicy,
     ) -> Result<Option<Row>> {
-        let mode = LockMode::NoKeyUpdate;
+        let mode = LockMode::ForNoKeyUpdate;
         let needs_no_request = self.new_tables.contains(&table)
             || self.get_held_lock(table, key, mode).is_some()
             || self.writes.get(table, key, CommandId::MAX)?.is_some();
@@ -168,7 +168,7 @@ impl<S: Storage> Transaction<S> {
             // An insert holds the strongest lock, and any other write at least `NoKeyUpdate`.
             let is_locked_by_write = own_write
                 .as_ref()
-                .is_some_and(|write| mode <= LockMode::NoKeyUpdate || write.replaced == Replaced::Nothing);
+                .is_some_and(|write| LockMode::NoKeyUpdate.implies_mode(mode) || write.replaced == Replaced::Nothing);
             if held_lock.is_none() && !is_locked_by_write && !self.new_tables.contains(&table) {
                 targets.push(LockTarget { table, key: key.clone(), mode, returns_row: true });
                 row_indexes.push((index, own_write.is_some()));
@@ -183,7 +183,10 @@ impl<S: Storage> Transaction<S> {
         }
         let speculative_versions = match &targets[..] {
             // A probe holds nothing, so it must follow the checks as a read does.
-            _ if mode == LockMode::Probe => self.check_inserts().await.map(|()| None)?,
+            _ if mode.is_probe() => self.check_inserts().await.map(|()| None)?,
+            [target] if self.try_defer_announcement(table, &target.key, mode) => {
+                Some(vec![self.get_locked_version(table, &target.key).cloned()])
+            }
             [target] => self.lock_speculatively(target, wait_policy, requires_row).await?,
             _ => None,
         };
@@ -257,6 +260,7 @@ impl<S: Storage> Transaction<S> {
             return Ok(());
         }
         self.prefetched_range = None;
+        self.announcements.take_if(|batch| request_numbers.contains(&batch.request_number));
         self.locked_versions.take_if(|batch| batch.request_number >= *request_numbers.start());
         self.exclusive_locks.release_locks(|request_number| request_numbers.contains(&request_number));
         self.held_locks.retain(|_, lock| !request_numbers.contains(&lock.request_number));
@@ -271,7 +275,7 @@ impl<S: Storage> Transaction<S> {
         if self.held_locks.is_empty() {
             return None;
         }
-        self.held_locks.get(&(table, key.clone())).filter(|lock| lock.mode >= mode)
+        self.held_locks.get(&(table, key.clone())).filter(|lock| lock.mode.implies_mode(mode))
     }
 
     /// Frees capacity, so that the next `lock_count` locks do not displace each other and have to be requested again.
@@ -295,7 +299,7 @@ impl<S: Storage> Transaction<S> {
     #[inline]
     pub(super) fn record_row_lock(&mut self, table: TableId, key: &[u8], mode: LockMode) {
         self.row_lock_count += u64::from(mode >= LockMode::Share);
-        if mode >= LockMode::Update {
+        if mode >= LockMode::ForUpdate {
             self.exclusive_locks.record_lock(table, key, self.request_number);
         }
     }
@@ -321,6 +325,7 @@ impl<S: Storage> Transaction<S> {
         let checks = self.pending_checks.clone();
         LockRequest {
             request_number,
+            indexed_tables: self.list_indexed_tables(),
             checks,
             targets,
             wait_policy,

@@ -3,6 +3,7 @@
 //! Nothing reaches the log before `commit`. One value runs any number of transactions, one after another.
 
 mod annotations;
+mod announcements;
 mod background_locks;
 mod backoff;
 mod commit;
@@ -86,6 +87,7 @@ pub struct Transaction<S> {
     held_locks: HashMap<(TableId, Bytes), HeldLock>,
     /// The last request number used. It is 0 while the transaction can hold no lock.
     request_number: u32,
+    announcements: Option<announcements::Announcements>,
     /// Also a cache.
     locked_versions: Option<version_locks::LockedVersions>,
     exclusive_locks: exclusive_locks::ExclusiveLocks,
@@ -137,6 +139,7 @@ impl<S: Storage> Transaction<S> {
             violation: None,
             held_locks: HashMap::default(),
             request_number: 0,
+            announcements: None,
             locked_versions: None,
             exclusive_locks: Default::default(),
             row_lock_count: 0,

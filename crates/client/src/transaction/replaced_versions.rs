@@ -32,8 +32,8 @@ impl ReplacedVersions {
 
 /// A unique secondary index into which the transaction inserts.
 pub(super) struct UniqueIndex {
-    pub id: TableId,
-    pub table: TableId,
+    id: TableId,
+    table: TableId,
     /// The lowest command that has inserted since `record_index_inserts`.
     unrecorded_command: Option<CommandId>,
 }
@@ -51,6 +51,12 @@ impl<S: Storage> Transaction<S> {
                 self.unique_indexes.insert(position, UniqueIndex { id, table, unrecorded_command: Some(command) })
             }
         }
+    }
+
+    /// Returns the value of `LockRequest::indexed_tables` for the pending checks.
+    pub(super) fn list_indexed_tables(&self) -> Vec<(TableId, TableId)> {
+        let indexes = self.unique_indexes.iter().filter(|_| self.has_pending_checks());
+        indexes.map(|index| (index.id, index.table)).collect()
     }
 
     /// Takes each new entry to replace a deletion at the newest known position, which covers the checks that have passed.

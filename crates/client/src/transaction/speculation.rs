@@ -22,6 +22,10 @@ const MAX_SPECULATIVE_ROWS: usize = 256;
 const MAX_CACHE_MISS_COUNT: u32 = 8;
 
 impl Validation {
+    fn defer_lock(&mut self, target: &LockTarget, expected_lsn: Lsn) {
+        self.locks.push(DeferredLock { target: LockTarget { returns_row: false, ..target.clone() }, expected_lsn });
+    }
+
     pub(super) fn add_read(&mut self, table: TableId, key: &[u8], columns: ColumnMask, valid_lsn: Lsn) {
         let key_hash = hash_table_key(table, key);
         match self.reads.rows.iter_mut().find(|read| (read.table, read.key_hash) == (table, key_hash)) {
@@ -106,6 +110,14 @@ impl<S: Storage> Transaction<S> {
         requires_row: bool,
     ) -> Result<Option<Vec<Option<RowVersion>>>> {
         let LockTarget { table, ref key, mode, .. } = *target;
+        // The update of a locked row cannot wait, so its announcement needs no request of its own.
+        if let Some(version) = self.get_held_lock(table, key, mode.to_lock_only()).and_then(|lock| lock.version.clone())
+        {
+            if let Mode::Cached(validation) = &mut self.mode {
+                validation.defer_lock(target, version.lsn);
+            }
+            return Ok(self.can_defer_checks().then(|| vec![Some(version)]));
+        }
         let Mode::Cached(validation) = &self.mode else { return Ok(None) };
         if wait_policy == WaitPolicy::NoWait || self.exceeds_speculation_limits(validation, 1) {
             return self.validate_speculation().await.map(|()| None);
@@ -127,8 +139,7 @@ impl<S: Storage> Transaction<S> {
         };
         let version = read_version.or_else(|| Some(cache.get_newest_version(table, key, ColumnMask::ALL)?.0));
         if let Some(version) = version.filter(|_| !cache.is_contended(table, key, Conflict::for_lock(mode))) {
-            let target = LockTarget { returns_row: false, ..target.clone() };
-            validation.locks.push(DeferredLock { target, expected_lsn: version.lsn });
+            validation.defer_lock(target, version.lsn);
             return Ok(Some(vec![Some(version)]));
         }
         Box::pin(self.lock_with_deferred_locks(target, wait_policy, requires_row)).await.map(Some)

@@ -50,7 +50,7 @@ impl<S: Storage> Transaction<S> {
     /// Returns the newest version of `key`, if the last batch holds it in `mode` and the transaction has not written it.
     #[inline]
     pub fn get_locked_lsn(&mut self, table: TableId, key: &[u8], mode: LockMode) -> Result<Option<Lsn>> {
-        let batch = self.locked_versions.as_ref().filter(|batch| batch.mode >= mode);
+        let batch = self.locked_versions.as_ref().filter(|batch| batch.mode.implies_mode(mode));
         let lsns = batch.and_then(|batch| batch.tables.iter().find(|(id, _)| *id == table));
         let Some(&lsn) = lsns.and_then(|(_, lsns)| lsns.get(key)) else { return Ok(None) };
         Ok(self.writes.get(table, key, CommandId::MAX)?.is_none().then_some(lsn))

@@ -16,7 +16,8 @@ fn build_transition_error() -> Error {
 impl<T> LockTable<T> {
     /// Returns the request's completion, or `None` if it waits.
     pub fn acquire_locks(&mut self, mut request: Lock, mut token: T) -> Option<Completion<T>> {
-        request.accepts_hand_over &= matches!(&request.targets[..], [target] if target.mode >= LockMode::NoKeyUpdate);
+        request.accepts_hand_over &=
+            matches!(&request.targets[..], [target] if target.mode >= LockMode::ForNoKeyUpdate);
         let shards = request.targets.iter().map(|target| ShardId::for_key(&target.key)).collect::<ShardSet>();
         let id = RequestId { transaction: request.transaction, number: request.request_number };
         if let Err(error) = self.admit_request(id.transaction, id.number, &shards) {
@@ -160,6 +161,12 @@ impl<T> LockTable<T> {
         shards.collect::<ShardSet>().iter().map(|shard| Ok((shard, self.get_epoch(shard)?))).collect()
     }
 
+    /// Returns whether the transaction already excludes every holder that `row` would.
+    fn is_announcing_update(&self, id: TransactionId, row: &RowLock) -> bool {
+        let mut own_locks = self.holders.get(&row.key_hash).into_iter().flat_map(|all| all.iter_transaction(id));
+        own_locks.any(|(holder, _)| holder.mode.implies_mode(row.mode.to_lock_only()))
+    }
+
     pub(super) fn try_lock_row(&mut self, id: TransactionId, row: RowLock) -> Result<(), Conflict> {
         let has_holders = self.holders.contains_key(&row.key_hash);
         let get_first_number = || self.iter_own_locks(id, &row).map(|holder| holder.request_number).min();
@@ -168,7 +175,7 @@ impl<T> LockTable<T> {
             || row.mode == LockMode::Share && self.iter_own_locks(id, &row).all(|holder| holder.mode != row.mode);
         match has_holders.then(get_first_number).flatten() {
             Some(request_number) if request_number <= row.request_number && !needs_own_holder() => {
-                if request_number < row.request_number && row.mode != LockMode::Probe {
+                if request_number < row.request_number && !row.mode.is_probe() {
                     let numbers = &mut self.transactions.entry(id).or_default().last_request_numbers;
                     let last_number = numbers.entry((row.key_hash, request_number)).or_default();
                     *last_number = row.request_number.max(*last_number);
@@ -177,12 +184,13 @@ impl<T> LockTable<T> {
             }
             // A range lock can cover rows that others held before it, and these stay theirs.
             Some(_) => {}
+            None if has_holders && self.is_announcing_update(id, &row) => {}
             None if has_holders && self.has_row_conflict(id, &row) => {
                 return Err(Conflict::Row { key_hash: row.key_hash });
             }
             None => match self.iter_range_conflicts(id, &row).next() {
                 Some(holder) => return Err(Conflict::Range { holder }),
-                None if row.mode == LockMode::Probe => return Ok(()),
+                None if row.mode.is_probe() => return Ok(()),
                 None => {}
             },
         }

@@ -89,7 +89,7 @@ impl<T> LockTable<T> {
     /// Does nothing unless the transaction holds the row exclusively. Ignoring a hand-over is always safe.
     pub fn hand_over_row(&mut self, request: HandOverRow) {
         let HandOverRow { transaction, table, key, row } = request;
-        let lock = RowLock::new(table, &key, LockMode::NoKeyUpdate, 0);
+        let lock = RowLock::new(table, &key, LockMode::ForNoKeyUpdate, 0);
         // A waiter that needs a committed row would starve behind an endless chain.
         let first_waiter = self.row_queues.get(&lock.key_hash).map(RowQueue::get_first_waiter);
         if !self.is_holder(transaction, &lock)

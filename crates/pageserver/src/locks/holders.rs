@@ -6,9 +6,9 @@ use smallvec::SmallVec;
 use waterline_protocol::page::LockMode;
 use waterline_types::TransactionId;
 
-const HELD_MODES: [LockMode; 6] = {
+const HELD_MODES: [LockMode; 8] = {
     use LockMode::*;
-    [KeyShare, Share, Increment, NoKeyUpdate, Update, InsertOrDelete]
+    [KeyShare, Share, Increment, ForNoKeyUpdate, NoKeyUpdate, ForUpdate, Update, InsertOrDelete]
 };
 
 /// A transaction that strengthened its lock is a holder once for each mode.

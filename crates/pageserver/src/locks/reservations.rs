@@ -49,7 +49,7 @@ impl Reservations {
         for (index, LockTarget { table, key, mode, .. }) in (0..).zip(targets) {
             let holder = self.find_holder(*table, key, Bound::Included(key));
             reserved_targets.extend(holder.map(|holder| ReservedTarget { index, holder, is_for_insert: true }));
-            if !self.rows.is_empty() && mode.conflicts_with(LockMode::Increment) {
+            if !self.rows.is_empty() && !mode.is_probe() && mode.conflicts_with(LockMode::Increment) {
                 let holders = self.rows.get(&KeyHash::new(*table, key).0).into_iter().flatten();
                 reserved_targets.extend(holders.map(|&holder| ReservedTarget { index, holder, is_for_insert: false }));
             }

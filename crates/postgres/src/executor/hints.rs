@@ -15,8 +15,9 @@ use crate::{ctid, ffi, relation, scan, snapshot, speculation};
 const MAX_EXPECTED_ROWS: f64 = 10_000.0;
 
 pub unsafe fn annotate_plan(query: *mut QueryDesc, flags: c_int, is_cursor: bool) {
+    let reads_xmax = ctid::reads_system_column((*query).plannedstmt, pg_sys::MaxTransactionIdAttributeNumber);
     let context = HintContext {
-        needs_handles: ctid::reads_identifiers((*query).plannedstmt),
+        needs_handles: reads_xmax || ctid::reads_identifiers((*query).plannedstmt),
         is_in_cursor: is_cursor,
         is_cursor_position: is_cursor,
         can_reverse: flags as u32 & pg_sys::EXEC_FLAG_BACKWARD != 0,
@@ -30,17 +31,23 @@ pub unsafe fn annotate_plan(query: *mut QueryDesc, flags: c_int, is_cursor: bool
     if has_subplans {
         link_correlated_subplans((*query).planstate, std::ptr::null_mut());
     }
-    if is_cursor {
+    let root = (*query).planstate;
+    // `xmax` would show a lock that a scan has taken early. An upsert reads it only under its lock.
+    let is_lock_hidden = |&node: &_| !reads_xmax || is_upsert(node);
+    if is_cursor || !has_subplans && !is_lock_hidden(&root) {
         return;
     }
-    let root = (*query).planstate;
     let can_lock_ahead = ((*(*query).plannedstmt).hasModifyingCTE || get_lock_mode(root).is_some() || is_upsert(root))
         && !scan::has_other_waits(root);
     if !has_subplans {
         set_lock_hints(root, can_lock_ahead);
     } else if can_lock_ahead && !scan::has_unstable_subplan((*query).estate) {
         let subplans = ffi::iter_pointers::<PlanState>((*(*query).estate).es_subplanstates);
-        subplans.filter(|subplan| !subplan.is_null()).chain([root]).for_each(|root| install_lookahead(root));
+        subplans
+            .filter(|subplan| !subplan.is_null())
+            .chain([root])
+            .filter(is_lock_hidden)
+            .for_each(|root| install_lookahead(root));
     }
 }
 
@@ -194,7 +201,10 @@ unsafe fn get_lock_mode(node: *mut PlanState) -> Option<LockMode> {
         return match statement.operation {
             // The trigger may keep the row, which is then only locked.
             pg_sys::CmdType::CMD_DELETE if triggers.is_some_and(|all| all.trig_delete_before_row) => {
-                Some(LockMode::Update)
+                Some(LockMode::ForUpdate)
+            }
+            pg_sys::CmdType::CMD_UPDATE if triggers.is_some_and(|all| all.trig_update_before_row) => {
+                Some(LockMode::ForNoKeyUpdate)
             }
             pg_sys::CmdType::CMD_UPDATE => Some(LockMode::NoKeyUpdate),
             pg_sys::CmdType::CMD_DELETE => Some(LockMode::InsertOrDelete),
@@ -206,8 +216,8 @@ unsafe fn get_lock_mode(node: *mut PlanState) -> Option<LockMode> {
     let mark = &*ffi::iter_pointers::<pg_sys::PlanRowMark>(marks).next()?;
     match mark.markType {
         _ if mark.waitPolicy != pg_sys::LockWaitPolicy::LockWaitBlock || (*marks).length > 1 => None,
-        pg_sys::RowMarkType::ROW_MARK_EXCLUSIVE => Some(LockMode::Update),
-        pg_sys::RowMarkType::ROW_MARK_NOKEYEXCLUSIVE => Some(LockMode::NoKeyUpdate),
+        pg_sys::RowMarkType::ROW_MARK_EXCLUSIVE => Some(LockMode::ForUpdate),
+        pg_sys::RowMarkType::ROW_MARK_NOKEYEXCLUSIVE => Some(LockMode::ForNoKeyUpdate),
         pg_sys::RowMarkType::ROW_MARK_SHARE => Some(LockMode::Share),
         pg_sys::RowMarkType::ROW_MARK_KEYSHARE => Some(LockMode::KeyShare),
         _ => None,

@@ -14,7 +14,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use pgrx::pg_guard;
 use pgrx::pg_sys::panic::CaughtError;
 use pgrx::pg_sys::{self, QueryDesc};
+use waterline_client::LockMode;
 
+pub use self::notices::prepare_notice;
 pub use self::result_rows::discard_rows_after_duplicate;
 pub use self::reuse::forbid_reuse;
 use crate::local::BackendLocal;
@@ -47,8 +49,8 @@ pub enum StatementKind {
     Query,
     /// A SELECT whose caller fetches a limited number of rows.
     PartialQuery,
-    /// INSERT ... ON CONFLICT DO UPDATE, with no other change in a WITH clause.
-    InsertUpdatingConflicts,
+    /// INSERT ... ON CONFLICT DO UPDATE, with no other change in a WITH clause. It has the result of `get_conflict_mode`.
+    InsertUpdatingConflicts(LockMode),
 }
 
 impl StatementKind {
@@ -57,12 +59,17 @@ impl StatementKind {
         if max_row_count != 0 && statement.commandType == pg_sys::CmdType::CMD_SELECT {
             return Self::PartialQuery;
         }
-        let updates_conflicts = (*statement.planTree).type_ == pg_sys::NodeTag::T_ModifyTable
-            && (*statement.planTree.cast::<pg_sys::ModifyTable>()).onConflictAction
-                == pg_sys::OnConflictAction::ONCONFLICT_UPDATE
-            && !statement.hasModifyingCTE;
-        if updates_conflicts { Self::InsertUpdatingConflicts } else { Self::Query }
+        let is_only_change =
+            (*statement.planTree).type_ == pg_sys::NodeTag::T_ModifyTable && !statement.hasModifyingCTE;
+        let mode = is_only_change.then(|| get_conflict_mode(&*statement.planTree.cast())).flatten();
+        mode.map_or(Self::Query, Self::InsertUpdatingConflicts)
     }
+}
+
+/// Returns the mode in which ON CONFLICT DO UPDATE ends up locking every existing row of a table without triggers.
+pub fn get_conflict_mode(plan: &pg_sys::ModifyTable) -> Option<LockMode> {
+    let mode = if plan.onConflictWhere.is_null() { LockMode::NoKeyUpdate } else { LockMode::ForNoKeyUpdate };
+    (plan.onConflictAction == pg_sys::OnConflictAction::ONCONFLICT_UPDATE).then_some(mode)
 }
 
 /// Returns the kind of the innermost running statement.
@@ -105,7 +112,7 @@ unsafe fn run_statement_step(kind: StatementKind, query: *const QueryDesc, step:
     drop(scopes);
     if let Err(panic) = result {
         // A heap would have reported an earlier duplicate instead of this error.
-        if panic.downcast_ref().is_some_and(is_statement_error) {
+        if is_statement_error(&*panic) {
             transaction::check_inserts();
         }
         resume_unwind(panic);
@@ -122,11 +129,11 @@ unsafe fn run_statement_step(kind: StatementKind, query: *const QueryDesc, step:
 
 /// Returns whether `error` was caused by the statement, not by a conflict, a signal or the system, and so left the
 /// catalog readable.
-fn is_statement_error(error: &CaughtError) -> bool {
+pub fn is_statement_error(error: &dyn std::any::Any) -> bool {
     unsafe extern "C" {
         fn geterrcode() -> c_int;
     }
-    let CaughtError::PostgresError(_) = error else { return false };
+    let Some(CaughtError::PostgresError(_)) = error.downcast_ref() else { return false };
     // SAFETY: the error is still on PostgreSQL's stack. pgrx's copy has XX000 for a user's own SQLSTATE.
     let code = unsafe { geterrcode() };
     let sqlstate = [0, 6, 12, 18, 24].map(|shift| (code >> shift & 0x3f) as u8 + b'0');
@@ -245,6 +252,13 @@ unsafe extern "C-unwind" fn run_utility(
     speculation::begin_statement(&*statement);
     pool::prepare_utility(&*statement, text);
     transaction::check_inserts();
+    match (*(*statement).utilityStmt).type_ {
+        pg_sys::NodeTag::T_ConstraintsSetStmt => table::record_constraint_setting(),
+        pg_sys::NodeTag::T_CopyStmt if (*(*statement).utilityStmt.cast::<pg_sys::CopyStmt>()).is_from => {
+            snapshot::prepare_copy()
+        }
+        _ => {}
+    }
     // A statement that has a snapshot has fixed that of the transaction, even if it reads nothing. In an aborted
     // transaction the failed statement's snapshot is still active.
     if snapshot::uses_transaction_snapshot() && pg_sys::ActiveSnapshotSet() && pg_sys::IsTransactionState() {

@@ -1,6 +1,7 @@
-//! Keeps PL/pgSQL from sending a notice after the statement has inserted a duplicate key.
+//! Keeps from the client a notice that follows the insert of a duplicate key.
 //!
 //! PostgreSQL's logging hook cannot raise an error, so the checks run in a PL/pgSQL plugin, before the RAISE statement.
+//! Any other notice is dropped, and the statement fails at its next use of storage.
 
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, PLpgSQL_execstate, PLpgSQL_plugin, PLpgSQL_stmt};
@@ -30,4 +31,13 @@ unsafe extern "C-unwind" fn prepare_message(level: i32) {
     if is_sent && level < pg_sys::PGERROR as i32 {
         transaction::check_inserts();
     }
+}
+
+/// Returns whether a notice may be sent.
+pub fn prepare_notice() -> bool {
+    // SAFETY: this only reads the transaction's state.
+    if transaction::get_pending_check_count().is_none() || unsafe { !pg_sys::IsTransactionState() } {
+        return true;
+    }
+    transaction::try_check_inserts()
 }

@@ -13,6 +13,7 @@ use waterline_client::{LockMark, LockMode, Row};
 use waterline_types::TableId;
 
 use super::layout::{IndexKind, IndexLayout};
+use super::violation;
 use crate::executor::{self, StatementKind};
 use crate::local::BackendLocal;
 use crate::relation::{self, TableLayout};
@@ -26,6 +27,8 @@ struct Search {
     keys: Vec<(Rc<IndexLayout>, Bytes)>,
     /// This many of the leading `keys` are absent and locked.
     locked_count: usize,
+    /// The key of a preceding index that existed when the row's last search had waited for it.
+    duplicate: Option<(TableId, Bytes)>,
 }
 
 static SEARCH: BackendLocal<RefCell<Option<Search>>> = BackendLocal::new(RefCell::new(None));
@@ -44,10 +47,15 @@ pub fn is_abandoned(identifier: pg_sys::ItemPointerData) -> bool {
 /// Other inserts lock their keys in index order, so waiting for a key that precedes a locked one could deadlock.
 pub unsafe fn end_conflict_search(table: pg_sys::Relation, slot: *mut pg_sys::TupleTableSlot) -> bool {
     let Some(mut search) = SEARCH.take().filter(Search::is_current) else { return true };
-    let Some((locked_table, key)) = search.lock_preceding_keys(&relation::get_layout(table), slot) else { return true };
+    let layout = relation::get_layout(table);
+    let Some((index, key)) = search.lock_preceding_keys(&layout, slot) else { return true };
+    let locked_table = get_locked_table(layout.id, index);
     search.release_locks();
-    table::lock_if_absent(locked_table, &key);
+    let is_duplicate = table::lock_if_absent(locked_table, &key).is_some_and(|entry| {
+        index.kind == IndexKind::RowKey || read_indexed_row(layout.id, index, &key, &entry).is_some()
+    });
     search.release_locks();
+    SEARCH.replace(Some(Search { keys: Vec::new(), duplicate: is_duplicate.then_some((locked_table, key)), ..search }));
     (*slot).tts_tid = handle::get_placeholder(ABANDONED_ROW_NUMBER);
     false
 }
@@ -62,20 +70,22 @@ fn get_locked_table(table: TableId, index: &IndexLayout) -> TableId {
 }
 
 /// Returns the key and the newest version of a row that has `key` in `index`, or the key of an earlier arbiter index.
-pub unsafe fn find_conflict(table: TableId, index: &Rc<IndexLayout>, key: Bytes) -> Option<(Bytes, Row)> {
-    let search = SEARCH.take().filter(Search::is_current);
+pub unsafe fn find_conflict(layout: &TableLayout, index: &Rc<IndexLayout>, key: Bytes) -> Option<(Bytes, Row)> {
+    let (table, search) = (layout.id, SEARCH.take().filter(Search::is_current));
     // One request then takes the lock that the statement needs in either case.
     if search.is_none()
         && index.kind == IndexKind::RowKey
-        && executor::get_statement_kind() == StatementKind::InsertUpdatingConflicts
+        && let StatementKind::InsertUpdatingConflicts(mode) = executor::get_statement_kind()
     {
-        return table::lock_key(table, &key, LockMode::NoKeyUpdate, false).map(|row| (key, row));
+        let mode = if layout.has_user_triggers { mode.to_lock_only() } else { mode };
+        return table::lock_key(table, &key, mode, false).map(|row| (key, row));
     }
     let mut search = search.unwrap_or_else(|| Search {
         subtransaction: get_subtransaction(),
         mark: table::create_lock_mark(),
         keys: Vec::new(),
         locked_count: 0,
+        duplicate: None,
     });
     search.keys.push((index.clone(), key));
     while let Some((index, key)) = search.keys.get(search.locked_count).cloned() {
@@ -112,28 +122,36 @@ impl Search {
         self.subtransaction == unsafe { get_subtransaction() }
     }
 
-    /// Locks the row's absent keys in the unique indexes that precede an arbiter index, up to the first duplicate. Returns
-    /// the key that it would have to wait for, if any.
-    unsafe fn lock_preceding_keys(
+    /// Locks the row's absent keys in the unique indexes that precede an arbiter index. Returns the key that it would have to
+    /// wait for, if any. A duplicate is reported at once, because a later check might have to wait for it.
+    unsafe fn lock_preceding_keys<'a>(
         &self,
-        layout: &TableLayout,
+        layout: &'a TableLayout,
         slot: *mut pg_sys::TupleTableSlot,
-    ) -> Option<(TableId, Bytes)> {
+    ) -> Option<(&'a IndexLayout, Bytes)> {
         let is_arbiter = |index: &IndexLayout| self.keys.iter().any(|(arbiter, _)| arbiter.oid == index.oid);
         let last_position = layout.secondary_indexes.iter().rposition(|index| is_arbiter(index))?;
-        // Computing the key of an index with reverse entries could call a user's function a second time.
-        let unique_indexes = layout.secondary_indexes[..last_position]
-            .iter()
-            .filter(|index| index.kind == IndexKind::Unique && !index.has_reverse_entries);
+        let unique_indexes =
+            layout.secondary_indexes[..last_position].iter().filter(|index| index.kind == IndexKind::Unique);
         for index in layout.primary_key.iter().chain(unique_indexes).filter(|index| !is_arbiter(index)) {
             let key = ffi::with_temporary_context(|| index.compute_key(slot));
             let Some(key) = key.filter(|key| key.is_constrained) else { continue };
             let (locked_table, key) = (get_locked_table(layout.id, index), key.values.to_bytes());
-            match table::try_lock_if_absent(locked_table, &key) {
-                Some(None) => {}
-                None if !table::has_stable_row(locked_table, &key) => return Some((locked_table, key)),
-                _ => break,
+            let entry = match table::try_lock_if_absent(locked_table, &key) {
+                Some(None) => continue,
+                Some(entry) => entry,
+                None => table::find_stable_row(locked_table, &key),
+            };
+            let is_stable = entry.is_some_and(|entry| {
+                index.kind == IndexKind::RowKey
+                    || table::find_stable_row(layout.id, &index.get_row_key(&key, &entry.row)).is_some()
+                        && table::find_stable_row(locked_table, &key) == Some(entry)
+            });
+            // A hot row may never be without a writer.
+            if is_stable || self.duplicate == Some((locked_table, key.clone())) {
+                violation::raise_duplicate_in_slot(index, locked_table, &key, slot);
             }
+            return Some((index, key));
         }
         None
     }
@@ -144,10 +162,10 @@ impl Search {
     }
 }
 
-/// Returns `None` if the row has lost `entry` since that was read.
+/// Waits for the row's writers. Returns `None` if it has lost `entry` since that was read.
 unsafe fn read_indexed_row(table: TableId, index: &IndexLayout, key: &Bytes, entry: &Row) -> Option<(Bytes, Row)> {
     let row_key = index.get_row_key(key, &entry.row);
-    let row = table::lock_key(table, &row_key, LockMode::Probe, true)?;
+    let row = table::lock_key(table, &row_key, LockMode::WriterProbe, true)?;
     let has_entry =
         row.origin <= entry.origin || table::lock_key(index.id, key, LockMode::Probe, false).as_ref() == Some(entry);
     has_entry.then_some((row_key, row))

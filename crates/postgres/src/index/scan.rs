@@ -128,7 +128,7 @@ impl IndexScan {
             let no_transaction = pg_sys::InvalidTransactionId;
             ((*snapshot).xmin, (*snapshot).xmax, (*snapshot).speculativeToken) = (no_transaction, no_transaction, 0);
             // Only ON CONFLICT reads with this snapshot.
-            conflicts::find_conflict(self.layout.id, &self.index, key)
+            conflicts::find_conflict(&self.layout, &self.index, key)
                 .map(|(key, row)| store_locked_row(&self.layout, &key, &row, slot))
                 .is_some()
         } else {

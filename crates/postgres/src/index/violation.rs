@@ -11,14 +11,13 @@ use waterline_client::gateway::block_on;
 use waterline_client::{CommandId, MAX_PENDING_CHECK_COUNT, Origin, RowRef, Violation};
 use waterline_types::{ErrorKind, TableId};
 
-use super::layout::Evaluator;
+use super::layout::{Evaluator, IndexLayout};
 use crate::error::{Report, raise_error};
 use crate::ffi::{self, Datums};
 use crate::local::BackendLocal;
 use crate::{ddl, executor, handle, relation, slot, snapshot, transaction};
 
 unsafe extern "C-unwind" {
-    fn RelidByRelfilenumber(tablespace: Oid, relfilenumber: Oid) -> Oid;
     fn CopyFromErrorCallback(state: *mut c_void);
 }
 
@@ -69,6 +68,33 @@ pub unsafe fn raise_duplicate_in_build(index: Relation, values: Datums) -> ! {
     raise_for_index(index, "could not create unique index", Some(detail))
 }
 
+unsafe fn describe_row(index: Relation, slot: *mut pg_sys::TupleTableSlot) -> Option<String> {
+    Evaluator::with(index, |evaluator| evaluator.with_values(slot, |values| describe_values(index, values))?)
+}
+
+/// Reports that the row in `slot`, which is not inserted yet, duplicates `key` of `locked_table`.
+pub unsafe fn raise_duplicate_in_slot(
+    layout: &IndexLayout,
+    locked_table: TableId,
+    key: &Bytes,
+    slot: *mut pg_sys::TupleTableSlot,
+) -> ! {
+    transaction::check_inserts();
+    if !crate::table::has_own_write_since(locked_table, key, 0) {
+        snapshot::check_concurrent_insert(locked_table, key);
+    }
+    let index = relation::open_relation(layout.oid);
+    raise_duplicate(index.as_ptr(), describe_row(index.as_ptr(), slot))
+}
+
+/// Returns the table or index of this database whose storage is `id`.
+pub unsafe fn find_relation_oid(id: TableId) -> Option<Oid> {
+    unsafe extern "C-unwind" {
+        fn RelidByRelfilenumber(tablespace: Oid, relfilenumber: Oid) -> Oid;
+    }
+    Some(ffi::call_guarded!(RelidByRelfilenumber(Oid::INVALID, id.0.into()))).filter(|&oid| oid != Oid::INVALID)
+}
+
 fn get_own_row(table: TableId, key: &[u8]) -> Option<Bytes> {
     transaction::with_active(|transaction| transaction.get_own_write(table, key).ok()??)
         .flatten()
@@ -77,10 +103,7 @@ fn get_own_row(table: TableId, key: &[u8]) -> Option<Bytes> {
 
 /// `inserted_row` is the table row or the index entry that was inserted under the violation's key.
 unsafe fn raise_violation(violation: &Violation, inserted_row: Option<Bytes>) {
-    let oid = ffi::call_guarded!(RelidByRelfilenumber(Oid::INVALID, violation.table.0.into()));
-    if oid == Oid::INVALID {
-        return;
-    }
+    let Some(oid) = find_relation_oid(violation.table) else { return };
     let violated = relation::open_relation(oid);
     let table = relation::open_relation(violated.rd_index.as_ref().map_or(oid, |index| index.indrelid));
     let layout = relation::get_layout(table.as_ptr());
@@ -103,9 +126,7 @@ unsafe fn raise_violation(violation: &Violation, inserted_row: Option<Bytes>) {
         slot::with_slot(table.as_ptr(), |slot| {
             let row = RowRef { key: &[], origin: Origin::Own { number: 0, command: 0 }, row: &row };
             slot::store_row(slot, &layout.codec, row, handle::get_placeholder(0));
-            Evaluator::with(index.as_ptr(), |evaluator| {
-                evaluator.with_values(slot, |values| describe_values(index.as_ptr(), values))?
-            })
+            describe_row(index.as_ptr(), slot)
         })
     });
     raise_duplicate(index.as_ptr(), description)

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, IndexUniqueCheck, ItemPointerData, Oid, Relation};
 use waterline_client::{CommandId, LockMode, Origin, ScanOptions, Snapshot};
-use waterline_types::{KeyRange, Replaced, error};
+use waterline_types::{KeyRange, Replaced, TableId, error};
 
 use super::layout::{IndexEntry, IndexKey, IndexKind, IndexLayout};
 use super::{conflicts, violation};
@@ -124,10 +124,14 @@ pub fn has_duplicates(index: &IndexLayout, key: &IndexKey, snapshot: Snapshot) -
 }
 
 /// Returns whether several entries of a `Deferrable` index have the values `key`, once their other writers have ended.
-unsafe fn has_remaining_duplicates(index: &IndexLayout, key: &IndexKey) -> bool {
+unsafe fn has_remaining_duplicates(table: TableId, index: &IndexLayout, key: &IndexKey) -> bool {
     lock_key(index.id, &key.values.to_bytes(), LockMode::Update, false);
     let entry_keys = iter_entry_keys(index, key, Snapshot::at(snapshot::get_current_lsn()));
-    entry_keys.filter(|entry_key| lock_key(index.id, entry_key, LockMode::Probe, true).is_some()).nth(1).is_some()
+    let is_remaining = |entry_key: &Bytes| {
+        lock_key(table, &index.get_row_key(entry_key, &Bytes::new()), LockMode::WriterProbe, true);
+        lock_key(index.id, entry_key, LockMode::Probe, true).is_some()
+    };
+    entry_keys.filter(is_remaining).nth(1).is_some()
 }
 
 /// Returns false if the entry may be a duplicate, which makes PostgreSQL check it again when the constraint is due,
@@ -161,7 +165,7 @@ pub unsafe extern "C-unwind" fn insert_tuple(
     let key = index.encode_values(values);
     let is_deferred = index.kind == IndexKind::Deferrable && key.is_constrained;
     if is_recheck {
-        if is_deferred && has_remaining_duplicates(index, &key) {
+        if is_deferred && has_remaining_duplicates(layout.id, index, &key) {
             violation::raise_duplicate(index_relation, violation::describe_values(index_relation, values));
         }
         return true;

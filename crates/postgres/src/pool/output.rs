@@ -171,7 +171,7 @@ pub fn restore_bytes(bytes: &[u8]) {
 
 /// Sends the buffer in the middle of a batch, after validating the speculation.
 pub fn send_early() {
-    if speculation::has_deferred_commit() || checks::are_deferred() {
+    if speculation::has_deferred_commit() || checks::are_deferred() || !OUTPUT.borrow().unchecked_rows.is_empty() {
         return;
     }
     if speculation::try_validate() {
@@ -193,6 +193,10 @@ pub fn find_field(body: &[u8], field_type: u8) -> &[u8] {
 }
 
 pub fn put_message(message_type: u8, body: &[u8]) {
+    if message_type == NOTICE_RESPONSE && !checks::are_deferred() && !crate::executor::prepare_notice() {
+        OUTPUT.borrow_mut().is_reporting = true;
+        return;
+    }
     if message_type == ERROR_RESPONSE
         && speculation::handle_error(find_field(body, b'C'), find_field(body, b'R'), find_field(body, b'V') != b"ERROR")
             | checks::handle_error()

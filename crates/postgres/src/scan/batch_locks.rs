@@ -33,6 +33,10 @@ impl LockWindow {
         Self { row_count, unused_count: row_count }
     }
 
+    pub fn is_exhausted(&self) -> bool {
+        self.unused_count == 0
+    }
+
     /// Moves on to the first of the batch's `remaining_count` rows. `lock_rows` tries to lock that many of them.
     #[inline]
     pub fn advance(&mut self, remaining_count: usize, mut lock_rows: impl FnMut(usize) -> bool) {
@@ -93,13 +97,13 @@ pub fn lock_tables_if_free(keys: &[(TableId, Bytes)], mode: LockMode) -> Option<
 
 /// Locks the keys that INSERT ... ON CONFLICT will look for, and returns the absent ones, or `None` at a conflict. With
 /// DO NOTHING only those may stay locked.
-pub fn lock_conflict_keys(table: TableId, mut keys: Vec<Bytes>, updates_rows: bool) -> Option<Vec<Bytes>> {
-    let mode = LockMode::NoKeyUpdate;
+pub fn lock_conflict_keys(table: TableId, mut keys: Vec<Bytes>, conflict_mode: Option<LockMode>) -> Option<Vec<Bytes>> {
+    let mode = conflict_mode.unwrap_or(LockMode::ForNoKeyUpdate);
     loop {
         let mut has_existing_keys = false;
         let result = try_lock(async |transaction| {
             let mut rows = transaction.lock_many(table, &keys, mode, WaitPolicy::NoWait, false).await?.into_iter();
-            has_existing_keys = !updates_rows && rows.as_slice().iter().any(Option::is_some);
+            has_existing_keys = conflict_mode.is_none() && rows.as_slice().iter().any(Option::is_some);
             keys.retain(|_| rows.next().flatten().is_none());
             Ok((!has_existing_keys).then_some(()))
         });

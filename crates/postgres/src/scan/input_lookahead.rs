@@ -9,11 +9,13 @@ use foldhash::HashSet;
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, ItemPointerData, NodeTag, PlanState, TupleTableSlot};
 use waterline_client::LockMode;
+use waterline_client::gateway::block_on;
 use waterline_types::TableId;
 
 use super::batch_locks::{
     LockWindow, MAX_BATCH_BYTES, MAX_BATCH_ROWS, RowLocking, lock_all_or_none, lock_conflict_keys, lock_if_free,
 };
+use super::early_errors::{PostponedError, needs_row_order, postpone_error};
 use crate::ffi::{self, Datums};
 use crate::index::{IndexKind, IndexLayout};
 use crate::local::BackendLocal;
@@ -27,7 +29,7 @@ enum Purpose {
     /// With the number of the input column that has the rows' identifiers.
     LockRows(RowLocking, i16),
     Upsert {
-        updates_rows: bool,
+        conflict_mode: Option<LockMode>,
     },
 }
 
@@ -46,6 +48,8 @@ struct InputLookahead {
     returned_count: usize,
     window: LockWindow,
     has_reached_end: bool,
+    /// That of the row after the buffered ones.
+    error: Option<PostponedError>,
 }
 
 static LOOKAHEADS: BackendLocal<RefCell<Vec<*mut InputLookahead>>> = BackendLocal::new(RefCell::new(Vec::new()));
@@ -86,6 +90,7 @@ unsafe fn install_lookahead(
     let run_node = (*node).ExecProcNodeReal.replace(return_next_row).expect("an initialized node can run");
     (&raw mut (*lookahead).run_node).write(run_node);
     (&raw mut (*lookahead).purpose).write(purpose);
+    (&raw mut (*lookahead).error).write(None);
     let mut tables: Vec<_> = tables.map(|table| (relation::get_storage_id(table), table)).collect();
     tables.sort_unstable();
     let _switch = ffi::ContextSwitch::new(context);
@@ -110,12 +115,12 @@ unsafe fn describe_upsert(statement: *mut pg_sys::ModifyTableState) -> Option<Pu
     } else {
         ffi::iter_oids(plan.arbiterIndexes).eq([primary_key.oid])
     };
-    let updates_rows = plan.onConflictAction == pg_sys::OnConflictAction::ONCONFLICT_UPDATE;
+    let conflict_mode = crate::executor::get_conflict_mode(plan);
     // The other unique keys of new rows are locked too, so they must be plain columns of the input.
     let has_generated_columns =
         ffi::get_attributes((*table).rd_att).iter().any(|attribute| attribute.attgenerated != 0);
     let has_plain_keys = iter_unique_indexes(&layout).all(|index| !index.is_computed && !has_generated_columns);
-    (has_one_arbiter && has_plain_keys).then_some(Purpose::Upsert { updates_rows })
+    (has_one_arbiter && has_plain_keys).then_some(Purpose::Upsert { conflict_mode })
 }
 
 unsafe extern "C-unwind" fn unregister_lookahead(lookahead: *mut c_void) {
@@ -134,7 +139,7 @@ pub unsafe fn has_unstable_subplan(state: *mut pg_sys::EState) -> bool {
 #[pg_guard]
 unsafe extern "C-unwind" fn may_see_changes(node: *mut PlanState, _context: *mut c_void) -> bool {
     let plan = (*node).plan;
-    let is_volatile = |expression| pg_sys::contain_volatile_functions(expression);
+    let is_volatile = |expression| needs_row_order(expression);
     let is_node_volatile = match (*plan).type_ {
         NodeTag::T_NestLoop | NodeTag::T_HashJoin | NodeTag::T_MergeJoin => {
             is_volatile((*plan.cast::<pg_sys::Join>()).joinqual.cast())
@@ -180,7 +185,15 @@ unsafe extern "C-unwind" fn may_see_changes(node: *mut PlanState, _context: *mut
         | NodeTag::T_Memoize => false,
         _ => true,
     };
+    let key_conditions = match (*plan).type_ {
+        NodeTag::T_HashJoin => (*plan.cast::<pg_sys::HashJoin>()).hashclauses,
+        NodeTag::T_MergeJoin => (*plan.cast::<pg_sys::MergeJoin>()).mergeclauses,
+        // Without parameters they are evaluated once, before the first row.
+        NodeTag::T_IndexScan if !(*plan).extParam.is_null() => (*plan.cast::<pg_sys::IndexScan>()).indexqualorig,
+        _ => std::ptr::null_mut(),
+    };
     is_node_volatile
+        || is_volatile(key_conditions.cast())
         || is_volatile((*plan).targetlist.cast())
         || is_volatile((*plan).qual.cast())
         || pg_sys::planstate_tree_walker(node, Some(may_see_changes), std::ptr::null_mut())
@@ -190,10 +203,14 @@ unsafe extern "C-unwind" fn may_see_changes(node: *mut PlanState, _context: *mut
 unsafe extern "C-unwind" fn return_next_row(node: *mut PlanState) -> *mut TupleTableSlot {
     let lookahead = LOOKAHEADS.borrow().iter().copied().rfind(|&lookahead| (*lookahead).node == node);
     let lookahead = &mut *lookahead.expect("a lookahead is registered for as long as its node exists");
+    if lookahead.window.is_exhausted() && matches!(lookahead.purpose, Purpose::Upsert { .. }) {
+        transaction::with(|transaction| block_on(transaction.send_announcements()));
+    }
     if lookahead.returned_count == lookahead.buffered_count {
         lookahead.fill_buffer();
     }
     if lookahead.buffered_count == 0 {
+        lookahead.error.into_iter().for_each(|error| error.raise_error());
         return std::ptr::null_mut();
     }
     let InputLookahead { tables, purpose, ref slots, returned_count, buffered_count, ref mut window, .. } = *lookahead;
@@ -205,9 +222,15 @@ unsafe extern "C-unwind" fn return_next_row(node: *mut PlanState) -> *mut TupleT
 
 impl InputLookahead {
     unsafe fn fill_buffer(&mut self) {
-        let (node, run_node) = (self.node, self.run_node);
         self.slots[..self.buffered_count].iter().for_each(|&slot| slot::clear_slot(slot));
         (self.buffered_count, self.returned_count, self.window) = Default::default();
+        if self.error.is_none() {
+            self.error = postpone_error((*(*self.node).state).es_query_cxt, || self.run_input());
+        }
+    }
+
+    unsafe fn run_input(&mut self) {
+        let (node, run_node) = (self.node, self.run_node);
         let memory_limit_bytes = (*self.slot_context).mem_allocated + MAX_BATCH_BYTES;
         let is_row_by_row = matches!(self.purpose, Purpose::LockRows(locking, _) if !locking.can_lock_ahead());
         while self.buffered_count < if is_row_by_row { 1 } else { MAX_BATCH_ROWS }
@@ -253,9 +276,9 @@ impl Purpose {
                 });
                 identifiers_by_table.is_empty() || locking.lock_rows(&groups.collect::<Vec<_>>())
             }
-            Purpose::Upsert { updates_rows } => {
+            Purpose::Upsert { conflict_mode } => {
                 let layout = relation::get_layout(tables[0].1);
-                lock_all_or_none(|| lock_upserted_keys(&layout, &rows.collect::<Vec<_>>(), updates_rows)).is_some()
+                lock_all_or_none(|| lock_upserted_keys(&layout, &rows.collect::<Vec<_>>(), conflict_mode)).is_some()
             }
         }
     }
@@ -266,7 +289,7 @@ fn iter_unique_indexes(layout: &TableLayout) -> impl Iterator<Item = &IndexLayou
 }
 
 /// Locks the primary keys of `rows`, and the other unique keys of those that will be inserted.
-unsafe fn lock_upserted_keys(layout: &TableLayout, rows: &[Datums], updates_rows: bool) -> Option<()> {
+unsafe fn lock_upserted_keys(layout: &TableLayout, rows: &[Datums], conflict_mode: Option<LockMode>) -> Option<()> {
     // A generated column is still null, and so is left to the executor.
     let encode_key = |index: &IndexLayout, row| {
         ffi::with_temporary_context(|| {
@@ -278,11 +301,15 @@ unsafe fn lock_upserted_keys(layout: &TableLayout, rows: &[Datums], updates_rows
         rows.iter().filter_map(|&row| Some((encode_key(primary_key, row)?, row))).unzip();
     let lock_count = keys.len() * (1 + iter_unique_indexes(layout).count());
     transaction::with_active(|transaction| transaction.reserve_cached_locks(lock_count));
-    let mut absent_keys: HashSet<_> = lock_conflict_keys(layout.id, keys.clone(), updates_rows)?.into_iter().collect();
+    let mut absent_keys: HashSet<_> = lock_conflict_keys(layout.id, keys.clone(), conflict_mode)?.into_iter().collect();
     let new_rows: Vec<_> =
         keys.iter().zip(rows).filter_map(|(key, row)| absent_keys.remove(key).then_some(row)).collect();
     iter_unique_indexes(layout).try_for_each(|index| {
         let keys: Vec<_> = new_rows.iter().filter_map(|&row| encode_key(index, row)).collect();
         lock_if_free(index.id, &keys, LockMode::InsertOrDelete).map(drop)
-    })
+    })?;
+    if conflict_mode == Some(LockMode::ForNoKeyUpdate) {
+        transaction::with_active(|transaction| transaction.begin_announcements());
+    }
+    Some(())
 }

@@ -9,6 +9,7 @@ use waterline_types::TableId;
 
 use super::RowReader;
 use super::batch_locks::{LockWindow, MAX_BATCH_BYTES, MAX_BATCH_ROWS, RowLocking, start_target_locks};
+use super::early_errors::{PostponedError, needs_row_order, postpone_error};
 use crate::codec::RowCodec;
 use crate::{ffi, handle, slot, transaction};
 
@@ -20,20 +21,22 @@ pub struct Lookahead {
     window: LockWindow,
     /// Unless it is empty, its locks were started in the background.
     next_batch: Vec<ItemPointerData>,
+    /// That of the row after the batches.
+    error: Option<PostponedError>,
 }
 
 impl Lookahead {
     /// Returns `None` if the filter of `node` may give another answer when the executor evaluates it again, or if the
     /// executor may stop early.
     pub unsafe fn new(node: *mut pg_sys::ScanState, locking: RowLocking) -> Option<Self> {
-        let is_possible =
-            locking.can_lock_ahead() && !pg_sys::contain_volatile_functions((*(*node).ps.plan).qual.cast());
+        let is_possible = locking.can_lock_ahead() && !needs_row_order((*(*node).ps.plan).qual.cast());
         is_possible.then(|| Self {
             node,
             locking,
             batch: Default::default(),
             window: LockWindow::default(),
             next_batch: Vec::new(),
+            error: None,
         })
     }
 
@@ -50,7 +53,9 @@ impl Lookahead {
             self.start_batch(|lookahead| lookahead.read_batch(table, reader, codec));
         }
         let identifiers = self.batch.as_slice();
-        identifiers.first()?;
+        if identifiers.is_empty() {
+            self.error?.raise_error();
+        }
         self.window.advance(identifiers.len(), |row_count| locking.lock_rows(&[(relation, &identifiers[..row_count])]));
         if let RowLocking::Change(mode) = locking
             && is_new_batch
@@ -61,7 +66,7 @@ impl Lookahead {
         self.batch.next()
     }
 
-    unsafe fn start_batch(&mut self, mut read_batch: impl FnMut(&Self) -> Vec<ItemPointerData>) {
+    unsafe fn start_batch(&mut self, mut read_batch: impl FnMut(&mut Self) -> Vec<ItemPointerData>) {
         let is_started = !self.next_batch.is_empty();
         self.batch = if is_started { std::mem::take(&mut self.next_batch) } else { read_batch(self) }.into_iter();
         if let RowLocking::Change(_) = self.locking {
@@ -71,9 +76,24 @@ impl Lookahead {
         self.window = LockWindow::over_locked_rows(if is_locked { self.batch.len() } else { 0 });
     }
 
-    unsafe fn read_batch(&self, table: TableId, reader: &mut RowReader, codec: &RowCodec) -> Vec<ItemPointerData> {
+    unsafe fn read_batch(&mut self, table: TableId, reader: &mut RowReader, codec: &RowCodec) -> Vec<ItemPointerData> {
+        let mut identifiers = Vec::new();
+        if self.error.is_none() {
+            let context = (*(*self.node).ps.state).es_query_cxt;
+            self.error = postpone_error(context, || self.filter_rows(table, reader, codec, &mut identifiers));
+        }
+        identifiers
+    }
+
+    unsafe fn filter_rows(
+        &self,
+        table: TableId,
+        reader: &mut RowReader,
+        codec: &RowCodec,
+        identifiers: &mut Vec<ItemPointerData>,
+    ) {
         let (slot, context) = ((*self.node).ss_ScanTupleSlot, (*self.node).ps.ps_ExprContext);
-        let (mut identifiers, mut byte_count) = (Vec::new(), 0);
+        let mut byte_count = 0;
         while identifiers.len() < MAX_BATCH_ROWS
             && byte_count < MAX_BATCH_BYTES
             && let Some((_, row)) = reader.next_row()
@@ -91,6 +111,5 @@ impl Lookahead {
             byte_count += row.row.len();
             identifiers.push(handle::create_handle(table, row));
         }
-        identifiers
     }
 }

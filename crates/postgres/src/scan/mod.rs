@@ -1,6 +1,7 @@
 //! The scan that table scans and index scans share: it reads key ranges into slots, in either direction.
 
 mod batch_locks;
+mod early_errors;
 mod filters;
 mod index_union;
 mod input_lookahead;
@@ -65,8 +66,17 @@ struct Pass {
     codec: Rc<RowCodec>,
     hints: ScanHints,
     lookahead: Option<Lookahead>,
-    /// The key of the row that the scan is on. Kept only if it can reverse.
+    /// The key of the row that the scan is on. Kept only if another pass can follow.
     current_key: Option<Vec<u8>>,
+    /// When one gets its value, another pass continues with more column ranges.
+    pending_parameters: filters::PendingParameters,
+}
+
+impl Pass {
+    #[inline]
+    fn can_be_replaced(&self) -> bool {
+        self.hints.can_reverse || !self.pending_parameters.is_empty()
+    }
 }
 
 /// Returns the positions of the columns that `node` refers to, or `None` for all.
@@ -117,7 +127,10 @@ impl SlotScan {
         let hints = slot::as_row_slot(slot).map_or_else(ScanHints::default, |slot| slot.hints);
         let mut keys = if hints.can_reverse { self.keys.clone() } else { std::mem::take(&mut self.keys) };
         let previous_snapshot = self.pass.take().map(|previous_pass| {
-            assert!(hints.can_reverse, "the executor reverses only the scans that it declared reversible");
+            assert!(
+                previous_pass.can_be_replaced(),
+                "the executor reverses only the scans that it declared reversible"
+            );
             previous_pass.current_key.iter().for_each(|key| keys.advance_past(key, direction));
             previous_pass.reader.snapshot
         });
@@ -130,14 +143,25 @@ impl SlotScan {
         let columns = columns.filter(|_| hints.skips_handles);
         let is_long = hints.expected_row_count.is_none() && !keys.are_points;
         let has_filters = is_long && self.index.is_none() && !hints.node.is_null();
+        let mut pending_parameters = filters::PendingParameters::default();
         let options = ScanOptions {
             direction,
             columns,
             row_count_hint: hints.expected_row_count,
-            column_ranges: if has_filters { filters::find_column_ranges(&hints) } else { Vec::new() },
+            column_ranges: if has_filters {
+                filters::find_column_ranges(&hints, &mut pending_parameters)
+            } else {
+                Vec::new()
+            },
             reads_ahead: is_long && !self.is_repeated,
             shared_id: self.shared_state.as_ref().map(|state| state.id),
         };
+        if options.shared_id.is_some() || !hints.join.is_null() || hints.locking.is_some() {
+            pending_parameters = Default::default();
+        }
+        if !pending_parameters.is_empty() && !hints.can_reverse {
+            self.keys = keys.clone();
+        }
         let is_bulk = self.is_exact && !(keys.are_points && keys.ranges.len() <= 1);
         let lookahead = hints.locking.filter(|_| is_bulk).and_then(|locking| Lookahead::new(hints.node, locking));
         let mut reader = RowReader::new(self.layout.id, self.index.clone(), keys, Snapshot::at(Lsn::ZERO), options);
@@ -156,7 +180,7 @@ impl SlotScan {
         {
             (*probes).answer_probe(hints.join, hints.node, &*index, &mut reader);
         }
-        Pass { reader, codec, hints, lookahead, current_key: None }
+        Pass { reader, codec, hints, lookahead, current_key: None, pending_parameters }
     }
 
     /// Stores the next row in `slot`, or clears it and returns false at the end.
@@ -184,7 +208,7 @@ impl SlotScan {
         let is_backward = direction == ScanDirection::BackwardScanDirection;
         let direction = if is_backward { Direction::Backward } else { Direction::Forward };
         let pass = match &mut self.pass {
-            Some(pass) if pass.reader.get_direction() == direction => pass,
+            Some(pass) if pass.reader.get_direction() == direction && !pass.pending_parameters.has_new_value() => pass,
             _ => {
                 let pass = self.start_pass(table, snapshot, direction, slot);
                 self.pass.insert(pass)
@@ -201,16 +225,18 @@ impl SlotScan {
             }
             return identifier.is_some();
         }
+        let keeps_key = pass.can_be_replaced();
         let next_row = loop {
             match pass.reader.next_row() {
                 Some((_, row)) if !is_selected(row.key) => {}
                 next_row => break next_row,
             }
         };
-        if pass.hints.can_reverse {
+        if keeps_key {
             pass.current_key = next_row.map(|(scan_key, _)| scan_key.to_vec());
         }
         let Some((_, row)) = next_row else {
+            pass.pending_parameters = Default::default();
             slot::clear_slot(slot);
             return false;
         };

@@ -155,7 +155,7 @@ unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
         }
         forget_cluster_state();
         let id = get_sequence_id(sequence.0);
-        if lock_order::needs_new_range(sequence.0) {
+        let value = if lock_order::needs_new_range(sequence.0) {
             lock_order::take_deferred_locks();
             crate::speculation::discard_values_of_sequence(id.0.into());
             refill_range(sequence.0, Some(pg_sys::GetCurrentTimestamp()))
@@ -163,12 +163,14 @@ unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
             crate::speculation::take_sequence_value(id.0.into(), || {
                 get_state().sequence_ranges.take_value(id).unwrap_or_else(|| refill_range(sequence.0, None))
             })
-        }
+        };
+        unchecked::save_values(id, value);
+        value
     } else {
         crate::speculation::validate();
+        crate::transaction::check_inserts();
         call_guarded!(nextval_internal(oid, checks_permissions))
     };
-    unchecked::save_values();
     SESSION_VALUES.borrow_mut().set_value(oid.into(), value);
     SESSION_VALUES.borrow_mut().last_used_oid = oid.into();
     value.into()
@@ -248,6 +250,7 @@ unsafe extern "C-unwind" fn set_value(call: FunctionCallInfo) -> Datum {
     let (relation, has_flag) = (open_argument(call), (*call).nargs == 3);
     let state =
         SequenceState { last_value: get_argument(call, 1) as i64, is_called: !has_flag || get_argument(call, 2) != 0 };
+    crate::transaction::check_inserts();
     // The original checks privileges and bounds, and writes only the local page.
     call_original(if has_flag { pg_sys::F_SETVAL_REGCLASS_INT8_BOOL } else { pg_sys::F_SETVAL_REGCLASS_INT8 }, call);
     if is_shared(relation.0) {

@@ -96,10 +96,12 @@ pub unsafe fn refresh_page(sequence: pg_sys::Relation) -> Option<SequenceState> 
     let Some(state) = cluster_state.sequences.remove(&id) else { super::raise_dropped(sequence) };
     let lsn = cluster_state.lsn;
     CLUSTER_STATE.replace(Some(cluster_state));
+    let (definition, _) = super::get_definition(sequence);
     with_page(sequence, |data, copy_lsn| {
         // Another backend may be about to copy the page into a rewritten sequence, so the page never goes back.
         if *copy_lsn <= lsn {
-            let SequenceState { last_value, is_called } = get_state().sequence_ranges.subtract_unused(id, state);
+            let SequenceState { last_value, is_called } =
+                get_state().sequence_ranges.subtract_unused(id, state, &definition);
             *data = SequenceData { last_value, log_count: 0, is_called };
             *copy_lsn = lsn;
         }

@@ -6,7 +6,7 @@
 use std::cell::UnsafeCell;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use waterline_types::record::{SequenceRange, SequenceState};
+use waterline_types::record::{SequenceDefinition, SequenceRange, SequenceState};
 use waterline_types::{Lsn, SequenceId};
 
 /// Sequences that share a slot evict each other's ranges, which leaves gaps.
@@ -67,6 +67,26 @@ impl RangeCache {
                 std::mem::replace(&mut entry.next_value, following_value)
             })
         })
+    }
+
+    #[inline]
+    pub fn get_grant_lsn(&self, sequence: SequenceId) -> Lsn {
+        self.get_entry(sequence).unwrap_or_default().grant_lsn
+    }
+
+    /// Makes `value` the next one again, if it is the last that the node took and no reset has followed `grant_lsn`.
+    pub fn return_value(&self, sequence: SequenceId, value: i64, grant_lsn: Lsn) {
+        self.with_slot(sequence, |entry| {
+            if entry.sequence == sequence
+                && entry.reset_lsn < grant_lsn
+                && entry.next_value == value.wrapping_add(entry.increment)
+                && entry.granted_count < u32::MAX
+            {
+                entry.next_value = value;
+                entry.remaining_count += 1;
+                entry.granted_count = entry.granted_count.max(entry.remaining_count + 1);
+            }
+        });
     }
 
     /// Returns `None` if the range was requested after `time_microseconds`, and otherwise how many of its values are used.
@@ -135,12 +155,20 @@ impl RangeCache {
     }
 
     /// Returns `state`, less the values at its end that this node holds and has not used.
-    pub fn subtract_unused(&self, sequence: SequenceId, state: SequenceState) -> SequenceState {
+    pub fn subtract_unused(
+        &self,
+        sequence: SequenceId,
+        state: SequenceState,
+        definition: &SequenceDefinition,
+    ) -> SequenceState {
         let Some(entry) = self.get_entry(sequence).filter(|entry| entry.remaining_count > 0) else { return state };
         let last_used_value = entry.next_value.wrapping_sub(entry.increment);
         let range_end = last_used_value.wrapping_add(entry.increment.wrapping_mul(entry.remaining_count.into()));
         if state.is_called && state.last_value == range_end && entry.remaining_count < entry.granted_count {
-            SequenceState { last_value: last_used_value, is_called: true }
+            // `return_value` can undo the first call.
+            let is_called = entry.next_value != definition.start
+                && (definition.min_value..=definition.max_value).contains(&last_used_value);
+            SequenceState { last_value: if is_called { last_used_value } else { entry.next_value }, is_called }
         } else {
             state
         }

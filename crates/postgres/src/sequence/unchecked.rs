@@ -1,43 +1,57 @@
-//! Keeps `currval` and `lastval` from showing a `nextval` that ran only because a duplicate key was found late.
+//! Undoes a `nextval` that ran only because a duplicate key was found late. The client has not seen its value.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
 
+use waterline_client::MAX_PENDING_CHECK_COUNT;
 use waterline_client::gateway::dispatch::SessionSequences;
+use waterline_types::{Lsn, SequenceId};
 
+use crate::ddl::shared::get_state;
 use crate::local::BackendLocal;
-use crate::transaction;
+use crate::{speculation, transaction};
 
-/// More than the checks that can be pending or running in the background.
+/// The checks run when this many calls may have to be undone.
 const MAX_ENTRY_COUNT: usize = 65_536;
 
-/// The session's values before each `nextval` that followed a new unchecked insert, with the transaction's check count.
-static OLD_VALUES: BackendLocal<RefCell<VecDeque<(u64, SessionSequences)>>> =
-    BackendLocal::new(RefCell::new(VecDeque::new()));
+/// A `nextval` that followed an unchecked insert.
+struct UncheckedCall {
+    check_count: u64,
+    old_values: SessionSequences,
+    sequence: SequenceId,
+    value: i64,
+    grant_lsn: Lsn,
+}
+
+static CALLS: BackendLocal<RefCell<VecDeque<UncheckedCall>>> = BackendLocal::new(RefCell::new(VecDeque::new()));
 
 pub fn clear_old_values() {
-    OLD_VALUES.borrow_mut().clear();
+    CALLS.take();
 }
 
 /// Must run before `nextval` changes the session's values.
 #[inline]
-pub(super) fn save_values() {
-    let mut entries = OLD_VALUES.borrow_mut();
-    if let Some(check_count) = transaction::get_pending_check_count()
-        && entries.back().is_none_or(|&(last_count, _)| last_count != check_count)
-    {
-        if entries.len() == MAX_ENTRY_COUNT {
-            entries.pop_front();
-        }
-        entries.push_back((check_count, super::get_session_values()));
+pub(super) fn save_values(sequence: SequenceId, value: i64) {
+    let Some(check_count) = transaction::get_pending_check_count() else { return };
+    let grant_lsn = get_state().sequence_ranges.get_grant_lsn(sequence);
+    let mut calls = CALLS.borrow_mut();
+    while calls.pop_front_if(|call| call.check_count + MAX_PENDING_CHECK_COUNT as u64 <= check_count).is_some() {}
+    calls.push_back(UncheckedCall { check_count, old_values: super::get_session_values(), sequence, value, grant_lsn });
+    let is_full = calls.len() >= MAX_ENTRY_COUNT;
+    drop(calls);
+    if is_full {
+        transaction::check_inserts();
+        clear_old_values();
     }
 }
 
 /// Must run before the error of a deferred check is raised.
 pub fn restore_values_before_duplicate() {
     let passed_count = transaction::with_active(|transaction| transaction.get_passed_check_count());
-    let is_after_duplicate = |(count, _): &(u64, _)| passed_count.is_some_and(|passed_count| *count > passed_count);
-    if let Some((_, values)) = OLD_VALUES.take().into_iter().find(is_after_duplicate) {
-        super::set_session_values(values);
+    let is_after_duplicate = |call: &UncheckedCall| passed_count.is_some_and(|count| call.check_count > count);
+    speculation::return_unused_values();
+    for call in CALLS.take().into_iter().rev().take_while(is_after_duplicate) {
+        speculation::return_sequence_value(call.sequence, call.value, call.grant_lsn);
+        super::set_session_values(call.old_values);
     }
 }

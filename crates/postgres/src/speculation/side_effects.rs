@@ -13,7 +13,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, Oid};
 
 use crate::local::BackendLocal;
-use crate::{executor, ffi, pool, relation};
+use crate::{executor, ffi, pool, relation, transaction};
 
 const PROCEDURE_CACHE: c_int = pg_sys::SysCacheIdentifier::PROCOID as c_int;
 
@@ -197,6 +197,9 @@ unsafe extern "C-unwind" fn observe_access(
             executor::forbid_reuse();
         }
         prepare_effects(object, class);
+        if class >= FunctionClass::Unrepeatable {
+            transaction::check_inserts();
+        }
     }
     if let Some(hook) = NEXT_ACCESS_HOOK.get() {
         ffi::call_guarded!(hook(access, catalog, object, sub_id, argument));

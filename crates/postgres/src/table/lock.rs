@@ -119,9 +119,9 @@ pub unsafe fn lock_key_if_free(table: TableId, key: &Bytes, mode: LockMode) -> b
     try_lock_key(table, key, mode, WaitPolicy::NoWait, false).is_some()
 }
 
-/// Returns whether `key` exists and no other transaction is inserting or deleting it. Does not wait.
-pub unsafe fn has_stable_row(table: TableId, key: &Bytes) -> bool {
-    try_lock_key(table, key, LockMode::Probe, WaitPolicy::NoWait, false).flatten().is_some()
+/// Returns the newest version of `key`, unless it is absent or another transaction is writing it. Does not wait.
+pub unsafe fn find_stable_row(table: TableId, key: &Bytes) -> Option<Row> {
+    try_lock_key(table, key, LockMode::WriterProbe, WaitPolicy::NoWait, false).flatten()
 }
 
 /// Returns a mark after which all locks can be released again.
@@ -143,7 +143,7 @@ pub unsafe fn try_lock_if_absent(table: TableId, key: &Bytes) -> Option<Option<R
 /// Waits until it is certain whether a key exists, and returns its newest version. Only an absent key stays locked.
 pub unsafe fn lock_if_absent(table: TableId, key: &Bytes) -> Option<Row> {
     try_lock_if_absent(table, key).unwrap_or_else(|| {
-        lock_key(table, key, LockMode::Probe, false)
+        lock_key(table, key, LockMode::WriterProbe, false)
             .or_else(|| request_lock_if_absent(table, key, ddl::get_wait_policy()).flatten())
     })
 }
@@ -340,7 +340,7 @@ pub unsafe extern "C-unwind" fn lock_row(
     flags: u8,
     failure: *mut TM_FailureData,
 ) -> TM_Result::Type {
-    let (layout, mode) = (relation::get_layout(table), convert_mode(mode));
+    let (layout, mode) = (relation::get_layout(table), convert_mode(mode).to_lock_only());
     let mut row = handle::get_handle(*identifier);
     let lock = |row: &Handle| lock_version(&layout, row, mode, wait_policy == LockWaitPolicy::LockWaitBlock, command);
     let is_locked = LOCKED_BY_SCAN.take() == Some(ScanLock::new(*identifier, mode))

@@ -14,16 +14,17 @@ mod row_id;
 mod scan;
 mod storage;
 mod wide_values;
+mod xmax;
 
 use std::cell::Cell;
 use std::mem::MaybeUninit;
 
 use pgrx::pg_sys::{self, TableAmRoutine};
 
-pub use self::foreign_keys::install_hooks;
+pub use self::foreign_keys::{install_hooks, record_constraint_setting};
 pub use self::increments::KeyedUpdate;
 pub use self::lock::{
-    LockedRowScope, create_lock_mark, has_own_write_since, has_stable_row, lock_if_absent, lock_key, lock_key_if_free,
+    LockedRowScope, create_lock_mark, find_stable_row, has_own_write_since, lock_if_absent, lock_key, lock_key_if_free,
     lock_stable_row, record_scan_lock, try_lock_if_absent,
 };
 pub use self::moves::{Destination, find_committed_move};
@@ -35,6 +36,7 @@ pub use self::storage::{
     renew_storage,
 };
 pub use self::wide_values::clear_wide_values;
+pub use self::xmax::fetch_xmax;
 use crate::local::BackendLocal;
 use crate::slot;
 

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use waterline_client::{CommandId, LockMode, RowRef};
 use waterline_types::{KeyBuilder, Replaced, RowReader};
 
+use super::foreign_keys::{RowEvent, record_event};
 use super::lock::{self, Outcome};
 use super::moves::{self, Destination};
 use super::{fetch, increments, is_new_storage, row_id};
@@ -143,6 +144,7 @@ unsafe fn insert_slots(table: Relation, slots: &[*mut TupleTableSlot], command: 
                 &generated_key
             };
             identify_written_row(table, &layout, (key, row), command, slot);
+            record_event(table, RowEvent::Insert(command));
         });
     }
     pg_sys::pgstat_count_heap_insert(table, slots.len() as i64);
@@ -236,6 +238,7 @@ pub unsafe extern "C-unwind" fn delete_row(
     }
     index::delete_entries(table, &layout, layout.secondary_indexes.iter().map(|index| &**index), &old, command);
     replace_version(&old, None, command);
+    record_event(table, RowEvent::Delete(layout.id, handle::get_position(*identifier)));
     moves::record_removal(
         &old,
         if is_changing_partition { Destination::OtherPartition } else { Destination::Deleted },
@@ -296,6 +299,7 @@ pub unsafe extern "C-unwind" fn update_row(
         replace_version(&old, Some(&row), command);
     }
     identify_written_row(table, &layout, (new_key.as_ref().unwrap_or(&old.key), &row), command, slot);
+    record_event(table, RowEvent::Update);
     if let Some(key) = original_key {
         moves::annotate_last_write(&key, command);
     }

@@ -15,7 +15,8 @@ use waterline_client::gateway::block_on;
 use waterline_client::{LockMode, PrefetchedRange};
 use waterline_types::{KeyBuilder, KeyRange, TableId};
 
-use super::{MAX_BATCH_BYTES, get_batchable_trigger, read_column_pairs};
+use super::event_runs::{find_remaining_run, get_write_number};
+use super::{MAX_BATCH_BYTES, get_batchable_trigger, iter_triggers, read_column_pairs};
 use crate::builtin::{self, BuiltinFunction};
 use crate::error::OrRaise;
 use crate::handle::{self, Handle};
@@ -112,6 +113,27 @@ unsafe fn find_child_index(trigger: &TriggerData) -> Option<(TableId, Rc<IndexLa
     })
 }
 
+/// Returns the number of leading `parents` up to which the triggers do nothing but delete children through this constraint.
+unsafe fn count_plain_cascades(trigger: &TriggerData, parents: &[(u64, Handle)]) -> usize {
+    const BEFORE_DELETE: u32 = pg_sys::TRIGGER_TYPE_BEFORE | pg_sys::TRIGGER_TYPE_DELETE;
+    let child = relation::open_relation((*trigger.tg_trigger).tgconstrrelid);
+    // The AFTER triggers of the children follow those of all parents.
+    if iter_triggers(trigger.tg_relation, BEFORE_DELETE, pg_sys::TRIGGER_TYPE_DELETE).count() > 1
+        || iter_triggers(child.as_ptr(), BEFORE_DELETE, BEFORE_DELETE).count() > 0
+        || !child.rd_rules.is_null()
+    {
+        return 0;
+    }
+    let find_deletion = |row: &Handle| {
+        let writes = transaction::with(|transaction| transaction.list_own_writes(row.table, &row.key));
+        writes.iter().map(|write| write.origin).find(|&origin| origin > row.origin)
+    };
+    let current = handle::get_handle((*trigger.tg_trigslot).tts_tid);
+    let Some(run) = find_deletion(&current).and_then(find_remaining_run) else { return 0 };
+    let numbers = parents.iter().map_while(|(_, row)| get_write_number(find_deletion(row)?));
+    numbers.take_while(|number| run.contains(number)).count()
+}
+
 unsafe fn read_next_children(trigger: &TriggerData, is_cascading: bool) -> Option<Batch> {
     let parents = list_next_parents(trigger);
     let (constraint, last_position) = ((*trigger.tg_trigger).tgconstraint, parents.last()?.0);
@@ -140,11 +162,13 @@ unsafe fn read_next_children(trigger: &TriggerData, is_cascading: bool) -> Optio
         keys
     };
     let mut prefetched = read_ranges();
-    let children: Vec<Bytes> = prefetched.iter().flatten().flat_map(list_children).collect();
+    let cascade_count = if is_cascading { count_plain_cascades(trigger, &parents) } else { 0 };
+    let end_position = parents.get(cascade_count).map_or(u64::MAX, |parent| parent.0);
+    let leading_ranges = prefetched[..positions.partition_point(|&position| position < end_position)].iter();
+    let children: Vec<Bytes> = leading_ranges.map_while(Option::as_ref).flat_map(list_children).collect();
     transaction::with_active(|transaction| transaction.reserve_cached_locks(children.len()));
-    let are_children_locked = is_cascading
-        && !children.is_empty()
-        && scan::lock_if_free(child_table, &children, LockMode::InsertOrDelete).is_some();
+    let are_children_locked =
+        !children.is_empty() && scan::lock_if_free(child_table, &children, LockMode::InsertOrDelete).is_some();
     if are_children_locked {
         // A child may have changed before it was locked. None can have been added.
         prefetched = read_ranges();

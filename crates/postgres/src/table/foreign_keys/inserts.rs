@@ -1,11 +1,11 @@
 //! Checks the foreign keys of a statement's inserted rows in batches, instead of waiting for one request a row.
 //!
-//! PostgreSQL checks each row in a trigger. After that trigger has passed a row, the parents of the statement's next
-//! rows are locked as it would lock them, without waiting. The trigger is skipped for those whose parent exists. Every
-//! other row goes through it, so waits, privileges and errors are PostgreSQL's own.
+//! PostgreSQL checks each row in a trigger. After that trigger has passed a row, the parents of the next triggers, of
+//! all constraints, are locked as those would lock them, without waiting. A trigger is skipped if its parent exists. Every
+//! other one runs, so waits, privileges and errors are PostgreSQL's own.
 
 use std::cell::{OnceCell, RefCell};
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
@@ -14,13 +14,14 @@ use pgrx::{PgRelation, pg_guard};
 use waterline_client::{CommandId, LockMode};
 use waterline_types::{KeyBuilder, TableId};
 
+use super::event_runs::{find_remaining_run, get_write_number};
 use super::partitions::find_partition;
-use super::{MAX_BATCH_BYTES, get_batchable_trigger, read_column_pairs};
+use super::{ARE_CONSTRAINTS_SET, MAX_BATCH_BYTES, get_batchable_trigger, iter_triggers, read_column_pairs};
 use crate::builtin::{self, BuiltinFunction};
 use crate::error::OrRaise;
 use crate::ffi::Datums;
 use crate::handle::{self, Handle};
-use crate::index::{KeyColumn, KeyProjection};
+use crate::index::{KeyColumn, KeyProjection, find_relation_oid};
 use crate::local::BackendLocal;
 use crate::{ffi, relation, scan, slot, transaction};
 
@@ -31,20 +32,24 @@ const MAX_LOCKED_PARENTS: usize = 256 * 1024;
 /// A key in the referenced table or in one of its partitions.
 type ParentKey = (TableId, Bytes);
 
-/// The checks of one constraint.
+/// The handle position of an inserted row, and a constraint of its table.
+type CheckId = (u64, Oid);
+
+/// The checks of one command. The schema may change between commands.
+#[derive(Default)]
 struct Checks {
-    constraint: Oid,
-    /// The command that inserted the rows. The schema may change between commands.
     command: Option<CommandId>,
-    /// The handle position of the last row that was considered.
-    last_position: u64,
-    /// The handle positions of the rows whose parent is locked, ascending, with the parent's key.
-    passed_rows: VecDeque<(u64, ParentKey)>,
+    /// The handle positions of the rows that were considered.
+    positions: std::ops::Range<u64>,
+    /// Those whose parent is locked.
+    passed_checks: HashMap<CheckId, ParentKey>,
     locked_parents: HashSet<ParentKey>,
+    /// The constraints whose original trigger has run.
+    permitted_constraints: HashSet<Oid>,
 }
 
 static ORIGINAL_TRIGGER: BackendLocal<OnceCell<BuiltinFunction>> = BackendLocal::new(OnceCell::new());
-static CHECKS: BackendLocal<RefCell<Vec<Checks>>> = BackendLocal::new(RefCell::new(Vec::new()));
+static CHECKS: BackendLocal<RefCell<Option<Checks>>> = BackendLocal::new(RefCell::new(None));
 
 pub fn wrap_trigger() {
     let replace = || builtin::replace_function(pg_sys::F_RI_FKEY_CHECK_INS, c"RI_FKey_check_ins", check_inserted_row);
@@ -52,7 +57,7 @@ pub fn wrap_trigger() {
 }
 
 pub fn clear_batches() {
-    CHECKS.borrow_mut().clear();
+    CHECKS.take();
 }
 
 #[pg_guard]
@@ -70,57 +75,83 @@ unsafe extern "C-unwind" fn check_inserted_row(call: pg_sys::FunctionCallInfo) -
 }
 
 unsafe fn has_passed(trigger: &TriggerData) -> bool {
-    let position = handle::get_position((*trigger.tg_trigslot).tts_tid);
-    let mut all_checks = CHECKS.borrow_mut();
-    let Some(checks) = all_checks.iter_mut().find(|checks| checks.constraint == (*trigger.tg_trigger).tgconstraint)
-    else {
-        return false;
-    };
-    while checks.passed_rows.pop_front_if(|row| row.0 < position).is_some() {}
-    let Some((_, (table, key))) = checks.passed_rows.pop_front_if(|row| row.0 == position) else { return false };
+    let id = (handle::get_position((*trigger.tg_trigslot).tts_tid), (*trigger.tg_trigger).tgconstraint);
+    let Some(checks) = &mut *CHECKS.borrow_mut() else { return false };
+    let Some((table, key)) = checks.passed_checks.remove(&id) else { return false };
     // The lock does not stop this transaction's own triggers from deleting the parent.
     let own_write = transaction::with_active(|transaction| transaction.get_own_write(table, &key));
-    matches!(own_write, Some(Ok(None | Some(Some(_)))))
+    !checks.permitted_constraints.insert(id.1) && matches!(own_write, Some(Ok(None | Some(Some(_)))))
 }
 
 unsafe fn check_next_rows(trigger: &TriggerData) {
-    let (constraint, identifier) = ((*trigger.tg_trigger).tgconstraint, (*trigger.tg_trigslot).tts_tid);
-    let is_considered =
-        |checks: &Checks| checks.constraint == constraint && handle::get_position(identifier) < checks.last_position;
-    if CHECKS.borrow().iter().any(is_considered) {
+    let identifier = (*trigger.tg_trigslot).tts_tid;
+    let first_position = handle::get_position(identifier);
+    if CHECKS.borrow().as_ref().is_some_and(|checks| checks.positions.contains(&first_position)) {
         return;
     }
-    let mut handles = handle::iter_handles_from(identifier);
-    let Some((first_position, Handle { table, origin, .. })) = handles.next() else { return };
+    let mut handles = handle::iter_handles_from(identifier).peekable();
+    let Some(&(_, Handle { origin, .. })) = handles.peek() else { return };
+    let Some(run) = find_remaining_run(origin) else { return };
+    let (mut rows, mut next_number) = (Vec::new(), *run.start());
+    while let Some((position, row)) =
+        handles.next_if(|(position, _)| next_number <= *run.end() && position - first_position < MAX_BATCH_BYTES)
+    {
+        if let Some(number) = get_write_number(row.origin).filter(|number| (next_number..=*run.end()).contains(number))
+        {
+            next_number = number + 1;
+            rows.push((position, row));
+        }
+    }
     let command = origin.get_command();
-    // A partition's rows may alternate with those of others. The next command's rows are not due yet.
-    let handles = handles.take_while(|(position, row)| {
-        position - first_position < MAX_BATCH_BYTES && (row.origin.get_command() == command || row.table != table)
-    });
-    let rows: Vec<_> = handles.filter(|(_, row)| row.table == table && row.origin.get_command() == command).collect();
-    let Some(&(last_position, _)) = rows.last() else { return };
-    let mut all_checks = CHECKS.take();
-    let previous = all_checks.extract_if(.., |checks| checks.constraint == constraint).next();
-    let locked_parents = previous
-        .filter(|checks| checks.command == command && checks.locked_parents.len() < MAX_LOCKED_PARENTS)
-        .map_or_else(HashSet::default, |checks| checks.locked_parents);
-    let mut checks = Checks { constraint, command, last_position, passed_rows: VecDeque::new(), locked_parents };
-    checks.lock_parents(build_parent_keys(trigger, &rows));
-    all_checks.push(checks);
-    CHECKS.replace(all_checks);
+    let checks =
+        CHECKS.take().filter(|checks| checks.command == command && checks.locked_parents.len() < MAX_LOCKED_PARENTS);
+    let mut checks = Checks { command, ..checks.unwrap_or_default() };
+    let (mut keys, wait_position) = list_parent_keys(&*trigger.tg_trigger, &rows);
+    keys.retain(|((position, _), _)| *position < wait_position);
+    let passed_count = if checks.lock_parents(keys) { rows.partition_point(|row| row.0 < wait_position) } else { 0 };
+    checks.positions = first_position..rows[passed_count.max(ROWS_BEFORE_RETRY).min(rows.len()) - 1].0 + 1;
+    let constraint = (*trigger.tg_trigger).tgconstraint;
+    checks.permitted_constraints.extend(checks.passed_checks.remove(&(first_position, constraint)).map(|_| constraint));
+    CHECKS.replace(Some(checks));
+}
+
+/// Returns the parents that the triggers of `rows` will lock, if they run together with `running`, and the position of the
+/// first row whose triggers may wait for anything else.
+unsafe fn list_parent_keys(running: &pg_sys::Trigger, rows: &[(u64, Handle)]) -> (Vec<(CheckId, ParentKey)>, u64) {
+    const ROW_INSERT: u32 = pg_sys::TRIGGER_TYPE_ROW | pg_sys::TRIGGER_TYPE_INSERT;
+    // A partition's rows may alternate with those of others.
+    let mut rows_by_table = BTreeMap::<TableId, Vec<_>>::new();
+    rows.iter().for_each(|row| rows_by_table.entry(row.1.table).or_default().push(row));
+    let (mut keys, mut wait_position) = (Vec::new(), u64::MAX);
+    for (table, rows) in rows_by_table {
+        let Some(oid) = find_relation_oid(table) else { return (Vec::new(), 0) };
+        let child = relation::open_relation(oid);
+        for trigger in iter_triggers(child.as_ptr(), ROW_INSERT | pg_sys::TRIGGER_TYPE_BEFORE, ROW_INSERT) {
+            let is_timing_known = trigger.tgconstraint == running.tgconstraint
+                || !(ARE_CONSTRAINTS_SET.get() && (trigger.tgdeferrable || running.tgdeferrable));
+            if is_timing_known && trigger.tginitdeferred != running.tginitdeferred {
+                continue;
+            }
+            let is_similar =
+                is_timing_known && (trigger.tgfoid, trigger.tgenabled) == (running.tgfoid, running.tgenabled);
+            let row_count = if is_similar { build_parent_keys(trigger, child.as_ptr(), &rows, &mut keys) } else { 0 };
+            wait_position = rows.get(row_count).map_or(wait_position, |row| row.0.min(wait_position));
+        }
+    }
+    (keys, wait_position)
 }
 
 impl Checks {
-    fn lock_parents(&mut self, rows: Vec<(u64, ParentKey)>) {
-        let new_keys = rows.iter().map(|(_, key)| key).filter(|&key| !self.locked_parents.contains(key));
+    /// Returns false if another transaction holds one of the locks.
+    fn lock_parents(&mut self, keys: Vec<(CheckId, ParentKey)>) -> bool {
+        let new_keys = keys.iter().map(|(_, key)| key).filter(|&key| !self.locked_parents.contains(key));
         let mut new_keys: Vec<ParentKey> = new_keys.cloned().collect::<HashSet<_>>().into_iter().collect();
         new_keys.sort_unstable_by_key(|(table, _)| *table);
-        let parents = scan::lock_tables_if_free(&new_keys, LockMode::KeyShare).unwrap_or_else(|| {
-            self.last_position = rows.get(ROWS_BEFORE_RETRY).map_or(self.last_position, |row| row.0);
-            Vec::new()
-        });
-        self.locked_parents.extend(new_keys.into_iter().zip(parents).filter_map(|(key, parent)| parent.map(|_| key)));
-        self.passed_rows = rows.into_iter().filter(|(_, key)| self.locked_parents.contains(key)).collect();
+        let parents = scan::lock_tables_if_free(&new_keys, LockMode::KeyShare);
+        let found_keys = new_keys.into_iter().zip(parents.iter().flatten()).filter(|(_, parent)| parent.is_some());
+        self.locked_parents.extend(found_keys.map(|(key, _)| key));
+        self.passed_checks = keys.into_iter().filter(|(_, key)| self.locked_parents.contains(key)).collect();
+        parents.is_some()
     }
 }
 
@@ -182,21 +213,35 @@ impl Parent {
     }
 }
 
-/// Returns the position and the parent's key of each row whose parent is found by its primary key.
-unsafe fn build_parent_keys(trigger: &TriggerData, rows: &[(u64, Handle)]) -> Vec<(u64, ParentKey)> {
-    let (definition, child) = (&*trigger.tg_trigger, trigger.tg_relation);
+/// Appends the parents' keys to `keys`, up to the first row whose parent is not found by its primary key. Returns the number
+/// of rows before that one.
+unsafe fn build_parent_keys(
+    definition: &pg_sys::Trigger,
+    child: Relation,
+    rows: &[&(u64, Handle)],
+    keys: &mut Vec<(CheckId, ParentKey)>,
+) -> usize {
     let parent = Parent::open(definition.tgconstrrelid, child, || read_column_pairs(definition.tgconstraint));
     let refers_to_primary_key =
         |parent: &Parent| pg_sys::RelationGetPrimaryKeyIndex(parent.table.as_ptr(), false) == definition.tgconstrindid;
-    let Some(mut parent) = parent.filter(refers_to_primary_key) else { return Vec::new() };
+    let Some(mut parent) = parent.filter(refers_to_primary_key) else { return 0 };
     let positions: Vec<_> = parent.column_pairs.iter().map(|pair| pair.0 as u16).collect();
     let codec = relation::get_layout(child).codec.project(Some(&positions));
     let mut buffer = KeyBuilder::new();
     slot::with_slot(child, |slot| {
-        let build_key = |(position, row): &(u64, Handle)| {
+        let mut append_key = |(position, row): &(u64, Handle)| {
             slot::store_row(slot, &codec, row.as_row(), handle::get_placeholder(0));
-            Some((*position, parent.build_key(child, Datums::from_slot(slot), &mut buffer)?))
+            let values = Datums::from_slot(slot);
+            let newest = transaction::with(|transaction| transaction.get_own_write(row.table, &row.key)).flatten();
+            // The original trigger locks nothing for such a row.
+            if newest.is_none_or(|newest| newest.origin != row.origin)
+                || positions.iter().any(|&position| values.get(position.into()).is_none())
+            {
+                return true;
+            }
+            let key = parent.build_key(child, values, &mut buffer);
+            key.map(|key| keys.push(((*position, definition.tgconstraint), key))).is_some()
         };
-        rows.iter().filter_map(build_key).collect()
+        rows.iter().take_while(|row| append_key(row)).count()
     })
 }

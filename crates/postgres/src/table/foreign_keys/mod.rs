@@ -2,15 +2,21 @@
 //!
 //! PostgreSQL's trigger functions are wrapped. A trigger's row has a handle, and the handles after it are the rows of
 //! the next triggers. The first row always goes through the original function, which checks privileges.
+//!
+//! Invariant: a batch locks rows only if no trigger that runs before theirs can wait for another transaction.
 
 mod deletes;
+mod event_runs;
 mod inserts;
 mod partitions;
 
+use std::cell::Cell;
 use std::ffi::c_void;
 
 use pgrx::pg_sys::{self, Oid, TriggerData};
 
+pub use self::event_runs::{RowEvent, record_event};
+use crate::local::BackendLocal;
 use crate::{ffi, slot, snapshot, speculation};
 
 /// The columns of `pg_constraint` that list the referring and the referenced columns.
@@ -18,6 +24,24 @@ const CONKEY_ATTRIBUTE: i16 = 21;
 const CONFKEY_ATTRIBUTE: i16 = 22;
 /// Of the handles that one batch looks through.
 const MAX_BATCH_BYTES: u64 = 1024 * 1024;
+
+static ARE_CONSTRAINTS_SET: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+
+/// Must run at SET CONSTRAINTS.
+pub fn record_constraint_setting() {
+    ARE_CONSTRAINTS_SET.set(true);
+}
+
+/// Iterates over the enabled triggers of `table` whose type has `flags` among those in `mask`.
+unsafe fn iter_triggers<'a>(
+    table: pg_sys::Relation,
+    mask: u32,
+    flags: u32,
+) -> impl Iterator<Item = &'a pg_sys::Trigger> {
+    ffi::get_triggers(table).iter().filter(move |trigger| {
+        trigger.tgtype as u32 & mask == flags && trigger.tgenabled as u8 != pg_sys::TRIGGER_DISABLED
+    })
+}
 
 pub unsafe fn install_hooks() {
     inserts::wrap_trigger();
@@ -34,6 +58,8 @@ fn clear_batches() {
 
 unsafe extern "C-unwind" fn handle_transaction_event(_event: pg_sys::XactEvent::Type, _argument: *mut c_void) {
     clear_batches();
+    event_runs::clear_runs();
+    ARE_CONSTRAINTS_SET.set(false);
 }
 
 unsafe extern "C-unwind" fn handle_subtransaction_event(
