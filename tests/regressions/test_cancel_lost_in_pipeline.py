@@ -14,7 +14,8 @@ DELETE = build_call("DELETE FROM orders") + SYNC
 
 
 def send_cancel_request(client: WireClient, key_data: bytes) -> None:
-    with socket.create_connection(client.socket.getpeername()) as cancel_socket:
+    with socket.socket(client.socket.family) as cancel_socket:
+        cancel_socket.connect(client.socket.getpeername())
         cancel_socket.sendall(wire.build_cancel_request(key_data))
         cancel_socket.recv(1)
 

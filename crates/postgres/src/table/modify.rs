@@ -170,6 +170,8 @@ pub unsafe extern "C-unwind" fn insert_rows(
     _options: c_int,
     _bulk_state: *mut BulkInsertStateData,
 ) {
+    // COPY itself does not check for a cancel request between its last row and the end of its input.
+    pgrx::check_for_interrupts!();
     insert_slots(table, std::slice::from_raw_parts(slots, slot_count as usize), command);
 }
 
