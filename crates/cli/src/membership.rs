@@ -7,12 +7,13 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use futures::future::join_all;
 use waterline_protocol::log::{
-    AcceptDataLossRisk, ChangeMembership, GetControlState, GetLayout, GetLogStatus, HandOver, LogRequest, LogStatus,
-    get_timeline,
+    AcceptDataLossRisk, COPYING_LOG_MESSAGE, ChangeMembership, GetControlState, GetLayout, GetLogStatus, HandOver,
+    LogRequest, LogStatus, get_timeline,
 };
 use waterline_protocol::transport::{Peer, Transport};
 use waterline_protocol::{ClusterConfig, LogClient, NodeConfig, Role};
 use waterline_types::control::UNCHECKED_TIMELINE_MESSAGE;
+use waterline_types::{ErrorKind, Lsn};
 
 use crate::status::StatusClient;
 use crate::table::format_table;
@@ -22,6 +23,7 @@ use crate::target::Target;
 pub const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(15);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const START_TIMEOUT: Duration = Duration::from_secs(20);
+const COPY_STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const RESTART_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -84,7 +86,23 @@ pub async fn run_hand_over(arguments: &NodeTarget) -> Result<()> {
 
 async fn change_membership(config: &ClusterConfig, change: ChangeMembership) -> Result<()> {
     let log = LogClient::new(config, &Transport::new(config)?);
-    log.call_leader(&change).await.context("cannot change the members")?;
+    let (mut copied_lsn, mut progress_time) = (Lsn::ZERO, Instant::now());
+    while let Err(error) = log.call_leader(&change).await {
+        // A node becomes a member only after it has copied the log, which may take any time.
+        if let ChangeMembership::Add(name) = &change
+            && error.kind == ErrorKind::Unavailable
+        {
+            let lsn = fetch_status(config, name).await?.committed_lsn;
+            if lsn > copied_lsn && error.message.contains(COPYING_LOG_MESSAGE) {
+                eprintln!("{name} has copied the log through LSN {lsn}");
+                (copied_lsn, progress_time) = (lsn, Instant::now());
+            }
+            if progress_time.elapsed() < COPY_STALL_TIMEOUT {
+                continue;
+            }
+        }
+        return Err(error).context("cannot change the members");
+    }
     // Until then the new member raises the majority without counting toward it.
     if let ChangeMembership::Add(name) = &change {
         eprintln!("waiting until {name} has copied the log");

@@ -242,6 +242,9 @@ pub fn get_timeline(term: u64) -> u64 {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HandOver(pub NodeName);
 
+/// Ends the error of a [`ChangeMembership`] that makes progress.
+pub const COPYING_LOG_MESSAGE: &str = "is copying the log";
+
 /// Adds a running log node or removes one. Fails with `Unavailable` until the change is committed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ChangeMembership {

@@ -6,6 +6,7 @@
 
 use raft::Progress;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState};
+use waterline_protocol::log::COPYING_LOG_MESSAGE;
 use waterline_types::{NodeName, Result, error};
 
 use super::{Consensus, MAX_INFLIGHT_APPENDS, TICK_MS};
@@ -195,7 +196,7 @@ impl Consensus {
         let (target_index, _) = *target.get_or_insert((self.raft.raft_log.committed, 0));
         if matched_index == 0 || matched_index < target_index {
             let name = &self.peers[peer_index].name;
-            return Err(error!(Unavailable, "log node {name} is copying the log; repeat the command"));
+            return Err(error!(Unavailable, "log node {name} {COPYING_LOG_MESSAGE}"));
         }
         Ok(())
     }

@@ -76,6 +76,8 @@ pub enum PeerMessage {
     },
     /// Asks for a `Hello`.
     Ping,
+    /// The leader's reply to a vote request of a node that has missed its removal. It changes only that node's status.
+    NotMember,
 }
 
 impl PeerMessage {
@@ -156,7 +158,12 @@ impl PeerMessage {
             }
             Self::HeartbeatResponse => MessageType::MsgHeartbeatResponse,
             Self::TimeoutNow => MessageType::MsgTimeoutNow,
-            Self::Hello | Self::Ping | Self::Committed(_) | Self::ReadProbe { .. } | Self::ReadProbeResponse { .. } => {
+            Self::Hello
+            | Self::Ping
+            | Self::NotMember
+            | Self::Committed(_)
+            | Self::ReadProbe { .. }
+            | Self::ReadProbeResponse { .. } => {
                 return None;
             }
         };

@@ -144,6 +144,8 @@ pub struct Consensus {
     is_leader_presumed_dead: bool,
     /// Whether a campaign of this node has timed out since it last knew a leader.
     has_failed_campaign: bool,
+    /// The ticks for which the last [`PeerMessage::NotMember`] is still reported.
+    non_member_ticks: usize,
     /// A leadership transfer that waits until this node can campaign.
     deferred_timeout: Option<Message>,
     /// On a follower: an index that its leader has committed, and the ticks for which this node has lacked it.
@@ -199,6 +201,7 @@ impl Consensus {
             election_timeouts: (0, 0),
             is_leader_presumed_dead: true,
             has_failed_campaign: false,
+            non_member_ticks: 0,
             deferred_timeout: None,
             awaited_commit: None,
             read_round: 0,
@@ -222,6 +225,7 @@ impl Consensus {
             peer.ticks_since_message = peer.ticks_since_message.saturating_add(1);
             peer.joining_target.iter_mut().for_each(|(_, tick_count)| *tick_count += 1);
         }
+        self.non_member_ticks = self.non_member_ticks.saturating_sub(1);
         self.has_failed_campaign &= self.raft.leader_id == raft::INVALID_ID;
         let awaited_commit =
             self.awaited_commit.filter(|&(index, _)| index > self.raft.raft_log.committed && !self.is_leader());

@@ -5,8 +5,11 @@ use waterline_protocol::log::get_timeline;
 use waterline_types::{Result, error};
 
 use super::entry_log::build_snapshot;
-use super::{Consensus, DiskWrite, EntryId, Envelope, PeerMessage, PendingWrite};
+use super::{Consensus, DiskWrite, ELECTION_TICKS, EntryId, Envelope, PeerMessage, PendingWrite};
 use crate::entry::{Checkpoint, Entry};
+
+/// Covers several campaigns, each of which renews it.
+const NON_MEMBER_REPORT_TICKS: usize = 6 * ELECTION_TICKS;
 
 impl Consensus {
     /// Fails only if the leader's log contradicts this node's committed entries, which an override can cause.
@@ -40,6 +43,9 @@ impl Consensus {
         match envelope.message {
             PeerMessage::VoteRequest { is_pre_vote, committed, .. } => {
                 self.learn_commit(committed);
+                if self.is_established_leader() && !self.membership.contains_key(&envelope.from) {
+                    self.send(peer_index, PeerMessage::NotMember);
+                }
                 // The library would repeat a vote for the same node, which may now be another incarnation.
                 if !is_pre_vote && is_current_term && self.raft.vote != raft::INVALID_ID {
                     return Ok(());
@@ -66,6 +72,7 @@ impl Consensus {
                 from = self.peers[peer_index].get_replication_id();
             }
             PeerMessage::Ping => self.send(peer_index, PeerMessage::Hello),
+            PeerMessage::NotMember => self.non_member_ticks = NON_MEMBER_REPORT_TICKS,
             PeerMessage::TimeoutNow => {
                 self.deferred_timeout = envelope.message.into_raft(from, envelope.term);
                 return Ok(());

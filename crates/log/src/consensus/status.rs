@@ -59,6 +59,11 @@ impl Consensus {
         &self.membership
     }
 
+    /// The leader stops replicating to a removed node, whose own membership may therefore still list it.
+    pub fn is_known_non_member(&self) -> bool {
+        !self.membership.contains_key(&self.name) || (self.non_member_ticks > 0 && self.get_leader().is_none())
+    }
+
     /// A follower hears only from the leader, so its view of the other members is partial.
     pub fn list_members(&self) -> Vec<MemberStatus> {
         let describe = |name: &NodeName| match self.peers.iter().find(|peer| peer.name == *name) {

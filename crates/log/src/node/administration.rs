@@ -29,7 +29,7 @@ impl<S, R> LogNode<S, R> {
     /// Returns what keeps this node, or the log that it leads, from working normally.
     pub fn describe_problem(&self) -> Option<String> {
         let name = self.consensus.get_name();
-        if !self.consensus.get_membership().contains_key(name) {
+        if self.consensus.is_known_non_member() {
             return Some(format!("{name} is not a member of the log; add it with `waterline log add`, or stop it"));
         }
         if let Some(leadership) = &self.leadership {

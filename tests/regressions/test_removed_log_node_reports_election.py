@@ -1,0 +1,24 @@
+"""A log node that `waterline log remove` has removed says so in its status."""
+
+import pytest
+
+from harness import Cluster, wait_until
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+def test_removed_node_reports_that_it_is_not_a_member(start_cluster, is_running: bool) -> None:
+    cluster: Cluster = start_cluster(computes=1, page_servers=1)
+    name = next(name for name in cluster.get_node_names("log") if name != cluster.get_leader())
+    if not is_running:
+        cluster.kill_node(name)
+    cluster.run_command("log remove", name)
+    cluster.query("CREATE TABLE orders (id int PRIMARY KEY)")
+    if not is_running:
+        cluster.restart_node(name, is_waiting=False)
+
+    def get_problem() -> str:
+        return cluster.get_node_status(name).get("problem") or ""
+
+    wait_until(lambda: "is not a member" in get_problem(), "the report of the removal", 30)
+    cluster.run_command("log add", name)
+    wait_until(lambda: not get_problem(), "the node to rejoin")
