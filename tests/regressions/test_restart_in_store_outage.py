@@ -26,9 +26,12 @@ def check_read_after_restart(cluster: Cluster, role: str, is_store_failing: bool
 
     timeout_seconds = 20 if is_store_failing else 120
     assert wait_until(read_orders, "a read of orders", timeout_seconds, (psycopg.Error,)) == [(1,)]
+    cluster.query("INSERT INTO orders VALUES (2)")
+    cluster.set_object_store_faults({})
+    cluster.tier(evict=True)
+    assert cluster.query("SELECT id FROM orders ORDER BY id") == [(1,), (2,)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 @pytest.mark.parametrize("role", ["compute", "pageserver"])
 def test_hot_row_is_read_after_a_restart_in_an_outage(start_cluster, role: str):
     check_read_after_restart(start_cluster(computes=1), role, is_store_failing=True)

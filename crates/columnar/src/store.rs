@@ -94,6 +94,11 @@ impl ColumnStore {
         self.manifests.load_latest().await
     }
 
+    /// Starts from a committed manifest of this cluster, without I/O.
+    pub fn insert_manifest(&self, manifest: Arc<Manifest>) {
+        self.manifests.insert_version(manifest);
+    }
+
     /// Loads at least manifest `number`, which a watermark record names.
     pub async fn advance_to_number(&self, number: u64) -> Result<Arc<Manifest>> {
         // The caller reads the current manifest's files until it has switched to the new one.

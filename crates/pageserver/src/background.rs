@@ -10,7 +10,7 @@ use waterline_protocol::page::PurgeLayers;
 use waterline_types::{ControlState, ErrorKind, Lsn, Result};
 
 use crate::node::Node;
-use crate::resident::{ResidentLoader, load_resident_tables};
+use crate::resident::load_resident_tables;
 use crate::server::Server;
 use crate::store::{HistoryLimit, StoreUsage};
 use crate::waits::detect_deadlocks;
@@ -27,6 +27,8 @@ const PURGE_SPACE_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_UNLEASED_SNAPSHOT_AGE: Duration = Duration::from_secs(60);
 /// Bounds the time for which deleted data stays in the layer files.
 const PURGE_INTERVAL: Duration = Duration::from_secs(12 * 3600);
+/// For each file and table, so that the copies of a manifest of any size take the same share of a core.
+const MANIFEST_SAVE_INTERVAL_PER_ENTRY: Duration = Duration::from_micros(200);
 
 pub fn spawn_tasks(tasks: &mut JoinSet<Result<()>>, node: &Arc<Node>, server: &Arc<Server>) {
     tasks.spawn(flush_memory_tables(Arc::clone(node), Arc::clone(server)));
@@ -35,12 +37,12 @@ pub fn spawn_tasks(tasks: &mut JoinSet<Result<()>>, node: &Arc<Node>, server: &A
     tasks.spawn(merge_layers(Arc::clone(node), Arc::clone(server)));
     tasks.spawn(follow_purges(Arc::clone(node), Arc::clone(server)));
     tasks.spawn(save_checkpoints(Arc::clone(server)));
+    tasks.spawn(save_manifests(Arc::clone(server)));
     tasks.spawn(follow_manifests(Arc::clone(node), Arc::clone(server)));
     tasks.spawn(prefetch_key_filters(Arc::clone(server)));
     tasks.spawn(detect_deadlocks(Arc::clone(node), Arc::clone(server)));
-    let loader = Arc::new(ResidentLoader::default());
-    tasks.spawn(load_resident_tables(Arc::clone(node), Arc::clone(server), Arc::clone(&loader)));
-    tasks.spawn(warm_up_shards(Arc::clone(node), Arc::clone(server), loader));
+    tasks.spawn(load_resident_tables(Arc::clone(node), Arc::clone(server)));
+    tasks.spawn(warm_up_shards(Arc::clone(node), Arc::clone(server)));
     let server = Arc::clone(server);
     tasks.spawn(async move {
         loop {
@@ -88,6 +90,20 @@ async fn save_checkpoints(server: Arc<Server>) -> Result<()> {
     loop {
         block_in_place(|| release_unused_files(&server));
         sleep(5 * POLL_INTERVAL).await;
+    }
+}
+
+async fn save_manifests(server: Arc<Server>) -> Result<()> {
+    loop {
+        let mut interval = POLL_INTERVAL;
+        if block_in_place(|| server.save_manifest()) {
+            // The copy is usable only with a checkpoint that names it.
+            block_in_place(|| release_unused_files(&server));
+            let manifest = Arc::clone(server.cold.get_newest_view().get_manifest());
+            interval +=
+                MANIFEST_SAVE_INTERVAL_PER_ENTRY * (manifest.get_file_count() + manifest.control.tables.len()) as u32;
+        }
+        sleep(interval).await;
     }
 }
 
@@ -193,12 +209,17 @@ async fn rewrite_due_layers(server: &Server) -> Result<()> {
 pub async fn purge_layers(server: &Server, request: &PurgeLayers) -> Result<()> {
     server.wait_until_evictable(request.lsn).await?;
     let request_lsn = server.cold.get_newest_view().get_manifest().control.layer_purge_lsn;
+    let mut end_file_id = None;
     loop {
-        // A pass that follows the last rewrite releases the replaced files.
-        let is_complete = server.store.is_purge_complete(request_lsn);
         rewrite_due_layers(server).await?;
-        if is_complete {
-            block_in_place(|| server.cold.column_store.sweep_disk_cache());
+        // A reader, an eviction or the checkpoint may still hold a replaced file.
+        if server.store.is_purge_complete(request_lsn)
+            && !server.store.has_unlinked_file(*end_file_id.get_or_insert_with(|| server.store.get_next_file_id()))
+        {
+            block_in_place(|| {
+                server.save_manifest();
+                server.cold.column_store.sweep_disk_cache();
+            });
             return Ok(());
         }
         sleep(5 * POLL_INTERVAL).await;

@@ -13,6 +13,7 @@ mod recovery;
 mod replay;
 mod replica_copy;
 mod resident;
+mod saved_manifest;
 mod server;
 pub mod store;
 mod usage;

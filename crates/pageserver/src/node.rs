@@ -24,6 +24,7 @@ use crate::load::monitor_load;
 use crate::locks::LockTable;
 use crate::peers::Peers;
 use crate::replay::{Replayer, get_assigned_shards};
+use crate::saved_manifest::SavedManifest;
 use crate::server::{Server, reject_request};
 use crate::store::Store;
 
@@ -166,18 +167,39 @@ impl Node {
         column_store.bind_to_log(identity);
         let layout = self.wait_for_shards().await;
         let timeline = identity.cluster.get_history().timeline;
+        let saved_manifest = SavedManifest::new(&self.context.node);
+        // Layers of a later manifest may have lost versions that the files of this one lack too.
+        let mut fallback = saved_manifest
+            .load_manifest(identity)
+            .filter(|manifest| saved_store.as_ref().is_none_or(|saved| saved.lineage.manifest_id == manifest.id));
         let manifest = loop {
-            match column_store.refresh().await {
+            let error = match column_store.refresh().await {
                 Ok(manifest) => break manifest,
-                Err(error) => self.problems.lock().startup = Some(format!("cannot load the manifest: {error}")),
+                Err(error) => error,
+            };
+            if let Some(manifest) = fallback.take_if(|_| error.kind == ErrorKind::ObjectStore) {
+                tracing::warn!(%error, "using the local copy of manifest {}", manifest.number);
+                column_store.insert_manifest(manifest);
+                // The failed load may have reached a later one.
+                break column_store.get_manifest().expect("a manifest was inserted");
             }
+            report_error(Some(format!("cannot load the manifest: {error}")));
             tokio::time::sleep(HEARTBEAT_INTERVAL).await;
         };
+        drop(fallback);
         self.problems.lock().startup = None;
         tracing::info!(watermark = %manifest.watermark, "starting from manifest {}", manifest.number);
         let cold = ColdReader::new(column_store, self.budget.max_cold_read_count).await?;
         let locks = LockTable::new(self.budget.locks);
-        let server = Arc::new(Server::new(store, cold, locks, request_runtime.clone(), manifest.watermark, timeline));
+        let server = Arc::new(Server::new(
+            store,
+            cold,
+            locks,
+            request_runtime.clone(),
+            manifest.watermark,
+            timeline,
+            saved_manifest,
+        ));
         *server.saved_store.lock() = saved_store.map(Arc::new);
         let control = waterline_types::ControlState::clone(&manifest.control);
         self.peers.follow_layout(&layout);

@@ -36,6 +36,11 @@ impl Server {
         })
     }
 
+    /// Returns whether a manifest has been loaded since the last call.
+    pub fn save_manifest(&self) -> bool {
+        self.saved_manifest.save_manifest(self.cold.get_newest_view().get_manifest())
+    }
+
     fn is_recovering_layers(&self) -> bool {
         self.saved_store.lock().is_some()
     }
@@ -107,6 +112,9 @@ async fn check_lineage(server: &Server, lineage: &Lineage) -> Result<()> {
     let Lineage { timeline, manifest_number, manifest_id, .. } = *lineage;
     if timeline != server.timeline {
         return Err(error!(Corrupt, "they are of timeline {timeline}, and the log is of timeline {}", server.timeline));
+    }
+    if server.cold.get_newest_view().get_manifest().id == manifest_id {
+        return Ok(());
     }
     let object_store = server.cold.column_store.get_reader().get_object_store();
     let delta: Option<Delta> = read_object(&**object_store, &get_delta_path(manifest_number)).await?;

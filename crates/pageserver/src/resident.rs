@@ -1,4 +1,5 @@
-//! Keeps declared tables, and busy ones, wholly on the page server, so that no read of them is cold.
+//! Keeps declared tables, busy ones and the catalog wholly on the page server, so that no read of them is cold. A compute
+//! node reads the whole catalog when it starts, also in an outage of the object store.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -31,7 +32,8 @@ const ROW_PAGE_EXPANSION: u64 = 4;
 type ReadCounts = Vec<(TableId, u64)>;
 
 struct LoadRequest {
-    shards: ShardSet,
+    /// `None` keeps the shards of the previous request.
+    shards: Option<ShardSet>,
     read_counts: ReadCounts,
     /// Dropped when the load has ended.
     _completion: oneshot::Sender<()>,
@@ -46,13 +48,21 @@ impl ResidentLoader {
     /// Makes the copies cover `shards`, whose layers have been recovered. The result resolves once the declared tables
     /// and those that are busy by `read_counts` are loaded, or the attempt has failed.
     pub fn request_load(&self, shards: ShardSet, read_counts: ReadCounts) -> oneshot::Receiver<()> {
+        self.push_request(Some(shards), read_counts)
+    }
+
+    pub fn request_catalog_load(&self) -> oneshot::Receiver<()> {
+        self.push_request(None, Vec::new())
+    }
+
+    fn push_request(&self, shards: Option<ShardSet>, read_counts: ReadCounts) -> oneshot::Receiver<()> {
         let (sender, receiver) = oneshot::channel();
         self.requests.lock().push(LoadRequest { shards, read_counts, _completion: sender });
         receiver
     }
 }
 
-pub async fn load_resident_tables(node: Arc<Node>, server: Arc<Server>, loader: Arc<ResidentLoader>) -> Result<()> {
+pub async fn load_resident_tables(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
     let mut residency = Residency {
         node: Arc::clone(&node),
         server: Arc::clone(&server),
@@ -72,8 +82,8 @@ pub async fn load_resident_tables(node: Arc<Node>, server: Arc<Server>, loader: 
             dropped_tables.for_each(|table| server.store.remove_resident_table(table));
         }
         drop(manifest);
-        let requests = std::mem::take(&mut *loader.requests.lock());
-        shards = requests.last().map_or(shards, |request| request.shards);
+        let requests = std::mem::take(&mut *server.resident_loader.requests.lock());
+        shards = requests.iter().rev().find_map(|request| request.shards).unwrap_or(shards);
         shards = shards.intersect(&server.store.get_view().get_served_shards());
         let cold_counts =
             server.usage.get_recent_usage().into_iter().map(|(table, usage)| (table, usage.cold_read_count));
@@ -146,7 +156,9 @@ impl Residency {
             )
         };
         self.node.problems.lock().residency = (!oversized_names.is_empty()).then(describe_fault);
-        for table in busy_tables {
+        let control = Arc::clone(&self.server.cold.get_newest_view().get_manifest().control);
+        let catalog_tables = control.tables.range(TableId::CATALOG_TABLES).map(|(&table, _)| table);
+        for table in busy_tables.into_iter().chain(catalog_tables).collect::<Vec<_>>() {
             self.make_table_local(table, shards).await?;
         }
         Ok(())
@@ -176,7 +188,7 @@ impl Residency {
         if shards.is_empty() || view.get_resident_lsn(table, &shards).is_some() {
             return Ok(true);
         }
-        if !is_declared && view.get_horizon(&shards)? == Lsn::ZERO {
+        if !is_declared && !TableId::CATALOG_TABLES.contains(&table) && view.get_horizon(&shards)? == Lsn::ZERO {
             return Ok(true);
         }
         if view.get_min_base_lsn(&shards)? == Lsn::ZERO {
@@ -235,7 +247,8 @@ async fn load_table(
         }
     }
     if block_in_place(|| server.store.add_resident_table(table, writer, files.get_lsn(), shards))? {
-        tracing::info!(%table, lsn = %files.get_lsn(), elapsed = ?start.elapsed(), "loaded a resident table");
+        let kind = if TableId::CATALOG_TABLES.contains(&table) { "catalog" } else { "resident" };
+        tracing::info!(%table, lsn = %files.get_lsn(), elapsed = ?start.elapsed(), "loaded a {kind} table");
     }
     Ok(true)
 }

@@ -17,11 +17,14 @@ use crate::cold::ColdReader;
 use crate::deferred_requests::DeferredRequests;
 use crate::locks::{Completion, LockTable};
 use crate::reads::{PointRead, ReadLimit, check_ranges_unchanged, trace_versions};
+use crate::resident::ResidentLoader;
+use crate::saved_manifest::SavedManifest;
 use crate::store::{SavedStore, Store};
 use crate::usage::UsageTracker;
 use crate::waits::WaitReports;
 
 const EVICT_WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+const RELOAD_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 pub type Locks = LockTable<Responder<LockReply>>;
@@ -30,6 +33,8 @@ pub struct Server {
     pub store: Store,
     /// The layers of the previous process, until they are recovered or discarded.
     pub saved_store: Mutex<Option<Arc<SavedStore>>>,
+    pub saved_manifest: SavedManifest,
+    pub resident_loader: ResidentLoader,
     /// The log's timeline before the first record was replayed.
     pub timeline: u64,
     /// The lowest position that a session has leased.
@@ -62,10 +67,13 @@ impl Server {
         request_runtime: Handle,
         applied_lsn: Lsn,
         timeline: u64,
+        saved_manifest: SavedManifest,
     ) -> Self {
         Self {
             store,
             saved_store: Mutex::default(),
+            saved_manifest,
+            resident_loader: ResidentLoader::default(),
             timeline,
             oldest_snapshot_lsn: Mutex::default(),
             rewrite_lock: Mutex::default(),
@@ -284,6 +292,8 @@ impl Server {
         tokio::task::block_in_place(|| self.store.evict_through(lsn));
         self.cold.column_store.drop_caches();
         self.usage.clear_usage();
+        // Loads the catalog again, which continues after the timeout.
+        let _ = tokio::time::timeout(RELOAD_TIMEOUT, self.resident_loader.request_catalog_load()).await;
         Ok(())
     }
 }

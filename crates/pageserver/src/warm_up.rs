@@ -11,7 +11,6 @@ use waterline_types::{Result, ShardSet};
 
 use crate::node::Node;
 use crate::recovery::recover_rows;
-use crate::resident::ResidentLoader;
 use crate::server::Server;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
@@ -19,7 +18,7 @@ const PEER_TIMEOUT: Duration = Duration::from_millis(300);
 /// After this long a shard waits only for a copy from a replica that is still answering: cold reads are better than none.
 const WARM_UP_TIMEOUT: Duration = Duration::from_secs(60);
 
-pub async fn warm_up_shards(node: Arc<Node>, server: Arc<Server>, loader: Arc<ResidentLoader>) -> Result<()> {
+pub async fn warm_up_shards(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
     let add_shards = |target: &Mutex<ShardSet>, shards: ShardSet| {
         let mut target = target.lock();
         shards.iter().for_each(|shard| target.insert(shard));
@@ -51,7 +50,8 @@ pub async fn warm_up_shards(node: Arc<Node>, server: Arc<Server>, loader: Arc<Re
         let mut read_counts = server.list_busy_tables();
         read_counts.extend(futures::future::join_all(calls).await.into_iter().flatten().flatten());
         // The load continues after the deadline.
-        let _ = tokio::time::timeout_at(deadline, loader.request_load(served_shards, read_counts)).await;
+        let _ =
+            tokio::time::timeout_at(deadline, server.resident_loader.request_load(served_shards, read_counts)).await;
         add_shards(&node.warm_shards, new_shards);
     }
 }

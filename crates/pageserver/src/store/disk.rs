@@ -2,12 +2,14 @@
 //!
 //! Layer files are derived from the log, so they are never synced.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::IoSliceMut;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::io::{ReadWriteFlags, preadv2};
@@ -25,6 +27,9 @@ const MEMORY_INDEX_PERCENT: u64 = 80;
 const LARGE_LAYER_INDEX_PERCENT: u64 = 60;
 /// A layer is large once its blocks in memory take this share of the index budget.
 const LARGE_LAYER_PERCENT: u64 = 3;
+/// How long a file with priority waits for space. It is below the stall of replay after which the log moves locks.
+const SPACE_TIMEOUT: Duration = Duration::from_millis(1500);
+const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskAccess {
@@ -58,12 +63,16 @@ pub struct Disk {
     directory: PathBuf,
     pub budget_bytes: u64,
     used_bytes: AtomicU64,
+    /// What files with priority are waiting for. While it is not 0, no other file grows.
+    awaited_bytes: AtomicU64,
     index_budget_bytes: u64,
     /// The index blocks in memory, including those of files that are being written.
     block_memory_bytes: AtomicU64,
     next_file_id: AtomicU64,
-    /// The path and size of each dropped file. Any reader may drop one, and deleting a large file blocks for seconds.
-    unused_files: Mutex<Vec<(PathBuf, u64)>>,
+    /// Of the files that are not deleted yet.
+    file_ids: Mutex<BTreeSet<u64>>,
+    /// The id and size of each dropped file. Any reader may drop one, and deleting a large file blocks for seconds.
+    unused_files: Mutex<Vec<(u64, u64)>>,
     pub page_cache: quick_cache::sync::Cache<EntryId, CacheEntry, EntryWeighter>,
 }
 
@@ -80,9 +89,11 @@ impl Disk {
             directory: directory.to_owned(),
             budget_bytes: disk_budget_bytes,
             used_bytes: AtomicU64::new(0),
+            awaited_bytes: AtomicU64::new(0),
             index_budget_bytes,
             block_memory_bytes: AtomicU64::new(0),
             next_file_id: AtomicU64::new(next_file_id),
+            file_ids: Mutex::default(),
             unused_files: Mutex::default(),
             page_cache: quick_cache::sync::Cache::with_weighter(page_count, page_cache_bytes, EntryWeighter),
         }))
@@ -90,6 +101,33 @@ impl Disk {
 
     pub fn get_used_bytes(&self) -> u64 {
         self.used_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn get_next_file_id(&self) -> u64 {
+        self.next_file_id.load(Ordering::Relaxed)
+    }
+
+    pub fn list_file_ids(&self) -> BTreeSet<u64> {
+        self.file_ids.lock().clone()
+    }
+
+    fn reserve_bytes(&self, length: u64, has_priority: bool) -> bool {
+        let add_length = |used_bytes: u64| Some(used_bytes + length).filter(|&total| total <= self.budget_bytes);
+        let try_reserve = || self.used_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_length).is_ok();
+        if !has_priority {
+            return self.awaited_bytes.load(Ordering::Relaxed) == 0 && try_reserve();
+        }
+        let (mut is_reserved, start_time) = (try_reserve(), Instant::now());
+        if !is_reserved {
+            self.awaited_bytes.fetch_add(length, Ordering::Relaxed);
+            while !is_reserved && start_time.elapsed() < SPACE_TIMEOUT {
+                std::thread::sleep(SPACE_POLL_INTERVAL);
+                self.delete_unused_files();
+                is_reserved = try_reserve();
+            }
+            self.awaited_bytes.fetch_sub(length, Ordering::Relaxed);
+        }
+        is_reserved
     }
 
     pub fn has_index_memory(&self) -> bool {
@@ -117,11 +155,13 @@ impl Disk {
 
     pub fn delete_unused_files(&self) {
         let unused_files = std::mem::take(&mut *self.unused_files.lock());
-        for (path, byte_count) in unused_files {
+        for (id, byte_count) in unused_files {
+            let path = self.get_file_path(id);
             if let Err(error) = fs::remove_file(&path) {
                 tracing::warn!(path = %path.display(), %error, "cannot delete a layer file");
             }
             self.used_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+            self.file_ids.lock().remove(&id);
         }
     }
 
@@ -147,6 +187,8 @@ pub struct LayerFile {
     file: File,
     pub byte_count: u64,
     block_memory_bytes: u64,
+    /// Its writer cannot start again, so the writers that can are failed to make space for it.
+    pub has_priority: bool,
     /// The stored checkpoint names the file, so it outlives the store.
     pub is_in_checkpoint: AtomicBool,
 }
@@ -154,6 +196,7 @@ pub struct LayerFile {
 impl LayerFile {
     fn new(disk: &Arc<Disk>, id: u64, file: File, byte_count: u64) -> Self {
         let path = disk.get_file_path(id);
+        disk.file_ids.lock().insert(id);
         Self {
             disk: Arc::clone(disk),
             id,
@@ -161,6 +204,7 @@ impl LayerFile {
             file,
             byte_count,
             block_memory_bytes: 0,
+            has_priority: false,
             is_in_checkpoint: false.into(),
         }
     }
@@ -182,8 +226,7 @@ impl LayerFile {
     /// After an error the file must be dropped.
     pub fn append_bytes(&mut self, bytes: &[u8]) -> Result<()> {
         let (length, budget_bytes) = (bytes.len() as u64, self.disk.budget_bytes);
-        let reserve = |used_bytes: u64| Some(used_bytes + length).filter(|&total| total <= budget_bytes);
-        if self.disk.used_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, reserve).is_err() {
+        if !self.disk.reserve_bytes(length, self.has_priority) {
             return Err(error!(DiskFull, "layer files have reached the disk budget of {budget_bytes} bytes"));
         }
         let offset = self.byte_count;
@@ -217,7 +260,7 @@ impl LayerFile {
 impl Drop for LayerFile {
     fn drop(&mut self) {
         if !*self.is_in_checkpoint.get_mut() {
-            self.disk.unused_files.lock().push((std::mem::take(&mut self.path), self.byte_count));
+            self.disk.unused_files.lock().push((self.id, self.byte_count));
         }
         self.disk.block_memory_bytes.fetch_sub(self.block_memory_bytes, Ordering::Relaxed);
     }

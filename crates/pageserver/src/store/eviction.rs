@@ -26,6 +26,7 @@ pub struct StoreUsage {
     /// The disk bytes of the layers that reach above the watermark.
     pub untiered_bytes: u64,
     pub layer_count: usize,
+    /// These two omit the copies of the catalog.
     pub resident_bytes: u64,
     pub resident_table_count: usize,
     pub evicted_lsn: Lsn,
@@ -39,7 +40,6 @@ impl Store {
             linked_bytes: view.iter_all_layers().map(StackedLayer::get_disk_bytes).sum(),
             page_cache_bytes: self.disk.page_cache.weight(),
             active_bytes: view.active.contents.read().get_memory_bytes() as u64,
-            resident_table_count: view.resident_tables.len(),
             layer_count: view.layers.len(),
             evicted_lsn: view.evicted_lsn,
             ..StoreUsage::default()
@@ -49,9 +49,12 @@ impl Store {
             *bytes += layer.get_memory_bytes();
             usage.untiered_bytes += if layer.get_max_lsn() > watermark { layer.get_disk_bytes() } else { 0 };
         }
-        for table in view.resident_tables.values() {
+        for (id, table) in &view.resident_tables {
             usage.index_bytes += table.layer.get_memory_bytes();
-            usage.resident_bytes += table.layer.get_disk_bytes();
+            if !TableId::CATALOG_TABLES.contains(id) {
+                usage.resident_bytes += table.layer.get_disk_bytes();
+                usage.resident_table_count += 1;
+            }
         }
         usage
     }

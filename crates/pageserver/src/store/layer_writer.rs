@@ -53,6 +53,13 @@ impl LayerWriter {
         })
     }
 
+    /// See [`LayerFile::has_priority`].
+    pub(super) fn create_with_priority(disk: &Arc<Disk>) -> Result<Self> {
+        let mut writer = Self::create(disk)?;
+        writer.file.has_priority = true;
+        Ok(writer)
+    }
+
     /// Entries must be in strictly ascending (table, key, descending LSN) order.
     pub fn push_entry(&mut self, table: TableId, entry: Entry<'_>) -> Result<()> {
         let key_order = (self.table, &self.last_key[..]).cmp(&(Some(table), entry.key));

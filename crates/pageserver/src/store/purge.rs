@@ -4,7 +4,7 @@
 use std::time::SystemTime;
 
 use waterline_types::schema::MOVED_ROWS;
-use waterline_types::{Lsn, Result, ShardId, TableId};
+use waterline_types::{Lsn, Result, ShardId, TableId, error};
 
 use super::layer::Layer;
 use super::stacked_layer::StackedLayer;
@@ -62,7 +62,11 @@ impl Store {
             if view.layers[index].get_file().is_none() || view.layers[index].is_damaged() {
                 return Ok(false);
             }
-            return self.rewrite_layer(&view, index, limit, request_lsn).map(|()| true);
+            let min_lsn = view.layers[index].get_max_lsn().min(limit.lsn);
+            if !self.advance_resident_copies(&view, min_lsn, limit.lsn)? {
+                self.rewrite_layer(&view, index, limit, request_lsn)?;
+            }
+            return Ok(true);
         }
         let Some((&table, copy)) = view.resident_tables.iter().find(|(_, copy)| view.is_purge_due(&copy.layer)) else {
             return Ok(false);
@@ -70,9 +74,31 @@ impl Store {
         if copy.lsn >= request_lsn {
             return self.rewrite_resident_copy(table, &copy.layer, limit, request_lsn).map(|()| true);
         }
-        self.refresh_resident_tables(&view, request_lsn, limit.lsn);
-        self.update_view(|view| view.resident_tables.retain(|_, copy| copy.lsn >= request_lsn));
+        self.advance_resident_copies(&view, request_lsn, limit.lsn)
+    }
+
+    /// Moves the copies below `min_lsn` up to `lsn`, and returns whether there were any. This is a step of its own, so
+    /// that the old copies are deleted before the next one needs space. A lack of space drops no copy.
+    fn advance_resident_copies(&self, view: &View, min_lsn: Lsn, lsn: Lsn) -> Result<bool> {
+        if view.resident_tables.values().all(|copy| copy.lsn >= min_lsn) {
+            return Ok(false);
+        }
+        if !self.refresh_resident_tables(view, min_lsn, lsn) {
+            return Err(error!(DiskFull, "the disk has no space for a new copy of a resident table"));
+        }
+        self.update_view(|view| view.resident_tables.retain(|_, copy| copy.lsn >= min_lsn));
         Ok(true)
+    }
+
+    pub fn get_next_file_id(&self) -> u64 {
+        self.disk.get_next_file_id()
+    }
+
+    /// Returns whether the disk has a file below `end_file_id` that is not part of the current view.
+    pub fn has_unlinked_file(&self, end_file_id: u64) -> bool {
+        let (mut ids, view) = (self.disk.list_file_ids(), self.get_view());
+        view.iter_all_layers().filter_map(StackedLayer::get_file).for_each(|layer| _ = ids.remove(&layer.file.id));
+        ids.first().is_some_and(|&id| id < end_file_id)
     }
 
     pub fn is_purge_complete(&self, request_lsn: Lsn) -> bool {

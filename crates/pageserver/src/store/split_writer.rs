@@ -22,7 +22,7 @@ impl Store {
             disk: Arc::clone(&self.disk),
             max_layer_bytes: self.get_max_layer_bytes(),
             full_writers: Vec::new(),
-            writer: self.create_layer_writer()?,
+            writer: LayerWriter::create_with_priority(&self.disk)?,
         })
     }
 }
@@ -31,7 +31,7 @@ impl SplitWriter {
     /// See [`LayerWriter::push_entry`].
     pub fn push_entry(&mut self, table: TableId, entry: Entry<'_>) -> Result<()> {
         if self.writer.get_byte_count() >= self.max_layer_bytes && self.writer.ends_before(table, entry.key) {
-            self.full_writers.push(std::mem::replace(&mut self.writer, LayerWriter::create(&self.disk)?));
+            self.full_writers.push(std::mem::replace(&mut self.writer, LayerWriter::create_with_priority(&self.disk)?));
         }
         self.writer.push_entry(table, entry)
     }

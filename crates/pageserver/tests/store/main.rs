@@ -9,7 +9,7 @@ use bytes::Bytes;
 use waterline_pageserver::store::{CopiedVersions, DiskAccess, Entry, HistoryLimit, Lookup, ScanBounds};
 use waterline_protocol::page::VersionLimits;
 use waterline_types::{
-    Direction, ErrorKind, KeyRange, Lsn, Replaced, RowBuilder, ShardId, ShardSet, TableId, Value, Write,
+    Direction, ErrorKind, KeyRange, Lsn, Replaced, Result, RowBuilder, ShardId, ShardSet, TableId, Value, Write,
 };
 
 use crate::fixture::{Fixture, build_key, build_read};
@@ -285,6 +285,60 @@ fn requested_purge_waits_for_a_flush_and_rewrites_each_earlier_layer_once() {
     assert!(!fixture.store.continue_purge(&limit).unwrap() && fixture.store.is_purge_complete(limit.lsn));
     assert!(get_linked_bytes(&fixture) < 2000);
     assert_eq!(count_local_rows(&fixture, 0..100), 1);
+}
+
+#[test]
+fn purged_file_counts_as_unlinked_until_it_is_deleted() {
+    let mut fixture = Fixture::new(16, 1 << 30);
+    write_rows(&mut fixture, 0..100);
+    flush_all_rows(&mut fixture);
+    let (store, reader_view) = (&fixture.store, fixture.store.get_view());
+    store.begin_purge(fixture.lsn);
+    while store.continue_purge(&fixture.get_history_limit()).unwrap() {}
+    let end_file_id = store.get_next_file_id();
+    let _later_writer = store.create_layer_writer().unwrap();
+    store.delete_unused_files();
+    assert!(store.is_purge_complete(fixture.lsn) && store.has_unlinked_file(end_file_id));
+    drop(reader_view);
+    assert!(store.has_unlinked_file(end_file_id));
+    store.delete_unused_files();
+    assert!(!store.has_unlinked_file(end_file_id));
+}
+
+/// Writes `row_count` rows of 8 KiB that do not compress.
+fn push_wide_rows(row_count: i64, mut push_entry: impl FnMut(Entry<'_>) -> Result<()>) -> Result<()> {
+    let row: Vec<u8> =
+        (0..1024u64).flat_map(|index| xxhash_rust::xxh3::xxh3_64(&index.to_le_bytes()).to_le_bytes()).collect();
+    (0..row_count).try_for_each(|id| push_entry(Entry { key: &build_key(id), lsn: Lsn::ZERO, row: Some(&row) }))
+}
+
+#[test]
+fn large_transaction_gets_the_space_of_a_failed_rewrite() {
+    let store = &Fixture::new(17, 4 << 20).store;
+    let mut rewrite = store.create_layer_writer().unwrap();
+    assert_eq!(push_wide_rows(1000, |entry| rewrite.push_entry(TABLE, entry)).unwrap_err().kind, ErrorKind::DiskFull);
+    drop(rewrite);
+    let mut intents = store.create_split_writer().unwrap();
+    push_wide_rows(400, |entry| intents.push_entry(TABLE, entry)).unwrap();
+}
+
+#[test]
+fn purge_without_space_keeps_a_resident_table() {
+    let mut fixture = Fixture::new(18, 8 << 20);
+    write_rows(&mut fixture, 0..5000);
+    fixture.store.evict_through(fixture.lsn);
+    fixture.load_resident_table(TABLE);
+    delete_rows(&mut fixture, 0..1);
+    flush_all_rows(&mut fixture);
+    let (store, limit) = (&fixture.store, fixture.get_history_limit());
+    let mut other_writer = store.create_layer_writer().unwrap();
+    push_wide_rows(2000, |entry| other_writer.push_entry(TABLE, entry)).unwrap_err();
+    store.begin_purge(fixture.lsn);
+    assert_eq!(store.continue_purge(&limit).unwrap_err().kind, ErrorKind::DiskFull);
+    drop(other_writer);
+    store.delete_unused_files();
+    while store.continue_purge(&limit).unwrap() {}
+    assert!(store.is_purge_complete(limit.lsn) && store.get_view().get_resident_lsn(TABLE, &ShardSet::ALL).is_some());
 }
 
 #[test]
