@@ -211,7 +211,6 @@ def test_object_store_outage_stops_only_what_needs_it(start_cluster, is_full_siz
     for value, node_name in enumerate([cluster.get_leader(), "pageserver-0"], start=1):
         cluster.kill_node(node_name)
         assert wait_until(increment_counters, ignored_errors=(psycopg.errors.SerializationFailure,)) == [(value,)] * 300
-        # A page server starts from the manifest, so it becomes ready only after the outage.
         cluster.restart_node(node_name, is_waiting=node_name.startswith("log"))
 
     with run_writers(cluster) as writers:

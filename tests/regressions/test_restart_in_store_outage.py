@@ -14,6 +14,7 @@ def check_read_after_restart(cluster: Cluster, role: str, is_store_failing: bool
     cluster.tier(evict=role == "compute")
     # Caches the row again if it was evicted.
     cluster.query(QUERY)
+    cluster.query("CREATE TABLE events AS SELECT generate_series(1, 20000) AS id")
     if is_store_failing:
         cluster.set_object_store_faults({"rules": [{"action": "fail"}]})
     assert cluster.query(QUERY) == [(1,)]
@@ -27,6 +28,7 @@ def check_read_after_restart(cluster: Cluster, role: str, is_store_failing: bool
     timeout_seconds = 20 if is_store_failing else 120
     assert wait_until(read_orders, "a read of orders", timeout_seconds, (psycopg.Error,)) == [(1,)]
     cluster.query("INSERT INTO orders VALUES (2)")
+    assert cluster.query("SELECT count(DISTINCT id) FROM events") == [(20_000,)]
     cluster.set_object_store_faults({})
     cluster.tier(evict=True)
     assert cluster.query("SELECT id FROM orders ORDER BY id") == [(1,), (2,)]

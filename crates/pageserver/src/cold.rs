@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use parking_lot::RwLock;
 use tokio::sync::Semaphore;
 use waterline_columnar::{ColumnStore, View};
-use waterline_types::{KeyRange, Lsn, Result, RowVersion, TableId, error};
+use waterline_types::{Lsn, Result, RowVersion, TableId, error};
 
 /// A cold read that takes longer fails, so that an object-store outage does not hold locks and clients.
 const COLD_READ_TIMEOUT: Duration = Duration::from_secs(8);
@@ -77,11 +77,6 @@ impl ColdReader {
     pub fn is_key_absent(&self, table: TableId, key: &[u8], horizon: Lsn, lsn: Lsn) -> bool {
         let view = self.newest_view.read();
         view.get_lsn() <= lsn && !view.with_max_commit_lsn(horizon).may_contain_key(table, key)
-    }
-
-    /// Returns whether a column file with rows at or below `horizon` overlaps `range`.
-    pub fn has_rows_in_range(&self, table: TableId, range: &KeyRange, horizon: Lsn) -> bool {
-        self.get_newest_view().with_max_commit_lsn(horizon).has_rows_in_range(table, range)
     }
 
     pub async fn read_rows(&self, read: &ColdRead) -> Result<Vec<Option<RowVersion>>> {

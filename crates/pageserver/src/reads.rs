@@ -234,11 +234,16 @@ impl Server {
                 (flow.is_continue(), false)
             }
         };
-        let is_cold = || has_deletions || self.cold.has_rows_in_range(table, &request.range, base_lsn);
-        if request.base_lsn.is_none() && base_lsn > Lsn::ZERO && is_cold() {
-            self.usage.record_cold_reads(table, 1);
+        let mut lacks_cold_rows = false;
+        if request.base_lsn.is_none() && base_lsn > Lsn::ZERO {
+            let files = self.cold.get_newest_view();
+            let has_cold_rows = files.with_max_commit_lsn(base_lsn).has_rows_in_range(table, &request.range);
+            if has_deletions || has_cold_rows {
+                self.usage.record_cold_reads(table, 1);
+            }
+            lacks_cold_rows = !has_cold_rows && (base_lsn..=lsn).contains(&files.get_lsn());
         }
-        Ok(Changes { base_lsn, changes: changes.finish(), is_complete, lacks_deletions })
+        Ok(Changes { base_lsn, changes: changes.finish(), is_complete, lacks_deletions, lacks_cold_rows })
     }
 }
 

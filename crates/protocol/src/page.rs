@@ -75,6 +75,8 @@ pub struct Changes {
     pub is_complete: bool,
     /// The base is 0 and deletions above `tiered_lsn` may be missing, so the changes cannot mask column files.
     pub lacks_deletions: bool,
+    /// The server has chosen the base, and the column files have no row of the range at or below it, in any shard.
+    pub lacks_cold_rows: bool,
 }
 
 /// Asks a replica what it can supply of `shards` at or below `lsn`, which it applies first.

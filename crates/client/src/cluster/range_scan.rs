@@ -229,6 +229,10 @@ impl RangeScan {
             }
             match self.client.read_changes(&mut self.request).await {
                 Ok(page) => {
+                    // Spares the load of a manifest, which fails in an outage of the object store.
+                    if page.lacks_cold_rows && self.client.get_column_store().get_watermark() < page.base_lsn {
+                        self.cold_source = ColdSource::Exhausted;
+                    }
                     (self.changes, self.has_more_changes) = (page.changes, !page.is_complete);
                     break;
                 }

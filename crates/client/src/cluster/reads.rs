@@ -137,11 +137,12 @@ fn merge_changes(mut replies: SmallVec<[Changes; 1]>, base_lsn: Lsn, direction: 
         return replies.remove(0);
     }
     let lacks_deletions = replies.iter().any(|reply| reply.lacks_deletions);
+    let lacks_cold_rows = replies.iter().any(|reply| reply.lacks_cold_rows && reply.base_lsn == base_lsn);
     let last_changes = replies.iter().filter(|reply| !reply.is_complete).filter_map(|reply| reply.changes.get_last());
     let bound = last_changes.map(|change| change.key).min_by(|left, right| direction.compare_keys(left, right));
     let is_before = |left: &Change<'_>, right: &Change<'_>| direction.compare_keys(left.key, right.key).is_lt();
     let changes = itertools::kmerge_by(replies.iter().map(|reply| reply.changes.iter()), is_before)
         .take_while(|change| bound.is_none_or(|bound| direction.compare_keys(change.key, bound).is_le()))
         .collect();
-    Changes { base_lsn, changes, is_complete: bound.is_none(), lacks_deletions }
+    Changes { base_lsn, changes, is_complete: bound.is_none(), lacks_deletions, lacks_cold_rows }
 }
