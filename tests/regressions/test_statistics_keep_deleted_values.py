@@ -44,16 +44,15 @@ def delete_and_restart(cluster: Cluster, is_restored: bool) -> None:
     check_statistics(cluster)
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_delete_before_restore(start_cluster):
     delete_and_restart(start_cluster(SETTINGS, computes=1), is_restored=True)
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
-def test_dropped_partition(start_cluster):
+@pytest.mark.parametrize("partitions", ["old_orders", "old_orders, new_orders"])
+def test_dropped_partition(start_cluster, partitions: str):
     cluster = start_cluster(SETTINGS, computes=1)
     create_orders(cluster)
-    cluster.query("DROP TABLE old_orders")
+    cluster.query(f"DROP TABLE {partitions}")
     check_statistics(cluster)
 
 

@@ -28,10 +28,12 @@ const POLL_INTERVAL_LIMITS: (Duration, Duration) = (Duration::from_millis(500), 
 /// Stands for the round of the whole cluster.
 const NO_DATABASE: u32 = 0;
 
-/// Selects the tables with statistics among those with the storage ids `$1` and their ancestors.
+/// Selects the tables with statistics among those with the storage ids `$1` and their ancestors. `$2` adds every parent,
+/// since DDL may have dropped or detached a child.
 const TABLE_QUERY: &str = "
     WITH RECURSIVE written AS (
         SELECT oid FROM pg_class WHERE relfilenode::int8 = ANY ($1)
+        UNION SELECT starelid FROM pg_statistic WHERE stainherit AND $2
         UNION SELECT inhparent FROM pg_inherits JOIN written ON inhrelid = oid
     ) SELECT array_agg(oid::int8) FROM written WHERE oid IN (SELECT starelid FROM pg_statistic)";
 
@@ -148,16 +150,18 @@ unsafe fn run_worker(database: u32) {
 pub unsafe extern "C-unwind" fn waterline_run_statistics_worker(argument: Datum) {
     let database = argument.value() as u32;
     start_worker_session(database);
-    let (round, written_ids) = store::run_separately(|storage| {
+    let (round, written_ids, has_schema_change) = store::run_separately(|storage| {
         let previous_lsn = read_round(storage, database)?.unwrap_or_default().lsn;
         let round = begin_round(storage)?;
         let control = block_on(storage.fetch_control_state())?;
-        // TRUNCATE makes a new table without writes.
-        let is_written = |id, version| control.write_lsns.get(id).max(Some(version)) > Some(&previous_lsn);
+        // A table has no write position after TRUNCATE, and after a restore.
+        let is_written = |id, version| control.write_lsns.get(id).is_none_or(|lsn| *lsn.max(version) > previous_lsn);
         let tables = control.tables.iter().filter(|(id, table)| is_written(*id, &table.version));
-        Ok((round, tables.map(|(id, _)| i64::from(id.0)).collect::<Vec<_>>()))
+        Ok((round, tables.map(|(id, _)| i64::from(id.0)).collect::<Vec<_>>(), control.schema_lsn > previous_lsn))
     });
-    let oids = run_in_transaction(|| Spi::get_one_with_args::<Vec<i64>>(TABLE_QUERY, &[written_ids.into()]));
+    let oids = run_in_transaction(|| {
+        Spi::get_one_with_args::<Vec<i64>>(TABLE_QUERY, &[written_ids.into(), has_schema_change.into()])
+    });
     for oid in BTreeSet::from_iter(oids.expect("the query is valid").unwrap_or_default()) {
         run_in_transaction(|| replace_statistics(Oid::from(oid as u32)));
     }
