@@ -26,3 +26,14 @@ def test_bound_fails_only_if_a_row_reaches_it(shared_cluster: Cluster, bound: st
                     'BEGIN RETURN QUERY SELECT id FROM events WHERE kind >= $1 AND tenant = {bound}; END'""",
             *(f"SELECT list_events({kind}, {divisor})" for kind in (9, 3, 0) for divisor in (0, 1)),
         )
+
+
+def test_parallel_query_that_writes_evaluates_its_bound(shared_cluster: Cluster) -> None:
+    with Oracle.connect(shared_cluster) as oracle:
+        oracle.check_statements(
+            "CREATE TABLE events AS SELECT id, id % 3 AS tenant FROM generate_series(1, 50000) id; ANALYZE events",
+            "SET parallel_setup_cost = 0; SET parallel_tuple_cost = 0; SET min_parallel_table_scan_size = 0",
+            "SET app.tenant = 1; SET app.other = 'x'",
+            "CREATE TABLE copies AS SELECT id FROM events WHERE tenant = current_setting('app.tenant')::int",
+            "SELECT count(*) FROM events WHERE id < 0 AND tenant = current_setting('app.other')::int",
+        )

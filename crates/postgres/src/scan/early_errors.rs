@@ -71,7 +71,11 @@ pub unsafe fn suppress_error<T>(evaluate: impl FnOnce() -> Option<T>) -> Option<
     match catch_unwind(AssertUnwindSafe(evaluate)) {
         Ok(result) => {
             value = result;
-            pg_sys::ReleaseCurrentSubTransaction();
+            // A release starts a new command, which is an error in parallel mode. `evaluate` has changed nothing.
+            match pg_sys::IsInParallelMode() {
+                true => pg_sys::RollbackAndReleaseCurrentSubTransaction(),
+                false => pg_sys::ReleaseCurrentSubTransaction(),
+            }
         }
         Err(panic) => {
             let Some(pg_sys::panic::CaughtError::PostgresError(_)) = panic.downcast_ref() else { resume_unwind(panic) };
