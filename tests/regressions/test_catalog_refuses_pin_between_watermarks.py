@@ -1,8 +1,5 @@
 """The catalog must serve every pin, also one that `pin create --at-lsn` has put between two watermarks."""
 
-import duckdb
-import pytest
-
 from harness import Cluster
 from harness.engines import attach_catalog, create_duckdb
 
@@ -22,10 +19,41 @@ def check_pin(start_cluster, is_watermark: bool) -> None:
         assert connection.execute("SELECT id FROM orders").fetchall() == [(1,)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True, raises=duckdb.HTTPException)
 def test_pin_between_watermarks(start_cluster):
     check_pin(start_cluster, is_watermark=False)
 
 
 def test_pin_at_a_watermark_control(start_cluster):
     check_pin(start_cluster, is_watermark=True)
+
+
+def test_pin_after_each_statement_of_one_fold(start_cluster) -> None:
+    token = "token-of-the-analyst-ana"
+    user = f'{{name = "ana", token = "{token}", grants = [{{database = "postgres", table = "orders"}}]}}'
+    cluster: Cluster = start_cluster(["settings.fold_interval_ms=3600000", f"analytics.user=[{user}]"], computes=1)
+    cluster.query(
+        """CREATE TABLE orders (id int PRIMARY KEY, total numeric, fee numeric(6,2)) PARTITION BY RANGE (id);
+           CREATE TABLE low_orders PARTITION OF orders FOR VALUES FROM (0) TO (5);
+           CREATE TABLE high_orders PARTITION OF orders DEFAULT;
+           INSERT INTO orders SELECT id, id, id FROM generate_series(1, 8) id"""
+    )
+    cluster.tier()
+    states = []
+    for statement in (
+        "INSERT INTO orders VALUES (0, 0, 0), (9, 9, 9)",
+        "UPDATE orders SET total = total + 0.5 WHERE id IN (0, 1, 6)",
+        "DELETE FROM orders WHERE id IN (1, 2, 9)",
+        "ALTER TABLE orders ADD status text DEFAULT 'paid', ALTER fee TYPE numeric(30,2)",
+        "UPDATE orders SET status = 'void', id = id + 10 WHERE id IN (0, 7)",
+        "ALTER TABLE orders DROP total",
+        "TRUNCATE high_orders",
+    ):
+        cluster.query(statement)
+        states.append((cluster.get_current_lsn(), cluster.query("SELECT * FROM orders ORDER BY id")))
+    cluster.query("DROP TABLE orders")
+    cluster.tier()
+    for lsn, expected in states:
+        cluster.run_command("pin create", f"at{lsn}", f"--at-lsn={lsn}")
+        with create_duckdb() as connection:
+            attach_catalog(connection, cluster.get_catalog_uri(), "postgres.history", token, f"public_pin_at{lsn}")
+            assert connection.execute("SELECT * FROM orders ORDER BY id").fetchall() == expected

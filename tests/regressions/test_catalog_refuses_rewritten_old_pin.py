@@ -1,15 +1,11 @@
 """The catalog must serve a pin of format version 1 after its table is rewritten, as it does before."""
 
-import duckdb
-import pytest
-
 from harness import Cluster
 from harness.engines import attach_catalog, create_duckdb
 from upgrade.archive import extract_archive
 from upgrade.history import PIN_NAME
 
 
-@pytest.mark.xfail(reason="known issue", strict=True, raises=duckdb.HTTPException)
 def test_text_column_after_vacuum_full() -> None:
     with extract_archive(1) as directory, Cluster.create(directory) as cluster, create_duckdb() as connection:
         cluster.query("VACUUM FULL orders")

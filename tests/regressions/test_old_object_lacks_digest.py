@@ -9,7 +9,6 @@ from harness.bucket import list_current_files, open_bucket
 from upgrade.archive import extract_archive
 
 
-@pytest.mark.xfail(reason="known issue", strict=True, raises=pytest.fail.Exception)
 def test_damaged_old_object_without_a_checksum_file_is_refused() -> None:
     with extract_archive(2) as directory, Cluster.create(directory, compactors=0) as cluster:
         config = cluster.get_config()["object_store"]

@@ -23,8 +23,8 @@ STORED_VALUES = {
     "bigint": "-9223372036854775808, -2, 1, 2, 9223372036854775807",
     "numeric(4,2)": "-99.99, -1.5, 0.1, 1.5, 1.51, 99.99",
     "numeric": "-1.5, 0.1, 1.505, 999999999999999999.99999999999999999999",
-    "real": "-Infinity, -1.5, 0.1, 1.505, 16777216, Infinity, NaN",
-    "float8": "-Infinity, 0.1, 1.505, 16777217, Infinity, NaN",
+    "real": "-Infinity, -1.5, -0, 0, 0.1, 1.505, 16777216, Infinity, NaN",
+    "float8": "-Infinity, -0, 0, 0.1, 1.505, 16777217, Infinity, NaN",
 }
 CONSTANTS = ["-1.5", "0.1", "1.505", "2", "2.0", "16777217", "2147483647.5", "3000000000", str(2**63), str(-(10**39))]
 
@@ -39,7 +39,17 @@ def test_each_operator_and_its_negation(shared_cluster: Cluster, column_type: st
     constants = CONSTANTS + (["'Infinity'", "'-Infinity'", "'0.1'"] if column_type in ("real", "float8") else [])
     templates = [operator + " {0}" for operator in ("=", "!=", "<", "<=", ">", ">=")] + ["IN ({0})"]
     predicates = [template.format(constant) for template in templates for constant in constants]
-    predicates += ["IN (0.1, 1.505)", "IN (2.0, 0.9)", "NOT IN (2, 3000000000)", "BETWEEN -1.5 AND 1.505"]
+    predicates += [
+        "IN (0.1, 1.505)",
+        "IN (2.0, 0.9)",
+        "IN (0, 2)",
+        "IN (-0.0, 1.5)",
+        "= 0",
+        "< 0",
+        "> -0.0",
+        "NOT IN (2, 3000000000)",
+        "BETWEEN -1.5 AND 1.505",
+    ]
     mismatches = {}
     with attach_engine(shared_cluster, "pyiceberg") as reader:
         for condition in (f"{prefix}(value {predicate})" for prefix in ("", "NOT ") for predicate in predicates):
@@ -63,3 +73,14 @@ def test_python_constants_in_chained_filters(shared_cluster: Cluster) -> None:
             (EqualTo("price", 1.1), 1),
         ]:
             assert len(scan.filter(condition).with_case_sensitive(False).to_arrow()) == expected_count, condition
+
+
+@pytest.mark.parametrize("zero", ["-0", "0"])
+def test_file_of_one_signed_zero(shared_cluster: Cluster, zero: str) -> None:
+    table = f"zeros_{len(zero)}"
+    shared_cluster.query(f"CREATE TABLE {table} AS SELECT '{zero}'::float8 AS value")
+    shared_cluster.tier()
+    with attach_engine(shared_cluster, "pyiceberg") as reader:
+        for predicate in ("IN (0, 2)", "IN (-0.0, 2.0)", "NOT IN (0, 2)", "= 0", "!= 0", "< 0", ">= 0", "<= -0.0"):
+            expected = shared_cluster.query(f"SELECT * FROM {table} WHERE value {predicate}")
+            assert reader.read_rows(table, f"value {predicate}") == expected, predicate

@@ -80,13 +80,13 @@ pub async fn print_connection_settings(arguments: &ConnectArguments) -> Result<(
         Engine::Duckdb => find_client_authorities(&tls.ca_certificate).display().to_string(),
         _ => tls.ca_certificate.display().to_string(),
     });
-    let connection = Connection { uri, database: &arguments.database, token: &token.0, ca_path };
+    let connection = Connection { uri, database: &arguments.database, token: &token.encode_token(), ca_path };
     let store = &config.object_store;
     let settings = match arguments.engine {
         Engine::Postgres => connection.format_postgres_service(&config),
         Engine::Duckdb => connection.format_duckdb(),
         Engine::Pyiceberg => connection.format_pyiceberg(),
-        Engine::Polars => format!("import polars\n{}\n\n{POLARS_FUNCTION}", connection.format_pyiceberg()),
+        Engine::Polars => format!("{}\n{POLARS_FUNCTION}", connection.format_pyiceberg()),
         Engine::Clickhouse => connection.format_clickhouse(&store.endpoint, &store.bucket),
         Engine::Trino => {
             let key = arguments.object_store_key.then_some(config.analytics.engine_key.as_ref());
@@ -101,7 +101,7 @@ pub async fn print_connection_settings(arguments: &ConnectArguments) -> Result<(
 
 const PYICEBERG_FILTERS: &str = include_str!("pyiceberg_filters.py");
 const PYICEBERG_CONSTANTS: &str = include_str!("pyiceberg_constants.py");
-const POLARS_FUNCTION: &str = "def scan_table(name):\n    return polars.scan_iceberg(catalog.load_table(name))\n";
+const POLARS_FUNCTION: &str = include_str!("polars_scan.py");
 
 impl Connection<'_> {
     fn format_tls_option(&self, format_option: fn(&str) -> String) -> String {

@@ -16,10 +16,12 @@ def apply_postgres_semantics(condition):
     if isinstance(condition, expressions.Not):
         return expressions.Not(apply_postgres_semantics(condition.child))
     # Arrow's IN is false for NULL, so its negation is true. A redundant comparison makes both NULL.
-    if isinstance(condition, expressions.BoundIn):
-        return condition | expressions.BoundEqualTo(condition.term, next(iter(condition.literals)))
-    if isinstance(condition, expressions.BoundNotIn):
-        return condition & expressions.BoundNotEqualTo(condition.term, next(iter(condition.literals)))
+    # IN also distinguishes -0.0 from 0.0, and the comparison does not.
+    if isinstance(condition, (expressions.BoundIn, expressions.BoundNotIn)):
+        is_equal = expressions.BoundEqualTo(
+            condition.term, min(condition.literals, key=lambda member: member.value != 0)
+        )
+        return condition | is_equal if isinstance(condition, expressions.BoundIn) else condition & ~is_equal
     # In PostgreSQL, NaN is greater than every number.
     is_lower_bound = isinstance(condition, (expressions.BoundGreaterThan, expressions.BoundGreaterThanOrEqual))
     if is_lower_bound and isinstance(condition.term.ref().field.field_type, (FloatType, DoubleType)):
@@ -54,6 +56,14 @@ def read_filtered_batches(io, task, row_filter, projection, schema, *arguments):
         yield from table.filter(condition).select(range(len(projection))).to_batches()
 
 
+def parse_location(location, properties=arrow_io.EMPTY_DICT):
+    """PyIceberg parses a location as a URL, so it drops what follows a `#` in the object's key."""
+    scheme, bucket, path = inspect.unwrap(parse_location)(location, properties)
+    return scheme, bucket, location.removeprefix("s3://") if "waterline.lsn" in properties else path
+
+
 if pyiceberg_version.startswith("0.12."):
+    parse_location.__wrapped__ = inspect.unwrap(arrow_io.PyArrowFileIO.parse_location)
+    arrow_io.PyArrowFileIO.parse_location = staticmethod(parse_location)
     read_filtered_batches.__wrapped__ = inspect.unwrap(arrow_io._task_to_record_batches)
     arrow_io._task_to_record_batches = read_filtered_batches

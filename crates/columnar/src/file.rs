@@ -66,10 +66,12 @@ pub enum FileKind {
     Delete,
     /// Small files of many tables, concatenated. The manifest names it only through [`FileInfo::pack`].
     Pack,
+    /// The keys and LSNs of the deletes whose positions a fold could not find, because a file was damaged.
+    KeyDelete,
 }
 
 impl FileKind {
-    const ALL: [FileKind; 4] = [Self::Data, Self::History, Self::Delete, Self::Pack];
+    const ALL: [FileKind; 5] = [Self::Data, Self::History, Self::Delete, Self::Pack, Self::KeyDelete];
 
     pub fn get_name(self) -> &'static str {
         match self {
@@ -77,6 +79,7 @@ impl FileKind {
             Self::History => "history",
             Self::Delete => "deletes",
             Self::Pack => "packs",
+            Self::KeyDelete => "key-deletes",
         }
     }
 
@@ -239,11 +242,12 @@ impl DataFile {
     }
 }
 
-/// A position delete file, sorted by data file and position.
+/// A position delete file, sorted by data file and position, or a key delete file, sorted by key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeleteFile {
     pub info: FileInfo,
-    /// The data files that it deletes rows from, in ascending order, each with the number of rows.
+    /// The data files that it deletes rows from, in ascending order, each with the number of rows. A key delete file
+    /// has those that it may delete from, with 0.
     pub targets: Vec<(FileId, u64)>,
     /// [`compute_root_digest`] of the URI that the paths in the file start with. `None` in format version 1.
     #[serde(deserialize_with = "deserialize_since::<2, _, _>")]

@@ -9,6 +9,7 @@ mod file;
 mod format;
 mod interval_tree;
 pub mod manifest;
+pub mod postgres_catalog;
 mod read;
 mod statistics;
 mod store;
@@ -28,7 +29,7 @@ pub use format::schema::{
     get_arrow_schema, get_arrow_type,
 };
 pub use interval_tree::OverlappingFiles;
-pub use read::{FileReader, OrderedScanOptions, Row, Scan, ScanOptions, SortedRows, View};
+pub use read::{FileReader, LocatedRows, OrderedScanOptions, Row, Scan, ScanOptions, SortedRows, View};
 pub use statistics::{ColumnRange, ColumnStatistics, Scalar, Statistics};
 pub use store::ColumnStore;
 pub use table_files::TableFiles;

@@ -92,12 +92,20 @@ impl TableFiles {
         entries.map(|(_, id)| &self.delete_files[id])
     }
 
-    /// Returns the number of deleted rows in `data_file`.
+    pub fn has_key_deletes(&self, data_file: FileId) -> bool {
+        self.iter_delete_files_for(data_file).any(|file| file.info.name.kind == FileKind::KeyDelete)
+    }
+
+    pub fn iter_key_delete_files(&self) -> impl Iterator<Item = &Arc<DeleteFile>> {
+        self.delete_files.values().filter(|file| file.info.name.kind == FileKind::KeyDelete)
+    }
+
+    /// Returns the number of rows in `data_file` that have a position delete.
     pub fn get_delete_count(&self, data_file: FileId) -> u64 {
         self.iter_delete_files_for(data_file).map(|file| file.get_delete_count(data_file)).sum()
     }
 
-    /// Returns the number of rows at the manifest's watermark.
+    /// Returns the number of rows at the manifest's watermark, including those that have only a key delete.
     pub fn get_live_row_count(&self) -> u64 {
         self.live_row_count.max(0) as u64
     }

@@ -196,10 +196,10 @@ impl RestoreCopy {
         copies.buffer_unordered(CONCURRENT_FILE_COUNT).try_collect::<()>().await?;
         outputs.row_files.extend(whole_files);
         for file in partial_files.iter().chain(history_files) {
-            outputs.row_files.extend(self.copy_visible_rows(table, file).await?);
+            outputs.row_files.extend(copy_visible_rows(&self.view, &self.target, table, file).await?);
         }
         let rewrites = futures::stream::iter(files.get_delete_files().values()).map(async |file: &Arc<DeleteFile>| {
-            let mut deletes = self.view.get_reader().read_deletes(file).await?;
+            let mut deletes = self.view.read_deletes(file).await?;
             deletes.retain(|delete| delete.lsn <= lsn && files.get_data_files().contains_key(&delete.location.file));
             // A delete file names its targets by URI, so it cannot be copied as it is.
             write_delete_file(self.target.clone(), &self.target_root_uri, table.id, FileId::generate(), &deletes).await
@@ -240,21 +240,26 @@ impl RestoreCopy {
         let result = tokio::io::AsyncWriteExt::shutdown(&mut writer).await;
         result.map_err(|cause| error!(ObjectStore, "object store failed while copying {path}: {cause}"))
     }
+}
 
-    /// Leaves out the columns that `table` does not have yet, whose positions the new cluster may give to others.
-    async fn copy_visible_rows(&self, table: &TableDescriptor, file: &Arc<DataFile>) -> Result<Option<Arc<DataFile>>> {
-        let mut writer = DataFileWriter::new(self.target.clone(), table, FileId::generate(), WriterOptions::default());
-        let mut batches = self.view.merge_files(table.id, vec![file.clone()], KeyRange::ALL);
-        let mut values = Vec::new();
-        while let Some(rows) = batches.try_next().await? {
-            for row in rows {
-                values.clear();
-                for value in RowReader::new(&row.row).take(table.columns.len()) {
-                    value?.encode(&mut values);
-                }
-                writer.append(&row.key, row.lsn, &values).await?;
+/// Leaves out the columns that `table` does not have yet, whose positions the new cluster may give to others.
+pub(crate) async fn copy_visible_rows(
+    view: &View,
+    target: &Arc<dyn ObjectStore>,
+    table: &TableDescriptor,
+    file: &Arc<DataFile>,
+) -> Result<Option<Arc<DataFile>>> {
+    let mut writer = DataFileWriter::new(target.clone(), table, FileId::generate(), WriterOptions::default());
+    let mut batches = view.merge_files(table.id, vec![file.clone()], KeyRange::ALL);
+    let mut values = Vec::new();
+    while let Some(rows) = batches.try_next().await? {
+        for row in rows {
+            values.clear();
+            for value in RowReader::new(&row.row).take(table.columns.len()) {
+                value?.encode(&mut values);
             }
+            writer.append(&row.key, row.lsn, &values).await?;
         }
-        Ok(writer.finish().await?.map(|output| Arc::new(DataFile { is_rewrite: file.is_rewrite, ..output })))
     }
+    Ok(writer.finish().await?.map(|output| Arc::new(DataFile { is_rewrite: file.is_rewrite, ..output })))
 }

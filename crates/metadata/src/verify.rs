@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::{ObjectStore, ObjectStoreExt};
 use waterline_columnar::manifest::Manifest;
 use waterline_columnar::{
-    FileId, FileInfo, FileName, FileReader, Projection, Row, TableFiles, View, convert_store_error,
+    FileId, FileInfo, FileKind, FileName, FileReader, Projection, Row, TableFiles, View, convert_store_error,
 };
 use waterline_types::key::skip_components;
 use waterline_types::schema::{IndexCoverage, IndexDescriptor, REVERSE_ENTRY_PREFIX};
@@ -123,7 +123,7 @@ pub async fn verify_rows(store: Arc<dyn ObjectStore>, manifest: Arc<Manifest>) -
 /// Returns the digest of the table's keys, or of the row keys that an index refers to.
 async fn verify_table(view: View, table: Arc<TableDescriptor>) -> Result<KeyDigest> {
     let Some(files) = view.get_table_files(table.id) else { return Ok(KeyDigest::default()) };
-    verify_deletes(&view, files).await?;
+    let delete_counts = verify_deletes(&view, files).await?;
     let mut digest = KeyDigest::default();
     let mut live_row_counts: HashMap<FileId, u64> = HashMap::new();
     let mut previous_key: Option<Bytes> = None;
@@ -152,7 +152,8 @@ async fn verify_table(view: View, table: Arc<TableDescriptor>) -> Result<KeyDige
     }
     // This also detects a position that is deleted twice, and a row above the watermark.
     for (id, file) in files.get_data_files() {
-        let (live_count, deleted_count) = (live_row_counts.get(id).copied().unwrap_or(0), files.get_delete_count(*id));
+        let [live_count, deleted_count] =
+            [&live_row_counts, &delete_counts].map(|counts| counts.get(id).copied().unwrap_or(0));
         if live_count + deleted_count != file.info.row_count {
             let FileInfo { name, row_count, .. } = file.info;
             return Err(error!(
@@ -171,16 +172,20 @@ fn get_indexed_row_key(entry: &Row, index: IndexDescriptor) -> Option<&[u8]> {
     }
 }
 
-async fn verify_deletes(view: &View, files: &TableFiles) -> Result<()> {
+/// Returns the number of deletes for each data file.
+async fn verify_deletes(view: &View, files: &TableFiles) -> Result<HashMap<FileId, u64>> {
+    let mut counts = HashMap::new();
     for file in files.get_delete_files().values() {
-        let deletes = view.get_reader().read_deletes(file).await?;
+        let deletes = view.read_deletes(file).await?;
         let runs = deletes.chunk_by(|left, right| left.location.file == right.location.file);
-        if !runs.map(|run| (run[0].location.file, run.len() as u64)).eq(file.targets.iter().copied()) {
+        let targets: Vec<_> = runs.map(|run| (run[0].location.file, run.len() as u64)).collect();
+        targets.iter().for_each(|&(id, count)| *counts.entry(id).or_default() += count);
+        if file.info.name.kind == FileKind::Delete && targets != file.targets {
             return Err(error!(Corrupt, "{} does not have the deletes that the manifest says", file.info.name));
         }
         if deletes.iter().any(|delete| delete.lsn > view.get_lsn().min(file.info.max_lsn)) {
             return Err(error!(Corrupt, "{} has a delete above its log range or the watermark", file.info.name));
         }
     }
-    Ok(())
+    Ok(counts)
 }

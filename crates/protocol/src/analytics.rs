@@ -73,10 +73,10 @@ impl Principal {
         if token.is_empty() {
             return None;
         }
-        if config.credentials.analytics_token.matches(token) {
+        if config.credentials.analytics_token.matches_token(token) {
             return Some(Self { grants: None });
         }
-        let user = config.analytics.users.iter().find(|user| user.token.matches(token))?;
+        let user = config.analytics.users.iter().find(|user| user.token.matches_token(token))?;
         Some(Self { grants: Some(user.grants.as_slice().into()) })
     }
 

@@ -1,6 +1,7 @@
 //! Messages, transport and cluster configuration.
 
 pub mod analytics;
+pub mod authorization;
 pub mod batch;
 pub mod change_batch;
 mod change_feed;

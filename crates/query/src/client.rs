@@ -43,7 +43,7 @@ pub async fn run_query(config: &ClusterConfig, request: &QueryRequest, output: &
     let channel = connect_to_any_server(config).await?;
     let mut client =
         FlightSqlServiceClient::new_from_inner(FlightServiceClient::new(channel).max_decoding_message_size(usize::MAX));
-    client.set_token(config.credentials.analytics_token.0.clone());
+    client.set_token(config.credentials.analytics_token.encode_token());
     client.set_header(FORMAT_HEADER, "text");
     if let Some(database) = &request.database {
         client.set_header(DATABASE_HEADER, utf8_percent_encode(database, NON_ALPHANUMERIC).to_string());
@@ -82,7 +82,7 @@ pub async fn run_query(config: &ClusterConfig, request: &QueryRequest, output: &
 /// Makes `node` read column pages from the object store again.
 pub async fn drop_cached_pages(config: &ClusterConfig, node: &NodeConfig) -> anyhow::Result<()> {
     let mut client = FlightSqlServiceClient::new(connect_to_server(config, node).await?);
-    client.set_token(config.credentials.cluster_secret.0.clone());
+    client.set_token(config.credentials.cluster_secret.encode_token());
     client.do_action(Action::new(DROP_PAGES_ACTION, "")).await.map(drop).map_err(convert_flight_error)
 }
 

@@ -2,9 +2,9 @@
 
 use std::collections::HashMap;
 
+use waterline_columnar::postgres_catalog::{fetch_database, scan_catalog};
 use waterline_types::Result;
 
-use crate::catalog_rows::{fetch_database, scan_catalog};
 use crate::snapshot::Snapshot;
 
 const PG_ENUM: u32 = 3501;

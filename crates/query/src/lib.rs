@@ -4,9 +4,7 @@
 
 mod batch_size;
 mod catalog;
-mod catalog_rows;
 pub mod client;
-mod column_types;
 mod connection;
 mod engine;
 mod enums;

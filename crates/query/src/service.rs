@@ -18,13 +18,13 @@ use arrow_flight::{
     Action, FlightData, FlightDescriptor, FlightEndpoint, FlightInfo, HandshakeRequest, HandshakeResponse, IpcMessage,
     SchemaAsIpc, Ticket,
 };
-use base64::Engine as _;
-use base64::prelude::BASE64_STANDARD_NO_PAD;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use prost::Message;
 use tonic::metadata::MetadataMap;
 use tonic::{Request, Response, Status, Streaming};
 use waterline_protocol::analytics::Principal;
+use waterline_protocol::authorization::parse_authorization;
+use waterline_protocol::config::Secret;
 use waterline_types::Lsn;
 
 use crate::engine::{Engine, QueryScope, Strategy};
@@ -113,14 +113,8 @@ impl QueryService {
     }
 }
 
-/// Accepts `Bearer TOKEN`, or basic authentication with the token as the password, which JDBC drivers send.
 fn extract_token(headers: &MetadataMap) -> Option<String> {
-    let (scheme, credentials) = headers.get("authorization")?.to_str().ok()?.split_once(' ')?;
-    if scheme.eq_ignore_ascii_case("bearer") {
-        return Some(credentials.to_owned());
-    }
-    let decoded = BASE64_STANDARD_NO_PAD.decode(credentials.trim_end_matches('=')).ok()?;
-    Some(str::from_utf8(&decoded).ok()?.split_once(':')?.1.to_owned())
+    parse_authorization(headers.get("authorization")?.as_bytes())
 }
 
 fn send_batches(
@@ -143,7 +137,7 @@ impl FlightSqlService for QueryService {
         request: Request<Streaming<HandshakeRequest>>,
     ) -> Reply<ReplyStream<HandshakeResponse>> {
         self.authenticate_request(request.metadata())?;
-        let header = format!("Bearer {}", extract_token(request.metadata()).unwrap_or_default());
+        let header = format!("Bearer {}", Secret(extract_token(request.metadata()).unwrap_or_default()).encode_token());
         let header = header.parse().map_err(|_| Status::invalid_argument("the token is not a valid header value"))?;
         let mut response = Response::new(stream::iter([Ok(HandshakeResponse::default())]).boxed());
         response.metadata_mut().insert("authorization", header);
@@ -219,7 +213,7 @@ impl FlightSqlService for QueryService {
             return Err(Status::unimplemented(format!("action {:?} is not supported", request.get_ref().r#type)));
         }
         let secret = &self.engine.config.credentials.cluster_secret;
-        if !extract_token(request.metadata()).is_some_and(|token| secret.matches(&token)) {
+        if !extract_token(request.metadata()).is_some_and(|token| secret.matches_token(&token)) {
             return Err(Status::unauthenticated("the action requires credentials.cluster_secret"));
         }
         self.engine.snapshots.drop_cached_pages();

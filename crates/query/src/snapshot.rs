@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use waterline_client::{Client, SnapshotGuard};
+use waterline_client::{Client, ScanOptions, SnapshotGuard};
 use waterline_columnar::View;
+use waterline_columnar::postgres_catalog::{RowSource, add_sql_types};
 use waterline_protocol::LogFeed;
 use waterline_protocol::analytics::Tables;
 use waterline_protocol::log::FeedFilter;
-use waterline_types::{ControlState, ErrorKind, Lsn, Result, ShardSet};
-
-use crate::column_types::add_sql_types;
+use waterline_types::{ControlState, ErrorKind, KeyRange, Lsn, Result, ShardSet, TableId};
 
 pub struct Snapshot {
     pub client: Client,
@@ -25,6 +25,22 @@ pub struct Snapshot {
 impl std::fmt::Debug for Snapshot {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "Snapshot({})", self.lsn)
+    }
+}
+
+#[tonic::async_trait]
+impl RowSource for Snapshot {
+    async fn fetch_rows(&self, table: TableId, range: KeyRange) -> Result<Vec<Bytes>> {
+        let mut transaction = self.client.open_transaction();
+        let snapshot = waterline_client::Snapshot::at(self.lsn);
+        let mut scan = transaction.open_scan(table, range, snapshot, ScanOptions::default());
+        let mut rows = Vec::new();
+        while let Some(mut batch) = transaction.next_batch(&mut scan).await? {
+            while let Some(row) = batch.next_row() {
+                rows.push(Bytes::copy_from_slice(row.row));
+            }
+        }
+        Ok(rows)
     }
 }
 
@@ -60,7 +76,7 @@ impl SnapshotSource {
         let mut snapshot = Snapshot { client: self.client.clone(), lsn, tables, view, _guard: guard };
         if snapshot.tables.values().any(|table| !table.is_hidden && table.lacks_sql_types()) {
             let (_, newest_tables) = self.fetch_newest_tables().await?;
-            snapshot.tables = Arc::new(add_sql_types(&snapshot, &newest_tables).boxed().await?);
+            snapshot.tables = Arc::new(add_sql_types(&snapshot, &snapshot.tables, &newest_tables).boxed().await?);
         }
         Ok(snapshot)
     }

@@ -95,6 +95,16 @@ fn compute_checksum(bytes: &[u8]) -> [u8; 4] {
     crc32c::crc32c(bytes).to_le_bytes()
 }
 
+/// Gives a digest to an object that an earlier build wrote, or that was copied without its attributes.
+pub fn add_missing_digest(object_path: &Path, checksum_path: &Path) -> io::Result<()> {
+    let file = File::open(object_path)?;
+    if fgetxattr(&file, DIGEST_ATTRIBUTE, &mut [0; 4]) != Err(Errno::NODATA) {
+        return Ok(());
+    }
+    let checksums = BlockChecksums::read_from(checksum_path)?.map_or_else(|| BlockChecksums::compute_for(&file), Ok)?;
+    checksums.attach_digest(&file).map(drop)
+}
+
 pub fn remove_checksums_durably(path: &Path) -> io::Result<()> {
     if !path.is_file() {
         return Ok(());

@@ -17,7 +17,7 @@ use s3s::dto::{ETag, ETagCondition};
 use s3s::{S3Error, S3Result, s3_error};
 use tempfile::NamedTempFile;
 
-use crate::checksums::{BlockChecksums, ObjectReader, remove_checksums_durably};
+use crate::checksums::{BlockChecksums, ObjectReader, add_missing_digest, remove_checksums_durably};
 use crate::reserve::Reserve;
 
 const KEY_LOCK_COUNT: usize = 1024;
@@ -106,7 +106,7 @@ impl Storage {
         fs::create_dir(&staging_directory)?;
         let mut index = BTreeMap::new();
         index_directory(&bucket_directory, "", &mut index)?;
-        Ok(Self {
+        let storage = Self {
             bucket_directory,
             checksum_directory,
             staging_directory,
@@ -116,7 +116,15 @@ impl Storage {
             key_hasher: RandomState::new(),
             directory_lock: Mutex::new(()),
             _process_lock: process_lock,
-        })
+        };
+        // These digests are not synced, because the next start adds those that a power loss has removed.
+        for key in storage.index.read().keys() {
+            if let Err(error) = add_missing_digest(&storage.bucket_directory.join(key), &storage.get_checksum_path(key))
+            {
+                tracing::warn!(%error, key, "cannot add a digest to an object");
+            }
+        }
+        Ok(storage)
     }
 
     pub fn create_staging_file(&self) -> io::Result<NamedTempFile> {

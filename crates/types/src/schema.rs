@@ -185,19 +185,6 @@ impl TableDescriptor {
         self.columns.iter().any(|column| !column.is_dropped && column.sql_type.is_none())
     }
 
-    /// Returns this descriptor with the SQL types that it lacks and `newer`, a later one of the same table, has.
-    #[must_use]
-    pub fn with_sql_types_of(&self, newer: &Self) -> Self {
-        assert_eq!(self.id, newer.id);
-        let mut table = self.clone();
-        for (column, newer_column) in table.columns.iter_mut().zip(&newer.columns) {
-            if column.sql_type.is_none() {
-                column.sql_type = newer_column.sql_type.clone().map(|known| SqlType { is_primary_key: false, ..known });
-            }
-        }
-        table
-    }
-
     pub fn mark_former_key_columns(&mut self, previous: &Self) {
         for (column, previous_column) in self.columns.iter_mut().zip(&previous.columns) {
             if let (Some(sql_type), Some(previous_type)) = (&mut column.sql_type, &previous_column.sql_type) {

@@ -10,10 +10,10 @@ use axum::middleware::{self, Next};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use base64::prelude::{BASE64_STANDARD, Engine};
 use metrics::gauge;
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use waterline_protocol::NodeContext;
+use waterline_protocol::authorization::parse_authorization;
 use waterline_protocol::transport::{AcceptedStream, StreamListener};
 
 use crate::deploy::certificates::get_expiry_time;
@@ -79,22 +79,11 @@ fn create_router(state: AdminState) -> Router {
     router.route("/health", get(check_health)).with_state(state)
 }
 
-/// Returns the bearer token, or the password of basic authentication, which is what browsers send.
-fn extract_token(request: &Request) -> Option<String> {
-    match request.headers().get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')? {
-        ("Bearer", token) => Some(token.to_owned()),
-        ("Basic", encoded) => {
-            let user_and_password = String::from_utf8(BASE64_STANDARD.decode(encoded).ok()?).ok()?;
-            Some(user_and_password.split_once(':')?.1.to_owned())
-        }
-        _ => None,
-    }
-}
-
 async fn authenticate_request(State(state): State<AdminState>, request: Request, next: Next) -> Response {
     let credentials = &state.context.config.credentials;
     let mut secrets = credentials.monitoring_token.iter().chain([&credentials.cluster_secret]);
-    if extract_token(&request).is_some_and(|token| secrets.any(|secret| secret.matches(&token))) {
+    let token = request.headers().get(header::AUTHORIZATION).and_then(|value| parse_authorization(value.as_bytes()));
+    if token.is_some_and(|token| secrets.any(|secret| secret.matches_token(&token))) {
         return next.run(request).await;
     }
     let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"waterline\"")];

@@ -157,11 +157,17 @@ impl Manifest {
         if let Some(id) = compaction.inputs.iter().find(|id| !is_present(id)) {
             return Err(error!(SerializationFailure, "input file {id} was removed"));
         }
+        if let Some(id) = compaction.inputs.iter().find(|&&id| before.has_key_deletes(id)) {
+            return Err(error!(SerializationFailure, "input file {id} has key deletes"));
+        }
         let mut after = TableFiles::clone(before);
         apply_compaction(&mut after, compaction);
         let (expected_count, actual_count) = (before.get_live_row_count(), after.get_live_row_count());
         let is_expiry = table == MOVED_ROWS && compaction.outputs == NewFiles::default();
-        if actual_count != expected_count && !is_expiry {
+        // A key delete counts only once it has been converted to a position delete.
+        let converted_files = before.iter_key_delete_files().filter(|file| compaction.inputs.contains(&file.get_id()));
+        let min_count = expected_count.saturating_sub(converted_files.map(|file| file.info.row_count).sum());
+        if !(min_count..=expected_count).contains(&actual_count) && !is_expiry {
             return Err(error!(
                 SerializationFailure,
                 "compaction leaves table {table} with {actual_count} live rows instead of {expected_count}"

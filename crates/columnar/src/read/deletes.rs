@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::try_join_all;
 use waterline_types::{KeyRange, Lsn, Result};
 
@@ -19,11 +20,16 @@ fn get_key_range(file: FileId, positions: &Range<u64>) -> KeyRange {
     KeyRange { start: encode(positions.start), end: encode(positions.end) }
 }
 
+fn decode_delete(key: &[u8], lsn: Lsn) -> Option<PositionDelete> {
+    Some(PositionDelete { location: decode_delete_key(key)?, lsn })
+}
+
 impl FileReader {
-    /// Returns the deletes in `file`, in order.
+    /// Returns the deletes in the position delete file `file`, in order.
     pub async fn read_deletes(&self, file: &DeleteFile) -> Result<Vec<PositionDelete>> {
+        assert_eq!(file.info.name.kind, FileKind::Delete);
         let range = KeyRange { start: Bytes::new(), end: get_key_range(FileId::MAX, &(0..u64::MAX)).end };
-        self.read_delete_ranges(file, &[range], true).await
+        self.read_delete_ranges(file, &[range], true, decode_delete).await
     }
 
     /// Returns, in order, the positions within `ranges` of `data_file` that are deleted at `lsn`. `ranges` must ascend.
@@ -35,27 +41,36 @@ impl FileReader {
         lsn: Lsn,
     ) -> Result<Vec<u64>> {
         let delete_files = files.iter_delete_files_for(data_file.id).filter(|file| file.info.min_lsn <= lsn);
-        let delete_files: Vec<_> = delete_files.collect();
-        if delete_files.is_empty() || data_file.kind != FileKind::Data {
+        let (key_delete_files, delete_files): (Vec<&DeleteFile>, Vec<_>) =
+            delete_files.map(|file| &**file).partition(|file| file.info.name.kind == FileKind::KeyDelete);
+        if delete_files.is_empty() && key_delete_files.is_empty() || data_file.kind != FileKind::Data {
             return Ok(Vec::new());
         }
-        let ranges: Vec<_> = ranges.iter().map(|positions| get_key_range(data_file.id, positions)).collect();
-        let reads: Vec<_> =
-            delete_files.iter().map(|file| self.read_delete_ranges(file, &ranges, file.info.max_lsn > lsn)).collect();
+        let key_ranges: Vec<_> = ranges.iter().map(|positions| get_key_range(data_file.id, positions)).collect();
+        let reads: Vec<_> = delete_files
+            .iter()
+            .map(|file| self.read_delete_ranges(file, &key_ranges, file.info.max_lsn > lsn, decode_delete))
+            .collect();
         let deletes = try_join_all(reads).await?.into_iter().flatten();
         let mut positions: Vec<_> = deletes.filter(|delete| delete.lsn <= lsn).map(|d| d.location.position).collect();
+        if !key_delete_files.is_empty() {
+            let target = &files.get_data_files()[&data_file.id];
+            positions.extend(self.match_key_deletes(target, &key_delete_files, ranges, lsn).boxed().await?);
+        }
         // A stable sort merges the sorted runs.
         positions.sort();
+        positions.dedup();
         Ok(positions)
     }
 
     /// Unless `needs_lsns`, the deletes carry the file's greatest LSN instead of their own.
-    async fn read_delete_ranges(
+    pub(super) async fn read_delete_ranges<T>(
         &self,
         file: &DeleteFile,
         ranges: &[KeyRange],
         needs_lsns: bool,
-    ) -> Result<Vec<PositionDelete>> {
+        convert_entry: impl Fn(&[u8], Lsn) -> Option<T>,
+    ) -> Result<Vec<T>> {
         let (Some(first), Some(last)) = (ranges.first(), ranges.last()) else { return Ok(Vec::new()) };
         let directory = self.load_directory(&file.info).await?;
         let lsn_column = needs_lsns.then(|| directory.get_column_index(HiddenColumn::Lsn));
@@ -76,25 +91,15 @@ impl FileReader {
                 if !rows.is_empty() {
                     let keys = group.slice_column(&pages, group.get_key_column(), &rows)?;
                     let lsns = lsn_column.map(|column| group.slice_column(&pages, column, &rows)).transpose()?;
-                    append_deletes(&group, &keys, lsns.as_ref(), &mut deletes)?;
+                    let lsns = lsns.as_ref().map(|array| array.as_primitive::<Int64Type>());
+                    for (index, key) in keys.as_binary_view().iter().enumerate() {
+                        let lsn = lsns.map_or(file.info.max_lsn, |lsns| Lsn(lsns.value(index) as u64));
+                        let delete = key.and_then(|key| convert_entry(key, lsn));
+                        deletes.push(delete.ok_or_else(|| group.convert_error("invalid delete key"))?);
+                    }
                 }
             }
         }
         Ok(deletes)
     }
-}
-
-fn append_deletes(
-    group: &RowGroupReader,
-    keys: &ArrayRef,
-    lsns: Option<&ArrayRef>,
-    deletes: &mut Vec<PositionDelete>,
-) -> Result<()> {
-    let lsns = lsns.map(|array| array.as_primitive::<Int64Type>());
-    for (index, key) in keys.as_binary_view().iter().enumerate() {
-        let location = key.and_then(decode_delete_key).ok_or_else(|| group.convert_error("invalid delete key"))?;
-        let lsn = lsns.map_or(group.file.max_lsn, |lsns| Lsn(lsns.value(index) as u64));
-        deletes.push(PositionDelete { location, lsn });
-    }
-    Ok(())
 }

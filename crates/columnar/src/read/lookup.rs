@@ -108,6 +108,23 @@ impl View {
         Ok(matches.into_iter().map(|found| Some(found?.location)).collect())
     }
 
+    /// Like [`Self::locate_rows`] for one file and the `keys` with `indexes`, which must be within its bounds.
+    pub(super) async fn locate_in_file(
+        &self,
+        file: &DataFile,
+        keys: &[(Bytes, Option<Lsn>)],
+        indexes: impl Iterator<Item = usize>,
+    ) -> Result<Vec<(usize, RowLocation)>> {
+        let probes = indexes.map(|index| Probe { index, key: &keys[index].0, known_lsn: keys[index].1 }).collect();
+        let search = Search { view: self, purpose: Purpose::Locations, expects_absence: false };
+        let matches = search.search_file(file, probes).await?;
+        Ok(matches.into_iter().map(|(index, found)| (index, found.location)).collect())
+    }
+
+    pub(super) fn may_hold_version(&self, file: &DataFile, known_lsn: Option<Lsn>) -> bool {
+        self.needs_file(file) && known_lsn.is_none_or(|lsn| (file.info.min_lsn..=file.info.max_lsn).contains(&lsn))
+    }
+
     async fn find_matches<'a>(
         &'a self,
         table: TableId,
@@ -121,9 +138,7 @@ impl View {
         let mut candidates: Vec<&DataFile> = Vec::new();
         for (index, &(key, known_lsn)) in keys.iter().enumerate() {
             files.visit_files_containing(key, |file| {
-                if self.needs_file(file)
-                    && known_lsn.is_none_or(|lsn| (file.info.min_lsn..=file.info.max_lsn).contains(&lsn))
-                {
+                if self.may_hold_version(file, known_lsn) {
                     candidates.push(file);
                 }
             });

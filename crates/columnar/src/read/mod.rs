@@ -7,6 +7,7 @@ pub(crate) mod disk_cache;
 mod file_reader;
 mod filter_probes;
 mod insert_checks;
+mod key_deletes;
 mod lookup;
 mod ordered_scan;
 mod packed_rows;
@@ -18,6 +19,7 @@ mod view;
 
 pub use block::Row;
 pub use file_reader::FileReader;
+pub use key_deletes::LocatedRows;
 pub use ordered_scan::OrderedScanOptions;
 pub use packed_rows::SortedRows;
 pub use scan::{Scan, ScanOptions};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BinaryViewBuilder, Int64Builder};
 use object_store::ObjectStore;
-use waterline_types::{Column, ColumnType, Lsn, Result, RowReader, TableDescriptor, Value, error};
+use waterline_types::{Column, ColumnType, Lsn, Result, RowReader, TableDescriptor, TableId, Value, error};
 
 use super::WriterOptions;
 use super::encoder::{FileEncoder, convert_encoding_error};
@@ -45,6 +45,12 @@ impl DataFileWriter {
         Self::with_kind(store, table, FileName { table: table.id, kind: FileKind::History, id }, options)
     }
 
+    /// Its rows are empty, and their LSNs are those of the deleting commits.
+    pub fn new_key_deletes(store: Arc<dyn ObjectStore>, table: TableId, id: FileId) -> Self {
+        let descriptor = TableDescriptor { id: table, ..TableDescriptor::default() };
+        Self::with_kind(store, &descriptor, FileName { table, kind: FileKind::KeyDelete, id }, WriterOptions::default())
+    }
+
     fn with_kind(store: Arc<dyn ObjectStore>, table: &TableDescriptor, name: FileName, options: WriterOptions) -> Self {
         let last_column = if name.kind == FileKind::History { HiddenColumn::EndLsn } else { HiddenColumn::Exceptional };
         Self {
@@ -63,7 +69,7 @@ impl DataFileWriter {
 
     /// Appends a row to a data file and returns its position. Keys must strictly ascend.
     pub async fn append(&mut self, key: &[u8], lsn: Lsn, row: &[u8]) -> Result<u64> {
-        assert_eq!(self.name.kind, FileKind::Data);
+        assert_ne!(self.name.kind, FileKind::History);
         self.append_version(key, lsn, row).await
     }
 

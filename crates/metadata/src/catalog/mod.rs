@@ -7,6 +7,7 @@
 
 mod avro;
 mod client;
+mod copies;
 mod credentials;
 pub(crate) mod defects;
 mod freshness;

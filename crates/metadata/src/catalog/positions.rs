@@ -12,7 +12,7 @@ use waterline_protocol::config::Settings;
 use waterline_protocol::log::{GetControlState, GetReadPosition, Submit};
 use waterline_protocol::{LogClient, NodeContext};
 use waterline_types::record::{Lease, LeaseHolder};
-use waterline_types::{Lsn, Record, Result, error};
+use waterline_types::{ControlState, Lsn, Record, Result, error};
 
 use super::freshness::FreshnessTracker;
 use crate::writer::get_unix_ms;
@@ -32,6 +32,10 @@ pub enum ReadKind {
 
 pub struct ResolvedPosition {
     pub manifest: Arc<Manifest>,
+    /// The manifest's watermark, or a pinned position inside its fold.
+    pub lsn: Lsn,
+    /// Its tables are those at `lsn`.
+    pub control: Arc<ControlState>,
     pub kind: ReadKind,
     /// The position whose lease keeps the manifest's files.
     lease_lsn: Lsn,
@@ -140,7 +144,8 @@ impl Positions {
         self.freshness.lock().get_lag(lsn, Instant::now())
     }
 
-    /// Finds a manifest whose data and delete files hold exactly the state at `lsn`.
+    /// Finds a manifest whose data and delete files hold exactly the state at `lsn`, or whose fold contains a pin
+    /// at `lsn`.
     pub async fn resolve_position(&self, lsn: Lsn, kind: ReadKind) -> Result<ResolvedPosition> {
         let mut latest = self.get_latest()?;
         if lsn > latest.watermark {
@@ -155,6 +160,8 @@ impl Positions {
         if lsn >= latest.control.commit_lsn {
             return Ok(ResolvedPosition {
                 lease_lsn: latest.watermark,
+                lsn: latest.watermark,
+                control: latest.control.clone(),
                 manifest: latest,
                 kind,
                 may_be_superseded: false,
@@ -162,13 +169,19 @@ impl Positions {
         }
         let manifest = self.manifests.get_or_insert_async(&(lsn, kind), self.reader.load_first_for_lsn(lsn)).await?;
         let watermark = manifest.watermark;
-        if lsn < manifest.control.commit_lsn {
+        let (served_lsn, control) = if lsn >= manifest.control.commit_lsn {
+            (watermark, manifest.control.clone())
+        } else if kind == ReadKind::History && self.fetch_pins().await?.iter().any(|(_, pin_lsn)| *pin_lsn == lsn) {
+            let tables = manifest.get_descriptors_at(lsn);
+            (lsn, Arc::new(ControlState { tables, ..ControlState::default() }))
+        } else {
             return Err(error!(
                 InvalidInput,
                 "LSN {lsn} is not a watermark; the next one is {watermark}, and the query server reads any LSN"
             ));
-        }
-        Ok(ResolvedPosition { manifest, kind, lease_lsn: lsn, may_be_superseded: kind == ReadKind::Fresh })
+        };
+        let may_be_superseded = kind == ReadKind::Fresh;
+        Ok(ResolvedPosition { manifest, lsn: served_lsn, control, kind, lease_lsn: lsn, may_be_superseded })
     }
 
     pub async fn fetch_pins(&self) -> Result<Vec<(String, Lsn)>> {

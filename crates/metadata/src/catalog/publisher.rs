@@ -14,14 +14,20 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use quick_cache::sync::Cache;
 use tokio::sync::Semaphore;
 use uuid::Uuid;
+use waterline_columnar::manifest::Manifest;
+use waterline_columnar::postgres_catalog::add_sql_types;
 use waterline_columnar::{
-    DeleteFile, FileId, FileInfo, FileName, FileReader, ICEBERG_PREFIX, compute_root_digest, convert_store_error,
+    DeleteFile, FileId, FileInfo, FileName, FileReader, ICEBERG_PREFIX, View, compute_root_digest, convert_store_error,
     write_delete_file,
 };
-use waterline_types::{Result, TableId, error};
+use waterline_protocol::analytics::{Tables, collect_partitions};
+use waterline_types::{ControlState, Lsn, Result, TableDescriptor, TableId, error};
 
+use super::ClientLibrary;
 use super::avro::{FileEntry, ManifestEntry, encode_manifest, encode_manifest_list};
-use super::table::{FileGroup, PublishedTable, TableSource, build_delete_entry};
+use super::copies::{Copies, needs_copies};
+use super::positions::ResolvedPosition;
+use super::table::{FileGroup, PublishedTable, TableSource, build_delete_entry, get_copy_prefix};
 
 const CACHED_TABLE_COUNT: usize = 1024;
 const CACHED_MANIFEST_COUNT: usize = 32 * 1024;
@@ -62,6 +68,9 @@ struct Expiring<T> {
     expires_at: Instant,
 }
 
+/// The table, the schema id, the manifest number, the position and the id of the first copy.
+type TableKey = (TableId, u64, u64, Lsn, Option<FileId>);
+
 pub struct Publisher {
     store: Arc<dyn ObjectStore>,
     root_uri: String,
@@ -70,8 +79,9 @@ pub struct Publisher {
     copy_permits: Semaphore,
     unpacking_permits: Semaphore,
     unpacked_files: Cache<FileId, ()>,
-    /// By table, schema id and manifest number.
-    tables: Cache<(TableId, u64, u64), Expiring<Arc<PublishedTable>>>,
+    /// By table, manifest number and position.
+    copies: Cache<(TableId, u64, Lsn), Expiring<Arc<Copies>>>,
+    tables: Cache<TableKey, Expiring<Arc<PublishedTable>>>,
     /// By table, schema id and the digest of the files.
     manifests: Cache<(TableId, u64, u128), Expiring<ManifestEntry>>,
 }
@@ -96,6 +106,7 @@ impl Publisher {
             root_uri,
             max_scan_duration,
             copy_permits: Semaphore::new(CONCURRENT_COPY_COUNT),
+            copies: Cache::new(CACHED_TABLE_COUNT),
             tables: Cache::new(CACHED_TABLE_COUNT),
             manifests: Cache::new(CACHED_MANIFEST_COUNT),
         }
@@ -110,8 +121,51 @@ impl Publisher {
         Instant::now() + self.get_reuse_period().mul_f64(rand::random_range(0.5..1.0))
     }
 
+    /// Adds the SQL types that descriptors of format version 1 lack, and the [`Copies`] that the position needs.
+    pub(super) async fn prepare_source(
+        &self,
+        position: &ResolvedPosition,
+        table: &Arc<TableDescriptor>,
+        client: ClientLibrary,
+    ) -> Result<TableSource> {
+        let view = View::new(self.reader.clone(), position.manifest.clone(), position.lsn);
+        let partitions = collect_partitions(&position.control.tables, table);
+        let tables = partitions.into_iter().map(|partition| (partition.id, partition.clone())).collect();
+        let tables = add_sql_types(&view, &tables, &Tables::new()).await?;
+        let write_copies = async {
+            let _permit = self.copy_permits.acquire().await;
+            let (mut copies, expires_at) = (Copies::default(), self.draw_expiry());
+            let store: Arc<dyn ObjectStore> = Arc::new(PrefixStore::new(self.store.clone(), get_copy_prefix(table.id)));
+            for partition in tables.values() {
+                if needs_copies(&view, partition.id) {
+                    copies.add_table(&view, partition, &store, &self.root_uri).await?;
+                }
+            }
+            Ok(Expiring { value: Arc::new(copies), expires_at })
+        };
+        let copies = if tables.keys().any(|&id| needs_copies(&view, id)) {
+            let key = (table.id, position.manifest.number, position.lsn);
+            get_or_create(&self.copies, key, write_copies.boxed()).await?.value
+        } else {
+            drop(write_copies);
+            Arc::default()
+        };
+        let control = Arc::new(ControlState { tables, ..ControlState::default() });
+        let mut manifest = Manifest { watermark: position.lsn, control, ..Manifest::clone(&position.manifest) };
+        manifest.tables.extend(copies.tables.iter().cloned());
+        let mut source = TableSource::new(&manifest, table.id, client)?;
+        source.copy_ids.clone_from(&copies.ids);
+        Ok(source)
+    }
+
     pub async fn publish_table(&self, source: &TableSource, manifest_number: u64) -> Result<Arc<PublishedTable>> {
-        let key = (source.descriptor.id, source.get_schema_id(), manifest_number);
+        let key = (
+            source.descriptor.id,
+            source.get_schema_id(),
+            manifest_number,
+            source.watermark,
+            source.copy_ids.first().copied(),
+        );
         Ok(get_or_create(&self.tables, key, self.write_table(source)).await?.value)
     }
 
@@ -183,7 +237,7 @@ impl Publisher {
     async fn replace_with_copy(&self, table: TableId, file: &DeleteFile, entry: &mut FileEntry) -> Result<()> {
         let _permit = self.copy_permits.acquire().await;
         let deletes = self.reader.read_deletes(file).await?;
-        let prefix = format!("{ICEBERG_PREFIX}/{table}");
+        let prefix = get_copy_prefix(table);
         let store = Arc::new(PrefixStore::new(self.store.clone(), prefix.as_str()));
         let copy = write_delete_file(store, &self.root_uri, file.info.name.table, FileId::generate(), &deletes).await?;
         let copy = copy.expect("a delete file has rows");

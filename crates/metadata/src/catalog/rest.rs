@@ -14,6 +14,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use waterline_columnar::{FileName, get_root_uri};
 use waterline_protocol::analytics::{CredentialVending, DEFAULT_DATABASE, Principal, Tables};
+use waterline_protocol::authorization::parse_authorization;
 use waterline_protocol::transport::{AcceptedStream, StreamListener};
 use waterline_types::{Error, ErrorKind, Lsn, TableDescriptor, error};
 
@@ -110,11 +111,8 @@ async fn normalize_path(mut request: Request) -> Request {
 
 async fn authenticate_request(State(catalog): CatalogState, mut request: Request, next: Next) -> Response {
     let started_at = Instant::now();
-    let authorization = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let token = authorization
-        .and_then(|value| value.split_once(' '))
-        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-    let Some(principal) = token.and_then(|(_, token)| Principal::authenticate_token(&catalog.config, token)) else {
+    let token = request.headers().get(header::AUTHORIZATION).and_then(|value| parse_authorization(value.as_bytes()));
+    let Some(principal) = token.and_then(|token| Principal::authenticate_token(&catalog.config, &token)) else {
         let message = "the analytics token is missing or wrong".to_owned();
         return RestError(StatusCode::UNAUTHORIZED, "NotAuthorizedException", message).into_response();
     };
@@ -178,18 +176,18 @@ async fn list_namespaces(
         _ => catalog.positions.attach_latest()?.watermark,
     };
     let current = catalog.positions.resolve_position(current_lsn, ReadKind::Fresh).await?;
-    let mut manifests = vec![(Position::Lsn(current_lsn), current.manifest)];
+    let mut states = vec![(Position::Lsn(current_lsn), current.control)];
     let pins = fetch_pins(&catalog, &warehouse).await?;
     for (name, lsn) in &pins {
         match catalog.positions.resolve_position(*lsn, ReadKind::History).await {
-            // A pin between two watermarks is readable only through the query server.
+            // A pin above the watermark is listed after the next fold.
             Err(error) if error.kind == ErrorKind::InvalidInput => {}
-            position => manifests.push((Position::Pin(name), position?.manifest)),
+            position => states.push((Position::Pin(name), position?.control)),
         }
     }
     let mut namespaces = BTreeSet::new();
-    for (position, manifest) in &manifests {
-        let tables = principal.iter_readable_tables(&manifest.control.tables);
+    for (position, control) in &states {
+        let tables = principal.iter_readable_tables(&control.tables);
         let tables = tables.filter(|table| table.database == warehouse.database);
         namespaces.extend(tables.map(|table| [warehouse.format_namespace(&table.namespace, *position)]));
     }
@@ -220,7 +218,7 @@ impl Namespace {
         let (schema, lsn) = warehouse.parse_namespace(name, &pins).ok_or_else(report_missing)?;
         let kind = if warehouse.kind == WarehouseKind::History { ReadKind::History } else { ReadKind::Fresh };
         let position = catalog.positions.resolve_position(lsn, kind).await?;
-        let tables = principal.iter_readable_tables(&position.manifest.control.tables);
+        let tables = principal.iter_readable_tables(&position.control.tables);
         let tables = tables.filter(|table| table.database == warehouse.database);
         let tables: Vec<_> = tables.filter(|table| client.matches_name(schema, &table.namespace)).cloned().collect();
         if tables.is_empty() {
@@ -233,14 +231,14 @@ impl Namespace {
     fn find_table(&self, name: &str) -> Reply<&Arc<TableDescriptor>> {
         let find_by_name = |name: &str| self.tables.iter().find(|table| self.client.matches_name(name, &table.name));
         find_by_name(name).or_else(|| find_by_name(name.strip_suffix(PARTIAL_SUFFIX)?)).ok_or_else(|| {
-            let message = format!("table {name:?} does not exist at position {}", self.position.manifest.watermark);
+            let message = format!("table {name:?} does not exist at position {}", self.position.lsn);
             RestError(StatusCode::NOT_FOUND, "NoSuchTableException", message)
         })
     }
 
     fn check_freshness(&self, catalog: &Catalog) -> Reply<()> {
         if self.position.kind == ReadKind::Fresh {
-            catalog.positions.check_freshness(self.position.manifest.watermark)?;
+            catalog.positions.check_freshness(self.position.lsn)?;
         }
         Ok(())
     }
@@ -253,7 +251,7 @@ async fn load_namespace(
     Path((prefix, name)): Path<(String, String)>,
 ) -> Reply {
     let namespace = Namespace::resolve(&catalog, &principal, client, &prefix, &name).await?;
-    let properties = json!({ "waterline.lsn": namespace.position.manifest.watermark.to_string() });
+    let properties = json!({ "waterline.lsn": namespace.position.lsn.to_string() });
     Ok(Json(json!({ "namespace": [name], "properties": properties })))
 }
 
@@ -331,18 +329,18 @@ async fn resolve_table(
     loop {
         let namespace = Namespace::resolve(catalog, principal, client, prefix, namespace).await?;
         namespace.check_freshness(catalog)?;
-        let manifest = &namespace.position.manifest;
+        let position = &namespace.position;
         let table = namespace.find_table(name)?;
         if !client.distinguishes_case() {
-            check_name_is_unique(table, principal, &manifest.control.tables)?;
+            check_name_is_unique(table, principal, &position.control.tables)?;
         }
         let latest = catalog.positions.get_latest()?;
-        let source = TableSource::new(manifest, table, &latest.control.tables, client)?;
+        let source = catalog.publisher.prepare_source(position, table, client).await?;
         let omitted_column = source.omitted_columns.iter().min_by_key(|(_, defect)| defect.is_repaired_automatically());
         let Some((column, defect)) = omitted_column.filter(|_| client.matches_name(name, &table.name)) else {
             return Ok((namespace, source));
         };
-        let is_current = manifest.watermark >= latest.control.commit_lsn;
+        let is_current = position.lsn >= latest.control.commit_lsn;
         if !defect.is_repaired_automatically() || !is_current || Instant::now() > deadline {
             let description = defect.get_description();
             return Err(error!(

@@ -1,15 +1,15 @@
 //! One table of one manifest in Iceberg's terms: its files, grouped into manifests, and its metadata document.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde_json::{Value as Json, json};
 use waterline_columnar::TableFiles;
 use waterline_columnar::manifest::Manifest;
 use waterline_columnar::{
-    DELETE_FILE_PATH_FIELD_ID, DataFile, DeleteFile, Derivation, FileId, FileInfo, FileKind, FileName,
+    DELETE_FILE_PATH_FIELD_ID, DataFile, DeleteFile, Derivation, FileId, FileInfo, FileKind, FileName, ICEBERG_PREFIX,
 };
-use waterline_protocol::analytics::{Tables, collect_partitions};
+use waterline_protocol::analytics::collect_partitions;
 use waterline_types::{Lsn, Result, TableDescriptor, TableId, error};
 
 use super::avro::{Content, FileEntry, SEQUENCE_NUMBER};
@@ -32,6 +32,8 @@ pub struct TableSource {
     published_unix_ms: u64,
     /// The table itself and its partitions, if they have files.
     partitions: Vec<Partition>,
+    /// The files that are under [`get_copy_prefix`].
+    pub(super) copy_ids: BTreeSet<FileId>,
     /// By name.
     pub(super) omitted_columns: BTreeMap<String, Defect>,
 }
@@ -50,24 +52,16 @@ pub(super) enum FileGroup<'a> {
 }
 
 impl TableSource {
-    /// Leaves out the columns that `client` would read wrongly. `newest_tables` supplies the SQL types that descriptors
-    /// of format version 1 lack. Fails if a partition's files would be misread under the table's schema.
-    pub fn new(
-        manifest: &Manifest,
-        descriptor: &Arc<TableDescriptor>,
-        newest_tables: &Tables,
-        client: ClientLibrary,
-    ) -> Result<Self> {
-        let add_sql_types = |table: &Arc<TableDescriptor>| match newest_tables.get(&table.id) {
-            Some(newest) if table.lacks_sql_types() => Arc::new(table.with_sql_types_of(newest)),
-            _ => table.clone(),
-        };
+    /// Leaves out the columns that `client` would read wrongly. Fails if a partition's files would be misread under the
+    /// table's schema.
+    pub fn new(manifest: &Manifest, table: TableId, client: ClientLibrary) -> Result<Self> {
+        let descriptor = &manifest.control.tables[&table];
         let partitions: Vec<_> = collect_partitions(&manifest.control.tables, descriptor)
             .into_iter()
-            .filter_map(|partition| Some((add_sql_types(partition), manifest.tables.get(&partition.id)?.clone())))
+            .filter_map(|partition| Some((partition.clone(), manifest.tables.get(&partition.id)?.clone())))
             .collect();
         let omitted_columns = find_defective_columns(descriptor, &partitions, client);
-        let mut descriptor = Arc::unwrap_or_clone(add_sql_types(descriptor));
+        let mut descriptor = TableDescriptor::clone(descriptor);
         descriptor
             .columns
             .iter_mut()
@@ -85,6 +79,7 @@ impl TableSource {
             watermark: manifest.watermark,
             published_unix_ms: manifest.unix_ms,
             partitions,
+            copy_ids: BTreeSet::new(),
             omitted_columns,
         })
     }
@@ -270,13 +265,23 @@ impl FileGroup<'_> {
             let partition = source.partitions.iter().find(|(partition, _)| partition.id == file.info.name.table);
             &partition.expect("a group has the files of its source").0
         };
-        match self {
+        let mut entries: Vec<FileEntry> = match self {
             Self::Data(files) => {
                 files.iter().map(|(_, file)| build_data_entry(file, get_partition(file), source, root_uri)).collect()
             }
             Self::Deletes(files) => files.iter().map(|(_, file)| build_delete_entry(file, root_uri)).collect(),
+        };
+        for (entry, file) in entries.iter_mut().zip(self.list_files()) {
+            if source.copy_ids.contains(&file.name.id) {
+                entry.uri = file.name.to_uri(&format!("{root_uri}/{}", get_copy_prefix(source.descriptor.id)));
+            }
         }
+        entries
     }
+}
+
+pub(super) fn get_copy_prefix(table: TableId) -> String {
+    format!("{ICEBERG_PREFIX}/{table}")
 }
 
 fn build_entry(file: &FileInfo, root_uri: &str) -> FileEntry {

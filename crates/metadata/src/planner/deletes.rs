@@ -16,6 +16,20 @@ const FIRST_TIER_ROWS: u64 = 4096;
 const MAX_FILES_PER_TARGET: usize = 8;
 const MIN_TARGET_FAN_IN: usize = 4;
 
+/// Reserves the key delete files and their targets. A conversion fails until its targets are repaired, so each file has
+/// a job of its own, and the jobs for one set of targets are limited.
+pub(super) fn plan_key_delete_conversions(plan: &mut Plan, files: &TableFiles) {
+    let mut job_counts = BTreeMap::<_, usize>::new();
+    for file in files.iter_key_delete_files() {
+        let job_count = job_counts.entry(&file.targets).or_default();
+        *job_count += 1;
+        if *job_count <= MAX_INPUT_COUNT && plan.is_available(&file.info) {
+            add_merge(plan, &[file]);
+        }
+        plan.reserved.extend(file.targets.iter().map(|&(id, _)| id).chain([file.get_id()]));
+    }
+}
+
 pub(super) fn plan_delete_merges(plan: &mut Plan, files: &TableFiles) {
     plan_small_merges(plan, files);
     for &target in files.get_data_files().keys() {

@@ -95,6 +95,7 @@ impl Policy {
                 let expiring_files = files.get_data_files().values().filter(|file| file.info.min_lsn <= floor);
                 plan.reserved.extend(expiring_files.map(|file| file.get_id()));
             }
+            deletes::plan_key_delete_conversions(&mut plan, files);
             data::plan_data_merges(&mut plan, files, self.target_file_bytes, now_unix_ms);
             deletes::plan_delete_merges(&mut plan, files);
             // System tables are small, and their planner statistics are replaced only after a delay of their own.

@@ -110,7 +110,7 @@ fn check_credentials(config: &ClusterConfig) -> Result<(), Mistake> {
         secrets.chain(users.map(|(index, user)| (format!("analytics.user[{index}].token"), &user.token)))
     {
         require(secret.0.len() >= MIN_SECRET_LENGTH, &path, format!("needs at least {MIN_SECRET_LENGTH} characters"))?;
-        require(seen_secrets.insert(&secret.0), &path, "must differ from the other credentials")?;
+        require(seen_secrets.insert(secret.encode_token()), &path, "must differ from the other credentials")?;
     }
     Ok(())
 }

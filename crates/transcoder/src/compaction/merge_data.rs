@@ -7,7 +7,9 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt};
 use waterline_columnar::manifest::rpc::MAX_DELETES_IN_MEMORY;
 use waterline_columnar::manifest::{CompactionEdit, Manifest, NewFiles};
-use waterline_columnar::{DataFile, DataFileWriter, FileId, PositionDelete, RowLocation, TableFiles, WriterOptions};
+use waterline_columnar::{
+    DataFile, DataFileWriter, DeleteFile, FileId, PositionDelete, RowLocation, TableFiles, WriterOptions,
+};
 use waterline_types::{KeyRange, Lsn, Result, TableId, error};
 
 use super::position_map::PositionMap;
@@ -31,8 +33,9 @@ pub struct DataMerge {
     /// Each with the position of its first row in `positions`.
     outputs: Vec<(u64, Arc<DataFile>)>,
     positions: PositionMap,
-    /// The deletes of output rows, complete through `carried_watermark`.
+    /// These two hold the deletes of output rows, and are complete through `carried_watermark`.
     carried_deletes: Vec<PositionDelete>,
+    carried_delete_files: Vec<Arc<DeleteFile>>,
     carried_watermark: Lsn,
 }
 
@@ -65,6 +68,7 @@ impl DataMerge {
             outputs: Vec::new(),
             positions: PositionMap::new(inputs.len(), &options.temporary_directory),
             carried_deletes: Vec::new(),
+            carried_delete_files: Vec::new(),
             carried_watermark: manifest.watermark,
         };
         merge.inputs.sort_unstable();
@@ -101,6 +105,9 @@ impl DataMerge {
     pub async fn carry_deletes(&mut self, target: &TargetStore, manifest: &Manifest) -> Result<()> {
         let files = get_table_files(manifest, self.table)?;
         get_inputs(files.get_data_files(), &self.inputs)?;
+        if let Some(id) = self.inputs.iter().find(|&&id| files.has_key_deletes(id)) {
+            return Err(error!(Canceled, "input file {id} has key deletes"));
+        }
         let delete_files = self.inputs.iter().flat_map(|&input| files.iter_delete_files_for(input));
         let new_files = delete_files.filter(|file| file.info.max_lsn > self.carried_watermark);
         let new_files: BTreeMap<_, _> = new_files.map(|file| (file.get_id(), file)).collect();
@@ -116,7 +123,9 @@ impl DataMerge {
                 }
             }
             if self.carried_deletes.len() as u64 > MAX_DELETES_IN_MEMORY {
-                return Err(error!(Canceled, "more than {MAX_DELETES_IN_MEMORY} rows were deleted during the merge"));
+                let mut deletes = std::mem::take(&mut self.carried_deletes);
+                deletes.sort_unstable();
+                self.carried_delete_files.extend(target.write_deletes(self.table, &deletes).await?);
             }
         }
         self.carried_watermark = manifest.watermark;
@@ -133,7 +142,8 @@ impl DataMerge {
     /// Writes the deletes that were carried so far, and returns the edit that publishes the merge.
     pub async fn build_edit(&mut self, target: &TargetStore) -> Result<CompactionEdit> {
         self.carried_deletes.sort_unstable();
-        let delete_files = target.write_deletes(self.table, &self.carried_deletes).await?.into_iter().collect();
+        let mut delete_files = self.carried_delete_files.clone();
+        delete_files.extend(target.write_deletes(self.table, &self.carried_deletes).await?);
         let row_files = self.outputs.iter().map(|(_, file)| file.clone()).collect();
         Ok(CompactionEdit {
             table: self.table,

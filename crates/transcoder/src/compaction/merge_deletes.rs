@@ -1,5 +1,7 @@
 //! Merges delete files, without their entries for data files that are gone.
 
+use std::sync::Arc;
+
 use futures::{StreamExt, TryStreamExt};
 use waterline_columnar::manifest::rpc::DELETE_FILE_TARGET_ROWS;
 use waterline_columnar::manifest::{CompactionEdit, Manifest, NewFiles};
@@ -12,13 +14,14 @@ use crate::TargetStore;
 /// Writes the merged files and returns the edit that publishes them. One data file's deletes stay in one output.
 pub async fn merge_delete_files(
     target: &TargetStore,
-    manifest: &Manifest,
+    manifest: &Arc<Manifest>,
     table: TableId,
     inputs: &[FileId],
 ) -> Result<CompactionEdit> {
     let files = get_table_files(manifest, table)?;
     let input_files = get_inputs(files.get_delete_files(), inputs)?;
-    let reads = futures::stream::iter(&input_files).map(|file| target.files.read_deletes(file));
+    let view = target.open_view(manifest);
+    let reads = futures::stream::iter(&input_files).map(|file| view.read_deletes(file));
     let mut reads = reads.buffer_unordered(CONCURRENT_READ_COUNT);
     let mut deletes: Vec<PositionDelete> = Vec::new();
     while let Some(input_deletes) = reads.try_next().await? {

@@ -1,6 +1,7 @@
 //! Turns partitions into files, in two independent passes. Row files depend only on the log. Position deletes depend
 //! on the manifest, so only that pass is repeated if a compaction moves rows before the fold is published.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,7 +10,9 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use waterline_columnar::manifest::Manifest;
 use waterline_columnar::manifest::rpc::MAX_UNPACKED_COUNT;
-use waterline_columnar::{DataFile, DataFileWriter, DeleteFile, FileId, FileInfo, PositionDelete, View, WriterOptions};
+use waterline_columnar::{
+    DataFile, DataFileWriter, DeleteFile, FileId, FileInfo, LocatedRows, PositionDelete, View, WriterOptions,
+};
 use waterline_types::{Lsn, Replaced, Result, TableDescriptor, TableId, error};
 
 use super::FoldPlan;
@@ -42,10 +45,10 @@ impl FoldPlan<'_> {
         let mut partitions = self.list_partitions();
         partitions.retain(Partition::has_replacements);
         let write_partition = async |target: &TargetStore, table: &TableDescriptor, entries: &[Entry<'_>]| {
-            let deletes =
-                locate_replaced_rows(&view, table.id, entries, self.options.accept_missing_versions_through_lsn)
-                    .await?;
-            Ok(target.write_deletes(table.id, &deletes).await?.into_iter().collect())
+            let max_accepted_lsn = self.options.accept_missing_versions_through_lsn;
+            let deletes = locate_replaced_rows(&view, table.id, entries, max_accepted_lsn).await?;
+            let position_file = target.write_deletes(table.id, &deletes.positions).await?;
+            Ok(position_file.into_iter().chain(write_key_deletes(target, table.id, deletes).await?).collect())
         };
         self.write_files(partitions, target, runtime, write_partition, |file| &mut file.info)
     }
@@ -144,20 +147,41 @@ async fn write_rows(
     Ok([new_key_file, rewrite_file, history_file].into_iter().flatten().map(Arc::new).collect())
 }
 
+#[derive(Default)]
+struct PartitionDeletes<'a> {
+    positions: Vec<PositionDelete>,
+    /// The deletes whose rows may be in `damaged_files`.
+    lsns_by_key: BTreeMap<&'a [u8], Lsn>,
+    damaged_files: BTreeSet<FileId>,
+}
+
+async fn write_key_deletes(
+    target: &TargetStore,
+    table: TableId,
+    deletes: PartitionDeletes<'_>,
+) -> Result<Option<Arc<DeleteFile>>> {
+    let mut writer = DataFileWriter::new_key_deletes(target.store.clone(), table, FileId::generate());
+    for (key, lsn) in deletes.lsns_by_key {
+        writer.append(key, lsn, &[]).await?;
+    }
+    let targets = deletes.damaged_files.into_iter().map(|id| (id, 0)).collect();
+    Ok(writer.finish().await?.map(|file| Arc::new(DeleteFile { info: file.info, targets, root_digest: None })))
+}
+
 /// Returns, sorted, a delete for each version in `view` that a key's first write in the fold replaces.
-async fn locate_replaced_rows(
+async fn locate_replaced_rows<'a>(
     view: &View,
     table: TableId,
-    entries: &[Entry<'_>],
+    entries: &[Entry<'a>],
     max_accepted_lsn: Lsn,
-) -> Result<Vec<PositionDelete>> {
+) -> Result<PartitionDeletes<'a>> {
     let first_writes = split_by_key(entries).map(|writes| &writes[0]);
     let mut writes: Vec<&Entry> = first_writes.filter(|write| write.replaced != Replaced::Nothing).collect();
     let get_replaced_lsn = |write: &Entry| match write.replaced {
         Replaced::Version(lsn) => Some(lsn),
         _ => None,
     };
-    let mut deletes = Vec::with_capacity(writes.len());
+    let mut deletes = PartitionDeletes { positions: Vec::with_capacity(writes.len()), ..Default::default() };
     writes = locate_writes(view, table, writes, get_replaced_lsn, &mut deletes).await?;
     writes.retain(|write| get_replaced_lsn(write).is_some());
     if let Some(write) = writes.iter().max_by_key(|write| write.lsn) {
@@ -176,24 +200,30 @@ async fn locate_replaced_rows(
         // A write replaces whichever version is live, so a wrong LSN must not leave a duplicate.
         locate_writes(view, table, writes, |_| None, &mut deletes).await?;
     }
-    deletes.sort_unstable();
+    deletes.positions.sort_unstable();
     Ok(deletes)
 }
 
-/// Appends a delete for each of `writes` whose replaced row is found, and returns the others.
+/// Appends a delete for each of `writes` whose replaced row is found or may be in a damaged file, and returns the others.
 async fn locate_writes<'b, 'a>(
     view: &View,
     table: TableId,
     writes: Vec<&'b Entry<'a>>,
     get_replaced_lsn: impl Fn(&Entry) -> Option<Lsn>,
-    deletes: &mut Vec<PositionDelete>,
+    deletes: &mut PartitionDeletes<'a>,
 ) -> Result<Vec<&'b Entry<'a>>> {
     let mut keys = Bytes::from(writes.iter().flat_map(|write| write.key).copied().collect::<Vec<u8>>());
     let probes: Vec<_> = writes.iter().map(|write| (keys.split_to(write.key.len()), get_replaced_lsn(write))).collect();
     let mut unmatched_writes = Vec::new();
-    for (write, location) in writes.into_iter().zip(view.locate_rows(table, &probes).await?) {
+    let LocatedRows { locations, damaged_candidates } = view.locate_readable_rows(table, &probes).await?;
+    for (index, file) in damaged_candidates {
+        deletes.lsns_by_key.insert(writes[index].key, writes[index].lsn);
+        deletes.damaged_files.insert(file);
+    }
+    for (write, location) in writes.into_iter().zip(locations) {
         match location {
-            Some(location) => deletes.push(PositionDelete { location, lsn: write.lsn }),
+            Some(location) => deletes.positions.push(PositionDelete { location, lsn: write.lsn }),
+            None if deletes.lsns_by_key.contains_key(write.key) => {}
             None => unmatched_writes.push(write),
         }
     }

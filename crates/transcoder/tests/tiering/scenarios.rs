@@ -3,10 +3,13 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use object_store::ObjectStoreExt;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use waterline_columnar::FileId;
+use waterline_columnar::manifest::rpc::MAX_DELETES_IN_MEMORY;
 use waterline_columnar::manifest::{Edit, ManifestReader};
+use waterline_transcoder::TargetStore;
 use waterline_transcoder::fold::FoldPlan;
 use waterline_types::{ErrorKind, Lsn, Record, Replaced, TableId, Write};
 
@@ -209,4 +212,71 @@ fn write_that_replaces_a_missing_version_stops_the_fold_until_it_is_accepted() {
     fixture.fold_options.accept_missing_versions_through_lsn = lsn;
     fixture.commit_edit(fixture.prepare_fold(&input)).unwrap();
     fixture.check_watermark(TABLE);
+}
+
+#[test]
+fn merge_carries_more_deletes_than_fit_in_memory() {
+    let delete_count = MAX_DELETES_IN_MEMORY as i64 + 1;
+    let mut fixture = create_loaded_fixture(delete_count + 10);
+    let mut job = fixture.start_job(&fixture.plan_full_merge(TABLE));
+    commit_and_fold(&mut fixture, 0..delete_count, None);
+    fixture.prepare_compaction(&mut job).unwrap();
+    commit_and_fold(&mut fixture, delete_count..delete_count + 5, None);
+    fixture.commit_edit(fixture.prepare_compaction(&mut job).unwrap()).unwrap();
+    fixture.check_watermark(TABLE);
+}
+
+#[test]
+fn folds_over_damaged_files_give_every_position_after_a_repair() {
+    let mut key_delete_file_count = 0;
+    for seed in 0..40 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut fixture = create_loaded_fixture(60);
+        let (store, mut originals) = (fixture.target.store.clone(), Vec::new());
+        for _ in 0..12 {
+            let head = fixture.get_head();
+            let file = head.iter_files().nth(random.random_range(0..head.get_file_count())).unwrap();
+            let path = file.name.to_path();
+            if originals.iter().all(|(damaged_path, _)| *damaged_path != path) {
+                let bytes = fixture.runtime.block_on(store.get_range(&path, 0..file.size_bytes)).unwrap();
+                fixture.runtime.block_on(store.delete(&path)).unwrap();
+                if random.random() {
+                    fixture.runtime.block_on(store.put(&path, vec![0; bytes.len()].into())).unwrap();
+                }
+                originals.push((path, bytes));
+            }
+            fixture.target = TargetStore::new(store.clone(), "s3://bucket".into(), 1 << 20);
+            for _ in 0..3 {
+                let draw_change =
+                    |value| ((TABLE, random.random_range(0..80)), random.random_bool(0.6).then_some(value));
+                fixture.model.commit_changes(&(0..8).map(draw_change).collect());
+            }
+            fixture.fold_log();
+            key_delete_file_count += fixture.get_head().tables[&TABLE].iter_key_delete_files().count();
+            if random.random_bool(0.4) {
+                for (path, bytes) in originals.drain(..) {
+                    fixture.runtime.block_on(store.put(&path, bytes.into())).unwrap();
+                }
+                if random.random() {
+                    fixture.compact_until_idle();
+                    assert_eq!(fixture.get_head().tables[&TABLE].iter_key_delete_files().count(), 0);
+                }
+                fixture.check_positions(TABLE, 0..=fixture.model.get_lsn().0);
+            }
+        }
+    }
+    assert!(key_delete_file_count > 0);
+}
+
+#[test]
+fn merge_is_refused_once_an_input_has_key_deletes() {
+    let mut fixture = create_loaded_fixture(100);
+    let mut job = fixture.start_job(&fixture.plan_full_merge(TABLE));
+    let stale_edit = fixture.prepare_compaction(&mut job).unwrap();
+    let path = fixture.get_head().iter_files().next().unwrap().name.to_path();
+    fixture.runtime.block_on(fixture.target.store.delete(&path)).unwrap();
+    fixture.target.files.drop_pages();
+    commit_and_fold(&mut fixture, 10..11, None);
+    assert_eq!(fixture.commit_edit(stale_edit).unwrap_err().kind, ErrorKind::SerializationFailure);
+    assert_eq!(fixture.prepare_compaction(&mut job).unwrap_err().kind, ErrorKind::Canceled);
 }

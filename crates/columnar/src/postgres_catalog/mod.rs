@@ -1,12 +1,16 @@
 //! Reads the system table that holds the rows of PostgreSQL's catalogs. It lacks the built-in rows that never changed.
 
+mod column_types;
+
 use std::ffi::CStr;
 
-use waterline_client::ScanOptions;
+use bytes::Bytes;
+use futures::TryStreamExt;
 use waterline_protocol::analytics::DEFAULT_DATABASE;
-use waterline_types::{KeyBuilder, KeyRange, Result, RowReader, SortOrder, TableId, Value, error};
+use waterline_types::{Direction, KeyBuilder, KeyRange, Result, RowReader, SortOrder, TableId, Value, error};
 
-use crate::snapshot::Snapshot;
+pub use self::column_types::add_sql_types;
+use crate::{Projection, View};
 
 /// Its keys start with the OIDs of the database and the catalog. A row holds a format version and a heap tuple.
 const CATALOG_ROWS: TableId = TableId(1);
@@ -17,6 +21,20 @@ const DEFAULT_DATABASE_OID: u32 = 5;
 const HEADER_LENGTH_OFFSET: usize = 22;
 /// The offset of the name in the catalogs whose rows start with an OID and a name.
 pub const NAME_OFFSET: usize = 4;
+
+/// The rows of all tables at one position.
+#[async_trait::async_trait]
+pub trait RowSource: Sync {
+    async fn fetch_rows(&self, table: TableId, range: KeyRange) -> Result<Vec<Bytes>>;
+}
+
+#[async_trait::async_trait]
+impl RowSource for View {
+    async fn fetch_rows(&self, table: TableId, range: KeyRange) -> Result<Vec<Bytes>> {
+        let rows = self.scan_rows(table, range, Direction::Forward, Projection::All).try_concat().await?;
+        Ok(rows.into_iter().map(|row| row.row).collect())
+    }
+}
 
 /// The columns of a heap tuple. Offsets are those of the catalog's `FormData` struct.
 pub struct CatalogRow(Vec<u8>);
@@ -51,7 +69,7 @@ impl CatalogRow {
 }
 
 /// Returns the OID and the row of the database `name`. The default database has a row only once it has been changed.
-pub async fn fetch_database(snapshot: &Snapshot, name: &str) -> Result<(u32, Option<CatalogRow>)> {
+pub async fn fetch_database(snapshot: &dyn RowSource, name: &str) -> Result<(u32, Option<CatalogRow>)> {
     for row in scan_catalog(snapshot, 0, PG_DATABASE).await? {
         if row.get_name(NAME_OFFSET)? == name {
             return Ok((row.get_u32(0)?, Some(row)));
@@ -63,29 +81,14 @@ pub async fn fetch_database(snapshot: &Snapshot, name: &str) -> Result<(u32, Opt
     Ok((DEFAULT_DATABASE_OID, None))
 }
 
-pub async fn scan_catalog(snapshot: &Snapshot, database_oid: u32, catalog_oid: u32) -> Result<Vec<CatalogRow>> {
+pub async fn scan_catalog(snapshot: &dyn RowSource, database_oid: u32, catalog_oid: u32) -> Result<Vec<CatalogRow>> {
     let mut prefix = KeyBuilder::new();
     prefix.push_int(database_oid.into(), SortOrder::ASCENDING).push_int(catalog_oid.into(), SortOrder::ASCENDING);
-    let mut transaction = snapshot.client.open_transaction();
-    let range = KeyRange::for_prefix(&prefix.to_bytes());
-    let mut scan = transaction.open_scan(
-        CATALOG_ROWS,
-        range,
-        waterline_client::Snapshot::at(snapshot.lsn),
-        ScanOptions::default(),
-    );
-    let mut rows = Vec::new();
-    while let Some(mut batch) = transaction.next_batch(&mut scan).await? {
-        while let Some(row) = batch.next_row() {
-            let columns = decode_row(row.row);
-            rows.extend(
-                columns.ok_or_else(|| {
-                    error!(Corrupt, "a row of catalog {catalog_oid} is not in format {FORMAT_VERSION}")
-                })?,
-            );
-        }
-    }
-    Ok(rows)
+    let rows = snapshot.fetch_rows(CATALOG_ROWS, KeyRange::for_prefix(&prefix.to_bytes())).await?;
+    let rows: Option<Vec<_>> = rows.iter().map(|row| decode_row(row)).collect();
+    let rows =
+        rows.ok_or_else(|| error!(Corrupt, "a row of catalog {catalog_oid} is not in format {FORMAT_VERSION}"))?;
+    Ok(rows.into_iter().flatten().collect())
 }
 
 /// Returns `Some(None)` for the tombstone of a built-in row, and `None` for a malformed row.

@@ -7,8 +7,7 @@ use std::sync::Arc;
 use waterline_protocol::analytics::Tables;
 use waterline_types::{Result, SqlType, TableDescriptor};
 
-use crate::catalog_rows::{CatalogRow, NAME_OFFSET, fetch_database, scan_catalog};
-use crate::snapshot::Snapshot;
+use super::{CatalogRow, NAME_OFFSET, RowSource, fetch_database, scan_catalog};
 
 // Each catalog's OID is followed by the offsets of its columns.
 const PG_CLASS: u32 = 1259;
@@ -40,16 +39,16 @@ const BYTE_ORDER_COLLATION_OIDS: [u32; 4] = [950, 951, 962, 6411];
 type Locale<'a> = (u8, Option<&'a [u8]>);
 const DEFAULT_LOCALE: Locale<'_> = (b'b', Some(b"C.UTF-8"));
 
-/// Returns the tables of `snapshot` with SQL types. The stored catalog lacks the names of built-in types, so
-/// `newest_tables` supplies those.
-pub async fn add_sql_types(snapshot: &Snapshot, newest_tables: &Tables) -> Result<Tables> {
+/// Returns `tables`, which are those of `snapshot`, with SQL types. The stored catalog lacks the names of built-in
+/// types, so `newest_tables` supplies those.
+pub async fn add_sql_types(snapshot: &dyn RowSource, tables: &Tables, newest_tables: &Tables) -> Result<Tables> {
     let known_types = newest_tables.values().flat_map(|table| &table.columns).flat_map(|column| &column.sql_type);
     let type_names: HashMap<_, _> = known_types.map(|known| (known.oid, known.name.as_str())).collect();
     let mut tables_by_database = BTreeMap::<_, Vec<_>>::new();
-    for table in snapshot.tables.values().filter(|table| !table.is_hidden && table.lacks_sql_types()) {
+    for table in tables.values().filter(|table| !table.is_hidden && table.lacks_sql_types()) {
         tables_by_database.entry(&table.database).or_default().push(table);
     }
-    let mut tables = Tables::clone(&snapshot.tables);
+    let mut tables = tables.clone();
     for (database, untyped_tables) in tables_by_database {
         let catalog = StoredCatalog::fetch(snapshot, database).await?;
         for table in untyped_tables {
@@ -70,7 +69,7 @@ struct StoredCatalog {
 }
 
 impl StoredCatalog {
-    async fn fetch(snapshot: &Snapshot, name: &str) -> Result<Self> {
+    async fn fetch(snapshot: &dyn RowSource, name: &str) -> Result<Self> {
         let (database_oid, database) = fetch_database(snapshot, name).await?;
         let fetch_by_oid = |catalog_oid| async move {
             let rows = scan_catalog(snapshot, database_oid, catalog_oid).await?;
