@@ -83,6 +83,7 @@ pub enum Request {
     },
     ListLockWaits,
     ReportWaits(ReportWaits),
+    /// Continues in the background if an owner does not answer within `ROLLBACK_WAIT`.
     Release(RangeInclusive<u32>),
     /// Like `Release`, for a transaction that holds locks for others. It is repeated in the background until it succeeds.
     /// With the shards in which the transaction still holds locks.

@@ -25,6 +25,7 @@ pub(crate) enum Prepared {
 impl Channel {
     /// Takes the remaining locks. This may wait for other transactions, and can be canceled.
     pub(crate) async fn prepare_commit(&mut self, mut request: Box<CommitRequest>) -> Result<Prepared> {
+        self.wait_for_pending_releases().await;
         if let (true, Some(validation)) = (request.is_read_only, &request.validation) {
             self.client.validate_cached_reads(&validation.reads).await?;
             self.end_reads();

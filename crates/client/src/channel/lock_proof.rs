@@ -11,8 +11,8 @@ use waterline_types::{Result, ShardSet, error};
 
 use super::commit::ROLLBACK_WAIT;
 use super::locks::check_epochs;
+use super::releases::send_release;
 use super::{Channel, OpenTransaction};
-use crate::cluster::Target;
 use crate::request::{LockProof, Reply};
 
 impl Channel {
@@ -54,9 +54,7 @@ impl Channel {
         }
         self.get_or_begin_transaction().1.delayed_releases.get_or_insert_default().spawn(async move {
             client.0.session.wait_for_dependents(release.transaction).await;
-            let call_owners =
-                || client.0.router.call_shards(shards, Target::LockOwner, |_| release.clone(), |_, ()| Ok(()));
-            while call_owners().await.is_err() {
+            while send_release(&client.0.router, shards, &release).await.is_err() {
                 tokio::time::sleep(ROLLBACK_WAIT).await;
             }
         });

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use waterline_protocol::page::{Contention, Lock, LockMode, LockReply, LockTarget, LockWait, Release, ShardEpochs};
 use waterline_types::{ErrorKind, Lsn, Result, RowVersion, ShardId, ShardSet, TableId, TransactionId, error};
 
+use super::releases::send_release;
 use super::{Channel, OpenTransaction};
 use crate::cluster::{Router, Target};
 use crate::fast_path::FastPath;
@@ -200,7 +201,7 @@ impl OpenTransaction {
 
     /// Removes the shards in which a confirmed release has left no lock. A planned move takes such a shard without
     /// waiting, and its new epoch must not fail the commit.
-    fn remove_requests(&mut self, request_numbers: RangeInclusive<u32>) {
+    pub(super) fn remove_requests(&mut self, request_numbers: RangeInclusive<u32>) {
         if request_numbers.contains(&self.last_request_number) {
             while let Some(&(_, shards)) =
                 self.earlier_shards.last().filter(|(number, _)| request_numbers.contains(number))
@@ -240,8 +241,7 @@ impl OpenTransaction {
         router: &Router,
         request_numbers: Option<RangeInclusive<u32>>,
     ) -> Result<()> {
-        let build_request = |_: &ShardSet| Release { transaction: self.id, request_numbers: request_numbers.clone() };
-        router.call_shards(self.requested_shards, Target::LockOwner, build_request, |_, ()| Ok(())).await
+        send_release(router, self.requested_shards, &Release { transaction: self.id, request_numbers }).await
     }
 }
 

@@ -10,9 +10,11 @@ mod hand_over;
 mod lock_proof;
 mod locks;
 mod read_ranges;
+mod releases;
 mod row_reservation;
 mod validation;
 
+use std::collections::VecDeque;
 use std::sync::LazyLock;
 
 use metrics::Counter;
@@ -57,6 +59,7 @@ struct OpenTransaction {
     required_locks: Option<Box<LockProof>>,
     /// `None` until the transaction holds locks for others. Then the releases that wait for their commits, or for an owner.
     delayed_releases: Option<Box<JoinSet<()>>>,
+    pending_releases: VecDeque<releases::PendingRelease>,
     intent_count: u32,
     background: background::BackgroundRequests,
     /// The log may have a record of the transaction, so only the log can end it.
@@ -112,6 +115,7 @@ impl Channel {
                 granted_epochs: ShardEpochs::new(),
                 required_locks: None,
                 delayed_releases: None,
+                pending_releases: VecDeque::new(),
                 intent_count: 0,
                 background: Default::default(),
                 is_submitted: false,
@@ -141,6 +145,16 @@ impl Storage for Channel {
         REQUEST_COUNTER.increment(1);
         if let Some(path) = FastPath::from_request(&request) {
             path.count_use();
+        }
+        if let Request::Lock(_)
+        | Request::StartLocks(_)
+        | Request::LockInSpeculation(..)
+        | Request::Validate(..)
+        | Request::LockTables { .. }
+        | Request::GetLockProof(_)
+        | Request::WriteIntent(_) = request
+        {
+            self.wait_for_pending_releases().await;
         }
         match request {
             Request::GetReadPosition => {
@@ -193,7 +207,7 @@ impl Storage for Channel {
             Request::ReleaseEventually(request_numbers, held_shards) => {
                 Box::pin(self.release_eventually(request_numbers, held_shards)).await
             }
-            Request::Release(request_numbers) => Box::pin(self.release_requests(request_numbers)).await,
+            Request::Release(request_numbers) => Box::pin(self.release_with_timeout(request_numbers)).await,
             Request::WriteIntent(writes) => Box::pin(self.write_intent(writes)).await,
             Request::Commit(request) => {
                 let prepared = self.prepare_commit(request).await?;

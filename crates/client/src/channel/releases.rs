@@ -1,0 +1,56 @@
+//! Bounds the wait for a release of some of a transaction's locks, which no cancel request or timeout can end.
+//!
+//! **Invariant.** No request locks or commits while an earlier release is in progress. That wait can be canceled.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use tokio_util::task::AbortOnDropHandle;
+use waterline_protocol::page::Release;
+use waterline_types::{Result, ShardSet};
+
+use super::Channel;
+use super::commit::ROLLBACK_WAIT;
+use crate::cluster::{Router, Target};
+use crate::request::Reply;
+
+pub(super) struct PendingRelease {
+    request_numbers: RangeInclusive<u32>,
+    /// If it fails, the locks are held until the transaction ends.
+    task: AbortOnDropHandle<Result<()>>,
+}
+
+pub(super) async fn send_release(router: &Router, shards: ShardSet, release: &Release) -> Result<()> {
+    router.call_shards(shards, Target::LockOwner, |_| release.clone(), |_, ()| Ok(())).await
+}
+
+impl Channel {
+    /// Continues in the background after `ROLLBACK_WAIT`, or at once if an earlier release is still there.
+    pub(super) async fn release_with_timeout(&mut self, request_numbers: RangeInclusive<u32>) -> Result<Reply> {
+        let Some(transaction) = &mut self.open_transaction else { return Ok(Reply::Done) };
+        let (client, shards) = (self.client.clone(), transaction.requested_shards);
+        let release = Release { transaction: transaction.id, request_numbers: Some(request_numbers.clone()) };
+        let mut call = Box::pin(async move { send_release(&client.0.router, shards, &release).await });
+        let is_blocked = transaction.pending_releases.iter().any(|release| !release.task.is_finished());
+        match tokio::time::timeout(if is_blocked { Duration::ZERO } else { ROLLBACK_WAIT }, &mut call).await {
+            Ok(result) => result.map(|()| transaction.remove_requests(request_numbers))?,
+            Err(_) => {
+                let task = AbortOnDropHandle::new(self.client.0.runtime.spawn(call));
+                transaction.pending_releases.push_back(PendingRelease { request_numbers, task });
+            }
+        }
+        Ok(Reply::Done)
+    }
+
+    /// Cancel safe.
+    pub(super) async fn wait_for_pending_releases(&mut self) {
+        let Some(transaction) = &mut self.open_transaction else { return };
+        while let Some(PendingRelease { request_numbers, task }) = transaction.pending_releases.front_mut() {
+            let request_numbers = request_numbers.clone();
+            if let Ok(Ok(())) = task.await {
+                transaction.remove_requests(request_numbers);
+            }
+            transaction.pending_releases.pop_front();
+        }
+    }
+}
