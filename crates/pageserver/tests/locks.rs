@@ -313,6 +313,18 @@ fn deadlock_through_a_process_fails_a_wait_that_can_fail() {
 }
 
 #[test]
+fn writer_probe_waits_once_a_lock_holder_announces_its_update() {
+    let mut owner = Owner::new();
+    owner.lock_row(1, 1, 5, LockMode::ForUpdate);
+    assert_eq!(owner.lock_row(2, 1, 5, LockMode::WriterProbe), GRANTED);
+    assert_eq!(owner.lock_row(3, 1, 5, LockMode::HolderProbe), None);
+    assert_eq!(owner.lock_row(1, 2, 5, NoKeyUpdate), GRANTED);
+    assert_eq!(owner.lock_row(2, 2, 5, LockMode::WriterProbe), None);
+    assert_eq!(owner.commit_transaction(1), [(3, Ok(())), (2, Ok(()))]);
+    assert_eq!(owner.0.get_row_lock_count(), 0);
+}
+
+#[test]
 fn probe_waits_only_for_inserts_and_deletes_and_holds_nothing() {
     let mut owner = Owner::new();
     owner.lock_row(1, 1, 5, Update);
