@@ -66,9 +66,14 @@ class ReportGenerator:
         row_count = min(source.max_row_count, 128 ** len(keys))
         return Relation(format_select(targets, f"({source.sql}) AS s", tail), row_count, ("a",) * (len(keys) == 1))
 
+    def generate_constant(self) -> str:
+        return f"coalesce({self.random.choice(COLUMN_NAMES)}, 0) * 0 + 10"
+
+    def generate_shift(self, window: str, function: str = "lag") -> str:
+        return f"({function}({self.generate_constant()}, 1, 0) OVER ({window}) IS NULL)::int"
+
     def generate_window_call(self, window: str) -> str:
         column = self.random.choice(COLUMN_NAMES)
-        constant = f"coalesce({column}, 0) * 0 + 10"
         calls = [
             "count(*) OVER ()",
             f"sum({column}) OVER (PARTITION BY {self.random.choice(COLUMN_NAMES)})",
@@ -76,9 +81,9 @@ class ReportGenerator:
             f"dense_rank() OVER ({window})",
             f"{self.random.choice(['sum', 'min', 'max', 'count'])}({column}) OVER ({window})",
             # These are constant if the calls with one window see peers in the same order.
-            f"100 * avg({constant}) OVER ({window} ROWS 6 PRECEDING)",
+            f"100 * avg({self.generate_constant()}) OVER ({window} ROWS 6 PRECEDING)",
             f"row_number() OVER ({window}) - count(*) OVER ({window} ROWS UNBOUNDED PRECEDING)",
-            *[f"(lag({constant}, 1, 0) OVER ({window}) IS NULL)::int"] * 4,
+            *[self.generate_shift(window)] * 4,
         ]
         return f"abs({self.random.choice(calls)})::bigint % 97"
 
@@ -92,6 +97,9 @@ class ReportGenerator:
         if source.unique_columns:
             kept[0] = source.unique_columns[0]
         calls = [self.generate_window_call(self.random.choice(windows)) for _ in range(self.random.randint(1, 4))]
+        if self.random.random() < 0.3:
+            function = self.random.choice(["lag", "lead"])
+            calls += [self.generate_shift(window, function) for window in windows * 2]
         targets = [*[*kept, *calls][:2], f"({' + '.join(calls)}) % 97"]
         unique_columns = ("a",) * bool(source.unique_columns)
         return Relation(format_select(targets, f"({source.sql}) AS s"), source.max_row_count, unique_columns)
@@ -124,6 +132,8 @@ class ReportGenerator:
         top = self.add_limit(self.generate_relation(0), [other_key, key, streamed])
         ranked = format_select([streamed, key, f"rank() OVER (ORDER BY {streamed}) % 97"], f"({source.sql}) AS s")
         join = f"({top.sql}) AS o {self.random.choice(['', 'RIGHT'])} JOIN ({ranked}) AS s ON s.b % 2 = o.{key} % 2"
+        # The filter keeps the window, and so its order, in a statement that does not select its column.
+        join += self.random.choice(["", " WHERE s.c >= 0"])
         return Relation(format_select(["s.a", f"o.{other_key}", "s.c"], join), source.max_row_count * top.max_row_count)
 
     def add_join(self, source: Relation, other: Relation | None = None) -> Relation:
@@ -159,11 +169,15 @@ class ReportGenerator:
         source = self.generate_relation(self.random.randint(1, 4))
         keys = self.random.choice([self.shuffle_columns(), list(COLUMN_NAMES)])[: self.random.randint(1, 3)]
         key_list, order = ", ".join(keys), self.generate_order(keys)
+        if self.random.random() < 0.2:
+            # The order that an ordered join seems to have.
+            key_list, order = "a, b", "ORDER BY a, b"
         limit = self.random.choice(["LIMIT 3", "LIMIT 50", "LIMIT 2000"])
         statements = [
             f"SELECT {key_list} FROM ({source.sql}) AS s {order} {limit}",
             f"SELECT {key_list}, count(*) FROM ({source.sql}) AS s GROUP BY {key_list} {order} {limit}",
             f"SELECT {key_list}, count(*) OVER () FROM ({source.sql}) AS s GROUP BY {key_list} {order} {limit}",
+            f"SELECT sum(a), sum(b), sum(c) FROM ({source.sql}) AS s",
             f"SELECT count(*) FROM (SELECT DISTINCT {key_list} FROM ({source.sql}) AS s) AS s",
         ]
         return self.random.choice(statements)
