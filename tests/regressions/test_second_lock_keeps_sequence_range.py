@@ -42,7 +42,6 @@ def urls(start_shared_cluster) -> list[str]:
 
 
 @pytest.mark.parametrize("lock_statement", LOCK_STATEMENTS)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_values_ascend_under_second_lock(urls: list[str], lock_statement: str) -> None:
     versions = take_successive_versions(urls, lock_statement)
     assert versions == sorted(versions)

@@ -85,8 +85,8 @@ fn get_row_lock_count() -> u64 {
     transaction::with_active(|transaction| transaction.get_row_lock_count()).unwrap_or(0)
 }
 
-/// Returns whether the next value of `relation` must come from a range that is requested now. New locks cause that once
-/// per command at most, so that a bulk upsert does not wait for the log at each row.
+/// Returns whether the next value of `relation` must come from a range that is requested now. New row locks cause that
+/// once per command at most, so that a bulk upsert does not wait for the log at each row.
 #[inline]
 pub unsafe fn needs_new_range(relation: pg_sys::Relation) -> bool {
     let lock_counts = get_lock_counts();
@@ -97,8 +97,9 @@ pub unsafe fn needs_new_range(relation: pg_sys::Relation) -> bool {
     let command = pg_sys::GetCurrentCommandId(false);
     let mut renewals = RENEWALS.borrow_mut();
     renewals.retain(|last| {
-        let is_current =
-            (last.lock_counts == lock_counts || last.command == command) && last.read_number >= READ_NUMBER.get();
+        let is_current = (last.lock_counts.0 == lock_counts.0 || last.command == command)
+            && last.lock_counts.1 == lock_counts.1
+            && last.read_number >= READ_NUMBER.get();
         last.transaction_id == transaction_id && (last.sequence != sequence || is_current)
     });
     let is_due = renewals.iter().all(|last| last.sequence != sequence);
