@@ -1,25 +1,26 @@
-"""A row below the size limit must keep a log node within its `memory_budget`."""
+"""A row below the size limit must keep log nodes, page servers and the transcoder within their `memory_budget`."""
 
 import pytest
 
 from regressions.test_reads_exceed_memory_budget import get_peak_mib
 
 BUDGET_MIB = 512
+ROLES = ("log", "pageserver", "transcoder")
 
 
-def check_log_memory(start_cluster, row_mib: int) -> None:
-    cluster = start_cluster({"log.memory_budget": f"{BUDGET_MIB}MiB"}, computes=1)
+def check_peak_memory(start_cluster, row_mib: int) -> None:
+    cluster = start_cluster({f"{role}.memory_budget": f"{BUDGET_MIB}MiB" for role in ROLES}, computes=1)
     cluster.query("CREATE TABLE documents (id int PRIMARY KEY, body bytea)")
     body = f"(SELECT string_agg(sha512(int4send(part)), '') FROM generate_series(1, {row_mib * 2**20 // 64}) AS part)"
     cluster.query(f"INSERT INTO documents VALUES (1, {body})")
     cluster.tier()
-    assert max(get_peak_mib(cluster, name) for name in cluster.get_node_names("log")) <= BUDGET_MIB
+    assert max(get_peak_mib(cluster, name) for name in cluster.get_node_names(*ROLES)) <= BUDGET_MIB
 
 
 @pytest.mark.xfail(reason="known issue", strict=False)
 def test_large_row_fits_the_budget(start_cluster):
-    check_log_memory(start_cluster, 80)
+    check_peak_memory(start_cluster, 80)
 
 
 def test_small_row_fits_the_budget_control(start_cluster):
-    check_log_memory(start_cluster, 1)
+    check_peak_memory(start_cluster, 1)

@@ -80,4 +80,5 @@ def main() -> None:
                     archive.add(path, path.relative_to(directory))
 
 
-main()
+if __name__ == "__main__":
+    main()

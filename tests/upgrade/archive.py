@@ -10,9 +10,9 @@ from upgrade.history import get_archive_path
 
 
 @contextmanager
-def extract_archive(format_version: int) -> Iterator[Path]:
+def extract_archive(format_version: int, suffix: str = "") -> Iterator[Path]:
     with tempfile.TemporaryDirectory(prefix="waterline-") as directory:
-        with tarfile.open(get_archive_path(format_version)) as archive:
+        with tarfile.open(get_archive_path(format_version, suffix)) as archive:
             archive.extractall(directory, filter="data")
         # Under root, PostgreSQL runs as another user.
         Path(directory).chmod(0o711)

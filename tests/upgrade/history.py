@@ -93,5 +93,5 @@ UNFOLDED = [
 SECOND_DATABASE = "CREATE TABLE rates AS SELECT n * 4.5 AS rate FROM generate_series(1, 3) AS n"
 
 
-def get_archive_path(format_version: int) -> Path:
-    return Path(__file__).with_name(f"format-{format_version}.tar.xz")
+def get_archive_path(format_version: int, suffix: str = "") -> Path:
+    return Path(__file__).with_name(f"format-{format_version}{suffix}.tar.xz")

@@ -19,15 +19,12 @@ use waterline_columnar::{
 use waterline_types::record::{LeaseHolder, Watermark};
 use waterline_types::{
     ClusterId, ClusterIdentity, ControlState, Epoch, Error, ErrorKind, KeyRange, Lsn, Result, RowReader,
-    TableDescriptor, error,
+    SKIPPED_LSN_COUNT, TableDescriptor, error,
 };
 
 use crate::collector::Collector;
 use crate::writer::ManifestWriter;
 
-/// A restore in place skips this many LSNs. The lost log cannot have been that far ahead of its watermark, so no LSN
-/// that a client has seen is reused, and the new cluster's epochs fence any process of the old one.
-const SKIPPED_LSN_COUNT: u64 = 1 << 32;
 const CACHE_BYTES: u64 = 256 << 20;
 const CONCURRENT_FILE_COUNT: usize = 8;
 /// How often each node looks for the object at [`get_replacement_path`].

@@ -209,7 +209,11 @@ pub struct RecordBatch {
 
 /// A consensus message from another log node, in the log's own encoding.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Replicate(pub Bytes);
+pub struct Replicate {
+    pub message: Bytes,
+    /// The payloads of the message's entries. They are separate, so that encoding the message does not copy them.
+    pub payloads: Vec<Bytes>,
+}
 
 /// Any node returns its own view of the log.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -6,6 +6,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::Lsn;
 
+/// A restore in place skips this many LSNs. The lost log cannot have been that far ahead of its watermark, so no LSN
+/// that a client has seen is reused, and the new cluster's epochs fence any process of the old one.
+pub const SKIPPED_LSN_COUNT: u64 = 1 << 32;
+
+/// Tells apart the histories of formats 1 and 2, which have no id, by their positions. An empty one precedes any other.
+pub fn is_separated_by_restore(first_lsn: Lsn, second_lsn: Lsn) -> bool {
+    first_lsn.min(second_lsn) > Lsn::ZERO && first_lsn.0.abs_diff(second_lsn.0) >= SKIPPED_LSN_COUNT / 2
+}
+
 /// Drawn at random by the first leader of a log, and by each restore. Never 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
@@ -65,6 +74,6 @@ impl ClusterIdentity {
 
     /// Returns whether a log or manifest that has reached `lsn` and has `id` can belong to this cluster.
     pub fn matches_state(&self, id: Option<ClusterId>, lsn: Lsn) -> bool {
-        id.map_or(lsn < self.first_lsn, |id| id == self.id)
+        id.map_or(lsn < self.first_lsn && !is_separated_by_restore(lsn, self.first_lsn), |id| id == self.id)
     }
 }

@@ -17,7 +17,7 @@ pub mod varint;
 pub mod versions;
 pub mod write_batch;
 
-pub use cluster::{ClusterId, ClusterIdentity, HistoryId};
+pub use cluster::{ClusterId, ClusterIdentity, HistoryId, SKIPPED_LSN_COUNT, is_separated_by_restore};
 pub use control::ControlState;
 pub use error::{Error, ErrorKind, Result};
 pub use footprint::{ColumnMask, Footprint};

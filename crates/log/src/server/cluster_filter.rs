@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use waterline_types::{ClusterIdentity, ControlState, Lsn, NodeName};
+use waterline_types::{ClusterIdentity, ControlState, Lsn, NodeName, is_separated_by_restore};
 
 /// A refused node is reported for this long after its last message.
 const REPORT_DURATION: Duration = Duration::from_secs(3);
@@ -28,7 +28,16 @@ impl From<&ControlState> for AppliedHistory {
 impl AppliedHistory {
     fn admits_history(&self, other: &Self) -> bool {
         let other_id = other.cluster.as_ref().map(|cluster| cluster.id);
-        self.cluster.as_ref().is_none_or(|cluster| cluster.matches_state(other_id, other.lsn))
+        match &self.cluster {
+            Some(cluster) => cluster.matches_state(other_id, other.lsn),
+            None => other_id.is_some() || !is_separated_by_restore(self.lsn, other.lsn),
+        }
+    }
+
+    /// A candidate without an id may have the disk of another cluster. One that has this cluster's committed entries
+    /// learns from the voter's own campaign that they are committed, and then has the id too.
+    pub fn can_get_vote(&self, voter_state: &ControlState) -> bool {
+        self.cluster.is_some() || voter_state.cluster.is_none()
     }
 
     fn describe_history(&self) -> String {
@@ -100,6 +109,9 @@ mod tests {
             (&created, upgraded.clone(), false),
             (&upgraded, build_state(None, 39), true),
             (&upgraded, build_state(None, 40), false),
+            (&build_state(Some((9, 1 << 32)), 1 << 32), build_state(None, 39), false),
+            (&build_state(None, 1 << 32), build_state(None, 39), false),
+            (&build_state(None, 1 << 32), build_state(None, 0), true),
         ] {
             for (receiver, sender) in [(first, &second), (&second, first)] {
                 let mut filter = ClusterFilter::default();

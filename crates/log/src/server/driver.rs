@@ -15,13 +15,13 @@ use waterline_types::control::Layout;
 use waterline_types::{ClusterIdentity, ControlState, HistoryId, Lsn, Record, Result};
 
 use super::Event;
-use super::cluster_filter::{AppliedHistory, ClusterFilter};
+use super::cluster_filter::ClusterFilter;
 use super::configuration::build_coordinator_options;
 use super::feed::Feed;
 use super::pacer::Pacer;
-use super::peers::Peers;
+use super::peers::{Peers, decode_message};
 use super::subscribers::Subscribers;
-use crate::consensus::{DiskWrite, Envelope, TICK_MS};
+use crate::consensus::{DiskWrite, PeerMessage, TICK_MS};
 use crate::node::{Attempt, CommittedBatch, FeedEvent, LogNode};
 use crate::storage::SparePool;
 
@@ -170,9 +170,13 @@ impl Driver {
         match request {
             LogRequest::Submit(submit, responder) => node.submit((responder, now), submit.0, Attempt::Repeated),
             LogRequest::SubmitOnce(submit, responder) => node.submit((responder, now), submit.0, Attempt::First),
-            LogRequest::Replicate(message, _) => match postcard::from_bytes::<(AppliedHistory, Envelope)>(&message.0) {
+            LogRequest::Replicate(message, _) => match decode_message(message) {
                 Ok((history, envelope)) => {
-                    if self.cluster_filter.admit_sender(node.get_state(), &envelope.from, history) {
+                    let is_refused_candidate = matches!(envelope.message, PeerMessage::VoteRequest { .. })
+                        && !history.can_get_vote(node.get_state());
+                    if self.cluster_filter.admit_sender(node.get_state(), &envelope.from, history)
+                        && !is_refused_candidate
+                    {
                         node.receive(envelope)?;
                     }
                 }
@@ -223,8 +227,8 @@ impl Driver {
             // If the writer has failed, its error is already in the event queue.
             let _ = self.disk.send(output.writes);
         }
-        for (to, envelope) in &output.messages {
-            self.peers.send(to, &self.node.get_state().into(), envelope);
+        for (to, envelope) in output.messages {
+            self.peers.send(&to, &self.node.get_state().into(), envelope);
         }
         if let Some(((_, arrival_time), Ok(_))) = output.receipts.first() {
             self.metrics.commit_seconds.record(arrival_time.elapsed());

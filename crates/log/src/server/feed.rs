@@ -146,7 +146,7 @@ impl Feed {
                 FetchReply { batches, committed_lsn, is_last }
             });
             match reply {
-                Ok(reply) if !reply.is_last => match responder.send_partial(&reply) {
+                Ok(reply) if !reply.is_last => match responder.send_shared_partial(&reply, &reply.batches) {
                     Ok(()) => request.after = through_lsn,
                     Err(error) => break Err(error),
                 },
@@ -156,7 +156,10 @@ impl Feed {
                 tokio::time::sleep(Duration::from_millis(request.pause_ms.into())).await;
             }
         };
-        responder.send(last_reply);
+        match last_reply {
+            Ok(reply) => responder.send_shared(&reply, &reply.batches),
+            Err(error) => responder.send(Err(error)),
+        }
     }
 
     async fn wait_for_records(&self, after: Lsn) {

@@ -18,8 +18,10 @@ use waterline_types::NodeName;
 use super::Event;
 use super::cluster_filter::AppliedHistory;
 use crate::consensus::{Envelope, PeerMessage};
-use crate::entry::append_encoded;
+use crate::entry::{Entry, append_encoded};
 
+/// Enough for most messages without their payloads.
+const MESSAGE_BYTES: usize = 256;
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -46,10 +48,23 @@ impl Link {
     }
 }
 
-/// The buffer is sized first, because growing it would copy the entries again.
-fn encode_message(message: (&AppliedHistory, &Envelope)) -> Replicate {
-    let byte_count = postcard::experimental::serialized_size(&message).unwrap_or(0);
-    Replicate(append_encoded(&message, Vec::with_capacity(byte_count)).into())
+fn get_entries(envelope: &mut Envelope) -> &mut [Entry] {
+    if let PeerMessage::Append { entries, .. } = &mut envelope.message { entries } else { &mut [] }
+}
+
+fn encode_message(history: &AppliedHistory, mut envelope: Envelope) -> Replicate {
+    let payloads = get_entries(&mut envelope).iter_mut().map(|entry| std::mem::take(&mut entry.payload)).collect();
+    Replicate { message: append_encoded(&(history, envelope), Vec::with_capacity(MESSAGE_BYTES)).into(), payloads }
+}
+
+pub(super) fn decode_message(request: Replicate) -> postcard::Result<(AppliedHistory, Envelope)> {
+    let (history, mut envelope) = postcard::from_bytes(&request.message)?;
+    let entries = get_entries(&mut envelope);
+    if entries.len() != request.payloads.len() {
+        return Err(postcard::Error::DeserializeBadEncoding);
+    }
+    entries.iter_mut().zip(request.payloads).for_each(|(entry, payload)| entry.payload = payload);
+    Ok((history, envelope))
 }
 
 pub(super) struct Peers {
@@ -73,15 +88,15 @@ impl Peers {
     }
 
     /// Drops the message if it cannot be queued. Consensus repeats what it needs.
-    pub fn send(&mut self, to: &NodeName, history: &AppliedHistory, envelope: &Envelope) {
+    pub fn send(&mut self, to: &NodeName, history: &AppliedHistory, envelope: Envelope) {
         if !self.links.contains_key(to)
             && let Some(node) = self.config.get_node(to)
         {
             self.links.insert(to.clone(), Link::new(&self.transport, &node.address));
         }
-        if let Some(link) = self.links.get(to)
-            && let Err(error) = link.select_peer(&envelope.message).send(&encode_message((history, envelope)))
-        {
+        let Some(peer) = self.links.get(to).map(|link| link.select_peer(&envelope.message)) else { return };
+        let request = encode_message(history, envelope);
+        if let Err(error) = peer.send_shared(&request, &request.payloads) {
             tracing::debug!(%to, %error, "dropped a message");
         }
     }

@@ -193,8 +193,10 @@ impl LogWriter {
     fn sync_buffer(&mut self) -> io::Result<()> {
         let Some(active) = self.active.as_ref().filter(|_| !self.buffer.is_empty()) else { return Ok(()) };
         active.file.write_all_at(&self.buffer, active.end.offset - self.buffer.len() as u64)?;
-        active.file.sync_data()?;
         self.buffer.clear();
+        // Only an entry that exceeds a segment makes it larger.
+        self.buffer.shrink_to(2 * self.segment_bytes as usize);
+        active.file.sync_data()?;
         self.catalog.segments.write().last_mut().expect("the active segment is listed").extend_to(active.end);
         if self.is_sole_copy { self.write_sole_copy_index(active.end.index - 1) } else { Ok(()) }
     }

@@ -31,19 +31,77 @@ const COMPRESSED_BATCH_SIZES: RangeInclusive<usize> = 512..=512 * 1024;
 /// Set in the length of a frame that is a compressed batch of other frames.
 const COMPRESSED_FLAG: u32 = 1 << 31;
 
-/// Appends one frame. On an error, `output` is unchanged.
-pub(super) fn encode_frame(output: &mut Vec<u8>, payload: &impl Serialize) -> Result<()> {
-    let start = output.len();
-    output.extend([0; HEADER_BYTES]);
-    let result = postcard::to_io(payload, &mut *output).map(drop);
-    let length = output.len() - start - HEADER_BYTES;
-    if result.is_err() || length > MAX_FRAME_BYTES {
-        output.truncate(start);
-        result?;
-        return Err(error!(LimitExceeded, "message of {length} bytes exceeds the limit of {MAX_FRAME_BYTES}"));
+/// A smaller buffer is copied, which saves a write. No compressed batch is this large.
+const MIN_SHARED_BYTES: usize = MAX_RETAINED_BYTES;
+
+/// Encoded frames. Large buffers are not copied, so that all connections share one copy of a large log entry.
+#[derive(Default)]
+struct FrameBuffer {
+    bytes: Vec<u8>,
+    /// Each is sent before the byte of `bytes` at its offset.
+    shared_parts: Vec<(usize, Bytes)>,
+}
+
+struct FrameSink<'a> {
+    output: &'a mut FrameBuffer,
+    shared_buffers: &'a [Bytes],
+}
+
+impl std::io::Write for FrameSink<'_> {
+    #[inline]
+    fn write(&mut self, part: &[u8]) -> std::io::Result<usize> {
+        if part.len() >= MIN_SHARED_BYTES
+            && let Some(buffer) = self.shared_buffers.iter().find(|buffer| std::ptr::eq(&buffer[..], part))
+        {
+            self.output.shared_parts.push((self.output.bytes.len(), buffer.clone()));
+        } else {
+            self.output.bytes.extend_from_slice(part);
+        }
+        Ok(part.len())
     }
-    output[start..start + HEADER_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
-    Ok(())
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+impl FrameBuffer {
+    fn get_byte_count(&self) -> usize {
+        self.bytes.len() + self.shared_parts.iter().map(|(_, part)| part.len()).sum::<usize>()
+    }
+
+    /// `shared_buffers` are fields of `payload`. On an error, the buffer is unchanged.
+    fn append_frame(&mut self, payload: &impl Serialize, shared_buffers: &[Bytes]) -> Result<()> {
+        let (start, part_count) = (self.bytes.len(), self.shared_parts.len());
+        self.bytes.extend([0; HEADER_BYTES]);
+        let previous_bytes = self.get_byte_count();
+        let result = postcard::to_io(payload, FrameSink { output: self, shared_buffers }).map(drop);
+        let length = self.get_byte_count() - previous_bytes;
+        if result.is_err() || length > MAX_FRAME_BYTES {
+            self.bytes.truncate(start);
+            self.shared_parts.truncate(part_count);
+            result?;
+            return Err(error!(LimitExceeded, "message of {length} bytes exceeds the limit of {MAX_FRAME_BYTES}"));
+        }
+        self.bytes[start..start + HEADER_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
+        Ok(())
+    }
+
+    /// Leaves no shared part.
+    async fn write_frames(&mut self, stream: &mut (impl AsyncWrite + Unpin)) -> Result<()> {
+        let mut start = 0;
+        for (offset, part) in self.shared_parts.drain(..) {
+            stream.write_all(&self.bytes[start..offset]).await?;
+            stream.write_all(&part).await?;
+            start = offset;
+        }
+        Ok(stream.write_all(&self.bytes[start..]).await?)
+    }
+}
+
+pub(super) fn encode_frame(payload: &impl Serialize) -> Result<Vec<u8>> {
+    let mut buffer = FrameBuffer::default();
+    buffer.append_frame(payload, &[]).map(|()| buffer.bytes)
 }
 
 #[derive(Default)]
@@ -70,6 +128,10 @@ impl FrameReader {
                 if self.buffer.len() >= HEADER_BYTES + length {
                     self.buffer.advance(HEADER_BYTES);
                     let payload = self.buffer.split_to(length).freeze();
+                    if length > MAX_RESERVED_BYTES {
+                        // The rest would keep the whole allocation for as long as the connection lasts.
+                        self.buffer = BytesMut::from(&self.buffer[..]);
+                    }
                     if header & COMPRESSED_FLAG == 0 {
                         return Ok(payload);
                     }
@@ -130,7 +192,7 @@ pub(super) struct OutputQueue {
 
 #[derive(Default)]
 struct QueuedFrames {
-    bytes: Vec<u8>,
+    buffer: FrameBuffer,
     /// Excludes the deferred frames, which cause no write.
     frame_count: u64,
     urgency: Urgency,
@@ -138,17 +200,27 @@ struct QueuedFrames {
 
 impl OutputQueue {
     pub fn push_frame(&self, payload: &impl Serialize, urgency: Urgency) -> Result<()> {
+        self.push_shared_frame(payload, &[], urgency)
+    }
+
+    /// Does not copy the large ones of `shared_buffers`, which are fields of `payload`.
+    pub fn push_shared_frame(
+        &self,
+        payload: &impl Serialize,
+        shared_buffers: &[Bytes],
+        urgency: Urgency,
+    ) -> Result<()> {
         let mut frames = self.frames.lock();
-        encode_frame(&mut frames.bytes, payload)?;
+        frames.buffer.append_frame(payload, shared_buffers)?;
         frames.frame_count += u64::from(urgency > Urgency::Deferred);
-        let urgency = if frames.bytes.len() >= FULL_BATCH_BYTES { Urgency::Immediate } else { urgency };
+        let urgency = if frames.buffer.get_byte_count() >= FULL_BATCH_BYTES { Urgency::Immediate } else { urgency };
         self.raise_urgency(frames, urgency);
         Ok(())
     }
 
     pub fn flush_deferred_frames(&self) {
         let frames = self.frames.lock();
-        if !frames.bytes.is_empty() {
+        if !frames.buffer.bytes.is_empty() {
             self.raise_urgency(frames, Urgency::Normal);
         }
     }
@@ -165,7 +237,7 @@ impl OutputQueue {
     }
 
     pub fn get_byte_count(&self) -> usize {
-        self.frames.lock().bytes.len()
+        self.frames.lock().buffer.get_byte_count()
     }
 
     pub async fn wait_for_capacity(&self, max_bytes: usize) {
@@ -193,17 +265,17 @@ impl OutputQueue {
             }
             std::mem::swap(&mut batch, &mut self.frames.lock());
             self.is_drained.notify_one();
-            if is_busy && COMPRESSED_BATCH_SIZES.contains(&batch.bytes.len()) {
+            if is_busy && COMPRESSED_BATCH_SIZES.contains(&batch.buffer.get_byte_count()) {
                 metrics::counter!("waterline_transport_compressed_writes_total").increment(1);
-                stream.write_all(&compress_batch(&batch.bytes, &mut compressor)?).await?;
+                stream.write_all(&compress_batch(&batch.buffer.bytes, &mut compressor)?).await?;
             } else {
-                stream.write_all(&batch.bytes).await?;
+                batch.buffer.write_frames(&mut stream).await?;
             }
             stream.flush().await?;
             let busy_rate = if is_busy { MIN_BUSY_FRAMES_PER_SECOND } else { BUSY_FRAMES_PER_SECOND };
             is_busy = is_batching && rate.add_events(batch.frame_count, Instant::now()) >= busy_rate;
-            batch.bytes.clear();
-            batch.bytes.shrink_to(MAX_RETAINED_BYTES);
+            batch.buffer.bytes.clear();
+            batch.buffer.bytes.shrink_to(MAX_RETAINED_BYTES);
             (batch.frame_count, batch.urgency) = (0, Urgency::Deferred);
         }
     }
@@ -223,7 +295,7 @@ mod tests {
             let mut frames = Vec::new();
             for _ in 0..random.random_range(1..10) {
                 payloads.push(random.random_range(0..20).to_string().repeat(random.random_range(0..200)));
-                encode_frame(&mut frames, payloads.last().unwrap()).unwrap();
+                frames.extend(encode_frame(payloads.last().unwrap()).unwrap());
             }
             if random.random_bool(0.7) {
                 stream.extend(compress_batch(&frames, &mut compressor).unwrap());
@@ -244,6 +316,17 @@ mod tests {
                 assert_eq!(postcard::from_bytes::<&str>(&frame).unwrap(), expected);
             }
         }
+    }
+
+    #[tokio::test]
+    async fn shared_buffers_are_sent_in_place_without_a_copy() {
+        let fields = [(1, MIN_SHARED_BYTES), (2, 5), (3, MIN_SHARED_BYTES + 1)]
+            .map(|(byte, count)| Bytes::from(vec![byte; count]));
+        let (mut buffer, mut stream) = (FrameBuffer::default(), Vec::new());
+        (0..2).for_each(|_| buffer.append_frame(&(&fields, 7), &fields).unwrap());
+        assert!(buffer.bytes.len() < 100);
+        buffer.write_frames(&mut stream).await.unwrap();
+        assert!(stream == encode_frame(&(&fields, 7)).unwrap().repeat(2));
     }
 
     #[tokio::test]

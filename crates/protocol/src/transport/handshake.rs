@@ -190,8 +190,7 @@ pub fn is_loopback_address(address: &str) -> bool {
 }
 
 async fn write_frame(stream: &mut Box<dyn Stream>, payload: &impl Serialize) -> Result<()> {
-    let mut frame = Vec::new();
-    encode_frame(&mut frame, payload)?;
+    let frame = encode_frame(payload)?;
     stream.write_all(&frame).await?;
     Ok(stream.flush().await?)
 }

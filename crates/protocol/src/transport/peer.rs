@@ -175,6 +175,12 @@ impl<S: Service> Peer<S> {
         self.send_with_urgency(request, Urgency::Immediate)
     }
 
+    /// As [`Self::send`], without a copy of the large ones of `shared_buffers`, which are fields of `request`.
+    pub fn send_shared<C: Call<S>>(&self, request: &C, shared_buffers: &[Bytes]) -> Result<()> {
+        let frame = (ONE_WAY_ID, C::NAME_HASH, request);
+        self.get_connection()?.output.push_shared_frame(&frame, shared_buffers, Urgency::Immediate)
+    }
+
     pub fn send_with_urgency<C: Call<S>>(&self, request: &C, urgency: Urgency) -> Result<()> {
         self.get_connection()?.output.push_frame(&(ONE_WAY_ID, C::NAME_HASH, request), urgency)
     }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::DuplexStream;
@@ -32,10 +33,15 @@ impl UntypedResponder {
     }
 
     /// Returns the connection's queue, if the reply is in it.
-    fn send<R: Serialize>(&mut self, result: Result<R>, urgency: Urgency) -> Option<Arc<OutputQueue>> {
+    fn send<R: Serialize>(
+        &mut self,
+        result: Result<R>,
+        shared_buffers: &[Bytes],
+        urgency: Urgency,
+    ) -> Option<Arc<OutputQueue>> {
         let request_id = std::mem::replace(&mut self.request_id, ONE_WAY_ID);
         let output = self.output.upgrade().filter(|_| request_id != ONE_WAY_ID)?;
-        if let Err(error) = output.push_frame(&(request_id, result), urgency) {
+        if let Err(error) = output.push_shared_frame(&(request_id, result), shared_buffers, urgency) {
             output.push_frame(&(request_id, Err::<(), _>(error)), urgency).expect("an error fits in a frame");
         }
         Some(output)
@@ -45,7 +51,7 @@ impl UntypedResponder {
 impl Drop for UntypedResponder {
     fn drop(&mut self) {
         if self.request_id != ONE_WAY_ID {
-            self.send::<()>(Err(error!(Unavailable, "the node dropped the request")), Urgency::Normal);
+            self.send::<()>(Err(error!(Unavailable, "the node dropped the request")), &[], Urgency::Normal);
         }
     }
 }
@@ -56,7 +62,7 @@ pub struct ReplyBatch(Vec<Arc<OutputQueue>>);
 
 impl ReplyBatch {
     pub fn add_reply<R: Serialize>(&mut self, mut responder: Responder<R>, result: Result<R>) {
-        self.0.extend(responder.inner.send(result, Urgency::Deferred));
+        self.0.extend(responder.inner.send(result, &[], Urgency::Deferred));
     }
 }
 
@@ -74,22 +80,32 @@ pub struct Responder<R> {
 
 impl<R: Serialize> Responder<R> {
     pub fn send(mut self, result: Result<R>) {
-        self.inner.send(result, Urgency::Normal);
+        self.inner.send(result, &[], Urgency::Normal);
+    }
+
+    /// As [`Self::send`], without a copy of the large ones of `shared_buffers`, which are fields of `reply`.
+    pub fn send_shared(mut self, reply: &R, shared_buffers: &[Bytes]) {
+        self.inner.send(Ok(reply), shared_buffers, Urgency::Normal);
+    }
+
+    /// The same for [`Self::send_partial`].
+    pub fn send_shared_partial(&self, reply: &R, shared_buffers: &[Bytes]) -> Result<()> {
+        self.push_partial(reply, shared_buffers, Urgency::Normal)
     }
 
     /// Sends one of the replies to a [`Peer::call_stream`](super::Peer::call_stream). [`Self::send`] sends the last.
     pub fn send_partial(&self, reply: &R) -> Result<()> {
-        self.push_partial(reply, Urgency::Normal)
+        self.push_partial(reply, &[], Urgency::Normal)
     }
 
     /// As [`Self::send_partial`], but costs no packet: `reply` waits for the connection's next reply, and precedes it.
     pub fn defer_partial(&self, reply: &R) -> Result<()> {
-        self.push_partial(reply, Urgency::Deferred)
+        self.push_partial(reply, &[], Urgency::Deferred)
     }
 
-    fn push_partial(&self, reply: &R, urgency: Urgency) -> Result<()> {
+    fn push_partial(&self, reply: &R, shared_buffers: &[Bytes], urgency: Urgency) -> Result<()> {
         let output = self.inner.output.upgrade().ok_or_else(|| error!(Unavailable, "connection closed"))?;
-        output.push_frame(&(self.inner.request_id, Ok::<_, Error>(reply)), urgency)
+        output.push_shared_frame(&(self.inner.request_id, Ok::<_, Error>(reply)), shared_buffers, urgency)
     }
 
     pub fn is_disconnected(&self) -> bool {
