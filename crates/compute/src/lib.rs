@@ -2,6 +2,7 @@
 
 mod admission;
 pub mod frontend;
+pub mod index_verification;
 mod pool;
 mod postgres;
 mod prefetch;

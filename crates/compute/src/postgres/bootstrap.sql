@@ -20,6 +20,11 @@ ALTER ROLE postgres PASSWORD :postgres_password;
 -- Tells the configured password from one that ALTER ROLE sets. The working directory is the data directory.
 COPY (SELECT rolpassword FROM pg_authid WHERE rolname = 'postgres') TO '/proc/self/cwd/configured_verifier';
 
+CREATE FUNCTION waterline.verify_index(index regclass) RETURNS boolean
+LANGUAGE c STRICT AS 'libwaterline', 'waterline_verify_index';
+
+ALTER EXTENSION waterline ADD FUNCTION waterline.verify_index;
+
 -- The other two databases are copied again, so that all three have the same catalog.
 ALTER DATABASE template0 IS_TEMPLATE false;
 

@@ -143,20 +143,13 @@ impl Instance {
             settings::render_settings(&self.context, &self.installation, &self.connection_settings, user_lines)?;
         self.write_file("postgresql.conf", settings)?;
         self.write_file("pg_hba.conf", settings::AUTHENTICATION_RULES)?;
-        self.write_file(PEER_PASSWORD_FILE, self.derive_peer_password())?;
+        self.write_file(PEER_PASSWORD_FILE, derive_peer_password(&self.context.config))?;
         if let Some(tls) = &self.context.config.tls {
             let path = &tls.ca_certificate;
             let certificate = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
             self.write_file(settings::CA_CERTIFICATE_FILE, certificate)?;
         }
         Ok(())
-    }
-
-    /// The derivation is one-way, so that a PostgreSQL superuser, who can read the password, learns no other secret.
-    fn derive_peer_password(&self) -> String {
-        use sha2::Digest;
-        let secret = &self.context.config.credentials.cluster_secret.0;
-        sha2::Sha256::digest(format!("compute peer\0{secret}")).iter().map(|byte| format!("{byte:02x}")).collect()
     }
 
     async fn bootstrap_catalog(&self) -> anyhow::Result<()> {
@@ -167,7 +160,7 @@ impl Instance {
         self.write_file("extension/waterline--1.sql", include_str!("extension.sql"))?;
         let postgres_password = quote_literal(&self.context.config.credentials.postgres_password.0);
         let script = include_str!("bootstrap.sql")
-            .replace(":peer_password", &quote_literal(&self.derive_peer_password()))
+            .replace(":peer_password", &quote_literal(&derive_peer_password(&self.context.config)))
             .replace(":postgres_password", &format!("E{postgres_password}"));
         let mut backend = self.build_command("postgres");
         backend.args(["--single", "-j", "-O", "-c", "exit_on_error=on", "-c", "log_min_error_statement=panic"]);
@@ -175,6 +168,13 @@ impl Instance {
         backend.args(["-c", "extension_control_path=/proc/self/cwd", "template1"]);
         run_to_completion(backend, &script).await.context("cannot install the extension")
     }
+}
+
+/// The derivation is one-way, so that a PostgreSQL superuser, who can read the password, learns no other secret.
+pub fn derive_peer_password(config: &waterline_protocol::ClusterConfig) -> String {
+    use sha2::Digest;
+    let secret = &config.credentials.cluster_secret.0;
+    sha2::Sha256::digest(format!("compute peer\0{secret}")).iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 async fn run_to_completion(mut command: Command, input: &str) -> anyhow::Result<()> {

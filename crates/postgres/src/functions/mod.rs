@@ -6,7 +6,7 @@ mod transaction_ids;
 
 use pgrx::pg_sys::{Datum, FunctionCallInfo};
 
-use crate::{ddl, snapshot, table};
+use crate::{ddl, index, snapshot, table};
 
 /// Exports `$name` as a version-1 function, with the record `$info_name` that PostgreSQL looks for.
 macro_rules! export_function {
@@ -26,6 +26,13 @@ macro_rules! export_function {
 export_function!(waterline_table_handler, pg_finfo_waterline_table_handler, |_| table::get_routine().into());
 export_function!(waterline_current_lsn, pg_finfo_waterline_current_lsn, |_| snapshot::fetch_newest_lsn().0.into());
 export_function!(waterline_serve_peer, pg_finfo_waterline_serve_peer, ddl::serve_peer);
+export_function!(waterline_verify_index, pg_finfo_waterline_verify_index, verify_index);
+
+unsafe fn verify_index(call: FunctionCallInfo) -> Datum {
+    let result = index::verify_index(((*call).args.as_slice(1)[0].value.value() as u32).into());
+    (*call).isnull = result.is_none();
+    (result == Some(true)).into()
+}
 
 pub fn install_hooks() {
     exported_snapshot::install_hooks();

@@ -55,7 +55,7 @@ pub unsafe extern "C-unwind" fn build_index(
 
 /// Calls `visit` for each row in `source` that `index` covers. Returns the counts of all rows and of visited rows.
 /// If `columns` is set, the others may be null.
-unsafe fn visit_rows(
+pub unsafe fn visit_rows(
     table: Relation,
     index: Relation,
     source: (TableId, Snapshot),

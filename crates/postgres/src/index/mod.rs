@@ -13,6 +13,7 @@ mod point_scan;
 mod projection;
 mod reverse_entries;
 mod scan;
+mod verification;
 mod violation;
 mod write;
 
@@ -29,6 +30,7 @@ pub use self::layout::{IndexKind, IndexLayout, KeyColumn, describe_columns};
 pub use self::point_scan::{install_point_scan, is_point_scan};
 pub use self::projection::KeyProjection;
 pub use self::scan::{FetchDescriptor, fetch_row, get_slot_scan};
+pub use self::verification::verify_index;
 pub use self::violation::{find_relation_oid, insert_unique_key, raise_deferred_violation};
 pub use self::write::{delete_entries, skip_insertions};
 use crate::builtin::{self, BuiltinFunction};

@@ -107,8 +107,12 @@ unsafe extern "C-unwind" fn may_be_nondeterministic(node: *mut Node, context: *m
     !is_deterministic || pg_sys::expression_tree_walker(node, Some(may_be_nondeterministic), context)
 }
 
-fn build_reverse_key(row_key: &[u8]) -> Bytes {
+pub fn build_reverse_key(row_key: &[u8]) -> Bytes {
     [&[REVERSE_ENTRY_PREFIX], row_key].concat().into()
+}
+
+pub fn build_reverse_row(entry_key: &[u8]) -> Bytes {
+    RowBuilder::new().push(Value::Bytes(entry_key)).to_bytes()
 }
 
 impl IndexLayout {
@@ -125,8 +129,7 @@ impl IndexLayout {
         if !self.has_reverse_entries {
             return Ok(());
         }
-        let row = RowBuilder::new().push(Value::Bytes(entry_key)).to_bytes();
-        transaction.write(self.id, build_reverse_key(row_key), replaced, Some(row), command)
+        transaction.write(self.id, build_reverse_key(row_key), replaced, Some(build_reverse_row(entry_key)), command)
     }
 
     /// Records that each entry of the index has its reverse entry, if it needs one.
