@@ -31,6 +31,8 @@ pub struct SharedState {
     pub schema_lsn: AtomicU64,
     /// Follows `schema_lsn` once cache invalidations have been sent.
     pub visible_schema_lsn: AtomicU64,
+    /// Set by a worker that has finished `upgrade_descriptors`, and cleared by the launcher.
+    pub has_upgraded_descriptors: AtomicBool,
     pub has_catalog: AtomicBool,
     pub freshness: Freshness,
     pub missed_locks: MissedLocks,

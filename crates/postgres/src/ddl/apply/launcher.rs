@@ -12,7 +12,7 @@ use pgrx::pg_sys::{self, Datum, Oid};
 use waterline_client::gateway::block_on;
 use waterline_types::{Lsn, Record, Result, error};
 
-use super::{build_checks, progress, sql_types};
+use super::{build_checks, descriptor_upgrade, progress};
 use crate::ddl::catalog::object_ids;
 use crate::ddl::catalog::store::{self, HistoryEntry, try_run_separately};
 use crate::ddl::peers::{liveness, nodes};
@@ -161,17 +161,13 @@ impl Launcher {
     }
 
     /// No node serves clients before this has succeeded on one, so the head stays at `version` until then.
-    unsafe fn upgrade_descriptors(&mut self, version: u64, lsn: Lsn) {
+    unsafe fn upgrade_descriptors(&mut self, database: u32, version: u64, lsn: Lsn) {
         loop {
-            let result = sql_types::list_databases_to_upgrade().and_then(|databases| {
-                let build_task = |&database| Task { database, kind: TaskKind::UpgradeDescriptors, lsn, version };
-                databases.iter().map(build_task).try_for_each(|task| self.run_worker(task))?;
-                Ok(databases.is_empty())
-            });
-            match result {
-                Ok(true) => return,
-                Ok(false) => {}
-                Err(error) => pgrx::log!("cannot upgrade the table descriptors: {error}"),
+            if let Err(error) = self.run_worker(Task { database, kind: TaskKind::UpgradeDescriptors, lsn, version }) {
+                pgrx::log!("cannot upgrade the table descriptors: {error}");
+            }
+            if get_state().has_upgraded_descriptors.swap(false, Ordering::SeqCst) {
+                return;
             }
             std::thread::sleep(POLL_INTERVAL);
         }
@@ -196,7 +192,7 @@ impl Launcher {
             ));
         }
         build_checks::check_collator_versions()?;
-        for database in databases {
+        for &database in &databases {
             get_state().applied_version.store(0, Ordering::SeqCst);
             self.run_worker(Task { database, kind: TaskKind::Load, lsn, version: head.version })?;
             if get_state().get_applied_version() != head.version {
@@ -206,7 +202,9 @@ impl Launcher {
             }
         }
         get_state().advance(head.version, Lsn::ZERO);
-        self.upgrade_descriptors(head.version, lsn);
+        for database in databases.into_iter().filter(|&database| database != 0) {
+            self.upgrade_descriptors(database, head.version, lsn);
+        }
         get_state().has_catalog.store(true, Ordering::SeqCst);
         Ok(())
     }
@@ -294,7 +292,9 @@ pub unsafe extern "C-unwind" fn waterline_run_catalog_worker(_argument: Datum) {
     let database = if task.database == 0 { TEMPLATE0_OID } else { task.database };
     start_worker_session(database);
     if task.kind == TaskKind::UpgradeDescriptors {
-        return run_in_transaction(|| store::run_separately(|storage| sql_types::upgrade_descriptors(storage)));
+        let is_done =
+            run_in_transaction(|| store::run_separately(|storage| descriptor_upgrade::upgrade_descriptors(storage)));
+        return get_state().has_upgraded_descriptors.store(is_done, Ordering::SeqCst);
     }
     if task.kind == TaskKind::Load {
         return run_in_transaction(|| {

@@ -1,6 +1,7 @@
 //! Writes the catalog changes of other nodes into the local catalog.
 
 pub mod build_checks;
+mod descriptor_upgrade;
 pub mod freshness;
 pub mod launcher;
 pub mod lease_checks;

@@ -86,7 +86,7 @@ pub unsafe fn derive_changes(captured: &[CapturedCatalog], mut altered_relations
 }
 
 /// Returns the change for the first phase of a concurrent detach or index drop, after which the statement may stop for good.
-unsafe fn get_concurrent_change(catalog: u32, tuple: pg_sys::HeapTuple) -> Option<CatalogChange> {
+pub unsafe fn get_concurrent_change(catalog: u32, tuple: pg_sys::HeapTuple) -> Option<CatalogChange> {
     let find_id = |oid| {
         let class = catalog::find_cached_row(pg_sys::SysCacheIdentifier::RELOID, oid)?;
         get_storage_id(get_form(class)).map(TableId)
