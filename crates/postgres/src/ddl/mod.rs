@@ -61,7 +61,7 @@ use self::publish::local_objects;
 pub use self::publish::{prepare_commit, record_commit, record_unknown_outcome};
 pub use self::statements::databases::begin_database_drop;
 pub use self::statements::partitions::has_pending_triggers;
-use self::statements::{databases, refusals, remote_dependents, sequence_rewrite};
+use self::statements::{concurrent_index, databases, refusals, remote_dependents, sequence_rewrite};
 pub use self::statements::{is_running_reindex, run_utility};
 use crate::ffi::call_guarded;
 
@@ -126,6 +126,7 @@ unsafe extern "C-unwind" fn observe_transaction(event: pg_sys::XactEvent::Type, 
         pg_sys::XactEvent::XACT_EVENT_ABORT => false,
         _ => return,
     };
+    concurrent_index::restore_user();
     progress::end_transaction(is_committed);
     publish::end_transaction();
     peers::end_transaction();

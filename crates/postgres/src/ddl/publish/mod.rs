@@ -50,6 +50,7 @@ type ChangesByKey = BTreeMap<Bytes, KeyedChange>;
 /// Must run at the pre-commit event of every transaction, before its storage commit.
 #[inline]
 pub unsafe fn prepare_commit() {
+    concurrent_index::restore_user();
     locks::missed::check_locks_were_kept();
     if capture::may_have_changes() && pg_sys::IsUnderPostmaster && !progress::is_advancing() {
         // Reading TOAST values requires an active snapshot.

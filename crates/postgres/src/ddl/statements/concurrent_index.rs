@@ -1,13 +1,14 @@
 //! The cluster-wide steps of CREATE INDEX, REINDEX and DROP INDEX with CONCURRENTLY. PostgreSQL runs their phases, each
 //! in a transaction of its own, and `index::backfill` fills a new index.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use pgrx::pg_sys::panic::CaughtError;
 use pgrx::pg_sys::{self, FormData_pg_index, Node, NodeTag, Oid};
 
 use super::adaptations::{find_option, find_shared_relation};
+use super::databases::BOOTSTRAP_SUPERUSER;
 use super::partitions::list_partitions;
 use crate::ddl::catalog::{self, FIRST_USER_OID, OpenRelation, get_form, scan_catalog};
 use crate::ddl::locks::HeldLock;
@@ -18,6 +19,8 @@ use crate::local::BackendLocal;
 
 /// The indexes that the running statement has made ready for writers.
 static READY_INDEXES: BackendLocal<RefCell<Vec<Oid>>> = BackendLocal::new(RefCell::new(Vec::new()));
+/// The user and the security context that `rebuild_index` has replaced.
+static ORIGINAL_USER: BackendLocal<Cell<Option<(Oid, i32)>>> = BackendLocal::new(Cell::new(None));
 
 pub unsafe fn is_concurrent_build(statement: *mut Node) -> bool {
     match (*statement).type_ {
@@ -33,16 +36,61 @@ pub unsafe fn run_build(
     is_top_level: bool,
     run_statement: impl Fn(*mut pg_sys::PlannedStmt),
 ) {
-    let Some(plans) = split_reindex(plan) else { return run_with_cleanup(|| run_statement(plan)) };
+    let statement = (*plan).utilityStmt;
+    let Some(indexes) = split_reindex(statement) else { return run_with_cleanup(|| run_statement(plan)) };
+    let _event_state = pg_sys::EventTriggerBeginCompleteQuery().then(|| EventTriggerState);
+    pg_sys::EventTriggerDDLCommandStart(statement);
     pg_sys::PreventInTransactionBlock(is_top_level, c"REINDEX CONCURRENTLY".as_ptr());
-    check_reindex_privilege(&*(*plan).utilityStmt.cast());
-    for plan in plans {
-        // Each statement commits, so it must start in a lasting context, and pops the snapshot that it starts with.
-        pg_sys::MemoryContextSwitchTo(pg_sys::PortalContext);
-        if !pg_sys::ActiveSnapshotSet() {
-            pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
-        }
-        run_with_cleanup(|| run_statement(plan));
+    check_reindex_privilege(&*statement.cast());
+    for index in indexes {
+        run_with_cleanup(|| rebuild_index(&*statement.cast(), index));
+    }
+    pg_sys::EventTriggerDDLCommandEnd(statement);
+}
+
+/// Collects the commands that `ddl_command_end` reports.
+struct EventTriggerState;
+
+impl Drop for EventTriggerState {
+    fn drop(&mut self) {
+        // SAFETY: the value exists only if `EventTriggerBeginCompleteQuery` has returned true.
+        unsafe { pg_sys::EventTriggerEndCompleteQuery() };
+    }
+}
+
+/// Runs `statement` for the index `oid` alone. PostgreSQL checks no privilege on the indexes that a statement does not name,
+/// but exports no function without those checks. So the first transaction, which looks up the name, runs as a superuser. It
+/// evaluates the index's expressions as the table's owner.
+unsafe fn rebuild_index(statement: &pg_sys::ReindexStmt, oid: Oid) {
+    // No deferred trigger or holdable cursor may be left for that transaction's commit.
+    if pg_sys::ActiveSnapshotSet() {
+        pg_sys::PopActiveSnapshot();
+    }
+    pg_sys::CommitTransactionCommand();
+    pg_sys::StartTransactionCommand();
+    // The statement commits, so it must start in a lasting context, and pops the snapshot that it starts with.
+    pg_sys::MemoryContextSwitchTo(pg_sys::PortalContext);
+    let (namespace, name) = (pg_sys::get_namespace_name(pg_sys::get_rel_namespace(oid)), pg_sys::get_rel_name(oid));
+    if namespace.is_null() || name.is_null() {
+        return;
+    }
+    pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
+    let (kind, relation) = (pg_sys::ReindexObjectType::REINDEX_OBJECT_INDEX, pg_sys::makeRangeVar(namespace, name, -1));
+    let (mut user, mut security_context) = (Oid::INVALID, 0);
+    pg_sys::GetUserIdAndSecContext(&mut user, &mut security_context);
+    ORIGINAL_USER.set(Some((user, security_context)));
+    pg_sys::SetUserIdAndSecContext(
+        BOOTSTRAP_SUPERUSER.into(),
+        security_context | pg_sys::SECURITY_LOCAL_USERID_CHANGE as i32,
+    );
+    pg_sys::ExecReindex(std::ptr::null_mut(), &pg_sys::ReindexStmt { kind, relation, ..*statement }, true);
+}
+
+/// Must run before a transaction's changes are published, and when it aborts.
+#[inline]
+pub unsafe fn restore_user() {
+    if let Some((user, security_context)) = ORIGINAL_USER.take() {
+        pg_sys::SetUserIdAndSecContext(user, security_context);
     }
 }
 
@@ -107,12 +155,11 @@ unsafe fn run_with_cleanup(run_statement: impl FnOnce()) {
     pg_sys::ReThrowError(error);
 }
 
-/// Returns the statements that stand for a concurrent REINDEX: one for each index but the primary keys, which are the
-/// tables themselves. Returns `None` if there is no such key.
-unsafe fn split_reindex(plan: *mut pg_sys::PlannedStmt) -> Option<Vec<*mut pg_sys::PlannedStmt>> {
+/// Returns the indexes that a concurrent REINDEX selects, without the primary keys, which are the tables
+/// themselves. Returns `None` if there is no such key.
+unsafe fn split_reindex(statement: *mut Node) -> Option<Vec<Oid>> {
     use pg_sys::ReindexObjectType::*;
-    let statement = pgrx::is_a((*plan).utilityStmt, NodeTag::T_ReindexStmt)
-        .then(|| &*(*plan).utilityStmt.cast::<pg_sys::ReindexStmt>())?;
+    let statement = pgrx::is_a(statement, NodeTag::T_ReindexStmt).then(|| &*statement.cast::<pg_sys::ReindexStmt>())?;
     let is_selected: Box<dyn Fn(&FormData_pg_index) -> bool> = match statement.kind {
         REINDEX_OBJECT_INDEX => {
             let indexes = list_partitions(find_shared_relation(statement.relation)?);
@@ -142,15 +189,7 @@ unsafe fn split_reindex(plan: *mut pg_sys::PlannedStmt) -> Option<Vec<*mut pg_sy
     let indexes = rows.into_iter().map(|row| &*get_form(row)).filter(|index| is_selected(index) && is_stored(index));
     let (keys, indexes): (Vec<&FormData_pg_index>, Vec<_>) =
         indexes.partition(|index| index.indisprimary && index.indimmediate);
-    let build_plan = |index: &FormData_pg_index| {
-        let copy = pg_sys::copyObjectImpl(plan.cast()).cast::<pg_sys::PlannedStmt>();
-        let statement = &mut *(*copy).utilityStmt.cast::<pg_sys::ReindexStmt>();
-        let namespace = pg_sys::get_namespace_name(pg_sys::get_rel_namespace(index.indexrelid));
-        statement.relation = pg_sys::makeRangeVar(namespace, pg_sys::get_rel_name(index.indexrelid), -1);
-        statement.kind = REINDEX_OBJECT_INDEX;
-        copy
-    };
-    (!keys.is_empty()).then(|| indexes.into_iter().map(build_plan).collect())
+    (!keys.is_empty()).then(|| indexes.iter().map(|index| index.indexrelid).collect())
 }
 
 unsafe fn clear_ready_flag(oid: Oid) {

@@ -20,7 +20,7 @@ use crate::error::raise_unsupported;
 use crate::local::BackendLocal;
 use crate::{sessions, transaction};
 
-const BOOTSTRAP_SUPERUSER: u32 = 10;
+pub const BOOTSTRAP_SUPERUSER: u32 = 10;
 pub const TEMPLATE0_OID: u32 = 4;
 
 /// The template of the database that the current transaction creates.
