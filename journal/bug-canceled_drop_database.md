@@ -5,6 +5,6 @@
 - **Cause.** The statement waited for the other nodes after it had removed the local files, and an error there requested no
   rebuild.
 - **Fix.** It locks the database on all nodes first, and ignores cancellation once `dropdb` has passed its checks. Any other error
-  after its first write rebuilds the node's catalog.
+  after its first write rebuilds the node's catalog. Both now apply only to the other nodes: see `bug-failed_drop_database_restarts_node.md`.
 - **Cost.** The last part of the statement cannot be canceled.
 - **Test.** `tests/regressions/test_canceled_drop_database.py`.

@@ -183,6 +183,6 @@ def test_index_of_format_1_never_keeps_an_outdated_entry(old_cluster: Cluster) -
             query = f"SELECT id FROM visits WHERE get_day({column}) = '2024-01-01'"
             assert connection.execute(query.encode()).fetchall() == [(3,)]
         # `verify` recomputes the entries in the default time zone.
-        connection.execute("UPDATE visits SET arrival = '2024-03-06' WHERE id = 2")
+        connection.execute("UPDATE visits SET arrival = '2024-03-06' WHERE id < 3")
     old_cluster.tier()
     old_cluster.run_command("verify")

@@ -32,7 +32,6 @@ def list_unrelated_errors(cluster: Cluster, timeouts_ms: list[int]) -> list[str]
     return errors
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_retry_after_timeout_fails_no_other_transaction(cluster: Cluster):
     assert list_unrelated_errors(cluster, [2, 4, 8, 16]) == []
 
@@ -60,7 +59,6 @@ def count_conflicting_grants(cluster: Cluster, timeouts_ms: list[int]) -> int:
     return grant_count
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_retry_after_timeout_waits_for_remote_reader(cluster: Cluster):
     assert count_conflicting_grants(cluster, [2, 4, 8, 16]) == 0
 

@@ -26,7 +26,6 @@ def check_ddl_commit_ends(cluster: Cluster, writer_ending: str) -> None:
     assert not waiting_commits
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_ddl_commit_fails_in_time_behind_a_commit(start_cluster):
     check_ddl_commit_ends(start_cluster(SETTINGS), "COMMIT")
 

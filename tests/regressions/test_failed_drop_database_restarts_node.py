@@ -31,7 +31,6 @@ def check_read_after_refused_statement(cluster: Cluster, statement: str) -> None
         assert application.execute("SELECT id FROM orders").fetchall() == [(1,)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_refused_drop_database_keeps_other_sessions(start_cluster):
     check_read_after_refused_statement(start_cluster(SETTINGS), "DROP DATABASE staging")
 

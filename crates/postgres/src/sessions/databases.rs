@@ -70,20 +70,24 @@ unsafe extern "C-unwind" fn observe_object_access(
     }
     let is_drop = access == pg_sys::ObjectAccessType::OAT_DROP && catalog == pg_sys::DatabaseRelationId;
     // The single-user process that prepares a new data directory has no sessions, although the gateway may still list old ones.
-    if !is_drop || !pg_sys::IsUnderPostmaster || object == pg_sys::MyDatabaseId || is_template(object) {
-        return;
+    if is_drop && pg_sys::IsUnderPostmaster && object != pg_sys::MyDatabaseId && !is_template(object) {
+        close_sessions(object, IS_DROP_FORCED.get());
+        crate::ddl::begin_database_drop();
     }
-    if IS_DROP_FORCED.get() {
-        let sessions = list_other_sessions(object);
+}
+
+/// Frees `database`, which must be locked, for its drop.
+pub unsafe fn close_sessions(database: Oid, is_forced: bool) {
+    if is_forced {
+        let sessions = list_other_sessions(database);
         sessions.iter().for_each(|session| check_signal_privilege(session.role_oid, &TERMINATE_DENIAL));
         for session in sessions {
             gateway::send_request(SessionRequest::Terminate(session.identity.session_number));
         }
     } else {
-        check_is_unused(object, "database");
+        check_is_unused(database, "database");
     }
-    terminate_idle_backends(object);
-    crate::ddl::begin_database_drop();
+    terminate_idle_backends(database);
 }
 
 pub unsafe fn is_owner(database: Oid) -> bool {
@@ -94,7 +98,7 @@ unsafe fn can_create(name: *const c_char) -> bool {
     pg_sys::have_createdb_privilege() && pg_sys::get_database_oid(name, true) == Oid::INVALID
 }
 
-unsafe fn is_template(database: Oid) -> bool {
+pub unsafe fn is_template(database: Oid) -> bool {
     let zero = pg_sys::Datum::null();
     let tuple =
         pg_sys::SearchSysCacheCopy(pg_sys::SysCacheIdentifier::DATABASEOID as i32, database.into(), zero, zero, zero);

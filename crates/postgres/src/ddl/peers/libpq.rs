@@ -86,7 +86,7 @@ impl PeerConnection {
     unsafe fn wait_for_socket(&self, socket_events: u32, deadline: Instant) -> Result<(), Failure> {
         let events = socket_events | pg_sys::WL_LATCH_SET | pg_sys::WL_TIMEOUT | pg_sys::WL_EXIT_ON_PM_DEATH;
         loop {
-            if crate::transaction::is_interrupted() {
+            if super::run_session_wait(crate::transaction::is_interrupted) {
                 return Err(Failure::Interrupted);
             }
             let timeout_ms = deadline.checked_duration_since(Instant::now()).ok_or(Failure::Timeout)?.as_millis();

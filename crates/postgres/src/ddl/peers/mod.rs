@@ -147,6 +147,16 @@ static PEERS: BackendLocal<RefCell<Peers>> = BackendLocal::new(RefCell::new(Peer
     granted_locks: BTreeSet::new(),
 }));
 
+/// An interrupted wait costs the transaction its session on that node. So `wait` defers interrupts if the transaction can
+/// continue after the error.
+unsafe fn run_session_wait<T>(wait: impl FnOnce() -> T) -> T {
+    let holdoff_count = u32::from(restarts::has_user_subtransaction());
+    pg_sys::InterruptHoldoffCount += holdoff_count;
+    let result = wait();
+    pg_sys::InterruptHoldoffCount -= holdoff_count;
+    result
+}
+
 fn build_query(request: &PeerRequest) -> String {
     let payload = postcard::to_stdvec(request).expect("a request is serializable");
     let digits: String = payload.iter().map(|byte| format!("{byte:02x}")).collect();
@@ -181,7 +191,7 @@ impl Peer {
             target_name: node.name.clone(),
             node_name: nodes::get_own_name(),
             pid: pg_sys::MyProcPid,
-            token: liveness::acquire_token(),
+            token: run_session_wait(liveness::acquire_token),
         };
         let query = format!("BEGIN; {}", build_query(&request));
         let try_begin = |mut connection: PeerConnection| {
@@ -217,14 +227,10 @@ impl Peer {
     /// Returns `Failure::Statement` if `request` was refused, and any other failure if the node is lost.
     unsafe fn run_attempts(&mut self, request: &PeerRequest, deadline: Option<Instant>) -> Result<(), Failure> {
         let mut attempt_timeout = FIRST_LOCK_ATTEMPT_TIMEOUT;
-        // An interrupt during an attempt closes the session, with the locks that must outlast a subtransaction.
-        let holdoff_count = u32::from(restarts::has_user_subtransaction());
         loop {
             let remaining =
                 deadline.map_or(Duration::MAX, |deadline| deadline.saturating_duration_since(Instant::now()));
-            pg_sys::InterruptHoldoffCount += holdoff_count;
             let result = self.attempt_request(request, attempt_timeout.min(remaining));
-            pg_sys::InterruptHoldoffCount -= holdoff_count;
             let is_timeout = matches!(&result, Err(Failure::Statement { sqlstate, .. }) if sqlstate == "55P03");
             if !is_timeout || remaining <= attempt_timeout || crate::transaction::is_interrupted() {
                 return result;
@@ -341,7 +347,8 @@ unsafe fn try_locking_request(
         let is_selected = result.is_ok() && node_name.is_none_or(|name| name == peer.node.name);
         match is_selected.then(|| peer.run_attempts(request, deadline)) {
             None | Some(Ok(())) => true,
-            Some(Err(Failure::Statement { sqlstate, message })) => {
+            // A node that cannot reach the log is skipped.
+            Some(Err(Failure::Statement { sqlstate, message })) if sqlstate != "58000" => {
                 let sqlstate =
                     ["40P01", "2BP01", "0A000"].into_iter().find(|&code| code == sqlstate).unwrap_or("55P03");
                 result = Err(Refusal { node_name: peer.node.name.clone(), sqlstate, message });

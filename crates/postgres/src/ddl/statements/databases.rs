@@ -39,6 +39,10 @@ pub unsafe fn lock_dropped_database(name: *const c_char) {
         pg_sys::LockSharedObject(pg_sys::DatabaseRelationId, database, 0, pg_sys::AccessExclusiveLock as i32);
         fence::acquire_cluster_locks();
     }
+    // The name may have passed to another database during the wait.
+    if database != pg_sys::get_database_oid(name, true) {
+        lock_dropped_database(name);
+    }
 }
 
 /// Fails if another node has a session in `template`, which this node has locked. Each node copies its own files.

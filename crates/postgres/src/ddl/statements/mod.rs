@@ -2,6 +2,7 @@
 
 pub mod adaptations;
 pub mod concurrent_index;
+mod database_drop;
 pub mod databases;
 mod index_changes;
 pub mod partitions;
@@ -152,8 +153,13 @@ unsafe fn run_attempt(
     if running_statement.0 == StatementKind::Other {
         RUNNING_KIND.set(kind);
     }
+    let is_top_level = context == pg_sys::ProcessUtilityContext::PROCESS_UTILITY_TOPLEVEL;
+    if pgrx::is_a((*plan).utilityStmt, NodeTag::T_DropdbStmt)
+        && database_drop::try_drop_database(&*(*plan).utilityStmt.cast(), is_top_level)
+    {
+        return;
+    }
     if concurrent_index::is_concurrent_build((*plan).utilityStmt) {
-        let is_top_level = context == pg_sys::ProcessUtilityContext::PROCESS_UTILITY_TOPLEVEL;
         concurrent_index::run_build(plan, is_top_level, |plan| run_statement(plan, true));
     } else {
         run_statement(plan, true);
