@@ -3,7 +3,6 @@
 import contextlib
 
 import psycopg
-import pytest
 
 from harness import Cluster
 

@@ -7,7 +7,9 @@ import psycopg
 import pytest
 
 from harness import Cluster
+from harness.oracle import run_statement
 from harness.stock_postgres import run_stock_postgres
+from upgrade.archive import extract_archive
 
 CASES = [
     ("float8", "0.30000000000000004", "SET extra_float_digits = 0"),
@@ -37,7 +39,6 @@ def change_and_look_up(url: str, type_name: str, value: str, setting: str) -> li
 
 
 @pytest.mark.parametrize(("type_name", "value", "setting"), CASES)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_old_entries_are_removed(shared_cluster: Cluster, type_name: str, value: str, setting: str) -> None:
     assert change_and_look_up(shared_cluster.get_postgres_url(), type_name, value, setting) == [[], []]
 
@@ -51,3 +52,17 @@ def test_stock_postgres_control() -> None:
     with run_stock_postgres() as url:
         for case in CASES:
             assert change_and_look_up(url, *case) == [[], []]
+
+
+def test_indexes_of_format_2_stay_writable_and_intact() -> None:
+    with (
+        extract_archive("2-interrupted-ddl") as directory,
+        Cluster.create(directory) as cluster,
+        cluster.connect_postgres() as connection,
+    ):
+        connection.execute("UPDATE samples SET name = translate(name, 'ab', 'za'), value = 'y' WHERE id < 3")
+        deletion = "SET LOCAL bytea_output = escape; DELETE FROM samples WHERE id = 3"
+        assert run_statement(connection, deletion).sqlstate == "55000"
+        cluster.tier()
+        cluster.run_command("verify")
+        connection.execute(f"REINDEX TABLE samples; {deletion}")

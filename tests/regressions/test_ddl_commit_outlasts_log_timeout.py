@@ -3,8 +3,6 @@
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
-import pytest
-
 from harness import Cluster
 
 SETTINGS = {"settings.retry_timeout_ms": 2000}

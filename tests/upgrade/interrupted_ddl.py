@@ -1,4 +1,4 @@
-"""Writes the archive of a cluster with interrupted DDL.
+"""Writes the archive of a cluster with interrupted DDL, and with indexes on a concatenation.
 
 WATERLINE_BINARY=RELEASE/bin/waterline PYTHONPATH=tests .tools/python/bin/python -m upgrade.interrupted_ddl
 """
@@ -62,6 +62,12 @@ def write_archive() -> None:
     with tempfile.TemporaryDirectory() as name:
         with Cluster.create(Path(name)) as cluster:
             write_history(cluster)
+            cluster.query(
+                """CREATE TABLE samples (id int PRIMARY KEY, name text, value bytea);
+                   CREATE UNIQUE INDEX ON samples ((name || value));
+                   CREATE INDEX ON samples (id) WHERE name || value < 'b';
+                   INSERT INTO samples VALUES (1, 'a', 'x'), (2, 'b', 'x'), (3, 'c', 'x')"""
+            )
         with tarfile.open(ARCHIVE_PATH, "w:xz") as archive:
             for entry in ["cluster.toml", *cluster.get_node_names("log", "pageserver", "object-store")]:
                 archive.add(cluster.directory / entry, entry)

@@ -5,9 +5,10 @@
 //! operations that are known to be deterministic. Any other index stores a *reverse entry* with each entry.
 //!
 //! A build also writes a *marker*, the reverse entry of the empty row key. An index of format version 1 has no marker, and
-//! its old entries have no reverse entries.
+//! its old entries have no reverse entries. The same holds in version 2 if only a concatenation needs them.
 
 use std::ffi::{CStr, c_void};
+use std::ptr::null_mut;
 
 use bytes::Bytes;
 use pgrx::pg_guard;
@@ -19,6 +20,7 @@ use waterline_types::{Replaced, Result, RowBuilder, RowReader, Value, error};
 
 use super::layout::IndexLayout;
 use crate::error::Report;
+use crate::ffi;
 use crate::transaction::{self, StorageTransaction};
 
 const DETERMINISTIC_FUNCTIONS: [&CStr; 14] = [
@@ -51,22 +53,38 @@ const FIXED_FORMAT_TYPES: [Oid; 8] = [
 
 /// Examines the expressions as stored, before SQL functions are inlined, so the result never changes for an index.
 pub unsafe fn needs_reverse_entries(index: Relation) -> bool {
-    is_attribute_nondeterministic(index, pg_sys::Anum_pg_index_indexprs) || has_nondeterministic_predicate(index)
+    let lists =
+        [pg_sys::Anum_pg_index_indexprs, pg_sys::Anum_pg_index_indpred].map(|each| read_expressions(index, each));
+    lists
+        .into_iter()
+        .any(|list| may_be_nondeterministic(list, null_mut()) || concatenates_variable_format(list, null_mut()))
 }
 
+/// Ignores `concatenates_variable_format`. Such an index of format version 2 has no marker, and the rows outside it must
+/// stay writable.
 pub unsafe fn has_nondeterministic_predicate(index: Relation) -> bool {
-    is_attribute_nondeterministic(index, pg_sys::Anum_pg_index_indpred)
+    may_be_nondeterministic(read_expressions(index, pg_sys::Anum_pg_index_indpred), null_mut())
 }
 
-/// `attribute` is a column of `pg_index` that holds expressions.
-unsafe fn is_attribute_nondeterministic(index: Relation, attribute: u32) -> bool {
+/// `attribute` is a column of `pg_index` that holds expressions. Returns null if it is null.
+unsafe fn read_expressions(index: Relation, attribute: u32) -> *mut Node {
     let cache = pg_sys::SysCacheIdentifier::INDEXRELID as i32;
     let mut is_null = false;
     let text = pg_sys::SysCacheGetAttr(cache, (*index).rd_indextuple, attribute as i16, &mut is_null);
-    !is_null && {
-        let expressions = pg_sys::stringToNode(pg_sys::text_to_cstring(text.cast_mut_ptr()));
-        may_be_nondeterministic(expressions.cast(), std::ptr::null_mut())
-    }
+    if is_null { null_mut() } else { pg_sys::stringToNode(pg_sys::text_to_cstring(text.cast_mut_ptr())).cast() }
+}
+
+/// `text || value` calls the output function of the value's type, which may read a setting such as `bytea_output`.
+#[pg_guard]
+unsafe extern "C-unwind" fn concatenates_variable_format(node: *mut Node, context: *mut c_void) -> bool {
+    let has_variable_format = |operation: &pg_sys::OpExpr| {
+        let mut types =
+            ffi::iter_pointers(operation.args).map(|each: *mut Node| pg_sys::getBaseType(pg_sys::exprType(each)));
+        matches!(pg_sys::get_opcode(operation.opno).to_u32(), pg_sys::F_TEXTANYCAT | pg_sys::F_ANYTEXTCAT)
+            && types.any(|oid| !FIXED_FORMAT_TYPES.contains(&oid))
+    };
+    pgrx::is_a(node, NodeTag::T_OpExpr) && has_variable_format(&*node.cast())
+        || pg_sys::expression_tree_walker(node, Some(concatenates_variable_format), context)
 }
 
 #[pg_guard]
@@ -144,7 +162,7 @@ impl IndexLayout {
             let name = CStr::from_ptr(pg_sys::get_rel_name(self.oid)).to_string_lossy();
             Report::new(
                 "55000",
-                format!("index \"{name}\" has format version 1, and may hold this row under another value"),
+                format!("index \"{name}\" has an earlier format version, and may hold this row under another value"),
             )
             .with_hint("REINDEX it.")
             .raise();
