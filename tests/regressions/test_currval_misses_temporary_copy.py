@@ -1,7 +1,6 @@
 """`currval` and `lastval` must return the last identity value that COPY has generated."""
 
 import psycopg
-import pytest
 
 from harness import Cluster
 from harness.stock_postgres import run_stock_postgres
@@ -16,7 +15,6 @@ def read_values_after_copy(url: str, persistence: str) -> tuple[int, ...]:
         return connection.execute("SELECT currval('items_id_seq'), lastval()").fetchall()[0]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_copy_into_temporary_table_sets_currval(cluster: Cluster) -> None:
     assert read_values_after_copy(cluster.get_postgres_url(), "TEMPORARY") == (3, 3)
 

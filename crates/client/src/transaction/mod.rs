@@ -322,14 +322,18 @@ impl<S: Storage> Transaction<S> {
         columns: ColumnMask,
         snapshot: Snapshot,
     ) -> Result<Option<Option<Row>>> {
+        let is_new_table = self.new_tables.contains(&table);
+        // Also for an own write, which a rollback to a savepoint can remove together with its lock.
+        if !is_new_table {
+            self.track_read(table, snapshot.lsn, || KeyRange::for_key(key));
+        }
         if let Some(write) = self.writes.get(table, key, snapshot.command)? {
             self.convert_increment(table, key);
             return Ok((!self.may_be_reinserted(table, key, snapshot.lsn)?).then(|| write.into_row()));
         }
-        if self.new_tables.contains(&table) {
+        if is_new_table {
             return Ok(Some(None));
         }
-        self.track_read(table, snapshot.lsn, || KeyRange::for_key(key));
         Ok(self.get_local_version(table, key, columns, snapshot.lsn).map(|version| Some(version.into())))
     }
 

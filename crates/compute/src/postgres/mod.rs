@@ -105,8 +105,10 @@ impl Instance {
         self.write_configuration(&[])?;
         self.bootstrap_catalog().await?;
         self.write_configuration(&self.context.node.postgres_settings)?;
-        let postmaster =
-            self.build_command("postgres").env("GLIBC_TUNABLES", MALLOC_TUNABLES).stdin(Stdio::null()).spawn()?;
+        let mut command = self.build_command("postgres");
+        // The catalog is complete, and COPY needs `PATH` to find a program.
+        command.envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+        let postmaster = command.env("GLIBC_TUNABLES", MALLOC_TUNABLES).stdin(Stdio::null()).spawn()?;
         Ok(Server { instance: self, postmaster })
     }
 

@@ -74,7 +74,7 @@ pub unsafe fn replace_identity_values(query: *mut pg_sys::Query) -> *mut pg_sys:
     if has_identity { replace_next_value(query.cast(), null_mut()).cast() } else { query }
 }
 
-/// Runs a COPY FROM into a permanent table with identity columns. Returns false for any other statement.
+/// Runs a COPY FROM into a table with identity columns. Returns false for any other statement.
 pub unsafe fn run_copy(
     plan: *mut pg_sys::PlannedStmt,
     source: *const c_char,
@@ -91,10 +91,12 @@ pub unsafe fn run_copy(
     let has_row_security = pg_sys::check_enable_rls((*table.0).rd_id, Oid::INVALID, true)
         == pg_sys::CheckEnableRlsResult::RLS_ENABLED as i32;
     // PostgreSQL refuses COPY FROM under row security.
-    if !has_identity || has_row_security || (*table.0).rd_islocaltemp {
+    if !has_identity || has_row_security {
         return false;
     }
-    pg_sys::PreventCommandIfReadOnly(c"COPY FROM".as_ptr());
+    if !(*table.0).rd_islocaltemp {
+        pg_sys::PreventCommandIfReadOnly(c"COPY FROM".as_ptr());
+    }
     check_file_privilege(statement);
     let parser = pg_sys::make_parsestate(null_mut());
     ((*parser).p_sourcetext, (*parser).p_queryEnv) = (source, environment);

@@ -18,10 +18,11 @@ use crate::ddl::locks::get_cluster_lock_count;
 use crate::local::BackendLocal;
 use crate::{ffi, speculation, transaction};
 
-pub const CLOCK_FUNCTIONS: [(u32, &CStr, BuiltinFunction); 3] = [
+pub const CLOCK_FUNCTIONS: [(u32, &CStr, BuiltinFunction); 4] = [
     (pg_sys::F_CLOCK_TIMESTAMP, c"clock_timestamp", read_clock::<{ pg_sys::F_CLOCK_TIMESTAMP }>),
     (pg_sys::F_TIMEOFDAY, c"timeofday", read_clock::<{ pg_sys::F_TIMEOFDAY }>),
     (pg_sys::F_UUIDV7_, c"uuidv7", read_clock::<{ pg_sys::F_UUIDV7_ }>),
+    (pg_sys::F_UUIDV7_INTERVAL, c"uuidv7_interval", read_clock::<{ pg_sys::F_UUIDV7_INTERVAL }>),
 ];
 
 /// The last time that the current transaction required a new range of a sequence.
