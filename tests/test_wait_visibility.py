@@ -229,7 +229,14 @@ def test_snapshot_does_not_hide_a_deleted_row_behind_an_own_insert(sessions: lis
     assert reader.run(f"SELECT * FROM items WHERE {condition}") == "40001"
 
 
-@pytest.mark.parametrize("expression", ["nextval('numbers')", "extract(epoch FROM clock_timestamp())"])
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "nextval('numbers')",
+        "extract(epoch FROM clock_timestamp())",
+        "('0x' || replace(uuidv7('1 day')::text, '-', ''))::numeric",
+    ],
+)
 @pytest.mark.parametrize(
     "lock", ["PERFORM FROM accounts WHERE id = 1 FOR UPDATE", "UPDATE accounts SET n = n + 1 WHERE id = 1"]
 )
