@@ -20,6 +20,7 @@ use waterline_types::{Error, ErrorKind, Result, ShardId, ShardSet};
 use super::fence::{LockKind, get_wait_policy};
 use crate::builtin::{BuiltinFunction, get_builtin_oid, replace_function};
 use crate::ddl::catalog::store::{self, LOCKS, Storage};
+use crate::ddl::publish::capture;
 use crate::error::{OrRaise, Report};
 use crate::ffi::call_guarded;
 use crate::local::BackendLocal;
@@ -210,7 +211,8 @@ fn has_writes() -> bool {
 unsafe fn check_locks_before_release() {
     if let Some(Session { storage, locks }) = &mut *SESSION.borrow_mut()
         && !locks.is_empty()
-        && has_writes()
+        // DDL writes to storage only at its commit.
+        && (has_writes() || capture::may_have_changes())
         && let Err(error) = block_on(storage.get_lock_proof(collect_shards(locks)))
     {
         LOSS_ERROR.replace(Some(error));
