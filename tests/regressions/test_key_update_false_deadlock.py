@@ -30,7 +30,6 @@ def run_with_waiter(cluster: Cluster, holder_sql: str, waiter_sql: str) -> tuple
 
 @pytest.mark.parametrize("waiter_sql", KEY_UPDATES, ids=["update", "upsert"])
 @pytest.mark.parametrize("holder_sql", HOLDER_STATEMENTS, ids=["duplicate", "update"])
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_holder_passes_the_waiter(shared_cluster: Cluster, holder_sql: str, waiter_sql: str) -> None:
     expected = (HOLDER_STATEMENTS[holder_sql], KEY_UPDATES[waiter_sql])
     assert run_with_waiter(shared_cluster, holder_sql, waiter_sql) == expected

@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import psycopg
-import pytest
 
 from harness import Cluster
 from harness.stock_postgres import run_stock_postgres
@@ -45,7 +44,6 @@ def place_blocked_order(url: str, blocked_seconds: float) -> list[int]:
         return [amount for (amount,) in caller.execute("SELECT amount FROM charges")]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_timeout_fails_the_function(cluster: Cluster) -> None:
     assert place_blocked_order(cluster.get_postgres_url(), 1.5 * LOCK_TIMEOUT_SECONDS) == []
 

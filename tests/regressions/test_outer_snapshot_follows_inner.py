@@ -4,7 +4,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
-import pytest
 
 from harness import Cluster
 from harness.stock_postgres import run_stock_postgres
@@ -34,7 +33,6 @@ def insert_during_call(url: str, condition: str) -> tuple[bool, ...]:
             return call.result().fetchall()[0]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_query_misses_order_that_its_function_missed(cluster: Cluster) -> None:
     assert insert_during_call(cluster.get_postgres_url(), "id = 7") != (False, True)
 

@@ -1,7 +1,5 @@
 """A second reader of a CTE must get the error of its failing row, and an earlier row's error must come first."""
 
-import pytest
-
 from harness import Cluster
 from harness.oracle import Oracle
 
@@ -12,13 +10,11 @@ UPSERT = """WITH input AS (SELECT id, 0 / ({} - id) AS amount FROM generate_seri
             ON CONFLICT (id) DO UPDATE SET amount = (SELECT count(*) FROM input)"""
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_second_reader_gets_the_error(shared_cluster: Cluster) -> None:
     with Oracle.connect(shared_cluster) as oracle:
         oracle.check_statements(SCHEMA, UPSERT.format(3))
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_error_with_context_is_postponed(shared_cluster: Cluster) -> None:
     with Oracle.connect(shared_cluster) as oracle:
         oracle.check_statements(SCHEMA, "UPDATE items SET amount = -1 WHERE document::jsonb = '1'")

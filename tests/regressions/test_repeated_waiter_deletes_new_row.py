@@ -12,6 +12,7 @@ WAITERS = {
     "DELETE FROM users WHERE email = 'a'": ("DELETE 0", "1,old,1 9,a,0"),
     """MERGE INTO users USING (VALUES (1), (9)) source (key) ON id = key
        WHEN MATCHED THEN UPDATE SET credit = 4""": ("MERGE 1", "1,old,4 9,a,0"),
+    "SELECT delete_user('a')": ("1", "9,a,0"),
 }
 
 
@@ -19,6 +20,10 @@ def collect_outcomes(cluster: Cluster, statement: str, is_speculation_enabled: b
     outcomes = set()
     with open_sessions(cluster, 0, 1) as (holder, waiter):
         holder.run_checked("CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE, credit int)")
+        holder.run_checked(
+            """CREATE FUNCTION delete_user(address text, OUT user_id int) LANGUAGE plpgsql AS $$ BEGIN
+               SELECT id INTO user_id FROM users WHERE email = address; DELETE FROM users WHERE id = user_id; END $$"""
+        )
         if not is_speculation_enabled:
             waiter.run_checked("SET waterline.enable_speculation = off")
         time.sleep(1.5)
@@ -35,12 +40,11 @@ def collect_outcomes(cluster: Cluster, statement: str, is_speculation_enabled: b
     return outcomes
 
 
-@pytest.mark.parametrize("statement", WAITERS, ids=["delete", "merge"])
-@pytest.mark.xfail(reason="known issue", strict=True)
+@pytest.mark.parametrize("statement", WAITERS, ids=["delete", "merge", "function"])
 def test_waiter_skips_the_new_row(shared_cluster: Cluster, statement: str) -> None:
     assert collect_outcomes(shared_cluster, statement, is_speculation_enabled=True) == {WAITERS[statement]}
 
 
-@pytest.mark.parametrize("statement", WAITERS, ids=["delete", "merge"])
+@pytest.mark.parametrize("statement", WAITERS, ids=["delete", "merge", "function"])
 def test_waiter_skips_the_new_row_control(shared_cluster: Cluster, statement: str) -> None:
     assert collect_outcomes(shared_cluster, statement, is_speculation_enabled=False) == {WAITERS[statement]}

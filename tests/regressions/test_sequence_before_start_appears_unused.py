@@ -1,7 +1,5 @@
 """`last_value` and `is_called` must show the last `nextval`, also if the next value equals START."""
 
-import pytest
-
 from harness import Cluster
 from harness.oracle import Oracle
 
@@ -15,7 +13,6 @@ def check_last_value(cluster: Cluster, start_value: int) -> None:
         )
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_next_value_equals_start(shared_cluster: Cluster) -> None:
     check_last_value(shared_cluster, 100)
 

@@ -3,7 +3,6 @@
 from contextlib import suppress
 
 import psycopg
-import pytest
 from psycopg.errors import UniqueViolation
 
 from harness import Cluster
@@ -51,14 +50,22 @@ def count_distinct_invoice_numbers(url: str, statement: str = "") -> int:
     return len(numbers)
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_duplicate_prevents_remote_write(shared_cluster: Cluster) -> None:
     assert count_payouts(shared_cluster.get_postgres_url()) == 1
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_duplicate_prevents_setval(shared_cluster: Cluster) -> None:
     assert count_distinct_invoice_numbers(shared_cluster.get_postgres_url()) == 3
+
+
+def test_duplicate_prevents_later_calls_of_one_expression(shared_cluster: Cluster) -> None:
+    url = shared_cluster.get_postgres_url()
+    assert count_payouts(url) == 1
+    with psycopg.connect(url, autocommit=True) as connection:
+        sql = "INSERT INTO requests VALUES (2), (1), (3) RETURNING dblink_exec(%s, 'INSERT INTO payouts VALUES (0)')"
+        with suppress(UniqueViolation):
+            connection.execute(sql, [url])
+        assert connection.execute("SELECT count(*) FROM payouts").fetchall() == [(2,)]
 
 
 def test_read_after_insert_control(shared_cluster: Cluster) -> None:

@@ -43,7 +43,6 @@ def change_email_during_order(url: str, email_change: str) -> list[str | None]:
 
 
 @pytest.mark.parametrize("email_change", EMAIL_CHANGES, ids=["update", "upsert"])
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_both_transactions_commit(shared_cluster: Cluster, email_change: str) -> None:
     assert change_email_during_order(shared_cluster.get_postgres_url(), email_change) == [None, None]
 

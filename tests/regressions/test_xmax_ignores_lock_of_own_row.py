@@ -1,7 +1,5 @@
 """`xmax` must be nonzero for a locked row that the transaction itself has written."""
 
-import pytest
-
 from harness import Cluster
 from harness.oracle import Oracle
 
@@ -15,7 +13,6 @@ def check_xmax(cluster: Cluster, first_sql: str) -> None:
         )
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_xmax_of_written_rows(shared_cluster: Cluster) -> None:
     check_xmax(shared_cluster, "INSERT INTO jobs VALUES (1), (2) ON CONFLICT (id) DO UPDATE SET state = 1")
 

@@ -124,6 +124,7 @@ pub enum Reply {
     },
     /// The checks have passed, and the wait for a stable key has ended. The position covers the checks and the commits
     /// that were acknowledged before the request. It is from the start of the wait, and a speculation's reads hold at it.
+    /// A long wait during which those reads became outdated ends in the same way.
     KeyInTransition(Lsn),
     AttemptFailed,
     /// A position at which a speculation's reads hold, and which covers the grants of its locks.

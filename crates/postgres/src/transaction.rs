@@ -28,7 +28,7 @@ struct Session {
     is_pooled: bool,
     /// The state at the start of each subtransaction that has used storage, with its nesting level.
     savepoints: Vec<(i32, Savepoint)>,
-    /// A duplicate that a subtransaction found for the enclosing statement. It may be deleted before that one checks again.
+    /// The error of checks that a subtransaction ran for the enclosing statement. They might pass if that one ran them again.
     /// Also the error of `try_check_inserts`.
     enclosing_violation: Option<Error>,
 }
@@ -113,15 +113,17 @@ impl Session {
 
     /// This validates the speculation and the inserts of the enclosing statement. Their failure is not for the
     /// subtransaction's exception handler, which might retry forever, so it is raised with a SQLSTATE that
-    /// `WHEN OTHERS` does not catch. The enclosing statement then runs again, or reports its duplicate.
+    /// `WHEN OTHERS` does not catch. The enclosing statement then runs again, or reports the error of its checks.
     #[cold]
     fn create_savepoint(&mut self) -> Result<Savepoint> {
         let result = self.enclosing_violation.take().map_or_else(|| block_on(self.transaction.create_savepoint()), Err);
         result.inspect_err(|error| {
-            self.enclosing_violation = (error.kind == ErrorKind::UniqueViolation).then(|| error.clone());
-            if matches!(error.kind, ErrorKind::SerializationFailure) && self.transaction.is_speculating()
-                || self.enclosing_violation.is_some()
-            {
+            let has_speculation_failed =
+                error.kind == ErrorKind::SerializationFailure && self.transaction.is_speculating();
+            let has_check_failed =
+                self.transaction.has_pending_checks() && !has_speculation_failed && error.kind != ErrorKind::Canceled;
+            self.enclosing_violation = has_check_failed.then(|| error.clone());
+            if has_speculation_failed || has_check_failed {
                 Report::new("P0004", format!("a statement before this exception block has failed: {error}")).raise();
             }
         })

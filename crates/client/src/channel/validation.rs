@@ -9,9 +9,9 @@ use waterline_types::{Error, ErrorKind, Lsn, Result, error};
 
 use super::Channel;
 use super::deferred_locks::DeferredTargets;
-use crate::Client;
 use crate::request::{LockRequest, NUMBERS_PER_LOCK_ATTEMPT, Reply, Validation};
 use crate::row_cache::RowCacheWriter;
+use crate::{Client, WaitPolicy};
 
 /// An outdated read can lead to a lock that the transaction does not need, so a longer wait is validated.
 const UNVALIDATED_WAIT: Duration = Duration::from_millis(100);
@@ -92,10 +92,21 @@ impl Channel {
             grant.inspect(|grant| _ = granted_lsn.set(grant.applied_lsn))
         };
         let (mut first_valid_lsn, mut valid_lsn, guard) = (None, Lsn::ZERO, self.snapshot_guard.clone());
-        let accept_lsn = |lsn| {
-            valid_lsn = lsn;
-            if granted_lsn.get().is_some_and(|&granted_lsn| granted_lsn <= lsn) {
-                guard.hold(*first_valid_lsn.get_or_insert(lsn));
+        // After a wait that others may have seen, the statement goes on from its start instead of running again.
+        let (can_resume, mut must_resume) = (matches!(request.wait_policy, WaitPolicy::WhileKeyIsStable(_)), false);
+        let detect_failure = async {
+            let accept_lsn = |lsn| {
+                valid_lsn = lsn;
+                must_resume = can_resume && first_valid_lsn.is_some();
+                if granted_lsn.get().is_some_and(|&granted_lsn| granted_lsn <= lsn) {
+                    guard.hold(*first_valid_lsn.get_or_insert(lsn));
+                }
+            };
+            let error = client.detect_outdated_reads(&validation.reads, accept_lsn).await;
+            if must_resume && error.kind == ErrorKind::SerializationFailure {
+                std::future::pending().await
+            } else {
+                error
             }
         };
         let second_request = (request.requires_row && !deferred.targets.is_empty()).then(|| LockRequest {
@@ -110,7 +121,7 @@ impl Channel {
         let (deferred_reply, result) = tokio::select! {
             biased;
             replies = async { tokio::try_join!(deferred_locks, target_locks) } => replies?,
-            error = client.detect_outdated_reads(&validation.reads, accept_lsn) => return Err(error),
+            error = detect_failure => return Err(error),
         };
         if valid_lsn > Lsn::ZERO {
             self.get_or_begin_transaction().1.renewed_reads =
@@ -126,6 +137,15 @@ impl Channel {
         };
         match (reply, first_valid_lsn) {
             (Reply::KeyInTransition(_), Some(lsn)) => Ok(Reply::KeyInTransition(lsn)),
+            (reply @ Reply::Locked { .. }, Some(lsn))
+                if must_resume && self.get_or_begin_transaction().1.predecessor.is_none() =>
+            {
+                validation.reads.rows.iter_mut().for_each(|read| read.valid_lsn = read.valid_lsn.max(valid_lsn));
+                match client.validate_cached_reads(&validation.reads).await {
+                    Err(error) if error.kind == ErrorKind::SerializationFailure => Ok(Reply::KeyInTransition(lsn)),
+                    result => result.map(|_| reply),
+                }
+            }
             (Reply::KeyInTransition(_), None) => {
                 let lsn = client.validate_cached_reads(&validation.reads).await?;
                 guard.hold(lsn);

@@ -14,7 +14,7 @@ use super::Transaction;
 use super::mode::{Access, Mode};
 use crate::request::{DeferredLock, Reply, Request, Validation, expect_reply};
 use crate::row_cache::Conflict;
-use crate::{Storage, WaitPolicy};
+use crate::{RowCache, Storage, WaitPolicy};
 
 /// A transaction that reads and locks more rows ends its speculation.
 const MAX_SPECULATIVE_ROWS: usize = 256;
@@ -100,6 +100,22 @@ impl<S: Storage> Transaction<S> {
             }
             _ => Ok(None),
         }
+    }
+
+    /// Must precede the lock on a row that the caller has read. Ends the speculation unless the lock is held or can be
+    /// deferred. After a wait it would fail, and run again with a snapshot that has the holder's commit.
+    pub async fn prepare_version_lock(&mut self, table: TableId, key: &Bytes, mode: LockMode) -> Result<()> {
+        let can_defer = |cache: &RowCache| {
+            cache.get_newest_version(table, key, ColumnMask::ALL).is_some()
+                && !cache.is_contended(table, key, Conflict::for_lock(mode))
+        };
+        if self.get_held_lock(table, key, mode.to_lock_only()).is_some()
+            || self.is_reading_cache() && self.storage.get_row_cache().is_some_and(can_defer)
+            || self.has_own_write_since(table, key, 0)?
+        {
+            return Ok(());
+        }
+        self.validate_speculation().await
     }
 
     /// Returns the version that is or will be locked, or `None` if the caller has to make an ordinary lock request.

@@ -176,7 +176,13 @@ unsafe fn set_lock_hints(root: *mut PlanState, can_lock_ahead: bool) {
         !snapshot::uses_transaction_snapshot() && !(*(*(*node).ss_currentRelation).rd_rel).relispartition;
     // KEY SHARE does not wait for updates of other columns, so the lock owner may not have applied an acknowledged one.
     slot.hints.reads_after_lock = mode == LockMode::KeyShare && !reads_only_key_columns(node);
-    slot.hints.lock_mode = ((*node).ps.qual.is_null() && reads_newest).then_some(mode);
+    // The change of a key column would wait for a stronger mode while it holds this one.
+    let is_mode_known = (*root).type_ != NodeTag::T_ModifyTableState
+        || mode.to_lock_only() != LockMode::ForNoKeyUpdate
+        || !super::assigns_key_column(&*root.cast());
+    let may_wait_before_write = scan::may_expression_wait((*(*node).ps.plan).targetlist.cast(), std::ptr::null_mut());
+    let scan_mode = if may_wait_before_write { mode.to_lock_only() } else { mode };
+    slot.hints.lock_mode = ((*node).ps.qual.is_null() && reads_newest && is_mode_known).then_some(scan_mode);
     if reads_newest && mode == LockMode::NoKeyUpdate && (*root).type_ == NodeTag::T_ModifyTableState {
         slot.hints.update = crate::table::KeyedUpdate::create(root.cast());
     }

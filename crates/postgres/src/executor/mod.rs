@@ -61,20 +61,38 @@ impl StatementKind {
         }
         let is_only_change =
             (*statement.planTree).type_ == pg_sys::NodeTag::T_ModifyTable && !statement.hasModifyingCTE;
-        let mode = is_only_change.then(|| get_conflict_mode(&*statement.planTree.cast())).flatten();
+        let mode = is_only_change.then(|| get_conflict_mode(&*(*query).planstate.cast())).flatten();
         mode.map_or(Self::Query, Self::InsertUpdatingConflicts)
     }
 }
 
 /// Returns the mode in which ON CONFLICT DO UPDATE ends up locking every existing row of a table without triggers.
-pub fn get_conflict_mode(plan: &pg_sys::ModifyTable) -> Option<LockMode> {
-    let mode = if plan.onConflictWhere.is_null() { LockMode::NoKeyUpdate } else { LockMode::ForNoKeyUpdate };
-    (plan.onConflictAction == pg_sys::OnConflictAction::ONCONFLICT_UPDATE).then_some(mode)
+pub unsafe fn get_conflict_mode(statement: &pg_sys::ModifyTableState) -> Option<LockMode> {
+    let plan = &*statement.ps.plan.cast::<pg_sys::ModifyTable>();
+    (plan.onConflictAction == pg_sys::OnConflictAction::ONCONFLICT_UPDATE).then_some(())?;
+    let mode = if assigns_key_column(statement) { LockMode::Update } else { LockMode::NoKeyUpdate };
+    // Otherwise the update may be skipped, or follow a wait.
+    let updates_at_once = plan.onConflictWhere.is_null()
+        && (*(*statement.ps.state).es_plannedstmt).rowMarks.is_null()
+        && !crate::scan::may_expression_wait(plan.onConflictSet.cast(), std::ptr::null_mut());
+    Some(if updates_at_once { mode } else { mode.to_lock_only() })
 }
 
 /// Returns the kind of the innermost running statement.
 pub fn get_statement_kind() -> StatementKind {
     STATEMENT_KIND.get()
+}
+
+/// Returns whether no enclosing query and no other action of a rule can read after the running query.
+pub unsafe fn is_only_query() -> bool {
+    let statements = pg_sys::ActivePortal.as_ref().map_or(std::ptr::null_mut(), |portal| portal.stmts);
+    let mut statements = ffi::iter_pointers::<pg_sys::PlannedStmt>(statements);
+    QUERY_DEPTH.get() == 1 && statements.nth(1).is_none()
+}
+
+/// Returns whether `statement` assigns a column that a foreign key could refer to.
+pub unsafe fn assigns_key_column(statement: &pg_sys::ModifyTableState) -> bool {
+    pg_sys::ExecUpdateLockMode(statement.ps.state, statement.resultRelInfo) == pg_sys::LockTupleMode::LockTupleExclusive
 }
 
 /// Marks a statement as the innermost one until it is dropped.

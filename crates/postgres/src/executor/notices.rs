@@ -27,8 +27,7 @@ unsafe extern "C-unwind" fn begin_statement(_state: *mut PLpgSQL_execstate, stat
 #[pg_guard]
 unsafe extern "C-unwind" fn prepare_message(level: i32) {
     let is_sent = level >= pg_sys::client_min_messages || level == pg_sys::INFO as i32;
-    // The checks follow an error anyway.
-    if is_sent && level < pg_sys::PGERROR as i32 {
+    if is_sent || level >= pg_sys::PGERROR as i32 {
         transaction::check_inserts();
     }
 }

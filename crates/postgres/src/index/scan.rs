@@ -167,7 +167,8 @@ pub(super) unsafe fn lock_row_by_key(
         None => table::lock_stable_row(layout.id, key, mode)?,
         row => row,
     };
-    let Some(row) = row else { return Some(false) };
+    // An absent key is not locked, so it may exist at the position that a snapshot gets later.
+    let Some(row) = row else { return crate::executor::is_only_query().then_some(false) };
     if hints.reads_after_lock {
         return None;
     }

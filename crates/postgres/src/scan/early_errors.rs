@@ -49,9 +49,13 @@ pub unsafe fn postpone_error(query_context: MemoryContext, evaluate: impl FnOnce
         pg_sys::MemoryContextSwitchTo(query_context);
         let error = pg_sys::CopyErrorData();
         let get_text = |text: *mut c_char| text.as_ref().map(|text| CStr::from_ptr(text));
+        let mut lines =
+            get_text((*error).context).unwrap_or_default().to_bytes().split_inclusive(|&byte| byte == b'\n').peekable();
+        // The input functions of these types add a line without calling another function.
+        lines.next_if(|line| line.starts_with(b"JSON data, "));
         // A duplicate is that of an earlier insert.
         if (*error).sqlerrcode != encode_sqlstate("23505")
-            && get_text((*error).context) == get_text(pg_sys::GetErrorContextStack())
+            && lines.flatten().eq(get_text(pg_sys::GetErrorContextStack()).unwrap_or_default().to_bytes())
         {
             pg_sys::FlushErrorState();
             return Some(PostponedError(error));

@@ -115,7 +115,7 @@ unsafe fn describe_upsert(statement: *mut pg_sys::ModifyTableState) -> Option<Pu
     } else {
         ffi::iter_oids(plan.arbiterIndexes).eq([primary_key.oid])
     };
-    let conflict_mode = crate::executor::get_conflict_mode(plan);
+    let conflict_mode = crate::executor::get_conflict_mode(&*statement);
     // The other unique keys of new rows are locked too, so they must be plain columns of the input.
     let has_generated_columns =
         ffi::get_attributes((*table).rd_att).iter().any(|attribute| attribute.attgenerated != 0);
@@ -158,7 +158,10 @@ unsafe extern "C-unwind" fn may_see_changes(node: *mut PlanState, _context: *mut
         NodeTag::T_CteScan => {
             // A recheck shares the stored result of a correlated WITH query, which would be that of a later row.
             let query = &*(*(*node.cast::<pg_sys::CteScanState>()).cteplanstate).plan;
-            query.type_ == NodeTag::T_ModifyTable || !query.extParam.is_null()
+            // Another reader would resume the query after a postponed error.
+            (*node.cast::<pg_sys::CteScanState>()).leader != node.cast()
+                || query.type_ == NodeTag::T_ModifyTable
+                || !query.extParam.is_null()
         }
         // A recheck prunes partitions by the input's current parameters, which would be those of a later row. These fields
         // are set from the start only if no partition is pruned while the node runs.

@@ -26,7 +26,7 @@ use self::lookahead::Lookahead;
 pub use self::probes::Probes;
 pub use self::reader::{KeySet, RowReader};
 pub use self::state::{StateBox, free_all_states};
-pub use self::waits::has_other_waits;
+pub use self::waits::{has_other_waits, may_expression_wait};
 use crate::codec::RowCodec;
 use crate::index::IndexLayout;
 use crate::relation::{self, TableLayout};

@@ -64,7 +64,7 @@ unsafe extern "C-unwind" fn may_node_wait(node: *mut PlanState, has_locking_node
 
 /// Only a volatile function can write or lock.
 #[pg_guard]
-unsafe extern "C-unwind" fn may_expression_wait(node: *mut Node, context: *mut c_void) -> bool {
+pub unsafe extern "C-unwind" fn may_expression_wait(node: *mut Node, context: *mut c_void) -> bool {
     #[pg_guard]
     unsafe extern "C-unwind" fn may_function_wait(function: Oid, _context: *mut c_void) -> bool {
         pg_sys::func_volatile(function) as u8 == pg_sys::PROVOLATILE_VOLATILE

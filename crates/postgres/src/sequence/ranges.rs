@@ -22,6 +22,8 @@ const BUSY_TARGET_DURATION_MICROSECONDS: i64 = 3_000_000;
 struct Entry {
     sequence: SequenceId,
     next_value: i64,
+    /// `return_value` has set `next_value` in this range.
+    has_returned_value: bool,
     increment: i64,
     remaining_count: u32,
     granted_count: u32,
@@ -82,7 +84,7 @@ impl RangeCache {
                 && entry.next_value == value.wrapping_add(entry.increment)
                 && entry.granted_count < u32::MAX
             {
-                entry.next_value = value;
+                (entry.next_value, entry.has_returned_value) = (value, true);
                 entry.remaining_count += 1;
                 entry.granted_count = entry.granted_count.max(entry.remaining_count + 1);
             }
@@ -133,6 +135,7 @@ impl RangeCache {
                 *entry = Entry {
                     sequence,
                     next_value: range.first,
+                    has_returned_value: false,
                     increment,
                     remaining_count: range.count,
                     granted_count: range.count,
@@ -166,7 +169,7 @@ impl RangeCache {
         let range_end = last_used_value.wrapping_add(entry.increment.wrapping_mul(entry.remaining_count.into()));
         if state.is_called && state.last_value == range_end && entry.remaining_count < entry.granted_count {
             // `return_value` can undo the first call.
-            let is_called = entry.next_value != definition.start
+            let is_called = !(entry.has_returned_value && entry.next_value == definition.start)
                 && (definition.min_value..=definition.max_value).contains(&last_used_value);
             SequenceState { last_value: if is_called { last_used_value } else { entry.next_value }, is_called }
         } else {

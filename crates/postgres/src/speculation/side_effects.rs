@@ -33,11 +33,13 @@ enum FunctionClass {
 
 static NEXT_ACCESS_HOOK: BackendLocal<Cell<pg_sys::object_access_hook_type>> = BackendLocal::new(Cell::new(None));
 static NEXT_LOOKUP_HOOK: BackendLocal<Cell<pg_sys::needs_fmgr_hook_type>> = BackendLocal::new(Cell::new(None));
+static NEXT_CALL_HOOK: BackendLocal<Cell<pg_sys::fmgr_hook_type>> = BackendLocal::new(Cell::new(None));
 static CLASSES: BackendLocal<RefCell<Option<HashMap<Oid, FunctionClass>>>> = BackendLocal::new(RefCell::new(None));
 
 pub unsafe fn install_hooks() {
     NEXT_ACCESS_HOOK.set((&raw mut pg_sys::object_access_hook).replace(Some(observe_access)));
     NEXT_LOOKUP_HOOK.set((&raw mut pg_sys::needs_fmgr_hook).replace(Some(observe_lookup)));
+    NEXT_CALL_HOOK.set((&raw mut pg_sys::fmgr_hook).replace(Some(observe_call)));
     pg_sys::CacheRegisterSyscacheCallback(PROCEDURE_CACHE, Some(clear_classes), Datum::null());
 }
 
@@ -181,6 +183,27 @@ pub unsafe fn prepare_call(function_oid: Oid) {
 unsafe extern "C-unwind" fn observe_lookup(function_oid: Oid) -> bool {
     prepare_call(function_oid);
     NEXT_LOOKUP_HOOK.get().is_some_and(|hook| ffi::call_guarded!(hook(function_oid)))
+        || get_function_class(function_oid) == FunctionClass::NeedsBackend
+            && pg_sys::func_volatile(function_oid) as u8 == pg_sys::PROVOLATILE_VOLATILE
+}
+
+/// Runs around each call of a function for which `observe_lookup` has returned true.
+#[pg_guard]
+unsafe extern "C-unwind" fn observe_call(
+    event: pg_sys::FmgrHookEventType::Type,
+    function: *mut pg_sys::FmgrInfo,
+    state: *mut Datum,
+) {
+    /// Borrowed during the checks, because the description of a duplicate can call such a function.
+    static REENTRY_GUARD: BackendLocal<RefCell<()>> = BackendLocal::new(RefCell::new(()));
+    if event == pg_sys::FmgrHookEventType::FHET_START
+        && let Ok(_guard) = REENTRY_GUARD.try_borrow_mut()
+    {
+        transaction::check_inserts();
+    }
+    if let Some(hook) = NEXT_CALL_HOOK.get() {
+        ffi::call_guarded!(hook(event, function, state));
+    }
 }
 
 #[pg_guard]

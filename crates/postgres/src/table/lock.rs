@@ -183,13 +183,11 @@ pub unsafe fn lock_version(
             .is_some_and(|version| version.is_none_or(|version| version.origin != row.origin));
     let mode = if is_replaced { LockMode::NoKeyUpdate } else { mode };
     let policy = if is_waiting { ddl::get_wait_policy() } else { WaitPolicy::NoWait };
+    if speculation::is_speculating() {
+        transaction::with(|transaction| block_on(transaction.prepare_version_lock(layout.id, &row.key, mode)));
+    }
     let mark = transaction::with(|transaction| Ok(transaction.create_lock_mark()));
-    // A deletion ends the speculation. It would otherwise run again, and find the row that has the key by then.
-    let newest = (is_waiting && speculation::is_speculating()).then(|| lock_stable_row(layout.id, &row.key, mode));
-    let mark = if let Some(None) = newest { create_lock_mark() } else { mark };
-    let Some(newest) = newest.flatten().or_else(|| try_lock_key(layout.id, &row.key, mode, policy, true)) else {
-        return Outcome::WouldBlock;
-    };
+    let Some(newest) = try_lock_key(layout.id, &row.key, mode, policy, true) else { return Outcome::WouldBlock };
     if newest.as_ref().is_some_and(|newest| newest.origin == row.origin) {
         let is_invisible = row.origin.get_command() >= Some(command);
         return if is_invisible { Outcome::Invisible } else { Outcome::Current };
@@ -392,6 +390,9 @@ pub unsafe extern "C-unwind" fn lock_row(
     if let (Outcome::WouldBlock, LockWaitPolicy::LockWaitError) = (&outcome, wait_policy) {
         let name = ffi::get_relation_name(table).to_string_lossy();
         Report::new("55P03", format!("could not obtain lock on row in relation \"{name}\"")).raise();
+    }
+    if let (Outcome::Current, Origin::Own { .. }) = (&outcome, row.origin) {
+        transaction::with(|transaction| transaction.mark_write_locked(row.origin));
     }
     // `identifier` may point into `slot`, which is cleared first.
     let locked_identifier = *identifier;

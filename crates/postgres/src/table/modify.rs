@@ -280,6 +280,8 @@ pub unsafe extern "C-unwind" fn update_row(
         pg_sys::pgstat_count_heap_update(table, true, false);
         return TM_Result::TM_Ok;
     }
+    let inherits_lock = lock::was_locked_explicitly(old_identifier)
+        || transaction::with(|transaction| transaction.has_explicit_lock(layout.id, &old.key, old.origin));
     let mode = if new_key.is_some() { LockMode::InsertOrDelete } else { lock::convert_mode(*lock_mode) };
     let outcome = lock_for_write(&layout, &old, mode, command, crosscheck);
     if !matches!(outcome, Outcome::Current) {
@@ -302,11 +304,15 @@ pub unsafe extern "C-unwind" fn update_row(
     }
     identify_written_row(table, &layout, (new_key.as_ref().unwrap_or(&old.key), &row), command, slot);
     record_event(table, RowEvent::Update);
+    let write = transaction::with(|transaction| Ok(transaction.get_last_origin(command)));
     if let Some(key) = original_key {
         moves::annotate_last_write(&key, command);
     }
+    if inherits_lock {
+        transaction::with(|transaction| transaction.mark_write_locked(write));
+    }
     if let Some(slot) = slot::as_row_slot(slot) {
-        slot.inherits_lock = lock::was_locked_explicitly(old_identifier);
+        slot.inherits_lock = inherits_lock;
     }
     if !changed_indexes.is_empty() {
         index::skip_insertions((*slot).tts_tid, unchanged_indexes.iter().map(|index| index.oid));

@@ -32,7 +32,8 @@ pub unsafe fn fetch_xmax(identifier: ItemPointerData) -> TransactionId {
         return pg_sys::GetCurrentTransactionId();
     }
     if let Origin::Own { .. } = row.origin {
-        return pg_sys::InvalidTransactionId;
+        let is_locked = transaction::with(|transaction| transaction.is_write_locked(row.origin));
+        return if is_locked { pg_sys::GetCurrentTransactionId() } else { pg_sys::InvalidTransactionId };
     }
     speculation::validate();
     transaction::check_inserts();
