@@ -3,7 +3,6 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
-import pytest
 
 from harness import Cluster, wait_until
 from harness.oracle import run_statement
@@ -34,7 +33,6 @@ def check_no_deadlock(url: str) -> None:
         assert "40P01" not in (insert.sqlstate, change.result().sqlstate)
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_change_beside_writer(cluster: Cluster):
     check_no_deadlock(cluster.get_postgres_url())
 

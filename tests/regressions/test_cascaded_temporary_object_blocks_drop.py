@@ -16,7 +16,6 @@ def run_migration(cluster: Cluster, reader_compute_index: int, change: str) -> N
 
 
 @pytest.mark.parametrize("change", CHANGES)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_migration_with_view_on_another_node(shared_cluster: Cluster, change: str):
     run_migration(shared_cluster, 1, change)
 

@@ -56,7 +56,6 @@ def run_check(cluster: Cluster, check, log_creation: str) -> None:
 
 
 @pytest.mark.parametrize("check", CHECKS)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_trigger_with_caught_error(shared_cluster: Cluster, check):
     run_check(shared_cluster, check, CAUGHT_ERROR)
 

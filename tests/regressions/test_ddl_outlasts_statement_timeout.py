@@ -21,7 +21,6 @@ def measure_failed_statement(cluster: Cluster, statement: str) -> float:
         return time.monotonic() - start_time
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_ddl_ends_at_its_timeout(cluster: Cluster):
     assert measure_failed_statement(cluster, "ALTER TABLE orders ADD note text") < MAX_STATEMENT_SECONDS
 

@@ -1,7 +1,6 @@
 """A `ddl_command_end` trigger must not read an index that its statement has yet to rebuild."""
 
 import psycopg
-import pytest
 
 from harness import Cluster
 from harness.oracle import run_statement
@@ -25,7 +24,6 @@ def check_trigger_result(url: str) -> None:
         assert (sqlstate, connection.execute("TABLE found_accounts").fetchall()) in [(None, [(5,)]), ("0A000", [])]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_trigger_finds_row(cluster: Cluster):
     check_trigger_result(cluster.get_postgres_url())
 

@@ -1,7 +1,6 @@
 """LOCK TABLE outside a transaction block fails with 25P01, because its lock would be released at once."""
 
 import psycopg
-import pytest
 
 from harness import Cluster
 from harness.oracle import run_statement
@@ -14,7 +13,6 @@ def check_lock_is_refused(url: str) -> None:
         assert run_statement(connection, "LOCK TABLE orders").sqlstate == "25P01"
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_lock_requires_transaction_block(shared_cluster: Cluster):
     check_lock_is_refused(shared_cluster.get_postgres_url())
 

@@ -24,7 +24,6 @@ def run_beside_type_change(cluster: Cluster, change: str, statement: str) -> Non
 
 
 @pytest.mark.parametrize("statement", STATEMENTS)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_node_survives_lock_timeout(cluster: Cluster, statement: str):
     run_beside_type_change(cluster, "ALTER TYPE address RENAME ATTRIBUTE street TO road", statement)
 

@@ -118,8 +118,9 @@ unsafe extern "C-unwind" fn adjust_relation_info(
     let all_indexes = std::mem::take(&mut (*info).indexlist);
     for index in ffi::iter_pointers::<IndexOptInfo>(all_indexes) {
         let index_relation = relation::open_relation((*index).indexoid);
-        // ALTER TABLE validates constraints before its outdated indexes are rebuilt.
+        // ALTER TABLE validates constraints and fires event triggers before its outdated indexes are rebuilt.
         if !crate::index::has_outdated_entries(table.as_ptr(), index_relation.as_ptr())
+            && !ddl::may_await_rebuild(index_relation.as_ptr())
             && snapshot::get_fixed_lsn().is_none_or(|lsn| ddl::exists_at(index_relation.as_ptr(), lsn))
         {
             restrict_index(&mut *index);

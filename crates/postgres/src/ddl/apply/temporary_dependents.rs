@@ -2,6 +2,7 @@
 //!
 //! The statement only locks and checks them, because it may be rolled back to a savepoint. Applying its entry drops them.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use pgrx::pg_sys::{self, DependencyType, FormData_pg_attribute, ObjectAddress};
@@ -10,6 +11,11 @@ use serde::{Deserialize, Serialize};
 use crate::ddl::catalog::{self, Catalog, DependencyForm, RowChange, get_form, to_string};
 use crate::ddl::statements::type_changes::has_same_type;
 use crate::error::Report;
+use crate::local::BackendLocal;
+
+/// The temporary objects that the served transaction has dropped by CASCADE, and that exist until its entry is applied.
+static CASCADED_OBJECTS: BackendLocal<RefCell<BTreeSet<CatalogObject>>> =
+    BackendLocal::new(RefCell::new(BTreeSet::new()));
 
 /// An `ObjectAddress`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -68,6 +74,21 @@ impl CatalogObject {
             .collect()
     }
 
+    unsafe fn record_cascade(self) {
+        for (row, _) in self.list_temporary_dependents() {
+            let dependent = Self::from_dependent(&row);
+            for object in [dependent, dependent.find_deletion_target()] {
+                if CASCADED_OBJECTS.borrow_mut().insert(object) {
+                    object.record_cascade();
+                }
+            }
+        }
+    }
+
+    fn is_cascaded(self) -> bool {
+        [self, Self { column: 0, ..self }].iter().any(|object| CASCADED_OBJECTS.borrow().contains(object))
+    }
+
     /// Returns the object that must be dropped to drop this one, such as the view of a `_RETURN` rule.
     unsafe fn find_deletion_target(self) -> Self {
         let rows = catalog::list_dependencies(self.catalog.into(), self.oid.into());
@@ -84,14 +105,18 @@ pub unsafe fn check_changes(changes: &[(CatalogObject, ObjectChange)]) {
             pg_sys::AcquireDeletionLock(&owner.to_address(), 0);
         }
         // The holder of a lock may have dropped its object.
-        let dependents = object.list_temporary_dependents();
+        let mut dependents = object.list_temporary_dependents();
+        dependents.retain(|(row, _)| !CatalogObject::from_dependent(row).is_cascaded());
         let Some((_, owner)) = dependents.iter().find(|(row, _)| row.has_type(DependencyType::DEPENDENCY_NORMAL))
         else {
             continue;
         };
         let name = object.format_description();
         let report = match change {
-            ObjectChange::DropCascade => continue,
+            ObjectChange::DropCascade => {
+                object.record_cascade();
+                continue;
+            }
             ObjectChange::DropRestrict => {
                 Report::new("2BP01", format!("cannot drop {name} because {} depends on it", owner.format_description()))
             }
@@ -102,6 +127,10 @@ pub unsafe fn check_changes(changes: &[(CatalogObject, ObjectChange)]) {
         };
         report.raise();
     }
+}
+
+pub fn clear_cascaded_objects() {
+    CASCADED_OBJECTS.borrow_mut().clear();
 }
 
 /// Returns the object that `change` drops, or the column whose type it changes.

@@ -75,8 +75,8 @@ pub unsafe fn lock_stored_types(relation: pg_sys::Relation) {
         return;
     }
     for oid in list_nested_types(relation).into_iter().map(Oid::from) {
-        // The caller caches its result beyond a subtransaction. After an error, the abort restores the owner.
-        let owner = (&raw mut pg_sys::CurrentResourceOwner).replace(pg_sys::TopTransactionResourceOwner);
+        // The caller caches its result beyond a subtransaction.
+        let _owner = locks::TopOwnerScope::enter();
         let mode = pg_sys::AccessShareLock as i32;
         match pg_sys::get_typtype(oid) as u8 {
             pg_sys::TYPTYPE_ENUM => pg_sys::LockDatabaseObject(pg_sys::TypeRelationId, oid, 0, mode),
@@ -87,6 +87,5 @@ pub unsafe fn lock_stored_types(relation: pg_sys::Relation) {
             }
             _ => {}
         }
-        pg_sys::CurrentResourceOwner = owner;
     }
 }

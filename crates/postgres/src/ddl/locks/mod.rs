@@ -65,6 +65,23 @@ pub fn end_transaction() {
     BARRIER_HOLDERS.borrow_mut().clear();
 }
 
+/// Makes the top-level transaction the current resource owner until it is dropped. Unwinding closes relations, which needs
+/// the previous owner.
+pub struct TopOwnerScope(pg_sys::ResourceOwner);
+
+impl TopOwnerScope {
+    pub unsafe fn enter() -> Self {
+        Self((&raw mut pg_sys::CurrentResourceOwner).replace(pg_sys::TopTransactionResourceOwner))
+    }
+}
+
+impl Drop for TopOwnerScope {
+    fn drop(&mut self) {
+        // SAFETY: the previous owner outlives the scope that replaced it.
+        unsafe { pg_sys::CurrentResourceOwner = self.0 };
+    }
+}
+
 impl HeldLock {
     /// Returns an exclusive lock that no PostgreSQL object uses.
     pub const fn for_local_purpose(purpose: u32, id: u32) -> Self {

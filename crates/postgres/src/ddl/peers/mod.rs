@@ -24,7 +24,7 @@ use self::nodes::Node;
 use crate::ddl::apply::temporary_dependents::{CatalogObject, ObjectChange};
 use crate::ddl::catalog::store::{self, HistoryEntry};
 use crate::ddl::catalog::to_string;
-use crate::ddl::locks::HeldLock;
+use crate::ddl::locks::{HeldLock, TopOwnerScope};
 use crate::ddl::statements::restarts;
 use crate::error::{OrRaise, Report};
 use crate::local::BackendLocal;
@@ -482,9 +482,8 @@ pub unsafe fn release_unheld_locks() {
         state.granted_locks.retain(|lock| !locks.contains(lock));
         if let Some(peers) = state.active.as_mut().filter(|_| !locks.is_empty()) {
             // The current owner accepts no more resources, and a wait needs one for a moment.
-            let owner = (&raw mut pg_sys::CurrentResourceOwner).replace(pg_sys::TopTransactionResourceOwner);
+            let _owner = TopOwnerScope::enter();
             run_on_all(peers, &build_query(&PeerRequest::Unlock { locks }));
-            pg_sys::CurrentResourceOwner = owner;
         }
     }
 }

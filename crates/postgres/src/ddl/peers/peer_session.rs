@@ -9,7 +9,7 @@ use super::nodes;
 use crate::ddl::apply;
 use crate::ddl::apply::progress;
 use crate::ddl::catalog::store;
-use crate::ddl::locks::{APPLY_LOCK, acquire_locks};
+use crate::ddl::locks::{APPLY_LOCK, TopOwnerScope, acquire_locks};
 use crate::ddl::peers::PeerRequest;
 use crate::ddl::shared::get_state;
 use crate::error::OrRaise;
@@ -49,13 +49,12 @@ pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
             }
         }
         PeerRequest::Unlock { locks } => {
-            let portal_owner = (&raw mut pg_sys::CurrentResourceOwner).replace(pg_sys::TopTransactionResourceOwner);
+            let _owner = TopOwnerScope::enter();
             for lock in locks {
                 while lock.is_held() {
                     lock.release();
                 }
             }
-            pg_sys::CurrentResourceOwner = portal_owner;
         }
         PeerRequest::Prepare { version, entry } => {
             progress::wait_for_version(version - 1);
@@ -95,6 +94,7 @@ pub unsafe fn end_transaction(is_committed: bool) {
             }
         }
         IS_ENTRY_WRITTEN.set(false);
+        apply::temporary_dependents::clear_cascaded_objects();
         nodes::end_peer_transaction();
     }
 }

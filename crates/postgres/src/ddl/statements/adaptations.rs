@@ -7,7 +7,7 @@ use pgrx::pg_sys::{self, AlterTableType, Node, NodeTag, Oid, RangeVar};
 use waterline_client::WaitPolicy;
 
 use super::sequence_rewrite::{prepare_sequence_rewrite, require_copied_states};
-use super::type_changes::{adapt_reshaped_relations, force_rewrite, rewrite_renamed_labels};
+use super::type_changes::{adapt_reshaped_relations, force_rewrite, lock_outdated_indexes, rewrite_renamed_labels};
 use super::{databases, index_changes, partitions, queues, remote_dependents, restarts};
 use crate::ddl::catalog::{FIRST_USER_OID, OpenRelation, to_string};
 use crate::ddl::locks::{dependencies, fence, missed};
@@ -76,6 +76,7 @@ pub unsafe fn prepare_statement(statement: *mut Node) {
             let create = &*statement.cast::<pg_sys::CreatedbStmt>();
             let template = find_option(create.options, c"template").filter(|&option| !(*option).arg.is_null());
             let template_name = template.map_or(c"template1".as_ptr(), |option| pg_sys::defGetString(option));
+            databases::wait_for_other_creations();
             databases::record_template(to_string(template_name));
             if let Some(template) = sessions::databases::prepare_copy(template_name, create.dbname) {
                 databases::check_template_is_unused(template);
@@ -155,9 +156,8 @@ unsafe fn lock_if_in_use(name: *const RangeVar, mode: u32) {
 }
 
 unsafe fn prepare_alter_table(statement: &pg_sys::AlterTableStmt) {
-    if find_shared_relation(statement.relation).is_none() {
-        return;
-    }
+    let Some(relation) = find_shared_relation(statement.relation) else { return };
+    lock_outdated_indexes(statement, relation);
     let lock_mode = pg_sys::AlterTableGetLockLevel(statement.cmds);
     let oid = pg_sys::AlterTableLookupRelation(std::ptr::from_ref(statement).cast_mut(), lock_mode);
     if oid == Oid::INVALID {

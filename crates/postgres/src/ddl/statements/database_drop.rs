@@ -69,7 +69,11 @@ unsafe fn delete_rows(database: Oid) {
 }
 
 /// No process may keep a buffer, a pending request or a descriptor of a removed file.
-unsafe fn remove_files(database: Oid) {
+pub unsafe fn remove_files(database: Oid) {
+    let path = pg_sys::GetDatabasePath(database, pg_sys::DEFAULTTABLESPACE_OID);
+    if !std::path::Path::new(&to_string(path)).exists() {
+        return;
+    }
     pg_sys::DropDatabaseBuffers(database);
     call_guarded!(ForgetDatabaseSyncRequests(database));
     call_guarded!(RequestCheckpoint(
@@ -77,5 +81,5 @@ unsafe fn remove_files(database: Oid) {
     ));
     let generation = pg_sys::EmitProcSignalBarrier(pg_sys::ProcSignalBarrierType::PROCSIGNAL_BARRIER_SMGRRELEASE);
     pg_sys::WaitForProcSignalBarrier(generation);
-    pg_sys::rmtree(pg_sys::GetDatabasePath(database, pg_sys::DEFAULTTABLESPACE_OID), true);
+    pg_sys::rmtree(path, true);
 }

@@ -28,6 +28,15 @@ static TEMPLATE_NAME: BackendLocal<RefCell<Option<String>>> = BackendLocal::new(
 /// The current transaction is about to remove the files of a database, or has done so.
 static IS_DROPPING_DATABASE: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
+/// Must run before CREATE DATABASE. Other nodes apply it only after its commit, when a conflicting name can no longer fail it.
+pub unsafe fn wait_for_other_creations() {
+    if pg_sys::have_createdb_privilege() {
+        let (kind, mode) = (fence::LockKind::Relation, waterline_client::LockMode::Update);
+        fence::lock_relation(pg_sys::DatabaseRelationId, kind, mode, fence::get_wait_policy(), false);
+        crate::snapshot::fetch_newest_lsn();
+    }
+}
+
 pub fn record_template(name: String) {
     TEMPLATE_NAME.replace(Some(name));
 }
@@ -193,5 +202,7 @@ unsafe fn create_database(oid: u32, template_name: Option<&str>) {
     sessions::databases::terminate_idle_backends(template_oid);
     // Only a node that the statement skipped has sessions left, and the change is committed.
     pg_sys::TerminateOtherDBBackends(template_oid);
+    // An attempt that was rolled back after `createdb` has left its files.
+    super::database_drop::remove_files(oid.into());
     pg_sys::createdb(pg_sys::make_parsestate(std::ptr::null_mut()), &statement);
 }

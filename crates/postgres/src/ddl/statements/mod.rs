@@ -19,6 +19,7 @@ use std::ffi::{c_int, c_void};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, NodeTag, Oid};
 
+use self::remote_dependents::UNCHECKED_CHANGES;
 use crate::ddl::apply::temporary_dependents::{CatalogObject, ObjectChange};
 use crate::ddl::catalog::object_ids;
 use crate::ddl::locks::{dependencies, fence, missed};
@@ -85,10 +86,26 @@ impl Drop for RunningStatement {
         RUNNING_KIND.set(self.0);
         IS_REINDEX.set(self.1);
         DROP_KIND.set(self.2);
-        if std::thread::panicking() {
-            type_changes::clear_reshaped_relations();
-            remote_dependents::clear_changes();
-        }
+    }
+}
+
+/// What the enclosing statement has recorded for its `finish_statement`. A statement of its event trigger must neither
+/// process nor discard that, because it can be rolled back alone.
+struct EnclosingChanges {
+    reshaped_count: usize,
+    unchecked_changes: Vec<(CatalogObject, ObjectChange)>,
+}
+
+impl EnclosingChanges {
+    fn take_changes() -> Self {
+        Self { reshaped_count: type_changes::begin_statement(), unchecked_changes: UNCHECKED_CHANGES.take() }
+    }
+}
+
+impl Drop for EnclosingChanges {
+    fn drop(&mut self) {
+        type_changes::end_statement(self.reshaped_count);
+        UNCHECKED_CHANGES.replace(std::mem::take(&mut self.unchecked_changes));
     }
 }
 
@@ -130,6 +147,11 @@ pub unsafe fn run_utility(
     if RUNNING_KIND.get() != StatementKind::Other {
         return run_attempt(plan, kind, context, run_statement);
     }
+    if tag == NodeTag::T_LockStmt {
+        // PostgreSQL's own check accepts the subtransaction of `restarts` as a block.
+        let is_top_level = context == pg_sys::ProcessUtilityContext::PROCESS_UTILITY_TOPLEVEL;
+        pg_sys::RequireTransactionBlock(is_top_level, c"LOCK TABLE".as_ptr());
+    }
     // The rollback of a transaction releases the portal's cached plan.
     let plan = pg_sys::copyObjectImpl(plan.cast()).cast::<pg_sys::PlannedStmt>();
     restarts::run_with_restarts((*plan).utilityStmt, || run_attempt(plan, kind, context, &run_statement));
@@ -143,6 +165,8 @@ unsafe fn run_attempt(
 ) {
     // PostgreSQL modifies the tree that it runs, and `finish_statement` needs the original.
     let plan = pg_sys::copyObjectImpl(plan.cast()).cast::<pg_sys::PlannedStmt>();
+    let is_subcommand = context == pg_sys::ProcessUtilityContext::PROCESS_UTILITY_SUBCOMMAND;
+    let _enclosing_changes = (!is_subcommand).then(EnclosingChanges::take_changes);
     adaptations::prepare_statement((*plan).utilityStmt);
     let foreign_key_plan = index_changes::split_foreign_keys(plan);
     let running_statement = RunningStatement(
@@ -164,7 +188,7 @@ unsafe fn run_attempt(
     } else {
         run_statement(plan, true);
     }
-    if kind == StatementKind::Definition && context != pg_sys::ProcessUtilityContext::PROCESS_UTILITY_SUBCOMMAND {
+    if kind == StatementKind::Definition && !is_subcommand {
         adaptations::finish_statement((*plan).utilityStmt);
     }
     if let Some(plan) = foreign_key_plan {

@@ -63,14 +63,17 @@ unsafe fn is_index(oid: Oid) -> bool {
     matches!(pg_sys::get_rel_relkind(oid) as u8, pg_sys::RELKIND_INDEX | pg_sys::RELKIND_PARTITIONED_INDEX)
 }
 
+pub unsafe fn is_column_change(command: *mut pg_sys::AlterTableCmd) -> bool {
+    [AlterTableType::AT_AddColumn, AlterTableType::AT_AlterColumnType, AlterTableType::AT_DropColumn]
+        .contains(&(*command).subtype)
+}
+
 /// Returns whether `statement` takes its lock on every partition or child too.
 unsafe fn locks_children(statement: *mut Node) -> bool {
-    let column_commands =
-        [AlterTableType::AT_AddColumn, AlterTableType::AT_AlterColumnType, AlterTableType::AT_DropColumn];
     match (*statement).type_ {
         NodeTag::T_AlterTableStmt => {
             iter_pointers::<pg_sys::AlterTableCmd>((*statement.cast::<pg_sys::AlterTableStmt>()).cmds)
-                .all(|command| column_commands.contains(&(*command).subtype))
+                .all(|command| is_column_change(command))
         }
         NodeTag::T_DropStmt => (*statement.cast::<pg_sys::DropStmt>()).removeType == ObjectType::OBJECT_TABLE,
         tag => matches!(tag, NodeTag::T_LockStmt | NodeTag::T_TruncateStmt),

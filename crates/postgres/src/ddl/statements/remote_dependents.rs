@@ -12,7 +12,7 @@ use crate::local::BackendLocal;
 use crate::settings;
 
 /// The changes of the running statement that no other node has checked yet.
-static UNCHECKED_CHANGES: BackendLocal<RefCell<Vec<(CatalogObject, ObjectChange)>>> =
+pub(super) static UNCHECKED_CHANGES: BackendLocal<RefCell<Vec<(CatalogObject, ObjectChange)>>> =
     BackendLocal::new(RefCell::new(Vec::new()));
 
 /// Returns how `statement` drops objects. An ALTER TABLE cascades if any of its commands does.

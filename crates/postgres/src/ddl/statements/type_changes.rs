@@ -1,6 +1,6 @@
 //! Type changes that keep a heap's datums valid, but not the stored form of values.
 
-use std::cell::{LazyCell, RefCell};
+use std::cell::{Cell, LazyCell, RefCell};
 use std::collections::BTreeSet;
 use std::ffi::c_char;
 use std::ptr::null_mut;
@@ -12,13 +12,16 @@ use waterline_types::ColumnType;
 use crate::codec::ValueCodec;
 use crate::codec::stable_text::{RenamedLabel, with_renamed_label};
 use crate::ddl::catalog::{self, Catalog, OpenRelation, get_form, scan_catalog, to_string};
+use crate::ddl::locks::dependencies::list_nested_types;
 use crate::error::{Report, raise_unsupported};
 use crate::ffi::{allocate_zeroed, call_guarded};
 use crate::local::BackendLocal;
 use crate::relation::is_stored;
 
-/// The relations in which the running statement has added or dropped a column, or changed the type of one.
+/// The relations in which the running statements have added or dropped a column, or changed the type of one.
 static RESHAPED_RELATIONS: BackendLocal<RefCell<Vec<Oid>>> = BackendLocal::new(RefCell::new(Vec::new()));
+/// The number of those that belong to enclosing statements.
+static ENCLOSING_COUNT: BackendLocal<Cell<usize>> = BackendLocal::new(Cell::new(0));
 
 unsafe extern "C-unwind" {
     /// Closes `table`. `options` is a `ClusterParams`.
@@ -67,6 +70,12 @@ impl TypeUsers {
                 self.add_type(relation.get_class().reltype);
             }
         }
+    }
+
+    /// `key_types` is the result of `list_expression_key_types`.
+    fn select_indexes(&self, key_types: &[(u32, Oid)]) -> BTreeSet<u32> {
+        let keys = key_types.iter().filter(|(key_type, _)| self.types.contains(key_type));
+        keys.map(|(_, index)| index.to_u32()).collect()
     }
 
     unsafe fn iter_stored_tables(&self) -> impl Iterator<Item = Oid> {
@@ -122,26 +131,43 @@ pub unsafe fn has_new_type(relation: Oid, column: i16) -> bool {
         && attributes.find_rows(old_row).iter().any(|&row| !has_same_type(get_form(old_row), get_form(row)))
 }
 
-pub fn record_reshaped_relation(oid: Oid) {
-    RESHAPED_RELATIONS.borrow_mut().push(oid);
+/// Returns the argument for `end_statement`.
+pub fn begin_statement() -> usize {
+    ENCLOSING_COUNT.replace(RESHAPED_RELATIONS.borrow().len())
 }
 
-pub fn clear_reshaped_relations() {
-    RESHAPED_RELATIONS.borrow_mut().clear();
+pub fn end_statement(previous_count: usize) {
+    RESHAPED_RELATIONS.borrow_mut().truncate(ENCLOSING_COUNT.replace(previous_count));
+}
+
+/// Returns whether a running statement may have changed a type in the keys of `index`, and has yet to rebuild it.
+#[inline]
+pub unsafe fn may_await_rebuild(index: pg_sys::Relation) -> bool {
+    let relations = RESHAPED_RELATIONS.borrow();
+    !relations.is_empty()
+        && list_nested_types(index).into_iter().any(|oid| relations.contains(&pg_sys::get_typ_typrelid(oid.into())))
+}
+
+pub unsafe fn record_reshaped_relation(oid: Oid) {
+    RESHAPED_RELATIONS.borrow_mut().push(oid);
+    // An event trigger will run before the rebuild, and may have cached a plan with an outdated index.
+    if pg_sys::trackDroppedObjectsNeeded() {
+        pg_sys::ResetPlanCache();
+    }
 }
 
 /// Must run when the statement has ended, because CASCADE may drop a column and then the tables that store its row type.
 pub unsafe fn adapt_reshaped_relations() {
     let key_types = LazyCell::new(|| list_expression_key_types());
     let mut outdated_indexes = BTreeSet::new();
-    for oid in RESHAPED_RELATIONS.take() {
+    let oids = RESHAPED_RELATIONS.borrow_mut().split_off(ENCLOSING_COUNT.get());
+    for oid in oids {
         let Some(relation) = OpenRelation::try_open(oid, pg_sys::NoLock) else { continue };
         let row_type = relation.get_class().reltype;
         if row_type != Oid::INVALID {
             let users = TypeUsers::find_all(row_type);
             check_row_type_is_unused(row_type, &users);
-            let keys = key_types.iter().filter(|(key_type, _)| users.types.contains(key_type));
-            outdated_indexes.extend(keys.map(|(_, index)| index.to_u32()));
+            outdated_indexes.extend(users.select_indexes(&key_types));
         }
         if crate::ddl::apply::sql_types::has_dropped_key_column(&relation) {
             drop(relation);
@@ -151,17 +177,39 @@ pub unsafe fn adapt_reshaped_relations() {
     outdated_indexes.into_iter().for_each(|index| rebuild_index(index.into()));
 }
 
-/// The key of a composite value has one field per attribute, whose encoding depends on its type and collation.
-unsafe fn rebuild_index(oid: Oid) {
-    pg_sys::CommandCounterIncrement();
+/// Must run before `statement` locks its relation, because queries lock a table and its indexes before the types in their keys.
+pub unsafe fn lock_outdated_indexes(statement: &pg_sys::AlterTableStmt, relation: Oid) {
+    let row_type = pg_sys::get_rel_type_id(relation);
+    if crate::ffi::iter_pointers(statement.cmds).any(|command| super::queues::is_column_change(command))
+        && row_type != Oid::INVALID
+        && pg_sys::object_ownercheck(pg_sys::RelationRelationId, relation, pg_sys::GetUserId())
+    {
+        let indexes =
+            TypeUsers::find_all(row_type).select_indexes(&list_expression_key_types()).into_iter().map(Oid::from);
+        indexes
+            .filter(|&index| pg_sys::IndexGetRelation(index, true) != relation)
+            .for_each(|index| _ = lock_stored_index(index));
+    }
+}
+
+/// Takes the locks of REINDEX on all nodes. Returns false if the index `oid` is not one of a stored table.
+unsafe fn lock_stored_index(oid: Oid) -> bool {
     let table = pg_sys::IndexGetRelation(oid, true);
     if !OpenRelation::try_open(table, pg_sys::AccessShareLock).is_some_and(|table| is_stored(table.0)) {
-        return;
+        return false;
     }
     pg_sys::LockRelationOid(table, pg_sys::ShareLock as i32);
     pg_sys::LockRelationOid(oid, pg_sys::AccessExclusiveLock as i32);
     crate::ddl::locks::fence::acquire_cluster_locks();
-    if OpenRelation::try_open(oid, pg_sys::NoLock).is_some_and(|index| (*(*index.0).rd_index).indisready) {
+    true
+}
+
+/// The key of a composite value has one field per attribute, whose encoding depends on its type and collation.
+unsafe fn rebuild_index(oid: Oid) {
+    pg_sys::CommandCounterIncrement();
+    if lock_stored_index(oid)
+        && OpenRelation::try_open(oid, pg_sys::NoLock).is_some_and(|index| (*(*index.0).rd_index).indisready)
+    {
         super::index_changes::reindex_index(oid);
     }
 }

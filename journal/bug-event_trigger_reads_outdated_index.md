@@ -1,0 +1,8 @@
+# An event trigger read an index before its rebuild
+
+- **Found by** a model that tested the fixes of DDL.
+- **Symptom.** A `ddl_command_end` trigger of DROP ATTRIBUTE missed rows. The build before the rebuilds refused that statement.
+- **Cause.** PostgreSQL fires the trigger before the extension rebuilds the indexes on the type.
+- **Fix.** Until then the planner omits them. If such triggers exist, the backend also discards its cached plans.
+- **Cost.** With such triggers, the session plans again after each change of a column. Not measured.
+- **Test.** `tests/regressions/test_event_trigger_reads_outdated_index.py`.
