@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import Cluster, wait_until
+from harness import Cluster, CommandError, wait_until
 
 
 @pytest.mark.parametrize("is_running", [True, False])
@@ -22,3 +22,15 @@ def test_removed_node_reports_that_it_is_not_a_member(start_cluster, is_running:
     wait_until(lambda: "is not a member" in get_problem(), "the report of the removal", 30)
     cluster.run_command("log add", name)
     wait_until(lambda: not get_problem(), "the node to rejoin")
+
+
+def test_removed_node_does_not_count_toward_an_override(start_cluster) -> None:
+    cluster: Cluster = start_cluster(computes=1, page_servers=1)
+    leader = cluster.get_leader()
+    removed, remaining = (name for name in cluster.get_node_names("log") if name != leader)
+    cluster.run_command("log remove", removed)
+    wait_until(lambda: "is not a member" in (cluster.get_node_status(removed).get("problem") or ""))
+    cluster.kill_node(leader)
+    wait_until(lambda: "writes wait" in (cluster.get_node_status(remaining).get("problem") or ""))
+    with pytest.raises(CommandError, match="only 1 of 2 log nodes answer"):
+        cluster.run_command("log accept-data-loss-risk")

@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from harness import Cluster
 
 
@@ -20,7 +18,6 @@ def check_removed_node(cluster: Cluster, is_restarted: bool) -> None:
     assert f"{node_name} is not a member of the log" in problem
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_removed_node_after_restart(start_cluster):
     check_removed_node(start_cluster(computes=1, log_nodes=5), is_restarted=True)
 

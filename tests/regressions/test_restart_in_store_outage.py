@@ -14,7 +14,7 @@ def check_read_after_restart(cluster: Cluster, role: str, is_store_failing: bool
     cluster.tier(evict=role == "compute")
     # Caches the row again if it was evicted.
     cluster.query(QUERY)
-    cluster.query("CREATE TABLE events AS SELECT generate_series(1, 20000) AS id")
+    cluster.query("CREATE TABLE events AS SELECT generate_series(1, 20000) AS id; CREATE SEQUENCE numbers")
     if is_store_failing:
         cluster.set_object_store_faults({"rules": [{"action": "fail"}]})
     assert cluster.query(QUERY) == [(1,)]
@@ -27,7 +27,8 @@ def check_read_after_restart(cluster: Cluster, role: str, is_store_failing: bool
 
     timeout_seconds = 20 if is_store_failing else 120
     assert wait_until(read_orders, "a read of orders", timeout_seconds, (psycopg.Error,)) == [(1,)]
-    cluster.query("INSERT INTO orders VALUES (2)")
+    cluster.query("LOCK TABLE orders; INSERT INTO orders VALUES (2)")
+    cluster.query("SELECT setval('numbers', 5)")
     assert cluster.query("SELECT count(DISTINCT id) FROM events") == [(20_000,)]
     cluster.set_object_store_faults({})
     cluster.tier(evict=True)

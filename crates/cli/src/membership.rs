@@ -174,11 +174,12 @@ async fn print_shards(config: &ClusterConfig) -> Result<()> {
 
 async fn accept_data_loss_risk(config: &ClusterConfig) -> Result<()> {
     let statuses = fetch_statuses(config).await?;
-    let running: Vec<_> =
+    let mut running: Vec<_> =
         statuses.iter().filter_map(|(node, peer, status)| Some((node, peer, status.as_ref()?))).collect();
     let leader = running.iter().find_map(|(_, _, status)| status.leader.as_deref());
     ensure!(leader.is_none(), "no override is needed: {} is the leader", leader.unwrap_or_default());
     let member_count = running.iter().map(|(_, _, status)| status.members.len()).max().unwrap_or(statuses.len());
+    running.retain(|(node, _, status)| status.members.contains(&node.name));
     ensure!(
         running.len() > member_count / 2,
         "only {} of {member_count} log nodes answer; start a majority first, each with its own disk unless that is lost",

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use serde::Deserialize;
+use waterline_columnar::manifest::format::RESTORES_PREFIX;
 use waterline_columnar::manifest::{Manifest, ManifestReader};
 use waterline_columnar::{get_root_uri, open_object_store};
 use waterline_metadata::restore::{RestoreCopy, complete_restore, is_unused_restore, restore_in_place};
@@ -99,7 +100,7 @@ async fn check_cluster_is_new(config: &ClusterConfig, log_nodes: &[&NodeConfig])
 /// The object exists once a directory of `node` has been prepared from `manifest`. It tells a further machine of one
 /// restore from the first machine of the next.
 fn get_marker_path(manifest: &Manifest, node: &NodeConfig) -> object_store::path::Path {
-    format!("manifest/restores/{:032x}/{}", manifest.id, node.name).into()
+    format!("{RESTORES_PREFIX}/{:032x}/{}", manifest.id, node.name).into()
 }
 
 async fn list_prepared_nodes<'a>(

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
-use waterline_columnar::manifest::format::{list_checkpoints, list_deltas};
+use waterline_columnar::manifest::format::{REPLACED_PREFIX, list_checkpoints, list_deltas};
 use waterline_columnar::manifest::{CatalogEdit, Edit, FoldEdit, Manifest, ManifestReader, NewFiles};
 use waterline_columnar::{
     DataFile, DataFileWriter, DeleteFile, FileId, FileInfo, FileReader, View, WriterOptions, convert_store_error,
@@ -34,7 +34,7 @@ const FENCE_DELAY: Duration = REPLACEMENT_POLL_INTERVAL.saturating_mul(3);
 
 /// The object exists once a restore in place has replaced cluster `id`.
 pub fn get_replacement_path(id: ClusterId) -> Path {
-    format!("manifest/replaced/{id}").into()
+    format!("{REPLACED_PREFIX}/{id}").into()
 }
 
 /// Returns once a replaced cluster that still runs, and has a node that reaches the bucket, has fenced its log.

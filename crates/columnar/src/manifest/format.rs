@@ -23,13 +23,17 @@ const CHECKPOINTS_PREFIX: &str = "manifest/checkpoints";
 /// A writer tests the store's conditional put here before its first delta.
 pub const PROBES_PREFIX: &str = "manifest/probes";
 pub const PIN_BOUNDS_PREFIX: &str = "manifest/pin-bounds";
+pub const REPLACED_PREFIX: &str = "manifest/replaced";
+/// It has a directory for each restore.
+pub const RESTORES_PREFIX: &str = "manifest/restores";
 
-/// Returns whether `key`, with or without the cluster's prefix, is that of a delta, a checkpoint, a probe or a pin's bound.
+/// Returns whether `key`, with or without the cluster's prefix, is that of an object under one of the prefixes above.
 pub fn is_manifest_key(key: &str) -> bool {
     let directory = key.rsplit_once('/').map_or("", |(directory, _)| directory);
-    [DELTAS_PREFIX, CHECKPOINTS_PREFIX, PROBES_PREFIX, PIN_BOUNDS_PREFIX]
+    [DELTAS_PREFIX, CHECKPOINTS_PREFIX, PROBES_PREFIX, PIN_BOUNDS_PREFIX, REPLACED_PREFIX]
         .iter()
         .any(|prefix| directory.ends_with(prefix))
+        || directory.rsplit_once('/').is_some_and(|(parent, _)| parent.ends_with(RESTORES_PREFIX))
 }
 
 pub fn get_delta_path(number: u64) -> Path {
@@ -114,4 +118,15 @@ async fn collect_names<T: Ord>(
     let mut names: Vec<T> = objects.iter().filter_map(|object| parse_file_name(object.location.filename()?)).collect();
     names.sort_unstable();
     Ok(names)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn markers_of_a_restore_are_manifest_keys() {
+        let keys = ["db/manifest/replaced/07", "db/manifest/restores/0a/log-0", "db/tables/16384/data/0b.parquet"];
+        assert_eq!(keys.map(is_manifest_key), [true, true, false]);
+    }
 }

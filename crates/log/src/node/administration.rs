@@ -11,11 +11,13 @@ const REPORTED_LAG_MS: u64 = 3000;
 impl<S, R> LogNode<S, R> {
     /// `addresses` is left to the caller.
     pub fn get_status(&self) -> LogStatus {
+        let mut members: Vec<_> = self.consensus.get_membership().keys().cloned().collect();
+        members.retain(|name| name != self.consensus.get_name() || !self.consensus.is_known_non_member());
         LogStatus {
             term: self.consensus.get_term(),
             leader: self.consensus.get_leader().cloned(),
             is_confirmed: self.consensus.is_confirmed(),
-            members: self.consensus.get_membership().keys().cloned().collect(),
+            members,
             addresses: Vec::new(),
             committed_lsn: self.state.lsn,
             truncated_lsn: self.retention.truncated_lsn,
