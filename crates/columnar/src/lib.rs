@@ -5,6 +5,7 @@
 
 mod bucket;
 pub mod clock;
+mod decoder_panics;
 mod file;
 mod format;
 mod interval_tree;
@@ -17,6 +18,7 @@ mod table_files;
 mod write;
 
 pub use bucket::{convert_store_error, create_client_options, get_root_uri, open_object_store};
+pub use decoder_panics::is_catching_decoder_panic;
 pub use file::{
     DataFile, DeleteFile, Extent, FileId, FileInfo, FileKind, FileName, ICEBERG_PREFIX, IcebergColumn,
     MAX_WHOLE_FILE_BYTES, PackLocation, PositionDelete, RowLocation, SYSTEM_TABLES_PREFIX, TABLES_PREFIX,

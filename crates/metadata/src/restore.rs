@@ -210,7 +210,7 @@ impl RestoreCopy {
     /// interrupted run or another file of its pack has made it.
     async fn copy_file(&self, file: &FileInfo) -> Result<()> {
         self.copy_object(file).await?;
-        let result = self.target_reader.verify_file(file).await;
+        let result = self.target_reader.verify_file(self.view.get_manifest(), file).await;
         if result.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt) {
             // A later run must copy the repaired source again.
             let path = file.get_object().0.to_path();

@@ -64,13 +64,13 @@ pub async fn verify_objects(store: &dyn ObjectStore, manifest: &Manifest) -> Rep
 }
 
 /// Checks the checksums of `file`, and of the copy that the catalog makes of a packed file for Iceberg engines.
-async fn verify_bytes(reader: &FileReader, file: &FileInfo) -> Result<()> {
-    reader.verify_file(file).await?;
+async fn verify_bytes(reader: &FileReader, manifest: &Manifest, file: &FileInfo) -> Result<()> {
+    reader.verify_file(manifest, file).await?;
     if file.pack.is_none() {
         return Ok(());
     }
     match reader.get_object_store().head(&file.name.to_path()).await {
-        Ok(_) => reader.verify_file(&FileInfo { pack: None, ..*file }).await,
+        Ok(_) => reader.verify_file(manifest, &FileInfo { pack: None, ..*file }).await,
         Err(object_store::Error::NotFound { .. }) => Ok(()),
         Err(cause) => Err(convert_store_error(format_args!("checking {}", file.name), &cause)),
     }
@@ -81,7 +81,7 @@ async fn verify_bytes(reader: &FileReader, file: &FileInfo) -> Result<()> {
 pub async fn verify_rows(store: Arc<dyn ObjectStore>, manifest: Arc<Manifest>) -> Report {
     let mut report = verify_objects(&*store, &manifest).await;
     let reader = FileReader::new(store, CACHE_BYTES);
-    let checks = futures::stream::iter(manifest.iter_files()).map(|file| verify_bytes(&reader, file));
+    let checks = futures::stream::iter(manifest.iter_files()).map(|file| verify_bytes(&reader, &manifest, file));
     let results: Vec<_> = checks.buffered(CONCURRENT_TABLE_COUNT).collect().await;
     report.errors.extend(results.into_iter().filter_map(|result| Some(result.err()?.message)));
     let view = View::new(reader, manifest.clone(), manifest.watermark);

@@ -89,6 +89,8 @@ fn exit_on_panic() {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         print_panic(panic);
-        std::process::exit(101);
+        if !waterline_columnar::is_catching_decoder_panic() {
+            std::process::exit(101);
+        }
     }));
 }

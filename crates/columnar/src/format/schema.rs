@@ -179,12 +179,23 @@ pub(crate) struct FileSchema {
 
 impl FileSchema {
     pub fn for_table(table: &TableDescriptor, last_hidden_column: HiddenColumn) -> Self {
+        let derivations: Vec<_> = table.columns.iter().map(Derivation::for_column).collect();
+        Self::with_derivations(table, &derivations, last_hidden_column)
+    }
+
+    pub fn with_derivations(
+        table: &TableDescriptor,
+        derivations: &[Option<Derivation>],
+        last_hidden_column: HiddenColumn,
+    ) -> Self {
         let mut derived_columns = Vec::new();
         let named_columns = table.columns.iter().zip(assign_parquet_names(table));
         let columns = named_columns.enumerate().map(|(position, (column, name))| {
             let field_id = table.get_field_id(position);
             let format = ColumnFormat { column_type: column.column_type, is_nullable: true };
-            let Some(derivation) = Derivation::for_column(column) else { return FileColumn { name, field_id, format } };
+            let Some(&Some(derivation)) = derivations.get(position) else {
+                return FileColumn { name, field_id, format };
+            };
             let column_type = derivation.get_column_type();
             derived_columns.push(FileColumn { name, field_id, format: ColumnFormat { column_type, ..format } });
             FileColumn { name: format!("_stored_{field_id}"), field_id: STORED_FIELD_ID_OFFSET + field_id, format }

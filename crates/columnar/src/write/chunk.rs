@@ -96,7 +96,7 @@ impl Chunk {
 
 /// Parquet's bounds exclude NaN, and engines that ignore `nan_count` would skip the chunk for a filter that NaN passes.
 /// Parquet orders UUIDs as unsigned bytes, and Iceberg's Java library as two signed integers.
-fn remove_ambiguous_bounds(chunk: &mut ColumnChunkMetaData) -> Result<()> {
+pub(super) fn remove_ambiguous_bounds(chunk: &mut ColumnChunkMetaData) -> Result<()> {
     fn keep_counts<T>(values: &ValueStatistics<T>) -> ValueStatistics<T> {
         ValueStatistics::new(None, None, None, values.null_count_opt(), false).with_nan_count(values.nan_count_opt())
     }

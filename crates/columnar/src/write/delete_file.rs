@@ -63,7 +63,7 @@ fn split_by_file(deletes: &[PositionDelete]) -> impl Iterator<Item = &[PositionD
     deletes.chunk_by(|first, second| first.location.file == second.location.file)
 }
 
-fn build_arrays(root_uri: &str, table: TableId, deletes: &[PositionDelete]) -> Vec<ArrayRef> {
+pub(super) fn build_arrays(root_uri: &str, table: TableId, deletes: &[PositionDelete]) -> Vec<ArrayRef> {
     let mut paths = StringViewBuilder::with_capacity(deletes.len()).with_deduplicate_strings();
     for run in split_by_file(deletes) {
         let uri = FileName { table, kind: FileKind::Data, id: run[0].location.file }.to_uri(root_uri);

@@ -5,12 +5,14 @@ mod data_file;
 mod delete_file;
 mod encoder;
 mod encodings;
+mod footer;
 mod page_copies;
 mod upload;
 
 pub use data_file::DataFileWriter;
 pub use delete_file::write_delete_file;
 pub(crate) use delete_file::{decode_delete_key, encode_delete_key};
+pub(crate) use footer::FooterVerifier;
 
 /// The layout of a file. Readers accept any layout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -59,20 +59,20 @@ async fn verification_finds_any_damaged_byte() {
     let manifest = open_view(&database).get_manifest().clone();
     for file in manifest.iter_files() {
         let path = file.name.to_path();
-        let bytes = open_view(&database).get_reader().fetch_file(file).await.unwrap();
+        let bytes = open_view(&database).get_reader().fetch_file(&manifest, file).await.unwrap();
         let old_file = FileInfo { checksum: None, ..*file };
-        open_view(&database).get_reader().verify_file(&old_file).await.unwrap();
+        open_view(&database).get_reader().verify_file(&manifest, &old_file).await.unwrap();
         for offset in 0..bytes.len() {
             let mut damaged = bytes.to_vec();
             damaged[offset] ^= 1 << (offset % 8);
             database.objects.put(&path, damaged.into()).await.unwrap();
             let view = open_view(&database);
-            assert_eq!(view.get_reader().verify_file(file).await.unwrap_err().kind, ErrorKind::Corrupt);
-            assert_eq!(view.get_reader().fetch_file(file).await.unwrap_err().kind, ErrorKind::Corrupt);
+            assert_eq!(view.get_reader().verify_file(&manifest, file).await.unwrap_err().kind, ErrorKind::Corrupt);
+            assert_eq!(view.get_reader().fetch_file(&manifest, file).await.unwrap_err().kind, ErrorKind::Corrupt);
             // Without a checksum of the whole file, the checks still cover everything that Waterline reads.
             if run_reads(&database, &open_view(&database)).await.iter().any(Result::is_err) {
-                assert!(view.get_reader().verify_file(&old_file).await.is_err(), "byte {offset} of {path}");
-                assert!(view.get_reader().fetch_file(&old_file).await.is_err(), "byte {offset} of {path}");
+                assert!(view.get_reader().verify_file(&manifest, &old_file).await.is_err(), "byte {offset} of {path}");
+                assert!(view.get_reader().fetch_file(&manifest, &old_file).await.is_err(), "byte {offset} of {path}");
             }
         }
         database.objects.put(&path, bytes.into()).await.unwrap();

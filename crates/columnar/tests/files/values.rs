@@ -13,8 +13,8 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use waterline_columnar::{
-    ColumnRange, DataFileWriter, FileId, FileName, Projection, Scalar, ScanOptions, WriterOptions, convert_rows,
-    get_arrow_schema,
+    ColumnRange, DataFileWriter, FileId, FileInfo, FileName, Projection, Scalar, ScanOptions, WriterOptions,
+    convert_rows, get_arrow_schema,
 };
 use waterline_types::{Column, ColumnType, Direction, KeyRange, Lsn, Value};
 
@@ -263,4 +263,64 @@ async fn dropped_column_is_readable_before_the_drop_and_removed_by_compaction() 
     database.compact(database.get_data_files()).await;
     assert_eq!(read_rows(&database).await, [encode_row(&[Value::Null, Value::Int(1)])]);
     assert_eq!(scan_all_rows(&database.store.view_at(Lsn(1)).await.unwrap()).await.unwrap()[0].row, row);
+}
+
+async fn verify_without_checksum(database: &Database, file: &FileInfo) -> waterline_types::Result<()> {
+    let old_file = FileInfo { checksum: None, ..*file };
+    database.get_cold_view().get_reader().verify_file(&database.manifest, &old_file).await
+}
+
+#[tokio::test]
+async fn intact_files_pass_verification_without_a_whole_file_checksum() {
+    let values = list_extreme_values();
+    for seed in 0..60 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let choices: Vec<_> =
+            values.choose_multiple(random, [1, 6, values.len()][seed as usize % 3]).copied().collect();
+        let row_count = if seed < 6 { 40_000 } else { random.random_range(1..1500) };
+        let rows: Vec<_> =
+            (0..row_count).map(|_| encode_row(&ALL_TYPES.map(|_| *choices.choose(random).unwrap()))).collect();
+        let page_row_count = *[30, 700, 4096].choose(random).unwrap();
+        let row_group_row_count = row_count * 2 / 3 + 1;
+        let options =
+            WriterOptions { page_row_count, row_group_row_count, page_copy_percent: 80, ..Default::default() };
+        let database = load_rows(&ALL_TYPES, &rows, options).await;
+        for file in database.manifest.iter_files() {
+            assert_eq!(verify_without_checksum(&database, file).await, Ok(()), "seed {seed}");
+        }
+    }
+}
+
+/// Some bits of a compressed page do not affect its values.
+#[tokio::test]
+async fn damage_that_passes_verification_without_a_whole_file_checksum_changes_no_value() {
+    let mut database = Database::new(&[ColumnType::Text; 4], WriterOptions::default());
+    // `numeric` and `char(n)` have derived columns.
+    for (column, oid) in database.table.columns.iter_mut().zip([1700, 1042, 1042]) {
+        column.sql_type.as_mut().unwrap().oid = oid;
+    }
+    let encode_values = |id: i64| {
+        let text = (id * id).to_string();
+        encode_row(&[Value::Bytes(text.as_bytes()), Value::Bytes(text.as_bytes()), Value::Bytes(b"a "), Value::Null])
+    };
+    database.commit((0..20).map(|id| (encode_key(id), Some(encode_values(id)))));
+    database.fold().await;
+    database.commit([1, 4, 6, 13].map(|id| (encode_key(id), None)));
+    database.fold().await;
+    for file in database.manifest.iter_files() {
+        verify_without_checksum(&database, file).await.unwrap();
+        let (path, expected) = (file.name.to_path(), read_as_parquet(&database, file.name).await);
+        let bytes = database.objects.get_range(&path, 0..file.size_bytes).await.unwrap();
+        for offset in 0..bytes.len() {
+            for mask in (0..8).map(|bit| 1 << bit).chain([0xff]) {
+                let mut damaged = bytes.to_vec();
+                damaged[offset] ^= mask;
+                database.objects.put(&path, damaged.into()).await.unwrap();
+                if verify_without_checksum(&database, file).await.is_ok() {
+                    assert!((4..file.directory.offset).contains(&(offset as u64)), "byte {offset} of {path}");
+                    assert_eq!(read_as_parquet(&database, file.name).await, expected, "byte {offset} of {path}");
+                }
+            }
+        }
+    }
 }

@@ -197,7 +197,7 @@ impl Publisher {
         let expires_at = self.draw_expiry();
         let mut files = group.build_entries(source, &self.root_uri);
         let packed_files = group.list_files().into_iter().filter(|file| file.pack.is_some());
-        let unpackings: Vec<_> = packed_files.map(|file| self.unpack_file(file).boxed()).collect();
+        let unpackings: Vec<_> = packed_files.map(|file| self.unpack_file(&source.manifest, file).boxed()).collect();
         future::try_join_all(unpackings).await?;
         if let FileGroup::Deletes(delete_files) = &group {
             let root_digest = Some(compute_root_digest(&self.root_uri));
@@ -223,10 +223,10 @@ impl Publisher {
     }
 
     /// Stores a packed file under its own name. The collector deletes that object once no manifest names the file.
-    async fn unpack_file(&self, file: &FileInfo) -> Result<()> {
+    async fn unpack_file(&self, manifest: &Manifest, file: &FileInfo) -> Result<()> {
         let copy_file = async {
             let _permit = self.unpacking_permits.acquire().await;
-            let bytes = self.reader.fetch_file(file).await?;
+            let bytes = self.reader.fetch_file(manifest, file).await?;
             self.write_object(&file.name.to_path(), bytes.into()).await
         };
         self.unpacked_files.get_or_insert_async(&file.name.id, copy_file).await

@@ -29,7 +29,7 @@ pub struct TableSource {
     pub descriptor: TableDescriptor,
     pub(super) schema: Json,
     pub watermark: Lsn,
-    published_unix_ms: u64,
+    pub(super) manifest: Manifest,
     /// The table itself and its partitions, if they have files.
     partitions: Vec<Partition>,
     /// The files that are under [`get_copy_prefix`].
@@ -77,7 +77,7 @@ impl TableSource {
             schema: build_schema(&descriptor, first_defaulted_position, client)?,
             descriptor,
             watermark: manifest.watermark,
-            published_unix_ms: manifest.unix_ms,
+            manifest: manifest.clone(),
             partitions,
             copy_ids: BTreeSet::new(),
             omitted_columns,
@@ -128,7 +128,7 @@ impl TableSource {
         let summary = json!({
             "operation": "overwrite",
             "waterline.lsn": self.watermark.to_string(),
-            "waterline.published-unix-ms": self.published_unix_ms.to_string(),
+            "waterline.published-unix-ms": self.manifest.unix_ms.to_string(),
         });
         // Iceberg's Java library refuses a table whose UUID has changed, and TRUNCATE changes the id in storage.
         let TableDescriptor { database, namespace, name, .. } = &self.descriptor;
