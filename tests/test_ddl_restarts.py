@@ -73,3 +73,12 @@ def test_real_deadlock_fails_one_transaction(shared_cluster: Cluster):
             session.run_checked("BEGIN; TABLE orders")
         truncations = [session.start("TRUNCATE orders") for session in sessions]
         assert sorted(map(get_summary, truncations)) == ["40P01", "TRUNCATE TABLE"]
+
+
+def test_schema_creation_yields_to_lock_holder(cluster: Cluster):
+    with open_sessions(cluster, 0, 1) as (holder, waiter):
+        holder.run_checked("CREATE TABLE orders (id int PRIMARY KEY)")
+        holder.run_checked("BEGIN; INSERT INTO orders VALUES (1)")
+        creation = waiter.start_blocked("CREATE SCHEMA sales CREATE TABLE refunds (id int REFERENCES orders)")
+        holder.run_checked("ALTER TABLE orders ADD code int; COMMIT")
+        assert get_summary(creation) == "CREATE SCHEMA"

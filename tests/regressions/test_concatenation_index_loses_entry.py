@@ -56,7 +56,7 @@ def test_stock_postgres_control() -> None:
 
 def test_indexes_of_format_2_stay_writable_and_intact() -> None:
     with (
-        extract_archive("2-interrupted-ddl") as directory,
+        extract_archive(2, "-interrupted-ddl") as directory,
         Cluster.create(directory) as cluster,
         cluster.connect_postgres() as connection,
     ):

@@ -18,7 +18,7 @@ def check_descriptors(cluster: Cluster) -> None:
 
 
 def test_interruptions_before_upgrade():
-    with extract_archive("2-interrupted-ddl") as directory, Cluster.create(directory) as cluster:
+    with extract_archive(2, "-interrupted-ddl") as directory, Cluster.create(directory) as cluster:
         check_descriptors(cluster)
 
 

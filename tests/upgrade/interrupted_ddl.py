@@ -13,8 +13,7 @@ import psycopg
 import pytest
 
 from harness import Cluster
-
-ARCHIVE_PATH = Path(__file__).with_name("format-2-interrupted-ddl.tar.xz")
+from upgrade.history import get_archive_path
 
 
 def interrupt_detach(cluster: Cluster) -> None:
@@ -68,7 +67,7 @@ def write_archive() -> None:
                    CREATE INDEX ON samples (id) WHERE name || value < 'b';
                    INSERT INTO samples VALUES (1, 'a', 'x'), (2, 'b', 'x'), (3, 'c', 'x')"""
             )
-        with tarfile.open(ARCHIVE_PATH, "w:xz") as archive:
+        with tarfile.open(get_archive_path(2, "-interrupted-ddl"), "w:xz") as archive:
             for entry in ["cluster.toml", *cluster.get_node_names("log", "pageserver", "object-store")]:
                 archive.add(cluster.directory / entry, entry)
 

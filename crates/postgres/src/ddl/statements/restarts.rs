@@ -79,6 +79,7 @@ pub unsafe fn run_with_restarts(statement: *mut Node, run_attempt: impl Fn()) {
         | T_ClusterStmt
         | T_CommentStmt
         | T_CreatePolicyStmt
+        | T_CreateSchemaStmt
         | T_CreateStatsStmt
         | T_CreateStmt
         | T_CreateTrigStmt
