@@ -25,4 +25,5 @@ So the failure did not recur, and its cause remains unknown.
 | All but CONCURRENTLY, TRUNCATE CASCADE and a lock upgrade | 3 | 579 | 0 |
 
 The remaining deadlocks were not classified, and are more frequent on three nodes than on one. Twice, once on one node and once
-on the earlier build, TRUNCATE CASCADE failed with XX000, "tuple concurrently updated" or "deleted". That was not traced.
+on the earlier build, TRUNCATE CASCADE failed with XX000, "tuple concurrently updated" or "deleted". On stock PostgreSQL the same clients
+got the former 6 times, and 40P01 825 times, beside 27,259 successes.
