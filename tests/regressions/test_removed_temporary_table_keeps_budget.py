@@ -40,7 +40,6 @@ def can_create_report(cluster: Cluster, holder_statements: list[str]) -> bool:
     [[CREATE_REPORT, "TRUNCATE report"], ["SAVEPOINT attempt", CREATE_REPORT, "ROLLBACK TO attempt"], [CATCH_ERROR]],
     ids=["TRUNCATE", "ROLLBACK TO", "exception handler"],
 )
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_removal_in_an_open_block_frees_the_budget(small_cluster: Cluster, holder_statements: list[str]) -> None:
     assert can_create_report(small_cluster, holder_statements)
 

@@ -12,9 +12,16 @@ use crate::local::BackendLocal;
 /// Relative to the data directory, which is a backend's working directory.
 pub const DIRECTORY: &str = "base";
 
+#[derive(Default)]
+struct NodeUsage {
+    reserved_bytes: AtomicUsize,
+    /// The sum of each session's last measurement, so it can include files that were removed since.
+    temporary_table_bytes: AtomicUsize,
+}
+
 static DISK_BUDGET_MIB: GucSetting<i32> = GucSetting::<i32>::new(i32::MAX);
 /// In shared memory.
-static NODE_BYTES: BackendLocal<Cell<Option<&AtomicUsize>>> = BackendLocal::new(Cell::new(None));
+static NODE_USAGE: BackendLocal<Cell<Option<&NodeUsage>>> = BackendLocal::new(Cell::new(None));
 static OWN_BYTES: BackendLocal<Cell<usize>> = BackendLocal::new(Cell::new(0));
 static NEXT_STARTUP_HOOK: BackendLocal<Cell<pg_sys::shmem_startup_hook_type>> = BackendLocal::new(Cell::new(None));
 
@@ -32,26 +39,32 @@ pub unsafe fn initialize() {
     NEXT_STARTUP_HOOK.set((&raw mut pg_sys::shmem_startup_hook).replace(Some(attach_memory)));
 }
 
-/// One counter fits in the 100 kB that PostgreSQL keeps for allocations that were not requested.
+/// The counters fit in the 100 kB that PostgreSQL keeps for allocations that were not requested.
 #[pg_guard]
 unsafe extern "C-unwind" fn attach_memory() {
     if let Some(next_hook) = NEXT_STARTUP_HOOK.get() {
         call_guarded!(next_hook());
     }
-    let counter = pg_sys::ShmemInitStruct(c"waterline spill".as_ptr(), size_of::<AtomicUsize>(), &mut false);
-    counter.cast::<AtomicUsize>().write(AtomicUsize::new(0));
-    NODE_BYTES.set(counter.cast::<AtomicUsize>().as_ref());
+    let usage = pg_sys::ShmemInitStruct(c"waterline spill".as_ptr(), size_of::<NodeUsage>(), &mut false);
+    usage.cast::<NodeUsage>().write(NodeUsage::default());
+    NODE_USAGE.set(usage.cast::<NodeUsage>().as_ref());
 }
 
-fn get_node_bytes() -> &'static AtomicUsize {
-    NODE_BYTES.get().expect("shared memory is attached before the first transaction")
+fn get_node_usage() -> &'static NodeUsage {
+    NODE_USAGE.get().expect("shared memory is attached before the first transaction")
 }
 
 /// Must precede each write to a temporary file. The reservation lasts until `release_disk_space`.
 pub fn reserve_disk_space(byte_count: usize) -> Result<()> {
     let budget_mib = DISK_BUDGET_MIB.get() as usize;
-    let add_bytes = |used_bytes| Some(used_bytes + byte_count).filter(|&total: &usize| total <= budget_mib << 20);
-    get_node_bytes().fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes).map_err(|_| {
+    let usage = get_node_usage();
+    let try_reserve = |table_bytes: usize| {
+        let is_within_budget = |reserved_bytes: &usize| reserved_bytes + table_bytes <= budget_mib << 20;
+        let add_bytes = |reserved_bytes| Some(reserved_bytes + byte_count).filter(is_within_budget);
+        usage.reserved_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes)
+    };
+    let result = try_reserve(usage.temporary_table_bytes.load(Ordering::Relaxed));
+    result.or_else(|_| try_reserve(crate::temporary_tables::measure_node_files())).map_err(|_| {
         error!(
             DiskFull,
             "temporary tables and the temporary files of open transactions exceed the compute node's disk_budget of {budget_mib} MiB"
@@ -63,11 +76,11 @@ pub fn reserve_disk_space(byte_count: usize) -> Result<()> {
 
 /// Accounts for files that already exist, and so can take the node past its budget.
 pub fn replace_used_bytes(old_byte_count: usize, new_byte_count: usize) {
-    get_node_bytes().fetch_add(new_byte_count.wrapping_sub(old_byte_count), Ordering::Relaxed);
+    get_node_usage().temporary_table_bytes.fetch_add(new_byte_count.wrapping_sub(old_byte_count), Ordering::Relaxed);
 }
 
 pub fn release_disk_space() {
     if let byte_count @ 1.. = OWN_BYTES.take() {
-        get_node_bytes().fetch_sub(byte_count, Ordering::Relaxed);
+        get_node_usage().reserved_bytes.fetch_sub(byte_count, Ordering::Relaxed);
     }
 }

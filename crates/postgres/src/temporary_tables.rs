@@ -5,6 +5,7 @@
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
+use std::path::Path;
 
 use pgrx::pg_guard;
 use pgrx::pg_sys::{
@@ -104,16 +105,24 @@ pub unsafe fn update_disk_usage() {
     }
 }
 
+fn sum_file_sizes(directory: impl AsRef<Path>, name_prefix: &str) -> usize {
+    (std::fs::read_dir(directory).into_iter().flatten().flatten())
+        .filter(|entry| entry.file_name().as_encoded_bytes().starts_with(name_prefix.as_bytes()))
+        .filter_map(|entry| Some(entry.metadata().ok()?.len() as usize))
+        .sum()
+}
+
+/// Returns the current size of the temporary tables of all sessions. No other file of a database has a name that starts with `t`.
+pub fn measure_node_files() -> usize {
+    std::fs::read_dir("base").into_iter().flatten().flatten().map(|database| sum_file_sizes(database.path(), "t")).sum()
+}
+
 unsafe fn measure_files() {
     if !HAS_EXIT_CALLBACK.replace(true) {
         pg_sys::on_shmem_exit(Some(release_disk_usage), pg_sys::Datum::null());
     }
     let name_prefix = format!("t{}_", { pg_sys::MyProcNumber });
-    let entries = std::fs::read_dir(format!("base/{}", { pg_sys::MyDatabaseId }.to_u32())).into_iter().flatten();
-    let byte_count = (entries.flatten())
-        .filter(|entry| entry.file_name().as_encoded_bytes().starts_with(name_prefix.as_bytes()))
-        .filter_map(|entry| Some(entry.metadata().ok()?.len() as usize))
-        .sum();
+    let byte_count = sum_file_sizes(format!("base/{}", { pg_sys::MyDatabaseId }.to_u32()), &name_prefix);
     spill::replace_used_bytes(COUNTED_BYTES.replace(byte_count), byte_count);
 }
 
