@@ -1,7 +1,5 @@
 """An INSERT that waits for its primary key must hold no later unique key, also if its deferrable value is locked."""
 
-import pytest
-
 from harness import Cluster
 from harness.sessions import get_summary, open_sessions
 
@@ -25,7 +23,6 @@ def collect_outcomes(cluster: Cluster, rank: int) -> set[tuple[str, str]]:
     return outcomes
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_insert_of_locked_value(shared_cluster: Cluster) -> None:
     assert collect_outcomes(shared_cluster, rank=1) == {("UPDATE 1", "23505")}
 

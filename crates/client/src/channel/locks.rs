@@ -393,7 +393,13 @@ impl Channel {
                 applied_lsn = check_reply.applied_lsn;
                 target_reply
             }
-            Err(CheckFailure::Error(error)) => return Err(error),
+            Err(CheckFailure::Error(error)) => {
+                // The checks stay pending, and must hold no later key when they are repeated in order.
+                if error.kind == ErrorKind::LockNotAvailable && !checks.is_empty() {
+                    Box::pin(transaction.release_locks(router, Some(request_number..=request_number))).await?;
+                }
+                return Err(error);
+            }
             Err(CheckFailure::Contended | CheckFailure::Duplicate { .. }) => {
                 let lock_in_order = async {
                     transaction.release_locks(router, Some(request_number..=request_number + 1)).await?;
