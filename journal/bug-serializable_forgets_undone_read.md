@@ -6,7 +6,7 @@ Found by a model that tested server-side SQL.
 
 **Cause.** A read that an own write answered was not tracked, since the write's lock protected it.
 
-**Fix.** Every read by key is tracked.
+**Fix.** Such reads are validated once the transaction has rolled back to a savepoint.
 
 **Cost.** Larger read sets. Not measured.
 

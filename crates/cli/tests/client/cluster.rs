@@ -26,7 +26,8 @@ pub struct Cluster {
 impl Cluster {
     pub async fn start() -> Self {
         let reservation = loop {
-            let mut first_ports = (9000..10_000).step_by(PORTS_PER_CLUSTER.into());
+            // Below the ports of `tests/harness`, which reserves them in another way.
+            let mut first_ports = (6000..7000).step_by(PORTS_PER_CLUSTER.into());
             match first_ports.find_map(|port| TcpListener::bind(("127.0.0.1", port)).ok()) {
                 Some(listener) => break listener,
                 None => tokio::time::sleep(std::time::Duration::from_millis(100)).await,

@@ -323,17 +323,17 @@ impl<S: Storage> Transaction<S> {
         snapshot: Snapshot,
     ) -> Result<Option<Option<Row>>> {
         let is_new_table = self.new_tables.contains(&table);
-        // Also for an own write, which a rollback to a savepoint can remove together with its lock.
-        if !is_new_table {
-            self.track_read(table, snapshot.lsn, || KeyRange::for_key(key));
-        }
         if let Some(write) = self.writes.get(table, key, snapshot.command)? {
+            if let Some(reads) = self.serializable_reads.as_mut().filter(|_| !is_new_table) {
+                reads.add_written_key(table, key);
+            }
             self.convert_increment(table, key);
             return Ok((!self.may_be_reinserted(table, key, snapshot.lsn)?).then(|| write.into_row()));
         }
         if is_new_table {
             return Ok(Some(None));
         }
+        self.track_read(table, snapshot.lsn, || KeyRange::for_key(key));
         Ok(self.get_local_version(table, key, columns, snapshot.lsn).map(|version| Some(version.into())))
     }
 
@@ -506,6 +506,7 @@ impl<S: Storage> Transaction<S> {
     /// Undoes the writes and releases the locks since `savepoint`. An error means only that locks may still be held.
     pub async fn rollback_to(&mut self, savepoint: Savepoint) -> Result<()> {
         self.writes.undo_after(savepoint.write_count);
+        self.serializable_reads.iter_mut().for_each(ReadTracker::track_written_keys);
         self.catalog_changes.truncate(savepoint.catalog_change_count);
         self.pending_checks.clear();
         self.started_attempt = None;

@@ -159,7 +159,7 @@ unsafe fn transform_filter(
     pg_sys::assign_expr_collations(parser, filter);
     let attributes = get_attributes((*table.0).rd_att);
     let is_generated = |number: i16| match number {
-        ..0 => true,
+        ..0 => i32::from(number) != pg_sys::TableOidAttributeNumber,
         0 => attributes.iter().any(|column| column.attgenerated != 0),
         _ => attributes[number as usize - 1].attgenerated != 0,
     };

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
 use pgrx::pg_sys::{self, Datum, Oid};
-use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, Spi, pg_guard};
+use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, PgTryBuilder, Spi, pg_guard};
 use serde::{Deserialize, Serialize};
 use waterline_client::gateway::block_on;
 use waterline_client::{LockMode, WaitPolicy};
@@ -19,6 +19,7 @@ use crate::ddl::catalog::store::{self, HISTORY, LOCKS, Storage};
 use crate::ddl::catalog::{OpenRelation, to_string};
 use crate::ddl::locks::fence::LockKind;
 use crate::ddl::shared::get_state;
+use crate::executor::is_statement_error;
 use crate::ffi::{call_guarded, iter_oids};
 
 static MAX_PURGE_DELAY_SECONDS: GucSetting<i32> = GucSetting::<i32>::new(i32::MAX);
@@ -163,14 +164,22 @@ pub unsafe extern "C-unwind" fn waterline_run_statistics_worker(argument: Datum)
         Spi::get_one_with_args::<Vec<i64>>(TABLE_QUERY, &[written_ids.into(), has_schema_change.into()])
     });
     for oid in BTreeSet::from_iter(oids.expect("the query is valid").unwrap_or_default()) {
-        run_in_transaction(|| replace_statistics(Oid::from(oid as u32)));
+        let oid = Oid::from(oid as u32);
+        let replacement = PgTryBuilder::new(|| Ok(run_in_transaction(|| remove_statistics(oid).map(|table| analyze_table(&table)))));
+        let result = replacement.catch_others(|error| if is_statement_error(&error) { Err(()) } else { error.rethrow() }).execute();
+        // An expression of the table can fail in every round.
+        if result.is_err() {
+            pg_sys::AbortCurrentTransaction();
+            pgrx::log!("ANALYZE of relation {} failed, so its statistics are removed", oid.to_u32());
+            run_in_transaction(|| drop(remove_statistics(oid)));
+        }
     }
     store::run_separately(|storage| finish_round(storage, database, round));
 }
 
 /// ANALYZE alone would keep the statistics of an empty table, and of a column whose statistics target is now 0.
-unsafe fn replace_statistics(oid: Oid) {
-    let Some(table) = OpenRelation::try_open(oid, pg_sys::ShareUpdateExclusiveLock) else { return };
+unsafe fn remove_statistics(oid: Oid) -> Option<OpenRelation> {
+    let table = OpenRelation::try_open(oid, pg_sys::ShareUpdateExclusiveLock)?;
     crate::ddl::statistics::begin_analysis(table.0);
     for relation in iter_oids(pg_sys::RelationGetIndexList(table.0)).chain([oid]) {
         call_guarded!(RemoveStatistics(relation, 0));
@@ -180,6 +189,10 @@ unsafe fn replace_statistics(oid: Oid) {
             call_guarded!(RemoveStatisticsDataById(statistics, is_inherited));
         }
     }
+    Some(table)
+}
+
+unsafe fn analyze_table(table: &OpenRelation) {
     let class = table.get_class();
     let name =
         pg_sys::quote_qualified_identifier(pg_sys::get_namespace_name(class.relnamespace), class.relname.data.as_ptr());
