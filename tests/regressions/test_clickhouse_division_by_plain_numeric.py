@@ -11,8 +11,9 @@ def compare_quotient(cluster: Cluster, table: str, rate_type: str, expression: s
     cluster.tier()
     [(expected,)] = cluster.query(f"SELECT {expression} FROM {table}")
     with attach_engine(cluster, "clickhouse") as reader:
-        [(actual,)] = reader.execute_sql(f"SELECT {expression} FROM {reader.format_table_name(table)} WHERE rate > 0.1")
-    assert float(actual) == pytest.approx(float(expected), rel=1e-4)
+        for condition in ("", "WHERE rate > 0.1"):
+            [(actual,)] = reader.execute_sql(f"SELECT {expression} FROM {reader.format_table_name(table)} {condition}")
+            assert float(actual) == pytest.approx(float(expected), rel=1e-4)
 
 
 def test_plain_numeric_divisor(shared_cluster: Cluster) -> None:

@@ -9,7 +9,7 @@ from itertools import product
 from unittest.mock import patch
 
 from harness import Cluster, wait_until
-from harness.network import Link, Network, create_network
+from harness.network import Network, create_network
 
 UNCOMMITTED_IDS = range(1, 41)
 ACKNOWLEDGED_IDS = range(101, 161)
@@ -42,8 +42,8 @@ def make_log_2_leader(cluster: Cluster) -> None:
     wait_until(hand_over, "the leadership of log-2", 60)
 
 
-def force_election(cluster: Cluster, network: Network, partition: list[Link], log_links: list[Link]) -> str:
-    network.set_blocked_links(partition + log_links)
+def force_election(cluster: Cluster, network: Network, partition: list[tuple[str, str]]) -> str:
+    network.set_blocked_links(partition + list_links(["log-0"], ["log-1"]))
     time.sleep(1.5)
     network.set_blocked_links(partition)
     time.sleep(1.5)
@@ -82,13 +82,8 @@ def run_partition(start_cluster, document_bytes: int) -> None:
         # The proxies deliver held bytes when a link heals, which TCP does not after a long partition. So another leader
         # must reach log-2 before the first one's held messages do.
         first_leader = cluster.get_leader()
-        log_links = list_links(["log-0"], ["log-1"])
-        try:
-            wait_until(lambda: force_election(cluster, network, partition, log_links) != first_leader, "a leader", 60)
-        except TimeoutError:
-            # A leader that still receives pre-votes loses more elections, but the bug then shows less often.
-            log_links = [link for link in log_links if link[0] == first_leader]
-            wait_until(lambda: force_election(cluster, network, partition, log_links) != first_leader, "a leader")
+        # About one election in twelve changes the leader.
+        wait_until(lambda: force_election(cluster, network, partition) != first_leader, "another leader", 360)
         time.sleep(2)
         cluster.resume_node("transcoder-0")
         time.sleep(1.5)

@@ -1,7 +1,6 @@
 """A parameter on the left of IN has the type of the list's constants, also if a column precedes them."""
 
 import psycopg
-import pytest
 
 from harness import Cluster
 
@@ -17,7 +16,6 @@ def compare_rows(cluster: Cluster, members: str) -> None:
         assert cursor.execute(sql, parameters).fetchall() == expected
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_column_precedes_constants(shared_cluster: Cluster) -> None:
     compare_rows(shared_cluster, f"due_on, {CONSTANTS}")
 

@@ -44,6 +44,7 @@ def count_refunds(cluster: Cluster, kills_holder: bool) -> int:
             waiter.execute("COMMIT")
         except psycopg.errors.SerializationFailure:
             # The log may have fenced the holder before its commit arrived.
+            assert kills_holder and first_commit.exception()
             waiter.execute(f"ROLLBACK; {REFUND}")
         return cluster.query("SELECT count(*) FROM refunds", compute_index=1)[0][0]
 

@@ -165,8 +165,11 @@ pub unsafe extern "C-unwind" fn waterline_run_statistics_worker(argument: Datum)
     });
     for oid in BTreeSet::from_iter(oids.expect("the query is valid").unwrap_or_default()) {
         let oid = Oid::from(oid as u32);
-        let replacement = PgTryBuilder::new(|| Ok(run_in_transaction(|| remove_statistics(oid).map(|table| analyze_table(&table)))));
-        let result = replacement.catch_others(|error| if is_statement_error(&error) { Err(()) } else { error.rethrow() }).execute();
+        let replacement =
+            PgTryBuilder::new(|| Ok(run_in_transaction(|| remove_statistics(oid).map(|table| analyze_table(&table)))));
+        let result = replacement
+            .catch_others(|error| if is_statement_error(&error) { Err(()) } else { error.rethrow() })
+            .execute();
         // An expression of the table can fail in every round.
         if result.is_err() {
             pg_sys::AbortCurrentTransaction();

@@ -238,6 +238,8 @@ impl Binder<'_> {
             && let Some(common_type) =
                 Self::find_common_type([operand].into_iter().chain(constants.iter().map(|value| &**value)))
         {
+            // PostgreSQL compares with the constants first, so they give a parameter its type.
+            self.coerce_value(operand.clone(), common_type)?;
             for constant in constants {
                 *constant = self.coerce_value(constant.clone(), common_type)?;
             }
