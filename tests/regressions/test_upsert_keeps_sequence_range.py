@@ -51,7 +51,6 @@ def urls(start_shared_cluster) -> list[str]:
 
 
 @pytest.mark.parametrize("lock_statement", LOCK_STATEMENTS)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_version_ascends_after_an_earlier_lock(urls: list[str], lock_statement: str) -> None:
     versions = write_successive_versions(urls, lock_statement)
     assert versions == sorted(versions)

@@ -38,7 +38,6 @@ def urls(start_shared_cluster) -> list[str]:
 
 
 @pytest.mark.parametrize("lock_statements", LOCK_PAIRS, ids=["table", "row"])
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_values_ascend_under_weak_lock(urls: list[str], lock_statements: tuple[str, str]) -> None:
     versions = take_successive_versions(urls, lock_statements)
     assert versions == sorted(versions)

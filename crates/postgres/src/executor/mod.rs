@@ -271,6 +271,7 @@ unsafe extern "C-unwind" fn run_utility(
     pool::prepare_utility(&*statement, text);
     transaction::check_inserts();
     match (*(*statement).utilityStmt).type_ {
+        pg_sys::NodeTag::T_LockStmt => sequence::record_explicit_locks(0, 1),
         pg_sys::NodeTag::T_ConstraintsSetStmt => table::record_constraint_setting(),
         pg_sys::NodeTag::T_CopyStmt if (*(*statement).utilityStmt.cast::<pg_sys::CopyStmt>()).is_from => {
             snapshot::prepare_copy()

@@ -11,7 +11,7 @@ use std::ffi::CStr;
 
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, CmdType, Datum, FunctionCallInfo};
-use waterline_types::SequenceId;
+use waterline_types::{Lsn, SequenceId};
 
 use crate::builtin::BuiltinFunction;
 use crate::ddl::locks::get_cluster_lock_count;
@@ -33,7 +33,14 @@ struct Renewal {
     lock_counts: (u64, u64),
     command: pg_sys::CommandId,
     read_number: u64,
+    lock_wait_count: u64,
+    /// The commits up to here took their values before the range was requested.
+    known_lsn: Lsn,
 }
+
+/// A transaction, with its counts of rows locked by a FOR KEY SHARE clause and of LOCK statements.
+static EXPLICIT_LOCK_COUNTS: BackendLocal<Cell<(pg_sys::LocalTransactionId, (u64, u64))>> =
+    BackendLocal::new(Cell::new((0, (0, 0))));
 
 static RENEWALS: BackendLocal<RefCell<Vec<Renewal>>> = BackendLocal::new(RefCell::new(Vec::new()));
 
@@ -78,7 +85,26 @@ pub fn record_locking_read() {
 /// Returns the counts of row locks and of the other locks.
 #[inline]
 pub unsafe fn get_lock_counts() -> (u64, u64) {
-    (get_row_lock_count(), get_cluster_lock_count())
+    let (row_count, table_count) = get_explicit_lock_counts();
+    (get_row_lock_count() + row_count, get_cluster_lock_count() + table_count)
+}
+
+#[inline]
+unsafe fn get_explicit_lock_counts() -> (u64, u64) {
+    let (transaction_id, counts) = EXPLICIT_LOCK_COUNTS.get();
+    if transaction_id == (*pg_sys::MyProc).vxid.lxid { counts } else { (0, 0) }
+}
+
+/// Counts locks whose modes order no values when a foreign key check or an ordinary statement takes them.
+pub unsafe fn record_explicit_locks(row_count: u64, table_count: u64) {
+    let counts = get_explicit_lock_counts();
+    EXPLICIT_LOCK_COUNTS.set(((*pg_sys::MyProc).vxid.lxid, (counts.0 + row_count, counts.1 + table_count)));
+}
+
+/// Must be called when the executor has locked the version that was committed at `lsn`.
+#[inline]
+pub fn record_locked_version(lsn: Lsn) {
+    RENEWALS.borrow_mut().retain(|last| last.known_lsn >= lsn);
 }
 
 #[inline]
@@ -87,7 +113,8 @@ fn get_row_lock_count() -> u64 {
 }
 
 /// Returns whether the next value of `relation` must come from a range that is requested now. New row locks cause that
-/// once per command at most, so that a bulk upsert does not wait for the log at each row.
+/// once per command, and again after a wait or for a newer version,
+/// so that a bulk upsert does not wait for the log at each row.
 #[inline]
 pub unsafe fn needs_new_range(relation: pg_sys::Relation) -> bool {
     let lock_counts = get_lock_counts();
@@ -96,16 +123,28 @@ pub unsafe fn needs_new_range(relation: pg_sys::Relation) -> bool {
     }
     let (transaction_id, sequence) = ((*pg_sys::MyProc).vxid.lxid, super::get_sequence_id(relation));
     let command = pg_sys::GetCurrentCommandId(false);
+    let (lock_wait_count, known_lsn) =
+        transaction::with_active(|transaction| (transaction.get_lock_wait_count(), transaction.get_newest_known_lsn()))
+            .unwrap_or_default();
     let mut renewals = RENEWALS.borrow_mut();
     renewals.retain(|last| {
-        let is_current = (last.lock_counts.0 == lock_counts.0 || last.command == command)
+        let is_current = (last.lock_counts.0 == lock_counts.0
+            || (last.command, last.lock_wait_count) == (command, lock_wait_count))
             && last.lock_counts.1 == lock_counts.1
             && last.read_number >= READ_NUMBER.get();
         last.transaction_id == transaction_id && (last.sequence != sequence || is_current)
     });
     let is_due = renewals.iter().all(|last| last.sequence != sequence);
     if is_due {
-        renewals.push(Renewal { transaction_id, sequence, lock_counts, command, read_number: READ_COUNT.get() });
+        renewals.push(Renewal {
+            transaction_id,
+            sequence,
+            lock_counts,
+            command,
+            read_number: READ_COUNT.get(),
+            lock_wait_count,
+            known_lsn,
+        });
     }
     is_due
 }

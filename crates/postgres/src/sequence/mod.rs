@@ -22,7 +22,7 @@ use waterline_types::record::{CatalogChange, SequenceDefinition, SequenceState};
 use waterline_types::{ErrorKind, Record, SequenceId};
 
 pub use self::identity::{replace_identity_values, run_copy};
-pub use self::lock_order::{LockingReadScope, record_locking_read};
+pub use self::lock_order::{LockingReadScope, record_explicit_locks, record_locked_version, record_locking_read};
 pub use self::page::{create_page, forget_cluster_state, read_page, refresh_page};
 pub use self::ranges::RangeCache;
 pub use self::unchecked::{clear_old_values, restore_values_before_duplicate};
