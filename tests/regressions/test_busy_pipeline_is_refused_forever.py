@@ -3,7 +3,8 @@
 import select
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
+from itertools import groupby
 from threading import Event
 
 import pytest
@@ -25,8 +26,8 @@ def shared_cluster(start_shared_cluster) -> Cluster:
 
 def run_pipeline(
     cluster: Cluster, holder_count: int, first_statement: bytes = STATEMENT, statement: bytes = STATEMENT
-) -> list[wire.Message]:
-    """Returns the reply to a statement that is sent 2 s after the end of the overload.
+) -> list[list[wire.Message]]:
+    """Sends statements until 2 s after the overload, and returns their replies without consecutive duplicates.
 
     The overload lasts until the first reply, or for `MAX_OVERLOAD_SECONDS`."""
     with ExitStack() as stack, ThreadPoolExecutor(2) as executor:
@@ -40,21 +41,19 @@ def run_pipeline(
         should_stop = Event()
 
         def send_statements() -> None:
-            client.socket.sendall(first_statement)
-            while not should_stop.is_set():
-                client.socket.sendall(statement * CHUNK_STATEMENT_COUNT)
-            client.socket.sendall(statement + wire.build_message(b"X"))
+            with suppress(ConnectionError):
+                client.socket.sendall(first_statement)
+                while not should_stop.is_set():
+                    client.socket.sendall(statement * CHUNK_STATEMENT_COUNT)
+                client.socket.sendall(statement + wire.build_message(b"X"))
 
-        def read_last_reply() -> list[wire.Message]:
-            last_reply = []
-            while reply := client.read_until():
-                last_reply = reply
-            return last_reply
+        def read_replies() -> list[list[wire.Message]]:
+            return [reply for reply, _ in groupby(iter(client.read_until, []))]
 
         sending = executor.submit(send_statements)
         try:
             select.select([client.socket], [], [], MAX_OVERLOAD_SECONDS)
-            reading = executor.submit(read_last_reply)
+            reading = executor.submit(read_replies)
             for holder in holders:
                 holder.exchange_messages(build_query("COMMIT"))
             time.sleep(2)
@@ -65,7 +64,8 @@ def run_pipeline(
 
 
 def list_last_errors(cluster: Cluster, holder_count: int, first_statement: bytes = STATEMENT) -> list[str]:
-    reply = run_pipeline(cluster, holder_count, first_statement)
+    reply = run_pipeline(cluster, holder_count, first_statement)[-1]
+    assert dict(reply).keys() & {b"C", b"E"}
     return [wire.parse_error(body)["M"] for tag, body in reply if tag == b"E"]
 
 

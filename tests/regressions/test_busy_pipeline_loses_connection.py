@@ -6,7 +6,7 @@ from harness.wire import build_query
 from regressions.test_busy_pipeline_is_refused_forever import MAX_BACKENDS, list_last_errors
 
 
-def test_pipeline_recovers_after_a_refused_function_call(start_cluster):
+def test_pipeline_recovers_after_a_queued_function_call(start_cluster):
     cluster = start_cluster({"settings.max_backends": MAX_BACKENDS}, computes=1)
     assert list_last_errors(cluster, MAX_BACKENDS, build_query("SELECT now()")) == []
 

@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from harness import Cluster
 from harness.wire import SYNC, WireClient, build_query
 from regressions.test_cancel_lost_in_pipeline import send_cancel_request
@@ -33,7 +31,6 @@ def count_remaining_orders(cluster: Cluster, second_statement: str) -> int:
     return len(cluster.query("TABLE orders"))
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_delete_behind_savepoint_is_canceled(cluster: Cluster) -> None:
     assert count_remaining_orders(cluster, "SAVEPOINT attempt") == 1
 

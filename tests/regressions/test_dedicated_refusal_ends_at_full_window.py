@@ -36,7 +36,6 @@ def run_pipeline(cluster: Cluster) -> list[str]:
         return [summarize_reply(client.read_until())[0] for _ in range(3)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_dedicated_backend_keeps_refusing(start_cluster) -> None:
     assert run_pipeline(start_cluster({"settings.backend_pool_size": 0}, computes=1)) == ["57014", "40001", "40001"]
 

@@ -1,7 +1,6 @@
 """No statement runs under the old setting behind a queued query whose view changes it."""
 
 import time
-from contextlib import suppress
 
 import pytest
 
@@ -21,10 +20,9 @@ def test_statement_does_not_run_under_the_old_setting(start_cluster, queue_wait_
     cluster = start_cluster(settings, computes=1)
     cluster.query("CREATE VIEW enter_tenant AS SELECT set_config('search_path', 'tenant', false)")
     statement = build_query(f"SHOW search_path /* {'x' * 200} */")
-    reply = []
-    with suppress(ConnectionError):
-        reply = run_pipeline(cluster, MAX_BACKENDS, build_query("TABLE enter_tenant"), statement)
-    assert [body[6:] for tag, body in reply if tag == b"D"] == expected_rows
+    replies = run_pipeline(cluster, MAX_BACKENDS, build_query("TABLE enter_tenant"), statement)
+    assert summarize_reply(replies[0])[0] == ("tenant" if expected_rows else "40001")
+    assert {body[6:] for reply in replies for tag, body in reply if tag == b"D"} == set(expected_rows)
 
 
 def test_round_trip_after_a_full_window_does_not_end_the_refusal(start_cluster):
@@ -36,8 +34,7 @@ def test_round_trip_after_a_full_window_does_not_end_the_refusal(start_cluster):
             time.sleep(1)
             cancel_time = time.monotonic()
             send_cancel_request(client, key_data)
-            time.sleep(0.1)
-            client.socket.sendall(build_query("SHOW search_path"))
-            is_in_time = time.monotonic() - cancel_time < FLOW_CONTROL_SECONDS
-        results = [summarize_reply(client.read_until())[0] for _ in range(3)]
-        assert results == ["57014", "40001", "40001"] or not is_in_time
+            # The errors leave when the refusal ends. A slow machine only makes that later.
+            results = [summarize_reply(client.read_until())[0] for _ in range(2)]
+            assert time.monotonic() - cancel_time >= FLOW_CONTROL_SECONDS
+        assert results == ["57014", "40001"]

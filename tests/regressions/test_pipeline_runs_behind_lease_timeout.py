@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from harness import Cluster
 from harness.wire import FLUSH, SYNC, WireClient, build_query
 from test_refused_batches import build_call, summarize_reply
@@ -31,12 +29,10 @@ def run_pipeline(cluster: Cluster, end_message: bytes) -> list[str]:
         return [summarize_reply(client.read_until())[0] for _ in range(2)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_query_behind_a_flush(start_cluster) -> None:
     assert run_pipeline(start_cluster(computes=1), FLUSH) in (["57014", "40001"], ["tenant", "tenant"])
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_dedicated_backend(start_cluster) -> None:
     cluster = start_cluster({"settings.backend_pool_size": 0}, computes=1)
     assert run_pipeline(cluster, SYNC) in (["57014", "40001"], ["tenant", "tenant"])

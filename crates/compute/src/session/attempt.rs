@@ -29,6 +29,8 @@ use crate::row_queues::{RowLock, Ticket};
 
 /// Each can delay a batch behind a long one.
 const MAX_TRIED_QUEUE_COUNT: usize = 2;
+/// The first words of the command tags of statements that wait for nothing in PostgreSQL.
+const IMMEDIATE_COMMANDS: [&str; 8] = ["BEGIN", "START", "SAVEPOINT", "RELEASE", "ROLLBACK", "SET", "RESET", "DISCARD"];
 const READY_IN_FAILED_TRANSACTION: &[u8] = b"Z\0\0\0\x05E";
 
 static DISCARDED_ATTEMPTS: LazyLock<Counter> =
@@ -87,16 +89,15 @@ impl PooledSession {
         Ok(())
     }
 
-    fn has_only_commands(&self, batch: &Batch, is_match: fn(Command) -> bool) -> bool {
+    fn has_only_set_commands(&self, batch: &Batch) -> bool {
         let mut commands = self.iter_batch_commands(batch);
-        commands.next().is_some_and(is_match) && commands.all(is_match)
+        commands.next() == Some(Command::Set) && commands.all(|command| command == Command::Set)
     }
 
     pub(super) fn start_statement_timer(&mut self, batch: &Batch) {
         let deadline = Deadline::for_statement(self.state.timeouts.statement_ms);
         // PostgreSQL's SET does not reach its timeout, and clients rely on that.
-        self.statement_deadline =
-            deadline.filter(|_| !self.has_only_commands(batch, |command| command == Command::Set));
+        self.statement_deadline = deadline.filter(|_| !self.has_only_set_commands(batch));
     }
 
     pub(super) async fn run_attempts(&mut self, batch: Batch) -> Result<Bytes, End> {
@@ -125,7 +126,7 @@ impl PooledSession {
             match result {
                 Ok(Some(output)) => {
                     if execution.was_canceled {
-                        self.forward_cancel_request(&execution.batch);
+                        self.forward_cancel_request(&execution.batch, &output);
                     }
                     return Ok(output);
                 }
@@ -142,7 +143,7 @@ impl PooledSession {
                     }
                     let output = Box::pin(self.refuse_batch(&execution.batch, &error)).await?;
                     if error == build_cancellation() {
-                        self.forward_cancel_request(&execution.batch);
+                        self.forward_cancel_request(&execution.batch, &output);
                     }
                     return Ok(output);
                 }
@@ -151,14 +152,17 @@ impl PooledSession {
         }
     }
 
-    /// Must run after a cancel request has arrived during `batch`. A BEGIN or SET succeeds nevertheless. PostgreSQL would have been
-    /// running the statement behind it by then, if the client has sent one, so that one gets the request.
-    fn forward_cancel_request(&mut self, batch: &Batch) {
-        let ignores_request = |command| matches!(command, Command::Begin(..) | Command::Set);
-        if self.refusal.is_some()
-            || batch.kind == BatchKind::Streamed
-            || !self.has_only_commands(batch, ignores_request)
-        {
+    /// Must run after a cancel request has arrived during `batch`. The commands of `IMMEDIATE_COMMANDS` succeed nevertheless. PostgreSQL
+    /// would have been running the statement behind them by then, if the client has sent one, so that one gets the request.
+    fn forward_cancel_request(&mut self, batch: &Batch, output: &[u8]) {
+        let mut results =
+            iter_messages(output).filter(|message| matches!(message.tag, b'C' | b'I' | b'E' | b's')).peekable();
+        let has_ignored_request = results.peek().is_some()
+            && results.all(|result| match result.tag {
+                b'C' => IMMEDIATE_COMMANDS.iter().any(|command| result.body.starts_with(command.as_bytes())),
+                tag => tag == b'I',
+            });
+        if self.refusal.is_some() || batch.kind == BatchKind::Streamed || !has_ignored_request {
             return;
         }
         // The next read reports a lost client again.

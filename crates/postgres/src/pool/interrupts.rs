@@ -62,6 +62,16 @@ pub fn is_timeout_shortened() -> bool {
     IS_TIMEOUT_SHORTENED.get()
 }
 
+/// Must run after a wait for the catalog lease during which the statement's timer was already running.
+pub unsafe fn record_timed_wait() {
+    if get_timeout_active(STATEMENT_TIMEOUT) {
+        let remaining_ms = (get_timeout_finish_time(STATEMENT_TIMEOUT) - pg_sys::GetCurrentTimestamp()) / 1000;
+        IS_TIMEOUT_SHORTENED.set(is_timeout_shortened() || 2 * remaining_ms <= pg_sys::StatementTimeout.into());
+    } else if get_timeout_indicator(STATEMENT_TIMEOUT, false) {
+        IS_TIMEOUT_SHORTENED.set(true);
+    }
+}
+
 pub fn clear_shortened_timeout() {
     IS_TIMEOUT_SHORTENED.set(false);
 }

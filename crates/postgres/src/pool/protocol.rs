@@ -110,6 +110,7 @@ unsafe extern "C-unwind" fn put_dedicated_message(message_type: c_char, body: *c
         ERROR_RESPONSE => refusal::observe_error(std::slice::from_raw_parts(body.cast(), length)),
         READY_FOR_QUERY => {
             crate::temporary_tables::update_disk_usage();
+            super::interrupts::clear_shortened_timeout();
             refusal::end_refusal_at_pause();
         }
         _ => {}

@@ -44,7 +44,9 @@ pub unsafe fn observe_error(body: &[u8]) {
 /// Must run before a dedicated backend sends ReadyForQuery, so that what the client sends in reaction to that runs.
 pub unsafe fn end_refusal_at_pause() {
     if IS_REFUSING.get() {
-        IS_REFUSING.set(protocol::wait_for_input(INPUT_PAUSE));
+        // The backend does not know the size of the refused input, so any of it may have filled the TCP window.
+        let min_pause = if DEADLINE.get().is_some() { REFUSAL_TIMEOUT / 2 } else { INPUT_PAUSE };
+        IS_REFUSING.set(protocol::wait_for_input(min_pause));
         DEADLINE.set(IS_REFUSING.get().then(|| DEADLINE.get().unwrap_or_else(|| Instant::now() + REFUSAL_TIMEOUT)));
     }
 }

@@ -77,6 +77,7 @@ pub unsafe fn check_lease(utility_statement: *const pg_sys::Node) {
             WAITED_TIMESTAMP.set(pg_sys::GetCurrentStatementStartTimestamp());
             crate::pool::interrupts::check_statement_start(utility_statement);
             freshness::wait_for_confirmation();
+            crate::pool::interrupts::record_timed_wait();
             pg_sys::AcceptInvalidationMessages();
         }
         freshness::check_statement_catalog();
