@@ -4,13 +4,15 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use clap::Args;
+use waterline_client::Client;
 use waterline_metadata::verify::has_table_name;
 use waterline_protocol::analytics::{Tables, collect_partitions};
 use waterline_protocol::log::GetControlState;
 use waterline_protocol::page::{PageRequest, PurgeLayers};
 use waterline_protocol::transport::{Peer, Transport};
-use waterline_protocol::{LogClient, Role};
-use waterline_types::{ErrorKind, Record, TableId};
+use waterline_protocol::{ClusterConfig, LogClient, Role};
+use waterline_types::record::CatalogChange;
+use waterline_types::{ControlState, ErrorKind, Record, TableId};
 
 use crate::target::Target;
 use crate::tier::{call_page_servers, request_fold, wait_for_catalog};
@@ -37,12 +39,25 @@ fn list_tables(tables: &Tables, name: &str) -> Result<Vec<TableId>> {
     Ok(ids)
 }
 
+/// Deletions do not reach such an index, and nothing reads it. It stays in PostgreSQL's catalog, without storage.
+async fn drop_unmaintained_indexes(config: &ClusterConfig, control: &ControlState, tables: &[TableId]) -> Result<()> {
+    let indexes: Vec<_> = tables.iter().filter(|id| control.tables[id].is_unmaintained_index()).collect();
+    if !indexes.is_empty() {
+        let mut transaction = Client::connect(config, "purge", 0).await?.open_transaction();
+        indexes.into_iter().for_each(|&id| transaction.add_catalog_change(CatalogChange::DropTable(id)));
+        transaction.commit(control.schema_lsn).await?;
+    }
+    Ok(())
+}
+
 pub async fn purge_table(arguments: &PurgeArguments) -> Result<()> {
     let config = arguments.target.load_config()?;
     ensure!(config.iter_nodes(Role::Compactor).next().is_some(), "the cluster has no compactor");
     let transport = Transport::new(&config)?;
     let log = LogClient::new(&config, &transport);
-    let tables = list_tables(&log.call_leader(&GetControlState).await?.tables, &arguments.table)?;
+    let control = log.call_leader(&GetControlState).await?;
+    let tables = list_tables(&control.tables, &arguments.table)?;
+    drop_unmaintained_indexes(&config, &control, &tables).await?;
     // The cluster does everything from here on. The rest of the command only hastens it and waits.
     let lsn = log.submit(Record::RequestPurge(tables)).await?.lsn;
     let timeout = Duration::from_secs(arguments.timeout);

@@ -106,7 +106,7 @@ pub async fn verify_rows(store: Arc<dyn ObjectStore>, manifest: Arc<Manifest>) -
         let is_consistent = match index.coverage {
             IndexCoverage::Complete => entries == rows,
             IndexCoverage::Partial => entries.count <= rows.count,
-            IndexCoverage::Invalid => continue,
+            IndexCoverage::Invalid | IndexCoverage::Unmaintained => continue,
         };
         report.index_count += 1;
         if !is_consistent {

@@ -433,9 +433,8 @@ impl ControlState {
                 CatalogChange::SetSequence(sequence, state) => self.set_sequence(*sequence, *state),
                 CatalogChange::Touch => {}
                 CatalogChange::UnlinkPartition(table) => self.edit_table(*table, |table| table.parent = None),
-                CatalogChange::InvalidateIndex(table) => self.edit_table(*table, |table| {
-                    table.index.iter_mut().for_each(|index| index.coverage = IndexCoverage::Invalid);
-                }),
+                CatalogChange::InvalidateIndex(table) => self.set_coverage(*table, IndexCoverage::Invalid),
+                CatalogChange::EndIndexMaintenance(table) => self.set_coverage(*table, IndexCoverage::Unmaintained),
                 CatalogChange::InvalidateCatalogs { exempt_clients } => {
                     let sessions =
                         self.sessions.values_mut().filter(|each| !exempt_clients.contains(&each.client_name));
@@ -452,11 +451,24 @@ impl ControlState {
         self.tables.get_mut(&id).map(Arc::make_mut).map(edit);
     }
 
+    fn set_coverage(&mut self, id: TableId, coverage: IndexCoverage) {
+        self.edit_table(id, |table| {
+            let index = table.index.as_mut().filter(|index| index.coverage != IndexCoverage::Unmaintained);
+            index.into_iter().for_each(|index| index.coverage = coverage);
+        });
+    }
+
     fn put_table(&mut self, mut table: TableDescriptor) {
         table.version = self.lsn;
         if let Some(old_table) = self.tables.get(&table.id) {
             table.keep_field_ids(old_table);
             table.mark_former_key_columns(old_table);
+            // PostgreSQL's catalog does not tell an unmaintained index from one whose build has not begun.
+            if let Some(index) = table.index.as_mut().filter(|index| index.coverage == IndexCoverage::Invalid)
+                && old_table.is_unmaintained_index()
+            {
+                index.coverage = IndexCoverage::Unmaintained;
+            }
         }
         // PostgreSQL forgets the type of a dropped column, but reads at earlier positions need it.
         let old_columns = self.tables.get(&table.id).into_iter().flat_map(|old_table| &old_table.columns);

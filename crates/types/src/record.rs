@@ -154,6 +154,8 @@ pub enum CatalogChange {
     UnlinkPartition(TableId),
     /// Likewise sets `IndexCoverage::Invalid`, for an index that writers may stop maintaining.
     InvalidateIndex(TableId),
+    /// Like `InvalidateIndex`, but sets `IndexCoverage::Unmaintained`.
+    EndIndexMaintenance(TableId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

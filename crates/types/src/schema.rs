@@ -193,6 +193,10 @@ impl TableDescriptor {
         }
     }
 
+    pub fn is_unmaintained_index(&self) -> bool {
+        self.index.is_some_and(|index| index.coverage == IndexCoverage::Unmaintained)
+    }
+
     /// Keeps the ids that the files of `previous` have, when the table is attached or detached. A new column whose id
     /// is taken gets an unused one.
     pub fn keep_field_ids(&mut self, previous: &Self) {
@@ -229,4 +233,6 @@ pub enum IndexCoverage {
     Partial,
     /// Writers may not have maintained the index, so an entry may also have no row.
     Invalid,
+    /// Invalid, and writers have stopped maintaining it for good, so nothing needs its entries.
+    Unmaintained,
 }

@@ -166,7 +166,8 @@ impl Accumulator {
             let (CatalogChange::PutTable(TableDescriptor { id: table, .. })
             | CatalogChange::DropTable(table)
             | CatalogChange::UnlinkPartition(table)
-            | CatalogChange::InvalidateIndex(table)) = change
+            | CatalogChange::InvalidateIndex(table)
+            | CatalogChange::EndIndexMaintenance(table)) = change
             else {
                 continue;
             };

@@ -42,12 +42,12 @@ unsafe fn list_corrections(control: &ControlState) -> Vec<CatalogChange> {
             .tables
             .get(id)
             .and_then(|table| table.index)
-            .is_some_and(|index| index.coverage != IndexCoverage::Invalid),
+            .is_some_and(|index| matches!(index.coverage, IndexCoverage::Complete | IndexCoverage::Partial)),
         _ => false,
     };
     for oid in [catalog::INHERITS, catalog::INDEX] {
         let rows = scan_catalog(&OpenRelation::open(oid.into(), pg_sys::AccessShareLock), Oid::INVALID, &mut []);
-        changes.extend(rows.into_iter().filter_map(|row| get_concurrent_change(oid, row)).filter(is_missing));
+        changes.extend(rows.into_iter().filter_map(|row| get_concurrent_change(oid, row, &[])).filter(is_missing));
     }
     changes
 }

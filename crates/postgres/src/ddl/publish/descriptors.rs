@@ -79,21 +79,35 @@ pub unsafe fn derive_changes(captured: &[CapturedCatalog], mut altered_relations
     });
     let new_rows =
         [catalog::INHERITS, catalog::INDEX].into_iter().flat_map(|oid| get_rows(oid).map(move |row| (oid, row)));
+    let old_indexes = get_rows(catalog::INDEX).filter(|row| row.state == RowState::Deleted);
+    let maintained_indexes: Vec<_> = old_indexes
+        .map(|row| get_form::<pg_sys::FormData_pg_index>(row.tuple))
+        .filter_map(|index| index.indisready.then_some(index.indexrelid))
+        .collect();
     let concurrent_changes = new_rows
         .filter(|(_, row)| row.state == RowState::Inserted)
-        .filter_map(|(catalog, row)| get_concurrent_change(catalog, row.tuple));
+        .filter_map(|(catalog, row)| get_concurrent_change(catalog, row.tuple, &maintained_indexes));
     dropped.into_values().chain(puts).chain(concurrent_changes).collect()
 }
 
 /// Returns the change for the first phase of a concurrent detach or index drop, after which the statement may stop for good.
-pub unsafe fn get_concurrent_change(catalog: u32, tuple: pg_sys::HeapTuple) -> Option<CatalogChange> {
+/// `maintained_indexes` are the changed indexes that were ready for writers before this transaction.
+pub unsafe fn get_concurrent_change(
+    catalog: u32,
+    tuple: pg_sys::HeapTuple,
+    maintained_indexes: &[Oid],
+) -> Option<CatalogChange> {
     let find_id = |oid| {
         let class = catalog::find_cached_row(pg_sys::SysCacheIdentifier::RELOID, oid)?;
         get_storage_id(get_form(class)).map(TableId)
     };
     if catalog == catalog::INDEX {
         let index = get_form::<pg_sys::FormData_pg_index>(tuple);
-        find_id(index.indexrelid).filter(|_| !index.indisvalid).map(CatalogChange::InvalidateIndex)
+        let id = find_id(index.indexrelid).filter(|_| !index.indisvalid)?;
+        Some(match !index.indisready && maintained_indexes.contains(&index.indexrelid) {
+            true => CatalogChange::EndIndexMaintenance(id),
+            false => CatalogChange::InvalidateIndex(id),
+        })
     } else {
         let link = get_form::<InheritanceForm>(tuple);
         find_id(link.child).filter(|_| link.is_detach_pending).map(CatalogChange::UnlinkPartition)
