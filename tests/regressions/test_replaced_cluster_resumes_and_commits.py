@@ -6,7 +6,6 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import psycopg
-import pytest
 
 from harness import Cluster
 from regressions.test_fenced_cluster_reads import restore_on_other_machines
@@ -45,7 +44,6 @@ def check_commits_are_refused(old: Cluster, directory: Path, paused_names: list[
         assert sum(results) == 0, "the replaced cluster acknowledged commits that were sent after the restore"
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_cluster_that_resumes_acknowledges_nothing(start_cluster, tmp_path: Path):
     old = start_cluster(computes=2)
     check_commits_are_refused(old, tmp_path, [name for name in old.get_node_names() if name != "object-store"])

@@ -3,7 +3,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use object_store::{ObjectStore, ObjectStoreExt};
 use rustix::process::Signal;
@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use waterline_metadata::restore::{REPLACEMENT_POLL_INTERVAL, get_replacement_path};
 use waterline_protocol::log::GetHistory;
 use waterline_protocol::log_client::list_bound_histories;
+use waterline_protocol::node::ReplacementMarker;
 use waterline_protocol::transport::Transport;
 use waterline_protocol::{LogClient, NodeContext};
 use waterline_types::{HistoryId, Record, Result};
@@ -27,7 +28,10 @@ pub fn spawn_history_watch(context: &NodeContext) -> Result<()> {
     // The path of a running program changes when an upgrade replaces its file.
     tokio::spawn(follow_log_history(log, sender, std::env::current_exe()?));
     match waterline_columnar::open_object_store(&context.config.object_store) {
-        Ok(store) => drop(tokio::spawn(watch_replacement_marker(context.clone(), store, receiver))),
+        Ok(store) => {
+            context.status.lock().replacement_marker = Some(ReplacementMarker::AbsentAt(SystemTime::UNIX_EPOCH));
+            tokio::spawn(watch_replacement_marker(context.clone(), store, receiver));
+        }
         Err(error) => tracing::warn!(%error, "this node will not notice a restore in place"),
     }
     Ok(())
@@ -65,11 +69,18 @@ async fn watch_replacement_marker(
     store: Arc<dyn ObjectStore>,
     mut histories: watch::Receiver<Option<HistoryId>>,
 ) {
+    let set_marker = |marker| context.status.lock().replacement_marker = Some(marker);
     while let Ok(Some(history)) = histories.wait_for(Option::is_some).await.map(|history| *history) {
-        if store.head(&get_replacement_path(history.cluster)).await.is_ok()
-            && let Err(error) = fence_cluster(&context, history).await
-        {
-            tracing::debug!(%error, "no fence was logged");
+        let start_time = SystemTime::now();
+        match store.head(&get_replacement_path(history.cluster)).await {
+            Ok(_) => {
+                set_marker(ReplacementMarker::Present);
+                if let Err(error) = fence_cluster(&context, history).await {
+                    tracing::debug!(%error, "no fence was logged");
+                }
+            }
+            Err(object_store::Error::NotFound { .. }) => set_marker(ReplacementMarker::AbsentAt(start_time)),
+            Err(_) => {}
         }
         tokio::time::sleep(REPLACEMENT_POLL_INTERVAL).await;
     }

@@ -1,18 +1,20 @@
 //! The task that owns the state machine: it feeds it events and carries out its output.
 
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use tokio::sync::mpsc::{Receiver, UnboundedReceiver, UnboundedSender};
 use tokio::time::MissedTickBehavior;
 
 use waterline_protocol::batch::Compression;
-use waterline_protocol::log::{LeaderPosition, LogRequest, LogStatus, ReadPosition, Receipt, get_timeline};
+use waterline_protocol::log::{
+    LeaderPosition, LogRequest, LogStatus, ReadPosition, Receipt, Submit, SubmitOnce, get_timeline,
+};
 use waterline_protocol::transport::{ReplyBatch, Responder, Transport};
 use waterline_protocol::utilization::UtilizationMeter;
 use waterline_protocol::{NodeContext, Role};
 use waterline_types::control::Layout;
-use waterline_types::{ClusterIdentity, ControlState, HistoryId, Lsn, Record, Result};
+use waterline_types::{ClusterIdentity, ControlState, HistoryId, Lsn, Record, Result, error};
 
 use super::Event;
 use super::cluster_filter::ClusterFilter;
@@ -20,6 +22,7 @@ use super::configuration::build_coordinator_options;
 use super::feed::Feed;
 use super::pacer::Pacer;
 use super::peers::{Peers, decode_message};
+use super::replacement_check::ReplacementCheck;
 use super::subscribers::Subscribers;
 use crate::consensus::{DiskWrite, PeerMessage, TICK_MS};
 use crate::node::{Attempt, CommittedBatch, FeedEvent, LogNode};
@@ -90,6 +93,7 @@ pub(super) struct Driver {
     pub peers: Peers,
     pub listener_transport: Transport,
     pub cluster_filter: ClusterFilter,
+    pub replacement_check: ReplacementCheck,
     pub events: UnboundedSender<Event>,
     pub disk: mpsc::Sender<Vec<DiskWrite>>,
     pub spares: Arc<SparePool>,
@@ -127,6 +131,7 @@ impl Driver {
                 () = tokio::task::yield_now(), if self.node.has_backlog() => {}
             }
             let now = Instant::now();
+            self.replacement_check.record_step(now, SystemTime::now(), self.context.status.lock().replacement_marker);
             let remaining_count = MAX_REQUESTS_PER_STEP - requests.len();
             requests.extend(std::iter::from_fn(|| receiver.try_recv().ok()).take(remaining_count));
             let is_submission =
@@ -168,6 +173,14 @@ impl Driver {
     fn handle_request(&mut self, request: LogRequest, now: Instant) -> Result<()> {
         let node = &mut self.node;
         match request {
+            // The client repeats the commit, which then passes or meets the fence.
+            LogRequest::Submit(Submit(Record::Commit(_)), responder)
+            | LogRequest::SubmitOnce(SubmitOnce(Record::Commit(_)), responder)
+                if self.replacement_check.is_delaying_commits() && node.get_state().fence_message.is_none() =>
+            {
+                responder
+                    .send(Err(error!(Unavailable, "the node is checking whether a restore has replaced the cluster")))
+            }
             LogRequest::Submit(submit, responder) => node.submit((responder, now), submit.0, Attempt::Repeated),
             LogRequest::SubmitOnce(submit, responder) => node.submit((responder, now), submit.0, Attempt::First),
             LogRequest::Replicate(message, _) => match decode_message(message) {

@@ -10,6 +10,7 @@ mod feed;
 mod filter;
 mod pacer;
 mod peers;
+mod replacement_check;
 mod subscribers;
 
 use std::sync::{Arc, mpsc};
@@ -34,6 +35,7 @@ pub use self::feed::Feed;
 use self::filter::get_filtered_shards;
 use self::pacer::Pacer;
 use self::peers::Peers;
+use self::replacement_check::ReplacementCheck;
 pub use self::subscribers::Subscribers;
 use crate::consensus::DiskWrite;
 use crate::entry::{Checkpoint, append_encoded};
@@ -128,6 +130,7 @@ async fn serve_incarnation(context: &NodeContext, filter_runtime: Handle) -> any
         peers: Peers::new(context.config.clone(), peer_transport, event_sender.clone()),
         listener_transport: transport.clone(),
         cluster_filter: Default::default(),
+        replacement_check: ReplacementCheck::new(Instant::now()),
         disk: disk_sender,
         events: event_sender.clone(),
         spares: writer.get_spare_pool(),

@@ -1,0 +1,68 @@
+//! Delays commits while a restore may have replaced the cluster without this process noticing, because it did not run.
+//!
+//! It uses the system clock, since the monotonic one stops while a machine is suspended.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use waterline_protocol::node::ReplacementMarker;
+
+/// A longer interval between two steps of the driver is a pause.
+const MAX_STEP_INTERVAL: Duration = Duration::from_secs(1);
+/// The time for which a restore waits after it has written its marker.
+const MAX_OBSERVATION_AGE: Duration = Duration::from_secs(3);
+/// Commits continue after this long without an answer, as they do in any outage of the object store.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) struct ReplacementCheck {
+    step_time: SystemTime,
+    /// When the process started, or its last pause ended.
+    resume_time: Instant,
+    is_delaying_commits: bool,
+}
+
+fn get_distance(first: SystemTime, second: SystemTime) -> Duration {
+    first.duration_since(second).unwrap_or_else(|error| error.duration())
+}
+
+impl ReplacementCheck {
+    pub fn new(now: Instant) -> Self {
+        Self { step_time: SystemTime::UNIX_EPOCH, resume_time: now, is_delaying_commits: false }
+    }
+
+    pub fn record_step(&mut self, now: Instant, system_time: SystemTime, marker: Option<ReplacementMarker>) {
+        if get_distance(std::mem::replace(&mut self.step_time, system_time), system_time) > MAX_STEP_INTERVAL {
+            self.resume_time = now;
+        }
+        self.is_delaying_commits = marker.is_some_and(|marker| match marker {
+            ReplacementMarker::Present => true,
+            ReplacementMarker::AbsentAt(time) => {
+                now - self.resume_time < CHECK_TIMEOUT && get_distance(time, system_time) >= MAX_OBSERVATION_AGE
+            }
+        });
+    }
+
+    pub fn is_delaying_commits(&self) -> bool {
+        self.is_delaying_commits
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pause_delays_commits_until_an_observation_or_the_timeout() {
+        let start_time = Instant::now();
+        let mut check = ReplacementCheck::new(start_time);
+        let get_time = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+        let mut is_delaying = |seconds, observation_seconds| {
+            let marker = Some(ReplacementMarker::AbsentAt(get_time(observation_seconds)));
+            check.record_step(start_time + Duration::from_secs(seconds), get_time(seconds), marker);
+            check.is_delaying_commits()
+        };
+        assert!(is_delaying(100, 0));
+        assert!((101..200).all(|seconds| !is_delaying(seconds, 100)));
+        assert!((300..305).all(|seconds| is_delaying(seconds, 100)));
+        assert!(!is_delaying(305, 100));
+    }
+}
