@@ -115,5 +115,8 @@ def test_further_machine_joins_a_copy_whose_source_has_advanced(start_cluster, t
                 )
             copy.start()
             assert copy.query(ORDERS_QUERY) == [(1,)]
+            # A restore of the copy replaces only the copy, not its source.
+            restore_in_place(copy)
+            assert sum(path.parent.name == "replaced" for path in copy.list_objects()) == 1
         finally:
             copy.stop()

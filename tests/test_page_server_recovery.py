@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, CommandError, reserve_ports, wait_until
+from harness.network import create_network
 
 SETTINGS = {"settings.fold_interval_ms": 200, "settings.max_resident_table_rows": 0}
 PAYLOAD = " || ".join(f"md5((id + {index * 10**9})::text)" for index in range(9))
@@ -196,6 +197,25 @@ def test_no_layer_is_recovered_or_copied_after_the_log_may_have_lost_commits(sta
     for name in cluster.get_node_names("pageserver"):
         assert "they are of timeline 0, and the log is of timeline" in cluster.read_log(name)
     assert sum_metric(cluster, "recovered_shards_total") == 0
+
+
+def test_no_layer_is_copied_from_a_replica_of_an_earlier_timeline(start_cluster):
+    cluster = start_cluster(SETTINGS, computes=1, page_servers=2)
+    with create_network(cluster) as network:
+        create_items(cluster)
+        wait_for_checkpoints(cluster)
+        # Without the log, this server does not learn of the override. The command skips a paused node.
+        network.set_blocked_links(("pageserver-1", name) for name in cluster.get_node_names("log"))
+        cluster.pause_node("pageserver-1")
+        cluster.kill_node("pageserver-0", *cluster.get_node_names("log", "compute", "query"))
+        cluster.restart_node("log-1", "log-2", is_waiting=False)
+        wait_until(lambda: cluster.run_command("log accept-data-loss-risk"), ignored_errors=(CommandError,))
+        cluster.resume_node("pageserver-1")
+        cluster.restart_node("pageserver-0")
+        assert "they are of timeline 0" in cluster.read_log("pageserver-0")
+        assert "restarting, because" not in cluster.read_log("pageserver-1")
+        for name in ("recovered_shards_total", "copied_bytes_total"):
+            assert sum_metric(cluster, name, ["pageserver-0"]) == 0
 
 
 def test_declared_table_is_never_cold_when_evictions_begin(start_cluster):

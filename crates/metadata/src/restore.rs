@@ -38,9 +38,9 @@ pub fn get_replacement_path(id: ClusterId) -> Path {
 }
 
 /// Returns once a replaced cluster that still runs, and has a node that reaches the bucket, has fenced its log.
-async fn fence_ancestors(store: &dyn ObjectStore, head: &Manifest) -> Result<()> {
-    // An interrupted restore may have written no marker for its predecessor.
-    for path in head.cluster.iter().flat_map(|cluster| &cluster.ancestor_ids).map(|&id| get_replacement_path(id)) {
+async fn fence_previous_clusters(store: &dyn ObjectStore, latest: &Manifest) -> Result<()> {
+    // They differ after an interrupted restore. An earlier ancestor may be the source of a copy, which keeps running.
+    for path in latest.cluster.iter().chain(&latest.control.cluster).map(|cluster| get_replacement_path(cluster.id)) {
         let result = store.put(&path, PutPayload::new()).await;
         result.map_err(|cause| convert_store_error(format_args!("writing {path}"), &cause))?;
     }
@@ -105,7 +105,7 @@ pub async fn restore_in_place(store: Arc<dyn ObjectStore>) -> Result<Arc<Manifes
     let lsn = Lsn(latest.watermark.0 + SKIPPED_LSN_COUNT);
     let mut writer = take_over(&store, draw_identity(&latest), Epoch(lsn.0)).await?;
     let head = writer.get_head().clone();
-    fence_ancestors(&*store, &head).await?;
+    fence_previous_clusters(&*store, &latest).await?;
     let mut control = build_control_state(&head.control, lsn, &head, head.number + 1);
     control.skipped_ranges =
         [&head.control.skipped_ranges[..], std::slice::from_ref(&(head.watermark.next()..lsn))].concat();

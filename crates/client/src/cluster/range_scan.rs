@@ -38,6 +38,8 @@ pub(crate) struct RangeScan {
     changes: ChangeBatch,
     has_more_changes: bool,
     cold_source: ColdSource,
+    /// A base at which the column files have no row of the range.
+    empty_base_lsn: Lsn,
     cold_rows: SortedRows,
     cold_index: usize,
     batch_rows: u32,
@@ -95,6 +97,7 @@ impl RangeScan {
             has_more_changes: true,
             cold_source: ColdSource::Unopened,
             cold_rows: SortedRows::default(),
+            empty_base_lsn: Lsn::ZERO,
             cold_index: 0,
             view_guard: None,
             buffer_permit: None,
@@ -231,7 +234,7 @@ impl RangeScan {
                 Ok(page) => {
                     // Spares the load of a manifest, which fails in an outage of the object store.
                     if page.lacks_cold_rows && self.client.get_column_store().get_watermark() < page.base_lsn {
-                        self.cold_source = ColdSource::Exhausted;
+                        self.empty_base_lsn = page.base_lsn;
                     }
                     (self.changes, self.has_more_changes) = (page.changes, !page.is_complete);
                     break;
@@ -258,6 +261,7 @@ impl RangeScan {
         let GetChanges { table, lsn, base_lsn, .. } = self.request;
         self.cold_source = match base_lsn {
             None | Some(Lsn::ZERO) => ColdSource::Exhausted,
+            Some(base_lsn) if base_lsn == self.empty_base_lsn => ColdSource::Exhausted,
             Some(base_lsn) => {
                 let store = self.client.get_column_store();
                 store.advance_to(base_lsn).await?;
