@@ -153,6 +153,10 @@ unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
         if pg_sys::XactReadOnly {
             pg_sys::PreventCommandIfReadOnly(c"nextval()".as_ptr());
         }
+        // A call that restarts the cycle cannot be undone.
+        if crate::transaction::get_pending_check_count().is_some() && get_definition(sequence.0).0.is_cyclic {
+            crate::transaction::check_inserts();
+        }
         forget_cluster_state();
         let id = get_sequence_id(sequence.0);
         let value = if lock_order::needs_new_range(sequence.0) {
