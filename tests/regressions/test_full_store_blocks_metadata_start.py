@@ -1,10 +1,8 @@
 """A bucket without free space collects its expired garbage also after the metadata service has restarted."""
 
 import contextlib
-import subprocess
-from contextlib import ExitStack
 
-import pytest
+from harness.small_store import mount_small_store
 
 # Shortens the test. With the default, the dropped table is due for collection after two hours.
 RETENTION_SECONDS = 15
@@ -15,17 +13,7 @@ INSERT = """INSERT INTO {} (payload)
 def check_recovery(start_cluster, restarted_node_name: str) -> None:
     settings = {"settings.retention_seconds": RETENTION_SECONDS, "settings.max_scan_seconds": 1}
     cluster = start_cluster(settings, computes=1)
-    cluster.stop()
-    for node_name in cluster.get_node_names():
-        cluster.delete_node_data(node_name)
-    directory = cluster.directory / "object-store"
-    directory.mkdir()
-    with ExitStack() as stack:
-        if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=60m", "tmpfs", directory]).returncode != 0:
-            pytest.skip("mounting a tmpfs is not permitted")
-        stack.callback(subprocess.run, ["umount", directory], check=True)
-        stack.callback(cluster.stop)
-        cluster.start()
+    with mount_small_store(cluster) as directory:
         for table_name in ("orders", "imports"):
             cluster.query(f"CREATE TABLE {table_name} (id serial PRIMARY KEY, payload text)")
         for _ in range(10):

@@ -1,25 +1,13 @@
 """A restore in place succeeds on a built-in store without free space, which only the restored cluster can collect."""
 
 import contextlib
-import subprocess
-from contextlib import ExitStack
 
-import pytest
+from harness.small_store import mount_small_store
 
 
 def check_restore(start_cluster, is_store_full: bool) -> None:
     cluster = start_cluster(computes=1)
-    cluster.stop()
-    for node_name in cluster.get_node_names():
-        cluster.delete_node_data(node_name)
-    directory = cluster.directory / "object-store"
-    directory.mkdir()
-    with ExitStack() as stack:
-        if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=60m", "tmpfs", directory]).returncode != 0:
-            pytest.skip("mounting a tmpfs is not permitted")
-        stack.callback(subprocess.run, ["umount", directory], check=True)
-        stack.callback(cluster.stop)
-        cluster.start()
+    with mount_small_store(cluster) as directory:
         cluster.query("CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1)")
         cluster.tier()
         cluster.stop()
