@@ -39,6 +39,7 @@ pub async fn verify_bucket(arguments: &VerifyArguments) -> Result<()> {
         print!(", {row_count} rows, {index_count} indexes");
     }
     println!();
+    indexes.skipped.iter().for_each(|index| println!("cannot recompute {index}"));
     match indexes.interruption {
         Some(cause) => println!("recomputed the entries of only {} indexes: {cause:#}", indexes.recomputed_count),
         None if !arguments.quick => {

@@ -14,11 +14,14 @@ const SESSION_OPTIONS: &str = "-c search_path=pg_catalog -c role=none -c event_t
     -c default_transaction_isolation=read\\ committed";
 /// The SQLSTATE classes of errors that say nothing about an index.
 const TRANSIENT_ERROR_CLASSES: [&str; 7] = ["08", "40", "53", "55", "57", "58", "72"];
+const ACCESS_ERROR_CLASS: &str = "42";
 
 #[derive(Default)]
 pub struct IndexReport {
     pub recomputed_count: usize,
     pub errors: Vec<String>,
+    /// The indexes whose functions cannot run with the table owner's privileges and a restricted `search_path`.
+    pub skipped: Vec<String>,
     /// Why the remaining indexes were not recomputed.
     pub interruption: Option<anyhow::Error>,
 }
@@ -103,6 +106,10 @@ impl Verifier<'_> {
             format!("SET waterline.read_lsn = '{}'", self.read_lsn.map_or_else(String::new, |lsn| lsn.to_string()));
         for (oid, name) in self.list_objects(database, query)? {
             let result = self.run_query(database, &format!("{setting}; SELECT waterline.verify_index({oid}::oid)"))?;
+            if let Some(error) = result.as_ref().err().filter(|error| error.starts_with(ACCESS_ERROR_CLASS)) {
+                report.skipped.push(format!("index {database}.{name}: {error}"));
+                continue;
+            }
             report.recomputed_count += usize::from(result.as_deref() != Ok(""));
             let problem = match result.as_deref() {
                 Ok("f") => "its entries do not have the values of its table's rows; rebuild it with REINDEX",

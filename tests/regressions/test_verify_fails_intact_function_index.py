@@ -1,0 +1,27 @@
+"""`waterline verify` passes an intact index whose function calls another one without naming its schema."""
+
+from harness import Cluster
+
+
+def check_verification(cluster: Cluster, function_name: str) -> None:
+    cluster.query(
+        f"""CREATE FUNCTION trim_email(email text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT btrim(email)';
+            CREATE FUNCTION normalize_email(email text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+                AS 'BEGIN RETURN lower({function_name}(email)); END';
+            CREATE TABLE customers (id int PRIMARY KEY, email text);
+            CREATE UNIQUE INDEX ON customers (normalize_email(email))"""
+    )
+    cluster.query("INSERT INTO customers VALUES (1, ' A@example.org')")
+    cluster.tier()
+    with cluster.connect_postgres(options="-c enable_seqscan=off") as connection:
+        query = "SELECT id FROM customers WHERE normalize_email(email) = 'a@example.org'"
+        assert connection.execute(query).fetchall() == [(1,)]
+    assert "is consistent" in cluster.run_command("verify")
+
+
+def test_index_with_an_unqualified_call_passes(start_cluster):
+    check_verification(start_cluster(computes=1), "trim_email")
+
+
+def test_index_with_a_qualified_call_passes_control(start_cluster):
+    check_verification(start_cluster(computes=1), "public.trim_email")
