@@ -31,7 +31,8 @@ struct Renewal {
     sequence: SequenceId,
     /// Of row locks, and of the other locks.
     lock_counts: (u64, u64),
-    command: pg_sys::CommandId,
+    /// `None` once the command has ended.
+    command: Option<pg_sys::CommandId>,
     read_number: u64,
     lock_wait_count: u64,
     /// The commits up to here took their values before the range was requested.
@@ -50,12 +51,15 @@ static READ_COUNT: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0));
 static READ_NUMBER: BackendLocal<Cell<u64>> = BackendLocal::new(Cell::new(0));
 
 /// Restores `READ_NUMBER` of the enclosing statement when it is dropped.
-pub struct LockingReadScope(u64);
+pub struct LockingReadScope {
+    outer_number: u64,
+    has_row_marks: bool,
+}
 
 impl LockingReadScope {
     #[inline]
     pub unsafe fn enter(statement: &pg_sys::PlannedStmt) -> Self {
-        let scope = Self(READ_NUMBER.get());
+        let scope = Self { outer_number: READ_NUMBER.get(), has_row_marks: !statement.rowMarks.is_null() };
         let is_update = |plan: *mut pg_sys::Plan| {
             plan.as_ref().is_some_and(|plan| plan.type_ == pg_sys::NodeTag::T_ModifyTable)
                 && matches!((*plan.cast::<pg_sys::ModifyTable>()).operation, CmdType::CMD_UPDATE | CmdType::CMD_MERGE)
@@ -72,7 +76,11 @@ impl LockingReadScope {
 
 impl Drop for LockingReadScope {
     fn drop(&mut self) {
-        READ_NUMBER.set(self.0);
+        READ_NUMBER.set(self.outer_number);
+        // A FETCH locks rows without advancing the command id.
+        if self.has_row_marks {
+            RENEWALS.borrow_mut().iter_mut().for_each(|last| last.command = None);
+        }
     }
 }
 
@@ -122,7 +130,7 @@ pub unsafe fn needs_new_range(relation: pg_sys::Relation) -> bool {
         return false;
     }
     let (transaction_id, sequence) = ((*pg_sys::MyProc).vxid.lxid, super::get_sequence_id(relation));
-    let command = pg_sys::GetCurrentCommandId(false);
+    let command = Some(pg_sys::GetCurrentCommandId(false));
     let (lock_wait_count, known_lsn) =
         transaction::with_active(|transaction| (transaction.get_lock_wait_count(), transaction.get_newest_known_lsn()))
             .unwrap_or_default();
