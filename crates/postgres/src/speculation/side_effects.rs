@@ -185,6 +185,8 @@ unsafe extern "C-unwind" fn observe_lookup(function_oid: Oid) -> bool {
     NEXT_LOOKUP_HOOK.get().is_some_and(|hook| ffi::call_guarded!(hook(function_oid)))
         || get_function_class(function_oid) == FunctionClass::NeedsBackend
             && pg_sys::func_volatile(function_oid) as u8 == pg_sys::PROVOLATILE_VOLATILE
+            // A support function, such as a dictionary's, is volatile only by default, and SQL cannot call it.
+            && pg_sys::get_func_rettype(function_oid) != pg_sys::INTERNALOID
 }
 
 /// Runs around each call of a function for which `observe_lookup` has returned true.
