@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 
 import duckdb
 import psycopg
@@ -36,17 +37,19 @@ def flip_bit(cluster: Cluster, table_count: int) -> list[tuple[int, bytes]]:
     return expected_rows
 
 
-def read_after_bit_flip(cluster: Cluster, table_count: int) -> None:
+def read_after_bit_flip(cluster: Cluster, table_count: int, error_pattern: str) -> None:
     expected_rows = flip_bit(cluster, table_count)
     try:
         actual_rows = cluster.query(QUERY, "duckdb")
-    except duckdb.Error:
+    except duckdb.HTTPException as error:
+        assert re.search(error_pattern, str(error))
         return
     assert [row for row in actual_rows if row not in expected_rows] == []
 
 
 def test_duckdb_does_not_read_a_damaged_packed_file(start_cluster) -> None:
-    read_after_bit_flip(start_cluster(computes=1), table_count=40)
+    # DuckDB omits the body of the catalog's response.
+    read_after_bit_flip(start_cluster(computes=1), table_count=40, error_pattern="HTTP 500 .*/tables/vouchers_0")
 
 
 @pytest.mark.parametrize("table_count", [2, 40])
@@ -64,4 +67,4 @@ def test_restore_does_not_copy_a_damaged_file(start_cluster, tmp_path, table_cou
 
 
 def test_duckdb_does_not_read_a_damaged_file_control(start_cluster) -> None:
-    read_after_bit_flip(start_cluster(computes=1), table_count=2)
+    read_after_bit_flip(start_cluster(computes=1), table_count=2, error_pattern="fails its checksum")

@@ -33,7 +33,8 @@ def test_read_at_lost_position_gives_its_rows_or_fails(restored_cluster, engine)
     cluster, _, lost_lsn = restored_cluster
     try:
         rows = cluster.query(QUERY, engine, at_lsn=lost_lsn)
-    except (psycopg.Error, AdbcError):
+    except (psycopg.Error, AdbcError) as error:
+        assert f"snapshot too old: LSN {lost_lsn} is not in this cluster" in str(error)
         return
     assert rows == [(0,)]
 
