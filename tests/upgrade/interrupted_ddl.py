@@ -1,8 +1,11 @@
-"""Writes the archive of a cluster with interrupted DDL, and with indexes on a concatenation.
+"""Writes the archive of a cluster with interrupted DDL.
 
-WATERLINE_BINARY=RELEASE/bin/waterline PYTHONPATH=tests .tools/python/bin/python -m upgrade.interrupted_ddl
+WATERLINE_BINARY=RELEASE/bin/waterline PYTHONPATH=tests .tools/python/bin/python -m upgrade.interrupted_ddl SUFFIX
+
+SUFFIX is `interrupted-ddl`, which adds indexes on a concatenation, or `pinned-detach` for a pin of a pending detach.
 """
 
+import sys
 import tarfile
 import tempfile
 import time
@@ -57,20 +60,33 @@ def write_history(cluster: Cluster) -> None:
     cluster.query("CREATE MATERIALIZED VIEW codes AS SELECT code FROM customers WITH NO DATA")
 
 
-def write_archive() -> None:
+def write_history_with_indexes(cluster: Cluster) -> None:
+    write_history(cluster)
+    cluster.query(
+        """CREATE TABLE samples (id int PRIMARY KEY, name text, value bytea);
+           CREATE UNIQUE INDEX ON samples ((name || value));
+           CREATE INDEX ON samples (id) WHERE name || value < 'b';
+           INSERT INTO samples VALUES (1, 'a', 'x'), (2, 'b', 'x'), (3, 'c', 'x')"""
+    )
+
+
+def pin_pending_detach(cluster: Cluster) -> None:
+    """Stores the pin's LSN in the table `pin_position`."""
+    interrupt_detach(cluster)
+    pinned_lsn = int(cluster.run_command("pin create", "nightly").split()[1])
+    assert cluster.query("TABLE orders") == [(101,)]
+    cluster.query(f"CREATE TABLE pin_position AS SELECT {pinned_lsn} AS lsn")
+
+
+def write_archive(suffix: str) -> None:
+    populate_cluster = {"interrupted-ddl": write_history_with_indexes, "pinned-detach": pin_pending_detach}[suffix]
     with tempfile.TemporaryDirectory() as name:
         with Cluster.create(Path(name)) as cluster:
-            write_history(cluster)
-            cluster.query(
-                """CREATE TABLE samples (id int PRIMARY KEY, name text, value bytea);
-                   CREATE UNIQUE INDEX ON samples ((name || value));
-                   CREATE INDEX ON samples (id) WHERE name || value < 'b';
-                   INSERT INTO samples VALUES (1, 'a', 'x'), (2, 'b', 'x'), (3, 'c', 'x')"""
-            )
-        with tarfile.open(get_archive_path(2, "-interrupted-ddl"), "w:xz") as archive:
+            populate_cluster(cluster)
+        with tarfile.open(get_archive_path(2, f"-{suffix}"), "w:xz") as archive:
             for entry in ["cluster.toml", *cluster.get_node_names("log", "pageserver", "object-store")]:
                 archive.add(cluster.directory / entry, entry)
 
 
 if __name__ == "__main__":
-    write_archive()
+    write_archive(sys.argv[1])
