@@ -34,5 +34,9 @@ hash exchange.
 ## The generator
 
 `tests/analytics/reports.py` stacks groupings, joins, windows, limits and unions on 24,000 rows in three partitions. On a0916a8, 43 of 1,250 of
-its queries had a wrong answer. Those that were read came from the limited groups and from the order of peers, and one from a dropped grouping key. It has not been
-seen to find the `lag` with a default or the false order of a join.
+its queries had a wrong answer. Those that were read came from the limited groups and from the order of peers, and one from a dropped grouping key. It missed
+the `lag` with a default, so it now repeats shifts on two windows and also compares totals. Then 176 of 3,800 queries differed on a0916a8. Some have no
+window but `lag`, and three have only a wrong order above a join. They were classified by their text, not traced.
+
+An hour of `cargo xtask analytics-test` with fresh seeds on 830891d found no difference, internal error or timeout. 36,406 results were equal on the query
+server and 2,107 on DuckDB. The query server refused 4.2% of the expressions and queries, and none of the 13,000 reports. 35% of DuckDB's were refused.

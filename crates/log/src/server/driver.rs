@@ -131,7 +131,9 @@ impl Driver {
                 () = tokio::task::yield_now(), if self.node.has_backlog() => {}
             }
             let now = Instant::now();
-            self.replacement_check.record_step(now, SystemTime::now(), self.context.status.lock().replacement_marker);
+            let marker = self.context.status.lock().replacement_marker;
+            let has_leader = self.node.get_consensus().get_leader().is_some();
+            self.replacement_check.record_step(now, SystemTime::now(), marker, has_leader);
             let remaining_count = MAX_REQUESTS_PER_STEP - requests.len();
             requests.extend(std::iter::from_fn(|| receiver.try_recv().ok()).take(remaining_count));
             let is_submission =

@@ -15,8 +15,9 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct ReplacementCheck {
     step_time: SystemTime,
-    /// When the process started, or its last pause ended.
+    /// When the process first knew a leader, or its last pause ended. The check needs a leader for the cluster's id.
     resume_time: Instant,
+    has_known_leader: bool,
     is_delaying_commits: bool,
 }
 
@@ -26,13 +27,27 @@ fn get_distance(first: SystemTime, second: SystemTime) -> Duration {
 
 impl ReplacementCheck {
     pub fn new(now: Instant) -> Self {
-        Self { step_time: SystemTime::UNIX_EPOCH, resume_time: now, is_delaying_commits: false }
+        Self {
+            step_time: SystemTime::UNIX_EPOCH,
+            resume_time: now,
+            has_known_leader: false,
+            is_delaying_commits: false,
+        }
     }
 
-    pub fn record_step(&mut self, now: Instant, system_time: SystemTime, marker: Option<ReplacementMarker>) {
-        if get_distance(std::mem::replace(&mut self.step_time, system_time), system_time) > MAX_STEP_INTERVAL {
+    pub fn record_step(
+        &mut self,
+        now: Instant,
+        system_time: SystemTime,
+        marker: Option<ReplacementMarker>,
+        has_leader: bool,
+    ) {
+        if get_distance(std::mem::replace(&mut self.step_time, system_time), system_time) > MAX_STEP_INTERVAL
+            || !self.has_known_leader
+        {
             self.resume_time = now;
         }
+        self.has_known_leader |= has_leader;
         self.is_delaying_commits = marker.is_some_and(|marker| match marker {
             ReplacementMarker::Present => true,
             ReplacementMarker::AbsentAt(time) => {
@@ -57,10 +72,10 @@ mod tests {
         let get_time = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
         let mut is_delaying = |seconds, observation_seconds| {
             let marker = Some(ReplacementMarker::AbsentAt(get_time(observation_seconds)));
-            check.record_step(start_time + Duration::from_secs(seconds), get_time(seconds), marker);
+            check.record_step(start_time + Duration::from_secs(seconds), get_time(seconds), marker, seconds >= 100);
             check.is_delaying_commits()
         };
-        assert!(is_delaying(100, 0));
+        assert!((90..=100).all(|seconds| is_delaying(seconds, 0)));
         assert!((101..200).all(|seconds| !is_delaying(seconds, 100)));
         assert!((300..305).all(|seconds| is_delaying(seconds, 100)));
         assert!(!is_delaying(305, 100));

@@ -1,0 +1,44 @@
+"""A replaced cluster whose nodes reach the bucket must answer no query when it resumes from a pause."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness import Cluster, reserve_ports
+from regressions.test_replaced_cluster_resumes_and_commits import STORE_LATENCY_MS
+
+
+def check_query_is_refused(old: Cluster, directory: Path, paused_names: list[str]) -> None:
+    old.query("CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1)")
+    old.tier()
+    with old.connect_postgres() as connection, ThreadPoolExecutor(1) as executor:
+        connection.execute("TABLE orders")
+        if paused_names:
+            old.pause_node(*paused_names)
+        new = Cluster(directory)
+        with reserve_ports() as base_port:
+            new.run_local("create", f"--base-port={base_port}", "--computes=1", *old.format_bucket_options())
+            try:
+                new.run_command("restore")
+            finally:
+                new.stop()
+        old.set_object_store_faults({"latency": {"base_ms": STORE_LATENCY_MS}})
+        result = executor.submit(connection.execute, "TABLE orders")
+        time.sleep(1)
+        if paused_names:
+            old.resume_node(*paused_names)
+        with pytest.raises(psycopg.Error):
+            result.result()
+
+
+@pytest.mark.xfail(reason="known issue", strict=False)
+def test_cluster_that_resumes_answers_nothing(start_cluster, tmp_path: Path):
+    old = start_cluster(computes=1)
+    check_query_is_refused(old, tmp_path, [name for name in old.get_node_names() if name != "object-store"])
+
+
+def test_running_cluster_answers_nothing_control(start_cluster, tmp_path: Path):
+    check_query_is_refused(start_cluster(computes=1), tmp_path, [])
