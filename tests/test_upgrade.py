@@ -182,6 +182,8 @@ def test_index_of_format_1_never_keeps_an_outdated_entry(old_cluster: Cluster) -
             connection.execute(f"{shifted_update}; {update} 1".encode())
             query = f"SELECT id FROM visits WHERE get_day({column}) = '2024-01-01'"
             assert connection.execute(query.encode()).fetchall() == [(3,)]
+        query = "SELECT id FROM visits WHERE get_day(arrival) = '2024-03-05'"
+        assert sorted(connection.execute(query.encode())) == [(1,), (2,)]
         # `verify` recomputes the entries in the default time zone.
         connection.execute("UPDATE visits SET arrival = '2024-03-06' WHERE id < 3")
     old_cluster.tier()
