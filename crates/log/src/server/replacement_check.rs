@@ -76,7 +76,7 @@ mod tests {
             check.is_delaying_commits()
         };
         assert!((90..=100).all(|seconds| is_delaying(seconds, 0)));
-        assert!((101..200).all(|seconds| !is_delaying(seconds, 100)));
+        assert!((101..200).all(|seconds| !is_delaying(seconds, seconds.min(105))));
         assert!((300..305).all(|seconds| is_delaying(seconds, 100)));
         assert!(!is_delaying(305, 100));
     }
