@@ -6,8 +6,9 @@ Found by a model that tested the fixes of the upgrade.
 
 **Cause.** The entries are recomputed with the restricted `search_path` of an index build, and the resulting 42883 counted as damage.
 
-**Fix.** An error of class 42 names the index as not recomputed, and the others are still checked.
+**Fix.** After an error of class 42 the index is recomputed with `search_path = public`, as a role with only the privileges of PUBLIC. If that does not
+confirm it, it is named as not recomputed, and the status is 3.
 
-**Cost.** The values of such an index are not verified.
+**Cost.** A second query for such an index.
 
 **Test.** `tests/regressions/test_verify_fails_intact_function_index.py`, which fails without the fix.

@@ -6,6 +6,6 @@
 - **Fix.** After the bucket's checks it calls `waterline.verify_index` on a compute node. That compares digests of the stored and the
   recomputed entries, reverse entries and primary keys, as the table's owner. Comparing the entries' rows byte by byte failed, because
   the cold tier returns an empty row as one null.
-- **Limit.** With no compute node running, `verify` makes the bucket's checks alone and says so.
+- **Limit.** With no compute node running, `verify` makes the bucket's checks alone and exits with status 3.
 - **Cost.** By count, one connection, one scan of the table and one of the index for each index. Not measured.
 - **Test.** `tests/regressions/test_verify_skips_indexed_values.py`.

@@ -35,7 +35,7 @@ def check_restore(start_cluster, is_pin_damaged: bool) -> None:
         content[len(content) // 2] ^= 1
         pin_path.write_bytes(content)
     # The newest position is intact.
-    cluster.run_command("verify")
+    cluster.run_command("verify", "--bucket-only")
 
     for node_name in set(cluster.get_node_names()) - {"object-store"}:
         cluster.delete_node_data(node_name)

@@ -1,6 +1,8 @@
 """`waterline verify` passes an intact index whose function calls another one without naming its schema."""
 
-from harness import Cluster
+import pytest
+
+from harness import Cluster, CommandError
 
 
 def check_verification(cluster: Cluster, function_name: str) -> None:
@@ -25,3 +27,18 @@ def test_index_with_an_unqualified_call_passes(start_cluster):
 
 def test_index_with_a_qualified_call_passes_control(start_cluster):
     check_verification(start_cluster(computes=1), "public.trim_email")
+
+
+@pytest.mark.parametrize(
+    "function_body",
+    ["SELECT email", "SELECT btrim(email) FROM pg_authid LIMIT 1"],
+    ids=["outdated entries", "privileges of the owner"],
+)
+def test_unverifiable_index_with_an_unqualified_call_does_not_pass(start_cluster, function_body: str):
+    cluster = start_cluster(computes=1)
+    check_verification(cluster, "trim_email")
+    cluster.query(
+        f"CREATE OR REPLACE FUNCTION trim_email(email text) RETURNS text IMMUTABLE LANGUAGE sql AS '{function_body}'"
+    )
+    with pytest.raises(CommandError, match=r"status 3:\ncannot recompute index postgres.public.customers_normalize"):
+        cluster.run_command("verify")

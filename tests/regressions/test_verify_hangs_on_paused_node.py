@@ -2,8 +2,6 @@
 
 from concurrent.futures import ThreadPoolExecutor, wait
 
-import pytest
-
 from harness import Cluster, wait_until
 
 # Longer than the command's connection timeout of 5 s and its `lock_timeout` of 60 s.
@@ -15,7 +13,6 @@ SCHEMA = """
     CREATE TABLE orders AS SELECT 1 AS total"""
 
 
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_verify_ends_while_compute_node_is_paused(cluster: Cluster):
     cluster.query(SCHEMA)
     cluster.query("CREATE INDEX ON orders (delay_verification(total))")
@@ -27,5 +24,6 @@ def test_verify_ends_while_compute_node_is_paused(cluster: Cluster):
         cluster.pause_node("compute-0")
         try:
             assert wait([verification], TIMEOUT_SECONDS).done, f"verify still runs after {TIMEOUT_SECONDS} s"
+            assert "recomputed the entries of 1 indexes" in verification.result()
         finally:
             cluster.resume_node("compute-0")

@@ -6,7 +6,6 @@ from harness import CommandError
 from regressions.test_verify_skips_indexed_values import FUNCTION
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_verify_fails_for_outdated_index_without_compute_node(start_cluster):
     cluster = start_cluster(computes=1)
     cluster.query(FUNCTION.format("total"))
@@ -15,5 +14,6 @@ def test_verify_fails_for_outdated_index_without_compute_node(start_cluster):
     cluster.tier()
     assert cluster.query("SELECT waterline.verify_index('by_total')") == [(False,)]
     cluster.kill_node("compute-0")
-    with pytest.raises(CommandError):
+    with pytest.raises(CommandError, match="status 3:"):
         cluster.run_command("verify")
+    assert "is consistent" in cluster.run_command("verify", "--bucket-only")

@@ -1,11 +1,8 @@
 """`waterline verify --pin` must pass an index with a whole-row predicate after a later ADD COLUMN."""
 
-import pytest
-
 from harness import Cluster
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_pin_stays_consistent_after_add_column(cluster: Cluster):
     cluster.query("CREATE TABLE orders AS SELECT 1 AS total; CREATE INDEX ON orders (total) WHERE orders IS NOT NULL")
     cluster.run_command("pin create", "nightly")

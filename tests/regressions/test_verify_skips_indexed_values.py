@@ -46,7 +46,8 @@ def test_verify_passes_maintained_indexes(cluster: Cluster):
     cluster.kill_node("compute-0")
     assert "recomputed the entries of 6 indexes" in cluster.run_command("verify")
     cluster.kill_node("compute-1")
-    assert "recomputed the entries of only 0 indexes" in cluster.run_command("verify")
+    with pytest.raises(CommandError, match=r"(?s)status 3:.*recomputed the entries of only 0 indexes"):
+        cluster.run_command("verify")
 
 
 def test_expressions_run_as_table_owner(cluster: Cluster):

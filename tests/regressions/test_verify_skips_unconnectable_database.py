@@ -1,12 +1,12 @@
-"""`waterline verify` must check the indexes of a database with ALLOW_CONNECTIONS false, or name it as skipped."""
+"""`waterline verify` must check the indexes of a database with ALLOW_CONNECTIONS false."""
 
+import psycopg
 import pytest
 
 from harness import Cluster, CommandError
 from regressions.test_verify_skips_indexed_values import FUNCTION
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_verify_names_database_with_outdated_index(cluster: Cluster):
     cluster.query("CREATE DATABASE archive")
     with cluster.connect_postgres(database="archive") as connection:
@@ -16,8 +16,7 @@ def test_verify_names_database_with_outdated_index(cluster: Cluster):
         assert connection.execute("SELECT waterline.verify_index('by_total')").fetchall() == [(False,)]
     cluster.query("ALTER DATABASE archive ALLOW_CONNECTIONS false")
     cluster.tier()
-    try:
-        output = cluster.run_command("verify")
-    except CommandError as error:
-        output = str(error)
-    assert "archive" in output
+    with pytest.raises(CommandError, match=r"status 1:\nindex archive.public.by_total: its entries do not have"):
+        cluster.run_command("verify")
+    with pytest.raises(psycopg.OperationalError, match="not currently accepting connections"):
+        cluster.connect_postgres(database="archive")

@@ -9,6 +9,9 @@ use waterline_metadata::verify::{Report, verify_objects, verify_rows};
 use crate::position::Position;
 use crate::target::Target;
 
+/// The exit status if no problem was found, but some indexes could not be recomputed. Status 2 is for usage errors.
+const INCOMPLETE_STATUS: i32 = 3;
+
 #[derive(Args)]
 pub struct VerifyArguments {
     #[command(flatten)]
@@ -18,6 +21,9 @@ pub struct VerifyArguments {
     /// Check only that every file exists with the right size, without reading it
     #[arg(long)]
     quick: bool,
+    /// Read only the object store, and recompute no index entries on a compute node
+    #[arg(long)]
+    bucket_only: bool,
 }
 
 pub async fn verify_bucket(arguments: &VerifyArguments) -> Result<()> {
@@ -29,8 +35,8 @@ pub async fn verify_bucket(arguments: &VerifyArguments) -> Result<()> {
         if arguments.quick { verify_objects(&*store, &manifest).await } else { verify_rows(store, manifest).await };
     let read_lsn = (!arguments.position.is_latest()).then_some(lsn.0);
     // A compute node cannot read damaged files either.
-    let indexes =
-        if arguments.quick || !errors.is_empty() { IndexReport::default() } else { verify_indexes(&config, read_lsn) };
+    let should_recompute = !arguments.quick && !arguments.bucket_only && errors.is_empty();
+    let indexes = if should_recompute { verify_indexes(&config, read_lsn).await } else { IndexReport::default() };
     errors.extend(indexes.errors);
     errors.iter().for_each(|error| eprintln!("{error}"));
     ensure!(errors.is_empty(), "found {} problems in manifest {number} at watermark {watermark}", errors.len());
@@ -39,13 +45,17 @@ pub async fn verify_bucket(arguments: &VerifyArguments) -> Result<()> {
         print!(", {row_count} rows, {index_count} indexes");
     }
     println!();
-    indexes.skipped.iter().for_each(|index| println!("cannot recompute {index}"));
-    match indexes.interruption {
-        Some(cause) => println!("recomputed the entries of only {} indexes: {cause:#}", indexes.recomputed_count),
-        None if !arguments.quick => {
-            println!("recomputed the entries of {} indexes and primary keys", indexes.recomputed_count)
-        }
-        None => {}
+    if indexes.interruption.is_some() || !indexes.skipped.is_empty() {
+        indexes.skipped.iter().for_each(|index| eprintln!("cannot recompute {index}"));
+        indexes.interruption.iter().for_each(|cause| eprintln!("cannot recompute the remaining indexes: {cause:#}"));
+        eprintln!(
+            "recomputed the entries of only {} indexes; --bucket-only omits this check",
+            indexes.recomputed_count
+        );
+        std::process::exit(INCOMPLETE_STATUS);
+    }
+    if should_recompute {
+        println!("recomputed the entries of {} indexes and primary keys", indexes.recomputed_count);
     }
     Ok(())
 }

@@ -16,7 +16,8 @@ const BUFFER_BYTES: usize = 16 * 1024;
 
 pub async fn serve_dedicated_session(frontend: Arc<Frontend>, login: Login) {
     let Login { mut stream, input, startup, session, .. } = login;
-    let mut backend = match frontend.start_backend_for(&startup, true, Some(session.identity)).await {
+    // DDL on another node and `waterline verify` also need a database with ALLOW_CONNECTIONS false.
+    let mut backend = match frontend.start_backend_for(&startup, !startup.is_peer(), Some(session.identity)).await {
         Ok(backend) => backend,
         Err(error) => {
             drop(session);

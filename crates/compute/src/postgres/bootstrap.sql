@@ -20,7 +20,7 @@ ALTER ROLE postgres PASSWORD :postgres_password;
 -- Tells the configured password from one that ALTER ROLE sets. The working directory is the data directory.
 COPY (SELECT rolpassword FROM pg_authid WHERE rolname = 'postgres') TO '/proc/self/cwd/configured_verifier';
 
-CREATE FUNCTION waterline.verify_index(index regclass) RETURNS boolean
+CREATE FUNCTION waterline.verify_index(index regclass, is_unprivileged boolean DEFAULT false) RETURNS boolean
 LANGUAGE c STRICT AS 'libwaterline', 'waterline_verify_index';
 
 ALTER EXTENSION waterline ADD FUNCTION waterline.verify_index;

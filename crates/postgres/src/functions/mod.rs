@@ -29,7 +29,8 @@ export_function!(waterline_serve_peer, pg_finfo_waterline_serve_peer, ddl::serve
 export_function!(waterline_verify_index, pg_finfo_waterline_verify_index, verify_index);
 
 unsafe fn verify_index(call: FunctionCallInfo) -> Datum {
-    let result = index::verify_index(((*call).args.as_slice(1)[0].value.value() as u32).into());
+    let arguments = (*call).args.as_slice(2);
+    let result = index::verify_index((arguments[0].value.value() as u32).into(), arguments[1].value.value() != 0);
     (*call).isnull = result.is_none();
     (result == Some(true)).into()
 }

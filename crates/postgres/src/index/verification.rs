@@ -15,6 +15,9 @@ use crate::error::Report;
 use crate::scan::RowReader;
 use crate::{ddl, relation, snapshot};
 
+/// `pg_use_reserved_connections`, a predefined role that has no privilege on any object.
+const UNPRIVILEGED_ROLE: u32 = 4550;
+
 /// A digest of a set of entries that does not depend on their order.
 #[derive(Default, PartialEq, Eq)]
 struct EntryDigest(u64);
@@ -31,8 +34,9 @@ impl EntryDigest {
 }
 
 /// Returns whether the index `oid` is correct at the statement's snapshot, or `None` if it is not a valid index of a
-/// stored table there.
-pub unsafe fn verify_index(oid: Oid) -> Option<bool> {
+/// stored table there. With `is_unprivileged`, its functions find names in the schema `public`. Other roles may have
+/// created objects there, so the functions then get only the privileges of PUBLIC.
+pub unsafe fn verify_index(oid: Oid, is_unprivileged: bool) -> Option<bool> {
     if !pg_sys::superuser() {
         Report::new("42501", "must be superuser to verify an index").raise();
     }
@@ -42,23 +46,33 @@ pub unsafe fn verify_index(oid: Oid) -> Option<bool> {
     let (mut user, mut security_context) = (Oid::INVALID, 0);
     pg_sys::GetUserIdAndSecContext(&mut user, &mut security_context);
     pg_sys::SetUserIdAndSecContext(
-        table.get_class().relowner,
+        if is_unprivileged { UNPRIVILEGED_ROLE.into() } else { table.get_class().relowner },
         security_context | pg_sys::SECURITY_RESTRICTED_OPERATION as i32,
     );
     let nesting_level = pg_sys::NewGUCNestLevel();
     pg_sys::RestrictSearchPath();
+    if is_unprivileged {
+        let (context, source) = (pg_sys::GucContext::PGC_USERSET, pg_sys::GucSource::PGC_S_SESSION);
+        let (name, value) = (c"search_path".as_ptr(), c"public".as_ptr());
+        pg_sys::set_config_option(name, value, context, source, pg_sys::GucAction::GUC_ACTION_SAVE, true, 0, false);
+    }
     let result = resolve_snapshot(table.0, index.0).map(|snapshot| has_expected_entries(table.0, index.0, snapshot));
     pg_sys::AtEOXact_GUC(false, nesting_level);
     pg_sys::SetUserIdAndSecContext(user, security_context);
     result
 }
 
-/// Returns `None` if no query would use `index` under the statement's snapshot.
+/// Returns `None` if no query would use `index` under the statement's snapshot, or its definition had another meaning there.
 unsafe fn resolve_snapshot(table: Relation, index: Relation) -> Option<Snapshot> {
     let snapshot = relation::is_stored(table).then(|| snapshot::resolve(pg_sys::GetActiveSnapshot()))?;
     let is_usable =
         (*(*index).rd_index).indisvalid && [table, index].iter().all(|&each| ddl::exists_at(each, snapshot.lsn));
-    is_usable.then_some(snapshot)
+    let has_changed_row_reference = || {
+        snapshot.lsn < ddl::get_schema_lsn()
+            && IndexLayout::new(index).list_referenced_columns().is_none()
+            && !ddl::past::has_same_attributes((*table).rd_id, snapshot.lsn)
+    };
+    (is_usable && !has_changed_row_reference()).then_some(snapshot)
 }
 
 unsafe fn has_expected_entries(table: Relation, index: Relation, snapshot: Snapshot) -> bool {

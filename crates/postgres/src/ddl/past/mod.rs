@@ -72,11 +72,12 @@ unsafe fn has_storage_of_position(relation: Relation, lsn: Lsn) -> bool {
 /// Returns whether the composite types inside the columns of `relation` have the attributes that they had at `lsn`.
 pub unsafe fn has_same_row_types(relation: Relation, lsn: Lsn) -> bool {
     let mut row_relations = list_nested_types(relation).into_iter().map(|oid| pg_sys::get_typ_typrelid(oid.into()));
-    row_relations.all(|oid| oid == pg_sys::Oid::INVALID || has_same_attributes(oid, PastCatalog(lsn)))
+    row_relations.all(|oid| oid == pg_sys::Oid::INVALID || has_same_attributes(oid, lsn))
 }
 
 /// A stored value or key of a composite type has one field for each attribute, by position.
-unsafe fn has_same_attributes(row_relation: pg_sys::Oid, past: PastCatalog) -> bool {
+pub unsafe fn has_same_attributes(row_relation: pg_sys::Oid, lsn: Lsn) -> bool {
+    let past = PastCatalog(lsn);
     let describe = |each: &FormData_pg_attribute| {
         (each.attnum > 0 && !each.attisdropped).then_some((
             each.attnum,
