@@ -6,7 +6,7 @@ Found by a model that tested server-side SQL.
 
 **Cause.** That COPY was left to PostgreSQL, whose identity values do not reach the session's state.
 
-**Fix.** It takes the same path as a COPY into a permanent table. ADD COLUMN has the same cause, and is open as `lastval_misses_added_identity`.
+**Fix.** It takes the same path as a COPY into a permanent table. ADD COLUMN had the same cause: `lastval_misses_added_identity`.
 
 **Cost.** None.
 

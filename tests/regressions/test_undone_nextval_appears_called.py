@@ -1,7 +1,5 @@
 """A sequence whose only calls of `nextval` followed a duplicate key must show the state that `setval` gave it."""
 
-import pytest
-
 from harness import Cluster
 from harness.oracle import Oracle
 
@@ -16,7 +14,6 @@ def check_state(cluster: Cluster, is_called: bool) -> None:
         )
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_uncalled_state(shared_cluster: Cluster) -> None:
     check_state(shared_cluster, is_called=False)
 

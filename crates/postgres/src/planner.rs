@@ -42,6 +42,7 @@ unsafe extern "C-unwind" fn plan_query(
     options: c_int,
     parameters: pg_sys::ParamListInfo,
 ) -> *mut pg_sys::PlannedStmt {
+    let _read_lsn = crate::settings::ReadLsnScope::follow_setting();
     let query = sequence::replace_identity_values(query);
     let has_order_by_tid = crate::ctid::has_order_by_tid(query.cast(), std::ptr::null_mut());
     crate::pool::check_changed_settings();

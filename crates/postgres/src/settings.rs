@@ -24,6 +24,8 @@ static IS_INPUT_LOOKAHEAD_ENABLED: GucSetting<bool> = GucSetting::<bool>::new(tr
 pub const READ_LSN_SETTING: &CStr = c"waterline.read_lsn";
 
 static SUSPENDED_READ_LSN: BackendLocal<Cell<Option<Lsn>>> = BackendLocal::new(Cell::new(None));
+/// The value under which the running query started. `None` outside its run, and while it starts another statement.
+static QUERY_READ_LSN: BackendLocal<Cell<Option<Option<Lsn>>>> = BackendLocal::new(Cell::new(None));
 static READ_LSN_TEXT: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(Some(c""));
 static READ_LSN: BackendLocal<Cell<Option<Lsn>>> = BackendLocal::new(Cell::new(None));
 
@@ -164,7 +166,30 @@ unsafe extern "C-unwind" fn assign_read_lsn(text: *const c_char, _extra: *mut c_
 }
 
 pub fn get_read_lsn() -> Option<Lsn> {
-    READ_LSN.get().filter(|&lsn| Some(lsn) != SUSPENDED_READ_LSN.get())
+    QUERY_READ_LSN.get().unwrap_or_else(|| READ_LSN.get().filter(|&lsn| Some(lsn) != SUSPENDED_READ_LSN.get()))
+}
+
+/// Decides until it is dropped whether `get_read_lsn` follows changes of the setting.
+pub struct ReadLsnScope {
+    outer_lsn: Option<Option<Lsn>>,
+}
+
+impl ReadLsnScope {
+    /// The scans of a query keep their position if one of its functions changes the setting.
+    pub fn keep_value() -> Self {
+        Self { outer_lsn: QUERY_READ_LSN.replace(Some(get_read_lsn())) }
+    }
+
+    /// A statement that such a function starts takes the new value.
+    pub fn follow_setting() -> Self {
+        Self { outer_lsn: QUERY_READ_LSN.take() }
+    }
+}
+
+impl Drop for ReadLsnScope {
+    fn drop(&mut self) {
+        QUERY_READ_LSN.set(self.outer_lsn);
+    }
 }
 
 /// Unlike `get_read_lsn`, also returns a suspended value.

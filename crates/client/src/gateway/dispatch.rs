@@ -146,14 +146,14 @@ pub struct SettingValue {
     pub unchecked_role: Option<u32>,
 }
 
-/// Values with the OIDs of their sequences.
-pub type SequenceValueList = SmallVec<[(u32, i64); 2]>;
+/// For each value that an attempt took: its sequence, the value, and the generation of the node's ranges.
+pub type SequenceValueList = SmallVec<[(u32, i64, u64); 2]>;
 
 /// What `currval` and `lastval` return.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SessionSequences {
     /// By OID, ascending.
-    values: SequenceValueList,
+    values: SmallVec<[(u32, i64); 2]>,
     pub last_used_oid: u32,
 }
 

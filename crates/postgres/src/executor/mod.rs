@@ -20,6 +20,7 @@ pub use self::notices::prepare_notice;
 pub use self::result_rows::discard_rows_after_duplicate;
 pub use self::reuse::forbid_reuse;
 use crate::local::BackendLocal;
+use crate::settings::ReadLsnScope;
 use crate::{ctid, ddl, ffi, handle, parallel, pool, sequence, snapshot, speculation, table, transaction};
 
 static NEXT_START_HOOK: BackendLocal<Cell<pg_sys::ExecutorStart_hook_type>> = BackendLocal::new(Cell::new(None));
@@ -124,6 +125,7 @@ impl Drop for StatementScope {
 unsafe fn run_statement_step(kind: StatementKind, query: *const QueryDesc, step: impl FnOnce()) {
     let scopes = (
         StatementScope::enter(kind),
+        ReadLsnScope::follow_setting(),
         query.as_ref().map(|query| sequence::LockingReadScope::enter(&*query.plannedstmt)),
     );
     let result = catch_unwind(AssertUnwindSafe(step));
@@ -162,6 +164,7 @@ pub fn is_statement_error(error: &dyn std::any::Any) -> bool {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
+    let _read_lsn = ReadLsnScope::follow_setting();
     ddl::check_lease(std::ptr::null());
     ddl::align_cached_plan(&mut *query);
     // Compiled expressions call built-in functions by symbol, which would bypass the wrappers of `builtin`.
@@ -266,6 +269,7 @@ unsafe extern "C-unwind" fn run_utility(
             completion,
         ),
     };
+    let _read_lsn = ReadLsnScope::follow_setting();
     ddl::check_lease((*statement).utilityStmt);
     speculation::begin_statement(&*statement);
     pool::prepare_utility(&*statement, text);
@@ -286,7 +290,9 @@ unsafe extern "C-unwind" fn run_utility(
     let _suspension = past_position::suspend_for_validation((*statement).utilityStmt);
     run_statement_step(StatementKind::Utility, std::ptr::null(), || {
         if !sequence::run_copy(statement, text, environment, completion) {
-            ddl::run_utility(statement, is_read_only_tree, context, run_statement);
+            sequence::track_added_identities((*statement).utilityStmt, || {
+                ddl::run_utility(statement, is_read_only_tree, context, run_statement);
+            });
         }
     });
 }

@@ -28,6 +28,10 @@ pub(super) fn end_query(query: *mut QueryDesc) {
 #[inline]
 pub(super) unsafe fn run_query(query: *mut QueryDesc, run: impl FnOnce()) {
     let lsn = START_LSNS.borrow().get(&query.addr()).copied();
+    let run = || {
+        let _scope = settings::ReadLsnScope::keep_value();
+        run();
+    };
     if lsn == settings::get_read_lsn() { run() } else { settings::run_with_lsn(settings::READ_LSN_SETTING, lsn, run) }
 }
 

@@ -5,6 +5,9 @@
 //!
 //! An UPDATE computes its row before it locks it, and again if the row has changed. Either time the value must exceed those
 //! of the version that it has read, so such a statement takes a new range without having a lock.
+//!
+//! An ordinary statement takes its table locks without a new range. Instead, the holder of a table lock that conflicts with them
+//! expires the ranges of every node before it lets that node's statements continue.
 
 use std::cell::{Cell, RefCell};
 use std::ffi::CStr;
@@ -39,7 +42,7 @@ struct Renewal {
     known_lsn: Lsn,
 }
 
-/// A transaction, with its counts of rows locked by a FOR KEY SHARE clause and of LOCK statements.
+/// A transaction, with its counts of rows locked FOR KEY SHARE and of LOCK statements.
 static EXPLICIT_LOCK_COUNTS: BackendLocal<Cell<(pg_sys::LocalTransactionId, (u64, u64))>> =
     BackendLocal::new(Cell::new((0, (0, 0))));
 
@@ -103,7 +106,7 @@ unsafe fn get_explicit_lock_counts() -> (u64, u64) {
     if transaction_id == (*pg_sys::MyProc).vxid.lxid { counts } else { (0, 0) }
 }
 
-/// Counts locks whose modes order no values when a foreign key check or an ordinary statement takes them.
+/// Counts locks that the other counts can miss: a deferred FOR KEY SHARE, and a LOCK statement in a mode of DML.
 pub unsafe fn record_explicit_locks(row_count: u64, table_count: u64) {
     let counts = get_explicit_lock_counts();
     EXPLICIT_LOCK_COUNTS.set(((*pg_sys::MyProc).vxid.lxid, (counts.0 + row_count, counts.1 + table_count)));
@@ -172,7 +175,7 @@ unsafe extern "C-unwind" fn read_clock<const OID: u32>(call: FunctionCallInfo) -
 
 #[pg_guard]
 unsafe extern "C-unwind" fn call_after_locks(oid: u32, call: FunctionCallInfo) -> Datum {
-    if speculation::is_reading_cache() && get_row_lock_count() > 0 {
+    if speculation::is_reading_cache() && get_lock_counts().0 > 0 {
         speculation::validate();
     }
     super::call_original(oid, call)

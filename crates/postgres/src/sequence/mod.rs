@@ -4,6 +4,7 @@
 //! PostgreSQL has no hook for sequences, so this module replaces the built-in functions. A temporary sequence, and one
 //! whose storage the current transaction created, is visible to one session only and stays with PostgreSQL's own code.
 
+mod added_identity;
 mod identity;
 mod lock_order;
 mod page;
@@ -21,6 +22,7 @@ use waterline_client::gateway::dispatch::SessionSequences;
 use waterline_types::record::{CatalogChange, SequenceDefinition, SequenceState};
 use waterline_types::{ErrorKind, Record, SequenceId};
 
+pub use self::added_identity::track_added_identities;
 pub use self::identity::{replace_identity_values, run_copy};
 pub use self::lock_order::{LockingReadScope, record_explicit_locks, record_locked_version, record_locking_read};
 pub use self::page::{create_page, forget_cluster_state, read_page, refresh_page};
@@ -121,10 +123,13 @@ unsafe fn call_original(function_oid: u32, call: FunctionCallInfo) -> Datum {
     call_guarded!(original(call))
 }
 
+unsafe fn has_privilege(sequence: pg_sys::Relation, privileges: u32) -> bool {
+    pg_sys::pg_class_aclcheck((*sequence).rd_id, pg_sys::GetUserId(), privileges.into())
+        == pg_sys::AclResult::ACLCHECK_OK
+}
+
 unsafe fn check_privilege(sequence: pg_sys::Relation, privileges: u32) {
-    if pg_sys::pg_class_aclcheck((*sequence).rd_id, pg_sys::GetUserId(), privileges.into())
-        != pg_sys::AclResult::ACLCHECK_OK
-    {
+    if !has_privilege(sequence, privileges) {
         let name = get_relation_name(sequence).to_string_lossy();
         Report::new("42501", format!("permission denied for sequence {name}")).raise();
     }
@@ -144,6 +149,7 @@ unsafe fn get_definition(sequence: pg_sys::Relation) -> (SequenceDefinition, u32
 
 #[pg_guard]
 unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
+    added_identity::copy_values();
     let (sequence, checks_permissions) = (open_argument(call), !identity::is_identity_call(call));
     let oid = (*sequence.0).rd_id;
     let value = if is_shared(sequence.0) {
@@ -165,7 +171,8 @@ unsafe extern "C-unwind" fn get_next_value(call: FunctionCallInfo) -> Datum {
             refill_range(sequence.0, Some(pg_sys::GetCurrentTimestamp()))
         } else {
             crate::speculation::take_sequence_value(id.0.into(), || {
-                get_state().sequence_ranges.take_value(id).unwrap_or_else(|| refill_range(sequence.0, None))
+                let ranges = &get_state().sequence_ranges;
+                ranges.take_value(id, ranges.get_generation()).unwrap_or_else(|| refill_range(sequence.0, None))
             })
         };
         unchecked::save_values(id, value);
@@ -188,20 +195,23 @@ unsafe fn refill_range(relation: pg_sys::Relation, mut min_request_time: Option<
     let (definition, cache_size) = get_definition(relation);
     let span = i128::from(definition.max_value) - i128::from(definition.min_value);
     let max_count = (span / i128::from(definition.increment).abs() / MAX_RANGE_DIVISOR).try_into().unwrap_or(u32::MAX);
+    // The log does not keep the state from before an allocation, so the call that causes one cannot be undone.
+    crate::transaction::check_inserts();
+    let min_generation = ranges.get_generation();
     let lock = HeldLock::for_local_purpose(REFILL_LOCK_PURPOSE, sequence.0);
     lock.acquire();
     loop {
-        let used_count = min_request_time.take().and_then(|time| ranges.count_used_if_older(sequence, time));
+        let used_count = ranges.count_used_if_older(sequence, min_request_time.take(), min_generation);
         if used_count.is_none()
-            && let Some(value) = ranges.take_value(sequence)
+            && let Some(value) = ranges.take_value(sequence, min_generation)
         {
             lock.release();
             return value;
         }
-        let now = pg_sys::GetCurrentTimestamp();
+        let (now, generation) = (pg_sys::GetCurrentTimestamp(), ranges.get_generation());
         // Doubling a range that is replaced before its end would use up the sequence.
-        let count =
-            used_count.map_or_else(|| ranges.choose_count(sequence, cache_size, max_count, now), |count| count.max(1));
+        let count = used_count
+            .map_or_else(|| ranges.choose_count(sequence, cache_size, max_count, now), |count| count.max(cache_size));
         let record = Record::AllocateSequence { sequence, definition, count };
         match store::try_run_separately(|storage| block_on(storage.submit_record(record))) {
             Ok(receipt) => {
@@ -209,7 +219,7 @@ unsafe fn refill_range(relation: pg_sys::Relation, mut min_request_time: Option<
                 let position = store::run_separately(|storage| block_on(storage.fetch_read_position()));
                 crate::ddl::wait_for_schema(position.schema_lsn);
                 let range = receipt.sequence_range.expect("the receipt of an allocation has a range");
-                ranges.store_range(sequence, range, definition.increment, receipt.lsn, now);
+                ranges.store_range(sequence, range, definition.increment, receipt.lsn, now, generation);
             }
             Err(error) if error.kind == ErrorKind::SequenceExhausted => raise_exhausted(relation, &definition),
             Err(error) => raise_error(error),
@@ -226,6 +236,7 @@ unsafe fn raise_exhausted(sequence: pg_sys::Relation, definition: &SequenceDefin
 
 #[pg_guard]
 unsafe extern "C-unwind" fn get_current_value(call: FunctionCallInfo) -> Datum {
+    added_identity::copy_values();
     let sequence = open_argument(call);
     let value = SESSION_VALUES.borrow().get_value((*sequence.0).rd_id.into());
     if (*(*sequence.0).rd_rel).relkind as u8 != pg_sys::RELKIND_SEQUENCE {
@@ -241,6 +252,7 @@ unsafe extern "C-unwind" fn get_current_value(call: FunctionCallInfo) -> Datum {
 
 #[pg_guard]
 unsafe extern "C-unwind" fn get_last_value(_call: FunctionCallInfo) -> Datum {
+    added_identity::copy_values();
     let oid = Oid::from(SESSION_VALUES.borrow().last_used_oid);
     let Some(sequence) = OpenRelation::try_open(oid, pg_sys::RowExclusiveLock) else {
         Report::new("55000", "lastval is not yet defined in this session").raise()

@@ -4,7 +4,7 @@
 //! used slowly gives ordered, dense values across nodes, and a busy one rarely waits for the log.
 
 use std::cell::UnsafeCell;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use waterline_types::record::{SequenceDefinition, SequenceRange, SequenceState};
 use waterline_types::{Lsn, SequenceId};
@@ -28,6 +28,8 @@ struct Entry {
     remaining_count: u32,
     granted_count: u32,
     granted_at_microseconds: i64,
+    /// That of the cache when the range was requested.
+    generation: u64,
     grant_lsn: Lsn,
     /// The last reset of any sequence of the slot.
     reset_lsn: Lsn,
@@ -42,9 +44,21 @@ struct Slot {
 /// All zeros is the empty cache.
 pub struct RangeCache {
     slots: [Slot; SLOT_COUNT],
+    generation: AtomicU64,
 }
 
 impl RangeCache {
+    /// Makes this node's later values exceed all that any node has returned so far.
+    pub fn expire_ranges(&self) {
+        self.generation.fetch_add(1, Ordering::SeqCst);
+    }
+
+    /// Counts the calls of `expire_ranges`.
+    #[inline]
+    pub fn get_generation(&self) -> u64 {
+        self.generation.load(Ordering::SeqCst)
+    }
+
     fn with_slot<T>(&self, sequence: SequenceId, operation: impl FnOnce(&mut Entry) -> T) -> T {
         let slot = &self.slots[sequence.0 as usize % SLOT_COUNT];
         while slot.is_locked.swap(true, Ordering::Acquire) {
@@ -61,9 +75,9 @@ impl RangeCache {
     }
 
     #[inline]
-    pub fn take_value(&self, sequence: SequenceId) -> Option<i64> {
+    pub fn take_value(&self, sequence: SequenceId, min_generation: u64) -> Option<i64> {
         self.with_slot(sequence, |entry| {
-            (entry.sequence == sequence && entry.remaining_count > 0).then(|| {
+            (entry.sequence == sequence && entry.remaining_count > 0 && entry.generation >= min_generation).then(|| {
                 entry.remaining_count -= 1;
                 let following_value = entry.next_value.wrapping_add(entry.increment);
                 std::mem::replace(&mut entry.next_value, following_value)
@@ -91,10 +105,18 @@ impl RangeCache {
         });
     }
 
-    /// Returns `None` if the range was requested after `time_microseconds`, and otherwise how many of its values are used.
-    pub fn count_used_if_older(&self, sequence: SequenceId, time_microseconds: i64) -> Option<u32> {
+    /// Returns how many values of the range are used, if it was requested by `time_microseconds` or has unused values from before
+    /// `generation`.
+    pub fn count_used_if_older(
+        &self,
+        sequence: SequenceId,
+        time_microseconds: Option<i64>,
+        generation: u64,
+    ) -> Option<u32> {
         let entry = self.get_entry(sequence).unwrap_or_default();
-        (entry.granted_at_microseconds <= time_microseconds).then(|| entry.granted_count - entry.remaining_count)
+        let is_older = Some(entry.granted_at_microseconds) <= time_microseconds
+            || entry.generation < generation && entry.remaining_count > 0;
+        is_older.then(|| entry.granted_count - entry.remaining_count)
     }
 
     /// Returns the size of the next range, which growth does not take beyond `max_count`.
@@ -122,6 +144,7 @@ impl RangeCache {
         increment: i64,
         lsn: Lsn,
         now_microseconds: i64,
+        generation: u64,
     ) {
         self.with_slot(sequence, |entry| {
             if entry.reset_lsn < lsn {
@@ -140,6 +163,7 @@ impl RangeCache {
                     remaining_count: range.count,
                     granted_count: range.count,
                     granted_at_microseconds: now_microseconds,
+                    generation,
                     grant_lsn: lsn,
                     reset_lsn: entry.reset_lsn,
                 };

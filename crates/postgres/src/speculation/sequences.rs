@@ -16,6 +16,7 @@ const MAX_RECORDED_VALUES: usize = 256;
 struct RecordedValue {
     sequence: Oid,
     value: i64,
+    generation: u64,
     /// `None` once this attempt has used the value. Until then, the position of the node's range before the attempt.
     grant_lsn: Option<Lsn>,
 }
@@ -26,7 +27,9 @@ static VALUES: BackendLocal<RefCell<Vec<RecordedValue>>> = BackendLocal::new(Ref
 /// relfilenumber, which RESTART changes.
 #[inline]
 pub fn take_sequence_value(sequence: Oid, generate_value: impl FnOnce() -> i64) -> i64 {
+    let generation = get_state().sequence_ranges.get_generation();
     let mut values = VALUES.borrow_mut();
+    values.retain(|recorded| recorded.generation == generation);
     if let Some(recorded) =
         values.iter_mut().find(|recorded| recorded.sequence == sequence && recorded.grant_lsn.is_some())
     {
@@ -40,7 +43,7 @@ pub fn take_sequence_value(sequence: Oid, generate_value: impl FnOnce() -> i64) 
     }
     let value = generate_value();
     if get_mode() != Mode::Direct {
-        VALUES.borrow_mut().push(RecordedValue { sequence, value, grant_lsn: None });
+        VALUES.borrow_mut().push(RecordedValue { sequence, value, generation, grant_lsn: None });
     }
     value
 }
@@ -56,7 +59,7 @@ pub fn discard_values_of_sequence(sequence: Oid) {
 /// Gives back to the node the values that an earlier attempt took, and that this one has not reached.
 pub fn return_unused_values() {
     let unused: Vec<_> = VALUES.borrow_mut().extract_if(.., |recorded| recorded.grant_lsn.is_some()).collect();
-    for RecordedValue { sequence, value, grant_lsn } in unused.into_iter().rev() {
+    for RecordedValue { sequence, value, grant_lsn, .. } in unused.into_iter().rev() {
         grant_lsn.into_iter().for_each(|lsn| return_sequence_value(SequenceId(sequence.into()), value, lsn));
     }
 }
@@ -68,14 +71,19 @@ pub fn return_sequence_value(sequence: SequenceId, value: i64, grant_lsn: Lsn) {
 }
 
 pub(super) fn set_unused_values(values: SequenceValueList) {
-    let to_recorded = |(sequence, value): (u32, i64)| RecordedValue {
+    let to_recorded = |(sequence, value, generation): (u32, i64, u64)| RecordedValue {
         sequence: sequence.into(),
         value,
+        generation,
         grant_lsn: Some(get_state().sequence_ranges.get_grant_lsn(SequenceId(sequence))),
     };
     VALUES.borrow_mut().extend(values.into_iter().map(to_recorded));
 }
 
 pub(super) fn take_values() -> SequenceValueList {
-    VALUES.borrow_mut().drain(..).map(|recorded| (recorded.sequence.into(), recorded.value)).collect()
+    VALUES
+        .borrow_mut()
+        .drain(..)
+        .map(|recorded| (recorded.sequence.into(), recorded.value, recorded.generation))
+        .collect()
 }

@@ -9,7 +9,7 @@ use super::nodes;
 use crate::ddl::apply;
 use crate::ddl::apply::progress;
 use crate::ddl::catalog::store;
-use crate::ddl::locks::{APPLY_LOCK, TopOwnerScope, acquire_locks};
+use crate::ddl::locks::{APPLY_LOCK, HeldLock, TopOwnerScope, acquire_locks};
 use crate::ddl::peers::PeerRequest;
 use crate::ddl::shared::get_state;
 use crate::error::OrRaise;
@@ -23,6 +23,7 @@ static IS_SERVING: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false)
 static IS_PREPARED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 static IS_ENTRY_COMMITTED: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 static IS_ENTRY_WRITTEN: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
+static HAS_EXCLUDED_WRITERS: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 
 pub fn is_serving() -> bool {
     IS_SERVING.get()
@@ -39,6 +40,7 @@ pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
             IS_SERVING.set(true);
         }
         PeerRequest::Lock { locks, .. } => {
+            HAS_EXCLUDED_WRITERS.set(HAS_EXCLUDED_WRITERS.get() || locks.iter().any(HeldLock::excludes_writers));
             acquire_locks(locks);
             crate::transaction::wait_for_deferred_commits();
         }
@@ -49,6 +51,7 @@ pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
             }
         }
         PeerRequest::Unlock { locks } => {
+            expire_sequence_ranges();
             let _owner = TopOwnerScope::enter();
             for lock in locks {
                 while lock.is_held() {
@@ -82,6 +85,13 @@ pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
     Datum::null()
 }
 
+/// The statements that follow the other node's lock must get greater values than its holder and the holders before it.
+fn expire_sequence_ranges() {
+    if HAS_EXCLUDED_WRITERS.get() {
+        get_state().sequence_ranges.expire_ranges();
+    }
+}
+
 /// Runs before the locks are released.
 pub unsafe fn end_transaction(is_committed: bool) {
     if IS_SERVING.take() {
@@ -94,6 +104,8 @@ pub unsafe fn end_transaction(is_committed: bool) {
             }
         }
         IS_ENTRY_WRITTEN.set(false);
+        expire_sequence_ranges();
+        HAS_EXCLUDED_WRITERS.set(false);
         apply::temporary_dependents::clear_cascaded_objects();
         nodes::end_peer_transaction();
     }
