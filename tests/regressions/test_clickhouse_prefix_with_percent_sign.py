@@ -1,14 +1,10 @@
-"""ClickHouse must read a cluster with any accepted `object_store.prefix`. It percent-decodes an object's key."""
+"""ClickHouse must read a cluster with any accepted `object_store.prefix`. It percent-decodes a table's location."""
 
 import pytest
 
-from harness.readers import attach_engine
+from regressions.test_prefix_with_number_sign import check_read
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
-def test_prefix_with_percent_sign(start_cluster) -> None:
-    cluster = start_cluster({"object_store.prefix": "shop%41"}, computes=1)
-    cluster.query("CREATE TABLE orders AS SELECT 1 AS id")
-    cluster.tier()
-    with attach_engine(cluster, "clickhouse") as reader:
-        assert reader.read_rows("orders") == [(1,)]
+@pytest.mark.parametrize("prefix", ["shop%41", "100%/a%2Fb"])
+def test_prefix_with_percent_sign(start_cluster, prefix: str) -> None:
+    check_read(start_cluster, prefix)

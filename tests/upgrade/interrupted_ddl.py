@@ -73,6 +73,7 @@ def write_history_with_indexes(cluster: Cluster) -> None:
 def pin_pending_detach(cluster: Cluster) -> None:
     """Stores the pin's LSN in the table `pin_position`."""
     interrupt_detach(cluster)
+    cluster.query("CREATE MATERIALIZED VIEW order_ids AS TABLE orders WITH NO DATA")
     pinned_lsn = int(cluster.run_command("pin create", "nightly").split()[1])
     assert cluster.query("TABLE orders") == [(101,)]
     cluster.query(f"CREATE TABLE pin_position AS SELECT {pinned_lsn} AS lsn")

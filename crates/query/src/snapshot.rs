@@ -7,7 +7,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use waterline_client::{Client, ScanOptions, SnapshotGuard};
 use waterline_columnar::View;
-use waterline_columnar::postgres_catalog::{RowSource, add_sql_types};
+use waterline_columnar::postgres_catalog::{RowSource, add_sql_types, correct_visibility, may_predate_upgrade};
 use waterline_protocol::LogFeed;
 use waterline_protocol::analytics::Tables;
 use waterline_protocol::log::FeedFilter;
@@ -74,6 +74,9 @@ impl SnapshotSource {
         };
         let guard = self.client.hold_snapshot(view.get_lsn());
         let mut snapshot = Snapshot { client: self.client.clone(), lsn, tables, view, _guard: guard };
+        if may_predate_upgrade(&snapshot.view) {
+            snapshot.tables = Arc::new(correct_visibility(&snapshot, &snapshot.tables).boxed().await?);
+        }
         if snapshot.tables.values().any(|table| !table.is_hidden && table.lacks_sql_types()) {
             let (_, newest_tables) = self.fetch_newest_tables().await?;
             snapshot.tables = Arc::new(add_sql_types(&snapshot, &snapshot.tables, &newest_tables).boxed().await?);

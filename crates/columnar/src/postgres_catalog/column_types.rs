@@ -7,11 +7,9 @@ use std::sync::Arc;
 use waterline_protocol::analytics::Tables;
 use waterline_types::{Result, SqlType, TableDescriptor};
 
-use super::{CatalogRow, NAME_OFFSET, RowSource, fetch_database, scan_catalog};
+use super::{CatalogRow, NAME_OFFSET, PG_CLASS, RowSource, fetch_database, get_storage_id, scan_catalog};
 
 // Each catalog's OID is followed by the offsets of its columns.
-const PG_CLASS: u32 = 1259;
-const RELFILENODE: usize = 88;
 const PG_ATTRIBUTE: u32 = 1249;
 const ATTTYPID: usize = 68;
 const ATTTYPMOD: usize = 76;
@@ -78,11 +76,8 @@ impl StoredCatalog {
         let classes = fetch_by_oid(PG_CLASS).await?;
         let mut attributes = HashMap::new();
         for row in scan_catalog(snapshot, database_oid, PG_ATTRIBUTE).await? {
-            let relation_oid = row.get_u32(0)?;
-            let Some(class) = classes.get(&relation_oid) else { continue };
-            // A partitioned table has no file, and its OID is its storage id.
-            let storage_id = Some(class.get_u32(RELFILENODE)?).filter(|&id| id != 0).unwrap_or(relation_oid);
-            attributes.insert((storage_id, row.get_name(NAME_OFFSET)?.to_owned()), row);
+            let Some(class) = classes.get(&row.get_u32(0)?) else { continue };
+            attributes.insert((get_storage_id(class)?, row.get_name(NAME_OFFSET)?.to_owned()), row);
         }
         Ok(Self {
             database,

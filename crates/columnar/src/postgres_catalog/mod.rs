@@ -1,6 +1,7 @@
 //! Reads the system table that holds the rows of PostgreSQL's catalogs. It lacks the built-in rows that never changed.
 
 mod column_types;
+mod visibility;
 
 use std::ffi::CStr;
 
@@ -10,11 +11,14 @@ use waterline_protocol::analytics::DEFAULT_DATABASE;
 use waterline_types::{Direction, KeyBuilder, KeyRange, Result, RowReader, SortOrder, TableId, Value, error};
 
 pub use self::column_types::add_sql_types;
+pub use self::visibility::{correct_visibility, may_predate_upgrade};
 use crate::{Projection, View};
 
 /// Its keys start with the OIDs of the database and the catalog. A row holds a format version and a heap tuple.
 const CATALOG_ROWS: TableId = TableId(1);
 const FORMAT_VERSION: i64 = 1;
+const PG_CLASS: u32 = 1259;
+const RELFILENODE: usize = 88;
 const PG_DATABASE: u32 = 1262;
 const DEFAULT_DATABASE_OID: u32 = 5;
 /// Of `t_hoff` in a heap tuple.
@@ -65,6 +69,14 @@ impl CatalogRow {
             let header = rest.first().filter(|&header| header & 1 == 1)?;
             rest.split_off(..usize::from(header >> 1))?.get(1..)
         })
+    }
+}
+
+/// `class` is a row of `pg_class`. A partitioned table has no file, and its OID is its storage id.
+fn get_storage_id(class: &CatalogRow) -> Result<u32> {
+    match class.get_u32(RELFILENODE)? {
+        0 => class.get_u32(0),
+        file_number => Ok(file_number),
     }
 }
 

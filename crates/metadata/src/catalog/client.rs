@@ -67,6 +67,11 @@ impl ClientLibrary {
         }
     }
 
+    /// ClickHouse percent-decodes the locations in the catalog's reply, but not those in metadata files.
+    pub(super) fn encode_location(self, location: &str) -> String {
+        if self == Self::ClickHouse { location.replace('%', "%25") } else { location.to_owned() }
+    }
+
     pub(super) fn accepts_several_credentials(self) -> bool {
         !self.is_java_before(1, 10)
     }

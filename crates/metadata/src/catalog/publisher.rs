@@ -15,7 +15,7 @@ use quick_cache::sync::Cache;
 use tokio::sync::Semaphore;
 use uuid::Uuid;
 use waterline_columnar::manifest::Manifest;
-use waterline_columnar::postgres_catalog::add_sql_types;
+use waterline_columnar::postgres_catalog::{add_sql_types, correct_visibility, may_predate_upgrade};
 use waterline_columnar::{
     DeleteFile, FileId, FileInfo, FileName, FileReader, ICEBERG_PREFIX, View, compute_root_digest, convert_store_error,
     write_delete_file,
@@ -31,6 +31,7 @@ use super::table::{FileGroup, PublishedTable, TableSource, build_delete_entry, g
 
 const CACHED_TABLE_COUNT: usize = 1024;
 const CACHED_MANIFEST_COUNT: usize = 32 * 1024;
+const CACHED_STATE_COUNT: usize = 16;
 const CONCURRENT_WRITE_COUNT: usize = 32;
 const CONCURRENT_COPY_COUNT: usize = 8;
 const CONCURRENT_UNPACKING_COUNT: usize = 128;
@@ -79,6 +80,7 @@ pub struct Publisher {
     copy_permits: Semaphore,
     unpacking_permits: Semaphore,
     unpacked_files: Cache<FileId, ()>,
+    corrected_states: Cache<Lsn, Arc<ControlState>>,
     /// By table, manifest number and position.
     copies: Cache<(TableId, u64, Lsn), Expiring<Arc<Copies>>>,
     tables: Cache<TableKey, Expiring<Arc<PublishedTable>>>,
@@ -102,6 +104,7 @@ impl Publisher {
             reader: FileReader::new(store.clone(), COPY_CACHE_BYTES),
             unpacking_permits: Semaphore::new(CONCURRENT_UNPACKING_COUNT),
             unpacked_files: Cache::new(CACHED_UNPACKING_COUNT),
+            corrected_states: Cache::new(CACHED_STATE_COUNT),
             store,
             root_uri,
             max_scan_duration,
@@ -119,6 +122,19 @@ impl Publisher {
     /// The expiry is spread, so that no single request rewrites the manifests of the whole history.
     fn draw_expiry(&self) -> Instant {
         Instant::now() + self.get_reuse_period().mul_f64(rand::random_range(0.5..1.0))
+    }
+
+    /// Returns the control state of `position`, after [`correct_visibility`] if it needs that.
+    pub(super) async fn correct_state(&self, position: &ResolvedPosition) -> Result<Arc<ControlState>> {
+        let view = View::new(self.reader.clone(), position.manifest.clone(), position.lsn);
+        if !may_predate_upgrade(&view) {
+            return Ok(position.control.clone());
+        }
+        let correct_tables = async {
+            let tables = correct_visibility(&view, &position.control.tables).await?;
+            Ok(Arc::new(ControlState { tables, ..ControlState::default() }))
+        };
+        self.corrected_states.get_or_insert_async(&position.lsn, correct_tables.boxed()).await
     }
 
     /// Adds the SQL types that descriptors of format version 1 lack, and the [`Copies`] that the position needs.

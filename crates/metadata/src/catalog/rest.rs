@@ -217,13 +217,17 @@ impl Namespace {
         let pins = fetch_pins(catalog, &warehouse).await?;
         let (schema, lsn) = warehouse.parse_namespace(name, &pins).ok_or_else(report_missing)?;
         let kind = if warehouse.kind == WarehouseKind::History { ReadKind::History } else { ReadKind::Fresh };
-        let position = catalog.positions.resolve_position(lsn, kind).await?;
+        let mut position = catalog.positions.resolve_position(lsn, kind).await?;
         let tables = principal.iter_readable_tables(&position.control.tables);
         let tables = tables.filter(|table| table.database == warehouse.database);
-        let tables: Vec<_> = tables.filter(|table| client.matches_name(schema, &table.namespace)).cloned().collect();
+        let mut tables: Vec<_> =
+            tables.filter(|table| client.matches_name(schema, &table.namespace)).cloned().collect();
         if tables.is_empty() {
             return Err(report_missing());
         }
+        // The listing of namespaces reads no files, so a namespace exists even if the correction hides all its tables.
+        position.control = catalog.publisher.correct_state(&position).await?;
+        tables.retain(|table| !position.control.tables[&table.id].is_hidden);
         Ok(Self { position, tables, client })
     }
 
@@ -409,9 +413,11 @@ async fn load_table(
         .chain([(&manifest_prefix, &scopes[0])])
         .filter(|_| client.accepts_several_credentials())
         .map(|(prefix, scope)| json!({ "prefix": format!("{root_uri}/{prefix}"), "config": scope.properties }));
+    let mut metadata = published.metadata.clone();
+    metadata["location"] = metadata["location"].as_str().map(|location| client.encode_location(location)).into();
     Ok(Json(json!({
-        "metadata-location": published.metadata_location,
-        "metadata": published.metadata,
+        "metadata-location": client.encode_location(&published.metadata_location),
+        "metadata": metadata,
         "config": scopes[0].properties,
         "storage-credentials": credentials.collect::<Vec<_>>(),
     })))

@@ -1,0 +1,49 @@
+//! Descriptors of format versions 1 and 2 link a partition whose detach is pending, and show an unpopulated materialized
+//! view. An upgrade corrects them at a new position, so a reader of an earlier one consults PostgreSQL's catalog.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use waterline_protocol::analytics::Tables;
+use waterline_types::{Result, TableId};
+
+use super::{DEFAULT_DATABASE_OID, PG_CLASS, PG_DATABASE, RowSource, get_storage_id, scan_catalog};
+use crate::View;
+
+const RELISPOPULATED: usize = 129;
+const PG_INHERITS: u32 = 2611;
+const INHDETACHPENDING: usize = 12;
+const TEMPLATE1_OID: u32 = 1;
+
+/// Returns whether `view` has no commit after the cluster got its identity, which no earlier format has.
+pub fn may_predate_upgrade(view: &View) -> bool {
+    let control = &view.get_manifest().control;
+    control.cluster.as_ref().is_none_or(|cluster| view.get_lsn().min(control.commit_lsn) <= cluster.first_lsn)
+}
+
+/// Returns `tables`, which are those of `snapshot`, with `parent` and `is_hidden` as the current format sets them.
+pub async fn correct_visibility(snapshot: &dyn RowSource, tables: &Tables) -> Result<Tables> {
+    let mut tables = tables.clone();
+    let mut database_oids = BTreeSet::from([TEMPLATE1_OID, DEFAULT_DATABASE_OID]);
+    for database in scan_catalog(snapshot, 0, PG_DATABASE).await? {
+        database_oids.insert(database.get_u32(0)?);
+    }
+    for database_oid in database_oids {
+        let mut detached_oids = BTreeSet::new();
+        for link in scan_catalog(snapshot, database_oid, PG_INHERITS).await? {
+            if link.get_u8(INHDETACHPENDING)? != 0 {
+                detached_oids.insert(link.get_u32(0)?);
+            }
+        }
+        for class in scan_catalog(snapshot, database_oid, PG_CLASS).await? {
+            let Some(table) = tables.get_mut(&TableId(get_storage_id(&class)?)) else { continue };
+            if detached_oids.contains(&class.get_u32(0)?) {
+                Arc::make_mut(table).parent = None;
+            }
+            if class.get_u8(RELISPOPULATED)? == 0 {
+                Arc::make_mut(table).is_hidden = true;
+            }
+        }
+    }
+    Ok(tables)
+}
