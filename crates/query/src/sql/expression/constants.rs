@@ -49,6 +49,8 @@ impl Binder<'_> {
             DataType::Time32(_) | DataType::Time64(_) => Type::Time,
             DataType::Timestamp(_, None) => Type::Timestamp,
             DataType::Timestamp(_, Some(_)) => Type::TimestampTz,
+            // A literal of this size is numeric too.
+            DataType::UInt64 if *parameter > ScalarValue::from(i64::MAX.cast_unsigned()) => Type::NUMERIC,
             other if other.is_integer() => Type::Int8,
             other if other.is_decimal() => Type::NUMERIC,
             other => bail!(Unsupported, "parameter ${number} of the Arrow type {other}"),
@@ -56,7 +58,10 @@ impl Binder<'_> {
         // The input functions check the ranges.
         let is_parsed = sql_type.is_numeric() || parameter.data_type().is_temporal();
         let passed_type = if is_parsed { Type::Unknown } else { sql_type };
-        let mut value = Value::new(lit(parameter.cast_to(&passed_type.to_arrow_type())?), passed_type);
+        let Ok(constant) = parameter.cast_to(&passed_type.to_arrow_type()) else {
+            bail!(Invalid, "parameter ${number} of the Arrow type {} is out of range", parameter.data_type())
+        };
+        let mut value = Value::new(lit(constant), passed_type);
         let target =
             if sql_type == Type::Unknown { self.parameter_types.resolve_use(&mut value, number) } else { sql_type };
         self.cast_value(value, target)
