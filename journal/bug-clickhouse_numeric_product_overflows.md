@@ -20,4 +20,5 @@ Found by a model that tested the fixes of the catalog.
 - **Without Waterline.** 500000³ and `6 / (a * b)` are equally wrong on ClickHouse's own MergeTree table. Each of its 1,050 boolean settings was inverted in turn, and none gave PostgreSQL's result.
 - **Decision.** The type stays. Scale 9 gets all three expressions right, but changes values in a plain `SELECT`. Scale 26 turns the overflow of three factors into an error, but also refuses small products, `a * b / c` and `sum(a * b) / sum(b)`, which are right now, and it keeps the wrong quotient. The earlier `Decimal(38,18)` was wrong even for `2000 * 50`.
 - **Not tried.** The smallest scale that a table's values need. The catalog would need that statistic for each file, and one value with 20 digits would bring the bug back.
+- **Second attempt.** [Other settings and dialects](bug-clickhouse_in_list_misses_decimals.md) change nothing. `WITH (x, y) -> multiplyDecimal(x, y) AS multiply` corrects both expressions, but each statement must include it.
 - **Tests.** `tests/regressions/test_clickhouse_numeric_product_overflows.py` and `test_clickhouse_division_by_numeric_product.py`, marked xfail. docs/types.md has the limits and the functions that avoid them.

@@ -86,7 +86,7 @@ pub async fn print_connection_settings(arguments: &ConnectArguments) -> Result<(
         Engine::Postgres => connection.format_postgres_service(&config),
         Engine::Duckdb => connection.format_duckdb(),
         Engine::Pyiceberg => connection.format_pyiceberg(),
-        Engine::Polars => format!("{}\n{POLARS_FUNCTION}", connection.format_pyiceberg()),
+        Engine::Polars => format!("{}\n{POLARS_UUIDS}\n{POLARS_FUNCTION}", connection.format_pyiceberg()),
         Engine::Clickhouse => connection.format_clickhouse(&store.endpoint, &store.bucket),
         Engine::Trino => {
             let key = arguments.object_store_key.then_some(config.analytics.engine_key.as_ref());
@@ -100,7 +100,9 @@ pub async fn print_connection_settings(arguments: &ConnectArguments) -> Result<(
 }
 
 const PYICEBERG_FILTERS: &str = include_str!("pyiceberg_filters.py");
+const PYICEBERG_PATTERNS: &str = include_str!("pyiceberg_patterns.py");
 const PYICEBERG_CONSTANTS: &str = include_str!("pyiceberg_constants.py");
+const POLARS_UUIDS: &str = include_str!("polars_uuids.py");
 const POLARS_FUNCTION: &str = include_str!("polars_scan.py");
 
 impl Connection<'_> {
@@ -128,8 +130,11 @@ impl Connection<'_> {
     fn format_duckdb(&self) -> String {
         let tls = self.format_tls_option(|path| format!("SET GLOBAL ca_cert_file = {};\n", quote_sql(path)));
         let [uri, database, token] = [self.uri, self.database, self.token].map(quote_sql);
+        let macros = [("~~", "like"), ("!~~", "not_like"), ("~~*", "ilike"), ("!~~*", "not_ilike")];
+        let macros = macros.map(|(operator, function)| format_like_macro(operator, function)).concat();
         format!(
             "{tls}SET TimeZone = 'UTC';\n\
+             {macros}\
              LOAD httpfs;\n\
              SET httpfs_enable_credential_refresh = false;\n\
              USE memory.main;\n\
@@ -143,7 +148,7 @@ impl Connection<'_> {
         let tls = self.format_tls_option(|path| format!(", ssl={{\"cabundle\": {}}}", quote_python(path)));
         let [uri, database, token] = [self.uri, self.database, self.token].map(quote_python);
         format!(
-            "{PYICEBERG_FILTERS}\n{PYICEBERG_CONSTANTS}\n\
+            "{PYICEBERG_FILTERS}\n{PYICEBERG_PATTERNS}\n{PYICEBERG_CONSTANTS}\n\
              from pyiceberg.catalog.rest import RestCatalog\n\n\
              catalog = RestCatalog(\"waterline\", uri={uri}, warehouse={database}, token={token}{tls})\n"
         )
@@ -208,6 +213,15 @@ impl Connection<'_> {
              {tls}connection = adbc_driver_flightsql.dbapi.connect({uri}, db_kwargs=options, autocommit=True)\n"
         )
     }
+}
+
+/// Gives a DuckDB operator PostgreSQL's default escape character. Only the built-in operator prunes files and follows a
+/// collation, so it still serves the patterns without one.
+fn format_like_macro(operator: &str, function: &str) -> String {
+    format!(
+        "CREATE OR REPLACE TEMP MACRO \"{operator}\"(string, pattern) AS if(contains(pattern::text, '\\'),\n    \
+         {function}_escape(string, pattern, '\\'), system.main.\"{operator}\"(string, pattern));\n"
+    )
 }
 
 fn quote_sql(text: &str) -> String {

@@ -43,6 +43,8 @@ def fit_constants(condition, schema, case_sensitive):
         return expressions.Not(fit_constants(condition.child, schema, case_sensitive))
     if not isinstance(condition, (expressions.SetPredicate, expressions.LiteralPredicate)):
         return condition
+    if pattern := getattr(getattr(condition, "literal", None), "like_pattern", None):
+        return translate_like(condition, pattern)  # noqa: F821
     term = condition.term
     try:
         field_type = term.bind(schema, case_sensitive).field.field_type
