@@ -120,7 +120,10 @@ impl Consensus {
 
     /// A candidate must know the committed membership and have its whole log on disk.
     pub(super) fn can_campaign(&self) -> bool {
-        self.raft.promotable() && !self.has_committed_entries() && self.pending_writes.is_empty()
+        self.is_campaign_permitted
+            && self.raft.promotable()
+            && !self.has_committed_entries()
+            && self.pending_writes.is_empty()
     }
 
     /// Reports that connections to `name` are refused. If it is the leader, the election starts without the timeout.

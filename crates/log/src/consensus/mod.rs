@@ -125,6 +125,7 @@ pub struct Consensus {
     name: NodeName,
     incarnation: Incarnation,
     is_confirmed: bool,
+    is_campaign_permitted: bool,
     is_disk_full: bool,
     free_bytes: u64,
     raft: Raft<EntryLog>,
@@ -188,6 +189,7 @@ impl Consensus {
             name: options.name,
             incarnation: options.incarnation,
             is_confirmed: false,
+            is_campaign_permitted: true,
             is_disk_full: false,
             free_bytes: u64::MAX,
             raft,
@@ -319,6 +321,10 @@ impl Consensus {
 
     pub fn end_segment(&mut self) {
         self.push_write(DiskWrite::EndSegment, PendingWrite::default());
+    }
+
+    pub fn set_campaign_permission(&mut self, is_permitted: bool) {
+        self.is_campaign_permitted = is_permitted;
     }
 
     pub fn set_configured_nodes(&mut self, names: Vec<NodeName>) {

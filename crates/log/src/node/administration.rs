@@ -139,6 +139,10 @@ impl<S, R> LogNode<S, R> {
         self.retention.is_disk_full = is_disk_full;
     }
 
+    pub fn set_campaign_permission(&mut self, is_permitted: bool) {
+        self.consensus.set_campaign_permission(is_permitted);
+    }
+
     pub fn set_configured_nodes(&mut self, log_nodes: Vec<NodeName>) {
         self.consensus.set_configured_nodes(log_nodes);
     }

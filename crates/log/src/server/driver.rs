@@ -93,6 +93,8 @@ pub(super) struct Driver {
     pub peers: Peers,
     pub listener_transport: Transport,
     pub cluster_filter: ClusterFilter,
+    /// Why the node must not campaign before it has the cluster's id.
+    pub origin_problem: Option<String>,
     pub replacement_check: ReplacementCheck,
     pub events: UnboundedSender<Event>,
     pub disk: mpsc::Sender<Vec<DiskWrite>>,
@@ -232,7 +234,9 @@ impl Driver {
             // The term changes before any record of its timeline exists, so no earlier process can see one.
             let timeline = get_timeline(self.node.get_consensus().get_term());
             self.listener_transport.bind_to_history(HistoryId { cluster: cluster.id, timeline });
+            self.origin_problem = None;
         }
+        self.node.set_campaign_permission(self.origin_problem.is_none());
         let compression = self.compression;
         for (id, batch) in output.plain_batches {
             let events = self.events.clone();
@@ -301,7 +305,7 @@ impl Driver {
         let state = self.node.get_state();
         let cluster_problem = match has_leader {
             true => state.fence_message.clone().filter(|_| consensus.is_leader()),
-            false => self.cluster_filter.describe_problem(state),
+            false => self.cluster_filter.describe_problem(state).or_else(|| self.origin_problem.clone()),
         };
         let mut status = self.context.status.lock();
         status.is_ready = consensus.is_confirmed() && has_leader;

@@ -8,6 +8,7 @@ mod configuration;
 mod driver;
 mod feed;
 mod filter;
+mod origin_check;
 mod pacer;
 mod peers;
 mod replacement_check;
@@ -33,6 +34,7 @@ use self::configuration::{build_node_options, build_storage_options, watch_confi
 use self::driver::{CommitMetrics, Driver};
 pub use self::feed::Feed;
 use self::filter::get_filtered_shards;
+use self::origin_check::check_log_origin;
 use self::pacer::Pacer;
 use self::peers::Peers;
 use self::replacement_check::ReplacementCheck;
@@ -115,6 +117,7 @@ async fn serve_incarnation(context: &NodeContext, filter_runtime: Handle) -> any
         })
         .with_context(|| format!("cannot open the log in {}", directory.display()))?;
     tracing::info!(checkpoint_index = recovered.checkpoint.index, last_index = recovered.last_index, "opened the log");
+    let origin_problem = check_log_origin(context, &recovered, &*writer.get_catalog()).await?;
     // Only the message is kept, so that this is not taken for a disk error.
     let listener =
         Listener::bind(&transport, context.node.get_listen_address()).await.map_err(|error| anyhow!(error.message))?;
@@ -130,6 +133,7 @@ async fn serve_incarnation(context: &NodeContext, filter_runtime: Handle) -> any
         peers: Peers::new(context.config.clone(), peer_transport, event_sender.clone()),
         listener_transport: transport.clone(),
         cluster_filter: Default::default(),
+        origin_problem,
         replacement_check: ReplacementCheck::new(Instant::now()),
         disk: disk_sender,
         events: event_sender.clone(),

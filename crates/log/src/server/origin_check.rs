@@ -1,0 +1,147 @@
+//! Compares a log that has no cluster id with the bucket, before the node takes part in consensus.
+//!
+//! Formats 1 and 2 have no id, and a copy made by `restore --from` uses the same LSNs as its source. But the manifest has
+//! the singletons at its watermark, whose incarnations are random, so only the log that it was folded from has them too.
+
+use std::time::Duration;
+
+use waterline_columnar::manifest::ManifestReader;
+use waterline_columnar::open_object_store;
+use waterline_protocol::NodeContext;
+use waterline_protocol::batch::decode_batch;
+use waterline_types::{ControlState, Lsn, Record, Result, error};
+
+use crate::consensus::{EntrySource, RecoveredLog};
+use crate::entry::Payload;
+
+const MAX_READ_BYTES: usize = 1 << 20;
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const REMEDY: &str = "Check object_store.endpoint, bucket and prefix. Keep the disks of the cluster that ran last; a \
+    node whose disk is from before a restore, or from another cluster, needs an empty directory";
+
+/// The part of a log without an id that determines its singletons at each position.
+struct LogSummary {
+    checkpoint_state: ControlState,
+    activations: Vec<(Lsn, Record)>,
+    committed_lsn: Lsn,
+    last_lsn: Lsn,
+}
+
+/// Waits while the log is known to be of another history, or has no id and the bucket is unreadable.
+///
+/// Returns a problem if the log may be either an outdated one of this history or one of another. Such a node must not
+/// campaign. If it is of this history it lacks committed records, so it could not win.
+pub(super) async fn check_log_origin(
+    context: &NodeContext,
+    recovered: &RecoveredLog,
+    source: &dyn EntrySource,
+) -> Result<Option<String>> {
+    let Some(summary) = tokio::task::block_in_place(|| read_summary(recovered, source))? else { return Ok(None) };
+    let description = "has the log of a cluster of an earlier format, which must match the bucket";
+    context.status.lock().problem = Some(description.to_owned());
+    loop {
+        let load_manifest =
+            async { ManifestReader::new(open_object_store(&context.config.object_store)?).load_latest().await };
+        let problem = match load_manifest.await.and_then(|manifest| summary.compare_state(&manifest.control)) {
+            Ok(problem) => return Ok(problem),
+            Err(error) => format!("{description}: {}", error.message),
+        };
+        if context.status.lock().problem.replace(problem.clone()).as_ref() != Some(&problem) {
+            tracing::error!("{problem}");
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}
+
+/// Returns `None` for a log that has an id or no records.
+fn read_summary(recovered: &RecoveredLog, source: &dyn EntrySource) -> Result<Option<LogSummary>> {
+    let checkpoint = &recovered.checkpoint;
+    let checkpoint_state: ControlState =
+        if checkpoint.index == 0 { ControlState::default() } else { postcard::from_bytes(&checkpoint.state)? };
+    let (lsn, mut has_id) = (checkpoint_state.lsn, checkpoint_state.cluster.is_some());
+    let mut summary = LogSummary { checkpoint_state, activations: Vec::new(), committed_lsn: lsn, last_lsn: lsn };
+    let mut next_index = checkpoint.index + 1;
+    while !has_id && next_index <= recovered.last_index {
+        for entry in source.read_entries(next_index, recovered.last_index + 1, MAX_READ_BYTES)? {
+            next_index = entry.index + 1;
+            let Payload::Batch(header) = Payload::decode(&entry.payload)? else { continue };
+            decode_batch(&entry.payload, |lsn, record| match record {
+                Record::Activate { .. } => summary.activations.push((lsn, record)),
+                Record::AssignClusterId(_) => has_id = true,
+                _ => {}
+            })?;
+            summary.last_lsn = header.get_through_lsn();
+            if entry.index <= recovered.commit_index {
+                summary.committed_lsn = summary.last_lsn;
+            }
+        }
+    }
+    Ok((!has_id && summary.last_lsn > Lsn::ZERO).then_some(summary))
+}
+
+impl LogSummary {
+    /// `bucket_state` is the control state at the watermark. The result is that of [`check_log_origin`].
+    fn compare_state(&self, bucket_state: &ControlState) -> Result<Option<String>> {
+        let (watermark, first_lsn, last_lsn) = (bucket_state.lsn, self.checkpoint_state.lsn, self.last_lsn);
+        let mut state = self.checkpoint_state.clone();
+        for (lsn, record) in self.activations.iter().take_while(|(lsn, _)| *lsn <= watermark) {
+            state.apply(*lsn, record);
+        }
+        if (first_lsn..=last_lsn).contains(&watermark) && state.layout.singletons == bucket_state.layout.singletons {
+            return Ok(None);
+        }
+        let mismatch =
+            format!("its log, from LSN {first_lsn} to {last_lsn}, lacks the bucket's state at LSN {watermark}");
+        // A log is never truncated above the watermark, and only uncommitted records can differ within one history.
+        if watermark <= self.committed_lsn {
+            return Err(error!(WrongCluster, "{mismatch}. {REMEDY}"));
+        }
+        Ok(Some(format!("waits for another node to lead, because {mismatch}. If none does: {REMEDY}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use waterline_types::ProcessId;
+    use waterline_types::record::SingletonRole;
+
+    use super::*;
+
+    fn build_activation(incarnation: u64) -> Record {
+        let process = ProcessId { node: "transcoder-0".into(), incarnation };
+        Record::Activate { role: SingletonRole::Transcoder, process }
+    }
+
+    fn build_state(activation: Option<(u64, u64)>, lsn: u64) -> ControlState {
+        let mut state = ControlState::default();
+        if let Some((activation_lsn, incarnation)) = activation {
+            state.apply(Lsn(activation_lsn), &build_activation(incarnation));
+        }
+        ControlState { lsn: Lsn(lsn), ..state }
+    }
+
+    #[test]
+    fn only_a_log_with_the_state_at_the_watermark_can_campaign() {
+        let summary = LogSummary {
+            checkpoint_state: build_state(Some((5, 1)), 10),
+            activations: vec![(Lsn(20), build_activation(2)), (Lsn(35), build_activation(3))],
+            committed_lsn: Lsn(30),
+            last_lsn: Lsn(40),
+        };
+        // `None` means that the node does not start.
+        for (activation, watermark, can_campaign) in [
+            (Some((5, 1)), 10, Some(true)),
+            (Some((5, 1)), 19, Some(true)),
+            (Some((20, 2)), 20, Some(true)),
+            (Some((35, 3)), 40, Some(true)),
+            (Some((35, 3)), 41, Some(false)),
+            (Some((20, 2)), 36, Some(false)),
+            (Some((20, 9)), 30, None),
+            (None, 25, None),
+            (Some((5, 1)), 9, None),
+        ] {
+            let result = summary.compare_state(&build_state(activation, watermark));
+            assert_eq!(result.ok().map(|problem| problem.is_none()), can_campaign, "watermark {watermark}");
+        }
+    }
+}
