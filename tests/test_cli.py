@@ -117,7 +117,7 @@ def test_stop_leaves_no_process_and_start_keeps_options(start_cluster):
     assert cluster.query("SELECT answer FROM kept", compute_index=1) == [(42,)]
     with pytest.raises(CommandError, match="this cluster has 3 log nodes"):
         cluster.start(log_nodes=5)
-    with pytest.raises(CommandError, match="unknown field `fold_interval`"):
+    with pytest.raises(CommandError, match="settings: unknown field, expected one of `fold_interval_ms`"):
         cluster.start({"settings.fold_interval": 1})
     assert cluster.query("SELECT answer FROM kept") == [(42,)]
 

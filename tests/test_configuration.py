@@ -55,7 +55,7 @@ data_directory = "metadata"
 """
 # (text to replace, replacement, expected message)
 MISTAKES = [
-    ("fold_interval_ms", "fold_interval", "line 14, settings.fold_interval: unknown field"),
+    ("fold_interval_ms", "fold_interval", "line 14, settings: unknown field, expected one of `fold_interval_ms`"),
     ("= 1000", '= "1s"', "line 14, settings.fold_interval_ms: invalid type"),
     ("= 1000", "=\u00a01000", "replace the line's U+00A0 with a plain space"),
     ("= 1000", "= 0", "line 14, settings.fold_interval_ms: must be greater than 0"),
@@ -68,7 +68,7 @@ MISTAKES = [
     ('"reader"', '"writer"', "line 11, object_store.read_only.access_key_id"),
     ("read_only = {", "# read_only = {", "line 6, object_store.read_only: is required unless"),
     ("read_write = {", f'read_write = "{SECRET}" # {{', 'line 10, object_store.read_write: expected "environment"'),
-    ('{ access_key_id = "writer"', '{ key_id = "writer"', "line 10, object_store.read_write.key_id: unknown field"),
+    ('{ access_key_id = "writer"', '{ key_id = "writer"', "line 10, object_store.read_write: unknown field"),
     ('"2 GiB"', "2", "line 22, node[0].disk_budget: 2 B is below"),
     ('"2 GiB"', '"2 gigs"', "line 22, node[0].disk_budget"),
     ('role = "pageserver"', 'role = "page-server"', "line 26, node[1].role: unknown variant"),

@@ -13,7 +13,7 @@ use waterline_columnar::manifest::format::RESTORES_PREFIX;
 use waterline_columnar::manifest::{Manifest, ManifestReader};
 use waterline_columnar::{get_root_uri, open_object_store};
 use waterline_metadata::restore::{RestoreCopy, complete_restore, is_unused_restore, restore_in_place};
-use waterline_protocol::config::ObjectStoreConfig;
+use waterline_protocol::config::{ObjectStoreConfig, parse_toml};
 use waterline_protocol::{ClusterConfig, NodeConfig, Role};
 use waterline_types::NodeName;
 
@@ -161,10 +161,8 @@ async fn prepare_bucket(
 
 fn load_source_config(path: &Path) -> Result<ObjectStoreConfig> {
     let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    // The parser's full message quotes the line, which may hold a secret.
-    let config: SourceConfig = toml::from_str(&text).map_err(|error| {
-        anyhow::anyhow!("invalid [object_store] section in {}: {}", path.display(), error.message())
-    })?;
+    let config: SourceConfig =
+        parse_toml(&text).with_context(|| format!("invalid [object_store] section in {}", path.display()))?;
     let ca_certificate = config.object_store.ca_certificate.as_ref().map(|file| path.with_file_name("").join(file));
     Ok(ObjectStoreConfig { ca_certificate, ..config.object_store })
 }

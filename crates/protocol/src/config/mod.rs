@@ -1,6 +1,7 @@
 //! The TOML file that describes a cluster. Every node and every command reads the same file.
 
 mod object_store;
+mod parsing;
 mod validation;
 
 use std::path::{Path, PathBuf};
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use waterline_types::NodeName;
 
 pub use self::object_store::{AccessKey, CredentialSource, ObjectStoreConfig};
+pub use self::parsing::parse_toml;
 
 /// The rest of a transcoder's disk budget absorbs the intents that are in flight when the limit is reached.
 const STAGING_LIMIT_PERCENT: u64 = 70;

@@ -4,8 +4,8 @@ use std::collections::HashSet;
 
 use anyhow::{Result, anyhow};
 use bytesize::ByteSize;
-use toml::de::{DeTable, DeValue};
 
+use super::parsing::{list_keys, parse_toml};
 use super::{ClusterConfig, NodeConfig, Role, is_loopback_host, split_address};
 use crate::analytics::{CredentialVending, MAX_SCAN_SECONDS_WITH_STS};
 
@@ -17,43 +17,14 @@ const MIN_BUDGET: ByteSize = ByteSize::mib(1);
 type Mistake = (String, String);
 
 pub fn parse_config(text: &str) -> Result<ClusterConfig> {
-    let mut keys = Vec::new();
-    let (document, _) = DeTable::parse_recoverable(text);
-    list_keys(&DeValue::Table(document.into_inner()), "", &mut keys);
-    let get_line = |offset: usize| text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
-
-    let config = toml::from_str(text).map_err(|error: toml::de::Error| {
-        let Some(span) = error.span().filter(|span| span.end > 0) else { return anyhow!("{}", error.message()) };
-        let line = get_line(span.start);
-        let preceding_keys = keys.iter().filter(|(_, offset)| *offset <= span.start && get_line(*offset) == line);
-        let key = preceding_keys.max_by_key(|(_, offset)| offset).or(keys.iter().find(|key| get_line(key.1) == line));
-        let key = key.map(|(path, _)| format!(", {path}")).unwrap_or_default();
-        let mut characters = text.lines().nth(line - 1).unwrap_or_default().chars();
-        let hint = characters
-            .find(|character| character.is_whitespace() && !character.is_ascii())
-            .map(|space| format!("; replace the line's U+{:04X} with a plain space", u32::from(space)));
-        anyhow!("line {line}{key}: {}{}", error.message(), hint.unwrap_or_default())
-    })?;
+    let config = parse_toml(text)?;
     check_config(&config).map_err(|(path, message)| {
         // An absent key is reported at its table.
-        let enclosing_keys = keys.iter().filter(|(key_path, _)| path.starts_with(key_path));
-        let offset = enclosing_keys.max_by_key(|(key_path, _)| key_path.len()).map_or(0, |(_, offset)| *offset);
-        anyhow!("line {}, {path}: {message}", get_line(offset))
+        let enclosing_keys = list_keys(text).into_iter().filter(|key| path.starts_with(&key.format_path()));
+        let line = enclosing_keys.max_by_key(|key| key.format_path().len()).map_or(1, |key| key.line);
+        anyhow!("line {line}, {path}: {message}")
     })?;
     Ok(config)
-}
-
-/// Appends the path and byte offset of every key and array element below `value`.
-fn list_keys(value: &DeValue<'_>, path: &str, keys: &mut Vec<(String, usize)>) {
-    let table_children = value.as_table().into_iter().flatten().map(|(key, child)| {
-        (format!("{path}{}{}", if path.is_empty() { "" } else { "." }, key.get_ref()), key.span().start, child)
-    });
-    let elements = value.as_array().into_iter().flatten().enumerate();
-    let array_children = elements.map(|(index, child)| (format!("{path}[{index}]"), child.span().start, child));
-    for (child_path, offset, child) in table_children.chain(array_children) {
-        keys.push((child_path.clone(), offset));
-        list_keys(child.get_ref(), &child_path, keys);
-    }
 }
 
 fn require(condition: bool, path: &str, message: impl ToString) -> Result<(), Mistake> {
@@ -165,7 +136,7 @@ fn check_node(config: &ClusterConfig, node: &NodeConfig, earlier_nodes: &[NodeCo
         node.list_addresses().chain(node.listen_address.as_deref().map(|text| ("listen_address", text)))
     {
         let Some((host, 1..)) = split_address(address) else {
-            return require(false, key, format!("expected host:port, found {address:?}"));
+            return require(false, key, "expected host:port");
         };
         let tls_message = format!("{host} is not a loopback address, so the [tls] section is required");
         require(config.tls.is_some() || is_loopback_host(host), key, tls_message)?;
