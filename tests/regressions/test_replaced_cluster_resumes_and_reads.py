@@ -2,6 +2,7 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import psycopg
@@ -10,12 +11,16 @@ import pytest
 from harness import Cluster, reserve_ports
 from regressions.test_replaced_cluster_resumes_and_commits import STORE_LATENCY_MS
 
+QUERIES = ["TABLE orders", "SELECT nextval('order_ids')"]
+
 
 def check_query_is_refused(old: Cluster, directory: Path, paused_names: list[str]) -> None:
-    old.query("CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1)")
+    old.query("CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1); CREATE SEQUENCE order_ids")
     old.tier()
-    with old.connect_postgres() as connection, ThreadPoolExecutor(1) as executor:
-        connection.execute("TABLE orders")
+    with ExitStack() as stack, ThreadPoolExecutor(len(QUERIES)) as executor:
+        connections = {query: stack.enter_context(old.connect_postgres()) for query in QUERIES}
+        for connection in connections.values():
+            connection.execute("TABLE orders")
         if paused_names:
             old.pause_node(*paused_names)
         new = Cluster(directory)
@@ -26,15 +31,15 @@ def check_query_is_refused(old: Cluster, directory: Path, paused_names: list[str
             finally:
                 new.stop()
         old.set_object_store_faults({"latency": {"base_ms": STORE_LATENCY_MS}})
-        result = executor.submit(connection.execute, "TABLE orders")
+        results = [executor.submit(connection.execute, query) for query, connection in connections.items()]
         time.sleep(1)
         if paused_names:
             old.resume_node(*paused_names)
-        with pytest.raises(psycopg.Error):
-            result.result()
+        for result in results:
+            with pytest.raises(psycopg.Error):
+                result.result()
 
 
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_cluster_that_resumes_answers_nothing(start_cluster, tmp_path: Path):
     old = start_cluster(computes=1)
     check_query_is_refused(old, tmp_path, [name for name in old.get_node_names() if name != "object-store"])

@@ -127,6 +127,11 @@ pub enum Verdict {
 impl ControlState {
     pub fn validate(&self, record: &Record) -> Verdict {
         let reject = |error| Verdict::Reply(Err(error));
+        if record.is_sequence_change()
+            && let Err(error) = self.check_unfenced()
+        {
+            return reject(error);
+        }
         match record {
             Record::Commit(commit) => self.validate_transaction(commit.transaction, || self.validate_commit(commit)),
             Record::Intent(intent) => self.validate_transaction(intent.transaction, || self.validate_intent(intent)),

@@ -67,7 +67,7 @@ pub enum Record {
     DrainShards(ShardSet),
     /// The first record of a new log, and the first after an upgrade from a format without an id.
     AssignClusterId(ClusterId),
-    /// Makes the log refuse commits and read positions with this message, or with `None` serve them again.
+    /// Makes the log refuse commits, sequence changes and read positions with this message. `None` lifts the fence.
     FenceCluster(Option<String>),
     ChangeLease(LeaseChange),
     /// Asks for the column files of these tables to be rewritten without what is deleted at this record's LSN.
@@ -80,6 +80,10 @@ pub enum Record {
 }
 
 impl Record {
+    pub fn is_sequence_change(&self) -> bool {
+        matches!(self, Self::AllocateSequence { .. } | Self::SetSequence { .. })
+    }
+
     /// Returns the writes of a commit or intent.
     pub fn get_writes(&self) -> Option<&WriteBatch> {
         match self {

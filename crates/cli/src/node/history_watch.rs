@@ -9,7 +9,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use rustix::process::Signal;
 use tokio::sync::watch;
 use waterline_metadata::restore::{REPLACEMENT_POLL_INTERVAL, get_replacement_path};
-use waterline_protocol::log::GetHistory;
+use waterline_protocol::log::{GetControlState, GetHistory};
 use waterline_protocol::log_client::list_bound_histories;
 use waterline_protocol::node::ReplacementMarker;
 use waterline_protocol::transport::Transport;
@@ -92,8 +92,8 @@ async fn fence_cluster(context: &NodeContext, history: HistoryId) -> Result<()> 
     // The restored cluster may have the same addresses.
     transport.bind_to_history(history);
     let log = LogClient::new(&config, &transport);
-    // Fails if the log is fenced already.
-    log.get_read_position().await?;
+    // A leader that has seen the marker gives no read position until the fence is logged.
+    log.call_leader(&GetControlState).await?.check_unfenced()?;
     let (id, path) = (history.cluster, get_replacement_path(history.cluster));
     let message = format!("cluster {id} is fenced: a restore has replaced it, as {path} records; stop its nodes");
     log.submit(Record::FenceCluster(Some(message))).await.map(drop)

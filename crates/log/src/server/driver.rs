@@ -3,6 +3,7 @@
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
+use serde::Serialize;
 use tokio::sync::mpsc::{Receiver, UnboundedReceiver, UnboundedSender};
 use tokio::time::MissedTickBehavior;
 
@@ -63,6 +64,11 @@ impl Read {
                 .add_reply(responder, state.map(|state| state.cluster.as_ref().map(ClusterIdentity::get_history))),
         }
     }
+}
+
+/// The client repeats the request, which then passes or meets the fence.
+fn delay_request<T: Serialize>(responder: Responder<T>) {
+    responder.send(Err(error!(Unavailable, "the node is checking whether a restore has replaced the cluster")));
 }
 
 /// Handles are looked up once, since they are used for every entry.
@@ -132,12 +138,13 @@ impl Driver {
                 _ = receiver.recv_many(&mut requests, MAX_REQUESTS_PER_STEP) => {}
                 () = tokio::task::yield_now(), if self.node.has_backlog() => {}
             }
+            let remaining_count = MAX_REQUESTS_PER_STEP - requests.len();
+            requests.extend(std::iter::from_fn(|| receiver.try_recv().ok()).take(remaining_count));
+            // The clocks are read last, so that every pause before the arrival of one of `requests` is noticed.
             let now = Instant::now();
             let marker = self.context.status.lock().replacement_marker;
             let has_leader = self.node.get_consensus().get_leader().is_some();
             self.replacement_check.record_step(now, SystemTime::now(), marker, has_leader);
-            let remaining_count = MAX_REQUESTS_PER_STEP - requests.len();
-            requests.extend(std::iter::from_fn(|| receiver.try_recv().ok()).take(remaining_count));
             let is_submission =
                 |request: &&LogRequest| matches!(request, LogRequest::Submit(..) | LogRequest::SubmitOnce(..));
             self.pacer.count_submissions(requests.iter().filter(is_submission).count() as u64, now);
@@ -176,15 +183,15 @@ impl Driver {
 
     fn handle_request(&mut self, request: LogRequest, now: Instant) -> Result<()> {
         let node = &mut self.node;
+        let is_delaying = self.replacement_check.is_delaying_requests() && node.get_state().fence_message.is_none();
         match request {
-            // The client repeats the commit, which then passes or meets the fence.
-            LogRequest::Submit(Submit(Record::Commit(_)), responder)
-            | LogRequest::SubmitOnce(SubmitOnce(Record::Commit(_)), responder)
-                if self.replacement_check.is_delaying_commits() && node.get_state().fence_message.is_none() =>
+            LogRequest::Submit(Submit(record), responder) | LogRequest::SubmitOnce(SubmitOnce(record), responder)
+                if is_delaying && (matches!(record, Record::Commit(_)) || record.is_sequence_change()) =>
             {
-                responder
-                    .send(Err(error!(Unavailable, "the node is checking whether a restore has replaced the cluster")))
+                delay_request(responder)
             }
+            LogRequest::GetReadPosition(_, responder) if is_delaying => delay_request(responder),
+            LogRequest::GetLeaderPosition(_, responder) if is_delaying => delay_request(responder),
             LogRequest::Submit(submit, responder) => node.submit((responder, now), submit.0, Attempt::Repeated),
             LogRequest::SubmitOnce(submit, responder) => node.submit((responder, now), submit.0, Attempt::First),
             LogRequest::Replicate(message, _) => match decode_message(message) {

@@ -1,4 +1,5 @@
-//! Delays commits while a restore may have replaced the cluster without this process noticing, because it did not run.
+//! Delays the requests that a fence refuses, while a restore may have replaced the cluster without this process
+//! noticing, because it did not run.
 //!
 //! It uses the system clock, since the monotonic one stops while a machine is suspended.
 
@@ -10,7 +11,7 @@ use waterline_protocol::node::ReplacementMarker;
 const MAX_STEP_INTERVAL: Duration = Duration::from_secs(1);
 /// The time for which a restore waits after it has written its marker.
 const MAX_OBSERVATION_AGE: Duration = Duration::from_secs(3);
-/// Commits continue after this long without an answer, as they do in any outage of the object store.
+/// Requests continue after this long without an answer, as they do in any outage of the object store.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct ReplacementCheck {
@@ -18,7 +19,7 @@ pub(super) struct ReplacementCheck {
     /// When the process first knew a leader, or its last pause ended. The check needs a leader for the cluster's id.
     resume_time: Instant,
     has_known_leader: bool,
-    is_delaying_commits: bool,
+    is_delaying_requests: bool,
 }
 
 fn get_distance(first: SystemTime, second: SystemTime) -> Duration {
@@ -31,7 +32,7 @@ impl ReplacementCheck {
             step_time: SystemTime::UNIX_EPOCH,
             resume_time: now,
             has_known_leader: false,
-            is_delaying_commits: false,
+            is_delaying_requests: false,
         }
     }
 
@@ -48,7 +49,7 @@ impl ReplacementCheck {
             self.resume_time = now;
         }
         self.has_known_leader |= has_leader;
-        self.is_delaying_commits = marker.is_some_and(|marker| match marker {
+        self.is_delaying_requests = marker.is_some_and(|marker| match marker {
             ReplacementMarker::Present => true,
             ReplacementMarker::AbsentAt(time) => {
                 now - self.resume_time < CHECK_TIMEOUT && get_distance(time, system_time) >= MAX_OBSERVATION_AGE
@@ -56,8 +57,8 @@ impl ReplacementCheck {
         });
     }
 
-    pub fn is_delaying_commits(&self) -> bool {
-        self.is_delaying_commits
+    pub fn is_delaying_requests(&self) -> bool {
+        self.is_delaying_requests
     }
 }
 
@@ -73,11 +74,17 @@ mod tests {
         let mut is_delaying = |seconds, observation_seconds| {
             let marker = Some(ReplacementMarker::AbsentAt(get_time(observation_seconds)));
             check.record_step(start_time + Duration::from_secs(seconds), get_time(seconds), marker, seconds >= 100);
-            check.is_delaying_commits()
+            check.is_delaying_requests()
         };
         assert!((90..=100).all(|seconds| is_delaying(seconds, 0)));
-        assert!((101..200).all(|seconds| !is_delaying(seconds, seconds.min(105))));
+        assert!((101..103).all(|seconds| !is_delaying(seconds, 100)));
+        // Until the timeout, an observation counts only while it is recent.
+        assert!((103..105).all(|seconds| is_delaying(seconds, 100)));
+        assert!((105..200).all(|seconds| !is_delaying(seconds, 100)));
         assert!((300..305).all(|seconds| is_delaying(seconds, 100)));
         assert!(!is_delaying(305, 100));
+        assert!(is_delaying(400, 100) && !is_delaying(401, 400));
+        check.record_step(start_time + Duration::from_secs(410), get_time(402), Some(ReplacementMarker::Present), true);
+        assert!(check.is_delaying_requests(), "a marker that is present has no timeout");
     }
 }
