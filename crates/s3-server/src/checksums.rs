@@ -13,7 +13,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytes::Bytes;
-use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
+use rustix::fs::{XattrFlags, fgetxattr, fsetxattr, getxattr};
 use rustix::io::Errno;
 
 const BLOCK_BYTES: u64 = 64 << 10;
@@ -95,7 +95,10 @@ fn compute_checksum(bytes: &[u8]) -> [u8; 4] {
     crc32c::crc32c(bytes).to_le_bytes()
 }
 
-/// Gives a digest to an object that an earlier build wrote, or that was copied without its attributes.
+pub fn has_digest(object_path: &Path) -> bool {
+    getxattr(object_path, DIGEST_ATTRIBUTE, &mut [0; 4]).is_ok()
+}
+
 pub fn add_missing_digest(object_path: &Path, checksum_path: &Path) -> io::Result<()> {
     let file = File::open(object_path)?;
     if fgetxattr(&file, DIGEST_ATTRIBUTE, &mut [0; 4]) != Err(Errno::NODATA) {

@@ -5,6 +5,7 @@ mod access;
 mod body;
 mod checksums;
 mod faults;
+mod manifest_check;
 mod multipart;
 mod operations;
 mod reserve;
@@ -72,6 +73,7 @@ pub fn run(context: NodeContext) -> anyhow::Result<()> {
     })?;
     let tls = context.config.tls.as_ref().filter(|_| store.endpoint.starts_with("https://"));
     tokio::runtime::Runtime::new()?.block_on(async {
+        server.storage.add_missing_digests().await?;
         let listener = StreamListener::bind(context.node.get_listen_address(), tls, "http/1.1").await?;
         context.status.lock().is_ready = true;
         server.serve_streams(listener).await;

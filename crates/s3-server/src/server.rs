@@ -41,6 +41,7 @@ struct MethodStatistics {
 pub struct Server {
     options: Arc<ServerOptions>,
     service: S3Service,
+    pub(crate) storage: Arc<Storage>,
     uploads: Arc<Uploads>,
     faults: Mutex<Faults>,
     faults_replaced: Notify,
@@ -51,10 +52,11 @@ impl Server {
     pub fn open(options: ServerOptions) -> anyhow::Result<Arc<Self>> {
         let options = Arc::new(options);
         let storage = Storage::open(&options.data_directory, &options.bucket)
+            .map(Arc::new)
             .with_context(|| format!("cannot open the object store in {}", options.data_directory.display()))?;
         let uploads = Arc::new(Uploads::default());
         let mut builder = S3ServiceBuilder::new(Operations {
-            storage: Arc::new(storage),
+            storage: storage.clone(),
             uploads: uploads.clone(),
             read_write_key_id: options.read_write_key.id.clone(),
         });
@@ -65,6 +67,7 @@ impl Server {
         Ok(Arc::new(Self {
             options,
             service: builder.build(),
+            storage,
             uploads,
             faults: Mutex::default(),
             faults_replaced: Notify::new(),

@@ -4,7 +4,7 @@
 //! of the object only after its directory is synced, so no client sees an object that a power loss could remove. The
 //! ETag is the file's size and modification time, so the rename commits it together with the data.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
@@ -17,7 +17,8 @@ use s3s::dto::{ETag, ETagCondition};
 use s3s::{S3Error, S3Result, s3_error};
 use tempfile::NamedTempFile;
 
-use crate::checksums::{BlockChecksums, ObjectReader, add_missing_digest, remove_checksums_durably};
+use crate::checksums::{BlockChecksums, ObjectReader, add_missing_digest, has_digest, remove_checksums_durably};
+use crate::manifest_check::find_damaged_keys;
 use crate::reserve::Reserve;
 
 const KEY_LOCK_COUNT: usize = 1024;
@@ -84,6 +85,8 @@ pub struct Storage {
     staging_directory: PathBuf,
     reserve: Reserve,
     index: RwLock<BTreeMap<String, ObjectVersion>>,
+    /// They have no digest, and failed the check against a manifest at the start.
+    damaged_objects: Mutex<BTreeMap<String, ObjectVersion>>,
     key_locks: Vec<Mutex<()>>,
     key_hasher: RandomState,
     /// Held while directories are created, so that no writer uses one before its entry is durable.
@@ -106,25 +109,38 @@ impl Storage {
         fs::create_dir(&staging_directory)?;
         let mut index = BTreeMap::new();
         index_directory(&bucket_directory, "", &mut index)?;
-        let storage = Self {
+        Ok(Self {
             bucket_directory,
             checksum_directory,
             staging_directory,
             reserve: Reserve::open(&data_directory.join("reserve"))?,
             index: RwLock::new(index),
+            damaged_objects: Mutex::default(),
             key_locks: (0..KEY_LOCK_COUNT).map(|_| Mutex::new(())).collect(),
             key_hasher: RandomState::new(),
             directory_lock: Mutex::new(()),
             _process_lock: process_lock,
-        };
-        // These digests are not synced, because the next start adds those that a power loss has removed.
-        for key in storage.index.read().keys() {
-            if let Err(error) = add_missing_digest(&storage.bucket_directory.join(key), &storage.get_checksum_path(key))
-            {
+        })
+    }
+
+    /// Gives a digest to each intact object that an earlier build wrote, or that was copied without its attributes. Must
+    /// precede the first request. The digests are not synced, because the next start adds those that a power loss removes.
+    pub async fn add_missing_digests(&self) -> anyhow::Result<()> {
+        let mut keys: BTreeSet<_> =
+            self.index.read().keys().filter(|key| !has_digest(&self.bucket_directory.join(key))).cloned().collect();
+        let lacks_checksums =
+            |key: &&String| matches!(BlockChecksums::read_from(&self.get_checksum_path(key)), Ok(None));
+        let unchecked_keys: Vec<_> = keys.iter().filter(lacks_checksums).cloned().collect();
+        for key in find_damaged_keys(&self.bucket_directory, &unchecked_keys).await? {
+            keys.remove(key);
+            self.damaged_objects.lock().insert(key.to_owned(), self.index.read()[key]);
+        }
+        for key in &keys {
+            if let Err(error) = add_missing_digest(&self.bucket_directory.join(key), &self.get_checksum_path(key)) {
                 tracing::warn!(%error, key, "cannot add a digest to an object");
             }
         }
-        Ok(storage)
+        Ok(())
     }
 
     pub fn create_staging_file(&self) -> io::Result<NamedTempFile> {
@@ -190,6 +206,9 @@ impl Storage {
             let mut checksums =
                 if is_checked { BlockChecksums::read_from(&path).map_err(convert_io_error)? } else { None };
             if is_checked && checksums.is_none() {
+                if self.damaged_objects.lock().get(key) == Some(&version) {
+                    return Err(s3_error!(InternalError, "the object fails the checksums of its manifest"));
+                }
                 let _key_guard = self.lock_key(key);
                 if get_indexed_version() == Some(version) {
                     let computed = BlockChecksums::recompute_for(&file).map_err(convert_io_error)?;
