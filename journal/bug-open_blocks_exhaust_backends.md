@@ -3,8 +3,9 @@
 - **Found by:** Taken from the project's known issues.
 - **Symptom:** A thread that opens one more block than `max_backends` waits for `max_queue_wait_ms`, and gets 40001.
 - **Cause:** A node accepts more clients than it can have processes, and a block needs a process from its first statement.
-- **Open.** No option was built:
-  - More backends on demand: PostgreSQL fixes their number at its start, so this only moves the limit.
+- **Fix, in part:** pgbench sends its statements without waiting, and blocked only in the `PQprepare` of a client's first statement. A lone Parse outside a block now runs on one reserve backend if all others are in use. That costs one more process.
+- **Still open** for a thread that waits for a statement inside a block. Parsing that one on the reserve would lose its table locks and its snapshot. The other options were not built:
+  - More backends on demand: PostgreSQL fixes their number at its start, so this only moves the limit, and `max_backends` would bound nothing.
   - Taking the backend from an idle block: its table locks, snapshot, savepoints, cursors and pending triggers are private to the process. It would work only for a block that has used no table.
   - Accepting only `max_backends` clients, as PostgreSQL does: this refuses connections that work today. A configured `max_connections` of up to 10,000 has that effect.
 - **Test:** `tests/regressions/test_open_blocks_exhaust_backends.py`.

@@ -34,7 +34,6 @@ def count_remaining_orders(cluster: Cluster, second_batch: bytes) -> int:
 
 
 @pytest.mark.parametrize("second_batch", [b"", build_message(b"C", b"Sevicted\0")], ids=["Sync", "Close"])
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_delete_behind_a_batch_without_a_statement_is_canceled(cluster: Cluster, second_batch: bytes) -> None:
     assert count_remaining_orders(cluster, second_batch) == 1
 

@@ -1,8 +1,12 @@
 """One client thread must be able to keep a transaction block open on each connection that the node has accepted."""
 
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
+
+from harness.wire import SYNC, WireClient, build_bind, build_execute, build_parse, build_query
+from test_refused_batches import hold_all_backends, run_batch
 
 MAX_BACKENDS = 10
 
@@ -22,3 +26,28 @@ def test_more_open_blocks_than_backends(start_cluster):
 
 def test_fewer_open_blocks_than_backends_control(start_cluster):
     open_blocks(start_cluster, MAX_BACKENDS // 2)
+
+
+def test_pgbench_prepares_statements_with_more_clients_than_backends(start_cluster, tmp_path: Path):
+    cluster = start_cluster({"settings.max_backends": MAX_BACKENDS}, computes=1)
+    cluster.query("CREATE TABLE orders (client_id int)")
+    script_path = tmp_path / "block.sql"
+    script_path.write_text("BEGIN;\nINSERT INTO orders VALUES (:client_id);\nSELECT 1;\nEND;")
+    cluster.run_postgres_client("pgbench", "-n", "-c100", "-t5", "-Mprepared", "-f", script_path, "-f", script_path)
+    assert cluster.query("SELECT count(*) FROM orders") == [(500,)]
+
+
+def test_reserve_backend_prepares_with_the_state_of_each_session(start_cluster):
+    cluster = start_cluster({"settings.max_backends": MAX_BACKENDS}, computes=1)
+    cluster.query("CREATE SCHEMA tenant; CREATE TABLE tenant.orders AS SELECT 7")
+    with ExitStack() as stack:
+        clients = [stack.enter_context(WireClient(cluster.get_postgres_url())) for _ in range(3)]
+        clients[0].log_in()
+        run_batch(clients[0], build_query("SET search_path = tenant"))
+        clients[1].log_in()
+        clients[2].log_in(search_path="tenant")
+        with hold_all_backends(cluster):
+            replies = [run_batch(client, build_parse("read", "TABLE orders") + SYNC) for client in clients]
+        assert replies == [["I"], ["42P01", "I"], ["I"]]
+        replies = [run_batch(client, build_bind("read") + build_execute() + SYNC) for client in clients]
+        assert replies == [["7", "SELECT 1", "I"], ["26000", "I"], ["7", "SELECT 1", "I"]]

@@ -22,6 +22,8 @@ pub struct Backend {
     pub queue: OwnedQueue,
     pub key: BackendKey,
     pub(super) slot: Slot,
+    /// See `PoolManager::acquire_reserve_backend`.
+    pub is_reserve: bool,
     pub activity: Arc<Activity>,
     pub settings: Arc<Settings>,
     /// Its pool's, if it did not start with the same defaults.

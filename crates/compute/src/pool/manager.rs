@@ -40,6 +40,8 @@ pub struct PoolManager {
     queue_depth: usize,
     max_login_wait_ms: u64,
     slots: Arc<BackendSlots>,
+    /// Has one slot. The lock orders the sessions that wait for it.
+    reserve_slots: tokio::sync::Mutex<Arc<BackendSlots>>,
     pub default_settings: Arc<Settings>,
     logins: Mutex<HashMap<Arc<Startup>, Arc<tokio::sync::Mutex<CheckedLogin>>>>,
     pools: Mutex<Vec<ManagedPool>>,
@@ -96,6 +98,7 @@ impl PoolManager {
         Self {
             max_login_wait_ms,
             slots: Arc::new(BackendSlots::new(frontend.max_backend_count)),
+            reserve_slots: Arc::new(BackendSlots::new(1)).into(),
             frontend,
             gateway,
             max_executing_count,
@@ -176,6 +179,7 @@ impl PoolManager {
             link,
             key: started.key,
             slot,
+            is_reserve: false,
             activity: Arc::default(),
             settings: self.default_settings.clone(),
             pending_login_state: None,
@@ -220,12 +224,49 @@ impl PoolManager {
         self.with_managed_pool(pool, |managed| managed.backends.push(observed));
     }
 
+    async fn start_pool_backend(&self, pool: &Pool, slot: Slot) -> Result<Box<Backend>, Bytes> {
+        let (mut backend, profile, _) = self.start_backend(&pool.startup, false, slot).await?;
+        backend.pending_login_state =
+            Some(pool.profile.login_state.clone()).filter(|state| *state != profile.login_state);
+        Ok(backend)
+    }
+
+    /// Returns the node's one backend beyond `max_backends`, once all others are in use. It only prepares statements outside a block.
+    /// libpq's `PQprepare` blocks its thread, whose other connections may be the ones that hold every backend.
+    pub async fn acquire_reserve_backend(self: &Arc<Self>, pool: &Arc<Pool>) -> Box<Backend> {
+        let reserve_slots = self.reserve_slots.lock().await;
+        loop {
+            if let Some(backend) = pool.state.lock().idle_reserve_backend.take().filter(|idle| !idle.link.is_closed()) {
+                return backend;
+            }
+            if self.slots.has_requests() {
+                self.end_idle_reserve_backend();
+                if let Ok(slot) = reserve_slots.acquire_slot(None) {
+                    // The start must complete even if the session stops waiting.
+                    let _ = tokio::spawn(self.clone().add_reserve_backend(pool.clone(), slot)).await;
+                    continue;
+                }
+            }
+            tokio::time::sleep(GROWTH_INTERVAL).await;
+        }
+    }
+
+    async fn add_reserve_backend(self: Arc<Self>, pool: Arc<Pool>, slot: Slot) {
+        let Ok(mut backend) = self.start_pool_backend(&pool, slot).await else {
+            return tokio::time::sleep(START_RETRY_INTERVAL).await;
+        };
+        backend.is_reserve = true;
+        pool.release_backend(backend);
+    }
+
+    fn end_idle_reserve_backend(&self) {
+        self.pools.lock().iter().for_each(|managed| managed.pool.state.lock().idle_reserve_backend = None);
+    }
+
     async fn add_backend(self: Arc<Self>, pool: Arc<Pool>) {
         let get_requester = || pool.state.lock().get_wait_start_time().map(|time| Some((time, pool.id)));
         let Some(slot) = self.wait_for_slot(get_requester).await else { return pool.state.lock().starting_count -= 1 };
-        let result = self.start_backend(&pool.startup, false, slot).await.map(|(mut backend, profile, _)| {
-            backend.pending_login_state =
-                Some(pool.profile.login_state.clone()).filter(|state| *state != profile.login_state);
+        let result = self.start_pool_backend(&pool, slot).await.map(|backend| {
             self.observe_backend(&pool, &backend);
             pool.release_backend(backend);
         });
@@ -283,6 +324,7 @@ impl PoolManager {
     }
 
     fn shrink_pools(&self) {
+        self.end_idle_reserve_backend();
         let (mut pools, now) = (self.pools.lock(), Instant::now());
         pools.retain_mut(|managed| {
             let is_recent = |since: &mut Option<Instant>| now - *since.get_or_insert(now) < IDLE_TIMEOUT;

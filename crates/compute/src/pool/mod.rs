@@ -51,6 +51,7 @@ pub struct Pool {
 struct PoolState {
     /// The least recently used comes first. The manager sets the time when it first sees a backend here.
     idle_backends: Vec<(Box<Backend>, Option<Instant>)>,
+    idle_reserve_backend: Option<Box<Backend>>,
     /// The oldest comes first. Those that were closed are removed later.
     open_queues: Vec<Arc<BatchQueue>>,
     waiters: VecDeque<Waiter>,
@@ -141,6 +142,9 @@ impl Pool {
             return;
         }
         let mut state = self.state.lock();
+        if backend.is_reserve {
+            return state.idle_reserve_backend = Some(backend);
+        }
         if let Some(request) = self.slots.take_earlier_request(self.id, state.get_wait_start_time()) {
             return drop(request.send(backend.slot));
         }

@@ -55,6 +55,8 @@ pub struct Execution {
     pub has_run: bool,
     /// A cancel request arrived during the last execution.
     was_canceled: bool,
+    /// The backend reported an error in the last execution, which may have left before the rest of the output.
+    has_failed: bool,
 }
 
 /// Why a deferred commit did not succeed.
@@ -117,6 +119,7 @@ impl PooledSession {
             arrival_time_ns: get_monotonic_ns(),
             has_run: false,
             was_canceled: false,
+            has_failed: false,
         };
         loop {
             let result = self.run_attempt(&mut execution).await;
@@ -125,7 +128,7 @@ impl PooledSession {
             }
             match result {
                 Ok(Some(output)) => {
-                    if execution.was_canceled {
+                    if execution.was_canceled && !execution.has_failed {
                         self.forward_cancel_request(&execution.batch, &output);
                     }
                     return Ok(output);
@@ -152,15 +155,17 @@ impl PooledSession {
         }
     }
 
-    /// Must run after a cancel request has arrived during `batch`. The commands of `IMMEDIATE_COMMANDS` succeed nevertheless. PostgreSQL
-    /// would have been running the statement behind them by then, if the client has sent one, so that one gets the request.
+    /// Must run after a cancel request has arrived during `batch`. The commands of `IMMEDIATE_COMMANDS` succeed nevertheless, and so
+    /// does a batch without a statement. PostgreSQL would have been running the statement behind them by then, if the client has sent one,
+    /// so that one gets the request.
     fn forward_cancel_request(&mut self, batch: &Batch, output: &[u8]) {
-        let mut results =
-            iter_messages(output).filter(|message| matches!(message.tag, b'C' | b'I' | b'E' | b's')).peekable();
-        let has_ignored_request = results.peek().is_some()
-            && results.all(|result| match result.tag {
-                b'C' => IMMEDIATE_COMMANDS.iter().any(|command| result.body.starts_with(command.as_bytes())),
-                tag => tag == b'I',
+        let has_tag = |bytes, tags: &[u8]| iter_messages(bytes).any(|message| tags.contains(&message.tag));
+        // A statement's result can leave before `output`.
+        let has_all_results = has_tag(output, b"CI") || !has_tag(&batch.input, b"QE");
+        let has_ignored_request = has_all_results
+            && iter_messages(output).all(|message| match message.tag {
+                b'C' => IMMEDIATE_COMMANDS.iter().any(|command| message.body.starts_with(command.as_bytes())),
+                tag => !matches!(tag, b'E' | b's'),
             });
         if self.refusal.is_some() || batch.kind == BatchKind::Streamed || !has_ignored_request {
             return;
@@ -204,6 +209,7 @@ impl PooledSession {
         let mut unnamed_statement =
             self.state.get_next_unnamed_statement(&execution.batch, &completion.failed_messages);
         execution.was_canceled = std::mem::take(&mut self.signals.was_canceled);
+        execution.has_failed = !completion.failed_messages.is_empty();
         if std::mem::take(&mut self.signals.has_signaled_backend) || completion.is_exiting {
             backend.was_signaled = true;
             backend.queue.shared.handle.set_cancel_request(false);
@@ -304,11 +310,20 @@ impl PooledSession {
         while self.backend.is_none() {
             let grant = match self.pool.acquire_backend(&self.state.settings, remaining_queue_count > 0) {
                 Ok(grant) => grant,
-                Err(receiver) => self
-                    .wait_for_capacity(execution, get_deadline(), receiver)
-                    .await?
-                    .expect("a pool answers its waiters")
-                    .map_err(End)?,
+                Err(receiver) => {
+                    let can_use_reserve = !self.state.is_in_transaction && execution.batch.is_lone_named_parse();
+                    let pool = self.pool.clone();
+                    let wait_for_grant = Box::pin(async {
+                        tokio::select! {
+                            biased;
+                            result = receiver => result.expect("a pool answers its waiters"),
+                            backend = scheduler.pools.acquire_reserve_backend(&pool), if can_use_reserve => {
+                                Ok(Grant::Backend(backend))
+                            }
+                        }
+                    });
+                    self.wait_for_capacity(execution, get_deadline(), wait_for_grant).await?.map_err(End)?
+                }
             };
             match grant {
                 Grant::Backend(backend) => self.backend = Some(backend),

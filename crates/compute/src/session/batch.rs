@@ -194,6 +194,10 @@ impl Batch {
         })
     }
 
+    pub fn is_lone_named_parse(&self) -> bool {
+        self.unnamed_changes.is_empty() && iter_messages(&self.input).map(|message| message.tag).eq(*b"PS")
+    }
+
     /// Also returns true for a semicolon in a literal or a comment.
     pub fn has_many_statements(&self) -> bool {
         let count_statements = |message: Message| match (message.tag, message.body) {

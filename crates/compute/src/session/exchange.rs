@@ -87,7 +87,7 @@ impl PooledSession {
             }
         }
         let prefix = self.state.restore_unnamed_statement(&execution.batch, &mut backend.unnamed_statement);
-        if can_queue {
+        if can_queue && !backend.is_reserve {
             let unnamed_statement = predict_unnamed_statement(&execution.batch, &backend.unnamed_statement);
             self.pool.open_queue(backend, unnamed_statement);
         }

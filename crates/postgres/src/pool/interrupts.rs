@@ -148,6 +148,20 @@ pub unsafe fn check_statement_start(utility_statement: *const pg_sys::Node) {
     }
 }
 
+/// Applies `statement_timeout` to a `wait` in the implicit commit of a statement, whose timer PostgreSQL has already stopped.
+pub unsafe fn with_statement_timeout<T>(wait: impl FnOnce() -> T) -> T {
+    if pg_sys::StatementTimeout == 0 || pg_sys::IsTransactionBlock() || get_timeout_active(STATEMENT_TIMEOUT) {
+        return wait();
+    }
+    // Starting the timer would clear the indicator of an expired one.
+    pgrx::check_for_interrupts!();
+    enable_timeout_after(STATEMENT_TIMEOUT, pg_sys::StatementTimeout);
+    let result = wait();
+    disable_timeout(STATEMENT_TIMEOUT, true);
+    pgrx::check_for_interrupts!();
+    result
+}
+
 /// Must run after each batch. PostgreSQL would report a timeout that followed the batch's last check for interrupts to the
 /// client of the next one.
 pub unsafe fn clear_timeouts() {

@@ -24,6 +24,7 @@ use crate::ddl::publish::capture;
 use crate::error::{OrRaise, Report};
 use crate::ffi::call_guarded;
 use crate::local::BackendLocal;
+use crate::pool::interrupts::with_statement_timeout;
 use crate::transaction;
 
 /// The OID and the C symbol of each function. The symbol says what the function does.
@@ -236,8 +237,10 @@ pub unsafe fn require_held_locks() {
         && !locks.is_empty()
         && (has_writes() || HAS_RUN_QUERY.get() && !HAS_UNLOCKED.get())
     {
-        let proof =
-            block_on(storage.get_lock_proof(collect_shards(locks))).unwrap_or_else(|error| raise_lost_locks(error));
+        let mut fetch_proof = || block_on(storage.get_lock_proof(collect_shards(locks)));
+        // Without writes, the proof only validates the statement's result.
+        let proof = if has_writes() { fetch_proof() } else { with_statement_timeout(fetch_proof) };
+        let proof = proof.unwrap_or_else(|error| raise_lost_locks(error));
         if has_writes() {
             transaction::with(|transaction| block_on(transaction.require_locks(proof)));
         }
