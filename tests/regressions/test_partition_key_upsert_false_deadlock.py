@@ -1,7 +1,5 @@
 """An upsert of a column that only a partition's index makes unique must not deadlock with a holder of FOR KEY SHARE."""
 
-import pytest
-
 from harness import Cluster
 from harness.sessions import get_summary, open_sessions
 
@@ -21,7 +19,6 @@ def change_email_behind_holder(cluster: Cluster, table: str) -> list[str]:
         return [update_result, get_summary(future)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_upsert_through_parent(shared_cluster: Cluster) -> None:
     assert change_email_behind_holder(shared_cluster, "users") == ["UPDATE 1", "INSERT 0 1"]
 

@@ -1,7 +1,5 @@
 """A function whose upsert has waited must keep the values that it read before the wait."""
 
-import pytest
-
 from harness import Cluster
 from harness.sessions import get_summary, open_sessions
 
@@ -31,7 +29,6 @@ def charge_during_price_change(cluster: Cluster, is_speculation_enabled: bool) -
         return outcomes
 
 
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_upsert_keeps_earlier_read(shared_cluster: Cluster) -> None:
     assert charge_during_price_change(shared_cluster, is_speculation_enabled=True) == {(0, 0)}
 

@@ -122,10 +122,12 @@ pub enum Reply {
         check_index: usize,
         applied_lsn: Lsn,
     },
-    /// The checks have passed, and the wait for a stable key has ended. The position covers the checks and the commits
-    /// that were acknowledged before the request. It is from the start of the wait, and a speculation's reads hold at it.
-    /// A long wait during which those reads became outdated ends in the same way.
+    /// The checks have passed, and the wait for a stable key has ended. The position covers the checks. For `Lock` it is
+    /// from the start of the wait, and covers the commits that were acknowledged before the request.
     KeyInTransition(Lsn),
+    /// A speculation has waited this long, and must end before it repeats the request. It holds its deferred locks, but
+    /// none of the `LockRequest`'s.
+    SpeculativeWaitExpired(Duration),
     AttemptFailed,
     /// A position at which a speculation's reads hold, and which covers the grants of its locks.
     Validated(Lsn),
@@ -201,6 +203,17 @@ pub enum WaitPolicy {
     /// As `Block` or `Timeout`, but fails with `KeyInTransition` instead of waiting for an insert or a delete. That ends
     /// a speculation, and the newest known position is then from the start of the wait.
     WhileKeyIsStable(Option<Duration>),
+}
+
+impl WaitPolicy {
+    /// Returns the policy for the rest of a wait that has lasted for `elapsed`.
+    pub(crate) fn reduce_timeout(self, elapsed: Duration) -> Self {
+        match self {
+            Self::Timeout(timeout) => Self::Timeout(timeout.saturating_sub(elapsed)),
+            Self::WhileKeyIsStable(Some(timeout)) => Self::WhileKeyIsStable(Some(timeout.saturating_sub(elapsed))),
+            policy => policy,
+        }
+    }
 }
 
 /// One attempt of a lock request may use this many request numbers.

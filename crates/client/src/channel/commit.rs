@@ -10,7 +10,7 @@ use waterline_types::{Commit, Epoch, ErrorKind, Footprint, Lsn, Record, Result, 
 use super::deferred_locks::DeferredTargets;
 use super::{Channel, OpenTransaction};
 use crate::fast_path::FastPath;
-use crate::request::{CommitRequest, Reply};
+use crate::request::{CommitRequest, Reply, expect_reply};
 use crate::{Client, Storage};
 
 /// After this long a rollback returns, and its locks are released in the background.
@@ -42,12 +42,18 @@ impl Channel {
             transaction.claim_inserted_keys(client, &mut request.locks.checks)?;
             let deferred = DeferredTargets::take_from(validation, &mut request.locks);
             self.take_deferred_locks(deferred, &validation.increments, request.locks.request_number).await?;
-        } else if !request.locks.checks.is_empty()
-            && let violation @ Reply::Violation { .. } = Box::pin(self.acquire_locks(request.locks.clone())).await?
-        {
-            // No commit will confirm the epoch of the owner that reported the duplicate.
-            self.client.fetch_read_position().await?;
-            return self.check_granted_epochs().map(|()| Prepared::Reply(violation));
+        } else if !request.locks.checks.is_empty() {
+            match Box::pin(self.acquire_locks(request.locks.clone())).await? {
+                violation @ Reply::Violation { .. } => {
+                    // No commit will confirm the epoch of the owner that reported the duplicate.
+                    self.client.fetch_read_position().await?;
+                    return self.check_granted_epochs().map(|()| Prepared::Reply(violation));
+                }
+                Reply::SpeculativeWaitExpired(duration) => {
+                    return Err(error!(SerializationFailure, "a speculative insert has waited for {duration:?}"));
+                }
+                reply => expect_reply!(reply, Reply::Locked { .. } => ()),
+            }
         }
         if let Some(reads) = request.serializable_reads.take() {
             Box::pin(self.validate_reads(reads)).await?;
@@ -75,8 +81,7 @@ impl Channel {
             for increment in validation.increments {
                 footprint.increments.push(transaction.rebase_increment(client, increment, &mut writes)?);
             }
-            let reads = footprint.cached_reads.insert(validation.reads);
-            transaction.renewed_reads.iter().for_each(|renewed| renewed.renew_reads(reads));
+            footprint.cached_reads = Some(validation.reads);
         }
         transaction.adopt_required_locks()?;
         if transaction.id.session != client.0.session.get_id() {

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use futures::{FutureExt, TryFutureExt};
 use smallvec::SmallVec;
 use waterline_protocol::page::{Contention, Lock, LockMode, LockReply, LockTarget, LockWait, Release, ShardEpochs};
@@ -330,9 +330,32 @@ impl Channel {
             .map_err(|cause| error!(SerializationFailure, "locks were lost: {cause}"))
     }
 
+    /// **Invariant.** A transaction whose wait is listed never runs again, because the next attempt would see the commit
+    /// that it waited for. So the wait of a speculation is not listed, and expires.
+    pub(super) async fn acquire_locks(&mut self, request: LockRequest) -> Result<Reply> {
+        let (client, transaction) = self.get_or_begin_transaction();
+        transaction.has_expired_wait = false;
+        if !request.is_speculative {
+            client.0.session.expose_waits(&transaction.slot);
+        }
+        let speculation = request.is_speculative.then(|| (client.clone(), transaction.id));
+        let expiry = OptionFuture::from(speculation.as_ref().map(|(client, id)| client.detect_long_wait(*id)));
+        // Without checks, the first number may be that of the deferred locks.
+        let first_number = request.request_number + u32::from(request.checks.is_empty());
+        let last_number = request.request_number + NUMBERS_PER_LOCK_ATTEMPT - 1;
+        let duration = tokio::select! {
+            biased;
+            reply = self.lock_checks_and_targets(request) => return reply,
+            Some(duration) = expiry => duration,
+        };
+        Box::pin(self.release_requests(first_number..=last_number)).await?;
+        self.get_or_begin_transaction().1.has_expired_wait = true;
+        Ok(Reply::SpeculativeWaitExpired(duration))
+    }
+
     /// The checks and the targets are requested in parallel, but the checks without waiting. If one would wait, the
     /// locks are taken again one by one in statement order, which cannot deadlock where PostgreSQL would not.
-    pub(super) async fn acquire_locks(&mut self, request: LockRequest) -> Result<Reply> {
+    async fn lock_checks_and_targets(&mut self, request: LockRequest) -> Result<Reply> {
         let LockRequest {
             request_number,
             checks,

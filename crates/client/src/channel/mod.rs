@@ -69,7 +69,8 @@ struct OpenTransaction {
     contended_keys: hand_over::ContendedKeys,
     increment_bases: SmallVec<[deferred_locks::IncrementBase; 1]>,
     claims: SmallVec<[Claim; 2]>,
-    renewed_reads: Option<Box<validation::RenewedReads>>,
+    /// The last lock request ended with `SpeculativeWaitExpired`.
+    has_expired_wait: bool,
     /// The transaction whose uncommitted row this one was handed.
     predecessor: Option<TransactionId>,
 }
@@ -94,6 +95,11 @@ impl Channel {
         {
             self.client.0.session.set_slot_process(&transaction.slot, pid);
         }
+    }
+
+    /// Returns whether the transaction is about to repeat its last lock request.
+    pub fn has_expired_wait(&self) -> bool {
+        self.open_transaction.as_ref().is_some_and(|transaction| transaction.has_expired_wait)
     }
 
     pub(crate) fn hold_snapshot(&self, lsn: waterline_types::Lsn) {
@@ -123,7 +129,7 @@ impl Channel {
                 contended_keys: Vec::new(),
                 increment_bases: SmallVec::new(),
                 claims: SmallVec::new(),
-                renewed_reads: None,
+                has_expired_wait: false,
                 predecessor: None,
             }
         });

@@ -1,5 +1,6 @@
 //! The client's session in the log, and the slots that its transactions run in.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -37,6 +38,7 @@ struct SlotUser {
     /// The process that runs it.
     pid: i32,
     has_submitted_commit: bool,
+    are_waits_exposed: bool,
     /// The transaction whose locks must last until this one is decided.
     required_holder: Option<TransactionId>,
 }
@@ -82,6 +84,7 @@ impl Session {
             sequence: slot.last_sequence + 1,
             pid,
             has_submitted_commit: false,
+            are_waits_exposed: false,
             required_holder: None,
         });
         slot
@@ -104,6 +107,11 @@ impl Session {
 
     pub fn record_commit_submission(&self, slot: &Slot) {
         self.update_slot_user(slot, |user| user.has_submitted_commit = true);
+    }
+
+    /// Must precede each request that may wait for a lock, unless the transaction is a speculation.
+    pub fn expose_waits(&self, slot: &Slot) {
+        self.update_slot_user(slot, |user| user.are_waits_exposed = true);
     }
 
     pub fn set_required_holder(&self, slot: &Slot, holder: TransactionId) {
@@ -136,9 +144,19 @@ impl Session {
 
     /// Returns each open transaction with the process that runs it.
     pub fn list_transactions(&self) -> Vec<(TransactionId, i32)> {
+        self.collect_transactions(|id, user| Some((id, user.pid)))
+    }
+
+    pub fn list_exposed_transactions(&self) -> BTreeSet<TransactionId> {
+        self.collect_transactions(|id, user| user.are_waits_exposed.then_some(id))
+    }
+
+    fn collect_transactions<T, C: FromIterator<T>>(&self, select: impl Fn(TransactionId, &SlotUser) -> Option<T>) -> C {
         let (session, pool) = (self.get_id(), self.slots.lock());
         let users = (0..).zip(&pool.users).filter_map(|(slot, user)| Some((slot, user.as_ref()?)));
-        users.map(|(slot, &SlotUser { sequence, pid, .. })| (TransactionId { session, slot, sequence }, pid)).collect()
+        users
+            .filter_map(|(slot, user)| select(TransactionId { session, slot, sequence: user.sequence }, user))
+            .collect()
     }
 
     pub fn begin_transaction(&self, slot: &mut Slot) -> TransactionId {

@@ -356,11 +356,39 @@ impl<S: Storage> Transaction<S> {
     ) -> Result<Vec<Option<RowVersion>>> {
         self.end_attempt().await?;
         let table = targets.first().map(|target| target.table);
+        let speculative_targets = self.is_speculating().then(|| targets.clone());
+        let reply = self.send_target_request(Access::Positioned, targets, wait_policy, requires_row).await?;
+        match (reply, speculative_targets) {
+            (Reply::SpeculativeWaitExpired(elapsed), Some(targets)) => {
+                self.resume_expired_wait(targets, wait_policy.reduce_timeout(elapsed), requires_row).await
+            }
+            (reply, _) => self.accept_lock_reply(reply, table).await,
+        }
+    }
+
+    /// Ends the speculation, and repeats the request whose reply was `SpeculativeWaitExpired`.
+    pub(super) async fn resume_expired_wait(
+        &mut self,
+        targets: Vec<LockTarget>,
+        wait_policy: WaitPolicy,
+        requires_row: bool,
+    ) -> Result<Vec<Option<RowVersion>>> {
+        self.lock_wait_count += 1;
+        let reply = self.send_target_request(Access::Pessimistic, targets, wait_policy, requires_row).await?;
+        self.accept_lock_reply(reply, None).await
+    }
+
+    async fn send_target_request(
+        &mut self,
+        access: Access,
+        targets: Vec<LockTarget>,
+        wait_policy: WaitPolicy,
+        requires_row: bool,
+    ) -> Result<Reply> {
         let build_request = |transaction: &mut Self| {
             Request::Lock(transaction.build_target_request(targets, wait_policy, requires_row))
         };
-        let reply = self.execute_request(Access::Positioned, build_request).await?;
-        self.accept_lock_reply(reply, table).await
+        self.execute_request(access, build_request).await
     }
 
     pub(super) fn build_target_request(
@@ -386,7 +414,8 @@ impl<S: Storage> Transaction<S> {
         }
         if let Reply::KeyInTransition(lsn) = reply {
             self.pending_checks.clear();
-            Box::pin(self.end_speculation_at(lsn)).await?;
+            self.observe_lsn(lsn);
+            self.validate_speculation().await?;
             return Err(error!(KeyInTransition, "another transaction is inserting or deleting the key"));
         }
         let Reply::Locked { versions, applied_lsn, has_waited } = reply else {

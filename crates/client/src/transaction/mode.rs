@@ -7,7 +7,7 @@
 //!
 //! **Invariant.** In every mode but `Pessimistic` the transaction is a *speculation*: its caller shows nothing that it
 //! computed, not even an error, until `validate_speculation` or the commit has succeeded. If either fails, the caller
-//! rolls back and runs the transaction again.
+//! rolls back and runs the transaction again. A long lock wait ends the speculation before others can see that wait.
 
 use waterline_types::footprint::CachedReads;
 use waterline_types::{Error, Lsn, Result, TableId, error};
@@ -75,20 +75,6 @@ impl<S: Storage> Transaction<S> {
     /// Ends the speculation, if any. All snapshots then read at or above the validated position.
     pub async fn validate_speculation(&mut self) -> Result<()> {
         self.prepare_access(Access::Pessimistic).await
-    }
-
-    /// Like `validate_speculation`, but continues at `lsn`, at which the cached reads are known to hold.
-    pub(super) async fn end_speculation_at(&mut self, lsn: Lsn) -> Result<()> {
-        let lsn = lsn.max(self.newest_known_lsn);
-        let mut min_snapshot_lsn = self.min_snapshot_lsn;
-        if let Mode::Cached(validation) = &mut self.mode {
-            validation.reads.rows.clear();
-            min_snapshot_lsn = lsn;
-        }
-        // The only locks that this takes are those of increments, on versions that precede `lsn`.
-        self.validate_speculation().await?;
-        (self.newest_known_lsn, self.min_snapshot_lsn) = (lsn, min_snapshot_lsn);
-        Ok(())
     }
 
     pub fn is_speculating(&self) -> bool {

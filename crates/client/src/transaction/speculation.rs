@@ -182,6 +182,10 @@ impl<S: Storage> Transaction<S> {
             self.mode = Mode::Cached(remaining);
             self.pending_checks.clear();
         }
+        if let Ok(Reply::SpeculativeWaitExpired(elapsed)) = result {
+            let wait_policy = wait_policy.reduce_timeout(elapsed);
+            return self.resume_expired_wait(vec![target.clone()], wait_policy, requires_row).await;
+        }
         let versions = self.accept_lock_reply(result?, Some(target.table)).await?;
         if requires_row && versions[0].is_none() {
             // This absence is neither locked nor validated, so it holds only if the earlier locks are exclusive.

@@ -30,6 +30,8 @@ struct Exchange<'a> {
     execution: &'a mut Execution,
     retry_throttle: &'a mut RetryThrottle,
     relay: Option<Relay>,
+    /// Kept for the request that continues the wait, which can no longer be queued.
+    expired_wait_ticket: Option<Ticket<'static>>,
     /// The position at which the gateway has checked the batch's inserts.
     checked_lsn: Lsn,
     message_count: usize,
@@ -117,6 +119,7 @@ impl PooledSession {
             state: &self.state,
             retry_throttle: &mut self.retry_throttle,
             relay: None,
+            expired_wait_ticket: None,
             checked_lsn: Lsn::ZERO,
             message_count: 0,
             execution,
@@ -193,17 +196,21 @@ impl Exchange<'_> {
     }
 
     async fn serve_message(&mut self, message: BackendMessage) -> Result<Option<BackendEvent>> {
-        let mut _ticket = None;
+        let mut request_ticket = None;
         if let Some(request) = message.get_request() {
             if let Some(prediction) = &mut self.execution.prediction {
                 prediction.observe_request(request, self.channel);
             }
             match self.admit_lock_request(request) {
-                Ok(ticket) => _ticket = ticket,
+                Ok(ticket) => request_ticket = ticket,
                 Err(error) => return self.backend.link.send_message(&Err::<Reply, _>(error)).await.map(|()| None),
             }
         }
-        self.backend.link.serve_message(&self.scheduler.gateway, self.channel, message).await
+        let event = self.backend.link.serve_message(&self.scheduler.gateway, self.channel, message).await;
+        if request_ticket.is_some() && self.channel.has_expired_wait() {
+            self.expired_wait_ticket = request_ticket;
+        }
+        event
     }
 
     /// Returns the ticket under which `request` may wait for a row, if it is such a request.
@@ -211,7 +218,8 @@ impl Exchange<'_> {
         let (Request::LockInSpeculation(_, locks) | Request::Lock(locks)) = request else { return Ok(None) };
         let ([target], false) = (&locks.targets[..], locks.wait_policy == WaitPolicy::NoWait) else { return Ok(None) };
         let lock = (target.table, target.key.clone(), std::mem::discriminant(&target.mode));
-        let own_ticket = self.execution.row_ticket.take_if(|ticket| ticket.lock == lock);
+        let own_tickets = [&mut self.expired_wait_ticket, &mut self.execution.row_ticket];
+        let own_ticket = own_tickets.into_iter().find_map(|ticket| ticket.take_if(|ticket| ticket.lock == lock));
         let mut ticket = own_ticket.unwrap_or_else(|| self.scheduler.row_queues.take_ticket(lock));
         let is_repeatable = locks.is_speculative || matches!(request, Request::LockInSpeculation(..));
         if ticket.is_queued() && is_repeatable && self.execution.contended_lock.is_none() {

@@ -50,8 +50,11 @@ pub enum StatementKind {
     Query,
     /// A SELECT whose caller fetches a limited number of rows.
     PartialQuery,
-    /// INSERT ... ON CONFLICT DO UPDATE, with no other change in a WITH clause. It has the result of `get_conflict_mode`.
-    InsertUpdatingConflicts(LockMode),
+    /// INSERT ... ON CONFLICT DO UPDATE, with no other change in a WITH clause. `mode` is from `get_conflict_mode`.
+    InsertUpdatingConflicts {
+        mode: LockMode,
+        is_partitioned: bool,
+    },
 }
 
 impl StatementKind {
@@ -62,8 +65,12 @@ impl StatementKind {
         }
         let is_only_change =
             (*statement.planTree).type_ == pg_sys::NodeTag::T_ModifyTable && !statement.hasModifyingCTE;
-        let mode = is_only_change.then(|| get_conflict_mode(&*(*query).planstate.cast())).flatten();
-        mode.map_or(Self::Query, Self::InsertUpdatingConflicts)
+        let node = is_only_change.then(|| &*(*query).planstate.cast::<pg_sys::ModifyTableState>());
+        let upsert = node.and_then(|node| {
+            let is_partitioned = !node.mt_partition_tuple_routing.is_null();
+            Some(Self::InsertUpdatingConflicts { mode: get_conflict_mode(node)?, is_partitioned })
+        });
+        upsert.unwrap_or(Self::Query)
     }
 }
 

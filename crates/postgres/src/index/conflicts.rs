@@ -75,7 +75,9 @@ pub unsafe fn find_conflict(layout: &TableLayout, index: &Rc<IndexLayout>, key: 
     // One request then takes the lock that the statement needs in either case.
     if search.is_none()
         && index.kind == IndexKind::RowKey
-        && let StatementKind::InsertUpdatingConflicts(mode) = executor::get_statement_kind()
+        && let StatementKind::InsertUpdatingConflicts { mode, is_partitioned } = executor::get_statement_kind()
+        // A partition's own unique index may call for a stronger mode than the parent's.
+        && !(is_partitioned && layout.secondary_indexes.iter().any(|index| index.kind != IndexKind::NonUnique))
     {
         let mode = if layout.has_user_triggers { mode.to_lock_only() } else { mode };
         return table::lock_key(table, &key, mode, false).map(|row| (key, row));
