@@ -50,7 +50,7 @@ pub(crate) struct Shared {
     pub reservations: Reservations,
     read_index: Arc<ReadIndex>,
     leases: Arc<Leases>,
-    recent_waiters: tokio::sync::Mutex<Option<waits::RecentWaiters>>,
+    recent_waits: tokio::sync::Mutex<Option<waits::RecentWaits>>,
     column_store: ColumnStore,
     _background_tasks: JoinSet<()>,
 }
@@ -111,7 +111,7 @@ impl Client {
             reservations: Reservations::new(config.settings.key_reservations),
             read_index,
             leases,
-            recent_waiters: Default::default(),
+            recent_waits: Default::default(),
             column_store,
             _background_tasks: tasks,
         })))

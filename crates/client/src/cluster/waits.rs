@@ -1,6 +1,6 @@
 //! The client's part in the wait-for graph that the page servers keep.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -13,13 +13,31 @@ use crate::request::LockWaits;
 
 /// The callers ask again soon, so they do not wait for a failover.
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
-/// The waiters of a hot row need hand-overs and therefore their speculations, so this exceeds their usual wait.
-const SPECULATIVE_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
+/// How often a slow speculation looks for the holders that block it.
+const HOLDER_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The log leader keeps only a few seconds of changes, and rejects older cached reads.
+const MAX_SPECULATIVE_WAIT: Duration = Duration::from_secs(1);
 
-/// The waiters in the last listing, which the client's slow speculations share.
-pub(super) struct RecentWaiters {
+/// The last listing of the client's waits, which its slow speculations share.
+pub(super) struct RecentWaits {
     reply_time: Instant,
-    waiters: BTreeSet<Participant>,
+    holders_by_waiter: BTreeMap<Participant, Vec<Participant>>,
+}
+
+impl RecentWaits {
+    fn new(edges: Vec<WaitEdge>) -> Self {
+        let mut holders_by_waiter = BTreeMap::<_, Vec<_>>::new();
+        edges.into_iter().for_each(|edge| holders_by_waiter.entry(edge.waiter).or_default().push(edge.holder));
+        Self { reply_time: Instant::now(), holders_by_waiter }
+    }
+
+    fn list_holders(&self, waiter: Participant) -> BTreeSet<Participant> {
+        let resolve_row = |&holder| match holder {
+            Participant::Row { .. } => self.list_holders(holder),
+            _ => [holder].into(),
+        };
+        self.holders_by_waiter.get(&waiter).into_iter().flatten().flat_map(resolve_row).collect()
+    }
 }
 
 impl Client {
@@ -51,25 +69,30 @@ impl Client {
         Ok(LockWaits { edges, transactions: self.0.session.list_transactions() })
     }
 
-    /// Returns the elapsed time once it exceeds `SPECULATIVE_WAIT_TIMEOUT` and `id` waits for a lock. It does not return
-    /// for a request that is only slow, as in a cold read or an overload.
+    /// Returns the elapsed time once one holder has blocked `id` in two polls, or any holder does after
+    /// `MAX_SPECULATIVE_WAIT`. It does not return for a request that is only slow, as in a cold read or an overload.
+    ///
+    /// A queue that advances gets the longer limit. Without hand-overs it advances more slowly, so its later waiters
+    /// would reach a short limit too, and the row would never recover.
     pub(crate) async fn detect_long_wait(&self, id: TransactionId) -> Duration {
-        let start_time = Instant::now();
+        let (start_time, mut previous_holders) = (Instant::now(), BTreeSet::new());
         loop {
-            tokio::time::sleep(SPECULATIVE_WAIT_TIMEOUT).await;
-            if Box::pin(self.is_waiting_for_lock(id)).await {
-                return start_time.elapsed();
+            tokio::time::sleep(HOLDER_POLL_INTERVAL).await;
+            let (holders, elapsed) = (Box::pin(self.fetch_recent_holders(id)).await, start_time.elapsed());
+            if holders.iter().any(|holder| previous_holders.contains(holder) || elapsed >= MAX_SPECULATIVE_WAIT) {
+                return elapsed;
             }
+            previous_holders = holders;
         }
     }
 
-    async fn is_waiting_for_lock(&self, id: TransactionId) -> bool {
-        let mut recent = self.0.recent_waiters.lock().await;
-        if recent.as_ref().is_none_or(|recent| recent.reply_time.elapsed() > SPECULATIVE_WAIT_TIMEOUT / 2) {
-            let waiters = self.fetch_own_edges().await.iter().flatten().map(|edge| edge.waiter).collect();
-            *recent = Some(RecentWaiters { reply_time: Instant::now(), waiters });
-        }
-        recent.as_ref().is_some_and(|recent| recent.waiters.contains(&Participant::Transaction(id)))
+    async fn fetch_recent_holders(&self, id: TransactionId) -> BTreeSet<Participant> {
+        let mut recent = self.0.recent_waits.lock().await;
+        let waits = match recent.take().filter(|waits| waits.reply_time.elapsed() < HOLDER_POLL_INTERVAL) {
+            Some(waits) => waits,
+            None => RecentWaits::new(self.fetch_own_edges().await.unwrap_or_default()),
+        };
+        recent.insert(waits).list_holders(Participant::Transaction(id))
     }
 
     /// One page server is enough, because they exchange their edges.
