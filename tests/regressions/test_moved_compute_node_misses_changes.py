@@ -48,7 +48,7 @@ def connect_during_move(deployment: Deployment, new_name: str) -> Iterator[psyco
     cluster.replace_config(text.replace('name = "compute-1"', f'name = "{new_name}"'))
     machines[0].send_signal(signal.SIGHUP)
     cluster.run_command("status", "--wait=120")
-    # The new process fences the old one's session with the log, and the old one opens another.
+    # Both processes have checked the registry by then.
     time.sleep(3)
     with psycopg.connect(old_url, autocommit=True) as connection:
         yield connection
@@ -68,7 +68,6 @@ def check_revoke_applies(deployment: Deployment, new_name: str) -> None:
                 connection.execute("TABLE refunds")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_revoke_reaches_the_old_process(deployment: Deployment):
     check_revoke_applies(deployment, "compute-1")
 

@@ -1,24 +1,15 @@
 """A `cluster_secret` that the configuration accepts works for the administrative commands."""
 
-import pytest
-
-from harness import CommandError
-
 
 def check_commands(start_cluster, secret: str) -> None:
-    try:
-        cluster = start_cluster({"credentials.cluster_secret": secret}, timeout=30)
-    except CommandError as error:
-        assert "invalid configuration" in str(error)
-        return
+    cluster = start_cluster({"credentials.cluster_secret": secret})
     cluster.run_command("status", "--wait=10")
     cluster.query("CREATE TABLE orders AS SELECT 1 AS id")
     cluster.run_command("purge", "orders", "--timeout=20")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_secret_with_a_non_ascii_letter(start_cluster):
-    check_commands(start_cluster, "geheimer-schlüssel-0123456789")
+    check_commands(start_cluster, "geheimer-schlüssel-0123456789 ")
 
 
 def test_ascii_secret_control(start_cluster):

@@ -8,6 +8,7 @@ pub mod ids;
 pub mod increment;
 pub mod key;
 mod lease;
+pub mod process_name;
 pub mod record;
 pub mod row;
 pub mod schema;

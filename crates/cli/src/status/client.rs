@@ -74,7 +74,7 @@ impl StatusClient {
 
     pub async fn fetch_report(&self, node: &NodeConfig) -> Result<NodeReport> {
         let request = self.http_client.get(format!("{}://{}/status", self.scheme, node.admin_address));
-        let response = request.bearer_auth(&self.secret.0).send().await?;
+        let response = request.bearer_auth(self.secret.encode_token()).send().await?;
         ensure!(response.status() != StatusCode::UNAUTHORIZED, "it has another credentials.cluster_secret");
         let report: NodeReport = response.json().await?;
         ensure!(report.process.node == node.name, "{} has its admin_address", report.process.node);

@@ -17,9 +17,10 @@ pub(crate) struct DelayInjector {
 }
 
 impl DelayInjector {
-    /// Each `client_name` gets its own sequence of delays from `settings.injected_delay_seed`.
+    /// Each node gets its own sequence of delays from `settings.injected_delay_seed`.
     pub fn new(config: &ClusterConfig, client_name: &str) -> Self {
-        let seed = foldhash::fast::FixedState::with_seed(config.settings.injected_delay_seed).hash_one(client_name);
+        let node_name = waterline_types::process_name::get_node_name(client_name);
+        let seed = foldhash::fast::FixedState::with_seed(config.settings.injected_delay_seed).hash_one(node_name);
         Self { max_delay_ms: config.settings.injected_delay_ms, random: Mutex::new(StdRng::seed_from_u64(seed)) }
     }
 

@@ -9,6 +9,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
 use waterline_protocol::NodeContext;
 use waterline_protocol::priority::raise_thread_priority;
+use waterline_types::process_name::format_process_name;
 use waterline_types::{Result, error};
 
 use super::deferred_commits::DeferredCommits;
@@ -125,8 +126,13 @@ fn delay_parking() {
 async fn connect_client(context: &NodeContext) -> Result<Client> {
     let cache_bytes = context.node.memory_budget.as_u64() / CACHE_DIVISOR;
     loop {
-        let result =
-            Client::connect_with_row_cache(&context.config, &context.node.name, cache_bytes, cache_bytes).await;
+        let result = Client::connect_with_row_cache(
+            &context.config,
+            &format_process_name(&context.node.name, &context.node.address),
+            cache_bytes,
+            cache_bytes,
+        )
+        .await;
         context.status.lock().problem = result.as_ref().err().map(ToString::to_string);
         if !result.as_ref().is_err_and(|error| error.kind == waterline_types::ErrorKind::Unavailable) {
             return result;

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, Oid};
 use waterline_client::gateway::block_on;
+use waterline_types::process_name::get_node_name;
 use waterline_types::{Lsn, Record, Result, error};
 
 use super::{build_checks, descriptor_upgrade, progress};
@@ -177,6 +178,7 @@ impl Launcher {
         try_run_separately(|storage| store::create_tables(storage, self.last_builtin_oid))?;
         try_run_separately(|storage| fence_earlier_sessions(storage))?;
         object_ids::renew_lease()?;
+        nodes::remove_earlier_processes()?;
         nodes::register_node()?;
         let (lsn, head, databases) = try_run_separately(|storage| {
             let lsn = block_on(storage.fetch_read_position())?.lsn;
@@ -265,7 +267,8 @@ impl Launcher {
 unsafe fn fence_earlier_sessions(storage: &mut store::Storage) -> Result<()> {
     let mut sessions = store::fetch_current_control_state(storage)?.sessions;
     let own_name = nodes::get_own_name();
-    sessions.retain(|_, session| session.client_name == own_name);
+    // A session that format 2 stored has no address in its name.
+    sessions.retain(|_, session| [&*own_name, get_node_name(&own_name)].contains(&&*session.client_name));
     sessions.pop_last();
     sessions
         .into_keys()

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use pgrx::pg_sys;
 use serde::{Deserialize, Serialize};
+use waterline_types::process_name::get_node_name;
 use waterline_types::record::CatalogChange;
 use waterline_types::{ClusterId, Lsn, SequenceId};
 
@@ -114,8 +115,8 @@ struct Refusal {
 impl Refusal {
     fn raise(self) -> ! {
         let detail = match self.sqlstate {
-            "2BP01" | "0A000" => format!("The temporary object is on {}.", self.node_name),
-            _ => format!("The lock is held on {}.", self.node_name),
+            "2BP01" | "0A000" => format!("The temporary object is on {}.", get_node_name(&self.node_name)),
+            _ => format!("The lock is held on {}.", get_node_name(&self.node_name)),
         };
         Report::new(self.sqlstate, self.message).with_detail(detail).raise()
     }
@@ -167,6 +168,7 @@ unsafe fn connect(node: &Node) -> Result<PeerConnection, Failure> {
     let (host, port) = node.address.rsplit_once(':').unwrap_or((&node.address, ""));
     let password = std::fs::read_to_string(PASSWORD_FILE).unwrap_or_default();
     let has_tls = std::fs::exists(CA_CERTIFICATE_FILE).unwrap_or(false);
+    let own_name = nodes::get_own_name();
     let parameters = [
         (c"host", host.trim_matches(['[', ']'])),
         (c"port", port),
@@ -178,7 +180,7 @@ unsafe fn connect(node: &Node) -> Result<PeerConnection, Failure> {
         (c"sslrootcert", CA_CERTIFICATE_FILE),
         (c"sslcertmode", "disable"),
         (c"gssencmode", "disable"),
-        (c"application_name", &nodes::get_own_name()),
+        (c"application_name", get_node_name(&own_name)),
         (c"options", SESSION_OPTIONS),
     ];
     PeerConnection::connect(&parameters, Instant::now() + RESPONSE_TIMEOUT)
@@ -382,7 +384,8 @@ unsafe fn run_on_all(peers: &mut Vec<Peer>, query: &str) -> Option<Report> {
                 return false;
             }
         };
-        refusal = Some(report.with_detail(format!("The conflicting session is on {}.", peer.node.name)));
+        refusal =
+            Some(report.with_detail(format!("The conflicting session is on {}.", get_node_name(&peer.node.name))));
         false
     });
     refusal

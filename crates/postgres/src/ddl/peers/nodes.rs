@@ -8,6 +8,7 @@ use pgrx::pg_sys;
 use serde::{Deserialize, Serialize};
 use waterline_client::gateway::block_on;
 use waterline_client::{LockMode, WaitPolicy};
+use waterline_types::process_name::{format_process_name, get_node_name};
 use waterline_types::record::CatalogChange;
 use waterline_types::{ClusterId, KeyBuilder, KeyRange, Result, SortOrder, error};
 
@@ -16,13 +17,14 @@ use crate::ddl::shared::{PeerTransaction, get_setting, get_state};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Node {
+    /// See `process_name`.
     pub name: String,
     /// The `host:port` of its PostgreSQL.
     pub address: String,
 }
 
 pub unsafe fn get_own_name() -> String {
-    get_setting(c"cluster_name")
+    format_process_name(&get_setting(c"cluster_name"), &get_setting(c"waterline.node_address"))
 }
 
 pub unsafe fn get_cluster_id() -> Result<ClusterId> {
@@ -100,6 +102,14 @@ pub unsafe fn remove_if_fenced(name: &str) -> Result<bool> {
         }
         Ok(is_fenced)
     })
+}
+
+/// Removes the earlier processes of this node that have no session.
+pub unsafe fn remove_earlier_processes() -> Result<()> {
+    let own_name = get_own_name();
+    let mut nodes =
+        list_other_nodes()?.into_iter().filter(|node| get_node_name(&node.name) == get_node_name(&own_name));
+    nodes.try_for_each(|node| remove_if_fenced(&node.name).map(drop))
 }
 
 pub fn hash_name(name: &str) -> u32 {
