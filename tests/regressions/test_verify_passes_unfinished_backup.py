@@ -3,8 +3,6 @@
 import subprocess
 from pathlib import Path
 
-import pytest
-
 from harness import Cluster, CommandError, reserve_ports, wait_until
 
 HANG_MANIFESTS = {"rules": [{"action": "hang", "methods": ["PUT"], "key_contains": "manifest"}]}
@@ -42,7 +40,6 @@ def check_verified_backup_restores(source: Cluster, directory: Path, is_interrup
             restored.stop()
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_verify_fails_for_an_interrupted_backup(cluster, tmp_path):
     check_verified_backup_restores(cluster, tmp_path, is_interrupted=True)
 

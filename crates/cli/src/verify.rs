@@ -31,6 +31,11 @@ pub async fn verify_bucket(arguments: &VerifyArguments) -> Result<()> {
     let store = open_object_store(&config.object_store)?;
     let (lsn, manifest) = arguments.position.load_manifest(&store).await?;
     let (number, watermark) = (manifest.number, manifest.watermark);
+    // An unfinished copy writes in epoch 0. A cluster has a later one, even before its first fold.
+    ensure!(
+        watermark.0 > 0 || manifest.epoch.0 > 0,
+        "the bucket has no database under this prefix; if `restore --from` was interrupted, run it again"
+    );
     let Report { table_count, index_count, file_count, row_count, mut errors } =
         if arguments.quick { verify_objects(&*store, &manifest).await } else { verify_rows(store, manifest).await };
     let read_lsn = (!arguments.position.is_latest()).then_some(lsn.0);

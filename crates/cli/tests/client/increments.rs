@@ -89,7 +89,7 @@ async fn every_version_is_the_sum_of_the_commits_before_it() {
         assert_eq!((version.lsn, decode_counter(&version.row)), (lsn, sum));
     }
     cluster.run_command(&["tier", "--evict"]);
-    cluster.run_command(&["verify"]);
+    cluster.run_command(&["verify", "--bucket-only"]);
     assert_eq!(read_counter(&clients[0]).await, sum);
 }
 
