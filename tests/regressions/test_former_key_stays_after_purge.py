@@ -2,14 +2,12 @@
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, CommandError
 from regressions.test_purge_keeps_unmaintained_index import insert_customers
 from regressions.test_purge_skips_invalid_index import count_stored_values
 
 
-@pytest.mark.parametrize(
-    "is_rewritten", [pytest.param(False, marks=pytest.mark.xfail(reason="known issue", strict=True)), True]
-)
+@pytest.mark.parametrize("is_rewritten", [False, True])
 def test_purge_removes_the_values_of_a_former_key(start_cluster, is_rewritten: bool) -> None:
     cluster: Cluster = start_cluster(computes=1)
     cluster.query("CREATE TABLE customers (id int, passport_number text PRIMARY KEY)")
@@ -20,3 +18,36 @@ def test_purge_removes_the_values_of_a_former_key(start_cluster, is_rewritten: b
         cluster.query("VACUUM FULL customers")
     cluster.run_command("purge", "customers")
     assert count_stored_values(cluster, sample) == 0
+
+
+def test_key_that_was_never_committed(start_cluster) -> None:
+    """No descriptor records this key, as after format 1."""
+    cluster: Cluster = start_cluster(computes=2)
+    cluster.query(
+        """CREATE TABLE customers (id int, passport_number text) PARTITION BY RANGE (id); CREATE INDEX ON customers (id);
+           CREATE TABLE "Old; customers" PARTITION OF customers FOR VALUES FROM (0) TO (15000);
+           CREATE TABLE new_customers PARTITION OF customers DEFAULT"""
+    )
+    sample = insert_customers(cluster)
+    cluster.query(
+        """ALTER TABLE "Old; customers" ADD CONSTRAINT former_key PRIMARY KEY (passport_number);
+           ALTER TABLE "Old; customers" DROP CONSTRAINT former_key"""
+    )
+    cluster.query("ALTER TABLE customers DROP passport_number")
+    storage_query = "SELECT pg_relation_filenode('new_customers')"
+    storage_id = cluster.query(storage_query)
+    cluster.run_command("purge", "customers")
+    assert cluster.query("SELECT count(*) FROM customers") == [(20_000,)]
+    assert count_stored_values(cluster, sample) == 0
+    assert cluster.query(storage_query) == storage_id
+    cluster.run_command("verify")
+
+
+def test_purge_fails_if_it_cannot_replace_the_keys(start_cluster) -> None:
+    cluster: Cluster = start_cluster(computes=1)
+    cluster.query("CREATE TABLE customers (id int PRIMARY KEY); INSERT INTO customers VALUES (1)")
+    cluster.query("ALTER TABLE customers DROP CONSTRAINT customers_pkey; CREATE TABLE visits AS SELECT 1 AS id")
+    cluster.kill_node(cluster.get_node_names("compute")[0])
+    cluster.run_command("purge", "visits")
+    with pytest.raises(CommandError, match="dropped primary key"):
+        cluster.run_command("purge", "customers")

@@ -1,18 +1,20 @@
 //! `waterline purge`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
-use waterline_client::Client;
+use waterline_client::{Client, ScanOptions, Snapshot};
+use waterline_compute::table_rewrite::rewrite_table;
 use waterline_metadata::verify::has_table_name;
 use waterline_protocol::analytics::{Tables, collect_partitions};
 use waterline_protocol::log::GetControlState;
 use waterline_protocol::page::{PageRequest, PurgeLayers};
 use waterline_protocol::transport::{Peer, Transport};
 use waterline_protocol::{ClusterConfig, LogClient, Role};
+use waterline_types::key::is_generated_key;
 use waterline_types::record::CatalogChange;
-use waterline_types::{ControlState, ErrorKind, Record, TableId};
+use waterline_types::{ControlState, ErrorKind, KeyRange, Record, TableDescriptor, TableId};
 
 use crate::target::Target;
 use crate::tier::{call_page_servers, request_fold, wait_for_catalog};
@@ -50,6 +52,46 @@ async fn drop_unmaintained_indexes(config: &ClusterConfig, control: &ControlStat
     Ok(())
 }
 
+/// Returns whether a row of `table` is keyed by a dropped primary key. The descriptor does not record one that format 1
+/// dropped, or one that was added and dropped in a single transaction.
+async fn has_former_keys(client: &Client, table: TableId) -> Result<bool> {
+    let mut transaction = client.open_transaction();
+    let lsn = transaction.fetch_read_position().await?.lsn;
+    transaction.lease_history(lsn).await?;
+    let options = ScanOptions { columns: Some(Vec::new()), ..ScanOptions::default() };
+    let mut scan = transaction.open_scan(table, KeyRange::ALL, Snapshot::at(lsn), options);
+    let mut has_former_key = false;
+    while !has_former_key && let Some(mut batch) = transaction.next_batch(&mut scan).await? {
+        while let Some(row) = batch.next_row() {
+            has_former_key |= !is_generated_key(row.key);
+        }
+    }
+    transaction.close_scan(scan);
+    transaction.rollback().await?;
+    Ok(has_former_key)
+}
+
+/// A row keeps its key when the primary key is dropped, and with it the values that those columns had then.
+async fn replace_former_keys(config: &ClusterConfig, control: &ControlState, tables: &[TableId]) -> Result<()> {
+    let is_unkeyed = |table: &TableDescriptor| {
+        table.index.is_none()
+            && !table.columns.iter().flat_map(|column| &column.sql_type).any(|each| each.is_primary_key)
+    };
+    let tables: Vec<_> = tables.iter().map(|id| &control.tables[id]).filter(|table| is_unkeyed(table)).collect();
+    if tables.is_empty()
+        || config.iter_nodes(Role::Compute).next().is_none() && tables.iter().all(|table| table.lacks_sql_types())
+    {
+        return Ok(());
+    }
+    let client = Client::connect(config, "purge", 0).await?;
+    for table in tables {
+        if has_former_keys(&client, table.id).await? {
+            rewrite_table(config, table).await?;
+        }
+    }
+    Ok(())
+}
+
 pub async fn purge_table(arguments: &PurgeArguments) -> Result<()> {
     let config = arguments.target.load_config()?;
     ensure!(config.iter_nodes(Role::Compactor).next().is_some(), "the cluster has no compactor");
@@ -57,10 +99,16 @@ pub async fn purge_table(arguments: &PurgeArguments) -> Result<()> {
     let log = LogClient::new(&config, &transport);
     let control = log.call_leader(&GetControlState).await?;
     let tables = list_tables(&control.tables, &arguments.table)?;
+    let (start_time, timeout) = (Instant::now(), Duration::from_secs(arguments.timeout));
+    // A failure is reported after the request, so that all other deleted data is purged.
+    let key_result = tokio::time::timeout(timeout, replace_former_keys(&config, &control, &tables)).await;
+    let key_result = key_result.unwrap_or_else(|_| Err(anyhow!("timed out after {timeout:?}")));
+    let control = log.call_leader(&GetControlState).await?;
+    let tables = list_tables(&control.tables, &arguments.table)?;
     drop_unmaintained_indexes(&config, &control, &tables).await?;
     // The cluster does everything from here on. The rest of the command only hastens it and waits.
     let lsn = log.submit(Record::RequestPurge(tables)).await?.lsn;
-    let timeout = Duration::from_secs(arguments.timeout);
+    key_result.context("the rows' keys may still hold the values of a dropped primary key; run the purge again")?;
     let run_purge = async {
         request_fold(&config, &transport, lsn).await?;
         let layer_purge_lsn = loop {
@@ -76,7 +124,7 @@ pub async fn purge_table(arguments: &PurgeArguments) -> Result<()> {
         let purge_layers = async |peer: Peer<PageRequest>| peer.call_with_timeout(&request, timeout).await;
         call_page_servers(&config, &transport, "purge", purge_layers).await
     };
-    tokio::time::timeout(timeout, run_purge)
+    tokio::time::timeout(timeout.saturating_sub(start_time.elapsed()), run_purge)
         .await
         .map_err(|_| anyhow!("the purge is still running after {timeout:?}"))??;
     println!("purged_lsn {lsn}");

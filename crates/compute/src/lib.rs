@@ -6,9 +6,11 @@ pub mod index_verification;
 mod pool;
 mod postgres;
 mod prefetch;
+mod psql;
 mod row_queues;
 mod scheduler;
 mod session;
+pub mod table_rewrite;
 
 use std::os::unix::net::UnixListener;
 use std::sync::Arc;

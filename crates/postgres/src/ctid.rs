@@ -19,7 +19,7 @@ use waterline_types::{Lsn, TableId};
 use crate::builtin::{BuiltinFunction, replace_function};
 use crate::error::{OrRaise, raise_unsupported};
 use crate::local::BackendLocal;
-use crate::{ffi, handle, table};
+use crate::{ffi, handle};
 
 /// `TIDEqualOperator`.
 const TID_EQUALITY_OPERATOR: u32 = 387;
@@ -106,7 +106,7 @@ unsafe extern "C-unwind" fn evaluate_function(oid: u32, call: FunctionCallInfo) 
     let order = left.cmp(&right);
     let is_decided_by_key = (left.origin, left.table) == (right.origin, right.table) && order != Ordering::Equal;
     // A sort may serve only to group or join. The planner refuses one whose order is visible.
-    if is_decided_by_key && oid != pg_sys::F_BTTIDCMP && !table::is_generated_key(&left.key) {
+    if is_decided_by_key && oid != pg_sys::F_BTTIDCMP && !waterline_types::key::is_generated_key(&left.key) {
         raise_unknown_order();
     }
     match oid {

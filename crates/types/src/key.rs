@@ -139,6 +139,11 @@ pub fn skip_components(key: &[u8], component_count: usize) -> Option<&[u8]> {
     (0..component_count).try_fold(key, |rest, _| Some(split_first_component(rest)?.1))
 }
 
+/// Returns whether `key` is a row id, which holds no column's value. A primary key has no null.
+pub fn is_generated_key(key: &[u8]) -> bool {
+    skip_components(key, 1) == Some(KeyBuilder::new().push_null(SortOrder::ASCENDING).as_bytes())
+}
+
 /// Returns a bound above every key whose leading components are `prefix`, and below every other greater key.
 pub fn get_prefix_end(prefix: &[u8]) -> Bytes {
     [prefix, &[TAG_UPPER_BOUND]].concat().into()

@@ -29,7 +29,6 @@ pub use self::lock::{
 };
 pub use self::moves::{Destination, find_committed_move};
 pub use self::relocation::Relocation;
-pub use self::row_id::is_generated_key;
 pub use self::scan::get_slot_scan;
 pub use self::storage::{
     clear_new_storage, copy_table, declare_new_storage, is_built_above, is_new_storage, is_newer_storage, record_build,

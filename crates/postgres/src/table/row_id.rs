@@ -5,7 +5,6 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use waterline_client::gateway::block_on;
-use waterline_types::key::skip_components;
 use waterline_types::record::SequenceDefinition;
 use waterline_types::{KeyBuilder, Record, SequenceId, SortOrder, error};
 
@@ -29,10 +28,6 @@ fn allocate_ids(count: u32) -> Range<i64> {
         let range = range.ok_or_else(|| error!(Internal, "the log allocated no row ids"))?;
         Ok(range.first..range.first + i64::from(range.count))
     })
-}
-
-pub fn is_generated_key(key: &[u8]) -> bool {
-    skip_components(key, 1) == Some(KeyBuilder::new().push_null(SortOrder::ASCENDING).as_bytes())
 }
 
 /// Rows keep their keys when the primary key is dropped. The null makes a generated key differ from all of those.
