@@ -12,6 +12,8 @@ CASES = {
     "drop_table": ("DROP TABLE orders", "SCHEMA CONCURRENTLY {schema}", "REINDEX"),
     "drop_index": ("DROP INDEX totals", "TABLE CONCURRENTLY orders", "REINDEX"),
     "change_owner": ("ALTER TABLE orders OWNER TO postgres", "TABLE CONCURRENTLY orders", "42501"),
+    "rename_index": ("ALTER INDEX totals RENAME TO amounts", "TABLE CONCURRENTLY orders", "REINDEX"),
+    "drop_named_table": ("DROP TABLE orders", "TABLE CONCURRENTLY orders", "42P01"),
 }
 
 
@@ -30,7 +32,6 @@ def reindex_behind_change(cluster: Cluster, case: str, ending: str) -> str:
 
 
 @pytest.mark.parametrize("case", CASES)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_committed_change(shared_cluster: Cluster, case: str) -> None:
     assert reindex_behind_change(shared_cluster, case, "COMMIT") == CASES[case][2]
 
@@ -38,3 +39,14 @@ def test_committed_change(shared_cluster: Cluster, case: str) -> None:
 @pytest.mark.parametrize("case", CASES)
 def test_rolled_back_change_control(shared_cluster: Cluster, case: str) -> None:
     assert reindex_behind_change(shared_cluster, case, "ROLLBACK") == "REINDEX"
+
+
+@pytest.mark.parametrize("target", ["TABLE CONCURRENTLY orders", "INDEX CONCURRENTLY ids", "SCHEMA CONCURRENTLY {}"])
+def test_index_becomes_the_primary_key(shared_cluster: Cluster, target: str) -> None:
+    with open_sessions(shared_cluster, 0, 1) as (holder, waiter):
+        holder.run_checked("CREATE TABLE orders AS SELECT 1 AS id; CREATE UNIQUE INDEX ids ON orders (id)")
+        schema, index_oid = holder.run("SELECT current_schema, 'ids'::regclass::oid").split(",")
+        holder.run_checked("BEGIN; ALTER TABLE orders ADD PRIMARY KEY USING INDEX ids")
+        future = waiter.start_blocked(f"REINDEX {target.format(schema)}")
+        holder.run_checked("COMMIT")
+        assert (get_summary(future), waiter.run("SELECT 'ids'::regclass::oid")) == ("REINDEX", index_oid)

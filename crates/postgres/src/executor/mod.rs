@@ -254,7 +254,7 @@ unsafe extern "C-unwind" fn run_utility(
     destination: *mut pg_sys::DestReceiver,
     completion: *mut pg_sys::QueryCompletion,
 ) {
-    let run_statement = |plan, is_read_only| match NEXT_UTILITY_HOOK.get() {
+    let run_statement = |plan, is_read_only, context| match NEXT_UTILITY_HOOK.get() {
         Some(hook) => ffi::call_guarded!(hook(
             plan,
             text,

@@ -1,7 +1,6 @@
 //! Gives storage's descriptors the PostgreSQL types of their columns, which analytics needs to interpret stored text.
 
 use std::collections::BTreeSet;
-use std::ffi::CString;
 
 use pgrx::pg_sys::{self, Oid};
 use waterline_client::gateway::block_on;
@@ -9,7 +8,7 @@ use waterline_types::{SqlType, TableDescriptor};
 
 use crate::codec::key::{get_collation_order, is_builtin_c_utf8};
 use crate::ddl::catalog::store;
-use crate::ddl::catalog::{OpenRelation, to_string};
+use crate::ddl::catalog::{OpenRelation, list_databases, to_string};
 use crate::ffi::get_attributes;
 use crate::relation::{get_storage_id, is_stored};
 
@@ -62,9 +61,9 @@ pub unsafe fn has_dropped_key_column(relation: &OpenRelation) -> bool {
 /// Skips the names that no database has. No transaction may be open.
 pub unsafe fn find_database_oids<'a>(names: impl Iterator<Item = &'a str>) -> BTreeSet<u32> {
     pg_sys::StartTransactionCommand();
-    let names = BTreeSet::from_iter(names).into_iter().filter_map(|name| CString::new(name).ok());
-    let oids =
-        names.map(|name| pg_sys::get_database_oid(name.as_ptr(), true).to_u32()).filter(|&oid| oid != 0).collect();
+    let (names, mut databases) = (BTreeSet::from_iter(names), list_databases());
+    databases.retain(|database| names.contains(&*to_string(database.datname.data.as_ptr())));
+    let oids = databases.iter().map(|database| database.oid.into()).collect();
     pg_sys::AbortCurrentTransaction();
     oids
 }

@@ -72,6 +72,12 @@ unsafe fn scan_dependencies(index: u32, mut keys: [pg_sys::ScanKeyData; 2]) -> V
     scan_catalog(&dependencies, index.into(), &mut keys).into_iter().map(|tuple| *get_form(tuple)).collect()
 }
 
+/// Uses no index, which a process without a database may be unable to open.
+pub unsafe fn list_databases<'a>() -> Vec<&'a pg_sys::FormData_pg_database> {
+    let rows = scan_catalog(&OpenRelation::open(DATABASE.into(), pg_sys::AccessShareLock), Oid::INVALID, &mut []);
+    rows.into_iter().map(|row| &*get_form(row)).collect()
+}
+
 /// The new state of one catalog row.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RowChange {

@@ -32,6 +32,7 @@ pub enum LockKind {
     Table,
     Liveness,
     IndexCreation,
+    DatabaseName,
 }
 
 /// The tables whose writers the current transaction has excluded.
@@ -48,7 +49,7 @@ pub fn get_wait_policy() -> WaitPolicy {
 }
 
 /// Locks `keys` of `LOCKS`. Returns false if `wait_policy` has ended a wait.
-pub(super) fn try_lock_keys(keys: &[Bytes], mode: LockMode, wait_policy: WaitPolicy) -> bool {
+pub fn try_lock_keys(keys: &[Bytes], mode: LockMode, wait_policy: WaitPolicy) -> bool {
     let request_locks =
         || match transaction::try_with(|storage| block_on(storage.lock_many(LOCKS, keys, mode, wait_policy, false))) {
             Err(error) if error.kind != ErrorKind::LockNotAvailable => transaction::raise_storage_error(error),
@@ -63,7 +64,7 @@ pub(super) fn try_lock_keys(keys: &[Bytes], mode: LockMode, wait_policy: WaitPol
 }
 
 #[cold]
-pub(super) unsafe fn raise_lock_refusal(relation: Oid, wait_policy: WaitPolicy) -> ! {
+pub unsafe fn raise_lock_refusal(relation: Oid, wait_policy: WaitPolicy) -> ! {
     let message = match pg_sys::get_rel_name(relation).as_ref() {
         _ if wait_policy != WaitPolicy::NoWait => "canceling statement due to lock timeout".to_owned(),
         Some(name) => format!("could not obtain lock on relation \"{}\"", to_string(name)),

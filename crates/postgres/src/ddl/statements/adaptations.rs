@@ -8,7 +8,7 @@ use waterline_client::WaitPolicy;
 
 use super::sequence_rewrite::{prepare_sequence_rewrite, require_copied_states};
 use super::type_changes::{adapt_reshaped_relations, force_rewrite, lock_outdated_indexes, rewrite_renamed_labels};
-use super::{databases, index_changes, partitions, queues, remote_dependents, restarts};
+use super::{database_names, databases, index_changes, partitions, queues, remote_dependents, restarts};
 use crate::ddl::catalog::{FIRST_USER_OID, OpenRelation, to_string};
 use crate::ddl::locks::{dependencies, fence, missed};
 use crate::ddl::peers;
@@ -22,6 +22,7 @@ const LOCAL_ACCESS_METHOD: &CStr = c"local_heap";
 /// May modify `statement`.
 pub unsafe fn prepare_statement(statement: *mut Node) {
     queues::queue_statement(statement, get_wait_policy(statement));
+    database_names::lock_names(statement);
     match (*statement).type_ {
         NodeTag::T_CreateStmt => {
             let create = &mut *statement.cast::<pg_sys::CreateStmt>();
@@ -117,7 +118,7 @@ pub unsafe fn find_option(options: *mut pg_sys::List, name: &CStr) -> Option<*mu
     iter_pointers::<pg_sys::DefElem>(options).find(|&option| CStr::from_ptr((*option).defname) == name)
 }
 
-unsafe fn check_database_is_unused(name: *const std::ffi::c_char) {
+pub unsafe fn check_database_is_unused(name: *const std::ffi::c_char) {
     let database = pg_sys::get_database_oid(name, true);
     if database != Oid::INVALID && database != pg_sys::MyDatabaseId {
         peers::broadcast(&peers::PeerRequest::CheckDatabaseIsUnused { database: database.into() });

@@ -4,12 +4,14 @@
 use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use pgrx::pg_sys::panic::CaughtError;
+use pgrx::pg_sys::panic::{CaughtError, ErrorReport};
 use pgrx::pg_sys::{self, FormData_pg_index, Node, NodeTag, Oid};
 
 use super::adaptations::{find_option, find_shared_relation};
 use super::databases::BOOTSTRAP_SUPERUSER;
-use super::partitions::list_partitions;
+use super::event_triggers;
+use super::partitions::{is_partitioned, list_partitions};
+use super::queues::get_table;
 use crate::ddl::catalog::{self, FIRST_USER_OID, OpenRelation, get_form, scan_catalog};
 use crate::ddl::locks::HeldLock;
 use crate::ddl::peers;
@@ -37,30 +39,45 @@ pub unsafe fn run_build(
     run_statement: impl Fn(*mut pg_sys::PlannedStmt),
 ) {
     let statement = (*plan).utilityStmt;
+    if pgrx::is_a(statement, NodeTag::T_ReindexStmt) && !pg_sys::IsInTransactionBlock(is_top_level) {
+        lock_named_relation(&*statement.cast());
+    }
     let Some(indexes) = split_reindex(statement) else { return run_with_cleanup(|| run_statement(plan)) };
-    let _event_state = pg_sys::EventTriggerBeginCompleteQuery().then(|| EventTriggerState);
-    pg_sys::EventTriggerDDLCommandStart(statement);
-    pg_sys::PreventInTransactionBlock(is_top_level, c"REINDEX CONCURRENTLY".as_ptr());
-    check_reindex_privilege(&*statement.cast());
-    for index in indexes {
-        run_with_cleanup(|| rebuild_index(&*statement.cast(), index));
-    }
-    pg_sys::EventTriggerDDLCommandEnd(statement);
+    event_triggers::run_with_triggers(statement, || {
+        pg_sys::PreventInTransactionBlock(is_top_level, c"REINDEX CONCURRENTLY".as_ptr());
+        check_reindex_privilege(&*statement.cast());
+        for index in indexes {
+            run_with_cleanup(|| rebuild_index(&*statement.cast(), index));
+        }
+    });
 }
 
-/// Collects the commands that `ddl_command_end` reports.
-struct EventTriggerState;
-
-impl Drop for EventTriggerState {
-    fn drop(&mut self) {
-        // SAFETY: the value exists only if `EventTriggerBeginCompleteQuery` has returned true.
-        unsafe { pg_sys::EventTriggerEndCompleteQuery() };
+/// Locks the table or index that `statement` names, if the role may reindex it. Its indexes and privileges may change during
+/// the wait, so they must be read afterwards.
+unsafe fn lock_named_relation(statement: &pg_sys::ReindexStmt) {
+    let find_relation = || statement.relation.as_ref().and_then(|name| find_shared_relation(name));
+    while let Some(relation) = find_relation()
+        && may_maintain_table(get_table(relation))
+    {
+        let (oids, mode) = ([get_table(relation), relation], pg_sys::ShareUpdateExclusiveLock as i32);
+        oids.iter().for_each(|&oid| pg_sys::LockRelationOid(oid, mode));
+        if find_relation() == Some(relation) {
+            return;
+        }
+        oids.iter().for_each(|&oid| pg_sys::UnlockRelationOid(oid, mode));
     }
 }
 
-/// Runs `statement` for the index `oid` alone. PostgreSQL checks no privilege on the indexes that a statement does not name,
-/// but exports no function without those checks. So the first transaction, which looks up the name, runs as a superuser. It
-/// evaluates the index's expressions as the table's owner.
+unsafe fn may_maintain_table(table: Oid) -> bool {
+    pg_sys::pg_class_aclcheck_ext(table, pg_sys::GetUserId(), pg_sys::ACL_MAINTAIN.into(), &mut false)
+        == pg_sys::AclResult::ACLCHECK_OK
+}
+
+fn is_row_key(index: &FormData_pg_index) -> bool {
+    index.indisprimary && index.indimmediate
+}
+
+/// Runs `statement` for the index `oid` alone, unless that has been dropped or has become the primary key.
 unsafe fn rebuild_index(statement: &pg_sys::ReindexStmt, oid: Oid) {
     // No deferred trigger or holdable cursor may be left for that transaction's commit.
     if pg_sys::ActiveSnapshotSet() {
@@ -70,12 +87,39 @@ unsafe fn rebuild_index(statement: &pg_sys::ReindexStmt, oid: Oid) {
     pg_sys::StartTransactionCommand();
     // The statement commits, so it must start in a lasting context, and pops the snapshot that it starts with.
     pg_sys::MemoryContextSwitchTo(pg_sys::PortalContext);
-    let (namespace, name) = (pg_sys::get_namespace_name(pg_sys::get_rel_namespace(oid)), pg_sys::get_rel_name(oid));
-    if namespace.is_null() || name.is_null() {
+    let mode = pg_sys::ShareUpdateExclusiveLock;
+    if ![get_table(oid), oid].into_iter().all(|oid| OpenRelation::try_open(oid, mode).is_some())
+        || is_row_key(&*(*OpenRelation::open(oid, mode).0).rd_index)
+    {
         return;
     }
+    let namespace = pg_sys::get_rel_namespace(oid);
+    let relation = pg_sys::makeRangeVar(pg_sys::get_namespace_name(namespace), pg_sys::get_rel_name(oid), -1);
+    let kind = pg_sys::ReindexObjectType::REINDEX_OBJECT_INDEX;
+    if statement.kind != kind && !pg_sys::get_index_isvalid(oid) {
+        let [schema, name] = [(*relation).schemaname, (*relation).relname].map(|name| catalog::to_string(name));
+        let code = pgrx::PgSqlErrorCode::ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE;
+        return ErrorReport::new(
+            code,
+            format!("skipping reindex of invalid index \"{schema}.{name}\""),
+            "rebuild_index",
+        )
+        .set_hint("Use DROP INDEX or REINDEX INDEX.")
+        .report(pgrx::PgLogLevel::WARNING);
+    }
+    let usage =
+        pg_sys::object_aclcheck(pg_sys::NamespaceRelationId, namespace, pg_sys::GetUserId(), pg_sys::ACL_USAGE.into());
+    if usage != pg_sys::AclResult::ACLCHECK_OK || !may_maintain_table(get_table(oid)) {
+        switch_to_superuser();
+    }
     pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
-    let (kind, relation) = (pg_sys::ReindexObjectType::REINDEX_OBJECT_INDEX, pg_sys::makeRangeVar(namespace, name, -1));
+    pg_sys::ExecReindex(std::ptr::null_mut(), &pg_sys::ReindexStmt { kind, relation, ..*statement }, true);
+}
+
+/// PostgreSQL checks no privilege on the indexes that a statement does not name, but exports no function without those checks.
+/// So for a role that would fail them, the transaction that looks up the locked index runs as a superuser. It evaluates the
+/// index's expressions as the table's owner.
+unsafe fn switch_to_superuser() {
     let (mut user, mut security_context) = (Oid::INVALID, 0);
     pg_sys::GetUserIdAndSecContext(&mut user, &mut security_context);
     ORIGINAL_USER.set(Some((user, security_context)));
@@ -83,7 +127,6 @@ unsafe fn rebuild_index(statement: &pg_sys::ReindexStmt, oid: Oid) {
         BOOTSTRAP_SUPERUSER.into(),
         security_context | pg_sys::SECURITY_LOCAL_USERID_CHANGE as i32,
     );
-    pg_sys::ExecReindex(std::ptr::null_mut(), &pg_sys::ReindexStmt { kind, relation, ..*statement }, true);
 }
 
 /// Must run before a transaction's changes are published, and when it aborts.
@@ -96,7 +139,7 @@ pub unsafe fn restore_user() {
 
 /// The check that PostgreSQL makes on the named object, which a split statement no longer names.
 unsafe fn check_reindex_privilege(statement: &pg_sys::ReindexStmt) {
-    use pg_sys::AclResult::{ACLCHECK_NO_PRIV, ACLCHECK_NOT_OWNER, ACLCHECK_OK};
+    use pg_sys::AclResult::{ACLCHECK_NO_PRIV, ACLCHECK_NOT_OWNER};
     use pg_sys::ObjectType::*;
     use pg_sys::ReindexObjectType::*;
     let role = pg_sys::GetUserId();
@@ -121,11 +164,8 @@ unsafe fn check_reindex_privilege(statement: &pg_sys::ReindexStmt) {
         }
         kind => {
             let relation = pg_sys::RangeVarGetRelidExtended(statement.relation, 0, 0, None, std::ptr::null_mut());
-            let (table, object_type) = match kind {
-                REINDEX_OBJECT_INDEX => (pg_sys::IndexGetRelation(relation, false), OBJECT_INDEX),
-                _ => (relation, OBJECT_TABLE),
-            };
-            if pg_sys::pg_class_aclcheck(table, role, pg_sys::ACL_MAINTAIN.into()) != ACLCHECK_OK {
+            let object_type = if kind == REINDEX_OBJECT_INDEX { OBJECT_INDEX } else { OBJECT_TABLE };
+            if !may_maintain_table(get_table(relation)) {
                 pg_sys::aclcheck_error(ACLCHECK_NO_PRIV, object_type, (*statement.relation).relname);
             }
         }
@@ -155,28 +195,26 @@ unsafe fn run_with_cleanup(run_statement: impl FnOnce()) {
     pg_sys::ReThrowError(error);
 }
 
-/// Returns the indexes that a concurrent REINDEX selects, without the primary keys, which are the tables
-/// themselves. Returns `None` if there is no such key.
+/// Returns the indexes that a concurrent REINDEX selects, without the primary keys, which are the tables themselves.
+/// Returns `None` if PostgreSQL cannot meet such a key. A table that is not locked yet may still get one.
 unsafe fn split_reindex(statement: *mut Node) -> Option<Vec<Oid>> {
     use pg_sys::ReindexObjectType::*;
     let statement = pgrx::is_a(statement, NodeTag::T_ReindexStmt).then(|| &*statement.cast::<pg_sys::ReindexStmt>())?;
+    let relation = if statement.relation.is_null() { None } else { Some(find_shared_relation(statement.relation)?) };
+    let partitions = relation.map(|oid| list_partitions(oid)).unwrap_or_default();
+    let names_index = relation.is_some_and(|oid| get_table(oid) != oid);
     let is_selected: Box<dyn Fn(&FormData_pg_index) -> bool> = match statement.kind {
-        REINDEX_OBJECT_INDEX => {
-            let indexes = list_partitions(find_shared_relation(statement.relation)?);
-            Box::new(move |index| indexes.contains(&index.indexrelid))
-        }
-        REINDEX_OBJECT_TABLE => {
-            let tables = list_partitions(find_shared_relation(statement.relation)?);
-            Box::new(move |index| index.indisvalid && tables.contains(&index.indrelid))
-        }
+        REINDEX_OBJECT_INDEX if names_index => Box::new(|index| partitions.contains(&index.indexrelid)),
+        REINDEX_OBJECT_TABLE if !names_index => Box::new(|index| partitions.contains(&index.indrelid)),
         REINDEX_OBJECT_SCHEMA => {
-            let namespace = pg_sys::get_namespace_oid(statement.name, false);
-            Box::new(move |index| index.indisvalid && pg_sys::get_rel_namespace(index.indrelid) == namespace)
+            let namespace = Some(pg_sys::get_namespace_oid(statement.name, false))
+                .filter(|&oid| !pg_sys::IsCatalogNamespace(oid) && !pg_sys::isAnyTempNamespace(oid))?;
+            Box::new(move |index| pg_sys::get_rel_namespace(index.indrelid) == namespace)
         }
         REINDEX_OBJECT_DATABASE
             if statement.name.is_null() || pg_sys::get_database_oid(statement.name, true) == pg_sys::MyDatabaseId =>
         {
-            Box::new(|index| index.indisvalid)
+            Box::new(|_| true)
         }
         _ => return None,
     };
@@ -187,9 +225,9 @@ unsafe fn split_reindex(statement: *mut Node) -> Option<Vec<Oid>> {
     };
     let rows = scan_catalog(&OpenRelation::open(catalog::INDEX.into(), pg_sys::AccessShareLock), Oid::INVALID, &mut []);
     let indexes = rows.into_iter().map(|row| &*get_form(row)).filter(|index| is_selected(index) && is_stored(index));
-    let (keys, indexes): (Vec<&FormData_pg_index>, Vec<_>) =
-        indexes.partition(|index| index.indisprimary && index.indimmediate);
-    (!keys.is_empty()).then(|| indexes.iter().map(|index| index.indexrelid).collect())
+    let (keys, indexes): (Vec<&FormData_pg_index>, Vec<_>) = indexes.partition(|index| is_row_key(index));
+    (!keys.is_empty() || relation.is_none_or(|oid| is_partitioned(oid)))
+        .then(|| indexes.iter().map(|index| index.indexrelid).collect())
 }
 
 unsafe fn clear_ready_flag(oid: Oid) {

@@ -3,7 +3,9 @@
 pub mod adaptations;
 pub mod concurrent_index;
 mod database_drop;
+mod database_names;
 pub mod databases;
+mod event_triggers;
 mod index_changes;
 pub mod partitions;
 mod queues;
@@ -109,20 +111,20 @@ impl Drop for EnclosingChanges {
     }
 }
 
-/// Runs `plan` through `run_statement`, which takes a plan and whether it must leave that unchanged.
+/// Runs `plan` through `run_statement`, which takes a plan, whether it must leave that unchanged, and a context.
 pub unsafe fn run_utility(
     plan: *mut pg_sys::PlannedStmt,
     is_read_only_tree: bool,
     context: pg_sys::ProcessUtilityContext::Type,
-    run_statement: impl Fn(*mut pg_sys::PlannedStmt, bool),
+    run_statement: impl Fn(*mut pg_sys::PlannedStmt, bool, pg_sys::ProcessUtilityContext::Type),
 ) {
     // The bootstrap script runs in single-user mode, and its objects are not replicated.
     if !pg_sys::IsPostmasterEnvironment {
-        return run_statement(plan, is_read_only_tree);
+        return run_statement(plan, is_read_only_tree, context);
     }
     let tag = (*(*plan).utilityStmt).type_;
     if tag == NodeTag::T_VariableSetStmt && exported_snapshot::is_import(&*(*plan).utilityStmt.cast()) {
-        let lsn = exported_snapshot::run_import(plan, |local_plan| run_statement(local_plan, false));
+        let lsn = exported_snapshot::run_import(plan, |local_plan| run_statement(local_plan, false, context));
         // The indexes and the storage that a plan reads depend on the position.
         pg_sys::ResetPlanCache();
         return crate::snapshot::import_position(lsn);
@@ -132,7 +134,7 @@ pub unsafe fn run_utility(
     }
     let kind = classify_statement(tag);
     if kind == StatementKind::Other {
-        run_statement(plan, is_read_only_tree);
+        run_statement(plan, is_read_only_tree, context);
         match tag {
             NodeTag::T_DiscardStmt => discard_session_state(&*(*plan).utilityStmt.cast()),
             NodeTag::T_CopyStmt | NodeTag::T_PrepareStmt => missed::check_held_locks(fence::get_wait_policy()),
@@ -161,7 +163,7 @@ unsafe fn run_attempt(
     plan: *mut pg_sys::PlannedStmt,
     kind: StatementKind,
     context: pg_sys::ProcessUtilityContext::Type,
-    run_statement: impl Fn(*mut pg_sys::PlannedStmt, bool),
+    run_statement: impl Fn(*mut pg_sys::PlannedStmt, bool, pg_sys::ProcessUtilityContext::Type),
 ) {
     // PostgreSQL modifies the tree that it runs, and `finish_statement` needs the original.
     let plan = pg_sys::copyObjectImpl(plan.cast()).cast::<pg_sys::PlannedStmt>();
@@ -183,18 +185,26 @@ unsafe fn run_attempt(
     {
         return;
     }
-    if concurrent_index::is_concurrent_build((*plan).utilityStmt) {
-        concurrent_index::run_build(plan, is_top_level, |plan| run_statement(plan, true));
+    let run_plans = |context| {
+        if concurrent_index::is_concurrent_build((*plan).utilityStmt) {
+            concurrent_index::run_build(plan, is_top_level, |plan| run_statement(plan, true, context));
+        } else {
+            run_statement(plan, true, context);
+        }
+        if kind == StatementKind::Definition && !is_subcommand {
+            adaptations::finish_statement((*plan).utilityStmt);
+        }
+        if let Some(plan) = foreign_key_plan {
+            pg_sys::CommandCounterIncrement();
+            run_statement(plan, true, context);
+            adaptations::finish_statement((*plan).utilityStmt);
+        }
+    };
+    if !is_subcommand && event_triggers::defers_triggers((*plan).utilityStmt) {
+        let context = pg_sys::ProcessUtilityContext::PROCESS_UTILITY_SUBCOMMAND;
+        event_triggers::run_with_triggers((*plan).utilityStmt, || run_plans(context));
     } else {
-        run_statement(plan, true);
-    }
-    if kind == StatementKind::Definition && !is_subcommand {
-        adaptations::finish_statement((*plan).utilityStmt);
-    }
-    if let Some(plan) = foreign_key_plan {
-        pg_sys::CommandCounterIncrement();
-        run_statement(plan, true);
-        adaptations::finish_statement((*plan).utilityStmt);
+        run_plans(context);
     }
 }
 

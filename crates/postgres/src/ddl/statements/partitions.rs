@@ -95,12 +95,16 @@ pub unsafe fn iter_affected_ancestors(link: &InheritanceForm) -> impl Iterator<I
     iter_ancestors(link.parent).chain([link.parent]).filter(is_table)
 }
 
+pub unsafe fn is_partitioned(relation: Oid) -> bool {
+    matches!(
+        pg_sys::get_rel_relkind(relation) as u8,
+        pg_sys::RELKIND_PARTITIONED_TABLE | pg_sys::RELKIND_PARTITIONED_INDEX
+    )
+}
+
 /// Returns a table or an index, and its partitions at all levels.
 pub unsafe fn list_partitions(relation: Oid) -> Vec<Oid> {
-    match pg_sys::get_rel_relkind(relation) as u8 {
-        pg_sys::RELKIND_PARTITIONED_TABLE | pg_sys::RELKIND_PARTITIONED_INDEX => iter_inheritors(relation).collect(),
-        _ => vec![relation],
-    }
+    if is_partitioned(relation) { iter_inheritors(relation).collect() } else { vec![relation] }
 }
 
 /// Returns the root's field id for each column of `partition`, or nothing if those are its attribute numbers.

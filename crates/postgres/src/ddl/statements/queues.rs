@@ -80,10 +80,15 @@ unsafe fn locks_children(statement: *mut Node) -> bool {
     }
 }
 
+/// Returns the table of the index `oid`, or `oid` if it is no index.
+pub unsafe fn get_table(oid: Oid) -> Oid {
+    let table = pg_sys::IndexGetRelation(oid, true);
+    if table == Oid::INVALID { oid } else { table }
+}
+
 unsafe fn may_lock_relation(oid: Oid) -> bool {
     // An index has the privileges of its table.
-    let table = pg_sys::IndexGetRelation(oid, true);
-    let oid = if table == Oid::INVALID { oid } else { table };
+    let oid = get_table(oid);
     let (role, mut is_missing) = (pg_sys::GetUserId(), false);
     pg_sys::pg_class_aclcheck_ext(oid, role, LOCKING_PRIVILEGES.into(), &mut is_missing)
         == pg_sys::AclResult::ACLCHECK_OK

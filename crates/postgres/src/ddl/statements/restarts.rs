@@ -58,16 +58,10 @@ pub unsafe fn run_with_restarts(statement: *mut Node, run_attempt: impl Fn()) {
     let mut names = queues::list_locked_names(statement);
     names.retain(|name| !name.is_null());
     let relation = names.iter().find_map(|&name| find_shared_relation(name));
-    let is_partitioned = |oid| {
-        matches!(
-            pg_sys::get_rel_relkind(oid) as u8,
-            pg_sys::RELKIND_PARTITIONED_TABLE | pg_sys::RELKIND_PARTITIONED_INDEX
-        )
-    };
     match (*statement).type_ {
         _ if relation.is_none() && !names.is_empty() || has_committed_phases(statement) => run_attempt(),
         // These commit after each table, and running them twice does no harm.
-        T_VacuumStmt | T_ClusterStmt | T_ReindexStmt if relation.is_none_or(is_partitioned) => {
+        T_VacuumStmt | T_ClusterStmt | T_ReindexStmt if relation.is_none_or(|oid| partitions::is_partitioned(oid)) => {
             run_in_own_transactions(run_attempt)
         }
         T_AlterDomainStmt
@@ -104,7 +98,7 @@ pub unsafe fn run_with_restarts(statement: *mut Node, run_attempt: impl Fn()) {
     }
 }
 
-unsafe fn has_committed_phases(statement: *mut Node) -> bool {
+pub unsafe fn has_committed_phases(statement: *mut Node) -> bool {
     match (*statement).type_ {
         NodeTag::T_AlterTableStmt => partitions::is_concurrent_detach(&*statement.cast()),
         NodeTag::T_DropStmt => (*statement.cast::<pg_sys::DropStmt>()).concurrent,
