@@ -42,7 +42,9 @@ def test_creation_on_same_node_control(cluster: Cluster) -> None:
         ("GRANT ALL ON DATABASE staging TO pg_monitor", "ALTER DATABASE staging OWNER TO pg_monitor", "ALTER DATABASE"),
     ],
 )
-def test_changes_of_one_name_queue(cluster: Cluster, compute_index: int, held_change: str, waiting_change: str, expected: str) -> None:
+def test_changes_of_one_name_queue(
+    cluster: Cluster, compute_index: int, held_change: str, waiting_change: str, expected: str
+) -> None:
     with open_sessions(cluster, 0, compute_index) as (holder, waiter):
         holder.run_checked("CREATE DATABASE staging")
         holder.run_checked("CREATE DATABASE archive")

@@ -51,7 +51,12 @@ TRIGGER_CASES = {
         WRITES,
         "DROP DOMAIN code CASCADE",
     ),
-    "whole_row": ("CREATE UNIQUE INDEX ON accounts ((accounts))", "ddl_command_end", WRITES, "ALTER TABLE accounts ADD note text"),
+    "whole_row": (
+        "CREATE UNIQUE INDEX ON accounts ((accounts))",
+        "ddl_command_end",
+        WRITES,
+        "ALTER TABLE accounts ADD note text",
+    ),
     "rename_value": (
         "CREATE TYPE state AS ENUM ('new'); ALTER TABLE accounts ADD state state; UPDATE accounts SET state = 'new'",
         "ddl_command_end",

@@ -24,7 +24,8 @@ def test_key_that_was_never_committed(start_cluster) -> None:
     """No descriptor records this key, as after format 1."""
     cluster: Cluster = start_cluster(computes=2)
     cluster.query(
-        """CREATE TABLE customers (id int, passport_number text) PARTITION BY RANGE (id); CREATE INDEX ON customers (id);
+        """CREATE TABLE customers (id int, passport_number text) PARTITION BY RANGE (id);
+           CREATE INDEX ON customers (id);
            CREATE TABLE "Old; customers" PARTITION OF customers FOR VALUES FROM (0) TO (15000);
            CREATE TABLE new_customers PARTITION OF customers DEFAULT"""
     )

@@ -61,7 +61,7 @@ use self::publish::local_objects;
 pub use self::publish::{prepare_commit, record_commit, record_unknown_outcome};
 pub use self::statements::databases::begin_database_drop;
 pub use self::statements::partitions::has_pending_triggers;
-pub use self::statements::type_changes::may_await_rebuild;
+pub use self::statements::type_changes::{check_arbiter_index, may_await_rebuild};
 use self::statements::{concurrent_index, databases, refusals, remote_dependents, sequence_rewrite};
 pub use self::statements::{is_running_reindex, run_utility};
 use crate::ffi::call_guarded;

@@ -123,11 +123,15 @@ pub unsafe extern "C-unwind" fn add_bitmap_branch(descriptor: IndexScanDesc, bit
 impl IndexScan {
     /// Answers a scan for one key with a lock request. Returns `None` if the scan has to read at its snapshot.
     unsafe fn lock_unique_row(&mut self, snapshot: pg_sys::Snapshot, slot: *mut TupleTableSlot) -> Option<bool> {
+        // Only ON CONFLICT reads with this snapshot.
+        let is_conflict_search = (*snapshot).snapshot_type == pg_sys::SnapshotType::SNAPSHOT_DIRTY;
+        if is_conflict_search {
+            crate::ddl::check_arbiter_index(self.index.oid);
+        }
         let key = self.unique_key.take()?;
-        let has_row = if (*snapshot).snapshot_type == pg_sys::SnapshotType::SNAPSHOT_DIRTY {
+        let has_row = if is_conflict_search {
             let no_transaction = pg_sys::InvalidTransactionId;
             ((*snapshot).xmin, (*snapshot).xmax, (*snapshot).speculativeToken) = (no_transaction, no_transaction, 0);
-            // Only ON CONFLICT reads with this snapshot.
             conflicts::find_conflict(&self.layout, &self.index, key)
                 .map(|(key, row)| store_locked_row(&self.layout, &key, &row, slot))
                 .is_some()

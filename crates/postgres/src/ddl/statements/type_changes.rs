@@ -148,6 +148,19 @@ pub unsafe fn may_await_rebuild(index: pg_sys::Relation) -> bool {
         && list_nested_types(index).into_iter().any(|oid| relations.contains(&pg_sys::get_typ_typrelid(oid.into())))
 }
 
+/// A `table_rewrite` trigger, or a function of a default or a USING clause, runs before the index `oid` can be rebuilt.
+#[inline]
+pub unsafe fn check_arbiter_index(oid: Oid) {
+    if !RESHAPED_RELATIONS.borrow().is_empty() && may_await_rebuild(OpenRelation::open(oid, pg_sys::NoLock).0) {
+        let name = to_string(pg_sys::get_rel_name(oid));
+        Report::new(
+            "55006",
+            format!("ON CONFLICT cannot use index \"{name}\" while a type in its keys is being altered"),
+        )
+        .raise();
+    }
+}
+
 pub unsafe fn record_reshaped_relation(oid: Oid) {
     RESHAPED_RELATIONS.borrow_mut().push(oid);
     // An event trigger will run before the rebuild, and may have cached a plan with an outdated index.
