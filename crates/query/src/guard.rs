@@ -18,11 +18,14 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::windows::BoundedWindowAggExec;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use datafusion::scalar::ScalarValue;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 
 use crate::batch_size::{BatchLimit, BatchMeter, OutputTotals, count_batch_string_bytes, slice_batch};
+use crate::window_strings::WindowStrings;
 
 const YIELD_INTERVAL: Duration = Duration::from_millis(10);
 /// A join that takes longer than this for one slice gets smaller ones.
@@ -43,6 +46,8 @@ enum Guard {
     /// Reserves memory for the input rows of a window operator, until `CountRows` has seen them in its output.
     Reserve(RowCounts),
     CountRows(RowCounts),
+    /// Only [`execute_plan`] adds this guard.
+    ReplaceStrings(Arc<Mutex<WindowStrings>>),
     /// Cuts batches to the batch size, and copies them out of shared buffers, which a sort would count in full for every
     /// batch that refers to them.
     Compact,
@@ -164,6 +169,23 @@ fn replace_schema(batch: RecordBatch, schema: SchemaRef) -> Result<RecordBatch> 
     Ok(RecordBatch::try_new_with_options(schema, columns, &options)?)
 }
 
+/// Gives a window operator new [`WindowStrings`] for each execution, since an earlier one may not have ended.
+fn execute_plan(
+    plan: &Arc<dyn ExecutionPlan>,
+    partition: usize,
+    context: Arc<TaskContext>,
+) -> Result<SendableRecordBatchStream> {
+    let Some(strings) = plan.downcast_ref::<BoundedWindowAggExec>().and_then(WindowStrings::for_window) else {
+        return plan.execute(partition, context);
+    };
+    let strings = Arc::new(Mutex::new(strings));
+    let input = GuardExec { input: plan.children()[0].clone(), guard: Guard::ReplaceStrings(strings.clone()) };
+    let output = replace_children_if_necessary(plan.clone(), vec![Arc::new(input)])?.execute(partition, context)?;
+    let batches = output.map(move |batch| strings.lock().restore_strings(batch?));
+    let batches = batches.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten();
+    Ok(Box::pin(RecordBatchStreamAdapter::new(plan.schema(), batches)))
+}
+
 #[derive(Debug)]
 struct GuardExec {
     input: Arc<dyn ExecutionPlan>,
@@ -201,7 +223,7 @@ impl ExecutionPlan for GuardExec {
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let input = self.input.execute(partition, context.clone())?;
+        let input = execute_plan(&self.input, partition, context.clone())?;
         let config = context.session_config();
         let batch_row_count = config.batch_size();
         let batches = match self.guard.clone() {
@@ -229,6 +251,7 @@ impl ExecutionPlan for GuardExec {
             Guard::CountRows(row_counts) => {
                 input.inspect_ok(move |batch| _ = row_counts[partition].fetch_add(batch.num_rows(), Relaxed)).boxed()
             }
+            Guard::ReplaceStrings(strings) => input.map(move |batch| strings.lock().replace_strings(batch?)).boxed(),
             Guard::Compact => split_batches(input, move |_| batch_row_count).map(|batch| compact_batch(batch?)).boxed(),
             Guard::LimitBytes(limit, totals) => {
                 let mut meter = BatchMeter::new(limit, totals, batch_row_count, config.target_partitions());

@@ -20,6 +20,7 @@ mod sql;
 mod statement;
 mod status;
 mod unordered;
+mod window_strings;
 
 use std::sync::Arc;
 use std::time::Duration;

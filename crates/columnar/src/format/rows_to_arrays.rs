@@ -166,10 +166,23 @@ pub(crate) fn build_missing_array(
     if value == Value::Null {
         return Ok(new_null_array(&get_arrow_type(column.column_type), row_count));
     }
-    let mut builder = ColumnBuilder::new(column.column_type);
-    builder.append_or_substitute(value, column, substitute)?;
-    // The rows share one copy of a string.
-    take(&builder.finish()?, &UInt32Array::from_value(0, row_count), None)
+    finish_with_default(
+        ColumnBuilder::new(column.column_type),
+        column,
+        &UInt32Array::from_value(0, row_count),
+        substitute,
+    )
+}
+
+/// Appends the missing value of `column`, and returns the values at `indexes`. The rows share one copy of a string.
+fn finish_with_default(
+    mut builder: ColumnBuilder,
+    column: &Column,
+    indexes: &UInt32Array,
+    substitute: Option<Substitute>,
+) -> Result<ArrayRef> {
+    builder.append_or_substitute(column.decode_missing_value()?, column, substitute)?;
+    take(&builder.finish()?, indexes, None)
         .map_err(|cause| error!(Internal, "cannot repeat the default of column {:?}: {cause}", column.name))
 }
 
@@ -200,18 +213,29 @@ pub fn convert_rows<'a>(
     let mut builders: Vec<_> = columns.iter().map(|(_, column)| ColumnBuilder::new(column.column_type)).collect();
     let needed_value_count = columns.iter().map(|(position, _)| position + 1).max().unwrap_or(0);
     let mut values = Vec::with_capacity(needed_value_count);
-    let mut row_count = 0;
+    let mut value_counts = Vec::new();
     for row in rows {
         values.clear();
         for value in RowReader::new(row).take(needed_value_count) {
             values.push(value?);
         }
         for (builder, &(position, column)) in builders.iter_mut().zip(&columns) {
-            let value = values.get(position).map_or_else(|| column.decode_missing_value(), |&value| Ok(value))?;
-            builder.append_or_substitute(value, column, substitute)?;
+            if let Some(&value) = values.get(position) {
+                builder.append_or_substitute(value, column, substitute)?;
+            }
         }
-        row_count += 1;
+        value_counts.push(values.len());
     }
-    let arrays = builders.iter_mut().map(ColumnBuilder::finish).collect::<Result<_>>()?;
-    build_batch(get_arrow_schema(table, projection), arrays, row_count)
+    let finish_column = |(mut builder, (position, column)): (ColumnBuilder, (usize, &Column))| {
+        let is_stored = value_counts.iter().map(|&value_count| position < value_count);
+        let stored_count = is_stored.clone().map(u32::from).sum::<u32>();
+        if stored_count as usize == value_counts.len() {
+            return builder.finish();
+        }
+        let mut stored_indexes = 0..stored_count;
+        let indexes = is_stored.map(|is_stored| if is_stored { stored_indexes.next() } else { Some(stored_count) });
+        finish_with_default(builder, column, &indexes.collect(), substitute)
+    };
+    let arrays = builders.into_iter().zip(columns).map(finish_column).collect::<Result<_>>()?;
+    build_batch(get_arrow_schema(table, projection), arrays, value_counts.len())
 }
