@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import Cluster, CommandError
+from harness import Cluster, CommandError, reserve_ports
 
 SECRET = "0123456789abcdef-secret"
 
@@ -21,15 +21,23 @@ def check_error_omits_secret(directory: Path, section: str, key: str, value: str
 
 
 @pytest.mark.parametrize(("section", "key"), [("object_store", "read_only"), ("analytics", "engine_key")])
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_error_omits_an_access_key(tmp_path: Path, section: str, key: str):
     check_error_omits_secret(tmp_path, section, key, f'"READER:{SECRET}"')
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_error_omits_the_token_of_a_user(tmp_path: Path):
     check_error_omits_secret(tmp_path, "analytics", "user", f'["finance:{SECRET}"]')
 
 
 def test_error_omits_the_read_write_key_control(tmp_path: Path):
     check_error_omits_secret(tmp_path, "object_store", "read_write", f'"WRITER:{SECRET}"')
+
+
+def test_store_error_omits_a_password_in_the_endpoint(tmp_path: Path):
+    cluster = Cluster(tmp_path)
+    with reserve_ports() as base_port:
+        cluster.run_local("create", f"--base-port={base_port}")
+        cluster.replace_config(cluster.config_path.read_text().replace('"http://', f'"http://WRITER:{SECRET}@'))
+        with pytest.raises(CommandError, match="http://") as error:
+            cluster.run_command("files")
+    assert SECRET not in str(error.value)

@@ -12,6 +12,7 @@ use super::Secret;
 #[serde(deny_unknown_fields)]
 pub struct ObjectStoreConfig {
     /// The URL of an S3 endpoint.
+    #[serde(deserialize_with = "deserialize_endpoint")]
     pub endpoint: String,
     pub region: String,
     pub bucket: String,
@@ -24,6 +25,16 @@ pub struct ObjectStoreConfig {
     /// The key from which the catalog derives the temporary credentials of analytics engines. It must be
     /// permanent: AWS limits a session that is derived from another session to one hour.
     pub read_only: Option<AccessKey>,
+}
+
+/// Removes `user:password@`, which S3's signatures do not use, but which errors and engines would get with the URL.
+fn deserialize_endpoint<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    let mut url = String::deserialize(deserializer)?;
+    let authority_start = url.find("://").map_or(0, |offset| offset + "://".len());
+    if let Some(length) = url[authority_start..].split('/').next().and_then(|authority| authority.rfind('@')) {
+        url.drain(authority_start..=authority_start + length);
+    }
+    Ok(url)
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
