@@ -1,7 +1,5 @@
 """`waterline status` reports a member of the log that does not run, also if the configuration no longer lists it."""
 
-import pytest
-
 from harness import Cluster, CommandError, reserve_ports
 
 
@@ -18,13 +16,14 @@ def replace_log_node(start_cluster, is_member_removed: bool) -> None:
             cluster.run_command("status", "--wait=10")
         except CommandError:
             assert not is_member_removed
-            return
+            assert "waterline log remove log-2" in str(cluster.get_status()["problems"])
+            cluster.run_command("log remove", "log-2")
+            cluster.run_command("status", "--wait=60")
         # The cluster is reported as healthy, so it must survive the restart of one node.
         cluster.restart_node("log-1", is_waiting=False)
         cluster.query("INSERT INTO orders VALUES (1)")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_healthy_cluster_survives_a_restart(start_cluster):
     replace_log_node(start_cluster, is_member_removed=False)
 

@@ -2,8 +2,8 @@
 
 use bytesize::ByteSize;
 use time::OffsetDateTime;
-use waterline_protocol::Role;
 use waterline_protocol::config::Settings;
+use waterline_protocol::{ClusterConfig, Role};
 
 use super::{CERTIFICATE_EXPIRY_METRIC, ClusterStatus, NodeState, NodeSummary, OBJECT_STORE_REACHABLE_METRIC};
 
@@ -38,6 +38,15 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
     problems.extend(status.nodes.iter().filter_map(describe_node_problem));
     problems.extend(describe_certificate_expiry(status));
     problems
+}
+
+pub(super) fn describe_unconfigured_member(config: &ClusterConfig, name: &str) -> Option<String> {
+    config.iter_nodes(Role::Log).all(|node| &*node.name != name).then(|| {
+        format!(
+            "{name} is a member of the log but not in the configuration, so it counts as a failed node. Run \
+             `waterline log remove {name}`, or configure and start it."
+        )
+    })
 }
 
 pub(super) fn describe_bottleneck(node: &NodeSummary) -> Option<String> {

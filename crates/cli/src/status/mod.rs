@@ -12,7 +12,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use futures::future::{join_all, select_ok};
 use serde::Serialize;
-use waterline_protocol::log::{GetReadPosition, LogRequest, ReadPosition};
+use waterline_protocol::log::{GetLogStatus, GetReadPosition, LogRequest, LogStatus, ReadPosition};
 use waterline_protocol::node::NodeStatus;
 use waterline_protocol::transport::{Peer, Transport};
 use waterline_protocol::{ClusterConfig, NodeConfig, Role};
@@ -138,7 +138,8 @@ pub async fn print_status(arguments: &StatusArguments) -> Result<()> {
 pub async fn collect_status(config: &ClusterConfig, local_cluster: Option<&LocalCluster>) -> Result<ClusterStatus> {
     let (client, transport) = (StatusClient::new(config)?, Transport::new(config)?);
     let summaries = join_all(config.nodes.iter().map(|node| summarize_node(node, &client, local_cluster)));
-    let (nodes, position) = tokio::join!(summaries, fetch_read_position(config, &transport));
+    let (nodes, leader_reply) = tokio::join!(summaries, fetch_read_position(config, &transport));
+    let (position, log_status) = leader_reply.unzip();
     let is_tiered = position.is_some_and(|position| position.commit_lsn <= position.watermark_lsn);
     let reported_lags = nodes.iter().filter_map(|node| node.status.analytics_lag_seconds);
     let served_lsn = nodes.iter().filter_map(|node| node.status.served_lsn).max();
@@ -162,16 +163,21 @@ pub async fn collect_status(config: &ClusterConfig, local_cluster: Option<&Local
         nodes,
     };
     status.problems = diagnosis::list_problems(&status, &config.settings);
+    let members = log_status.iter().flat_map(|status| &status.members);
+    status.problems.extend(members.filter_map(|name| diagnosis::describe_unconfigured_member(config, name)));
     Ok(status)
 }
 
-/// Asks every log node once, in parallel, so that a paused node adds no delay.
-async fn fetch_read_position(config: &ClusterConfig, transport: &Transport) -> Option<ReadPosition> {
+/// Asks every log node once, in parallel, so that a paused node adds no delay. Also returns the leader's status.
+async fn fetch_read_position(config: &ClusterConfig, transport: &Transport) -> Option<(ReadPosition, LogStatus)> {
     let calls = config.iter_nodes(Role::Log).map(|node| {
         let peer = Peer::<LogRequest>::new(transport, &node.address);
-        Box::pin(async move { peer.call_with_timeout(&GetReadPosition, client::REQUEST_TIMEOUT).await })
+        Box::pin(async move {
+            let position = peer.call_with_timeout(&GetReadPosition, client::REQUEST_TIMEOUT).await?;
+            peer.call_with_timeout(&GetLogStatus, client::REQUEST_TIMEOUT).await.map(|status| (position, status))
+        })
     });
-    select_ok(calls).await.ok().map(|(position, _)| position)
+    select_ok(calls).await.ok().map(|(reply, _)| reply)
 }
 
 async fn summarize_node(node: &NodeConfig, client: &StatusClient, local_cluster: Option<&LocalCluster>) -> NodeSummary {
