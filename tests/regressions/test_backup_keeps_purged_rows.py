@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pyarrow
 import pyarrow.parquet
-import pytest
 
 from harness import Cluster, reserve_ports
 
@@ -45,7 +44,6 @@ def check_backup_after_purge(source: Cluster, directory: Path, other_table_count
     assert [path.name for path in backup.list_objects() if has_erased_row(path)] == []
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_backup_omits_the_purged_file_of_a_pack(cluster, tmp_path):
     check_backup_after_purge(cluster, tmp_path, other_table_count=40)
 

@@ -4,8 +4,6 @@ import signal
 import subprocess
 from pathlib import Path
 
-import pytest
-
 from harness import Cluster, reserve_ports, wait_until
 
 SLOW_FILES = {"rules": [{"action": "delay_reply", "delay_ms": 500, "methods": ["PUT"], "key_contains": "tables/"}]}
@@ -34,7 +32,6 @@ def check_repeated_copy(source: Cluster, directory: Path, first_run_signal: sign
             restored.stop()
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_first_run_resumes_after_the_second(cluster, tmp_path):
     check_repeated_copy(cluster, tmp_path, signal.SIGCONT)
 

@@ -76,10 +76,11 @@ async fn take_over(
     store: &Arc<dyn ObjectStore>,
     cluster: Option<ClusterIdentity>,
     epoch: Epoch,
+    max_watermark: Lsn,
 ) -> Result<ManifestWriter> {
     let reader = Arc::new(ManifestReader::new(store.clone()));
     let observe_error = Box::new(|error: &Error| tracing::warn!(%error, "retrying"));
-    ManifestWriter::take_over_for_cluster(store.clone(), reader, cluster, epoch, observe_error).await
+    ManifestWriter::take_over_for_cluster(store.clone(), reader, cluster, epoch, max_watermark, observe_error).await
 }
 
 /// Returns the manifest that the new log starts from. `latest` must be an unused restore. If it is the fold of a copy,
@@ -88,7 +89,7 @@ pub async fn complete_restore(store: &Arc<dyn ObjectStore>, latest: Arc<Manifest
     if latest.number >= latest.control.watermark.manifest_number {
         return Ok(latest);
     }
-    let restored = take_over(store, latest.cluster.clone(), latest.epoch).await?.get_head().clone();
+    let restored = take_over(store, latest.cluster.clone(), latest.epoch, latest.watermark).await?.get_head().clone();
     Collector::new(store.clone(), Arc::new(ManifestReader::new(store.clone()))).collect_below(&restored, &[]).await?;
     Ok(restored)
 }
@@ -103,7 +104,7 @@ pub async fn restore_in_place(store: Arc<dyn ObjectStore>) -> Result<Arc<Manifes
         ));
     }
     let lsn = Lsn(latest.watermark.0 + SKIPPED_LSN_COUNT);
-    let mut writer = take_over(&store, draw_identity(&latest), Epoch(lsn.0)).await?;
+    let mut writer = take_over(&store, draw_identity(&latest), Epoch(lsn.0), Lsn(lsn.0 - 1)).await?;
     let head = writer.get_head().clone();
     fence_previous_clusters(&*store, &latest).await?;
     let mut control = build_control_state(&head.control, lsn, &head, head.number + 1);
@@ -174,7 +175,7 @@ impl RestoreCopy {
             self.copy_table(&descriptor, &mut edit.files).await?;
             edit.catalog_edits.push(CatalogEdit { lsn, table, descriptor: Some(descriptor) });
         }
-        let mut writer = take_over(&self.target, draw_identity(manifest), Epoch::default()).await?;
+        let mut writer = take_over(&self.target, draw_identity(manifest), Epoch::default(), Lsn::ZERO).await?;
         edit.control = build_control_state(&manifest.control, lsn, writer.get_head(), writer.get_head().number + 2);
         (edit.control.sequences, edit.control.retention_floor) = (manifest.get_sequences_at(lsn), lsn);
         complete_restore(&self.target, writer.commit_edit(Edit::Fold(Arc::new(edit)), FileId::default()).await?).await
@@ -191,7 +192,10 @@ impl RestoreCopy {
             data_files.cloned().partition(|file| !is_inside_fold || file.info.max_lsn <= manifest.min_readable_lsn);
         let copies = futures::stream::iter(&whole_files).map(|file| self.copy_file(&file.info));
         copies.buffer_unordered(CONCURRENT_FILE_COUNT).try_collect::<()>().await?;
-        outputs.row_files.extend(whole_files);
+        for mut file in whole_files {
+            Arc::make_mut(&mut file).info.pack = None;
+            outputs.row_files.push(file);
+        }
         for file in partial_files.iter().chain(history_files) {
             outputs.row_files.extend(copy_visible_rows(&self.view, &self.target, table, file).await?);
         }
@@ -207,13 +211,13 @@ impl RestoreCopy {
     }
 
     /// The target's store gives the copy a new checksum, which Iceberg engines trust. So the copy is verified, also if an
-    /// interrupted run or another file of its pack has made it.
+    /// interrupted run has made it. A packed file gets its own object, since the rest of its pack may hold purged rows.
     async fn copy_file(&self, file: &FileInfo) -> Result<()> {
         self.copy_object(file).await?;
-        let result = self.target_reader.verify_file(self.view.get_manifest(), file).await;
+        let result = self.target_reader.verify_file(self.view.get_manifest(), &FileInfo { pack: None, ..*file }).await;
         if result.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt) {
             // A later run must copy the repaired source again.
-            let path = file.get_object().0.to_path();
+            let path = file.name.to_path();
             self.target
                 .delete(&path)
                 .await
@@ -223,12 +227,15 @@ impl RestoreCopy {
     }
 
     async fn copy_object(&self, file: &FileInfo) -> Result<()> {
-        let (name, size_bytes) = file.get_object();
-        let path = name.to_path();
-        if self.target.head(&path).await.is_ok_and(|object| object.size == size_bytes) {
+        let path = file.name.to_path();
+        if self.target.head(&path).await.is_ok_and(|object| object.size == file.size_bytes) {
             return Ok(());
         }
         let convert_error = |cause| convert_store_error(format_args!("copying {path}"), &cause);
+        if file.pack.is_some() {
+            let bytes = self.view.get_reader().fetch_file(self.view.get_manifest(), file).await?;
+            return self.target.put(&path, bytes.into()).await.map(drop).map_err(convert_error);
+        }
         let mut chunks = self.source.get(&path).await.map_err(convert_error)?.into_stream();
         let mut writer = BufWriter::new(self.target.clone(), path.clone());
         while let Some(chunk) = chunks.try_next().await.map_err(convert_error)? {

@@ -14,12 +14,12 @@ use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use waterline_columnar::manifest::format::{CheckpointName, encode_object, get_delta_path, list_deltas, read_object};
 use waterline_columnar::manifest::{Delta, Edit, Manifest, ManifestReader};
 use waterline_columnar::{FileId, convert_store_error};
-use waterline_types::{ClusterIdentity, Epoch, Error, ErrorKind, Result, error};
+use waterline_types::{ClusterIdentity, Epoch, Error, ErrorKind, Lsn, Result, error};
 
 pub use attempt::{CommitAttempt, CommitOutcome, StoreRequest, StoreResponse};
 pub use waterline_columnar::clock::get_unix_ms;
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Receives each object store failure that the writer retries.
 pub type ErrorObserver = Box<dyn Fn(&Error) + Send + Sync>;
@@ -42,15 +42,17 @@ impl ManifestWriter {
         observe_error: ErrorObserver,
     ) -> Result<Self> {
         let cluster = reader.get_cluster().cloned();
-        Self::take_over_for_cluster(store, reader, cluster, epoch, observe_error).await
+        Self::take_over_for_cluster(store, reader, cluster, epoch, Lsn::MAX, observe_error).await
     }
 
     /// With a `reader` that is bound to no log, `cluster` replaces the one that has written the bucket so far.
+    /// Nothing is committed if the watermark is above `max_watermark`, which means that another restore has finished.
     pub(crate) async fn take_over_for_cluster(
         store: Arc<dyn ObjectStore>,
         reader: Arc<ManifestReader>,
         cluster: Option<ClusterIdentity>,
         epoch: Epoch,
+        max_watermark: Lsn,
         observe_error: ErrorObserver,
     ) -> Result<Self> {
         probe::check_conditional_put(&*store).await?;
@@ -61,6 +63,9 @@ impl ManifestWriter {
         let mut writer = Self { store, reader, cluster, epoch, head: Arc::default(), observe_error };
         loop {
             writer.head = writer.reader.load_latest().await?;
+            if writer.head.watermark > max_watermark {
+                return Err(error!(InvalidInput, "another restore or cluster has written to the bucket meanwhile"));
+            }
             // A timeline may assign the epochs of its predecessor again.
             if (get_timeline(writer.head.cluster.as_ref()), writer.head.epoch)
                 > (get_timeline(writer.cluster.as_ref()), epoch)
