@@ -3,9 +3,8 @@
 import time
 
 import pyarrow.fs
-import pytest
 
-from harness import Cluster
+from harness import Cluster, wait_until
 from harness.bucket import list_bucket, open_bucket
 
 
@@ -41,10 +40,35 @@ def check_orders_survive(start_cluster, transcoder_prefix: str) -> None:
     cluster.run_command("verify")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_transcoder_with_a_copy_of_the_prefix_loses_no_order(start_cluster):
     check_orders_survive(start_cluster, "new")
 
 
 def test_transcoder_with_an_empty_prefix_control(start_cluster):
     check_orders_survive(start_cluster, "empty")
+
+
+def test_standby_does_not_continue_the_original_after_the_copy_has_advanced(start_cluster):
+    cluster = start_cluster({"object_store.prefix": "old"}, metadata_services=2, compactors=0)
+    cluster.query("CREATE TABLE orders (id int PRIMARY KEY)")
+    cluster.tier()
+    active_name = wait_until(lambda: cluster.get_leader("metadata"), "an active metadata service")
+    [standby_name] = set(cluster.get_node_names("metadata")) - {active_name}
+    cluster.pause_node(standby_name)
+    cluster.kill_node(active_name, "transcoder-0")
+    copy_prefix(cluster, "new")
+    for node_name in (active_name, "transcoder-0"):
+        restart_with_prefix(cluster, node_name, "new")
+    wait_until(lambda: cluster.get_leader("metadata") == active_name, "the activation on the copy")
+    cluster.tier()
+
+    def list_original_manifests() -> set[str]:
+        return {path.name for path in cluster.list_objects() if "/old/manifest" in str(path)}
+
+    old_manifests = list_original_manifests()
+    assert old_manifests
+    cluster.kill_node(active_name)
+    cluster.resume_node(standby_name)
+    wait_until(lambda: cluster.get_leader("metadata") == standby_name, "the activation of the standby")
+    time.sleep(5)
+    assert list_original_manifests() == old_manifests

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use object_store::ObjectStore;
+use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use waterline_columnar::manifest::rpc::{MetadataRequest, PublishCompaction, PublishFold, TieringState};
-use waterline_columnar::manifest::{Edit, Manifest, ManifestReader};
-use waterline_columnar::{FileId, get_root_uri};
+use waterline_columnar::manifest::{Edit, Manifest, ManifestReader, NewFiles};
+use waterline_columnar::{FileId, convert_store_error, get_root_uri};
 use waterline_protocol::log::GetControlState;
 use waterline_protocol::{LogClient, NodeContext};
 use waterline_types::record::Watermark;
@@ -18,7 +18,7 @@ use crate::expiry_clock::ExpiryClock;
 use crate::maintenance;
 use crate::planner::Policy;
 use crate::scheduler::Scheduler;
-use crate::writer::{ManifestWriter, get_unix_ms};
+use crate::writer::{ManifestWriter, RETRY_INTERVAL, get_unix_ms};
 
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const STATE_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -156,6 +156,8 @@ async fn check_log_reaches_manifest(node: &Node) -> Result<()> {
             control.lsn
         ));
     }
+    // Since this node started, another may have continued the chain in a copy of the bucket.
+    node.reader.load_at_least(control.watermark.manifest_number).await?;
     let logged_lsn = control.watermark.lsn;
     if manifest.cluster.is_none()
         && manifest.watermark != logged_lsn
@@ -168,6 +170,34 @@ async fn check_log_reaches_manifest(node: &Node) -> Result<()> {
         ));
     }
     Ok(())
+}
+
+/// Fails if the author of `edit` writes to a copy of the bucket, which has the same cluster id. An author has one store,
+/// so one object decides. Like a commit, it is retried for as long as the store fails.
+async fn check_files_are_stored(node: &Node, edit: &Edit) -> Result<()> {
+    let new_files = match edit {
+        Edit::Fence => Vec::new(),
+        Edit::Fold(fold) => vec![&fold.files],
+        Edit::Compactions(compactions) => compactions.iter().map(|compaction| &compaction.outputs).collect(),
+    };
+    let names = new_files.into_iter().flat_map(NewFiles::iter_files).map(|file| file.get_object().0);
+    let Some(name) = names.max_by_key(|name| name.id) else { return Ok(()) };
+    loop {
+        match node.store.head(&name.to_path()).await {
+            Ok(_) => return Ok(()),
+            Err(object_store::Error::NotFound { .. }) => break,
+            Err(cause) => node.report_error(&convert_store_error(format_args!("checking {name}"), &cause)),
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+    // The files of an outdated edit may have been collected.
+    node.reader.get_cached_latest().validate_edit(edit)?;
+    Err(error!(
+        WrongCluster,
+        "the new file {name} is not in the bucket of {}. Check that object_store.endpoint, bucket and prefix are the \
+         same on all nodes",
+        node.context.node.name
+    ))
 }
 
 impl ActiveService {
@@ -264,6 +294,7 @@ impl ActiveService {
     }
 
     pub async fn publish_edit(&self, edit: Edit) -> Result<Watermark> {
+        check_files_are_stored(&self.node, &edit).await?;
         let (reply, result) = oneshot::channel();
         // If the epoch has ended, the publication is dropped and so is `reply`.
         let _ = self.publications.send(Publication { edit, reply }).await;
