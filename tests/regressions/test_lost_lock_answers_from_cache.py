@@ -1,0 +1,37 @@
+"""A transaction that has lost its row locks in a failover gets correct rows or 40001 from its next query."""
+
+import pytest
+
+from harness import Cluster
+from harness.sessions import open_sessions
+
+QUERY = "SELECT id, status FROM orders WHERE status = 'refunded'"
+
+
+def read_after_failover(cluster: Cluster, first_statement: str) -> str:
+    with open_sessions(cluster, 0, 1) as (holder, refunder):
+        holder.run_checked("CREATE TABLE orders (id int PRIMARY KEY, status text); CREATE INDEX ON orders (status)")
+        holder.run_checked("INSERT INTO orders VALUES (1, 'paid'); SET enable_seqscan = off")
+        holder.run_checked("BEGIN")
+        holder.run_checked(first_statement)
+        for name in cluster.get_node_names("pageserver"):
+            cluster.kill_node(name)
+            cluster.restart_node(name)
+        assert refunder.run("UPDATE orders SET status = 'refunded' WHERE id = 1") == "UPDATE 1"
+        return holder.run(QUERY)
+
+
+@pytest.mark.parametrize("mode", ["UPDATE", "SHARE"])
+@pytest.mark.xfail(reason="known issue", strict=True)
+def test_returned_row_satisfies_condition(shared_cluster: Cluster, mode: str) -> None:
+    outcome = read_after_failover(shared_cluster, f"SELECT * FROM orders WHERE id = 1 FOR {mode}")
+    assert outcome in ("1,refunded", "40001")
+
+
+@pytest.mark.xfail(reason="known issue", strict=True)
+def test_intact_index_is_not_reported_as_corrupt(shared_cluster: Cluster) -> None:
+    assert read_after_failover(shared_cluster, "DELETE FROM orders WHERE id = 1") in ("SELECT 0", "40001")
+
+
+def test_transaction_without_locks_reads_new_row_control(shared_cluster: Cluster) -> None:
+    assert read_after_failover(shared_cluster, "SELECT * FROM orders WHERE id = 1") == "1,refunded"
