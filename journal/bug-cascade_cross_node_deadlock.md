@@ -10,7 +10,7 @@
 - **Failed attempts.** Waiting for all locks of the request at once still deadlocked three nodes, so each is released when it is granted.
   Taking a relation's weaker mode first deadlocked with a holder's upgrade, so the strongest comes first.
 - **Limits.** A statement with CONCURRENTLY, and DDL inside an extension's script or CREATE TABLE AS, cannot start again.
-  Its opponent yields instead. Two such statements rely on the queue alone, and can fail: the known issue `concurrently_fails_across_nodes`.
+  Its opponent yields instead. Two such statements rely on a queue: see `concurrently_fails_across_nodes`.
 - **Cost.** One subtransaction for each statement. A collision takes 0.1 to 0.2 s and repeats the statement's work so far, with its
   notices and the calls of its triggers. Two requests between compute nodes changed. Not measured.
 - **Tests.** `tests/regressions/test_cascade_cross_node_deadlock.py` and `tests/test_ddl_restarts.py`.

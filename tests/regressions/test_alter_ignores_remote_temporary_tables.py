@@ -26,7 +26,6 @@ def check_refusal(cluster: Cluster, reader_compute_index: int, creation: str, ch
 
 
 @pytest.mark.parametrize("case", CASES)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_change_is_refused_on_another_node(shared_cluster: Cluster, case: tuple[str, str, str]):
     check_refusal(shared_cluster, 1, *case)
 

@@ -24,7 +24,6 @@ STATEMENTS = [
 ]
 
 
-@pytest.mark.xfail(reason="known issue", strict=False)
 @pytest.mark.parametrize("statement", STATEMENTS)
 def test_statements_succeed_on_two_nodes(cluster: Cluster, statement: str):
     statements = [statement.format(node=compute_index) for compute_index in (0, 1)]

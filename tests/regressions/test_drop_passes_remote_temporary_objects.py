@@ -23,7 +23,6 @@ def check_refusal(cluster: Cluster, reader_compute_index: int, change: str) -> N
 
 
 @pytest.mark.parametrize("change", CHANGES)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_drop_is_refused_on_another_node(shared_cluster: Cluster, change: str):
     check_refusal(shared_cluster, 1, change)
 

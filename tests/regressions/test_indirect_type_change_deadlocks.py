@@ -19,7 +19,6 @@ CASES = {
 }
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 @pytest.mark.parametrize("case_name", CASES)
 def test_change_beside_writer(cluster: Cluster, case_name: str):
     check_no_deadlock(cluster.get_postgres_url(), *CASES[case_name])

@@ -51,7 +51,6 @@ def run_beside_writers(cluster, statement: str, creation_order: list[str], write
 
 
 @pytest.mark.parametrize("statement", ["LOCK TABLE orders, customers", "TRUNCATE orders, customers"])
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_statement_locks_newer_table_first(cluster, statement):
     assert run_beside_writers(cluster, statement, ["customers", "orders"], writer_index=1) is None
 
@@ -62,3 +61,8 @@ def test_statement_locks_older_table_first_control(cluster):
 
 def test_writers_on_same_node_control(cluster):
     assert run_beside_writers(cluster, "LOCK TABLE orders, customers", ["customers", "orders"], writer_index=0) is None
+
+
+def test_statement_reaches_the_tables_through_a_view(cluster):
+    statement = "CREATE TEMPORARY VIEW sales AS SELECT FROM orders, customers; LOCK TABLE sales; DROP VIEW sales"
+    assert run_beside_writers(cluster, statement, ["customers", "orders"], writer_index=1) is None

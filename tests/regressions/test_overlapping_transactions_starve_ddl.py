@@ -49,7 +49,6 @@ def add_column_beside_readers(ddl_url: str, reader_url: str, duration_seconds: i
 
 
 @pytest.mark.parametrize("case", CASES)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_readers_on_other_node(cluster, case):
     assert add_column_beside_readers(cluster.get_postgres_url(0), cluster.get_postgres_url(1), *case) is None
 

@@ -62,7 +62,7 @@ pub use self::publish::{prepare_commit, record_commit, record_unknown_outcome};
 pub use self::statements::databases::begin_database_drop;
 pub use self::statements::partitions::has_pending_triggers;
 pub use self::statements::type_changes::{check_arbiter_index, may_await_rebuild};
-use self::statements::{concurrent_index, databases, refusals, remote_dependents, sequence_rewrite};
+use self::statements::{concurrent_index, concurrent_queues, databases, refusals, remote_dependents, sequence_rewrite};
 pub use self::statements::{is_running_reindex, run_utility};
 use crate::ffi::call_guarded;
 
@@ -139,6 +139,7 @@ unsafe extern "C-unwind" fn observe_transaction(event: pg_sys::XactEvent::Type, 
     fence::clear_fenced_tables();
     sequence_rewrite::clear_copied_sequences();
     local_objects::end_transaction(is_committed);
+    concurrent_queues::end_transaction();
     databases::end_transaction(is_committed);
 }
 
@@ -151,6 +152,7 @@ unsafe extern "C-unwind" fn observe_subtransaction(
 ) {
     if event == pg_sys::SubXactEvent::SUBXACT_EVENT_ABORT_SUB {
         crate::handle::undo_forwarding(subtransaction);
+        remote_dependents::roll_back_changes(subtransaction);
         fence::clear_fenced_tables();
         sequence_rewrite::clear_copied_sequences();
     }

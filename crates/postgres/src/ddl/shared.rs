@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::ffi::CStr;
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicI64, AtomicPtr, AtomicU32, AtomicU64, Ordering};
 
 use pgrx::{pg_guard, pg_sys};
 use waterline_types::Lsn;
@@ -63,6 +63,8 @@ pub struct PeerTransaction {
     pub token: AtomicU64,
     /// Describes the running request. See `restarts`.
     pub can_yield: AtomicBool,
+    /// A `TimestampTz`. See `peers::wait_deadline`.
+    pub wait_deadline: AtomicI64,
 }
 
 static STATE: BackendLocal<Cell<*mut SharedState>> = BackendLocal::new(Cell::new(std::ptr::null_mut()));

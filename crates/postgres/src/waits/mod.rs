@@ -47,6 +47,17 @@ unsafe fn is_waiting_for_storage(process: *mut pg_sys::PGPROC) -> bool {
     }
 }
 
+/// Returns whether `pid` waits for a lock of PostgreSQL, and no holder waits for any lock, another node or the catalog.
+pub unsafe fn waits_for_running_holders(pid: i32) -> bool {
+    let mut waits = local_waits::list_local_waits();
+    waits.retain(|wait| (*wait.waiter).pid == pid);
+    !waits.is_empty()
+        && !waits.iter().filter_map(|wait| pg_sys::BackendPidGetProc(wait.holder_pid).as_mut()).any(|holder| {
+            let events = [LOCK_WAIT_EVENT, crate::ddl::peers::PEER_WAIT_EVENT, pg_sys::PG_WAIT_EXTENSION];
+            !holder.waitLock.is_null() || events.contains(&get_wait_event(holder).load(Ordering::Relaxed))
+        })
+}
+
 /// Returns the processes that block the transactions of `pid` in storage.
 fn list_holder_pids(waits: &LockWaits, pid: i32) -> BTreeSet<i32> {
     let pids: BTreeMap<_, _> =

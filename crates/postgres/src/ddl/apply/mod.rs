@@ -8,7 +8,9 @@ pub mod lease_checks;
 pub mod local_snapshots;
 pub mod progress;
 pub mod sql_types;
+pub mod temporary_children;
 pub mod temporary_dependents;
+pub mod temporary_owners;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
@@ -18,7 +20,8 @@ use waterline_types::{Lsn, error};
 
 use crate::ddl::catalog::store::{self, HistoryEntry};
 use crate::ddl::catalog::{self, Catalog, FIRST_USER_OID, OpenRelation, RowChange, get_form};
-use crate::ddl::locks::{APPLY_LOCK, acquire_locks};
+use crate::ddl::locks::APPLY_LOCK;
+use crate::ddl::locks::order::acquire_locks;
 use crate::ddl::shared::get_state;
 use crate::ddl::statements::databases;
 use crate::ddl::statements::type_changes::check_temporary_values;
@@ -48,19 +51,26 @@ pub unsafe fn apply_entry(version: u64, lsn: Lsn, is_last_at_lsn: bool) -> bool 
 }
 
 pub unsafe fn apply_changes(entry: &HistoryEntry) {
-    acquire_locks(entry.locks.clone());
+    acquire_locks(entry.locks.clone(), &[], false);
     pg_sys::AcceptInvalidationMessages();
     for change in entry.changes.iter().filter(|change| change.catalog == catalog::DATABASE) {
         databases::apply_change(change, entry.template_name.as_deref());
     }
     if get_state().has_catalog.load(Ordering::SeqCst) {
-        with_temporary_context(|| temporary_dependents::drop_dependents(&entry.changes));
+        with_temporary_context(|| {
+            temporary_dependents::drop_dependents(&entry.changes);
+            let renames = temporary_children::list_column_renames(&entry.changes);
+            if !renames.is_empty() {
+                apply_to_catalog(&renames, &mut Vec::new());
+            }
+        });
     }
     let mut new_sequences = Vec::new();
     for changes in entry.changes.chunk_by(|left, right| left.catalog == right.catalog) {
         with_temporary_context(|| apply_to_catalog(changes, &mut new_sequences));
     }
     pg_sys::CommandCounterIncrement();
+    temporary_owners::apply_pending_changes();
     if entry.changes.iter().any(|change| is_login_trigger(change)) {
         set_login_trigger_flag();
     }

@@ -3,19 +3,21 @@
 //! The statement only locks and checks them, because it may be rolled back to a savepoint. Applying its entry drops them.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pgrx::pg_sys::{self, DependencyType, FormData_pg_attribute, ObjectAddress};
 use serde::{Deserialize, Serialize};
 
+use super::{temporary_children, temporary_owners};
 use crate::ddl::catalog::{self, Catalog, DependencyForm, RowChange, get_form, to_string};
-use crate::ddl::statements::type_changes::has_same_type;
+use crate::ddl::statements::type_changes::{has_same_type, list_temporary_users};
 use crate::error::Report;
 use crate::local::BackendLocal;
 
-/// The temporary objects that the served transaction has dropped by CASCADE, and that exist until its entry is applied.
-static CASCADED_OBJECTS: BackendLocal<RefCell<BTreeSet<CatalogObject>>> =
-    BackendLocal::new(RefCell::new(BTreeSet::new()));
+/// The temporary objects that the served transaction has dropped by CASCADE, and that exist until its entry is applied. Each
+/// has the index of that request.
+static CASCADED_OBJECTS: BackendLocal<RefCell<BTreeMap<CatalogObject, usize>>> =
+    BackendLocal::new(RefCell::new(BTreeMap::new()));
 
 /// An `ObjectAddress`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,10 +33,27 @@ pub enum ObjectChange {
     DropRestrict,
     DropCascade,
     AlterColumnType,
+    AlterChildren,
+    RenameInChildren,
+    /// A change of a composite type without CASCADE.
+    AlterTypeRestrict,
+    ValidateDomain,
+    /// DROP OWNED or REASSIGN OWNED, of a role.
+    ChangeOwned,
+    DropRole {
+        /// An `OwnerChange` of the transaction will free the role of its objects in the current database.
+        is_disowned: bool,
+        /// One will also remove its privileges there.
+        is_revoked: bool,
+    },
 }
 
 impl CatalogObject {
-    fn to_address(self) -> ObjectAddress {
+    pub fn new(catalog: pg_sys::Oid, oid: pg_sys::Oid) -> Self {
+        Self { catalog: catalog.into(), oid: oid.into(), column: 0 }
+    }
+
+    pub fn to_address(self) -> ObjectAddress {
         ObjectAddress { classId: self.catalog.into(), objectId: self.oid.into(), objectSubId: self.column }
     }
 
@@ -74,19 +93,32 @@ impl CatalogObject {
             .collect()
     }
 
-    unsafe fn record_cascade(self) {
+    /// Locks the temporary objects that depend on this one, and returns one that its drop would need CASCADE for.
+    unsafe fn lock_dependents(self) -> Option<Self> {
+        for (_, owner) in self.list_temporary_dependents() {
+            pg_sys::AcquireDeletionLock(&owner.to_address(), 0);
+        }
+        // The holder of a lock may have dropped its object.
+        let needs_cascade = |row: &DependencyForm| {
+            row.has_type(DependencyType::DEPENDENCY_NORMAL) && !Self::from_dependent(row).is_cascaded()
+        };
+        self.list_temporary_dependents().into_iter().find_map(|(row, owner)| needs_cascade(&row).then_some(owner))
+    }
+
+    unsafe fn record_cascade(self, request_index: usize) {
         for (row, _) in self.list_temporary_dependents() {
             let dependent = Self::from_dependent(&row);
             for object in [dependent, dependent.find_deletion_target()] {
-                if CASCADED_OBJECTS.borrow_mut().insert(object) {
-                    object.record_cascade();
+                if !CASCADED_OBJECTS.borrow().contains_key(&object) {
+                    CASCADED_OBJECTS.borrow_mut().insert(object, request_index);
+                    object.record_cascade(request_index);
                 }
             }
         }
     }
 
     fn is_cascaded(self) -> bool {
-        [self, Self { column: 0, ..self }].iter().any(|object| CASCADED_OBJECTS.borrow().contains(object))
+        [self, Self { column: 0, ..self }].iter().any(|object| CASCADED_OBJECTS.borrow().contains_key(object))
     }
 
     /// Returns the object that must be dropped to drop this one, such as the view of a `_RETURN` rule.
@@ -99,33 +131,36 @@ impl CatalogObject {
 }
 
 /// Waits for the users of the dependent temporary objects, and raises PostgreSQL's error if one forbids its change.
-pub unsafe fn check_changes(changes: &[(CatalogObject, ObjectChange)]) {
+pub unsafe fn check_changes(changes: &[(CatalogObject, ObjectChange)], request_index: usize) {
+    CASCADED_OBJECTS.borrow_mut().retain(|_, index| *index < request_index);
     for &(object, change) in changes {
-        for (_, owner) in object.list_temporary_dependents() {
-            pg_sys::AcquireDeletionLock(&owner.to_address(), 0);
+        let find_table = |tables: Vec<pg_sys::Oid>| {
+            let tables =
+                tables.into_iter().filter(|&oid| pg_sys::get_rel_relkind(oid) as u8 == pg_sys::RELKIND_RELATION);
+            tables.map(|oid| CatalogObject::new(pg_sys::RelationRelationId, oid)).find(|table| !table.is_cascaded())
+        };
+        let find_child = || find_table(temporary_children::lock_children(object.oid.into()));
+        let refuse_for = |dependent: Option<CatalogObject>, sqlstate, action| {
+            if let Some([name, dependent]) = dependent.map(|each| [object, each].map(|each| each.format_description()))
+            {
+                Report::new(sqlstate, format!("cannot {action} {name} because {dependent} depends on it")).raise();
+            }
+        };
+        match change {
+            ObjectChange::DropCascade => _ = object.lock_dependents().inspect(|_| object.record_cascade(request_index)),
+            ObjectChange::DropRestrict => refuse_for(object.lock_dependents(), "2BP01", "drop"),
+            ObjectChange::AlterColumnType => refuse_for(object.lock_dependents(), "0A000", "alter the type of"),
+            ObjectChange::AlterChildren => refuse_for(find_child(), "0A000", "alter"),
+            ObjectChange::RenameInChildren => _ = find_child(),
+            ObjectChange::AlterTypeRestrict => refuse_for(find_child(), "2BP01", "alter"),
+            ObjectChange::ValidateDomain => {
+                refuse_for(find_table(list_temporary_users(object.oid.into())), "0A000", "validate")
+            }
+            ObjectChange::ChangeOwned => temporary_owners::lock_objects(object.oid),
+            ObjectChange::DropRole { is_disowned, is_revoked } => {
+                temporary_owners::check_role_is_unused(object.oid, is_disowned, is_revoked)
+            }
         }
-        // The holder of a lock may have dropped its object.
-        let mut dependents = object.list_temporary_dependents();
-        dependents.retain(|(row, _)| !CatalogObject::from_dependent(row).is_cascaded());
-        let Some((_, owner)) = dependents.iter().find(|(row, _)| row.has_type(DependencyType::DEPENDENCY_NORMAL))
-        else {
-            continue;
-        };
-        let name = object.format_description();
-        let report = match change {
-            ObjectChange::DropCascade => {
-                object.record_cascade();
-                continue;
-            }
-            ObjectChange::DropRestrict => {
-                Report::new("2BP01", format!("cannot drop {name} because {} depends on it", owner.format_description()))
-            }
-            ObjectChange::AlterColumnType => Report::new(
-                "0A000",
-                format!("cannot alter the type of {name} because {} depends on it", owner.format_description()),
-            ),
-        };
-        report.raise();
     }
 }
 

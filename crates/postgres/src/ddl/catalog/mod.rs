@@ -1,6 +1,7 @@
 //! Reads and identifies the rows of PostgreSQL's system catalogs.
 
 mod configured_password;
+pub mod constraints;
 pub mod object_ids;
 pub mod store;
 

@@ -33,6 +33,8 @@ pub enum LockKind {
     Liveness,
     IndexCreation,
     DatabaseName,
+    ConcurrentStatement,
+    ReferencedByDetach,
 }
 
 /// The tables whose writers the current transaction has excluded.

@@ -7,9 +7,9 @@ pub mod advisory;
 pub mod dependencies;
 pub mod fence;
 pub mod missed;
+pub mod order;
 
 use std::cell::{Cell, RefCell};
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
@@ -165,20 +165,6 @@ impl HeldLock {
             None => self.fields.1 != NAMESPACE || !pg_sys::isAnyTempNamespace(oid.into()),
         }
     }
-}
-
-/// Takes another node's locks in the order of a query, which would otherwise deadlock with them: tables, partitions, indexes.
-/// The strongest mode on an object comes first, because an upgrade would deadlock with that of a holder.
-pub unsafe fn acquire_locks(mut locks: Vec<HeldLock>) {
-    locks.sort_by_cached_key(|lock| {
-        let rank = lock.get_relation_oid().map(pg_sys::Oid::from).map(|oid| {
-            let kind = pg_sys::get_rel_relkind(oid) as u8;
-            let is_index = matches!(kind, pg_sys::RELKIND_INDEX | pg_sys::RELKIND_PARTITIONED_INDEX);
-            (is_index, pg_sys::get_rel_relispartition(oid))
-        });
-        (rank, lock.fields, Reverse(lock.mode))
-    });
-    locks.into_iter().for_each(|lock| lock.acquire());
 }
 
 unsafe fn list_dml_locks() -> Vec<HeldLock> {

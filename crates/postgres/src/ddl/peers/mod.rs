@@ -4,10 +4,12 @@
 //! A node that does not answer is skipped. The commit then makes the log reject that node's open transactions, and the
 //! node catches up by itself (`freshness`).
 
+mod attempts;
 pub mod libpq;
 pub mod liveness;
 pub mod nodes;
 pub mod peer_session;
+mod wait_deadline;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -23,6 +25,7 @@ use waterline_types::{ClusterId, Lsn, SequenceId};
 use self::libpq::{Failure, PeerConnection};
 use self::nodes::Node;
 use crate::ddl::apply::temporary_dependents::{CatalogObject, ObjectChange};
+use crate::ddl::apply::temporary_owners::OwnerChange;
 use crate::ddl::catalog::store::{self, HistoryEntry};
 use crate::ddl::catalog::to_string;
 use crate::ddl::locks::{HeldLock, TopOwnerScope};
@@ -40,9 +43,6 @@ const CA_CERTIFICATE_FILE: &str = "ca.crt";
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a prepared entry waits for a conflicting transaction, which may need the head of the history to commit.
 const CONFLICT_TIMEOUT: Duration = Duration::from_secs(2);
-/// A lock request that waits longer leaves the queue and is sent again, which lets the requests behind it pass.
-const FIRST_LOCK_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
-const MAX_LOCK_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
 /// A transaction that has run for longer looks again, before it commits, for nodes that it has no session on.
 const MAX_REGISTRY_AGE: Duration = Duration::from_millis(500);
 /// Overrides what `ALTER DATABASE` and `ALTER ROLE ALL` have set.
@@ -67,6 +67,9 @@ pub enum PeerRequest {
         locks: Vec<HeldLock>,
         /// See `restarts`. A request that yields fails with 40P01.
         can_yield: bool,
+        /// For these two, see `locks::order`.
+        named_relations: Vec<u32>,
+        is_restart: bool,
     },
     /// Releases those of the locks that are held.
     Unlock {
@@ -76,6 +79,7 @@ pub enum PeerRequest {
     Prepare {
         version: u64,
         entry: Option<HistoryEntry>,
+        owner_changes: Vec<OwnerChange>,
     },
     Apply {
         version: u64,
@@ -99,11 +103,22 @@ pub enum PeerRequest {
     },
     CheckTemporaryDependents {
         changes: Vec<(CatalogObject, ObjectChange)>,
+        /// The number of earlier such requests of the transaction that were not rolled back.
+        request_index: usize,
+    },
+    /// Comes through a second session. See `wait_deadline`.
+    ExtendWait {
+        token: u64,
+        timeout: Duration,
     },
 }
 
+const fn build_lock_request(locks: Vec<HeldLock>) -> PeerRequest {
+    PeerRequest::Lock { locks, can_yield: false, named_relations: Vec::new(), is_restart: false }
+}
+
 /// Only shows whether a session is alive.
-const EMPTY_REQUEST: PeerRequest = PeerRequest::Lock { locks: Vec::new(), can_yield: false };
+const EMPTY_REQUEST: PeerRequest = build_lock_request(Vec::new());
 
 /// The error of a request that waits for locks.
 struct Refusal {
@@ -215,31 +230,6 @@ impl Peer {
         self.connection.send_query(query)?;
         self.connection.finish_query(Instant::now() + timeout)
     }
-
-    unsafe fn attempt_request(&mut self, request: &PeerRequest, timeout: Duration) -> Result<(), Failure> {
-        let (request, timeout_ms) = (build_query(request), timeout.as_millis().max(1));
-        let query = format!("SAVEPOINT locks; SET LOCAL lock_timeout = {timeout_ms}; {request}; RELEASE locks");
-        let result = self.run_query(&query, timeout + RESPONSE_TIMEOUT);
-        if let Err(Failure::Statement { .. }) = result {
-            self.run_query("ROLLBACK TO locks; RELEASE locks", RESPONSE_TIMEOUT)?;
-        }
-        result
-    }
-
-    /// Returns `Failure::Statement` if `request` was refused, and any other failure if the node is lost.
-    unsafe fn run_attempts(&mut self, request: &PeerRequest, deadline: Option<Instant>) -> Result<(), Failure> {
-        let mut attempt_timeout = FIRST_LOCK_ATTEMPT_TIMEOUT;
-        loop {
-            let remaining =
-                deadline.map_or(Duration::MAX, |deadline| deadline.saturating_duration_since(Instant::now()));
-            let result = self.attempt_request(request, attempt_timeout.min(remaining));
-            let is_timeout = matches!(&result, Err(Failure::Statement { sqlstate, .. }) if sqlstate == "55P03");
-            if !is_timeout || remaining <= attempt_timeout || crate::transaction::is_interrupted() {
-                return result;
-            }
-            attempt_timeout = (2 * attempt_timeout).min(MAX_LOCK_ATTEMPT_TIMEOUT);
-        }
-    }
 }
 
 unsafe fn report_skipped(node: &Node, failure: &Failure) {
@@ -316,7 +306,10 @@ pub unsafe fn acquire_locks_within(locks: &[HeldLock], timeout: Option<Duration>
     crate::ddl::release::register_callback();
     PEERS.borrow_mut().requested_locks.extend(&locks);
     let can_yield = restarts::can_restart();
-    if let Err(refusal) = try_locking_request(&PeerRequest::Lock { locks: locks.clone(), can_yield }, timeout, None) {
+    let restarts::Attempt { named_relations, first_yield_time, .. } = restarts::get_attempt();
+    let request =
+        PeerRequest::Lock { locks: locks.clone(), can_yield, named_relations, is_restart: first_yield_time.is_some() };
+    if let Err(refusal) = try_locking_request(&request, timeout, None) {
         if can_yield && refusal.sqlstate == "40P01" {
             restarts::record_yielded_request(refusal.node_name.clone(), locks);
         }
@@ -376,6 +369,7 @@ unsafe fn run_on_all(peers: &mut Vec<Peer>, query: &str) -> Option<Report> {
         let Err(failure) = peer.connection.finish_query(deadline) else { return true };
         let report = match &failure {
             Failure::Statement { sqlstate, message } if sqlstate == "55006" => Report::new("55006", message),
+            Failure::Statement { sqlstate, message } if sqlstate == "2BP01" => Report::new("2BP01", message),
             Failure::Statement { sqlstate, .. } if sqlstate == "55P03" || sqlstate == "40P01" => {
                 Report::new("40001", "could not serialize access due to a concurrent schema change")
             }
@@ -416,10 +410,10 @@ pub unsafe fn add_late_nodes() {
     }
     broadcast(&EMPTY_REQUEST);
     let locking_nodes = list_locking_nodes();
-    let request = PeerRequest::Lock { locks: PEERS.borrow().granted_locks.iter().copied().collect(), can_yield: false };
+    let request = build_lock_request(PEERS.borrow().granted_locks.iter().copied().collect());
     for node in read_registry().into_iter().filter(|node| !locking_nodes.contains(&node.name)) {
         if let Some(mut peer) = Peer::begin(node, None)
-            && peer.attempt_request(&request, Duration::ZERO).is_ok()
+            && peer.attempt_request(&request, Duration::ZERO, None).is_ok()
         {
             PEERS.borrow_mut().active.get_or_insert_default().push(peer);
         }

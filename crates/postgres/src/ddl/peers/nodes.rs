@@ -128,7 +128,7 @@ pub unsafe fn begin_peer_transaction(name: &str, client_pid: i32, token: u64) {
     }
 }
 
-unsafe fn find_peer_transaction() -> Option<&'static PeerTransaction> {
+pub unsafe fn find_peer_transaction() -> Option<&'static PeerTransaction> {
     get_state().peer_transactions.iter().find(|entry| entry.pid.load(Ordering::SeqCst) == pg_sys::MyProcPid)
 }
 

@@ -5,11 +5,12 @@ use std::cell::Cell;
 use pgrx::pg_sys::{self, Datum};
 use waterline_client::gateway::block_on;
 
-use super::nodes;
+use super::{nodes, wait_deadline};
 use crate::ddl::apply;
 use crate::ddl::apply::progress;
 use crate::ddl::catalog::store;
-use crate::ddl::locks::{APPLY_LOCK, HeldLock, TopOwnerScope, acquire_locks};
+use crate::ddl::locks::order::acquire_locks;
+use crate::ddl::locks::{APPLY_LOCK, HeldLock, TopOwnerScope};
 use crate::ddl::peers::PeerRequest;
 use crate::ddl::shared::get_state;
 use crate::error::OrRaise;
@@ -34,14 +35,24 @@ pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
     let request = postcard::from_bytes(payload).map_err(Into::into).or_raise();
     nodes::set_can_yield(matches!(request, PeerRequest::Lock { can_yield: true, .. }));
     match request {
+        PeerRequest::Lock { .. } | PeerRequest::WaitForLocks { .. } | PeerRequest::CheckTemporaryDependents { .. } => {
+            wait_deadline::run_with_deadline(|| serve_request(request))
+        }
+        _ => serve_request(request),
+    }
+    Datum::null()
+}
+
+unsafe fn serve_request(request: PeerRequest) {
+    match request {
         PeerRequest::Begin { cluster_id, target_name, node_name, pid, token } => {
             nodes::check_own_identity(cluster_id, &target_name).or_raise();
             nodes::begin_peer_transaction(&node_name, pid, token);
             IS_SERVING.set(true);
         }
-        PeerRequest::Lock { locks, .. } => {
+        PeerRequest::Lock { locks, named_relations, is_restart, .. } => {
             HAS_EXCLUDED_WRITERS.set(HAS_EXCLUDED_WRITERS.get() || locks.iter().any(HeldLock::excludes_writers));
-            acquire_locks(locks);
+            acquire_locks(locks, &named_relations, is_restart);
             crate::transaction::wait_for_deferred_commits();
         }
         PeerRequest::WaitForLocks { locks } => {
@@ -59,9 +70,10 @@ pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
                 }
             }
         }
-        PeerRequest::Prepare { version, entry } => {
+        PeerRequest::Prepare { version, entry, owner_changes } => {
             progress::wait_for_version(version - 1);
             APPLY_LOCK.acquire();
+            apply::temporary_owners::begin_changes(owner_changes);
             entry.iter().for_each(|entry| apply::apply_changes(entry));
             IS_ENTRY_WRITTEN.set(entry.is_some());
             IS_PREPARED.set(true);
@@ -79,10 +91,12 @@ pub unsafe fn serve_peer(call: pg_sys::FunctionCallInfo) -> Datum {
         }
         PeerRequest::CheckDatabaseIsUnused { database } => databases::check_is_unused(database.into(), "database"),
         PeerRequest::CheckTemplateIsUnused { template } => databases::lock_unused_template(template.into()),
-        PeerRequest::CheckTemporaryDependents { changes } => apply::temporary_dependents::check_changes(&changes),
+        PeerRequest::CheckTemporaryDependents { changes, request_index } => {
+            apply::temporary_dependents::check_changes(&changes, request_index)
+        }
         PeerRequest::DiscardSequenceRange { sequence, lsn } => get_state().sequence_ranges.discard_range(sequence, lsn),
+        PeerRequest::ExtendWait { token, timeout } => wait_deadline::extend_wait(token, timeout),
     }
-    Datum::null()
 }
 
 /// The statements that follow the other node's lock must get greater values than its holder and the holders before it.
@@ -106,6 +120,7 @@ pub unsafe fn end_transaction(is_committed: bool) {
         IS_ENTRY_WRITTEN.set(false);
         expire_sequence_ranges();
         HAS_EXCLUDED_WRITERS.set(false);
+        apply::temporary_owners::clear_changes();
         apply::temporary_dependents::clear_cascaded_objects();
         nodes::end_peer_transaction();
     }

@@ -27,7 +27,7 @@ use crate::ddl::locks::dependencies;
 use crate::ddl::locks::{self, APPLY_LOCK, HeldLock};
 use crate::ddl::peers::{self, PeerRequest};
 use crate::ddl::shared::get_state;
-use crate::ddl::statements::{concurrent_index, databases, refusals};
+use crate::ddl::statements::{concurrent_index, databases, refusals, remote_dependents};
 use crate::ddl::statistics;
 use crate::ffi::with_temporary_context;
 use crate::local::BackendLocal;
@@ -52,7 +52,10 @@ type ChangesByKey = BTreeMap<Bytes, KeyedChange>;
 pub unsafe fn prepare_commit() {
     concurrent_index::restore_user();
     locks::missed::check_locks_were_kept();
-    if capture::may_have_changes() && pg_sys::IsUnderPostmaster && !progress::is_advancing() {
+    if (capture::may_have_changes() || remote_dependents::has_owner_changes())
+        && pg_sys::IsUnderPostmaster
+        && !progress::is_advancing()
+    {
         // Reading TOAST values requires an active snapshot.
         pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
         with_temporary_context(|| publish_changes());
@@ -129,7 +132,9 @@ unsafe fn publish_changes() {
     object_ids::check_leased(&list_new_oids(&captured));
     descriptors::discard_temporary_storage(&captured);
     local_objects::remove_local_rows(&mut captured);
-    if captured.is_empty() {
+    // Other nodes commit a change of their temporary objects only together with an entry, which may be empty.
+    let owner_changes = remote_dependents::list_owner_changes();
+    if captured.is_empty() && owner_changes.is_empty() {
         return;
     }
     captured.iter().for_each(|each| refusals::check_catalog(each.catalog.oid));
@@ -143,8 +148,9 @@ unsafe fn publish_changes() {
     let invalidated_relations = capture::get_invalidated_relations();
     let writer_locks = ddl_locks.iter().filter(|lock| lock.excludes_writers());
     let altered_relations = writer_locks.filter_map(HeldLock::get_relation_oid).collect();
-    let has_only_statistics =
-        cluster_locks.is_empty() && statistics::are_statistics(captured.iter().map(|each| each.catalog.oid));
+    let has_only_statistics = cluster_locks.is_empty()
+        && owner_changes.is_empty()
+        && statistics::are_statistics(captured.iter().map(|each| each.catalog.oid));
     if !cluster_locks.is_empty() {
         // A phase of a concurrent index build or drop has outwaited the local backends, but not their commits.
         transaction::wait_for_deferred_commits();
@@ -185,7 +191,11 @@ unsafe fn publish_changes() {
         store::append_entry(storage, head, &entry)
     });
     let is_reversible = entry.changes.iter().all(|change| change.catalog != catalog::DATABASE);
-    peers::broadcast(&PeerRequest::Prepare { version: head.version + 1, entry: is_reversible.then_some(entry) });
+    peers::broadcast(&PeerRequest::Prepare {
+        version: head.version + 1,
+        entry: is_reversible.then_some(entry),
+        owner_changes,
+    });
     // A cancellation skips the nodes that had not answered, where a transaction may conflict with the entry.
     pgrx::check_for_interrupts!();
     if !has_only_statistics {

@@ -2,6 +2,7 @@
 
 pub mod adaptations;
 pub mod concurrent_index;
+pub mod concurrent_queues;
 mod database_drop;
 mod database_names;
 pub mod databases;
@@ -9,6 +10,7 @@ mod event_triggers;
 mod index_changes;
 pub mod partitions;
 mod queues;
+mod recursion;
 pub mod refusals;
 pub mod remote_dependents;
 pub mod restarts;
@@ -169,7 +171,10 @@ unsafe fn run_attempt(
     let plan = pg_sys::copyObjectImpl(plan.cast()).cast::<pg_sys::PlannedStmt>();
     let is_subcommand = context == pg_sys::ProcessUtilityContext::PROCESS_UTILITY_SUBCOMMAND;
     let _enclosing_changes = (!is_subcommand).then(EnclosingChanges::take_changes);
+    let is_top_level = context == pg_sys::ProcessUtilityContext::PROCESS_UTILITY_TOPLEVEL;
+    let queue_locks = concurrent_queues::queue_statement((*plan).utilityStmt, is_top_level);
     adaptations::prepare_statement((*plan).utilityStmt);
+    recursion::record_changes((*plan).utilityStmt);
     let foreign_key_plan = index_changes::split_foreign_keys(plan);
     let running_statement = RunningStatement(
         RUNNING_KIND.get(),
@@ -179,7 +184,7 @@ unsafe fn run_attempt(
     if running_statement.0 == StatementKind::Other {
         RUNNING_KIND.set(kind);
     }
-    let is_top_level = context == pg_sys::ProcessUtilityContext::PROCESS_UTILITY_TOPLEVEL;
+    let drop_targets = remote_dependents::list_drop_targets((*plan).utilityStmt);
     if pgrx::is_a((*plan).utilityStmt, NodeTag::T_DropdbStmt)
         && database_drop::try_drop_database(&*(*plan).utilityStmt.cast(), is_top_level)
     {
@@ -192,6 +197,7 @@ unsafe fn run_attempt(
             run_statement(plan, true, context);
         }
         if kind == StatementKind::Definition && !is_subcommand {
+            remote_dependents::assign_drop_behaviors(&drop_targets);
             adaptations::finish_statement((*plan).utilityStmt);
         }
         if let Some(plan) = foreign_key_plan {
@@ -205,6 +211,9 @@ unsafe fn run_attempt(
         event_triggers::run_with_triggers((*plan).utilityStmt, || run_plans(context));
     } else {
         run_plans(context);
+    }
+    if let Some(locks) = queue_locks {
+        concurrent_queues::retain_until_transaction_ends(locks);
     }
 }
 

@@ -86,7 +86,7 @@ pub unsafe fn get_table(oid: Oid) -> Oid {
     if table == Oid::INVALID { oid } else { table }
 }
 
-unsafe fn may_lock_relation(oid: Oid) -> bool {
+pub unsafe fn may_lock_relation(oid: Oid) -> bool {
     // An index has the privileges of its table.
     let oid = get_table(oid);
     let (role, mut is_missing) = (pg_sys::GetUserId(), false);
@@ -120,6 +120,16 @@ unsafe fn list_indexes(table: Oid) -> Vec<Oid> {
         rows.into_iter().map(|row| catalog::get_form::<pg_sys::FormData_pg_index>(row).indexrelid).collect();
     oids.sort_unstable_by_key(|oid| oid.to_u32());
     oids
+}
+
+/// Returns the relations that `statement` names, in the order in which PostgreSQL locks them.
+pub unsafe fn list_named_relations(statement: *mut Node) -> Vec<u32> {
+    let names = match (*statement).type_ {
+        NodeTag::T_LockStmt => iter_pointers((*statement.cast::<pg_sys::LockStmt>()).relations).collect(),
+        _ => list_locked_names(statement),
+    };
+    let oids = names.into_iter().filter_map(|name| find_shared_relation(name.as_ref()?));
+    oids.flat_map(|oid| list_locked_relations(statement, oid)).map(Oid::to_u32).collect()
 }
 
 /// A name may be null. CREATE TABLE adds its foreign keys with an ALTER TABLE of their own.

@@ -1,10 +1,13 @@
-//! Has the other nodes check their temporary objects against what a statement drops (`apply::temporary_dependents`).
+//! Has the other nodes check their temporary objects against what a statement changes (`apply::temporary_dependents`).
 
 use std::cell::RefCell;
 
-use pgrx::pg_sys::{self, DropBehavior, Node, NodeTag};
+use pgrx::pg_sys::{self, DropBehavior, Node, NodeTag, SubTransactionId};
 
+use super::adaptations::find_shared_relation;
 use crate::ddl::apply::temporary_dependents::{CatalogObject, ObjectChange};
+use crate::ddl::apply::temporary_owners::OwnerChange;
+use crate::ddl::catalog::constraints::{CONSTRAINT, find_constraint};
 use crate::ddl::peers::PeerRequest;
 use crate::ddl::{locks, peers};
 use crate::ffi::iter_pointers;
@@ -14,25 +17,102 @@ use crate::settings;
 /// The changes of the running statement that no other node has checked yet.
 pub(super) static UNCHECKED_CHANGES: BackendLocal<RefCell<Vec<(CatalogObject, ObjectChange)>>> =
     BackendLocal::new(RefCell::new(Vec::new()));
+/// The subtransaction of each request that the transaction has sent and not rolled back.
+static REQUESTS: BackendLocal<RefCell<Vec<SubTransactionId>>> = BackendLocal::new(RefCell::new(Vec::new()));
+/// Other nodes apply these when the transaction commits.
+static OWNER_CHANGES: BackendLocal<RefCell<Vec<(SubTransactionId, OwnerChange)>>> =
+    BackendLocal::new(RefCell::new(Vec::new()));
 
-/// Returns how `statement` drops objects. An ALTER TABLE cascades if any of its commands does.
+/// Returns how `statement` drops objects. For the commands of ALTER TABLE, see `assign_drop_behaviors`.
 pub unsafe fn classify_drops(statement: *mut Node) -> ObjectChange {
-    let is_cascade = |behavior| behavior == DropBehavior::DROP_CASCADE;
-    let has_cascade = match (*statement).type_ {
-        NodeTag::T_DropStmt => is_cascade((*statement.cast::<pg_sys::DropStmt>()).behavior),
-        NodeTag::T_DropOwnedStmt => is_cascade((*statement.cast::<pg_sys::DropOwnedStmt>()).behavior),
-        NodeTag::T_AlterTableStmt => {
-            iter_pointers::<pg_sys::AlterTableCmd>((*statement.cast::<pg_sys::AlterTableStmt>()).cmds)
-                .any(|command| is_cascade((*command).behavior))
-        }
-        _ => false,
+    classify_drop(match (*statement).type_ {
+        NodeTag::T_DropStmt => (*statement.cast::<pg_sys::DropStmt>()).behavior,
+        NodeTag::T_DropOwnedStmt => (*statement.cast::<pg_sys::DropOwnedStmt>()).behavior,
+        _ => DropBehavior::DROP_RESTRICT,
+    })
+}
+
+fn classify_drop(behavior: DropBehavior::Type) -> ObjectChange {
+    if behavior == DropBehavior::DROP_CASCADE { ObjectChange::DropCascade } else { ObjectChange::DropRestrict }
+}
+
+/// Must run before `statement`. Returns the columns and constraints that the commands of an ALTER TABLE drop, in their order.
+pub unsafe fn list_drop_targets(statement: *mut Node) -> Vec<(CatalogObject, ObjectChange)> {
+    let alter = pgrx::is_a(statement, NodeTag::T_AlterTableStmt).then(|| &*statement.cast::<pg_sys::AlterTableStmt>());
+    let Some((alter, table)) = alter.and_then(|alter| Some((alter, find_shared_relation(alter.relation)?))) else {
+        return Vec::new();
     };
-    if has_cascade { ObjectChange::DropCascade } else { ObjectChange::DropRestrict }
+    let find_target = |command: &pg_sys::AlterTableCmd| match command.subtype {
+        pg_sys::AlterTableType::AT_DropColumn => {
+            let column = pg_sys::get_attnum(table, command.name).into();
+            (column > 0).then(|| CatalogObject { column, ..CatalogObject::new(pg_sys::RelationRelationId, table) })
+        }
+        pg_sys::AlterTableType::AT_DropConstraint => {
+            Some(CatalogObject::new(CONSTRAINT, find_constraint(table, command.name)?.oid))
+        }
+        _ => None,
+    };
+    let commands = iter_pointers::<pg_sys::AlterTableCmd>(alter.cmds);
+    commands.filter_map(|command| Some((find_target(&*command)?, classify_drop((*command).behavior)))).collect()
+}
+
+/// Gives each recorded drop the behavior of its command. A command drops its target after the objects that depend on it.
+pub fn assign_drop_behaviors(mut targets: &[(CatalogObject, ObjectChange)]) {
+    let mut command_change = ObjectChange::DropRestrict;
+    let mut changes = UNCHECKED_CHANGES.borrow_mut();
+    for (object, change) in changes.iter_mut().rev().filter(|(_, change)| matches!(change, ObjectChange::DropRestrict))
+    {
+        if let Some(index) = targets.iter().position(|(target, _)| target == object) {
+            (command_change, targets) = (targets[index].1, &targets[..index]);
+        }
+        *change = command_change;
+    }
+}
+
+/// Must run after `statement`.
+pub unsafe fn record_owner_changes(statement: *mut Node) {
+    let (roles, new_owner, behavior) = match (*statement).type_ {
+        NodeTag::T_DropOwnedStmt => {
+            let drop = &*statement.cast::<pg_sys::DropOwnedStmt>();
+            (drop.roles, None, drop.behavior)
+        }
+        NodeTag::T_ReassignOwnedStmt => {
+            let reassign = &*statement.cast::<pg_sys::ReassignOwnedStmt>();
+            (
+                reassign.roles,
+                Some(pg_sys::get_rolespec_oid(reassign.newrole, false).into()),
+                DropBehavior::DROP_RESTRICT,
+            )
+        }
+        _ => return,
+    };
+    for role in iter_pointers(roles).map(|role| pg_sys::get_rolespec_oid(role, false)) {
+        let change = OwnerChange { role: role.into(), new_owner, behavior };
+        OWNER_CHANGES.borrow_mut().push((pg_sys::GetCurrentSubTransactionId(), change));
+        UNCHECKED_CHANGES
+            .borrow_mut()
+            .push((CatalogObject::new(pg_sys::AuthIdRelationId, role), ObjectChange::ChangeOwned));
+    }
+}
+
+#[inline]
+pub fn has_owner_changes() -> bool {
+    !OWNER_CHANGES.borrow().is_empty()
+}
+
+pub fn list_owner_changes() -> Vec<OwnerChange> {
+    OWNER_CHANGES.borrow().iter().map(|&(_, change)| change).collect()
 }
 
 /// Must run while `object` still has its rows in `pg_depend`.
 pub unsafe fn record_change(object: CatalogObject, change: ObjectChange) {
-    if !pg_sys::IsSharedRelation(object.catalog.into())
+    if object.catalog == pg_sys::AuthIdRelationId.to_u32() {
+        let changes: Vec<_> = list_owner_changes().into_iter().filter(|change| change.role == object.oid).collect();
+        let is_revoked = changes.iter().any(|change| change.new_owner.is_none());
+        UNCHECKED_CHANGES
+            .borrow_mut()
+            .push((object, ObjectChange::DropRole { is_disowned: !changes.is_empty(), is_revoked }));
+    } else if !pg_sys::IsSharedRelation(object.catalog.into())
         && !locks::is_created_object(object.oid)
         && object.find_temporary_owner().is_none()
     {
@@ -42,12 +122,24 @@ pub unsafe fn record_change(object: CatalogObject, change: ObjectChange) {
 
 pub fn clear_changes() {
     UNCHECKED_CHANGES.borrow_mut().clear();
+    roll_back_changes(0);
+}
+
+/// The subtransactions inside `subtransaction` have higher ids.
+pub fn roll_back_changes(subtransaction: SubTransactionId) {
+    REQUESTS.borrow_mut().retain(|&id| id < subtransaction);
+    OWNER_CHANGES.borrow_mut().retain(|&(id, _)| id < subtransaction);
 }
 
 /// Must run once all nodes hold the statement's locks, which keep new dependent objects from being created.
 pub unsafe fn check_recorded_changes() {
     let changes = UNCHECKED_CHANGES.take();
     if !changes.is_empty() {
-        peers::run_locking_request(&PeerRequest::CheckTemporaryDependents { changes }, settings::get_lock_timeout());
+        let request_index = REQUESTS.borrow().len();
+        REQUESTS.borrow_mut().push(pg_sys::GetCurrentSubTransactionId());
+        peers::run_locking_request(
+            &PeerRequest::CheckTemporaryDependents { changes, request_index },
+            settings::get_lock_timeout(),
+        );
     }
 }

@@ -5,15 +5,18 @@
 //! for those (`waits::reporter`): the statement is rolled back, waits on that one node, and starts again.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::time::Instant;
 
 use pgrx::pg_sys::panic::CaughtError;
-use pgrx::pg_sys::{self, Node, NodeTag};
+use pgrx::pg_sys::{self, Node, NodeTag, Oid};
 
 use super::adaptations::find_shared_relation;
-use super::{concurrent_index, partitions, queues};
-use crate::ddl::locks::HeldLock;
+use super::{concurrent_index, partitions, queues, type_changes};
+use crate::ddl::locks::{HeldLock, fence};
 use crate::ddl::peers;
+use crate::error::Report;
 use crate::local::BackendLocal;
 
 /// What is rolled back to release the locks of a statement.
@@ -28,6 +31,16 @@ enum RollbackScope {
 /// A node's name, and the locks that were requested there.
 type LockRequest = (String, Vec<HeldLock>);
 
+/// What decides the order of the outermost statement's locks.
+#[derive(Clone, Default)]
+pub struct Attempt {
+    pub named_relations: Vec<u32>,
+    pub first_yield_time: Option<Instant>,
+    /// The indexes that an earlier attempt had to rebuild.
+    outdated_indexes: BTreeSet<u32>,
+}
+
+static ATTEMPT: BackendLocal<RefCell<Option<Attempt>>> = BackendLocal::new(RefCell::new(None));
 static SCOPE: BackendLocal<Cell<Option<RollbackScope>>> = BackendLocal::new(Cell::new(None));
 /// The request whose error is being raised.
 static YIELDED_REQUEST: BackendLocal<RefCell<Option<LockRequest>>> = BackendLocal::new(RefCell::new(None));
@@ -52,13 +65,57 @@ pub fn record_yielded_request(node_name: String, locks: Vec<HeldLock>) {
     YIELDED_REQUEST.replace(Some((node_name, locks)));
 }
 
+pub fn get_attempt() -> Attempt {
+    ATTEMPT.borrow().clone().unwrap_or_default()
+}
+
+/// Clears `ATTEMPT`.
+struct AttemptScope;
+
+impl Drop for AttemptScope {
+    fn drop(&mut self) {
+        ATTEMPT.take();
+    }
+}
+
+/// Must run before a statement that has locked a type in the keys of `index` waits for that index or its table, whose users
+/// may be waiting for the type. Restarts the statement, which then locks them first, unless they are free on this node.
+pub unsafe fn restart_unless_free(table: Oid, index: Oid) {
+    let is_new = ATTEMPT.borrow_mut().as_mut().is_some_and(|attempt| attempt.outdated_indexes.insert(index.into()));
+    let try_lock = |oid, mode: u32| pg_sys::ConditionalLockRelationOid(oid, mode as i32);
+    if is_new && can_restart() && !(try_lock(table, pg_sys::ShareLock) && try_lock(index, pg_sys::AccessExclusiveLock))
+    {
+        record_yielded_request(peers::nodes::get_own_name(), Vec::new());
+        Report::new("40P01", "deadlock detected").raise();
+    }
+}
+
+/// `lock_timeout` also limits the time since the first yield, because each attempt may wait for less than that.
+unsafe fn wait_for_restart((node_name, locks): LockRequest) {
+    let first_yield_time =
+        ATTEMPT.borrow_mut().as_mut().map(|attempt| *attempt.first_yield_time.get_or_insert_with(Instant::now));
+    if first_yield_time.zip(crate::settings::get_lock_timeout()).is_some_and(|(time, timeout)| time.elapsed() > timeout)
+    {
+        fence::raise_lock_refusal(Oid::INVALID, fence::get_wait_policy());
+    }
+    peers::wait_for_locks(&node_name, locks);
+}
+
 /// Calls `run_attempt`, which runs `statement`, until it has not yielded.
 pub unsafe fn run_with_restarts(statement: *mut Node, run_attempt: impl Fn()) {
     use NodeTag::*;
     let mut names = queues::list_locked_names(statement);
     names.retain(|name| !name.is_null());
     let relation = names.iter().find_map(|&name| find_shared_relation(name));
+    ATTEMPT.replace(Some(Attempt { named_relations: queues::list_named_relations(statement), ..Attempt::default() }));
+    let _scope = AttemptScope;
+    let run_attempt = || {
+        get_attempt().outdated_indexes.into_iter().for_each(|index| _ = type_changes::lock_stored_index(index.into()));
+        run_attempt();
+    };
     match (*statement).type_ {
+        // A temporary view may lead to permanent tables.
+        T_LockStmt => run_in_subtransaction(run_attempt),
         _ if relation.is_none() && !names.is_empty() || has_committed_phases(statement) => run_attempt(),
         // These commit after each table, and running them twice does no harm.
         T_VacuumStmt | T_ClusterStmt | T_ReindexStmt if relation.is_none_or(|oid| partitions::is_partitioned(oid)) => {
@@ -82,7 +139,6 @@ pub unsafe fn run_with_restarts(statement: *mut Node, run_attempt: impl Fn()) {
         | T_DropStmt
         | T_GrantRoleStmt
         | T_IndexStmt
-        | T_LockStmt
         | T_ReassignOwnedStmt
         | T_RefreshMatViewStmt
         | T_ReindexStmt
@@ -134,7 +190,7 @@ pub unsafe fn run_in_subtransaction(run_attempt: impl Fn()) {
         pg_sys::FlushErrorState();
         end_subtransaction(pg_sys::RollbackAndReleaseCurrentSubTransaction);
         match (request, error) {
-            (Some((node_name, locks)), _) => peers::wait_for_locks(&node_name, locks),
+            (Some(request), _) => wait_for_restart(request),
             (None, Some(error)) => pg_sys::ReThrowError(error),
             (None, None) => resume_unwind(panic),
         }
@@ -145,12 +201,12 @@ unsafe fn run_in_own_transactions(run_attempt: impl Fn()) {
     let context = pg_sys::CurrentMemoryContext;
     let scope = RollbackScope::Transaction { initial_id: (*pg_sys::MyProc).vxid.lxid };
     while let Err(panic) = try_attempt(scope, &run_attempt) {
-        let Some((node_name, locks)) = YIELDED_REQUEST.take() else { resume_unwind(panic) };
+        let Some(request) = YIELDED_REQUEST.take() else { resume_unwind(panic) };
         pg_sys::FlushErrorState();
         pg_sys::AbortCurrentTransaction();
         pg_sys::StartTransactionCommand();
         pg_sys::MemoryContextSwitchTo(context);
-        peers::wait_for_locks(&node_name, locks);
+        wait_for_restart(request);
         // The statement pops the snapshot that it starts with.
         pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
     }

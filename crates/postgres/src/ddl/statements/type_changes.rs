@@ -11,6 +11,7 @@ use waterline_types::ColumnType;
 
 use crate::codec::ValueCodec;
 use crate::codec::stable_text::{RenamedLabel, with_renamed_label};
+use crate::ddl::apply::temporary_children::{is_temporary, reject_temporary_table};
 use crate::ddl::catalog::{self, Catalog, OpenRelation, get_form, scan_catalog, to_string};
 use crate::ddl::locks::dependencies::list_nested_types;
 use crate::error::{Report, raise_unsupported};
@@ -92,16 +93,14 @@ pub unsafe fn check_temporary_values(old: &pg_sys::FormData_pg_attribute, new: &
     if old.atttypid == new.atttypid || new.attisdropped {
         return;
     }
-    for table in TypeUsers::find_all(pg_sys::get_rel_type_id(old.attrelid)).relations.into_iter().map(Oid::from) {
-        let owner = pg_sys::GetTempNamespaceProcNumber(pg_sys::get_rel_namespace(table));
-        let Some(&pg_sys::PGPROC { pid: pid @ 1.., .. }) = pg_sys::ProcNumberGetProc(owner).as_ref() else { continue };
-        let name = to_string(pg_sys::get_rel_name(table));
-        if pg_sys::MyBackendType != pg_sys::BackendType::B_BG_WORKER {
-            Report::new("55006", format!("cannot alter a row type that the temporary table \"{name}\" stores")).raise();
-        }
-        pgrx::log!("terminating process {pid}, whose temporary table \"{name}\" stores a row type that was altered");
-        libc::kill(pid, libc::SIGTERM);
+    for table in list_temporary_users(pg_sys::get_rel_type_id(old.attrelid)) {
+        reject_temporary_table(table, "stores a row type that is altered");
     }
+}
+
+/// Returns the temporary relations that contain `type_oid`.
+pub unsafe fn list_temporary_users(type_oid: Oid) -> Vec<Oid> {
+    TypeUsers::find_all(type_oid).relations.into_iter().map(Oid::from).filter(|&oid| is_temporary(oid)).collect()
 }
 
 /// Returns the type of each indexed expression, with its index. `pg_depend` lacks the type of a function's result and
@@ -205,10 +204,14 @@ pub unsafe fn lock_outdated_indexes(statement: &pg_sys::AlterTableStmt, relation
     }
 }
 
+unsafe fn is_stored_table(oid: Oid) -> bool {
+    OpenRelation::try_open(oid, pg_sys::AccessShareLock).is_some_and(|table| is_stored(table.0))
+}
+
 /// Takes the locks of REINDEX on all nodes. Returns false if the index `oid` is not one of a stored table.
-unsafe fn lock_stored_index(oid: Oid) -> bool {
+pub unsafe fn lock_stored_index(oid: Oid) -> bool {
     let table = pg_sys::IndexGetRelation(oid, true);
-    if !OpenRelation::try_open(table, pg_sys::AccessShareLock).is_some_and(|table| is_stored(table.0)) {
+    if !is_stored_table(table) {
         return false;
     }
     pg_sys::LockRelationOid(table, pg_sys::ShareLock as i32);
@@ -220,6 +223,10 @@ unsafe fn lock_stored_index(oid: Oid) -> bool {
 /// The key of a composite value has one field per attribute, whose encoding depends on its type and collation.
 unsafe fn rebuild_index(oid: Oid) {
     pg_sys::CommandCounterIncrement();
+    let table = pg_sys::IndexGetRelation(oid, true);
+    if is_stored_table(table) {
+        super::restarts::restart_unless_free(table, oid);
+    }
     if lock_stored_index(oid)
         && OpenRelation::try_open(oid, pg_sys::NoLock).is_some_and(|index| (*(*index.0).rd_index).indisready)
     {

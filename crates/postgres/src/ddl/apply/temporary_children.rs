@@ -1,0 +1,83 @@
+//! The temporary tables here that have their columns from a permanent table or composite type.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pgrx::pg_sys::{self, FormData_pg_attribute, Oid};
+
+use crate::ddl::catalog::{self, Catalog, OpenRelation, RowChange, get_form, to_string};
+use crate::ddl::statements::partitions::iter_inheritors;
+use crate::error::Report;
+use crate::ffi::get_attributes;
+
+pub unsafe fn is_temporary(relation: Oid) -> bool {
+    pg_sys::isAnyTempNamespace(pg_sys::get_rel_namespace(relation))
+}
+
+/// Returns the temporary tables that inherit from `relation` or are of its type, at any level. Skips those that the holder of
+/// a lock drops.
+pub unsafe fn lock_children(relation: Oid) -> Vec<Oid> {
+    let mut roots = vec![relation];
+    match pg_sys::get_rel_relkind(relation) as u8 {
+        pg_sys::RELKIND_COMPOSITE_TYPE => {
+            let rows = catalog::list_dependents(pg_sys::TypeRelationId, pg_sys::get_rel_type_id(relation)).into_iter();
+            roots.extend(
+                rows.filter(|row| row.classid == pg_sys::RelationRelationId && row.objsubid == 0).map(|row| row.objid),
+            );
+        }
+        pg_sys::RELKIND_RELATION | pg_sys::RELKIND_FOREIGN_TABLE => {}
+        _ => return Vec::new(),
+    }
+    let tables = roots.into_iter().flat_map(|root| iter_inheritors(root));
+    tables
+        .filter(|&oid| is_temporary(oid) && pg_sys::get_rel_relkind(oid) as u8 == pg_sys::RELKIND_RELATION)
+        .filter(|&oid| OpenRelation::try_open(oid, pg_sys::AccessExclusiveLock).is_some())
+        .collect()
+}
+
+/// Fails the change that is being applied, or terminates the owner of `table` if that is already committed.
+pub unsafe fn reject_temporary_table(table: Oid, reason: &str) {
+    let owner = pg_sys::GetTempNamespaceProcNumber(pg_sys::get_rel_namespace(table));
+    let Some(&pg_sys::PGPROC { pid: pid @ 1.., .. }) = pg_sys::ProcNumberGetProc(owner).as_ref() else { return };
+    let message = format!("the temporary table \"{}\" {reason}", to_string(pg_sys::get_rel_name(table)));
+    if pg_sys::MyBackendType != pg_sys::BackendType::B_BG_WORKER {
+        Report::new("55006", message).raise();
+    }
+    pgrx::log!("terminating process {pid}, because {message}");
+    libc::kill(pid, libc::SIGTERM);
+}
+
+/// Must run before `changes` are applied. Returns the changes that give the children's columns their new names.
+pub unsafe fn list_column_renames(changes: &[RowChange]) -> Vec<RowChange> {
+    let attributes = Catalog::open(catalog::ATTRIBUTE, pg_sys::AccessShareLock);
+    let get_name = |column: &FormData_pg_attribute| to_string(column.attname.data.as_ptr());
+    let mut rows_by_child = BTreeMap::<u32, BTreeMap<i16, pg_sys::HeapTuple>>::new();
+    for change in changes.iter().filter(|change| change.catalog == catalog::ATTRIBUTE && !change.is_deleted) {
+        let tuple = change.to_tuple();
+        let Some(&old_tuple) = attributes.find_rows(tuple).first() else { continue };
+        let [old, new] = [old_tuple, tuple].map(|row| &*get_form::<FormData_pg_attribute>(row));
+        if new.attisdropped || get_name(old) == get_name(new) {
+            continue;
+        }
+        for child in lock_children(old.attrelid) {
+            if let Some(row) = pg_sys::SearchSysCacheCopyAttName(child, old.attname.data.as_ptr()).as_mut() {
+                get_form::<FormData_pg_attribute>(row).attname = new.attname;
+                rows_by_child
+                    .entry(child.into())
+                    .or_default()
+                    .insert(get_form::<FormData_pg_attribute>(row).attnum, row);
+            }
+        }
+    }
+    rows_by_child.retain(|&child, rows| {
+        let table = OpenRelation::open(child.into(), pg_sys::NoLock);
+        let columns = get_attributes((*table.0).rd_att);
+        let names =
+            columns.iter().map(|column| get_name(rows.get(&column.attnum).map_or(column, |&row| get_form(row))));
+        let has_distinct_names = BTreeSet::from_iter(names).len() == columns.len();
+        if !has_distinct_names {
+            reject_temporary_table(child.into(), "already has a column with the new name");
+        }
+        has_distinct_names
+    });
+    rows_by_child.values().flat_map(BTreeMap::values).map(|&row| attributes.encode_change(row, false)).collect()
+}

@@ -1,0 +1,82 @@
+//! Sends another node a request that may wait for locks.
+
+use std::time::{Duration, Instant};
+
+use super::libpq::{Failure, PeerConnection};
+use super::{Peer, PeerRequest, RESPONSE_TIMEOUT, build_query, connect, liveness};
+use crate::transaction::is_interrupted;
+
+/// A request that is not extended for this long leaves the queue and is sent again, which lets the requests behind it pass.
+const FIRST_LOCK_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_LOCK_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
+const EXTENSION_INTERVAL: Duration = Duration::from_millis(200);
+
+fn get_remaining_time(deadline: Option<Instant>) -> Duration {
+    deadline.map_or(Duration::MAX, |deadline| deadline.saturating_duration_since(Instant::now()))
+}
+
+impl Peer {
+    /// The attempt ends `timeout` after its last extension, and at `deadline` at the latest.
+    pub(super) unsafe fn attempt_request(
+        &mut self,
+        request: &PeerRequest,
+        timeout: Duration,
+        deadline: Option<Instant>,
+    ) -> Result<(), Failure> {
+        let get_timeout = || timeout.min(get_remaining_time(deadline));
+        let get_response_deadline = || Instant::now() + get_timeout() + RESPONSE_TIMEOUT;
+        let (request, timeout_ms) = (build_query(request), get_timeout().as_millis().max(1));
+        self.connection
+            .send_query(&format!("SAVEPOINT locks; SET LOCAL lock_timeout = {timeout_ms}; {request}; RELEASE locks"))?;
+        let (mut response_deadline, mut extension_connection, mut can_extend) = (get_response_deadline(), None, true);
+        let result = loop {
+            match self.connection.finish_query(response_deadline.min(Instant::now() + EXTENSION_INTERVAL)) {
+                Err(Failure::Timeout) if Instant::now() < response_deadline => {}
+                result => break result,
+            }
+            if can_extend && !is_interrupted() {
+                let extended_deadline = get_response_deadline();
+                match self.extend_wait(&mut extension_connection, get_timeout()) {
+                    Err(Failure::Statement { .. }) => {}
+                    // An extension without a response may have had its effect.
+                    result => (response_deadline, can_extend) = (extended_deadline, result.is_ok()),
+                }
+            }
+        };
+        let Err(Failure::Statement { sqlstate, .. }) = &result else { return result };
+        self.run_query("ROLLBACK TO locks; RELEASE locks", RESPONSE_TIMEOUT)?;
+        match sqlstate.as_str() {
+            "57014" => Err(Failure::Statement {
+                sqlstate: "55P03".into(),
+                message: "canceling statement due to lock timeout".into(),
+            }),
+            _ => result,
+        }
+    }
+
+    unsafe fn extend_wait(&self, connection: &mut Option<PeerConnection>, timeout: Duration) -> Result<(), Failure> {
+        let connection = match connection {
+            Some(connection) => connection,
+            None => connection.insert(connect(&self.node)?),
+        };
+        connection.send_query(&build_query(&PeerRequest::ExtendWait { token: liveness::acquire_token(), timeout }))?;
+        connection.finish_query(Instant::now() + RESPONSE_TIMEOUT)
+    }
+
+    /// Returns `Failure::Statement` if `request` was refused, and any other failure if the node is lost.
+    pub(super) unsafe fn run_attempts(
+        &mut self,
+        request: &PeerRequest,
+        deadline: Option<Instant>,
+    ) -> Result<(), Failure> {
+        let mut attempt_timeout = FIRST_LOCK_ATTEMPT_TIMEOUT;
+        loop {
+            let result = self.attempt_request(request, attempt_timeout, deadline);
+            let is_timeout = matches!(&result, Err(Failure::Statement { sqlstate, .. }) if sqlstate == "55P03");
+            if !is_timeout || get_remaining_time(deadline) < Duration::from_millis(1) || is_interrupted() {
+                return result;
+            }
+            attempt_timeout = (2 * attempt_timeout).min(MAX_LOCK_ATTEMPT_TIMEOUT);
+        }
+    }
+}

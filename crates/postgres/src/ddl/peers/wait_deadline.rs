@@ -1,0 +1,74 @@
+//! The `lock_timeout` of another node's request, which that node can extend while the request waits.
+//!
+//! The timeout is short, so that the other node notices a cancellation or a failure of this one. But a request that leaves
+//! the lock's queue lets new transactions pass, which may outlast each of its attempts.
+
+use std::cell::Cell;
+use std::ffi::c_int;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use pgrx::pg_sys;
+
+use super::nodes::find_peer_transaction;
+use crate::ddl::shared::{PeerTransaction, get_state};
+use crate::error::Report;
+use crate::local::BackendLocal;
+use crate::pool::interrupts::disable_timeout;
+
+const CHECK_INTERVAL_MS: c_int = 10;
+
+static TIMER: BackendLocal<Cell<Option<c_int>>> = BackendLocal::new(Cell::new(None));
+
+unsafe extern "C-unwind" {
+    fn RegisterTimeout(id: c_int, handler: unsafe extern "C" fn()) -> c_int;
+    fn enable_timeout_every(id: c_int, first_time: pg_sys::TimestampTz, interval_ms: c_int);
+}
+
+/// Runs in a signal handler, which sets the latch.
+unsafe extern "C" fn cancel_expired_wait() {
+    let is_expired = |entry: &PeerTransaction| entry.wait_deadline.load(SeqCst) <= pg_sys::GetCurrentTimestamp();
+    if !(*pg_sys::MyProc).waitLock.is_null() && find_peer_transaction().is_some_and(is_expired) {
+        (pg_sys::QueryCancelPending, pg_sys::InterruptPending) = (1, 1);
+    }
+}
+
+/// Stops the timer, and restores the value of `lock_timeout`.
+struct TimerScope(c_int, c_int);
+
+impl Drop for TimerScope {
+    fn drop(&mut self) {
+        // SAFETY: the timer is registered, and the setting gets its previous value.
+        unsafe {
+            disable_timeout(self.0, false);
+            pg_sys::LockTimeout = self.1;
+        }
+    }
+}
+
+/// Fails with 57014 if `serve_request` waits for a lock after its deadline.
+pub unsafe fn run_with_deadline(serve_request: impl FnOnce()) {
+    /// Asks for any free id.
+    const USER_TIMEOUT: c_int = 13;
+    let Some(entry) = find_peer_transaction().filter(|_| pg_sys::LockTimeout > 0) else { return serve_request() };
+    let timer = TIMER.get().unwrap_or_else(|| RegisterTimeout(USER_TIMEOUT, cancel_expired_wait));
+    TIMER.set(Some(timer));
+    let scope = TimerScope(timer, (&raw mut pg_sys::LockTimeout).replace(0));
+    let deadline = pg_sys::GetCurrentTimestamp() + i64::from(scope.1) * 1000;
+    entry.wait_deadline.store(deadline, SeqCst);
+    enable_timeout_every(timer, deadline, CHECK_INTERVAL_MS);
+    serve_request();
+    drop(scope);
+    // The lock may have been granted after the signal.
+    pgrx::check_for_interrupts!();
+}
+
+/// Lets the session with `token` wait for `timeout` from now. Fails if that does not wait, since its response may have been lost.
+/// Also fails if it waits for a process that is blocked itself, which may need a request behind it in the queue to pass.
+pub unsafe fn extend_wait(token: u64, timeout: Duration) {
+    let entry = get_state().peer_transactions.iter().find(|entry| {
+        entry.token.load(SeqCst) == token && crate::waits::waits_for_running_holders(entry.pid.load(SeqCst))
+    });
+    let entry = entry.unwrap_or_else(|| Report::new("55P03", "the lock wait cannot be extended").raise());
+    entry.wait_deadline.store(pg_sys::GetCurrentTimestamp() + timeout.as_micros() as i64, SeqCst);
+}

@@ -1,0 +1,91 @@
+//! Finds the changes that PostgreSQL passes on to a table's children, a type's tables or a domain's columns. Those may be
+//! temporary ones of another node, which `remote_dependents` then asks.
+
+use pgrx::pg_sys::{self, AlterTableType, ConstrType, FormData_pg_attribute, Node, NodeTag, Oid};
+
+use super::adaptations::find_shared_relation;
+use super::partitions::{is_partitioned, iter_inheritors};
+use super::remote_dependents::record_change;
+use crate::ddl::apply::temporary_dependents::{CatalogObject, ObjectChange};
+use crate::ddl::catalog::constraints::find_constraint;
+use crate::ddl::catalog::{self, get_form};
+use crate::ffi::iter_pointers;
+
+/// Must run before `statement`.
+pub unsafe fn record_changes(statement: *mut Node) {
+    match (*statement).type_ {
+        NodeTag::T_AlterTableStmt => {
+            let alter = &*statement.cast::<pg_sys::AlterTableStmt>();
+            let Some(relation) = find_shared_relation(alter.relation) else { return };
+            let mut commands = iter_pointers::<pg_sys::AlterTableCmd>(alter.cmds).map(|command| &*command);
+            if let Some(command) = commands.find(|command| reaches_children(relation, command, (*alter.relation).inh)) {
+                record_for_inheritors(relation, command.behavior, ObjectChange::AlterChildren);
+            }
+        }
+        NodeTag::T_RenameStmt => {
+            let rename = &*statement.cast::<pg_sys::RenameStmt>();
+            if [pg_sys::ObjectType::OBJECT_COLUMN, pg_sys::ObjectType::OBJECT_ATTRIBUTE].contains(&rename.renameType)
+                && let Some(relation) = find_shared_relation(rename.relation)
+            {
+                record_for_inheritors(relation, rename.behavior, ObjectChange::RenameInChildren);
+            }
+        }
+        NodeTag::T_AlterDomainStmt => {
+            let alter = &*statement.cast::<pg_sys::AlterDomainStmt>();
+            let domain =
+                pg_sys::LookupTypeNameOid(std::ptr::null_mut(), pg_sys::makeTypeNameFromNameList(alter.typeName), true);
+            let Some(row) = catalog::find_cached_row(pg_sys::SysCacheIdentifier::TYPEOID, domain) else { return };
+            // The subtypes are ADD CONSTRAINT, SET NOT NULL and VALIDATE CONSTRAINT.
+            let reads_columns = match alter.subtype as u8 {
+                b'C' => !(*alter.def.cast::<pg_sys::Constraint>()).skip_validation,
+                b'O' => !get_form::<pg_sys::FormData_pg_type>(row).typnotnull,
+                subtype => subtype == b'V',
+            };
+            if reads_columns {
+                record_change(CatalogObject::new(pg_sys::TypeRelationId, domain), ObjectChange::ValidateDomain);
+            }
+        }
+        _ => {}
+    }
+}
+
+unsafe fn record_for_inheritors(relation: Oid, behavior: pg_sys::DropBehavior::Type, change: ObjectChange) {
+    let is_restricted = pg_sys::get_rel_relkind(relation) as u8 == pg_sys::RELKIND_COMPOSITE_TYPE
+        && behavior == pg_sys::DropBehavior::DROP_RESTRICT;
+    // The partitions of a permanent table are permanent.
+    for oid in (!is_partitioned(relation)).then(|| iter_inheritors(relation)).into_iter().flatten() {
+        let change = if is_restricted { ObjectChange::AlterTypeRestrict } else { change };
+        record_change(CatalogObject::new(pg_sys::RelationRelationId, oid), change);
+    }
+}
+
+/// `is_recursive` is false for ALTER TABLE ONLY, whose drops still change the children's catalog rows.
+#[allow(non_upper_case_globals)]
+unsafe fn reaches_children(table: Oid, command: &pg_sys::AlterTableCmd, is_recursive: bool) -> bool {
+    use AlterTableType::*;
+    let find_column = |name| {
+        pg_sys::SearchSysCacheCopyAttName(table, name).as_mut().map(|row| &*get_form::<FormData_pg_attribute>(row))
+    };
+    let is_nullable = |name| find_column(name).is_some_and(|column| !column.attnotnull);
+    match command.subtype {
+        AT_AddColumn => find_column((*command.def.cast::<pg_sys::ColumnDef>()).colname).is_none(),
+        AT_DropColumn | AT_AlterColumnType => find_column(command.name).is_some(),
+        AT_ColumnDefault | AT_SetExpression | AT_DropExpression | AT_SetStatistics | AT_SetStorage => is_recursive,
+        AT_SetNotNull => is_recursive && is_nullable(command.name),
+        AT_DropNotNull => !is_nullable(command.name),
+        AT_AddConstraint => {
+            let constraint = &*command.def.cast::<pg_sys::Constraint>();
+            let has_nullable_key =
+                || iter_pointers::<pg_sys::String>(constraint.keys).any(|key| is_nullable((*key).sval));
+            match constraint.contype {
+                ConstrType::CONSTR_CHECK => !constraint.is_no_inherit,
+                ConstrType::CONSTR_NOTNULL | ConstrType::CONSTR_PRIMARY => {
+                    !constraint.is_no_inherit && has_nullable_key()
+                }
+                _ => false,
+            }
+        }
+        AT_DropConstraint => find_constraint(table, command.name).is_some_and(|constraint| constraint.is_inheritable()),
+        _ => false,
+    }
+}
