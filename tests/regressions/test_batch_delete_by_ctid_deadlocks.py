@@ -3,7 +3,6 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
-import pytest
 
 from harness.polling import wait_until
 from harness.stock_postgres import run_stock_postgres
@@ -38,7 +37,6 @@ def run_batch_deletes(url: str, column: str) -> list[str]:
         return sorted(worker.result() for worker in workers)
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_batch_delete_by_ctid(shared_cluster):
     assert run_batch_deletes(shared_cluster.get_postgres_url(), "ctid") == EXPECTED_RESULTS
 

@@ -3,16 +3,9 @@
 import psycopg
 import pytest
 
-from harness import CommandError
-
 
 def check_table_lock(start_cluster, setting: str) -> None:
-    try:
-        cluster = start_cluster({"compute.postgres_settings": [setting]})
-    except CommandError as error:
-        # A refusal of the parameter is correct too. The first line is the command.
-        assert "cluster_name" in str(error).split("\n", 1)[1]
-        return
+    cluster = start_cluster({"compute.postgres_settings": [setting]})
     cluster.query("CREATE TABLE refunds (order_id int)")
     cluster.tier()
     with cluster.connect_postgres(0) as holder, cluster.connect_postgres(1) as writer, writer.transaction():
@@ -21,7 +14,6 @@ def check_table_lock(start_cluster, setting: str) -> None:
             holder.execute("LOCK TABLE refunds NOWAIT")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_table_lock_with_a_common_cluster_name(start_cluster):
     check_table_lock(start_cluster, "cluster_name = 'production'")
 

@@ -22,9 +22,17 @@ def check_database_survives(start_cluster, volume_directory: Path, name: str) ->
     assert is_unchanged, f"{stock_directory} was deleted and initialized again"
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_database_in_a_directory_named_postgres(start_cluster, tmp_path):
     check_database_survives(start_cluster, tmp_path, "postgres")
+
+
+@pytest.mark.parametrize(("role", "name"), [("query", "spill"), ("object-store", "staging")])
+def test_other_roles_keep_foreign_files(cluster, role: str, name: str):
+    [node_name] = cluster.get_node_names(role)
+    path = cluster.config_path.parent / cluster.get_node_config(node_name)["data_directory"] / name / "orders.csv"
+    path.write_text("1")
+    cluster.restart_node(node_name)
+    assert path.read_text() == "1"
 
 
 def test_database_under_another_name_control(start_cluster, tmp_path):

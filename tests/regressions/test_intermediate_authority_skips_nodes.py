@@ -3,8 +3,6 @@
 from contextlib import ExitStack
 from pathlib import Path
 
-import pytest
-
 from harness import Cluster, reserve_ports, wait_until
 from harness.cluster import run_process
 from test_deployment import HOSTS, create_config, move_ports, start_machine, stop_machines
@@ -30,9 +28,6 @@ def check_ddl_fails_no_transaction(directory: Path, trusted_name: str) -> None:
         (tls_directory / "node.pem").write_text(node + intermediate)
         for name in ("ca.pem", "client-bundle.pem"):
             (tls_directory / name).write_text((tls_directory / f"{trusted_name}.pem").read_text())
-        if "warning" in cluster.run_command("config check"):
-            assert trusted_name != "root"
-            return
         stack.callback(stop_machines, [start_machine(cluster, host) for host in HOSTS])
         wait_until(lambda: cluster.get_status()["problems"] == [], "the deployed cluster")
         root_path = str(tls_directory / "root.pem")
@@ -44,9 +39,11 @@ def check_ddl_fails_no_transaction(directory: Path, trusted_name: str) -> None:
             with writer.transaction():
                 writer.execute("INSERT INTO orders VALUES (1)")
                 administrator.execute("CREATE TABLE unrelated (id int)")
+            administrator.execute("CREATE INDEX ON orders ((id + 1))")
+        cluster.tier()
+        cluster.run_command("verify")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_intermediate_authority(tmp_path):
     check_ddl_fails_no_transaction(tmp_path, "intermediate")
 

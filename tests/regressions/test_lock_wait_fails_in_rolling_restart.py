@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from harness import Cluster, wait_until
 from harness.sessions import get_summary, open_sessions
 
@@ -33,7 +31,6 @@ def wait_during_restarts(cluster: Cluster, restart_count: int) -> None:
         assert get_summary(update) == "UPDATE 1", update.result()
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_lock_wait_survives_three_restarts(start_cluster) -> None:
     wait_during_restarts(start_cluster(page_servers=4), restart_count=3)
 

@@ -11,6 +11,7 @@ mod row_queues;
 mod scheduler;
 mod session;
 pub mod table_rewrite;
+mod trusted_certificates;
 
 use std::os::unix::net::UnixListener;
 use std::sync::Arc;

@@ -63,8 +63,11 @@ impl PsqlClient<'_> {
             ("PGCONNECT_TIMEOUT", "5"),
             ("PGOPTIONS", SESSION_OPTIONS),
         ]);
+        let mut authority_file = None;
         if let Some(tls) = &self.config.tls {
-            psql.env("PGSSLMODE", "verify-ca").env("PGSSLROOTCERT", &tls.ca_certificate);
+            let path = authority_file.insert(tempfile::NamedTempFile::new()?).path();
+            std::fs::write(path, crate::trusted_certificates::read_trusted_certificates(&tls.ca_certificate)?)?;
+            psql.env("PGSSLMODE", "verify-ca").env("PGSSLROOTCERT", path);
         }
         let output = psql.output().await.context("cannot run psql")?;
         let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));

@@ -82,8 +82,11 @@ unsafe extern "C-unwind" fn evaluate_function(oid: u32, call: FunctionCallInfo) 
     let is_comparison = is_binary || oid == pg_sys::F_HASHTID;
     let has_handle = handle::are_identifiers_exposed() && identifiers.into_iter().any(handle::is_handle_identifier);
     let orders = (is_comparison && has_handle).then(|| identifiers.map(get_write_order));
-    let Some([left, right]) = orders.filter(|_| ![pg_sys::F_TIDEQ, pg_sys::F_TIDNE, pg_sys::F_HASHTID].contains(&oid))
-    else {
+    if let (pg_sys::F_HASHTID, Some([row, _])) = (oid, &orders) {
+        // `ctid IN (SELECT ...)` locks rows in the order of their hashes, which must be the same in every session.
+        return waterline_types::key::hash_table_key(row.table, &row.key).into();
+    }
+    let Some([left, right]) = orders.filter(|_| ![pg_sys::F_TIDEQ, pg_sys::F_TIDNE].contains(&oid)) else {
         let index = FUNCTIONS.iter().position(|function| function.0 == oid).expect("the function is wrapped");
         let original = ORIGINALS.borrow()[index];
         if !has_handle {

@@ -88,8 +88,13 @@ async fn serve_node(context: NodeContext, compute_runtime: Handle) -> anyhow::Re
     let (config, node) = (&context.config, &context.node);
     let listener = StreamListener::bind(node.get_listen_address(), config.tls.as_ref(), "h2").await?;
     let spill_directory = node.data_directory.join("spill");
-    if spill_directory.exists() {
-        std::fs::remove_dir_all(&spill_directory)?;
+    std::fs::create_dir_all(&spill_directory)?;
+    for entry in spill_directory.read_dir()? {
+        // A mistaken `data_directory` may have files of other programs.
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().starts_with("datafusion-") {
+            std::fs::remove_dir_all(entry.path())?;
+        }
     }
     // The remaining quarter holds the pages that scans fetch ahead, which DataFusion does not count.
     let (cache_bytes, pool_bytes) = (node.memory_budget.0 / 4, node.memory_budget.0 / 2);

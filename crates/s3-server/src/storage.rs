@@ -21,6 +21,7 @@ use crate::checksums::{BlockChecksums, ObjectReader, add_missing_digest, has_dig
 use crate::manifest_check::find_damaged_keys;
 use crate::reserve::Reserve;
 
+const STAGING_PREFIX: &str = ".tmp";
 const KEY_LOCK_COUNT: usize = 1024;
 const MAX_KEY_SEGMENT_BYTES: usize = 255;
 
@@ -103,10 +104,14 @@ impl Storage {
         let checksum_directory = data_directory.join("checksums").join(bucket);
         create_directory_durably(&checksum_directory)?;
         let staging_directory = data_directory.join("staging");
-        if staging_directory.exists() {
-            fs::remove_dir_all(&staging_directory)?;
+        fs::create_dir_all(&staging_directory)?;
+        for entry in staging_directory.read_dir()? {
+            // A mistaken `data_directory` may have files of other programs.
+            let entry = entry?;
+            if entry.file_name().to_string_lossy().starts_with(STAGING_PREFIX) {
+                fs::remove_file(entry.path())?;
+            }
         }
-        fs::create_dir(&staging_directory)?;
         let mut index = BTreeMap::new();
         index_directory(&bucket_directory, "", &mut index)?;
         Ok(Self {
@@ -144,7 +149,7 @@ impl Storage {
     }
 
     pub fn create_staging_file(&self) -> io::Result<NamedTempFile> {
-        NamedTempFile::new_in(&self.staging_directory)
+        NamedTempFile::with_prefix_in(STAGING_PREFIX, &self.staging_directory)
     }
 
     /// Must precede each write of `byte_count` bytes of a request's body. Blocks on the disk.

@@ -17,7 +17,7 @@ use waterline_protocol::page::{PageRequest, Read};
 use waterline_protocol::transport::{Call, Peer, Transport, Urgency};
 use waterline_protocol::{ClusterConfig, LogClient, Role};
 use waterline_types::control::Layout;
-use waterline_types::{Epoch, Error, Lsn, NodeName, Result, SHARD_COUNT, ShardId, ShardSet, TableId, error};
+use waterline_types::{Epoch, Error, ErrorKind, Lsn, NodeName, Result, SHARD_COUNT, ShardId, ShardSet, TableId, error};
 
 use super::DelayInjector;
 
@@ -25,6 +25,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_INTERRUPTED_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Target {
@@ -242,8 +243,10 @@ impl Router {
                 }
             }
             let Some(error) = last_error else { return Ok(()) };
-            // An attempt that outlasted the timeout was a lock wait, so this failure is a new one.
-            if attempt_start.is_none_or(|start| start.elapsed() > self.retry_timeout) {
+            // The failure of a lock wait is a new one. Such an attempt outlasts the timeout, or lasts until shards move.
+            let has_moved = error.kind == ErrorKind::WrongNode || self.routes.read().layout_lsn != layout_lsn;
+            let min_wait = if has_moved { MIN_INTERRUPTED_WAIT.min(self.retry_timeout) } else { self.retry_timeout };
+            if attempt_start.is_none_or(|start| start.elapsed() > min_wait) {
                 first_failure = Some(Instant::now());
             }
             if first_failure.is_some_and(|time| time.elapsed() > self.retry_timeout) {

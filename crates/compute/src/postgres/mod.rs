@@ -63,8 +63,16 @@ impl Instance {
         let node_directory = &context.node.data_directory;
         std::fs::create_dir_all(node_directory).with_context(|| format!("cannot create {node_directory:?}"))?;
         let node_directory = node_directory.canonicalize()?;
-        let account = Account::select(&node_directory, &installation)?;
         let data_directory = node_directory.join("postgres");
+        // Every start replaces the directory. The socket file precedes its first creation, but a copy may lack it.
+        anyhow::ensure!(
+            data_directory.read_dir().map_or(true, |mut entries| entries.next().is_none())
+                || node_directory.join(GATEWAY_SOCKET_FILE).exists()
+                || data_directory.join(PEER_PASSWORD_FILE).exists(),
+            "{} was not created by a compute node, which would delete it; set another data_directory",
+            data_directory.display()
+        );
+        let account = Account::select(&node_directory, &installation)?;
         Ok(Self {
             connection_settings: ConnectionSettings::new(context)?,
             context: context.clone(),
@@ -147,9 +155,8 @@ impl Instance {
         self.write_file("pg_hba.conf", settings::AUTHENTICATION_RULES)?;
         self.write_file(PEER_PASSWORD_FILE, derive_peer_password(&self.context.config))?;
         if let Some(tls) = &self.context.config.tls {
-            let path = &tls.ca_certificate;
-            let certificate = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
-            self.write_file(settings::CA_CERTIFICATE_FILE, certificate)?;
+            let certificates = crate::trusted_certificates::read_trusted_certificates(&tls.ca_certificate)?;
+            self.write_file(settings::CA_CERTIFICATE_FILE, certificates)?;
         }
         Ok(())
     }

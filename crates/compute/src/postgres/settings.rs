@@ -69,9 +69,7 @@ pub fn render_settings(
         ("temp_file_limit", (context.node.disk_budget.as_u64() >> 10).min(i32::MAX as u64).to_string()),
         ("waterline.disk_budget", (context.node.disk_budget.as_u64() >> 20).min(i32::MAX as u64).to_string()),
         ("dynamic_library_path", format!("$libdir:{}", library_directory.display())),
-        ("waterline.gateway_socket", format!("../{GATEWAY_SOCKET_FILE}")),
         ("waterline.max_purge_delay", context.config.settings.max_purge_delay_seconds.min(i32::MAX as u64).to_string()),
-        ("waterline.node_address", context.node.address.clone()),
     ];
     let libraries = match find_setting(user_lines, "shared_preload_libraries") {
         None | Some("") => PRELOADED_LIBRARIES.to_owned(),
@@ -80,6 +78,9 @@ pub fn render_settings(
     let derived_settings = [
         ("shared_preload_libraries", libraries),
         ("max_connections", (connections.max_backend_count + INTERNAL_BACKEND_COUNT).to_string()),
+        ("waterline.gateway_socket", format!("../{GATEWAY_SOCKET_FILE}")),
+        ("waterline.node_address", context.node.address.clone()),
+        ("waterline.node_name", context.node.name.to_string()),
         ("waterline.max_sessions", connections.max_session_count.to_string()),
         ("waterline.has_tls", if connections.tls.is_some() { "on" } else { "off" }.to_owned()),
     ];

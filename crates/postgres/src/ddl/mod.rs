@@ -74,6 +74,7 @@ unsafe extern "C" {
 
 static mut NEXT_AUTHENTICATION_HOOK: AuthenticationHook = None;
 static mut NODE_ADDRESS: *mut c_char = null_mut();
+static mut NODE_NAME: *mut c_char = null_mut();
 
 pub unsafe fn initialize() {
     define_settings();
@@ -106,18 +107,27 @@ pub fn get_schema_lsn() -> Lsn {
 }
 
 unsafe fn define_settings() {
-    pg_sys::DefineCustomStringVariable(
-        c"waterline.node_address".as_ptr(),
-        c"The host and port at which other compute nodes reach this one.".as_ptr(),
-        std::ptr::null(),
-        &raw mut NODE_ADDRESS,
-        c"".as_ptr(),
-        pg_sys::GucContext::PGC_POSTMASTER,
-        0,
-        None,
-        None,
-        None,
-    );
+    for (name, description, variable) in [
+        (
+            c"waterline.node_address",
+            c"The host and port at which other compute nodes reach this one.",
+            &raw mut NODE_ADDRESS,
+        ),
+        (c"waterline.node_name", c"The name of this compute node.", &raw mut NODE_NAME),
+    ] {
+        pg_sys::DefineCustomStringVariable(
+            name.as_ptr(),
+            description.as_ptr(),
+            std::ptr::null(),
+            variable,
+            c"".as_ptr(),
+            pg_sys::GucContext::PGC_POSTMASTER,
+            0,
+            None,
+            None,
+            None,
+        );
+    }
 }
 
 #[pg_guard]

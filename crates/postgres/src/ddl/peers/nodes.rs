@@ -24,7 +24,7 @@ pub struct Node {
 }
 
 pub unsafe fn get_own_name() -> String {
-    format_process_name(&get_setting(c"cluster_name"), &get_setting(c"waterline.node_address"))
+    format_process_name(&get_setting(c"waterline.node_name"), &get_setting(c"waterline.node_address"))
 }
 
 pub unsafe fn get_cluster_id() -> Result<ClusterId> {
