@@ -38,6 +38,7 @@ def test_creation_on_same_node_control(cluster: Cluster) -> None:
         ("ALTER DATABASE staging RENAME TO shop", "CREATE DATABASE shop", "42P04"),
         ("ALTER DATABASE staging RENAME TO shop", "ALTER DATABASE archive RENAME TO shop", "42P04"),
         ("ALTER DATABASE staging CONNECTION LIMIT 5", "DROP DATABASE staging", "DROP DATABASE"),
+        ("ALTER DATABASE staging SET work_mem = 1000", "DROP DATABASE staging", "DROP DATABASE"),
         ("ALTER DATABASE staging IS_TEMPLATE true", "DROP DATABASE staging", "42809"),
         ("GRANT ALL ON DATABASE staging TO pg_monitor", "ALTER DATABASE staging OWNER TO pg_monitor", "ALTER DATABASE"),
     ],

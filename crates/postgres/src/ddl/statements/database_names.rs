@@ -70,6 +70,7 @@ unsafe fn list_changed_names(statement: *mut Node) -> Vec<*mut c_char> {
         }
         NodeTag::T_DropdbStmt => select_owned((*statement.cast::<pg_sys::DropdbStmt>()).dbname),
         NodeTag::T_AlterDatabaseStmt => select_owned((*statement.cast::<pg_sys::AlterDatabaseStmt>()).dbname),
+        NodeTag::T_AlterDatabaseSetStmt => select_owned((*statement.cast::<pg_sys::AlterDatabaseSetStmt>()).dbname),
         NodeTag::T_AlterDatabaseRefreshCollStmt => {
             select_owned((*statement.cast::<pg_sys::AlterDatabaseRefreshCollStmt>()).dbname)
         }
