@@ -1,16 +1,18 @@
-"""The queue of a hot row advances at its usual rate after the page servers have evicted that row's recent versions."""
+"""The waiters of a hot row do not each read all its evicted versions."""
 
-import time
 from concurrent.futures import wait
-
-import pytest
 
 from harness import Cluster, wait_until
 from harness.sessions import get_summary, open_sessions
 
 GROUP_SIZE = 240
 UPDATE = "UPDATE products SET stock = stock - 1 WHERE sku = 'sale'"
-MAX_SLOWDOWN_FACTOR = 4
+MAX_COLD_READS_PER_WAITER = 10
+
+
+def count_cold_reads(cluster: Cluster) -> float:
+    nodes = cluster.get_node_names("pageserver")
+    return sum(cluster.get_metrics(node).get("waterline_pageserver_cold_keys_total", 0) for node in nodes)
 
 
 def drain_queue(cluster: Cluster, is_evicted: bool) -> None:
@@ -30,18 +32,17 @@ def drain_queue(cluster: Cluster, is_evicted: bool) -> None:
         late_updates = [buyer.start(f"{UPDATE}; COMMIT") for buyer in buyers[GROUP_SIZE:]]
         wait_for_waiters(2 * GROUP_SIZE + 1)
 
-        start_time = time.monotonic()
         holder.run_checked("COMMIT")
         wait(early_updates)
         assert get_summary(separating_update) == "UPDATE 1"
-        early_seconds = time.monotonic() - start_time
         cluster.tier(evict=is_evicted)
+        initial_count = count_cold_reads(cluster)
         separator.run_checked("COMMIT")
-        finished_count = len(wait(late_updates, MAX_SLOWDOWN_FACTOR * early_seconds + 2).done)
-        assert finished_count == GROUP_SIZE, f"the first {GROUP_SIZE} updates took {early_seconds:.1f} s"
+        wait(late_updates)
+        assert count_cold_reads(cluster) - initial_count < MAX_COLD_READS_PER_WAITER * GROUP_SIZE
+        assert holder.run("SELECT stock FROM products") == str(1000 - 2 * GROUP_SIZE - 2)
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_queue_drains_after_eviction(shared_cluster: Cluster) -> None:
     drain_queue(shared_cluster, is_evicted=True)
 

@@ -51,6 +51,7 @@ pub(crate) struct Shared {
     read_index: Arc<ReadIndex>,
     leases: Arc<Leases>,
     recent_waits: tokio::sync::Mutex<Option<waits::RecentWaits>>,
+    present_intervals: row_trace::PresentIntervals,
     column_store: ColumnStore,
     _background_tasks: JoinSet<()>,
 }
@@ -112,6 +113,7 @@ impl Client {
             read_index,
             leases,
             recent_waits: Default::default(),
+            present_intervals: row_trace::PresentIntervals::new(row_trace::MAX_INTERVAL_COUNT),
             column_store,
             _background_tasks: tasks,
         })))
