@@ -1,0 +1,60 @@
+"""Functions that first increment one parent row must not deadlock on its children, whatever their order."""
+
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from harness.stock_postgres import run_stock_postgres
+
+SCHEMA = """
+DROP TABLE IF EXISTS carts, items;
+CREATE TABLE carts (id int PRIMARY KEY, version int);
+CREATE TABLE items (id int PRIMARY KEY, state text);
+INSERT INTO carts VALUES (1, 0);
+INSERT INTO items VALUES (1, 'new'), (2, 'new');
+CREATE OR REPLACE FUNCTION select_item(item_id int) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE carts SET version = version + 1 WHERE id = 1;
+    UPDATE items SET state = 'selected' WHERE id = item_id;
+    UPDATE items SET state = 'new' WHERE id = 3 - item_id;
+END $$
+"""
+CLIENT_COUNT = 6
+DURATION_SECONDS = 10
+
+
+def count_errors(url: str, options: str = "") -> Counter[str | None]:
+    """Returns the number of calls that failed with each SQLSTATE."""
+    with psycopg.connect(url) as connection:
+        connection.execute(SCHEMA)
+    deadline = time.monotonic() + DURATION_SECONDS
+
+    def run_client(index: int) -> Counter[str | None]:
+        errors: Counter[str | None] = Counter()
+        with psycopg.connect(url, autocommit=True, options=f"-c statement_timeout=1s {options}") as connection:
+            while time.monotonic() < deadline:
+                try:
+                    connection.execute("SELECT select_item(%s)", [1 + index % 2])
+                except psycopg.Error as error:
+                    errors[error.sqlstate] += 1
+        return errors
+
+    with ThreadPoolExecutor(CLIENT_COUNT) as executor:
+        return sum(executor.map(run_client, range(CLIENT_COUNT)), Counter())
+
+
+@pytest.mark.xfail(reason="known issue", strict=True)
+def test_calls_do_not_deadlock(shared_cluster):
+    assert count_errors(shared_cluster.get_postgres_url()) == {}
+
+
+def test_without_increments_control(shared_cluster):
+    assert count_errors(shared_cluster.get_postgres_url(), "-c waterline.enable_increments=off") == {}
+
+
+def test_stock_postgres_control():
+    with run_stock_postgres() as url:
+        assert count_errors(url) == {}
