@@ -1,7 +1,5 @@
 """INSERT ... ON CONFLICT DO NOTHING does not lock the rows that it skips, also if its locks are escalated."""
 
-import pytest
-
 from harness import Cluster
 from harness.sessions import open_sessions
 
@@ -21,7 +19,6 @@ def import_orders(cluster: Cluster, new_row_count: int) -> None:
         assert (int(unlocked_count), outcome) == (expected_count, f"UPDATE {expected_count}")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_large_import_locks_no_skipped_row(shared_cluster: Cluster) -> None:
     import_orders(shared_cluster, 60_000)
 

@@ -57,11 +57,27 @@ def check_try_lock_is_refused(exclusive_url: str, shared_url: str) -> None:
         assert connection.execute("SELECT pg_try_advisory_xact_lock_shared(2)").fetchall() == [(False,)]
 
 
-CHECKS = [check_exclusive_lock_is_granted, check_try_lock_is_refused]
+def check_cycle_reorders_queue(exclusive_url: str, shared_url: str) -> None:
+    with (
+        psycopg.connect(exclusive_url, autocommit=True) as waiter,
+        psycopg.connect(exclusive_url, autocommit=True) as monitor,
+        psycopg.connect(shared_url) as holder,
+        psycopg.connect(shared_url) as follower,
+        ThreadPoolExecutor(3) as executor,
+    ):
+        holder.execute("SELECT pg_advisory_xact_lock_shared(3)")
+        follower.execute("SET lock_timeout = '30s'; SELECT pg_advisory_xact_lock(4)")
+        requests = [executor.submit(waiter.execute, "SELECT pg_advisory_xact_lock(3)")]
+        wait_until(lambda: monitor.execute(WAITER_COUNT_QUERY).fetchall() == [(1,)], "the exclusive request", 30)
+        requests.append(executor.submit(follower.execute, "SELECT pg_advisory_xact_lock_shared(3); COMMIT"))
+        requests.append(executor.submit(holder.execute, "SELECT pg_advisory_xact_lock(4); COMMIT"))
+        assert [request.exception() for request in requests] == [None] * 3
+
+
+CHECKS = [check_exclusive_lock_is_granted, check_try_lock_is_refused, check_cycle_reorders_queue]
 
 
 @pytest.mark.parametrize("run_check", CHECKS)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_shared_holders_on_other_node(cluster, run_check):
     run_check(cluster.get_postgres_url(0), cluster.get_postgres_url(1))
 

@@ -29,6 +29,7 @@ pub async fn report_waits(client: Client, node: u32, ages: Vec<TransactionAge>) 
                 request_number: 0,
                 holder,
                 can_fail: false,
+                is_soft: false,
             });
             _ = transaction.report_waits(node, edges.collect()).await;
         }

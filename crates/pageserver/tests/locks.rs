@@ -306,8 +306,9 @@ fn deadlock_across_servers_has_one_victim_after_two_collections() {
 fn deadlock_through_a_process_fails_a_wait_that_can_fail() {
     let (process, transaction) =
         (Participant::Process { node: 1, pid: 1 }, |slot| Participant::Transaction(get_transaction(slot)));
-    let storage_wait = WaitEdge { waiter: transaction(1), request_number: 1, holder: transaction(2), can_fail: true };
-    let link = |waiter, holder| WaitEdge { waiter, request_number: 0, holder, can_fail: false };
+    let storage_wait =
+        WaitEdge { waiter: transaction(1), request_number: 1, holder: transaction(2), can_fail: true, is_soft: false };
+    let link = |waiter, holder| WaitEdge { waiter, request_number: 0, holder, can_fail: false, is_soft: false };
     let edges = vec![storage_wait, link(transaction(2), process), link(process, transaction(1))];
     assert_eq!(find_victims(&[WaitGraph { edges, ..WaitGraph::default() }], Epoch(2)), [storage_wait]);
 }
@@ -667,4 +668,39 @@ fn late_duplicate_report_keeps_the_locks_of_a_retry() {
         owner.0.release_insert_check(check.transaction, 1, grant.arrival_number);
         assert_eq!(owner.0.get_row_lock_count(), expected_lock_count);
     }
+}
+
+#[test]
+fn escalated_rows_are_released_with_their_own_requests() {
+    let mut owner = Owner::new();
+    owner.send_request(build_request(1, 1, 0..60, Update));
+    owner.send_request(build_request(1, 2, 50..120, Update));
+    owner.send_request(build_request(1, 3, 110..220, Update));
+    assert_eq!(owner.0.get_row_lock_count(), 0);
+    for (slot, id) in [(2, 55), (3, 70), (4, 115), (5, 130)] {
+        assert_eq!(owner.lock_row(slot, 1, id, Update), None);
+    }
+    assert_eq!(owner.release_requests(1, 2, 2), [(3, Ok(()))]);
+    assert_eq!(owner.release_requests(1, 2, 3), [(4, Ok(())), (5, Ok(()))]);
+    assert_eq!(owner.commit_transaction(1), [(2, Ok(()))]);
+}
+
+#[test]
+fn shared_advisory_request_overtakes_a_waiter_only_to_end_a_cycle() {
+    let mut owner = Owner::new();
+    let lock_key = |owner: &mut Owner, slot, number, id, mode| {
+        let mut request = build_request(slot, number, [id], mode);
+        request.targets[0].table = TableId::ADVISORY_LOCKS;
+        owner.send_request(request)
+    };
+    lock_key(&mut owner, 1, 1, 5, Share);
+    lock_key(&mut owner, 2, 1, 6, Update);
+    for (slot, mode) in [(3, Update), (2, Share), (4, Share)] {
+        assert_eq!(lock_key(&mut owner, slot, 2, 5, mode), None);
+    }
+    assert_eq!(find_victims(&[owner.build_wait_graph()], Epoch(2)), []);
+    assert_eq!(lock_key(&mut owner, 1, 2, 6, Update), None);
+    find_victims(&[owner.build_wait_graph()], Epoch(2)).iter().for_each(|victim| owner.0.fail_deadlock_victim(victim));
+    assert_eq!(owner.take_outcomes(), [(2, Ok(()))]);
+    assert_eq!(owner.release_requests(3, 2, 2), [(3, Err(ErrorKind::Canceled)), (4, Ok(()))]);
 }

@@ -357,4 +357,6 @@ pub struct WaitEdge {
     pub holder: Participant,
     /// Whether the wait can be ended with an error.
     pub can_fail: bool,
+    /// `holder` only precedes `waiter` in the queue of an advisory lock, so reordering that queue ends the wait.
+    pub is_soft: bool,
 }

@@ -87,9 +87,11 @@ impl TableId {
     pub const FIRST_USER: TableId = TableId(16_384);
     /// PostgreSQL's catalog rows, their history and the compute nodes, which a compute node reads when it starts.
     pub const CATALOG_TABLES: std::ops::Range<TableId> = TableId(1)..TableId(4);
-    /// Has the locks that stand for no row, such as advisory locks. They are released one by one and in any order, so
+    /// Has the locks that stand for no row, such as those of DDL. They are released one by one and in any order, so
     /// they are never escalated. PostgreSQL's own lock table bounds their number.
     pub const OBJECT_LOCKS: TableId = TableId(4);
+    /// Like `OBJECT_LOCKS`, but a shared request queues behind a waiting exclusive one.
+    pub const ADVISORY_LOCKS: TableId = TableId(5);
 }
 
 impl Epoch {

@@ -48,6 +48,7 @@ impl<T> LockTable<T> {
             arrival_number,
             conflict: None,
             held_mode: None,
+            can_overtake: false,
         })
     }
 
@@ -97,7 +98,7 @@ impl<T> LockTable<T> {
         let id = waiter.request.transaction;
         let row = waiter.get_row();
         waiter.held_mode = None;
-        if row.mode == LockMode::Increment {
+        if waiter.keeps_arrival_order() {
             let own_locks = self.holders.get(&row.key_hash).into_iter().flat_map(|all| all.iter_transaction(id));
             waiter.held_mode = own_locks.map(|(holder, _)| holder.mode).max();
             if self.iter_prior_waiters(waiter, row.key_hash).next().is_some() {
@@ -219,7 +220,10 @@ impl<T> LockTable<T> {
             return;
         }
         let transaction = self.transactions.entry(id).or_default();
-        let rows: Vec<_> = transaction.rows.extract_if(.., |row| row.table != TableId::OBJECT_LOCKS).collect();
+        let rows: Vec<_> = transaction
+            .rows
+            .extract_if(.., |row| !matches!(row.table, TableId::OBJECT_LOCKS | TableId::ADVISORY_LOCKS))
+            .collect();
         transaction.has_range_locks |= !rows.is_empty();
         transaction.unescalated_row_count = transaction.rows.len();
         for row in &rows {
@@ -234,6 +238,14 @@ impl<T> LockTable<T> {
         }
         rows.iter().for_each(|row| _ = transaction.last_request_numbers.remove(&(row.key_hash, row.request_number)));
         let hash_count: usize = self.range_locks.values().flatten().map(RangeLock::get_hash_count).sum();
+        // The hashes have priority over the recent rows.
+        let mut free_count = self.limits.max_key_hash_count.saturating_sub(hash_count);
+        for lock in self.range_locks.values_mut().flatten() {
+            match free_count.checked_sub(lock.get_recent_row_size()) {
+                Some(remaining_count) => free_count = remaining_count,
+                None => lock.recent_rows = Default::default(),
+            }
+        }
         if hash_count > self.limits.max_key_hash_count {
             let largest = self.range_locks.values_mut().flatten().max_by_key(|lock| lock.get_hash_count());
             largest.into_iter().for_each(|lock| lock.key_hashes = None);

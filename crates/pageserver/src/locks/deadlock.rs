@@ -27,7 +27,7 @@ impl DeadlockDetector {
 
     /// Returns a waiting request of each victim. `is_current` must reflect a layout read after the last collection.
     ///
-    /// The victim of a cycle is its greatest member whose wait can fail, so all servers choose the same one.
+    /// The victim of a cycle is its greatest soft edge, or else its greatest member whose wait can fail, so all servers choose the same one.
     pub fn find_victims(&self, is_current: impl Fn(ShardId, Epoch) -> bool) -> Vec<WaitEdge> {
         let collect_edges = |graphs: &[WaitGraph]| -> BTreeSet<WaitEdge> {
             let is_valid = |graph: &&WaitGraph| graph.epochs.iter().all(|&(shard, epoch)| is_current(shard, epoch));
@@ -37,12 +37,14 @@ impl DeadlockDetector {
         let deadlocked = find_deadlocked_vertices(&edges);
         let mut graph = Graph::new();
         let mut kept_graph = Graph::new();
-        for edge in edges.into_iter().filter(|edge| deadlocked.contains(&edge.holder)) {
+        let (soft_edges, hard_edges): (Vec<_>, Vec<_>) =
+            edges.into_iter().filter(|edge| deadlocked.contains(&edge.holder)).partition(|edge| edge.is_soft);
+        for edge in hard_edges {
             if edge.can_fail { &mut graph } else { &mut kept_graph }.entry(edge.waiter).or_default().push(edge);
         }
         // Waiters join in ascending order, so a cycle is found when its greatest member joins.
         let mut victims = Vec::new();
-        for (waiter, edges) in graph {
+        for (waiter, edges) in graph.into_iter().chain(soft_edges.into_iter().map(|edge| (edge.waiter, vec![edge]))) {
             match edges.iter().find(|edge| is_reachable(&kept_graph, edge.holder, waiter)) {
                 Some(edge) => victims.push(*edge),
                 None => kept_graph.entry(waiter).or_default().extend(edges),

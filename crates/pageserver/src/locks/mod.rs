@@ -3,7 +3,7 @@
 //! **Invariant.** A lock is released only by its transaction's outcome, by its session's fence, by the client, or by
 //! the loss of the shard; never by a timeout.
 //!
-//! As in PostgreSQL, waiters are granted in arrival order, and a request that conflicts with no holder does not queue.
+//! As in PostgreSQL, waiters are granted in arrival order, and a request for a row that conflicts with no holder does not queue.
 //! Rows are identified by a 64-bit hash. A collision makes two rows share one lock, which is safe.
 //!
 //! **Invariant.** A request, a hand-over or a release examines a bounded number of a row's holders and waiters, besides
@@ -146,8 +146,10 @@ struct Waiter<T> {
     arrival_number: u64,
     /// The current or last conflict. `None` if the request has not waited.
     conflict: Option<Conflict>,
-    /// If the current target is an increment, the strongest mode in which the transaction holds that row.
+    /// If the current target keeps the arrival order, the strongest mode in which the transaction holds that row.
     held_mode: Option<LockMode>,
+    /// The arrival order has closed a cycle of waits.
+    can_overtake: bool,
 }
 
 impl<T> Waiter<T> {
@@ -155,11 +157,20 @@ impl<T> Waiter<T> {
         get_target_lock(&self.request, self.target_index)
     }
 
+    /// Returns whether the current target queues behind conflicting waiters, even if no holder blocks it. Increments and shared
+    /// advisory locks can overlap without a gap, and would starve those waiters.
+    fn keeps_arrival_order(&self) -> bool {
+        let target = &self.request.targets[self.target_index];
+        target.mode == LockMode::Increment
+            || target.table == TableId::ADVISORY_LOCKS && target.mode == LockMode::Share && !self.can_overtake
+    }
+
     fn get_class(&self) -> WaitClass {
         WaitClass {
             mode: self.request.targets[self.target_index].mode,
             accepts_hand_over: self.request.accepts_hand_over,
             held_mode: self.held_mode,
+            keeps_arrival_order: self.keeps_arrival_order(),
         }
     }
 

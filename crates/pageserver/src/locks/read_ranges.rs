@@ -126,6 +126,7 @@ impl<T> LockTable<T> {
             shards: request.shards,
             range: range.clone(),
             key_hashes: None,
+            recent_rows: Default::default(),
             awaited_writers,
             exempt_sessions: request.exempt_sessions.clone(),
             is_deadlock_victim: false,

@@ -65,10 +65,15 @@ impl<T> LockTable<T> {
         range_holders.into_iter().for_each(|holder| self.resume_range_queue(holder));
     }
 
-    /// Fails the request of a deadlock's victim, if it waits here.
+    /// Fails the request of a deadlock's victim, if it waits here. After a soft edge the request overtakes instead.
     pub fn fail_deadlock_victim(&mut self, edge: &WaitEdge) {
         let Participant::Transaction(transaction) = edge.waiter else { return };
         let id = RequestId { transaction, number: edge.request_number };
+        if edge.is_soft {
+            let waiter = self.remove_waiter(id).map(|waiter| Waiter { can_overtake: true, ..waiter });
+            let completion = waiter.and_then(|waiter| self.advance_request(waiter));
+            return self.completions.extend(completion);
+        }
         if let Some(waiter) = self.waiters.get(&id) {
             let row = waiter.get_row();
             let holders = self.iter_blockers(&row).chain(self.iter_range_conflicts(transaction, &row));
@@ -134,6 +139,10 @@ impl<T> LockTable<T> {
         if has_range_locks {
             self.range_locks.retain(|_, locks| {
                 locks.retain(|lock| lock.transaction != id || !contains_range(numbers, &lock.request_numbers));
+                locks
+                    .iter_mut()
+                    .filter(|lock| lock.transaction == id)
+                    .for_each(|lock| lock.release_recent_rows(numbers));
                 !locks.is_empty()
             });
             self.resume_range_queue(id);
@@ -200,7 +209,7 @@ impl<T> LockTable<T> {
     pub(super) fn fail_waiter(&mut self, id: RequestId, error: Error) {
         if let Some(Waiter { token, request, conflict, .. }) = self.remove_waiter(id) {
             self.completions.push(Completion { token, request, result: Err(error) });
-            // Increments may have queued behind the request.
+            // Increments or shared advisory locks may have queued behind the request.
             if let Some(Conflict::Row { key_hash }) = conflict {
                 self.resume_row_queue(key_hash);
             }

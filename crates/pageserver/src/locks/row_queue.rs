@@ -13,6 +13,7 @@ pub(super) struct WaitClass {
     pub mode: LockMode,
     pub accepts_hand_over: bool,
     pub held_mode: Option<LockMode>,
+    pub keeps_arrival_order: bool,
 }
 
 /// The waiters of one class, by arrival number.
@@ -48,11 +49,10 @@ impl RowQueue {
         self.0.values().filter_map(BTreeMap::first_key_value).map(|(&arrival_number, &id)| (arrival_number, id))
     }
 
-    /// Returns the earlier waiters that a request may not overtake. Only an increment has any: the increments of a hot
-    /// row overlap without a gap, and would starve its other writers. It overtakes the waiters that it already blocks.
+    /// Returns the earlier waiters that a request may not overtake. It overtakes the waiters that it already blocks.
     pub fn iter_prior_waiters(&self, class: WaitClass, arrival_number: u64) -> impl Iterator<Item = TransactionId> {
         let has_priority = move |mode: LockMode| {
-            class.mode == LockMode::Increment
+            class.keeps_arrival_order
                 && mode.conflicts_with(class.mode)
                 && !class.held_mode.is_some_and(|held_mode| held_mode.conflicts_with(mode))
         };

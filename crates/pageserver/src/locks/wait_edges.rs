@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use waterline_protocol::page::{Participant, WaitEdge};
-use waterline_types::{SessionId, TransactionId};
+use waterline_types::{SessionId, TableId, TransactionId};
 
 use super::{LockTable, RequestId};
 
@@ -44,9 +44,11 @@ impl EdgeCollector {
                 Participant::Row { key_hash: row.key_hash, mode: row.mode, accepts_hand_over: row.accepts_hand_over };
             let list_holders = || RowWaits { holders: table.iter_blockers(&row).collect(), waiters: Vec::new() };
             self.rows.entry(vertex).or_insert_with(list_holders).waiters.push(id);
-            let blockers =
-                table.iter_range_conflicts(id.transaction, &row).chain(table.iter_prior_waiters(waiter, row.key_hash));
-            self.direct_edges.extend(blockers.map(|holder| build_edge(id, Participant::Transaction(holder))));
+            let build_direct_edge = |holder| build_edge(id, Participant::Transaction(holder));
+            self.direct_edges.extend(table.iter_range_conflicts(id.transaction, &row).map(build_direct_edge));
+            let is_soft = row.table == TableId::ADVISORY_LOCKS;
+            let queue_edges = table.iter_prior_waiters(waiter, row.key_hash).map(build_direct_edge);
+            self.direct_edges.extend(queue_edges.map(|edge| WaitEdge { is_soft, ..edge }));
             self.start = Bound::Excluded(id);
         }
         if waiters.next().is_some() {
@@ -74,12 +76,24 @@ impl EdgeCollector {
             }
             edges.extend(waiters.into_iter().map(|id| build_edge(id, vertex)));
             let holders = holders.into_iter().map(Participant::Transaction);
-            edges.extend(holders.map(|holder| WaitEdge { waiter: vertex, request_number: 0, holder, can_fail: false }));
+            edges.extend(holders.map(|holder| WaitEdge {
+                waiter: vertex,
+                request_number: 0,
+                holder,
+                can_fail: false,
+                is_soft: false,
+            }));
         }
         edges
     }
 }
 
 fn build_edge(id: RequestId, holder: Participant) -> WaitEdge {
-    WaitEdge { waiter: Participant::Transaction(id.transaction), request_number: id.number, holder, can_fail: true }
+    WaitEdge {
+        waiter: Participant::Transaction(id.transaction),
+        request_number: id.number,
+        holder,
+        can_fail: true,
+        is_soft: false,
+    }
 }

@@ -86,6 +86,7 @@ impl Report {
                     holder: report.get_participant(wait.holder_pid),
                     // PostgreSQL resolves a cycle that stays on this node. Any other passes through storage or a client.
                     can_fail: [pid, wait.holder_pid].iter().any(|pid| report.clients.contains_key(pid)),
+                    is_soft: false,
                 };
                 report.local_waits.push((edge, wait));
             }
@@ -141,7 +142,7 @@ impl Report {
             } else {
                 (transaction, process)
             };
-            edges.push(WaitEdge { waiter, request_number: 0, holder, can_fail: false });
+            edges.push(WaitEdge { waiter, request_number: 0, holder, can_fail: false, is_soft: false });
         }
         let has_edges = !edges.is_empty();
         let victims = block_on(storage.report_waits(self.node, edges))?;

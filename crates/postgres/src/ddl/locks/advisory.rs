@@ -15,11 +15,11 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo};
 use waterline_client::gateway::block_on;
 use waterline_client::{LockMode, WaitPolicy};
-use waterline_types::{Error, ErrorKind, Result, ShardId, ShardSet};
+use waterline_types::{Error, ErrorKind, Result, ShardId, ShardSet, TableId};
 
 use super::fence::{LockKind, get_wait_policy};
 use crate::builtin::{BuiltinFunction, get_builtin_oid, replace_function};
-use crate::ddl::catalog::store::{self, LOCKS, Storage};
+use crate::ddl::catalog::store::{self, Storage};
 use crate::ddl::publish::capture;
 use crate::error::{OrRaise, Report};
 use crate::ffi::call_guarded;
@@ -129,7 +129,7 @@ impl AdvisoryLock {
         let mode = if self.is_shared { LockMode::Share } else { LockMode::Update };
         session.storage.clear_cached_locks();
         let first_number = session.storage.get_request_number() + 1;
-        let result = block_on(session.storage.lock(LOCKS, &key, mode, wait_policy, false));
+        let result = block_on(session.storage.lock(TableId::ADVISORY_LOCKS, &key, mode, wait_policy, false));
         let request_numbers = first_number..=session.storage.get_request_number();
         match result {
             Ok(_) => _ = session.locks.insert(self, request_numbers),
