@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use tempfile::TempDir;
 use waterline_pageserver::get_required_lsn;
-use waterline_pageserver::locks::{Completion, LockLimits, LockTable};
+use waterline_pageserver::locks::{Completion, EdgeCollector, LockLimits, LockTable};
 use waterline_protocol::Role;
 use waterline_protocol::change_batch::Change;
 use waterline_protocol::page::{Changes, LockReply, LockTarget, PageRequest};
@@ -153,6 +153,11 @@ impl PageServer {
                 responder.send(Ok(Changes { changes: changes.collect(), is_complete: true, ..Changes::default() }));
             }
             PageRequest::HandOverRow(request, _) => self.locks.hand_over_row(request),
+            PageRequest::GetWaitEdges(request, responder) => {
+                let mut collector = EdgeCollector::new(Some(request.session));
+                while !collector.collect_step(&self.locks) {}
+                responder.send(Ok(collector.into_edges()));
+            }
             _ => unreachable!("the simulated backends only read and lock by key"),
         }
         self.answer_waiters();
