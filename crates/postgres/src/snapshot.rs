@@ -291,8 +291,23 @@ unsafe fn get_snapshot_lsn(snapshot: pg_sys::Snapshot) -> Lsn {
 
 /// Gives `lsn` to the numbered snapshots that have no position.
 fn assign_position(lsn: Lsn) -> Lsn {
+    let end_number = POSITIONS.borrow().next_number;
+    assign_position_below(end_number, lsn)
+}
+
+/// Returns whether `snapshot` is a statement's, and would get its position at its next read.
+#[inline]
+pub unsafe fn lacks_position(snapshot: pg_sys::Snapshot) -> bool {
+    snapshot.as_ref().is_some_and(|snapshot| snapshot.speculativeToken >= FIRST_NUMBER) && !has_position(snapshot)
+}
+
+/// Gives the current position to `snapshot`, which must lack one, and to the earlier snapshots that do.
+pub unsafe fn assign_positions_through(snapshot: pg_sys::Snapshot) {
+    assign_position_below((*snapshot).speculativeToken + 1, get_current_lsn());
+}
+
+fn assign_position_below(end_number: u32, lsn: Lsn) -> Lsn {
     let mut positions = POSITIONS.borrow_mut();
-    let end_number = positions.next_number;
     positions.assigned.pop_if(|(_, last_lsn)| *last_lsn == lsn);
     positions.assigned.push((end_number, lsn));
     lsn

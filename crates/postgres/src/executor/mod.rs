@@ -2,6 +2,7 @@
 //! could show that a duplicate was accepted.
 
 mod hints;
+mod late_reads;
 mod notices;
 mod past_position;
 mod result_rows;
@@ -16,6 +17,7 @@ use pgrx::pg_sys::panic::CaughtError;
 use pgrx::pg_sys::{self, QueryDesc};
 use waterline_client::LockMode;
 
+pub use self::late_reads::{WaitKind, prepare_wait};
 pub use self::notices::prepare_notice;
 pub use self::result_rows::discard_rows_after_duplicate;
 pub use self::reuse::forbid_reuse;
@@ -39,6 +41,7 @@ pub unsafe fn install_hooks() {
     NEXT_FINISH_HOOK.set((&raw mut pg_sys::ExecutorFinish_hook).replace(Some(finish_query)));
     NEXT_END_HOOK.set((&raw mut pg_sys::ExecutorEnd_hook).replace(Some(end_query)));
     NEXT_UTILITY_HOOK.set((&raw mut pg_sys::ProcessUtility_hook).replace(Some(run_utility)));
+    late_reads::install_hooks();
     reuse::install_hooks();
     notices::install_plugin();
 }
@@ -223,6 +226,7 @@ unsafe extern "C-unwind" fn run_query(query: *mut QueryDesc, direction: pg_sys::
     // A suspended portal resumes without `start_query`.
     pool::interrupts::check_statement_start(std::ptr::null());
     ddl::locks::advisory::record_query();
+    let _running_query = late_reads::RunningQuery::enter(query);
     let _interceptor = result_rows::RowInterceptor::install((*query).dest);
     run_statement_step(StatementKind::from_query(query, row_count), query, || {
         past_position::run_query(query, || {
@@ -236,6 +240,8 @@ unsafe extern "C-unwind" fn run_query(query: *mut QueryDesc, direction: pg_sys::
 
 #[pg_guard]
 unsafe extern "C-unwind" fn finish_query(query: *mut QueryDesc) {
+    // Triggers take their own snapshots.
+    let _running_query = (*(*query).plannedstmt).hasModifyingCTE.then(|| late_reads::RunningQuery::enter(query));
     run_statement_step(StatementKind::Query, query, || match NEXT_FINISH_HOOK.get() {
         Some(hook) => ffi::call_guarded!(hook(query)),
         None => pg_sys::standard_ExecutorFinish(query),

@@ -15,6 +15,7 @@ use waterline_types::ColumnMask;
 
 use super::layout::{IndexKind, IndexLayout};
 use super::{bounds, conflicts};
+use crate::executor::{self, WaitKind};
 use crate::relation::{self, TableLayout};
 use crate::scan::{Probes, SlotScan, StateBox};
 use crate::{ffi, handle, slot, table, transaction};
@@ -159,6 +160,7 @@ pub(super) unsafe fn lock_row_by_key(
         return Some(true);
     }
     let mode = hints.lock_mode?;
+    executor::prepare_wait(WaitKind::RowLock);
     // The newest version stands for a snapshot that is taken with the lock, which one in use cannot be.
     if crate::snapshot::has_position(snapshot) || table::has_own_write_since(layout.id, key, (*snapshot).curcid) {
         return None;
@@ -172,7 +174,7 @@ pub(super) unsafe fn lock_row_by_key(
         row => row,
     };
     // An absent key is not locked, so it may exist at the position that a snapshot gets later.
-    let Some(row) = row else { return crate::executor::is_only_query().then_some(false) };
+    let Some(row) = row else { return executor::is_only_query().then_some(false) };
     if hints.reads_after_lock {
         return None;
     }

@@ -1,0 +1,62 @@
+"""A statement that waits before its first read must not see what was committed during the wait."""
+
+import pytest
+
+from harness import Cluster, wait_until
+from harness.sessions import get_summary, open_sessions
+
+PRICE = "(SELECT amount FROM prices WHERE id = 1)"
+SCHEMA = f"""
+    CREATE TABLE prices (id int PRIMARY KEY, amount int); INSERT INTO prices VALUES (1, 10);
+    CREATE TABLE charges (id int PRIMARY KEY, code int UNIQUE, amount int); INSERT INTO charges VALUES (1, 1), (2, 2);
+    CREATE FUNCTION get_stable_price() RETURNS int STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN {PRICE}; END $$;
+    CREATE FUNCTION get_volatile_price() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN {PRICE}; END $$;
+    CREATE FUNCTION run_sql(sql text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN EXECUTE sql; RETURN 0; END $$"""
+LOCK_SQL = """BEGIN; SELECT FROM charges WHERE id = 1 FOR UPDATE; DELETE FROM charges WHERE id = 2;
+    SELECT pg_advisory_xact_lock(hashtext(current_schema))"""
+WAITERS = [
+    "UPDATE charges SET amount = get_stable_price() WHERE id = 1 RETURNING amount",
+    "UPDATE charges SET amount = get_volatile_price() WHERE id = 1 RETURNING amount",
+    "DELETE FROM charges WHERE id = 1 RETURNING get_stable_price()",
+    "SELECT get_stable_price() FROM charges WHERE id = 1 FOR UPDATE",
+    f"INSERT INTO charges VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET amount = {PRICE} RETURNING amount",
+    f"INSERT INTO charges VALUES (1, 1) ON CONFLICT (code) DO UPDATE SET amount = {PRICE} RETURNING amount",
+    "INSERT INTO charges VALUES (2) RETURNING get_stable_price()",
+    f"WITH new_rows AS (INSERT INTO charges VALUES (2) RETURNING id) SELECT {PRICE} FROM new_rows",
+    "SELECT run_sql('UPDATE charges SET amount = 0 WHERE id = 1') + get_stable_price()",
+    "SELECT run_sql('INSERT INTO charges VALUES (2)') + get_stable_price()",
+]
+
+
+def run_during_price_change(cluster: Cluster, lock_sql: str, setup_sql: str, statement: str) -> str:
+    with open_sessions(cluster, 0, 1) as (holder, waiter):
+        holder.run_checked(SCHEMA)
+        holder.run_checked(lock_sql)
+        waiter.run_checked(setup_sql)
+        future = waiter.start_blocked(statement)
+        holder.run_checked("UPDATE prices SET amount = 11; COMMIT")
+        return get_summary(future)
+
+
+@pytest.mark.parametrize("setup_sql", [f"SELECT {PRICE}", "BEGIN"], ids=["cached", "block"])
+@pytest.mark.parametrize("statement", WAITERS)
+def test_waiter_reads_the_old_price(shared_cluster: Cluster, statement: str, setup_sql: str) -> None:
+    assert run_during_price_change(shared_cluster, LOCK_SQL, setup_sql, statement) == "10"
+
+
+def test_subquery_after_pg_sleep_reads_the_old_price(shared_cluster: Cluster) -> None:
+    with open_sessions(shared_cluster, 0, 0) as (writer, reader):
+        writer.run_checked(SCHEMA)
+
+        def is_sleeping() -> bool:
+            return writer.run(f"SELECT wait_event FROM pg_stat_activity WHERE pid = {reader.pid}") == "PgSleep"
+
+        def try_commit_during_sleep() -> str | None:
+            writer.run_checked("UPDATE prices SET amount = 10")
+            future = reader.start(f"SELECT {PRICE} FROM pg_sleep(1)")
+            wait_until(lambda: future.done() or is_sleeping(), "the start of pg_sleep")
+            writer.run_checked("UPDATE prices SET amount = 11")
+            was_sleeping, price = is_sleeping(), get_summary(future)
+            return price if was_sleeping else None
+
+        assert wait_until(try_commit_during_sleep, "a commit during pg_sleep") == "10"
