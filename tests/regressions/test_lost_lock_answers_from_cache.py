@@ -22,16 +22,27 @@ def read_after_failover(cluster: Cluster, first_statement: str) -> str:
 
 
 @pytest.mark.parametrize("mode", ["UPDATE", "SHARE"])
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_returned_row_satisfies_condition(shared_cluster: Cluster, mode: str) -> None:
     outcome = read_after_failover(shared_cluster, f"SELECT * FROM orders WHERE id = 1 FOR {mode}")
     assert outcome in ("1,refunded", "40001")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_intact_index_is_not_reported_as_corrupt(shared_cluster: Cluster) -> None:
     assert read_after_failover(shared_cluster, "DELETE FROM orders WHERE id = 1") in ("SELECT 0", "40001")
 
 
 def test_transaction_without_locks_reads_new_row_control(shared_cluster: Cluster) -> None:
     assert read_after_failover(shared_cluster, "SELECT * FROM orders WHERE id = 1") == "1,refunded"
+
+
+def test_fenced_holder_fails_at_its_next_query(cluster: Cluster) -> None:
+    with open_sessions(cluster, 0, 1) as (holder, refunder):
+        holder.run_checked("CREATE TABLE orders (id int PRIMARY KEY, status text); INSERT INTO orders VALUES (1)")
+        holder.run_checked("BEGIN; SELECT FROM orders WHERE id = 1 FOR UPDATE")
+        # The gateway learns to prefetch this query's position.
+        for _ in range(5):
+            holder.run_checked(QUERY)
+        cluster.pause_node("compute-0")
+        assert refunder.run("UPDATE orders SET status = 'refunded' WHERE id = 1") == "UPDATE 1"
+        cluster.resume_node("compute-0")
+        assert holder.run(QUERY) == "40001"

@@ -29,7 +29,6 @@ def list_locked_row_ids(cluster: Cluster, ending: str, position_increment: int) 
 
 
 @pytest.mark.parametrize("ending", ["COMMIT", "ROLLBACK"])
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_no_lock_remains_after_wait_for_unique_value(shared_cluster: Cluster, ending: str) -> None:
     assert list_locked_row_ids(shared_cluster, ending, position_increment=1) == []
 

@@ -42,7 +42,6 @@ def refund_order_twice(cluster: Cluster, maintenance_statement: str) -> None:
         "TRUNCATE refunds",
     ],
 )
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_replaced_storage_allows_no_write_skew(shared_cluster: Cluster, maintenance_statement: str) -> None:
     refund_order_twice(shared_cluster, maintenance_statement)
 

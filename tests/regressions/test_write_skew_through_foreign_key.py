@@ -51,7 +51,6 @@ def run_write_skew(cluster: Cluster, case: str, has_unrelated_commit: bool) -> N
 
 
 @pytest.mark.parametrize("case", CASES)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_read_above_the_snapshot_is_validated(shared_cluster: Cluster, case: str) -> None:
     run_write_skew(shared_cluster, case, has_unrelated_commit=True)
 

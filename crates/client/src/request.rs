@@ -253,7 +253,7 @@ pub struct CommitRequest {
     /// The remaining insert checks.
     pub locks: LockRequest,
     pub validation: Option<Validation>,
-    pub serializable_reads: Option<ReadSet>,
+    pub serializable_reads: Vec<ReadSet>,
     pub tables: SmallVec<[TableId; 6]>,
     pub schema_lsn: Lsn,
     pub catalog_lsn: Option<Lsn>,

@@ -130,7 +130,6 @@ unsafe fn find_past_layout(table: Relation, lsn: Lsn) -> Option<Rc<TableLayout>>
     }
     let id = past::find_storage_at(oid, lsn).filter(|&id| id != get_storage_id(table))?;
     executor::forbid_reuse();
-    snapshot::record_replaced_storage();
     let cached_layout = CACHE.borrow().as_ref().and_then(|cache| cache.past_layouts.get(&oid).cloned());
     if let Some((_, layout)) = cached_layout.filter(|(cached_lsn, _)| *cached_lsn == lsn) {
         return Some(layout);

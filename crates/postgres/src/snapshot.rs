@@ -84,7 +84,6 @@ struct Positions {
     prefetched: Option<(PrefetchedPosition, u64)>,
     is_reuse_disabled: bool,
     is_latest_marked: bool,
-    has_read_replaced_storage: bool,
 }
 
 static POSITIONS: BackendLocal<RefCell<Positions>> = BackendLocal::new(RefCell::new(Positions {
@@ -96,7 +95,6 @@ static POSITIONS: BackendLocal<RefCell<Positions>> = BackendLocal::new(RefCell::
     prefetched: None,
     is_reuse_disabled: false,
     is_latest_marked: false,
-    has_read_replaced_storage: false,
 }));
 
 pub fn end_transaction() {
@@ -108,7 +106,6 @@ pub fn end_transaction() {
     positions.last_request = None;
     positions.prefetched = None;
     positions.is_reuse_disabled = false;
-    positions.has_read_replaced_storage = false;
 }
 
 /// Makes the next snapshot ask the log for its position, as is needed after waiting for a table or advisory lock.
@@ -307,6 +304,8 @@ pub unsafe fn assign_positions_through(snapshot: pg_sys::Snapshot) {
 }
 
 fn assign_position_below(end_number: u32, lsn: Lsn) -> Lsn {
+    // Foreign key triggers take new snapshots at any isolation level.
+    transaction::with_active(|transaction| transaction.track_reads_at(lsn));
     let mut positions = POSITIONS.borrow_mut();
     positions.assigned.pop_if(|(_, last_lsn)| *last_lsn == lsn);
     positions.assigned.push((end_number, lsn));
@@ -409,22 +408,6 @@ pub unsafe fn check_existence(relation: pg_sys::Relation, lsn: Lsn) {
             format!("relation \"{name}\" was created, rewritten or dropped after the snapshot at LSN {lsn}"),
         )
         .raise();
-    }
-}
-
-/// Must run when a table is read in storage that was replaced after the snapshot.
-pub fn record_replaced_storage() {
-    POSITIONS.borrow_mut().has_read_replaced_storage |= settings::get_read_lsn().is_none();
-}
-
-/// Must run before a SERIALIZABLE commit. Replaced storage never changes again, so reads of it would pass their validation.
-pub fn check_replaced_storage() {
-    if POSITIONS.borrow().has_read_replaced_storage
-        && transaction::with_active(|transaction| transaction.has_writes()) == Some(true)
-    {
-        Report::new("40001", waterline_client::SERIALIZATION_MESSAGE)
-            .with_detail("A table that the transaction read was truncated or rewritten after its snapshot.")
-            .raise();
     }
 }
 

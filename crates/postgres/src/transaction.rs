@@ -238,7 +238,6 @@ unsafe fn commit() {
     }
     let schema_lsn = ddl::get_schema_lsn();
     if pg_sys::XactIsoLevel == pg_sys::XACT_SERIALIZABLE as i32 {
-        snapshot::check_replaced_storage();
         // COPY can write without a snapshot, and must still be ordered against other commits' reads.
         with_active(|transaction| transaction.set_serializable(transaction.get_newest_known_lsn()));
     }

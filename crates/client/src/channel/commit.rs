@@ -55,7 +55,7 @@ impl Channel {
                 reply => expect_reply!(reply, Reply::Locked { .. } => ()),
             }
         }
-        if let Some(reads) = request.serializable_reads.take() {
+        for reads in std::mem::take(&mut request.serializable_reads) {
             Box::pin(self.validate_reads(reads)).await?;
         }
         self.get_or_begin_transaction().1.background.wait_for_intents(0).await?;
@@ -84,9 +84,7 @@ impl Channel {
             footprint.cached_reads = Some(validation.reads);
         }
         transaction.adopt_required_locks()?;
-        if transaction.id.session != client.0.session.get_id() {
-            return Err(error!(SessionFenced, "locks were lost: session {} was fenced", transaction.id.session));
-        }
+        transaction.check_session(client)?;
         // A shard that granted nothing is listed too, so that its owner learns the outcome.
         let mut lock_epochs = transaction.granted_epochs.clone();
         let mut ungranted_shards = transaction.requested_shards;

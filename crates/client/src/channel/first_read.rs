@@ -74,6 +74,7 @@ impl Channel {
                 (position, batch.map(|batch| self.cursors.register_batches([batch], false)))
             }
         };
+        self.check_held_locks()?;
         guard.hold(position.lsn);
         Ok(Reply::PositionAndRead(position, Box::new(reply)))
     }

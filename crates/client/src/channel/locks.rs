@@ -196,7 +196,7 @@ impl OpenTransaction {
         if self.requested_shards != earlier_shards {
             self.earlier_shards.push((request_number, earlier_shards));
         }
-        self.last_request_number = request_number;
+        self.last_request_number = self.last_request_number.max(request_number);
     }
 
     /// Removes the shards in which a confirmed release has left no lock. A planned move takes such a shard without
@@ -232,6 +232,13 @@ impl OpenTransaction {
                     return Err(error!(SerializationFailure, "locks were lost: the owner of shard {shard} changed"));
                 }
             }
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_session(&self, client: &Client) -> Result<()> {
+        if self.id.session != client.0.session.get_id() {
+            return Err(error!(SessionFenced, "locks were lost: session {} was fenced", self.id.session));
         }
         Ok(())
     }
@@ -330,6 +337,17 @@ impl Channel {
             .map_err(|cause| error!(SerializationFailure, "locks were lost: {cause}"))
     }
 
+    /// Must follow the request for a read position. Others may have changed the rows of lost locks by then, which
+    /// contradicts the transaction's cached versions and its writes.
+    pub(crate) fn check_held_locks(&self) -> Result<()> {
+        match &self.open_transaction {
+            Some(transaction) if !transaction.is_revocable && !transaction.granted_epochs.is_empty() => {
+                transaction.check_session(&self.client).and_then(|()| self.check_granted_epochs())
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// **Invariant.** A transaction whose wait is listed never runs again, because the next attempt would see the commit
     /// that it waited for. So the wait of a speculation is not listed, and expires.
     pub(super) async fn acquire_locks(&mut self, request: LockRequest) -> Result<Reply> {
@@ -426,6 +444,7 @@ impl Channel {
             Err(CheckFailure::Contended | CheckFailure::Duplicate { .. }) => {
                 let lock_in_order = async {
                     transaction.release_locks(router, Some(request_number..=request_number + 1)).await?;
+                    transaction.record_request(request_number + 3, iter_shards(&targets));
                     for (index, check) in checks.iter().enumerate() {
                         let call = create_call(2, min_lsn);
                         let reply =

@@ -52,6 +52,7 @@ struct OpenTransaction {
     requested_shards: ShardSet,
     /// The number of each request that added to `requested_shards`, and what that set was before.
     earlier_shards: SmallVec<[(u32, ShardSet); 2]>,
+    /// No lock has a higher number.
     last_request_number: u32,
     /// A request whose locks were released before its owner's epoch was confirmed.
     unconfirmed_release: Option<u32>,
@@ -165,6 +166,7 @@ impl Storage for Channel {
         match request {
             Request::GetReadPosition => {
                 let position = self.client.fetch_read_position().await?;
+                self.check_held_locks()?;
                 self.snapshot_guard.hold(position.lsn);
                 Ok(Reply::Position(position))
             }

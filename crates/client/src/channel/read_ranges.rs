@@ -44,7 +44,9 @@ impl Channel {
 
     /// If the changes since the snapshot were evicted, reads the ranges again. They are locked by then.
     pub(super) async fn validate_reads(&mut self, reads: ReadSet) -> Result<()> {
-        if !self.lock_ranges(&reads, &[]).await? {
+        let client = self.client.clone();
+        let (is_below_horizon, ()) = tokio::try_join!(self.lock_ranges(&reads, &[]), check_storage(&client, &reads))?;
+        if !is_below_horizon {
             return Ok(());
         }
         let lsns = [reads.snapshot_lsn, self.client.fetch_read_position().await?.lsn];
@@ -69,6 +71,21 @@ impl Channel {
         let reads = ReadSet { request_number, snapshot_lsn: Lsn::MAX, ranges };
         self.lock_ranges(&reads, &exempt_sessions).await?;
         self.client.fetch_read_position().await.map(Reply::Position)
+    }
+}
+
+/// Fails if writers no longer change a table or index of `reads`, whose ranges would therefore always be valid.
+async fn check_storage(client: &Client, reads: &ReadSet) -> Result<()> {
+    if client.fetch_read_position().await?.schema_lsn <= reads.snapshot_lsn {
+        return Ok(());
+    }
+    let tables = client.fetch_control_state().await?.tables;
+    match reads.ranges.iter().find(|(id, _)| tables.get(id).is_none_or(|table| table.is_unmaintained_index())) {
+        Some((id, _)) => Err(error!(
+            SerializationFailure,
+            "{SERIALIZATION_MESSAGE}: table or index {id} was dropped or rewritten after LSN {}", reads.snapshot_lsn
+        )),
+        None => Ok(()),
     }
 }
 

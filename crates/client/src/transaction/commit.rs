@@ -103,12 +103,13 @@ impl<S: Storage> Transaction<S> {
         let writes = self.stream_intents(&mut tables).await?;
         let changed_columns = self.list_changed_columns(&writes, validation.as_ref());
         let reads = self.serializable_reads.take().filter(|_| self.has_writes());
-        self.request_number += 1;
+        let serializable_reads = reads.map(|reads| reads.into_read_sets(self.request_number + 1)).unwrap_or_default();
+        self.request_number += serializable_reads.len() as u32;
         Ok(Some(Box::new(CommitRequest {
             is_read_only,
             locks,
             validation,
-            serializable_reads: reads.map(|reads| reads.into_read_set(self.request_number)),
+            serializable_reads,
             tables,
             schema_lsn,
             catalog_lsn: self.catalog_lsn,

@@ -252,15 +252,18 @@ impl<S: Storage> Transaction<S> {
         self.serializable_reads.get_or_insert_with(|| ReadTracker::new(snapshot_lsn));
     }
 
+    /// Makes a SERIALIZABLE commit also validate the reads at the later position `lsn`.
+    pub fn track_reads_at(&mut self, lsn: Lsn) {
+        self.serializable_reads.iter_mut().for_each(|reads| _ = reads.later_lsns.insert(lsn));
+    }
+
     pub fn has_serializable_read(&self, table: TableId, key: &[u8]) -> bool {
         self.serializable_reads.as_ref().is_some_and(|reads| reads.contains(table, key))
     }
 
     fn track_read(&mut self, table: TableId, lsn: Lsn, get_range: impl FnOnce() -> KeyRange) {
-        if let Some(reads) = &mut self.serializable_reads
-            && reads.snapshot_lsn == lsn
-        {
-            reads.add_range(table, get_range());
+        if let Some(reads) = &mut self.serializable_reads {
+            reads.track_read(table, lsn, get_range());
         }
     }
 

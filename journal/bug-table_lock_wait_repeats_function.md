@@ -1,0 +1,8 @@
+# table_lock_wait_repeats_function
+
+- **Found by:** A model that compared the neighbours of [hand_over_repeats_waiter](bug-hand_over_repeats_waiter.md) with stock PostgreSQL.
+- **Symptom:** A function read a price and then visibly waited for a table lock. It returned the price that the holder committed. A subquery of its caller did too. The result is that of a call made after the commit.
+- **Cause:** The speculation fails after the wait and runs again, and a caller's snapshot gets its position at its first read.
+- **Open.** Both fixes for row locks act before the wait shows. PostgreSQL has no hook before it waits for a table lock, and `pg_locks` shows the wait at once.
+- **Rejected, not built:** Not speculating while any strong table lock exists misses a lock that follows the start. It would also cost each hot row its increments during any REFRESH or CREATE INDEX: 811 updates a second without speculation, against about 15,000. An internal `lock_timeout` of 1 ms would show in `current_setting`, and a function's SET clause could restore it after the speculation.
+- **Test:** `tests/regressions/test_table_lock_wait_repeats_function.py`.
