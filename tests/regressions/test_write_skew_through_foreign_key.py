@@ -30,6 +30,10 @@ CASES = {
     "cascade_trigger": ("DELETE FROM customers WHERE id = 1", "INSERT INTO legal_holds VALUES (1)"),
     "existing_child": (CAUGHT_VIOLATION.format("DELETE FROM customers WHERE id = 2"), "DELETE FROM invoices"),
     "missing_parent": (CAUGHT_VIOLATION.format("INSERT INTO refunds VALUES (1)"), "INSERT INTO payments VALUES (1)"),
+    "failed_constraint": (
+        "DO $$ BEGIN ALTER TABLE invoices ADD CHECK (id > 1); EXCEPTION WHEN check_violation THEN NULL; END $$",
+        "DELETE FROM invoices",
+    ),
 }
 
 
@@ -58,3 +62,13 @@ def test_read_above_the_snapshot_is_validated(shared_cluster: Cluster, case: str
 @pytest.mark.parametrize("case", CASES)
 def test_read_at_the_snapshot_is_validated_control(shared_cluster: Cluster, case: str) -> None:
     run_write_skew(shared_cluster, case, has_unrelated_commit=False)
+
+
+def test_validated_constraint_tolerates_writers(shared_cluster: Cluster) -> None:
+    with open_sessions(shared_cluster, 0, 1) as (validator, writer):
+        validator.run_checked(f"{SCHEMA}; ALTER TABLE decisions ADD CONSTRAINT positive CHECK (id > 0) NOT VALID")
+        validator.run_checked("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1")
+        writer.run_checked("INSERT INTO decisions VALUES (1)")
+        validator.run_checked("ALTER TABLE decisions VALIDATE CONSTRAINT positive")
+        writer.run_checked("INSERT INTO decisions VALUES (2)")
+        validator.run_checked("COMMIT")

@@ -287,7 +287,7 @@ unsafe fn get_snapshot_lsn(snapshot: pg_sys::Snapshot) -> Lsn {
 }
 
 /// Gives `lsn` to the numbered snapshots that have no position.
-fn assign_position(lsn: Lsn) -> Lsn {
+unsafe fn assign_position(lsn: Lsn) -> Lsn {
     let end_number = POSITIONS.borrow().next_number;
     assign_position_below(end_number, lsn)
 }
@@ -303,9 +303,8 @@ pub unsafe fn assign_positions_through(snapshot: pg_sys::Snapshot) {
     assign_position_below((*snapshot).speculativeToken + 1, get_current_lsn());
 }
 
-fn assign_position_below(end_number: u32, lsn: Lsn) -> Lsn {
-    // Foreign key triggers take new snapshots at any isolation level.
-    transaction::with_active(|transaction| transaction.track_reads_at(lsn));
+unsafe fn assign_position_below(end_number: u32, lsn: Lsn) -> Lsn {
+    transaction::with_active(|transaction| transaction.track_reads_at(lsn, pg_sys::InNoForceRLSOperation()));
     let mut positions = POSITIONS.borrow_mut();
     positions.assigned.pop_if(|(_, last_lsn)| *last_lsn == lsn);
     positions.assigned.push((end_number, lsn));

@@ -252,9 +252,12 @@ impl<S: Storage> Transaction<S> {
         self.serializable_reads.get_or_insert_with(|| ReadTracker::new(snapshot_lsn));
     }
 
-    /// Makes a SERIALIZABLE commit also validate the reads at the later position `lsn`.
-    pub fn track_reads_at(&mut self, lsn: Lsn) {
-        self.serializable_reads.iter_mut().for_each(|reads| _ = reads.later_lsns.insert(lsn));
+    /// Makes a SERIALIZABLE transaction also track the reads at the later position `lsn`, which is that of a foreign key
+    /// trigger or of a new constraint's validation.
+    pub fn track_reads_at(&mut self, lsn: Lsn, is_trigger: bool) {
+        if let Some(reads) = &mut self.serializable_reads {
+            if is_trigger { &mut reads.trigger_reads } else { &mut reads.constraint_reads }.lsns.insert(lsn);
+        }
     }
 
     pub fn has_serializable_read(&self, table: TableId, key: &[u8]) -> bool {
@@ -509,7 +512,7 @@ impl<S: Storage> Transaction<S> {
     /// Undoes the writes and releases the locks since `savepoint`. An error means only that locks may still be held.
     pub async fn rollback_to(&mut self, savepoint: Savepoint) -> Result<()> {
         self.writes.undo_after(savepoint.write_count);
-        self.serializable_reads.iter_mut().for_each(ReadTracker::track_written_keys);
+        self.serializable_reads.iter_mut().for_each(ReadTracker::record_rollback);
         self.catalog_changes.truncate(savepoint.catalog_change_count);
         self.pending_checks.clear();
         self.started_attempt = None;

@@ -16,12 +16,21 @@ type TableRanges = BTreeMap<TableId, HashSet<KeyRange>>;
 pub(super) struct ReadTracker {
     snapshot_lsn: Lsn,
     tables: TableRanges,
-    pub later_lsns: HashSet<Lsn>,
-    /// The reads at `later_lsns`. Those of a table are validated together, from its entry in `first_later_lsns`.
-    later_tables: TableRanges,
-    first_later_lsns: BTreeMap<TableId, Lsn>,
+    pub trigger_reads: LaterReads,
+    /// A constraint that was validated stays valid, so these reads count only if a savepoint was rolled back.
+    pub constraint_reads: LaterReads,
+    has_rolled_back: bool,
     /// The reads that an own write has answered. They need no validation while the write's lock is held.
     written_keys: TableRanges,
+}
+
+/// The reads at some positions above the snapshot.
+#[derive(Default)]
+pub(super) struct LaterReads {
+    pub lsns: HashSet<Lsn>,
+    tables: TableRanges,
+    /// The ranges of a table are validated together, from this position.
+    first_lsns: BTreeMap<TableId, Lsn>,
 }
 
 fn insert_range(tables: &mut TableRanges, table: TableId, mut range: KeyRange) {
@@ -40,11 +49,12 @@ impl ReadTracker {
     }
 
     pub fn track_read(&mut self, table: TableId, lsn: Lsn, range: KeyRange) {
+        let later_reads = [&mut self.trigger_reads, &mut self.constraint_reads];
         if lsn == self.snapshot_lsn {
             self.add_range(table, range);
-        } else if self.later_lsns.contains(&lsn) {
-            self.first_later_lsns.entry(table).and_modify(|first_lsn| *first_lsn = lsn.min(*first_lsn)).or_insert(lsn);
-            insert_range(&mut self.later_tables, table, range);
+        } else if let Some(reads) = later_reads.into_iter().find(|reads| reads.lsns.contains(&lsn)) {
+            reads.first_lsns.entry(table).and_modify(|first_lsn| *first_lsn = lsn.min(*first_lsn)).or_insert(lsn);
+            insert_range(&mut reads.tables, table, range);
         }
     }
 
@@ -57,7 +67,8 @@ impl ReadTracker {
     }
 
     /// Must be called when a rollback to a savepoint releases locks.
-    pub fn track_written_keys(&mut self) {
+    pub fn record_rollback(&mut self) {
+        self.has_rolled_back |= !self.constraint_reads.tables.is_empty();
         for (table, ranges) in std::mem::take(&mut self.written_keys) {
             ranges.into_iter().for_each(|range| self.add_range(table, range));
         }
@@ -71,7 +82,11 @@ impl ReadTracker {
     pub fn into_read_sets(self, first_request_number: u32) -> Vec<ReadSet> {
         let mut ranges_by_lsn = BTreeMap::<_, Vec<_>>::new();
         let snapshot_reads = self.tables.into_iter().map(|reads| (self.snapshot_lsn, reads));
-        let later_reads = self.later_tables.into_iter().map(|reads| (self.first_later_lsns[&reads.0], reads));
+        let later_reads =
+            std::iter::once(self.trigger_reads).chain(self.has_rolled_back.then_some(self.constraint_reads));
+        let later_reads = later_reads.flat_map(|LaterReads { tables, first_lsns, .. }| {
+            tables.into_iter().map(move |reads| (first_lsns[&reads.0], reads))
+        });
         for (lsn, (table, ranges)) in snapshot_reads.chain(later_reads) {
             ranges_by_lsn.entry(lsn).or_default().extend(ranges.into_iter().map(|range| (table, range)));
         }
