@@ -3,18 +3,11 @@
 import time
 from contextlib import ExitStack, closing
 
-import pytest
-
-from harness import Cluster, CommandError
+from harness import Cluster
 
 
 def start_with_workers(start_cluster, worker_count: int) -> Cluster:
-    try:
-        return start_cluster({"compute.postgres_settings": [f"max_worker_processes = {worker_count}"]})
-    except CommandError as error:
-        # The first line is the command.
-        assert "max_worker_processes" in str(error).split("\n", 1)[1]
-        pytest.skip(f"max_worker_processes = {worker_count} is refused")
+    return start_cluster({"compute.postgres_settings": [f"max_worker_processes = {worker_count}"]})
 
 
 def check_restart(cluster: Cluster) -> None:
@@ -40,12 +33,10 @@ def check_catch_up_beside_parallel_queries(cluster: Cluster) -> None:
             print("problems:", cluster.get_status()["problems"])
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_restart_with_four_workers(start_cluster):
     check_restart(start_with_workers(start_cluster, 4))
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_parallel_queries_with_eight_workers(start_cluster):
     check_catch_up_beside_parallel_queries(start_with_workers(start_cluster, 8))
 

@@ -7,12 +7,12 @@ from harness.sessions import get_summary, open_sessions
 
 GROUP_SIZE = 240
 UPDATE = "UPDATE products SET stock = stock - 1 WHERE sku = 'sale'"
-MAX_COLD_READS_PER_WAITER = 10
+MAX_TRACES_PER_WAITER = 10
 
 
-def count_cold_reads(cluster: Cluster) -> float:
+def count_traces(cluster: Cluster) -> float:
     nodes = cluster.get_node_names("pageserver")
-    return sum(cluster.get_metrics(node).get("waterline_pageserver_cold_keys_total", 0) for node in nodes)
+    return sum(cluster.get_metrics(node).get("waterline_pageserver_version_traces_total", 0) for node in nodes)
 
 
 def drain_queue(cluster: Cluster, is_evicted: bool) -> None:
@@ -36,10 +36,10 @@ def drain_queue(cluster: Cluster, is_evicted: bool) -> None:
         wait(early_updates)
         assert get_summary(separating_update) == "UPDATE 1"
         cluster.tier(evict=is_evicted)
-        initial_count = count_cold_reads(cluster)
+        initial_count = count_traces(cluster)
         separator.run_checked("COMMIT")
         wait(late_updates)
-        assert count_cold_reads(cluster) - initial_count < MAX_COLD_READS_PER_WAITER * GROUP_SIZE
+        assert 0 < count_traces(cluster) - initial_count < MAX_TRACES_PER_WAITER * GROUP_SIZE
         assert holder.run("SELECT stock FROM products") == str(1000 - 2 * GROUP_SIZE - 2)
 
 

@@ -262,6 +262,7 @@ fn check_reply_size(key_count: usize, row_bytes: usize) -> Result<()> {
 /// Stops at the first version that is not in memory.
 pub fn trace_versions(view: &View, request: &TraceVersions) -> Lsn {
     let TraceVersions { table, ref key, base_lsn, mut lsn } = *request;
+    metrics::counter!("waterline_pageserver_version_traces_total").increment(1);
     for _ in 0..MAX_INLINE_KEY_COUNT {
         if lsn <= base_lsn {
             break;

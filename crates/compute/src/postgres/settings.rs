@@ -13,6 +13,11 @@ pub const AUTHENTICATION_RULES: &str = "local all all trust\n";
 const PRELOADED_LIBRARIES: &str = "libpqwalreceiver,libwaterline";
 /// For other compute nodes, for reading the roles, and for backends that are exiting.
 const INTERNAL_BACKEND_COUNT: usize = 50;
+const DEFAULT_WORKER_COUNT: u32 = 24;
+/// The extension's four permanent workers, and the two that they start.
+const INTERNAL_WORKER_COUNT: u32 = 6;
+/// PostgreSQL's default.
+const DEFAULT_PARALLEL_WORKER_COUNT: u32 = 8;
 
 const FIXED_SETTINGS: &[(&str, &str)] = &[
     ("listen_addresses", ""),
@@ -20,7 +25,6 @@ const FIXED_SETTINGS: &[(&str, &str)] = &[
     ("unix_socket_directories", "."),
     ("unix_socket_permissions", "0700"),
     ("superuser_reserved_connections", "20"),
-    ("max_worker_processes", "24"),
     ("max_locks_per_transaction", "128"),
     // The data directory is rebuilt at every start, so nothing in it needs to survive a crash.
     ("fsync", "off"),
@@ -75,7 +79,15 @@ pub fn render_settings(
         None | Some("") => PRELOADED_LIBRARIES.to_owned(),
         Some(user_libraries) => format!("{PRELOADED_LIBRARIES},{user_libraries}"),
     };
+    let get_count = |name, default| {
+        let count = find_setting(user_lines, name).map_or(Ok(default), str::parse::<u32>);
+        count.with_context(|| format!("{name} in postgres_settings is not a non-negative integer"))
+    };
+    let worker_count = get_count("max_worker_processes", DEFAULT_WORKER_COUNT)?;
+    let parallel_worker_count = get_count("max_parallel_workers", DEFAULT_PARALLEL_WORKER_COUNT)?.min(worker_count);
     let derived_settings = [
+        ("max_worker_processes", worker_count.saturating_add(INTERNAL_WORKER_COUNT).to_string()),
+        ("max_parallel_workers", parallel_worker_count.to_string()),
         ("shared_preload_libraries", libraries),
         ("max_connections", (connections.max_backend_count + INTERNAL_BACKEND_COUNT).to_string()),
         ("waterline.gateway_socket", format!("../{GATEWAY_SOCKET_FILE}")),
