@@ -20,7 +20,6 @@ def fill_log(start_cluster, row_bytes: int) -> None:
     assert used_mib <= BUDGET_MIB, f"status reports {cluster.get_node_status('log-0')['disk_used_bytes'] >> 20} MiB"
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_commits_of_half_a_segment_stay_within_budget(start_cluster) -> None:
     fill_log(start_cluster, SEGMENT_BYTES * 51 // 100)
 

@@ -1,7 +1,8 @@
 //! How a log node divides its disk budget.
 
 /// Entries may fill 70% of the budget. The rest holds spare segments (12.5%), the unused ends of the first and last
-/// segment (6%), and the records without row data. A log that grows beyond 70% has used up all spares but one.
+/// segment (6%) and of the others (5%), and the records without row data. A log that grows beyond 70% has used up all
+/// spares but one.
 #[derive(Clone, Copy, Debug)]
 pub struct DiskBudget(pub u64);
 

@@ -34,6 +34,8 @@ use crate::consensus::{DiskWrite, EntryId, RecoveredLog};
 use crate::entry::{Checkpoint, Entry, append_encoded};
 
 const SEGMENT_EXTENSION: &str = "segment";
+/// A finished segment keeps an unused end of up to this fraction of its size, so that its file can be reused.
+const MAX_UNUSED_SPACE_DIVISOR: u64 = 16;
 
 #[derive(Clone, Copy, Debug)]
 pub struct StorageOptions {
@@ -224,7 +226,8 @@ impl LogWriter {
         let is_kept = |segment: &Segment| segment.header.previous.index < previous.index;
         self.remove_segments(|segments| segments.partition_point(is_kept)..segments.len())?;
         let mut segments = self.catalog.segments.write();
-        if let Some(last) = segments.last().filter(|_| is_conflict) {
+        let min_used_bytes = self.segment_bytes - self.segment_bytes / MAX_UNUSED_SPACE_DIVISOR;
+        if let Some(last) = segments.last().filter(|last| is_conflict || last.end.offset < min_used_bytes) {
             release_unused_space(last)?;
         }
         let segment = Segment::new(header, path);
@@ -251,7 +254,7 @@ fn upgrade_checkpoint((version, mut checkpoint): (u32, Checkpoint)) -> io::Resul
     Ok(checkpoint)
 }
 
-/// Shortens a segment that ended early, so that restarts and conflicts do not use up the disk budget.
+/// Shortens a segment that ended early, so that restarts, conflicts and large entries do not use up the disk budget.
 fn release_unused_space(segment: &Segment) -> io::Result<()> {
     OpenOptions::new().write(true).open(&segment.path)?.set_len(segment.end.offset)
 }
