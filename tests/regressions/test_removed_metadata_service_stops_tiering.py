@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from harness import Cluster, reserve_ports
 
 
@@ -38,7 +36,6 @@ def check_tiering_after_restarts(cluster: Cluster, does_old_machine_return: bool
             old_process.kill()
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_tiering_continues_after_a_removed_service_returns(cluster):
     check_tiering_after_restarts(cluster, does_old_machine_return=True)
 

@@ -49,6 +49,8 @@ const PAGE_SERVER_LIMIT_PERCENT: u64 = 80;
 #[derive(Clone, Debug)]
 pub struct CoordinatorOptions {
     pub page_servers: Vec<PageServerSite>,
+    /// The transcoders and metadata services of the configuration. Other nodes look for an active one only among them.
+    pub singleton_nodes: Vec<NodeName>,
     pub session_timeout_ms: u64,
     /// The room on a transcoder's disk for the intents of undecided transactions.
     pub max_open_intent_bytes: u64,
@@ -193,15 +195,23 @@ impl Coordinator {
     fn activate_singleton(&self, state: &ControlState, singleton: SingletonRole, role: Role) -> Option<Record> {
         let current = state.layout.singletons.get(&singleton).map(|(process, _)| process);
         let working_process = current.filter(|process| self.can_keep_duty(process));
-        if working_process.is_some_and(|process| !self.has_lasting_problem(process)) {
-            return None;
-        }
+        let is_configured = |process: &ProcessId| self.options.singleton_nodes.contains(&process.node);
         let is_candidate = |record: &&NodeRecord| {
-            self.can_take_duty(record, current) && (working_process.is_none() || record.heartbeat.problem.is_none())
+            let is_better = |holder| {
+                let holder_rank = (is_configured(holder), !self.has_lasting_problem(holder));
+                record.heartbeat.problem.is_none() && (is_configured(&record.heartbeat.process), true) > holder_rank
+            };
+            self.can_take_duty(record, current) && working_process.is_none_or(is_better)
         };
         let candidates = self.iter_live_nodes(role).filter(is_candidate);
         let process = candidates
-            .min_by_key(|record| (self.is_handing_over(record), record.heartbeat.problem.is_some()))?
+            .min_by_key(|record| {
+                (
+                    !is_configured(&record.heartbeat.process),
+                    self.is_handing_over(record),
+                    record.heartbeat.problem.is_some(),
+                )
+            })?
             .heartbeat
             .process
             .clone();

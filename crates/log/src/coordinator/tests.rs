@@ -35,6 +35,7 @@ impl Fixture {
         let running = page_servers.iter().map(|site| (site.name.clone(), (Role::Pageserver, 1))).collect();
         let coordinator = Coordinator::new(CoordinatorOptions {
             page_servers,
+            singleton_nodes: Vec::new(),
             session_timeout_ms: 3000,
             max_open_intent_bytes: u64::MAX,
         });

@@ -45,8 +45,10 @@ pub(super) fn build_coordinator_options(config: &ClusterConfig) -> CoordinatorOp
         zone: node.zone.clone(),
         address: node.address.clone(),
     };
+    let singleton_nodes = config.iter_nodes(Role::Transcoder).chain(config.iter_nodes(Role::Metadata));
     CoordinatorOptions {
         page_servers: config.iter_nodes(Role::Pageserver).map(to_site).collect(),
+        singleton_nodes: singleton_nodes.map(|node| node.name.clone()).collect(),
         session_timeout_ms: config.settings.session_timeout_ms,
         max_open_intent_bytes: config.get_max_staged_bytes(),
     }

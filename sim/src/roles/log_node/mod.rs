@@ -67,6 +67,7 @@ pub fn start_log_node(
         max_inline_batch_bytes: 600,
         coordinator: CoordinatorOptions {
             page_servers: host.world.list_machines("pageserver").into_iter().map(to_site).collect(),
+            singleton_nodes: Vec::new(),
             session_timeout_ms: 2000,
             max_open_intent_bytes: settings.disk_budget.0 / 4,
         },
