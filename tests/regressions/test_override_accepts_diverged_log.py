@@ -50,7 +50,6 @@ def check_override_fails(cluster: Cluster, unreplicated_count: int) -> None:
         pytest.fail(f"the override succeeded; {sql} gives {[cluster.query(sql, engine, 1) for engine in ENGINES]}")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_override_fails_for_a_long_unreplicated_suffix(start_cluster):
     # In about one attempt of three the commits do not reach the old leader's disk in time.
     for _ in range(4):

@@ -11,6 +11,7 @@ pub mod planner;
 pub mod restore;
 pub mod scheduler;
 mod service;
+mod timeline_check;
 pub mod verify;
 pub mod writer;
 

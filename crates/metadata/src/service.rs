@@ -18,6 +18,7 @@ use crate::expiry_clock::ExpiryClock;
 use crate::maintenance;
 use crate::planner::Policy;
 use crate::scheduler::Scheduler;
+use crate::timeline_check::check_folded_records;
 use crate::writer::{ManifestWriter, RETRY_INTERVAL, get_unix_ms};
 
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -169,7 +170,7 @@ async fn check_log_reaches_manifest(node: &Node) -> Result<()> {
             "no manifest has the log's watermark {logged_lsn}. Check object_store.endpoint, bucket and prefix"
         ));
     }
-    Ok(())
+    check_folded_records(node, &manifest, &control).await
 }
 
 /// Fails if the author of `edit` writes to a copy of the bucket, which has the same cluster id. An author has one store,
