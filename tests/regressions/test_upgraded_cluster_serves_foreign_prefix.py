@@ -8,7 +8,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import ENGINES, Cluster, CommandError
+from harness import ENGINES, Cluster, CommandError, wait_until
 from harness.paths import WATERLINE_BINARY
 from upgrade.archive import extract_archive
 
@@ -33,13 +33,26 @@ def check_prefix_is_refused(is_other_cluster_upgraded: bool) -> None:
         assert set(prefix_directory.rglob("*")) - old_paths == set()
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_prefix_of_an_earlier_format_is_not_written():
     check_prefix_is_refused(is_other_cluster_upgraded=False)
 
 
 def test_prefix_of_an_upgraded_cluster_control():
     check_prefix_is_refused(is_other_cluster_upgraded=True)
+
+
+def test_log_disk_of_the_other_cluster_is_refused_after_the_upgrade():
+    with (
+        extract_archive(2, "-interrupted-ddl") as directory,
+        extract_archive(2, "-pinned-detach") as other_directory,
+        Cluster.create(directory) as cluster,
+    ):
+        cluster.tier()
+        cluster.kill_node("log-2")
+        cluster.delete_node_data("log-2")
+        shutil.move(other_directory / "log-2", directory)
+        cluster.restart_node("log-2", is_waiting=False)
+        wait_until(lambda: "must match the bucket: its log" in str(cluster.get_node_status("log-2")), "the refusal")
 
 
 def check_orders_survive(directory: Path, is_staging_upgraded: bool) -> None:
@@ -74,7 +87,6 @@ def check_orders_survive(directory: Path, is_staging_upgraded: bool) -> None:
 
 
 @needs_earlier_build
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_bucket_of_an_earlier_format_is_not_served(tmp_path):
     check_orders_survive(tmp_path, is_staging_upgraded=False)
 

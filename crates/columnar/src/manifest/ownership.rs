@@ -9,8 +9,11 @@ const SETTINGS: &str = "object_store.endpoint, bucket and prefix";
 
 pub(super) fn check_ownership(manifest: &Manifest, log: &LogIdentity) -> Result<()> {
     let (own_id, id) = (log.cluster.id, manifest.cluster.as_ref().map(|cluster| cluster.id));
+    // Once the id has been folded, this refuses every bucket without one.
+    let is_behind_log = manifest.number >= log.watermark.manifest_number && manifest.watermark < log.watermark.lsn;
     // An epoch is an LSN too.
-    if log.cluster.matches_state(id, manifest.watermark.max(Lsn(manifest.epoch.0))) {
+    if (id.is_some() || !is_behind_log) && log.cluster.matches_state(id, manifest.watermark.max(Lsn(manifest.epoch.0)))
+    {
         return check_timeline(manifest, log);
     }
     let owner = id.map_or_else(|| "a cluster of an earlier format".to_owned(), |id| format!("cluster {id}"));

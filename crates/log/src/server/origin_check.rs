@@ -9,7 +9,8 @@ use waterline_columnar::manifest::ManifestReader;
 use waterline_columnar::open_object_store;
 use waterline_protocol::NodeContext;
 use waterline_protocol::batch::decode_batch;
-use waterline_types::{ControlState, Lsn, Record, Result, error};
+use waterline_types::control::Layout;
+use waterline_types::{ControlState, ErrorKind, Lsn, Record, Result, error};
 
 use crate::consensus::{EntrySource, RecoveredLog};
 use crate::entry::Payload;
@@ -40,9 +41,7 @@ pub(super) async fn check_log_origin(
     let description = "has the log of a cluster of an earlier format, which must match the bucket";
     context.status.lock().problem = Some(description.to_owned());
     loop {
-        let load_manifest =
-            async { ManifestReader::new(open_object_store(&context.config.object_store)?).load_latest().await };
-        let problem = match load_manifest.await.and_then(|manifest| summary.compare_state(&manifest.control)) {
+        let problem = match summary.compare_with_bucket(context).await {
             Ok(problem) => return Ok(problem),
             Err(error) => format!("{description}: {}", error.message),
         };
@@ -80,20 +79,48 @@ fn read_summary(recovered: &RecoveredLog, source: &dyn EntrySource) -> Result<Op
 }
 
 impl LogSummary {
-    /// `bucket_state` is the control state at the watermark. The result is that of [`check_log_origin`].
+    async fn compare_with_bucket(&self, context: &NodeContext) -> Result<Option<String>> {
+        let reader = ManifestReader::new(open_object_store(&context.config.object_store)?);
+        let problem = self.compare_state(&reader.load_latest().await?.control)?;
+        // As a follower, a foreign log would be kept if its last index and term were also those of a leader's entry.
+        // The fold that covers the log's end may have later activations, so the one of its last activation is compared too.
+        let singletons = self.build_layout(self.committed_lsn).singletons;
+        let activation_lsn = singletons.values().map(|(_, epoch)| Lsn(epoch.0)).max();
+        for lsn in activation_lsn.into_iter().chain([self.committed_lsn]).filter(|_| problem.is_some()) {
+            match reader.load_for_lsn(lsn).await {
+                Ok(manifest) if manifest.watermark >= self.checkpoint_state.lsn => {
+                    drop(self.compare_state(&manifest.control)?)
+                }
+                Err(error) if error.kind == ErrorKind::ObjectStore => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(problem)
+    }
+
+    fn build_layout(&self, lsn: Lsn) -> Layout {
+        let mut state = self.checkpoint_state.clone();
+        for (activation_lsn, record) in self.activations.iter().take_while(|activation| activation.0 <= lsn) {
+            state.apply(*activation_lsn, record);
+        }
+        state.layout
+    }
+
+    /// `bucket_state` is the control state at a watermark. The result is that of [`check_log_origin`].
     fn compare_state(&self, bucket_state: &ControlState) -> Result<Option<String>> {
         let (watermark, first_lsn, last_lsn) = (bucket_state.lsn, self.checkpoint_state.lsn, self.last_lsn);
-        let mut state = self.checkpoint_state.clone();
-        for (lsn, record) in self.activations.iter().take_while(|(lsn, _)| *lsn <= watermark) {
-            state.apply(*lsn, record);
-        }
-        if (first_lsn..=last_lsn).contains(&watermark) && state.layout.singletons == bucket_state.layout.singletons {
+        let singletons = &bucket_state.layout.singletons;
+        if (first_lsn..=last_lsn).contains(&watermark) && self.build_layout(watermark).singletons == *singletons {
             return Ok(None);
         }
+        let committed_singletons = self.build_layout(self.committed_lsn).singletons;
+        let lacks_activation = singletons.iter().any(|(role, singleton @ (_, epoch))| {
+            epoch.0 <= self.committed_lsn.0 && committed_singletons.get(role) != Some(singleton)
+        });
         let mismatch =
             format!("its log, from LSN {first_lsn} to {last_lsn}, lacks the bucket's state at LSN {watermark}");
         // A log is never truncated above the watermark, and only uncommitted records can differ within one history.
-        if watermark <= self.committed_lsn {
+        if watermark <= self.committed_lsn || lacks_activation {
             return Err(error!(WrongCluster, "{mismatch}. {REMEDY}"));
         }
         Ok(Some(format!("waits for another node to lead, because {mismatch}. If none does: {REMEDY}")))
@@ -137,6 +164,7 @@ mod tests {
             (Some((35, 3)), 41, Some(false)),
             (Some((20, 2)), 36, Some(false)),
             (Some((20, 9)), 30, None),
+            (Some((20, 9)), 50, None),
             (None, 25, None),
             (Some((5, 1)), 9, None),
         ] {
