@@ -25,7 +25,6 @@ def check_values(url: str, case: str, unrelated_statement: str) -> None:
 
 
 @pytest.mark.parametrize("case", QUERIES)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_values_between_truncations(shared_cluster: Cluster, case: str) -> None:
     check_values(shared_cluster.get_postgres_url(), case, "TRUNCATE staging")
 

@@ -208,10 +208,12 @@ unsafe fn refill_range(relation: pg_sys::Relation, mut min_request_time: Option<
             lock.release();
             return value;
         }
-        let (now, generation) = (pg_sys::GetCurrentTimestamp(), ranges.get_generation());
+        let now = pg_sys::GetCurrentTimestamp();
+        // Cached values have no order, so their range never expires.
+        let generation = if cache_size > 1 { u64::MAX } else { ranges.get_generation() };
         // Doubling a range that is replaced before its end would use up the sequence.
-        let count = used_count
-            .map_or_else(|| ranges.choose_count(sequence, cache_size, max_count, now), |count| count.max(cache_size));
+        let count =
+            used_count.map_or_else(|| ranges.choose_count(sequence, cache_size, max_count, now), |count| count.max(1));
         let record = Record::AllocateSequence { sequence, definition, count };
         match store::try_run_separately(|storage| block_on(storage.submit_record(record))) {
             Ok(receipt) => {
