@@ -5,8 +5,8 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
-import pytest
 
+from harness.sessions import get_summary, open_sessions
 from harness.stock_postgres import run_stock_postgres
 
 SCHEMA = """
@@ -46,7 +46,6 @@ def count_errors(url: str, options: str = "") -> Counter[str | None]:
         return sum(executor.map(run_client, range(CLIENT_COUNT)), Counter())
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_calls_do_not_deadlock(shared_cluster):
     assert count_errors(shared_cluster.get_postgres_url()) == {}
 
@@ -58,3 +57,16 @@ def test_without_increments_control(shared_cluster):
 def test_stock_postgres_control():
     with run_stock_postgres() as url:
         assert count_errors(url) == {}
+
+
+def test_waiter_for_a_child_excludes_increments_of_its_parent(cluster):
+    with open_sessions(cluster, 0, 0, 0) as (holder, first, second):
+        holder.run_checked(SCHEMA)
+        holder.run_checked("UPDATE items SET state = repeat('too wide for the row cache', 1000)")
+        holder.run_checked("BEGIN; SELECT FROM items FOR UPDATE")
+        futures = [
+            first.start_blocked("SELECT 1 FROM select_item(1)"),
+            second.start_blocked("UPDATE carts SET version = version + 1 WHERE id = 1"),
+        ]
+        holder.run_checked("COMMIT")
+        assert list(map(get_summary, futures)) == ["1", "UPDATE 1"]

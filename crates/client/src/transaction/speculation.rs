@@ -158,6 +158,13 @@ impl<S: Storage> Transaction<S> {
             validation.defer_lock(target, version.lsn);
             return Ok(Some(vec![Some(version)]));
         }
+        // Others share the lock of an increment, so a wait under it could deadlock where PostgreSQL would not.
+        if !validation.increments.is_empty() {
+            match Box::pin(self.lock_with_deferred_locks(target, WaitPolicy::NoWait, requires_row)).await {
+                Err(error) if error.kind == ErrorKind::LockNotAvailable => self.convert_increments(|_| true),
+                result => return result.map(Some),
+            }
+        }
         Box::pin(self.lock_with_deferred_locks(target, wait_policy, requires_row)).await.map(Some)
     }
 
