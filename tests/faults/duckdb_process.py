@@ -1,13 +1,10 @@
 """Stock DuckDB in a child process, which exchanges one line of JSON per request.
 
-DuckDB 1.5.5 aborts its process if a request for an Iceberg manifest fails. That is an error for this client. Any other
-exit fails the test.
+An exit of that process fails the test.
 """
 
 import json
 import os
-import re
-import signal
 import subprocess
 import sys
 import tempfile
@@ -18,8 +15,6 @@ from typing import Any
 import duckdb
 
 from harness import Cluster
-
-KNOWN_ABORT_PATTERN = r'terminate called .*"exception_type":"(IO|HTTP)".*/iceberg/\d+/[\w-]+\.avro'
 
 
 class DuckDbProcess:
@@ -46,8 +41,7 @@ class DuckDbProcess:
             status = self.process.wait()
             self.error_output.seek(0)
             output = self.error_output.read()
-            is_known = status == -signal.SIGABRT and re.search(KNOWN_ABORT_PATTERN, output, re.DOTALL)
-            raise (ChildProcessError if is_known else AssertionError)(f"DuckDB exited with status {status}: {output}")
+            raise AssertionError(f"DuckDB exited with status {status}: {output}")
         reply = json.loads(line)
         if "error" in reply:
             raise duckdb.Error(reply["error"])

@@ -9,7 +9,6 @@ from faults.duckdb_process import DuckDbProcess
 from harness import Cluster
 
 
-@pytest.mark.xfail(reason="known issue", strict=True, raises=ChildProcessError)
 def test_query_fails_and_process_survives(shared_cluster: Cluster) -> None:
     shared_cluster.query("CREATE TABLE numbers AS SELECT generate_series(1, 100) AS value")
     shared_cluster.tier()
