@@ -25,6 +25,8 @@ WAITERS = [
     f"WITH new_rows AS (INSERT INTO charges VALUES (2) RETURNING id) SELECT {PRICE} FROM new_rows",
     "SELECT run_sql('UPDATE charges SET amount = 0 WHERE id = 1') + get_stable_price()",
     "SELECT run_sql('INSERT INTO charges VALUES (2)') + get_stable_price()",
+    f"SELECT {PRICE} FROM pg_advisory_xact_lock(hashtext(current_schema))",
+    "SELECT get_stable_price() FROM pg_advisory_xact_lock(hashtext(current_schema))",
 ]
 
 
@@ -42,6 +44,11 @@ def run_during_price_change(cluster: Cluster, lock_sql: str, setup_sql: str, sta
 @pytest.mark.parametrize("statement", WAITERS)
 def test_waiter_reads_the_old_price(shared_cluster: Cluster, statement: str, setup_sql: str) -> None:
     assert run_during_price_change(shared_cluster, LOCK_SQL, setup_sql, statement) == "10"
+
+
+def test_volatile_function_after_the_wait_reads_the_new_price(shared_cluster: Cluster) -> None:
+    statement = "SELECT get_volatile_price(), get_stable_price() FROM pg_advisory_xact_lock(hashtext(current_schema))"
+    assert run_during_price_change(shared_cluster, LOCK_SQL, "BEGIN", statement) == "11,10"
 
 
 def test_subquery_after_pg_sleep_reads_the_old_price(shared_cluster: Cluster) -> None:

@@ -22,6 +22,7 @@ use crate::builtin::{BuiltinFunction, get_builtin_oid, replace_function};
 use crate::ddl::catalog::store::{self, Storage};
 use crate::ddl::publish::capture;
 use crate::error::{OrRaise, Report};
+use crate::executor::{self, WaitKind};
 use crate::ffi::call_guarded;
 use crate::local::BackendLocal;
 use crate::pool::interrupts::with_statement_timeout;
@@ -170,6 +171,7 @@ unsafe extern "C-unwind" fn call_function(call: FunctionCallInfo) -> Datum {
             Err(error) => Err(error),
         }
     } else {
+        executor::prepare_wait(WaitKind::FunctionCall);
         let result = call_guarded!(original(call));
         let release_local_lock =
             |_: &_| _ = pg_sys::LockRelease(&lock.to_tag(), lock.get_local_mode(), !name.contains("_xact_"));
