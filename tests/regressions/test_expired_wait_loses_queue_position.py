@@ -36,7 +36,6 @@ def check_arrival_order(cluster: Cluster, compute_index: int, is_speculation_ena
 
 
 @pytest.mark.parametrize("compute_index", [0, 1])
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_autocommit_update_precedes_later_block(shared_cluster: Cluster, compute_index: int) -> None:
     check_arrival_order(shared_cluster, compute_index, is_speculation_enabled=True)
 

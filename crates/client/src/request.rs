@@ -125,8 +125,8 @@ pub enum Reply {
     /// The checks have passed, and the wait for a stable key has ended. The position covers the checks. For `Lock` it is
     /// from the start of the wait, and covers the commits that were acknowledged before the request.
     KeyInTransition(Lsn),
-    /// A speculation has waited this long, and must end before it repeats the request. It holds its deferred locks, but
-    /// none of the `LockRequest`'s.
+    /// A speculation has waited this long. It holds its deferred locks, and a single target may still be queued. So the
+    /// caller must either end the speculation and repeat the request, or roll back.
     SpeculativeWaitExpired(Duration),
     AttemptFailed,
     /// A position at which a speculation's reads hold, and which covers the grants of its locks.

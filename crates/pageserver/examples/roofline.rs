@@ -89,6 +89,7 @@ fn measure_locks() {
             targets,
             wait: LockWait::Always,
             accepts_hand_over: false,
+            replaced_number: None,
             min_lsn: Lsn::ZERO,
         }
     };

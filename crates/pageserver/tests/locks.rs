@@ -45,6 +45,7 @@ fn build_request(slot: u32, request_number: u32, ids: impl IntoIterator<Item = i
         targets: targets.collect(),
         wait: LockWait::Always,
         accepts_hand_over: false,
+        replaced_number: None,
         min_lsn: Lsn::ZERO,
     }
 }
@@ -374,6 +375,38 @@ fn hand_over_passes_the_last_submitted_row_and_survives_a_rollback() {
     assert_eq!(owner.request_hot_row(3), Some(Some(1)));
     owner.commit_transaction(1);
     assert_eq!(owner.request_hot_row(3), Some(None));
+}
+
+fn build_replacing_request(slot: u32) -> Lock {
+    Lock { replaced_number: Some(1), ..build_request(slot, 2, [5], NoKeyUpdate) }
+}
+
+#[test]
+fn replacing_request_keeps_the_position_of_a_waiter() {
+    let mut owner = Owner::new();
+    assert_eq!([1, 2, 3].map(|slot| owner.request_hot_row(slot)), [Some(None), None, None]);
+    assert_eq!(owner.send_request(build_replacing_request(2)), None);
+    assert_eq!(owner.commit_transaction(1), [(2, Err(ErrorKind::Canceled)), (2, Ok(()))]);
+    assert_eq!(owner.lock_row(2, 1, 5, NoKeyUpdate), Some(Err(ErrorKind::Canceled)));
+}
+
+#[test]
+fn replacing_request_takes_over_a_granted_lock() {
+    let mut owner = Owner::new();
+    assert_eq!([1, 2].map(|slot| owner.request_hot_row(slot)), [Some(None), None]);
+    assert_eq!([1, 1].map(|slot| owner.send_request(build_replacing_request(slot))), [GRANTED; 2]);
+    assert_eq!(owner.take_outcomes(), []);
+    assert_eq!(owner.release_requests(1, 2, 2), [(2, Ok(()))]);
+}
+
+#[test]
+fn replacing_request_waits_for_the_predecessor_of_a_hand_over() {
+    let mut owner = Owner::new();
+    assert_eq!([1, 2].map(|slot| owner.request_hot_row(slot)), [Some(None), None]);
+    assert_eq!(owner.lock_row(3, 1, 5, NoKeyUpdate), None);
+    assert_eq!(owner.hand_over_hot_row(1, "first"), Some((2, "first".into())));
+    assert_eq!(owner.send_request(build_replacing_request(2)), None);
+    assert_eq!(owner.commit_transaction(1), [(2, Ok(()))]);
 }
 
 #[test]

@@ -183,6 +183,8 @@ pub struct Lock {
     pub wait: LockWait,
     /// The reply may have a predecessor. Applies only to a single target of mode `ForNoKeyUpdate` or stronger.
     pub accepts_hand_over: bool,
+    /// An earlier request for the same single target. It is released, and this one takes its position in the queue.
+    pub replaced_number: Option<u32>,
     /// The owner applies this position first. It must cover any commit that wrote a target without locking it and,
     /// if the request does not wait, any commit whose locks the caller expects to be gone.
     pub min_lsn: Lsn,

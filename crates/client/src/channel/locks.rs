@@ -24,6 +24,7 @@ pub(super) struct LockCall<'a> {
     pub request_number: u32,
     pub min_lsn: Lsn,
     pub accepts_hand_over: bool,
+    pub replaced_number: Option<u32>,
     /// The request fails the statement if a target exists, so it needs no lock then.
     pub is_insert_check: bool,
 }
@@ -57,6 +58,7 @@ impl<'a> LockCall<'a> {
             request_number,
             min_lsn: Lsn::ZERO,
             accepts_hand_over: false,
+            replaced_number: None,
             is_insert_check: false,
         }
     }
@@ -137,6 +139,7 @@ impl<'a> LockCall<'a> {
                 WaitPolicy::NoWait => LockWait::Never,
             },
             accepts_hand_over: self.accepts_hand_over && targets.len() == 1,
+            replaced_number: self.replaced_number.filter(|_| targets.len() == 1),
             min_lsn: self.min_lsn.max(router.get_schema_lsn()),
         };
         let accept_reply = |group: &ShardSet, reply: LockReply| {
@@ -352,22 +355,22 @@ impl Channel {
     /// that it waited for. So the wait of a speculation is not listed, and expires.
     pub(super) async fn acquire_locks(&mut self, request: LockRequest) -> Result<Reply> {
         let (client, transaction) = self.get_or_begin_transaction();
-        transaction.has_expired_wait = false;
         if !request.is_speculative {
             client.0.session.expose_waits(&transaction.slot);
         }
         let speculation = request.is_speculative.then(|| (client.clone(), transaction.id));
         let expiry = OptionFuture::from(speculation.as_ref().map(|(client, id)| client.detect_long_wait(*id)));
-        // Without checks, the first number may be that of the deferred locks.
-        let first_number = request.request_number + u32::from(request.checks.is_empty());
-        let last_number = request.request_number + NUMBERS_PER_LOCK_ATTEMPT - 1;
+        let (request_number, stays_queued) =
+            (request.request_number, request.checks.is_empty() && request.targets.len() == 1);
         let duration = tokio::select! {
             biased;
             reply = self.lock_checks_and_targets(request) => return reply,
             Some(duration) = expiry => duration,
         };
-        Box::pin(self.release_requests(first_number..=last_number)).await?;
-        self.get_or_begin_transaction().1.has_expired_wait = true;
+        if !stays_queued {
+            Box::pin(self.release_requests(request_number..=request_number + NUMBERS_PER_LOCK_ATTEMPT - 1)).await?;
+        }
+        self.get_or_begin_transaction().1.expired_number = Some(request_number + 1);
         Ok(Reply::SpeculativeWaitExpired(duration))
     }
 
@@ -401,7 +404,11 @@ impl Channel {
         let (known_lsn, min_lsn) = (min_lsn, if needs_current_owner { min_lsn } else { Lsn::ZERO });
         let (check_call, mut target_call) = (
             LockCall { is_insert_check: true, ..create_call(0, Lsn::ZERO) },
-            LockCall { accepts_hand_over, ..create_call(1, min_lsn) },
+            LockCall {
+                accepts_hand_over,
+                replaced_number: transaction.expired_number.take(),
+                ..create_call(1, min_lsn)
+            },
         );
         let run_checks = async {
             match check_call.lock_targets(&checks, WaitPolicy::NoWait).await {

@@ -70,8 +70,8 @@ struct OpenTransaction {
     contended_keys: hand_over::ContendedKeys,
     increment_bases: SmallVec<[deferred_locks::IncrementBase; 1]>,
     claims: SmallVec<[Claim; 2]>,
-    /// The last lock request ended with `SpeculativeWaitExpired`.
-    has_expired_wait: bool,
+    /// The number of the target whose request ended with `SpeculativeWaitExpired`. The next request replaces it.
+    expired_number: Option<u32>,
     /// The transaction whose uncommitted row this one was handed.
     predecessor: Option<TransactionId>,
 }
@@ -100,7 +100,7 @@ impl Channel {
 
     /// Returns whether the transaction is about to repeat its last lock request.
     pub fn has_expired_wait(&self) -> bool {
-        self.open_transaction.as_ref().is_some_and(|transaction| transaction.has_expired_wait)
+        self.open_transaction.as_ref().is_some_and(|transaction| transaction.expired_number.is_some())
     }
 
     pub(crate) fn hold_snapshot(&self, lsn: waterline_types::Lsn) {
@@ -130,7 +130,7 @@ impl Channel {
                 contended_keys: Vec::new(),
                 increment_bases: SmallVec::new(),
                 claims: SmallVec::new(),
-                has_expired_wait: false,
+                expired_number: None,
                 predecessor: None,
             }
         });

@@ -35,6 +35,7 @@ impl Channel {
             targets: vec![LockTarget { table, key: key.clone(), mode: LockMode::Increment, returns_row: true }],
             wait: LockWait::Revocable,
             accepts_hand_over: false,
+            replaced_number: None,
             min_lsn: router.get_schema_lsn(),
         };
         let accept_reply = |_: &ShardSet, LockReply { epochs, applied_lsn, mut versions, .. }| {

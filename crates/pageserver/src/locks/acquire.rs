@@ -37,11 +37,18 @@ impl<T> LockTable<T> {
             self.fail_waiter(id, error);
         }
         self.last_arrival_number += 1;
-        let arrival_number = self.last_arrival_number;
+        let (mut arrival_number, mut released_rows) = (self.last_arrival_number, Vec::new());
+        if let Some(number) = request.replaced_number {
+            let last_wait = &mut self.transactions.entry(id.transaction).or_default().last_wait;
+            arrival_number = last_wait.take_if(|wait| wait.0 == number).map_or(arrival_number, |wait| wait.1);
+            self.reject_retries(id.transaction, &(number..=number));
+            // It may have been granted by a hand-over, under which this request would return an outdated row.
+            released_rows = self.remove_requests(id.transaction, &(number..=number));
+        }
         if request.wait == LockWait::NeverAndOnlyIfAbsent {
             self.transactions.entry(id.transaction).or_default().last_insert_check = arrival_number;
         }
-        self.advance_request(Waiter {
+        let completion = self.advance_request(Waiter {
             token,
             request,
             target_index: 0,
@@ -49,7 +56,9 @@ impl<T> LockTable<T> {
             conflict: None,
             held_mode: None,
             can_overtake: false,
-        })
+        });
+        released_rows.iter().for_each(|row| self.resume_row_queue(row.key_hash));
+        completion
     }
 
     /// Checks that a request may take locks.
@@ -126,6 +135,7 @@ impl<T> LockTable<T> {
                 self.range_queues.entry(holder).or_default().insert(waiter.arrival_number, id);
             }
         }
+        self.transactions.entry(id.transaction).or_default().last_wait = Some((id.number, waiter.arrival_number));
         self.stable_key_waiters.extend(waiter.get_stable_key_hash().map(|key_hash| (key_hash, id)));
         let previous = self.waiters.insert(id, Box::new(Waiter { conflict: Some(conflict), ..waiter }));
         assert!(previous.is_none(), "{id:?} is queued twice");

@@ -189,6 +189,8 @@ struct Transaction {
     last_request_numbers: HashMap<(u64, u32), u32>,
     /// The arrival number of the last request with [`LockWait::NeverAndOnlyIfAbsent`].
     last_insert_check: u64,
+    /// The request number and the arrival number of the last request that was queued.
+    last_wait: Option<(u32, u64)>,
     has_range_locks: bool,
     /// The table and the start key of the range that the transaction reserves.
     reservation: Option<Box<(TableId, Bytes)>>,

@@ -18,11 +18,15 @@ impl<T> LockTable<T> {
     pub fn release_locks(&mut self, request: &Release) {
         let id = request.transaction;
         let Some(numbers) = &request.request_numbers else { return self.end_transactions(id, id.sequence) };
+        self.reject_retries(id, numbers);
+        self.release_requests(id, numbers);
+    }
+
+    pub(super) fn reject_retries(&mut self, id: TransactionId, numbers: &RangeInclusive<u32>) {
         let Ok(transaction) = self.open_transaction(id) else { return };
         // Nested savepoints give nested ranges.
         transaction.released_requests.retain(|inner| !contains_range(numbers, inner));
         transaction.released_requests.push(numbers.clone());
-        self.release_requests(id, numbers);
     }
 
     pub fn fence_session(&mut self, session: SessionId) {
@@ -120,7 +124,15 @@ impl<T> LockTable<T> {
 
     /// Unlike `release_locks`, accepts a retry of the requests.
     fn release_requests(&mut self, id: TransactionId, numbers: &RangeInclusive<u32>) {
-        let Some(transaction) = self.transactions.get_mut(&id) else { return };
+        let rows = self.remove_requests(id, numbers);
+        if !self.row_queues.is_empty() {
+            rows.iter().for_each(|row| self.resume_row_queue(row.key_hash));
+        }
+    }
+
+    /// Returns the released rows, whose queues the caller must resume.
+    pub(super) fn remove_requests(&mut self, id: TransactionId, numbers: &RangeInclusive<u32>) -> Vec<RowLock> {
+        let Some(transaction) = self.transactions.get_mut(&id) else { return Vec::new() };
         let has_range_locks = transaction.has_range_locks;
         let mut rows = std::mem::take(&mut transaction.rows);
         if *numbers != (0..=u32::MAX) {
@@ -147,9 +159,7 @@ impl<T> LockTable<T> {
             });
             self.resume_range_queue(id);
         }
-        if !self.row_queues.is_empty() {
-            rows.iter().for_each(|row| self.resume_row_queue(row.key_hash));
-        }
+        rows
     }
 
     pub(super) fn remove_holder(&mut self, transaction: TransactionId, row: &RowLock) {
