@@ -51,7 +51,6 @@ def check_price(url: str, statement: str) -> None:
 
 
 @pytest.mark.parametrize("case", STATEMENTS)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_waiter_reads_the_old_price(url: str, case: str) -> None:
     check_price(url, STATEMENTS[case])
 
