@@ -6,8 +6,13 @@ Found by a model that tested the fixes of sequences and past reads.
 
 **Cause.** Only explicit locks renewed the node's range.
 
-**Fix.** A foreign key check counts as a row lock, for the clock functions too. Renewing the range under every table lock would make each INSERT wait for the log, which is why an earlier fix left it out. Instead, a lock that excludes writers expires the ranges of each node before that node's statements continue, with the values that a failed attempt has kept for its retry. That last part has no test.
+**Fix, for table locks.** Renewing the range under every table lock would make each INSERT wait for the log, which is why an earlier fix left it out. Instead, a lock that excludes writers expires the ranges of each node before that node's statements continue, with the values that a failed attempt has kept for its retry. That last part has no test.
 
-**Cost.** Two round trips to the log for a CACHE 1 `nextval` after a foreign key check. A PL/pgSQL loop of 2,000 inserts with a serial key and a foreign key took 3.3 to 4.0 s instead of 0.9 to 1.1 s, and one INSERT of 100,000 such rows 0.40 to 0.52 s instead of 0.38 to 0.40 s (three runs each, development build, busy machine). DDL can leave a gap in every busy sequence.
+**Cost.** DDL can leave a gap in every busy sequence with CACHE 1.
+
+**Open, for foreign key checks.** fc9cdfb counted such a check as a row lock, and the tests passed. It was undone, because it caused a worse bug,
+`ended_speculation_overflows_row_queue`. The new range ends the speculation of any function that inserts an order and then its lines. With one hot product and
+200 clients, 86% of such calls failed with 40001, and about 470 committed each second instead of 27,000. Expiring all nodes' ranges from the side of the FOR UPDATE holder
+was not built: each refund would wait for every compute node, and for a timeout while one is down.
 
 **Test.** `tests/regressions/test_implicit_lock_keeps_sequence_range.py`, which fails on ddf9c8c.

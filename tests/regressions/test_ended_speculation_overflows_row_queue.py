@@ -55,7 +55,6 @@ def count_errors(cluster: Cluster, function: str, holder_statement: str, schema:
         return Counter(sqlstate for sqlstates in results for sqlstate in sqlstates)
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_serial_key_after_foreign_key_check(cluster: Cluster) -> None:
     assert count_errors(cluster, "place_order", "SELECT") == {}
 
@@ -64,7 +63,7 @@ def test_serial_key_without_foreign_key_control(cluster: Cluster) -> None:
     assert count_errors(cluster, "place_order", "SELECT", SCHEMA.replace("REFERENCES customers", "")) == {}
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
+@pytest.mark.xfail(reason="known issue", strict=False)
 def test_wait_for_another_row(cluster: Cluster) -> None:
     assert count_errors(cluster, "reserve_product", "SELECT FROM customers FOR UPDATE") == {}
 

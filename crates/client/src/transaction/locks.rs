@@ -298,7 +298,7 @@ impl<S: Storage> Transaction<S> {
     /// Must be called for each existing row that is locked.
     #[inline]
     pub(super) fn record_row_lock(&mut self, table: TableId, key: &[u8], mode: LockMode) {
-        self.row_lock_count += u64::from(!mode.is_probe());
+        self.row_lock_count += u64::from(mode >= LockMode::Share);
         if mode >= LockMode::ForUpdate {
             self.exclusive_locks.record_lock(table, key, self.request_number);
         }

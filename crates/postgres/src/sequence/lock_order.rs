@@ -42,7 +42,7 @@ struct Renewal {
     known_lsn: Lsn,
 }
 
-/// A transaction, with its counts of rows locked FOR KEY SHARE and of LOCK statements.
+/// A transaction, with its counts of rows locked by a FOR KEY SHARE clause and of LOCK statements.
 static EXPLICIT_LOCK_COUNTS: BackendLocal<Cell<(pg_sys::LocalTransactionId, (u64, u64))>> =
     BackendLocal::new(Cell::new((0, (0, 0))));
 
@@ -106,7 +106,7 @@ unsafe fn get_explicit_lock_counts() -> (u64, u64) {
     if transaction_id == (*pg_sys::MyProc).vxid.lxid { counts } else { (0, 0) }
 }
 
-/// Counts locks that the other counts can miss: a deferred FOR KEY SHARE, and a LOCK statement in a mode of DML.
+/// Counts locks whose modes renew no range when a foreign key check or an ordinary statement takes them.
 pub unsafe fn record_explicit_locks(row_count: u64, table_count: u64) {
     let counts = get_explicit_lock_counts();
     EXPLICIT_LOCK_COUNTS.set(((*pg_sys::MyProc).vxid.lxid, (counts.0 + row_count, counts.1 + table_count)));

@@ -394,7 +394,8 @@ pub unsafe extern "C-unwind" fn lock_row(
     if let (Outcome::Current, Origin::Own { .. }) = (&outcome, row.origin) {
         transaction::with(|transaction| transaction.mark_write_locked(row.origin));
     }
-    if let (Outcome::Current, Origin::Committed(lsn)) = (&outcome, row.origin) {
+    let is_foreign_key_check = mode == LockMode::KeyShare && pg_sys::InNoForceRLSOperation();
+    if let (Outcome::Current, Origin::Committed(lsn), false) = (&outcome, row.origin, is_foreign_key_check) {
         sequence::record_explicit_locks((mode == LockMode::KeyShare).into(), 0);
         sequence::record_locked_version(lsn);
     }
