@@ -80,11 +80,11 @@ impl Ticket<'_> {
         }
     }
 
-    /// Lets a queued request go to the lock owner after all. Returns false if too many have.
-    pub fn try_overflow(&mut self, client_count: usize) -> bool {
+    /// Lets a queued request go to the lock owner after all. Returns false if too many have, unless `ignores_limit`.
+    pub fn try_overflow(&mut self, client_count: usize, ignores_limit: bool) -> bool {
         let mut queues = self.queues.queues.lock();
         let queue = queues.get_mut(&self.lock).expect("a ticket's queue exists");
-        if queue.overflow_count < self.queues.compute_overflow_limit(client_count) {
+        if ignores_limit || queue.overflow_count < self.queues.compute_overflow_limit(client_count) {
             queue.overflow_count += 1;
             self.state = TicketState::Overflow;
         }

@@ -32,6 +32,8 @@ struct Exchange<'a> {
     relay: Option<Relay>,
     /// Kept for the request that continues the wait, which can no longer be queued.
     expired_wait_ticket: Option<Ticket<'static>>,
+    /// Only a wait has made the batch unrepeatable, so no row refuses it. That wait could keep its backend for as long.
+    has_expired_wait: bool,
     /// The position at which the gateway has checked the batch's inserts.
     checked_lsn: Lsn,
     message_count: usize,
@@ -120,6 +122,7 @@ impl PooledSession {
             retry_throttle: &mut self.retry_throttle,
             relay: None,
             expired_wait_ticket: None,
+            has_expired_wait: false,
             checked_lsn: Lsn::ZERO,
             message_count: 0,
             execution,
@@ -207,8 +210,9 @@ impl Exchange<'_> {
             }
         }
         let event = self.backend.link.serve_message(&self.scheduler.gateway, self.channel, message).await;
-        if request_ticket.is_some() && self.channel.has_expired_wait() {
-            self.expired_wait_ticket = request_ticket;
+        if self.channel.has_expired_wait() {
+            self.has_expired_wait = true;
+            self.expired_wait_ticket = request_ticket.or(self.expired_wait_ticket.take());
         }
         event
     }
@@ -225,7 +229,9 @@ impl Exchange<'_> {
         if ticket.is_queued() && is_repeatable && self.execution.contended_lock.is_none() {
             self.execution.row_ticket = Some(ticket);
             Err(error!(SerializationFailure, "the batch will wait for the row without a backend"))
-        } else if ticket.is_queued() && !ticket.try_overflow(self.scheduler.frontend.sessions.count_clients()) {
+        } else if ticket.is_queued()
+            && !ticket.try_overflow(self.scheduler.frontend.sessions.count_clients(), self.has_expired_wait)
+        {
             self.retry_throttle.record_refusal();
             Err(error!(
                 Overloaded,
