@@ -1,0 +1,46 @@
+"""A copy of a pin that a0916a8 took during a pending detach must show the parent without that partition."""
+
+from collections.abc import Iterator
+
+import pytest
+
+from harness import Cluster, reserve_ports
+from harness.engines import attach_catalog, create_duckdb
+from upgrade.archive import extract_archive
+
+
+@pytest.fixture(scope="module")
+def restored_position() -> Iterator[tuple[Cluster, int]]:
+    with extract_archive(2, "-pinned-detach") as directory, reserve_ports() as base_port:
+        restored = Cluster(directory / "restored")
+        restored.run_local("create", f"--base-port={base_port}")
+        try:
+            with Cluster.create(directory) as source:
+                [(pinned_lsn,)] = source.query("TABLE pin_position")
+                restored.run_command("restore", "--from", source.config_path, "--pin", "nightly")
+            restored.start()
+            yield restored, pinned_lsn
+        finally:
+            restored.stop()
+
+
+@pytest.mark.xfail(reason="known issue", strict=True)
+def test_query_server(restored_position: tuple[Cluster, int]) -> None:
+    cluster, lsn = restored_position
+    assert cluster.query("TABLE orders", "query-server", at_lsn=lsn) == [(101,)]
+
+
+@pytest.mark.xfail(reason="known issue", strict=True)
+def test_catalog(restored_position: tuple[Cluster, int]) -> None:
+    cluster, lsn = restored_position
+    token = cluster.get_config()["credentials"]["analytics_token"]
+    with create_duckdb() as connection:
+        attach_catalog(connection, cluster.get_catalog_uri(), "postgres.history", token, f"public_at_{lsn}")
+        assert connection.execute("TABLE orders").fetchall() == [(101,)]
+
+
+def test_later_position_control(restored_position: tuple[Cluster, int]) -> None:
+    cluster, _ = restored_position
+    cluster.tier()
+    for engine in ("postgres", "query-server", "duckdb"):
+        assert cluster.query("TABLE orders", engine) == [(101,)]
