@@ -1,0 +1,32 @@
+"""`waterline verify` must complete if a database is dropped during the check."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import Cluster, wait_until
+
+WAITERS = "SELECT 1 FROM pg_locks WHERE NOT granted"
+
+
+def verify_beside_statement(cluster: Cluster, statement: str) -> None:
+    cluster.query("CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE drafts (id int PRIMARY KEY)")
+    cluster.query("CREATE DATABASE scratch")
+    cluster.tier()
+    with ThreadPoolExecutor(1) as executor:
+        with cluster.connect_postgres() as connection:
+            # The lock delays the check as a large table would.
+            connection.execute("BEGIN; LOCK orders")
+            verification = executor.submit(cluster.run_command, "verify")
+            wait_until(lambda: cluster.query(WAITERS), "the check of orders")
+            cluster.query(statement)
+        assert "recomputed the entries of" in verification.result()
+
+
+@pytest.mark.xfail(reason="known issue", strict=True)
+def test_dropped_database(start_cluster) -> None:
+    verify_beside_statement(start_cluster(computes=1), "DROP DATABASE scratch")
+
+
+def test_dropped_table_control(start_cluster) -> None:
+    verify_beside_statement(start_cluster(computes=1), "DROP TABLE drafts")
