@@ -1,6 +1,7 @@
 //! `waterline node`: one role in one process, with logging and the admin listener.
 
 mod admin;
+mod directory_lock;
 mod history_watch;
 mod log_probe;
 mod logging;
@@ -47,6 +48,11 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     let file_limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: file_limit.maximum, ..file_limit })?;
     create_private_directory(&node.data_directory)?;
+    // The log's writer takes the same lock, also in a restore.
+    let _directory_lock = match node.role {
+        Role::Log => None,
+        _ => directory_lock::lock_directory(&node.data_directory)?,
+    };
 
     let context =
         NodeContext { config_path: Some(arguments.target.get_config_path()?), ..NodeContext::new(config, node) };
