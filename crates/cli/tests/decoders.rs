@@ -49,7 +49,7 @@ proptest! {
     fn messages_are_accepted_or_rejected(bytes in generate_input()) {
         check_calls!(&bytes, log::LogRequest, [
             Submit, SubmitOnce, GetReadPosition, GetLeaderPosition, GetTerm, GetLayout, GetControlState, SessionHeartbeat,
-            NodeHeartbeat, Fetch, Replicate, GetLogStatus, HandOver, ChangeMembership, AcceptDataLossRisk
+            NodeHeartbeat, Fetch, Replicate, GetLogStatus, HandOver, ChangeMembership, AcceptDataLossRisk, RelayWaitGraph
         ]);
         check_call::<log::LogRequest, FollowChanges>(&bytes);
         check_calls!(&bytes, page::PageRequest, [

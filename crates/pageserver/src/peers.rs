@@ -33,8 +33,8 @@ impl Peers {
         }
     }
 
-    pub fn list_peers(&self) -> Vec<PagePeer> {
-        self.peers.lock().1.values().cloned().collect()
+    pub fn list_peers(&self) -> BTreeMap<NodeName, PagePeer> {
+        self.peers.lock().1.clone()
     }
 
     /// An address in the configuration takes precedence over the layout's.

@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use waterline_protocol::log::RelayWaitGraph;
 use waterline_protocol::page::{GetWaitGraph, ReportWaits, WaitEdge, WaitGraph};
-use waterline_types::{Result, SessionId};
+use waterline_types::{NodeName, Result, SessionId};
 
 use crate::locks::{DeadlockDetector, EdgeCollector};
 use crate::node::Node;
+use crate::peers::PagePeer;
 use crate::server::Server;
 
 /// A deadlock is broken within two intervals, which is PostgreSQL's default `deadlock_timeout`. A report lasts for one,
@@ -63,15 +65,23 @@ impl Server {
     }
 }
 
+/// Falls back on the log leader. A server that does not answer the leader either loses its shards, and its waiters with them.
+async fn fetch_wait_graph(node: &Node, name: &NodeName, peer: &PagePeer) -> Option<WaitGraph> {
+    if let Ok(graph) = peer.call_with_timeout(&GetWaitGraph, CHECK_INTERVAL).await {
+        return Some(graph);
+    }
+    let request = RelayWaitGraph { server: name.clone(), timeout: CHECK_INTERVAL };
+    node.log.call_leader_with_timeout(&request, CHECK_INTERVAL).await.ok()?
+}
+
 pub async fn detect_deadlocks(node: Arc<Node>, server: Arc<Server>) -> Result<()> {
     let mut detector = DeadlockDetector::default();
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
         let mut graphs = vec![server.build_wait_graph().await];
         if !graphs[0].edges.is_empty() {
-            // A server that does not answer loses its shards, and its waiters with them.
             let peers = node.peers.list_peers();
-            let calls = peers.iter().map(|peer| peer.call_with_timeout(&GetWaitGraph, CHECK_INTERVAL));
+            let calls = peers.iter().map(|(name, peer)| fetch_wait_graph(&node, name, peer));
             graphs.extend(futures::future::join_all(calls).await.into_iter().flatten());
         }
         detector.add_collection(graphs);

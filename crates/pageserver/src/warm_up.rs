@@ -32,7 +32,7 @@ pub async fn warm_up_shards(node: Arc<Node>, server: Arc<Server>) -> Result<()> 
             sleep(CHECK_INTERVAL).await;
             continue;
         }
-        let peers = node.peers.list_peers();
+        let peers = Vec::from_iter(node.peers.list_peers().into_values());
         let deadline = tokio::time::Instant::now() + WARM_UP_TIMEOUT;
         let finished_shards = Mutex::new(ShardSet::EMPTY);
         let publish_finished_shards = async {

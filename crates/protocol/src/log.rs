@@ -1,5 +1,7 @@
 //! Requests that log nodes serve. Unless stated otherwise they go to the leader; other nodes reply `WrongNode`.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -8,6 +10,7 @@ use waterline_types::record::SequenceRange;
 use waterline_types::{ControlState, HistoryId, Lsn, NodeName, ProcessId, Record, SessionId, ShardSet};
 
 use crate::changed_keys::{ChangedKeys, FollowChanges};
+use crate::page::WaitGraph;
 use crate::{Role, define_service};
 
 define_service! {
@@ -29,6 +32,7 @@ define_service! {
         HandOver -> (),
         ChangeMembership -> (),
         AcceptDataLossRisk -> (),
+        RelayWaitGraph -> Option<WaitGraph>,
     }
 }
 
@@ -262,4 +266,12 @@ pub enum ChangeMembership {
 pub struct AcceptDataLossRisk {
     /// Must be above every timeline that the cluster has had.
     pub timeline: u64,
+}
+
+/// Fetches the wait-for graph of a page server that the caller cannot reach. Returns `None` if `server` owns no shard, or
+/// does not answer within `timeout`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelayWaitGraph {
+    pub server: NodeName,
+    pub timeout: Duration,
 }

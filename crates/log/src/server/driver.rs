@@ -25,6 +25,7 @@ use super::pacer::Pacer;
 use super::peers::{Peers, decode_message};
 use super::replacement_check::ReplacementCheck;
 use super::subscribers::Subscribers;
+use super::wait_graph_relay::relay_wait_graph;
 use crate::consensus::{DiskWrite, PeerMessage, TICK_MS};
 use crate::node::{Attempt, CommittedBatch, FeedEvent, LogNode};
 use crate::storage::SparePool;
@@ -230,6 +231,10 @@ impl Driver {
             LogRequest::AcceptDataLossRisk(request, responder) => {
                 responder.send(node.accept_data_loss_risk(request.timeline))
             }
+            LogRequest::RelayWaitGraph(request, responder) => match node.check_leadership() {
+                Ok(()) => relay_wait_graph(&self.listener_transport, &node.get_state().layout, request, responder),
+                Err(error) => responder.send(Err(error)),
+            },
             LogRequest::Fetch(..) => unreachable!("the listener passes fetches to the feed"),
         }
         Ok(())

@@ -13,6 +13,7 @@ mod pacer;
 mod peers;
 mod replacement_check;
 mod subscribers;
+mod wait_graph_relay;
 
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
