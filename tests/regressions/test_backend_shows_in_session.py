@@ -28,8 +28,13 @@ def check_condition(url: str, statement: str, condition: str) -> None:
         assert connection.execute(condition).fetchall() == [(True,)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=False)
-@pytest.mark.parametrize("case_name", CASES)
+@pytest.mark.parametrize(
+    "case_name",
+    [
+        "session counter",
+        pytest.param("parameter of a library", marks=pytest.mark.xfail(reason="known issue", strict=False)),
+    ],
+)
 def test_later_session_sees_no_backend_state(cluster: Cluster, case_name):
     check_condition(cluster.get_postgres_url(), *CASES[case_name])
 

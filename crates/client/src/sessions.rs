@@ -143,7 +143,29 @@ pub enum SessionRequest {
     Get(i32),
     Cancel(i32),
     Terminate(i32),
+    /// The session has terminated its own backend. Selects no session.
+    RecordTermination(i32),
+    /// The reply is an `Option<DatabaseCounters>` instead, which is `None` if each session has its own backend.
+    GetCounters,
+    /// Takes the OID of a database, and selects no session.
+    ResetCounters(u32),
 }
+
+/// A session counter of `pg_stat_database`, and its index in [`SessionCounters`].
+#[derive(Clone, Copy, Debug)]
+pub enum SessionCounter {
+    SessionMicroseconds,
+    ActiveMicroseconds,
+    IdleInTransactionMicroseconds,
+    StartedSessions,
+    AbandonedSessions,
+    FatalSessions,
+    KilledSessions,
+}
+
+pub type SessionCounters = [i64; SessionCounter::KilledSessions as usize + 1];
+/// By the OID of the database.
+pub type DatabaseCounters = std::collections::BTreeMap<u32, SessionCounters>;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SessionInfo {

@@ -29,6 +29,9 @@ impl Scheduler {
         let settings = &context.config.settings;
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let pool_size = settings.backend_pool_size.unwrap_or(core_count);
+        if pool_size > 0 {
+            frontend.sessions.enable_counters();
+        }
         let scheduler: &Self = Box::leak(Box::new(Self {
             pools: Arc::new(PoolManager::new(
                 frontend.clone(),

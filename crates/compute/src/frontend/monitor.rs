@@ -8,7 +8,7 @@ use tokio::net::{UnixListener, UnixStream};
 use waterline_client::sessions::SessionRequest;
 
 use super::listener::ACCEPT_RETRY_INTERVAL;
-use super::{Registry, Signal};
+use super::{EndCause, Registry, Signal};
 
 pub async fn accept_requests(registry: Arc<Registry>, listener: UnixListener) {
     loop {
@@ -26,6 +26,8 @@ async fn answer_request(registry: Arc<Registry>, mut socket: UnixStream) -> io::
     let mut input = Vec::new();
     socket.read_to_end(&mut input).await?;
     let signal_session = |number, signal| registry.get_session(number).inspect(|session| session.send_signal(signal));
+    let record_termination =
+        |number| registry.get_session(number).inspect(|session| session.record_end_cause(EndCause::Operator));
     let sessions = match postcard::from_bytes(&input).map_err(io::Error::other)? {
         SessionRequest::ListAll => registry.list_sessions(),
         SessionRequest::ListInDatabase(oid) => {
@@ -33,8 +35,26 @@ async fn answer_request(registry: Arc<Registry>, mut socket: UnixStream) -> io::
         }
         SessionRequest::Get(number) => Vec::from_iter(registry.get_session(number)),
         SessionRequest::Cancel(number) => Vec::from_iter(signal_session(number, Signal::Cancel)),
-        SessionRequest::Terminate(number) => Vec::from_iter(signal_session(number, Signal::Terminate)),
+        SessionRequest::Terminate(number) => {
+            record_termination(number);
+            Vec::from_iter(signal_session(number, Signal::Terminate))
+        }
+        SessionRequest::RecordTermination(number) => {
+            record_termination(number);
+            Vec::new()
+        }
+        SessionRequest::GetCounters => {
+            return send_reply(socket, postcard::to_stdvec(&registry.collect_counters())).await;
+        }
+        SessionRequest::ResetCounters(oid) => {
+            registry.reset_counters(oid);
+            Vec::new()
+        }
     };
     let reply: Vec<_> = sessions.iter().map(|session| session.collect_info()).collect();
-    socket.write_all(&postcard::to_stdvec(&reply).map_err(io::Error::other)?).await
+    send_reply(socket, postcard::to_stdvec(&reply)).await
+}
+
+async fn send_reply(mut socket: UnixStream, encoded_reply: postcard::Result<Vec<u8>>) -> io::Result<()> {
+    socket.write_all(&encoded_reply.map_err(io::Error::other)?).await
 }

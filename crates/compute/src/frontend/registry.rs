@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use subtle::ConstantTimeEq;
 use tokio::sync::Notify;
-use waterline_client::sessions::{Database, FIRST_SESSION_NUMBER, LoginSettings, Role};
+use waterline_client::sessions::{Database, DatabaseCounters, FIRST_SESSION_NUMBER, LoginSettings, Role};
 
 use super::handshake::to_log_text;
 use super::startup::PEER_ROLE;
@@ -31,6 +31,8 @@ struct State {
     client_count: usize,
     counts_by_role: HashMap<u32, usize>,
     counts_by_database: HashMap<u32, usize>,
+    /// The totals are these plus the counters of the connected clients. `None` if PostgreSQL's own counters apply.
+    base_counters: Option<DatabaseCounters>,
 }
 
 /// Returns microseconds since the Unix epoch.
@@ -89,6 +91,25 @@ impl Registry {
 
     pub fn list_sessions(&self) -> Vec<Arc<Session>> {
         self.state.lock().sessions.values().cloned().collect()
+    }
+
+    /// Replaces the session counters of `pg_stat_database`, which would count pooled backends.
+    pub fn enable_counters(&self) {
+        self.state.lock().base_counters.get_or_insert_default();
+    }
+
+    pub(super) fn collect_counters(&self) -> Option<DatabaseCounters> {
+        let state = self.state.lock();
+        let mut totals = state.base_counters.clone()?;
+        state.sessions.values().for_each(|session| add_counters(&mut totals, session, 1));
+        Some(totals)
+    }
+
+    pub(super) fn reset_counters(&self, database_oid: u32) {
+        let State { sessions, base_counters: Some(totals), .. } = &mut *self.state.lock() else { return };
+        totals.remove(&database_oid);
+        let sessions = sessions.values().filter(|session| session.startup.database_oid == database_oid);
+        sessions.for_each(|session| add_counters(totals, session, -1));
     }
 
     pub(super) fn cancel_with_key(&self, number: i32, cancel_key: &[u8]) {
@@ -204,12 +225,24 @@ impl Drop for SessionGuard {
         if !self.startup.is_peer() {
             state.adjust_counts(&self.startup, -1);
         }
+        if let Some(totals) = &mut state.base_counters {
+            self.finish_counters();
+            add_counters(totals, self, 1);
+        }
         drop(state);
         self.registry.session_ended.notify_waiters();
         if self.logs_disconnection {
             let seconds = (get_current_time() - self.start_time) as f64 / 1e6;
             tracing::info!("disconnection: session time: {seconds:.3} s {}", describe_session(self));
         }
+    }
+}
+
+/// Omits the sessions of other compute nodes.
+fn add_counters(totals: &mut DatabaseCounters, session: &Session, sign: i64) {
+    if !session.startup.is_peer() {
+        let database_totals = totals.entry(session.startup.database_oid).or_default();
+        database_totals.iter_mut().zip(session.get_counters()).for_each(|(total, value)| *total += sign * value);
     }
 }
 

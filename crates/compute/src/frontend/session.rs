@@ -1,13 +1,15 @@
 //! One client's session: its identity, the signals sent to it, and what `pg_stat_activity` shows of it.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio_rustls::rustls::SupportedCipherSuite;
-use waterline_client::sessions::{Activity, ClientIdentity, LoginSettings, SessionInfo, SessionState, TlsInfo};
+use waterline_client::sessions::{
+    Activity, ClientIdentity, LoginSettings, SessionCounter, SessionCounters, SessionInfo, SessionState, TlsInfo,
+};
 
 use super::Startup;
 use super::registry::get_current_time;
@@ -29,6 +31,14 @@ pub enum Signal {
     Drain = 8,
 }
 
+/// Why a session ends. Without one, it has ended with a fatal error.
+#[derive(Clone, Copy)]
+pub enum EndCause {
+    TerminateMessage,
+    ClientEof,
+    Operator,
+}
+
 pub struct Session {
     /// Stands for the process id wherever a client can see one.
     pub number: i32,
@@ -39,7 +49,9 @@ pub struct Session {
     pub(super) cancel_key: Box<[u8]>,
     /// The process id of the attached backend, or 0.
     backend_pid: AtomicI32,
-    activity: Mutex<Activity>,
+    /// With the session's counters up to its last change of state.
+    activity: Mutex<(Activity, SessionCounters)>,
+    end_cause: OnceLock<EndCause>,
     max_query_bytes: usize,
     pending_signals: AtomicU8,
     /// Stays set after `Signal::Drain` is taken.
@@ -51,6 +63,8 @@ impl Session {
     pub(super) fn new(number: i32, startup: Startup, connection: ConnectionInfo, settings: &LoginSettings) -> Self {
         let key_bytes = if connection.protocol_version >= PROTOCOL_3_2 { 32 } else { 4 };
         let start_time = get_current_time();
+        let mut counters = SessionCounters::default();
+        counters[SessionCounter::StartedSessions as usize] = 1;
         Self {
             number,
             identity: ClientIdentity {
@@ -63,7 +77,8 @@ impl Session {
             cipher_suite: connection.cipher_suite,
             cancel_key: rand::random::<[u8; 32]>()[..key_bytes].into(),
             backend_pid: AtomicI32::new(0),
-            activity: Mutex::new(Activity { state_change_time: start_time, ..Activity::default() }),
+            activity: Mutex::new((Activity { state_change_time: start_time, ..Activity::default() }, counters)),
+            end_cause: OnceLock::new(),
             max_query_bytes: settings.max_query_bytes,
             pending_signals: AtomicU8::new(0),
             is_draining: AtomicBool::new(false),
@@ -92,8 +107,30 @@ impl Session {
             start_time: self.start_time,
             tls,
             backend_pid: self.backend_pid.load(Ordering::Acquire),
-            activity: self.activity.lock().clone(),
+            activity: self.activity.lock().0.clone(),
         }
+    }
+
+    pub(super) fn get_counters(&self) -> SessionCounters {
+        self.activity.lock().1
+    }
+
+    /// Only the first cause counts.
+    pub fn record_end_cause(&self, cause: EndCause) {
+        let _ = self.end_cause.set(cause);
+    }
+
+    /// Must run once, when the session ends.
+    pub(super) fn finish_counters(&self) {
+        let (activity, counters) = &mut *self.activity.lock();
+        record_state_change(activity, counters, get_current_time());
+        let counter = match self.end_cause.get() {
+            Some(EndCause::TerminateMessage) => return,
+            Some(EndCause::ClientEof) => SessionCounter::AbandonedSessions,
+            Some(EndCause::Operator) => SessionCounter::KilledSessions,
+            None => SessionCounter::FatalSessions,
+        };
+        counters[counter as usize] += 1;
     }
 
     pub fn send_signal(&self, signal: Signal) {
@@ -130,9 +167,9 @@ impl Session {
     /// Marks the session as active. Without `query`, the previous text stays. Returns the statement's start time.
     pub fn begin_statement(&self, query: Option<&[u8]>) -> i64 {
         let time = get_current_time();
-        let mut activity = self.activity.lock();
+        let (activity, counters) = &mut *self.activity.lock();
+        record_state_change(activity, counters, time);
         activity.state = SessionState::Active;
-        activity.state_change_time = time;
         activity.query_start_time = Some(time);
         activity.transaction_start_time.get_or_insert(time);
         if let Some(query) = query {
@@ -145,8 +182,8 @@ impl Session {
     /// `transaction_status` is the body of the ReadyForQuery message that the client gets.
     pub fn end_statement(&self, transaction_status: u8) {
         let time = get_current_time();
-        let mut activity = self.activity.lock();
-        activity.state_change_time = time;
+        let (activity, counters) = &mut *self.activity.lock();
+        record_state_change(activity, counters, time);
         activity.state = match transaction_status {
             b'T' => SessionState::IdleInTransaction,
             b'E' => SessionState::IdleInFailedTransaction,
@@ -164,6 +201,20 @@ impl Session {
 
     /// `name` is the value of a ParameterStatus message, from which PostgreSQL has removed unprintable bytes.
     pub fn set_application_name(&self, name: &[u8]) {
-        name.clone_into(&mut self.activity.lock().application_name);
+        name.clone_into(&mut self.activity.lock().0.application_name);
     }
+}
+
+/// Adds the duration of `activity.state`, which ends at `time`, to `counters`.
+fn record_state_change(activity: &mut Activity, counters: &mut SessionCounters, time: i64) {
+    let microseconds = (time - std::mem::replace(&mut activity.state_change_time, time)).max(0);
+    counters[SessionCounter::SessionMicroseconds as usize] += microseconds;
+    let counter = match activity.state {
+        SessionState::Idle => return,
+        SessionState::Active => SessionCounter::ActiveMicroseconds,
+        SessionState::IdleInTransaction | SessionState::IdleInFailedTransaction => {
+            SessionCounter::IdleInTransactionMicroseconds
+        }
+    };
+    counters[counter as usize] += microseconds;
 }

@@ -33,7 +33,7 @@ use self::signals::{Deadline, Signals};
 use self::state::PortableState;
 use crate::admission::Permit;
 use crate::frontend::wire::{ErrorResponse, iter_messages};
-use crate::frontend::{ClientStream, Login, SessionGuard};
+use crate::frontend::{ClientStream, EndCause, Login, SessionGuard};
 use crate::pool::{Backend, Pool};
 use crate::scheduler::Scheduler;
 
@@ -145,6 +145,11 @@ impl PooledSession {
         }
     }
 
+    fn record_end(&self, cause: EndCause) -> End {
+        self.session.record_end_cause(cause);
+        End::default()
+    }
+
     fn publish_application_name(&self) {
         let own_name = self.state.settings.values.iter().find(|(name, _)| name == "application_name");
         let mut messages = iter_messages(&self.pool.greeting);
@@ -164,7 +169,7 @@ impl PooledSession {
             ignored_bytes -= skipped_bytes;
             match splitter.find_boundary(&self.input) {
                 Boundary::Batch(kind, length) => return Ok(Batch::new(self.input.split_to(length).freeze(), kind)),
-                Boundary::Terminate => return Err(End::default()),
+                Boundary::Terminate => return Err(self.record_end(EndCause::TerminateMessage)),
                 Boundary::Ignored(length) => ignored_bytes = length,
                 Boundary::Incomplete if splitter.scanned_bytes > 0 => {
                     splitter.should_stream = !self.wait_for_input(Some(BATCH_TIMEOUT)).await?;
@@ -205,9 +210,9 @@ impl PooledSession {
                 Box::pin(self.serve_idle_backend((*message)?)).await?;
             }
             byte_count = self.client.read_buf(&mut self.input) => {
-                if byte_count? == 0 {
+                if byte_count.map_err(|_| self.record_end(EndCause::ClientEof))? == 0 {
                     // PostgreSQL runs the whole messages that precede the end of the input.
-                    return if timeout == Some(BATCH_TIMEOUT) { Ok(false) } else { Err(End::default()) };
+                    return if timeout == Some(BATCH_TIMEOUT) { Ok(false) } else { Err(self.record_end(EndCause::ClientEof)) };
                 }
             }
             Some(()) = sleep => return Ok(false),

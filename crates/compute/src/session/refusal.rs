@@ -15,6 +15,7 @@ use waterline_client::gateway::dispatch::{
 use super::batch::{Batch, get_message_length};
 use super::control::{Command, iter_commands};
 use super::{End, PooledSession, READY_FOR_QUERY};
+use crate::frontend::EndCause;
 use crate::frontend::wire::{ErrorResponse, HEADER_BYTES, parse_client_message};
 
 const MAX_HELD_BYTES: usize = 1024 * 1024;
@@ -110,7 +111,7 @@ impl PooledSession {
             }
             self.input.advance(remaining_bytes);
             match tag {
-                b'X' => return Err(End::default()),
+                b'X' => return Err(self.record_end(EndCause::TerminateMessage)),
                 b'S' => return Ok(()),
                 b'Q' | b'F' if is_first_message => return Ok(()),
                 _ => is_first_message = false,

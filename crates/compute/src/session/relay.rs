@@ -16,7 +16,7 @@ use waterline_client::gateway::dispatch::BatchKind;
 
 use super::batch::{Batch, MAX_NAME_BYTES, StatementAccess, find_statement, get_message_length};
 use crate::frontend::wire::{FLUSH_MESSAGE, HEADER_BYTES};
-use crate::frontend::{ClientStream, Session};
+use crate::frontend::{ClientStream, EndCause, Session};
 
 const READ_BYTES: usize = 128 * 1024;
 /// The start of a Parse or Close message, through its name.
@@ -38,6 +38,7 @@ pub struct Relay {
     needs_sync: bool,
     /// The extended messages of the dispatch or after it may have left the timer of `statement_timeout` running.
     may_have_timer: bool,
+    has_terminate_message: bool,
     /// The backend fails every further statement, so the stream must end.
     pub is_refused: bool,
     /// The statements that the forwarded messages parse or close.
@@ -65,6 +66,9 @@ impl Relay {
                 || session.is_draining()
                 || self.changed_names.len() + batch.unnamed_changes.len() > MAX_CHANGE_COUNT;
             let is_stopped = self.inspect_messages(input, handle, batch, should_end);
+            if self.has_terminate_message {
+                session.record_end_cause(EndCause::TerminateMessage);
+            }
             if !self.unsent_flush.is_empty() {
                 let written_bytes = socket.write(self.unsent_flush).await?;
                 self.unsent_flush.advance(written_bytes);
@@ -81,9 +85,11 @@ impl Relay {
                 return std::future::pending().await;
             }
             input.reserve(READ_BYTES);
-            let read_bytes = client.read_buf(input).await?;
+            let read_bytes =
+                client.read_buf(input).await.inspect_err(|_| session.record_end_cause(EndCause::ClientEof))?;
             self.needs_flush = true;
             if read_bytes == 0 {
+                session.record_end_cause(EndCause::ClientEof);
                 // PostgreSQL can reject a truncated message by its type.
                 self.inspected_bytes = input.len();
                 if input.is_empty() {
@@ -128,6 +134,7 @@ impl Relay {
             }
             batch.next_position.advance_past_request(start[0]);
             batch.has_inexact_positions |= matches!(tag, b'Q' | b'F' | b'd' | b'c' | b'f');
+            self.has_terminate_message |= tag == b'X';
             batch.streamed_bytes += length;
             self.inspected_bytes += length;
         }

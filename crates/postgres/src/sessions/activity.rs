@@ -1,6 +1,6 @@
 //! `pg_stat_activity` and the related views, with a row for each session in place of the rows of client backends.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::ffi::{CString, c_void};
 use std::net::SocketAddr;
 use std::rc::Rc;
@@ -8,7 +8,7 @@ use std::rc::Rc;
 use foldhash::HashMap;
 use pgrx::pg_sys::{self, Datum, FunctionCallInfo, PgBackendStatus};
 use pgrx::{IntoDatum, pg_guard};
-use waterline_client::sessions::{SessionInfo, SessionRequest, SessionState};
+use waterline_client::sessions::{DatabaseCounters, SessionInfo, SessionRequest, SessionState};
 
 use super::login_catalog::POSTGRES_EPOCH_MICROSECONDS;
 use super::pids::{get_pid_argument, to_inet};
@@ -46,7 +46,8 @@ mod column {
 type Row = Vec<Option<Datum>>;
 
 /// Lives as long as PostgreSQL's snapshot of the backends: until the transaction ends or clears it.
-struct Snapshot {
+pub(super) struct Snapshot {
+    pub counters: OnceCell<Option<DatabaseCounters>>,
     sessions: Vec<SessionInfo>,
     /// For each client backend's process id, the session that it served last, or 0.
     session_numbers: HashMap<i32, i32>,
@@ -76,7 +77,7 @@ fn is_client_backend(status: &PgBackendStatus) -> bool {
     status.st_backendType == pg_sys::BackendType::B_BACKEND
 }
 
-unsafe fn get_snapshot() -> Rc<Snapshot> {
+pub(super) unsafe fn get_snapshot() -> Rc<Snapshot> {
     if let Some(snapshot) = SNAPSHOT.borrow().clone() {
         return snapshot;
     }
@@ -90,7 +91,7 @@ unsafe fn get_snapshot() -> Rc<Snapshot> {
         .cast::<pg_sys::MemoryContextCallback>();
     (*callback).func = Some(discard_snapshot);
     pg_sys::MemoryContextRegisterResetCallback(context, callback);
-    SNAPSHOT.borrow_mut().insert(Rc::new(Snapshot { sessions, session_numbers })).clone()
+    SNAPSHOT.borrow_mut().insert(Rc::new(Snapshot { counters: OnceCell::new(), sessions, session_numbers })).clone()
 }
 
 #[pg_guard]

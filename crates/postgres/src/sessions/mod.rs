@@ -2,6 +2,7 @@
 
 mod activity;
 mod client;
+mod counters;
 pub mod databases;
 mod gateway;
 mod login;
@@ -33,6 +34,7 @@ pub unsafe fn initialize() {
     waterline_set_show_hook(c"ssl".as_ptr(), Some(show_ssl));
     activity::install_hooks();
     client::install_hooks();
+    counters::install_hooks();
     databases::install_hooks();
     login::install_hooks();
     pids::install_hooks();

@@ -86,7 +86,13 @@ unsafe extern "C-unwind" fn terminate_session(call: FunctionCallInfo) -> Datum {
         Report::new("22003", "\"timeout\" must not be negative").raise();
     };
     let number = match find_target(get_pid_argument(call), &TERMINATE_DENIAL) {
-        Target::Process(pid) => return call_with_pid(call, pid, pg_sys::pg_terminate_backend),
+        Target::Process(pid) => {
+            let result = call_with_pid(call, pid, pg_sys::pg_terminate_backend);
+            if let Some(client) = get_client().filter(|_| pid == pg_sys::MyProcPid) {
+                gateway::send_request(SessionRequest::RecordTermination(client.session_number));
+            }
+            return result;
+        }
         Target::OtherSession(number) => number,
     };
     gateway::send_request(SessionRequest::Terminate(number));
