@@ -342,23 +342,33 @@ def sample_memory(cluster: Cluster, node: dict[str, Any]) -> dict[str, float]:
     return sizes
 
 
+def sum_page_server_metrics(cluster: Cluster, names: tuple[str, ...]) -> list[float]:
+    metrics = [cluster.get_metrics(node_name) for node_name in cluster.get_node_names("pageserver")]
+    return [sum(values.get(name, 0) for values in metrics) for name in names]
+
+
+def sample_background_gets(cluster: Cluster) -> tuple[float, float]:
+    """Returns the page servers' GETs outside of look-ups, and the number of folds, whose files they prefetch."""
+    names = "waterline_column_get_seconds_count", "waterline_pageserver_cold_gets_total"
+    get_count, cold_get_count = sum_page_server_metrics(cluster, names)
+    return get_count - cold_get_count, cluster.get_metrics("transcoder-0").get("waterline_fold_seconds_count", 0)
+
+
 def sample_look_up_cost(cluster: Cluster, order_count: int, should_evict: bool) -> dict[str, float]:
     """Reads random orders, just after every cached row and page is dropped if `should_evict` is set."""
-
-    def sum_metric(name: str) -> float:
-        return sum(cluster.get_metrics(node_name).get(name, 0) for node_name in cluster.get_node_names("pageserver"))
-
-    names = "waterline_column_get_seconds_count", "waterline_pageserver_cold_keys_total"
+    names = "waterline_pageserver_cold_gets_total", "waterline_pageserver_cold_keys_total"
     latencies = []
     with cluster.connect_postgres() as connection:
         cluster.tier(evict=should_evict)
-        old_counts = [sum_metric(name) for name in names]
+        old_counts = sum_page_server_metrics(cluster, names)
         for order_id in random.sample(range(1, order_count + 1), 20):
             start_time = time.monotonic()
             assert connection.execute("SELECT * FROM orders WHERE order_id = %s", [order_id]).rowcount == 1
             latencies.append(time.monotonic() - start_time)
-    get_count, key_count = (sum_metric(name) - old_count for name, old_count in zip(names, old_counts, strict=True))
+    new_counts = sum_page_server_metrics(cluster, names)
+    get_count, key_count = (new - old for new, old in zip(new_counts, old_counts, strict=True))
     return {
+        "cold keys": key_count,
         "GETs per cold key": round(get_count / max(1, key_count), 1),
         "look-up ms": round(statistics.median(latencies) * 1000, 1),
     }
@@ -379,9 +389,15 @@ def test_counts_level_off_under_steady_load(start_cluster, is_full_size, evictio
     cluster = start_cluster({"settings.fold_interval_ms": 200, **retention, **budgets})
     load_history(cluster, order_count)
     samples = []
+    old_get_count, old_fold_count = sample_background_gets(cluster)
     with PgbenchRun.start(cluster, LoadOptions(order_count, duration_seconds, mix="returns", rate=300)) as run:
         while run.is_running():
             samples.append(sample_sizes(cluster) | sample_look_up_cost(cluster, order_count, eviction == "by_command"))
+            get_count, fold_count = sample_background_gets(cluster)
+            samples[-1]["other GETs per fold"] = round(
+                (get_count - old_get_count) / max(1, fold_count - old_fold_count), 1
+            )
+            old_get_count, old_fold_count = get_count, fold_count
             print(time.strftime("%T"), json.dumps(samples[-1]), flush=True)
             time.sleep(duration_seconds / 100)
         run.wait_for_transactions()
@@ -399,7 +415,11 @@ def test_counts_level_off_under_steady_load(start_cluster, is_full_size, evictio
         return {name: values for name, values in selected if values[3] > factor * values[1] + slack}
 
     # Linear growth would make the last quarter's median 2.3 times the second's.
-    assert find_growth(("files", "of orders", "per data file", "objects", "KiB", "per cold key"), 1.5, 8) == {}
+    assert find_growth(("files", "of orders", "per data file", "objects", "KiB", "per fold"), 1.5, 8) == {}
+    # In a short run by budget, no order is evicted until late, so the second quarter has no ratio.
+    if eviction == "by_command" or medians["cold keys"][1] >= 10:
+        assert eviction == "by_budget" or medians["GETs per cold key"][1] > 0
+        assert find_growth(("per cold key",), 1.5, 8) == {}
     assert max(values[3] for name, values in medians.items() if name.endswith("resident MiB")) < 512
     if duration_seconds >= MIN_STEADY_MEMORY_SECONDS:
         assert find_growth(("anonymous MiB",), 1.05, 8) == {}

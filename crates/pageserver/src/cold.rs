@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::RwLock;
 use tokio::sync::Semaphore;
-use waterline_columnar::{ColumnStore, View};
+use waterline_columnar::{ColumnStore, GET_COUNTER, View};
 use waterline_types::{Lsn, Result, RowVersion, TableId, error};
 
 /// A cold read that takes longer fails, so that an object-store outage does not hold locks and clients.
@@ -81,7 +81,9 @@ impl ColdReader {
 
     pub async fn read_rows(&self, read: &ColdRead) -> Result<Vec<Option<RowVersion>>> {
         let start = std::time::Instant::now();
-        let rows = tokio::time::timeout(COLD_READ_TIMEOUT, self.read_column_files(read)).await.map_err(|_| {
+        let get_counter = metrics::counter!("waterline_pageserver_cold_gets_total");
+        let counted_read = GET_COUNTER.scope(get_counter, self.read_column_files(read));
+        let rows = tokio::time::timeout(COLD_READ_TIMEOUT, counted_read).await.map_err(|_| {
             error!(
                 ObjectStore,
                 "the object store did not answer a read of table {} within {COLD_READ_TIMEOUT:?}", read.table

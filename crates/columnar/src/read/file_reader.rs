@@ -38,6 +38,11 @@ const CACHE_ENTRY_OVERHEAD_BYTES: usize = 160;
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 const SWEEP_INTERVAL_PER_ITEM: Duration = Duration::from_micros(100);
 
+tokio::task_local! {
+    /// Counts the GETs that the future in its scope sends.
+    pub static GET_COUNTER: metrics::Counter;
+}
+
 /// A file and the offset of a section or page in it. Offset 0 stands for the whole file.
 type CacheKey = (FileId, u64);
 
@@ -478,6 +483,7 @@ impl FileReader {
             _ => convert_store_error(format_args!("reading {name}"), &cause),
         })?;
         self.0.request_count.fetch_add(1, Ordering::Relaxed);
+        let _ = GET_COUNTER.try_with(|counter| counter.increment(1));
         self.0.fetched_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         metrics::histogram!("waterline_column_get_seconds").record(start_time.elapsed());
         metrics::counter!("waterline_column_read_bytes_total").increment(bytes.len() as u64);

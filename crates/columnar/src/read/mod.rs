@@ -18,7 +18,7 @@ mod verification;
 mod view;
 
 pub use block::Row;
-pub use file_reader::FileReader;
+pub use file_reader::{FileReader, GET_COUNTER};
 pub use key_deletes::LocatedRows;
 pub use ordered_scan::OrderedScanOptions;
 pub use packed_rows::SortedRows;
