@@ -270,7 +270,7 @@ BATCHED_STATEMENTS = {
 @pytest.mark.parametrize("name", BATCHED_STATEMENTS)
 def test_one_locked_row_delays_only_itself(shared_cluster: Cluster, name: str) -> None:
     def count_requests() -> float:
-        return shared_cluster.get_metrics("compute-0")["waterline_client_requests_total"]
+        return shared_cluster.get_metrics("compute-0")["waterline_client_pooled_requests_total"]
 
     with Oracle.connect(shared_cluster) as oracle, ThreadPoolExecutor() as executor:
         connection, other = oracle.stored, oracle.nodes[1]
@@ -289,7 +289,7 @@ def test_one_locked_row_delays_only_itself(shared_cluster: Cluster, name: str) -
         expected |= {CONTENDED_ID: 0, 9000: -1} | ({7001: -7001} if name == "upsert" else {})
         assert sorted(result.result().fetchall()) == sorted(expected.items())
         # A batch whose version or lock check fails costs a request for each of its halves, not for each of its rows.
-        assert count_requests() - old_request_count < 500
+        assert 0 < count_requests() - old_request_count < 250
         other.execute("SET enable_seqscan = off")
         indexed_codes = other.execute("SELECT code FROM items WHERE code > -10000 ORDER BY code").fetchall()
         assert indexed_codes == other.execute("SELECT code FROM items ORDER BY code + 0").fetchall()

@@ -124,7 +124,7 @@ def test_lock_timeout_of_an_insert_is_not_a_skipped_row(shared_cluster: Cluster)
 
 def test_deleted_rows_do_not_split_their_batches(shared_cluster: Cluster) -> None:
     def count_requests() -> float:
-        return shared_cluster.get_metrics("compute-0")["waterline_client_requests_total"]
+        return shared_cluster.get_metrics("compute-0")["waterline_client_pooled_requests_total"]
 
     with open_sessions(shared_cluster, 0, 1) as (waiter, other):
         other.run_checked("CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs SELECT generate_series(1, 2000)")

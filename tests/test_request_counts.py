@@ -39,7 +39,7 @@ def loaded_cluster(shared_cluster: Cluster) -> Cluster:
 @pytest.mark.parametrize("name", STATEMENTS)
 def test_requests_are_batched(loaded_cluster: Cluster, name: str) -> None:
     def count_requests() -> float:
-        return loaded_cluster.get_metrics("compute-0")["waterline_client_requests_total"]
+        return loaded_cluster.get_metrics("compute-0")["waterline_client_pooled_requests_total"]
 
     with loaded_cluster.connect_postgres() as connection:
         connection.execute("SET enable_seqscan = off; BEGIN")

@@ -94,7 +94,7 @@ def oracle(shared_cluster: Cluster) -> Iterator[Oracle]:
 
 
 def count_requests(cluster: Cluster) -> float:
-    return cluster.get_metrics("compute-0")["waterline_client_requests_total"]
+    return cluster.get_metrics("compute-0")["waterline_client_pooled_requests_total"]
 
 
 def test_changes_match_heap_with_few_requests(shared_cluster: Cluster, oracle: Oracle) -> None:

@@ -12,9 +12,9 @@ def count_insert_requests(cluster: Cluster, configuration: str) -> float:
             f"""CREATE TABLE articles (id int PRIMARY KEY, body text,
                 words tsvector GENERATED ALWAYS AS (to_tsvector('{configuration}', body)) STORED)"""
         )
-        old_count = cluster.get_metrics("compute-0")["waterline_client_requests_total"]
+        old_count = cluster.get_metrics("compute-0")["waterline_client_pooled_requests_total"]
         session.run_checked(f"INSERT INTO articles SELECT generate_series(1, {ROW_COUNT}), 'running dogs'")
-        return cluster.get_metrics("compute-0")["waterline_client_requests_total"] - old_count
+        return cluster.get_metrics("compute-0")["waterline_client_pooled_requests_total"] - old_count
 
 
 def test_insert_with_stemmer(shared_cluster: Cluster) -> None:
