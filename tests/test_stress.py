@@ -38,7 +38,15 @@ PLANTED_VIOLATIONS = [
     ("refused_or_unsent_write", f"UPDATE operations SET outcome = 1 WHERE {IS_REFUND}"),
     ("refused_or_unsent_write", f"DELETE FROM operations WHERE {IS_REFUND}"),
     ("reply_differs_from_commit", f"UPDATE operations SET amount = amount + 1 WHERE {IS_REFUND}"),
-    ("undocumented_error", "INSERT INTO errors VALUES ('session', '23505', 'duplicate key', 1)"),
+    ("undocumented_error", "INSERT INTO errors VALUES ('session', '23505', 'duplicate key', 0, 0, 0)"),
+    # Before any fault, without a full disk, and on a compute node that had no fault.
+    ("error_without_cause", "INSERT INTO errors VALUES ('session', '40001', '', 0, 0, 1)"),
+    ("error_without_cause", f"INSERT INTO errors VALUES ('session', '53100', '', 0, 0, {FINAL_TIME})"),
+    (
+        "error_without_cause",
+        "DELETE FROM faults WHERE kind = 'machine stall';"
+        f"INSERT INTO errors VALUES ('session', '08006', '', 9, 0, {FINAL_TIME})",
+    ),
     ("compute_node_did_not_recover", f"UPDATE operations SET compute_index = 9, outcome = 2 WHERE {IS_REFUND}"),
     ("key_inserted_twice", COPY_RECEIPT.format(Kind.CLAIM_COUPON)),
     ("false_duplicate", INSERT_READ.format("-1 AS amount").replace("6 AS kind", "8 AS kind")),
@@ -116,3 +124,14 @@ def test_order_workload_keeps_the_promises_and_planted_violations_are_found(star
         records.execute(f"BEGIN; {sql}")
         assert name in find_violations(records, [name]), sql
         records.execute("ROLLBACK")
+
+
+@pytest.mark.timeout(1800)
+@pytest.mark.parametrize("role", ["log", "pageserver"])
+def test_order_workload_keeps_the_promises_at_a_disk_budget(start_cluster, tmp_path, role):
+    cluster = start_cluster(STRESS_SETTINGS | {f"{role}.disk_budget": "4MiB"}, **CLUSTER_OPTIONS)
+    load = Load(connection_count=32, process_count=1, rate=1000, snapshot_interval_seconds=1)
+    records = record_under_faults(cluster, Schedule(1, roles=[]), load, 2000, tmp_path, has_small_budget=True)
+    records.execute("SET threads = 1")
+    check_records(records)
+    assert records.execute(f"FROM errors WHERE code = '53100' AND message LIKE '%{role}-N%'").fetchall()

@@ -56,13 +56,19 @@ def create_network(cluster: Cluster) -> Iterator[Network]:
     with ExitStack() as stack:
         stack.callback(shutil.rmtree, override_directory)
         proxies = {}
-        for index, (name, own_port) in enumerate(ports.items()):
-            host, other_ports = f"127.1.0.{index + 1}", [port for port in ports.values() if port != own_port]
+        hosts = {name: f"127.1.0.{index + 1}" for index, name in enumerate(ports)}
+        for name, own_port in ports.items():
+            host, other_ports = hosts[name], [port for port in ports.values() if port != own_port]
             text = cluster.config_path.read_text().replace('data_directory = "', 'data_directory = "../')
             for port in other_ports:
                 text = text.replace(f'127.0.0.1:{port}"', f'{host}:{port}"')
+            if name in cluster.get_node_names("compute"):
+                # The other compute nodes use the address that this one registers, and not their configuration.
+                address = f'"127.0.0.1:{own_port}"'
+                text = text.replace(address, f'"{host}:{own_port}"\nlisten_address = {address}')
             (override_directory / f"{name}.toml").write_text(text)
-            command = [sys.executable, "-I", str(Path(__file__).with_name("proxy.py")), host, *map(str, other_ports)]
+            arguments = map(str, (host, own_port, json.dumps(hosts), *other_ports))
+            command = [sys.executable, "-I", str(Path(__file__).with_name("proxy.py")), *arguments]
             proxy = subprocess.Popen(
                 command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, start_new_session=True
             )

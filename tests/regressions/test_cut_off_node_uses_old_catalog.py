@@ -7,7 +7,7 @@ import psycopg
 import pytest
 
 from harness import Cluster, wait_until
-from harness.network import create_network
+from harness.network import Network, create_network
 from harness.sessions import open_sessions
 
 SCHEMA = """
@@ -55,7 +55,12 @@ def run_statement(connection: psycopg.Connection, statement: str) -> object:
     return cursor.fetchall()[0][0] if cursor.description else cursor.statusmessage
 
 
-def list_wrong_answers(cluster: Cluster, is_cut_off: bool) -> list[str]:
+def cut_off_node(network: Network, has_peer_link: bool) -> None:
+    links = network.list_links("compute-1")
+    network.set_blocked_links(link for link in links if not (has_peer_link and "compute-0" in link))
+
+
+def list_wrong_answers(cluster: Cluster, is_cut_off: bool, has_peer_link: bool = True) -> list[str]:
     with create_network(cluster) as network, ThreadPoolExecutor(len(STATEMENTS)) as executor:
         cluster.query(SCHEMA)
         connections = [cluster.connect_postgres(1) for _ in STATEMENTS]
@@ -63,7 +68,7 @@ def list_wrong_answers(cluster: Cluster, is_cut_off: bool) -> list[str]:
         list(executor.map(lambda connection: connection.execute("SELECT pg_sleep(0.5)"), connections))
         connections[0].execute(NEXT_ID)
         if is_cut_off:
-            network.isolate_node("compute-1")
+            cut_off_node(network, has_peer_link)
             time.sleep(6)
         owner = cluster.connect_postgres(0)
         owner.execute(CHANGES)
@@ -88,8 +93,9 @@ def list_wrong_answers(cluster: Cluster, is_cut_off: bool) -> list[str]:
         ]
 
 
-def test_cut_off_node_does_not_answer_from_its_old_catalog(cluster: Cluster):
-    wrong_answers = list_wrong_answers(cluster, is_cut_off=True)
+@pytest.mark.parametrize("has_peer_link", [True, False])
+def test_cut_off_node_does_not_answer_from_its_old_catalog(cluster: Cluster, has_peer_link: bool):
+    wrong_answers = list_wrong_answers(cluster, is_cut_off=True, has_peer_link=has_peer_link)
     assert not wrong_answers, "\n".join(wrong_answers)
 
 
@@ -103,7 +109,7 @@ def test_cut_off_node_runs_only_transaction_statements(start_cluster, settings):
     with create_network(cluster) as network, open_sessions(cluster, 1) as (session,):
         session.run_checked("SET statement_timeout = '2s'")
         session.run_checked("BEGIN")
-        network.isolate_node("compute-1")
+        cut_off_node(network, has_peer_link=True)
         cluster.query("CREATE TABLE new_table (id int)")
         assert session.run("SELECT to_regclass('public.new_table')") == "57014"
         assert session.run("ROLLBACK") == "ROLLBACK"

@@ -15,7 +15,11 @@ JSON_COLUMNS = {
         "totals": "struct(name text, aggregates bigint[])[]",
     },
     "definitions": dict.fromkeys(("compute_index", "expected", "actual"), "bigint"),
-    "errors": {"client": "text", "code": "text", "message": "text", "count": "bigint"},
+    "errors": {
+        **dict.fromkeys(("client", "code", "message"), "text"),
+        **dict.fromkeys(("compute_index", "start_time", "end_time"), "bigint"),
+    },
+    "faults": {**dict.fromkeys(("kind", "node_name"), "text"), **dict.fromkeys(("start_time", "end_time"), "bigint")},
 }
 EXAMPLE_COUNT = 3
 SUMMARY_QUERIES = (
@@ -39,8 +43,10 @@ SUMMARY_QUERIES = (
     "SELECT count(DISTINCT expected) AS definitions, count(*) AS reads_of_them FROM definitions",
     """SELECT reader, engine, count(*) AS snapshots, round(greatest(max(lag), 0) / 1e6, 1) AS max_lag_seconds
        FROM snapshot_headers LEFT JOIN (SELECT rank, lag FROM snapshot_lags) USING (rank) GROUP BY ALL ORDER BY ALL""",
-    """SELECT client, code, sum(count) AS count, left(arg_max(message, count), 110) AS commonest_message
+    """SELECT client, code, count(*) AS count, left(mode(message), 110) AS commonest_message
        FROM errors GROUP BY ALL ORDER BY ALL""",
+    """SELECT kind AS fault, count(*) AS count, round(sum(end_time - start_time) / 1e6) AS seconds
+       FROM faults GROUP BY ALL ORDER BY ALL""",
 )
 
 

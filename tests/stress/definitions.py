@@ -20,15 +20,19 @@ class DefinitionClient:
         self.compute_count = len(cluster.get_node_names("compute"))
         self.connections: dict[int, psycopg.Connection[Row]] = {}
         self.function_number = 0
+        self.last_start_times = [writer.machine.get_time()] * self.compute_count
 
     def execute_statement(self, compute_index: int, sql: str) -> psycopg.Cursor[Row] | None:
         """Returns `None` after an error."""
+        # A fault while the connection is idle shows in the next statement.
+        previous_start_time = self.last_start_times[compute_index]
+        self.last_start_times[compute_index] = self.writer.machine.get_time()
         try:
             if compute_index not in self.connections or self.connections[compute_index].closed:
                 self.connections[compute_index] = self.cluster.connect_postgres(compute_index)
             return self.connections[compute_index].execute(sql, prepare=sql.startswith("SELECT"))
         except psycopg.Error as error:
-            self.writer.add_error("ddl", error.sqlstate or "08006", str(error))
+            self.writer.add_error("ddl", error.sqlstate or "08006", str(error), compute_index, previous_start_time)
             return None
 
     def change_definition(self, version: int) -> None:

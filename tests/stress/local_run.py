@@ -5,11 +5,12 @@ from pathlib import Path
 
 import duckdb
 
-from faults.injector import Injector, Schedule
+from faults.injector import Fault, Injector, Schedule
 from faults.runner import CLUSTER_SETTINGS
 from harness import Cluster, wait_until
 from harness.network import create_network
 from stress.checker import load_records
+from stress.fault_log import FaultLog
 from stress.recorder import (
     RECOVERY_TIMEOUT_SECONDS,
     Load,
@@ -22,6 +23,9 @@ from stress.recorder import (
 from stress.snapshots import READERS
 
 RECOVERY_COMMIT_COUNT = 500
+# The large inserts are refused first. This many refusals include small writes.
+REFUSAL_COUNT = 200
+REFUSAL_TIMEOUT_SECONDS = 600
 # On one machine, requests are otherwise never held for a batch.
 # The defaults of nodes on separate machines.
 STRESS_SETTINGS = CLUSTER_SETTINGS | {
@@ -55,18 +59,50 @@ class LoadMonitor:
         self.cluster.wait_for_fold(RECOVERY_TIMEOUT_SECONDS)
 
 
+def exhaust_disk_budget(cluster: Cluster, monitor: LoadMonitor, fault_log: FaultLog) -> None:
+    """Stops tiering until the clients' writes are refused, and restarts the log leader and a page server then."""
+
+    def count_refusals() -> int:
+        paths = fault_log.machine.output_directory.glob("*-sessions-*.errors.json")
+        return sum(path.read_text().count('"53100"') for path in paths)
+
+    def wait_for_refusal() -> None:
+        old_count = count_refusals()
+        wait_until(lambda: count_refusals() >= old_count + REFUSAL_COUNT, "SQLSTATE 53100", REFUSAL_TIMEOUT_SECONDS)
+
+    transcoder_names = cluster.get_node_names("transcoder")
+    restarted_names = [wait_until(cluster.get_leader, "a log leader"), "pageserver-0"]
+    faults = [Fault("kill", name) for name in transcoder_names + restarted_names]
+    with fault_log.record_round([*faults, Fault("exhaust", "disk-budget")]):
+        monitor.record_event("kill every transcoder")
+        cluster.kill_node(*transcoder_names)
+        wait_for_refusal()
+        monitor.record_event(f"kill and restart {restarted_names}")
+        cluster.kill_node(*restarted_names)
+        cluster.restart_node(*restarted_names, is_waiting=False)
+        wait_until(cluster.get_leader, "a log leader")
+        wait_for_refusal()
+        monitor.record_event("restart the transcoders")
+        cluster.restart_node(*transcoder_names, is_waiting=False)
+        monitor.wait_for_full_service()
+
+
 def record_under_faults(
-    cluster: Cluster, schedule: Schedule, load: Load, order_count: int, directory: Path
+    cluster: Cluster, schedule: Schedule, load: Load, order_count: int, directory: Path, has_small_budget: bool = False
 ) -> duckdb.DuckDBPyConnection:
     """Returns the records. Fails with `TimeoutError` if service does not return."""
     with create_network(cluster) as network:
         create_tables(cluster, order_count)
-        with record_load(cluster, create_machine(0, directory), load) as recorder:
+        fault_log = FaultLog(cluster, create_machine(0, directory))
+        with fault_log.record_stalls(), record_load(cluster, fault_log.machine, load) as recorder:
             monitor = LoadMonitor(cluster, recorder)
             injector = Injector(cluster, monitor, network, schedule.seed)
             monitor.wait_for_full_service()
             for faults in injector.generate_rounds(schedule):
-                injector.run_round(faults)
+                with fault_log.record_round(faults):
+                    injector.run_round(faults)
+            if has_small_budget:
+                exhaust_disk_budget(cluster, monitor, fault_log)
             print(injector.fast_paths.format_counts())
             wait_until(
                 lambda: len(list(directory.glob("*.snapshots.json"))) == len(READERS),
@@ -74,4 +110,6 @@ def record_under_faults(
                 RECOVERY_TIMEOUT_SECONDS,
             )
         record_final_state(cluster, directory)
-    return load_records(directory, cluster.get_max_staleness_seconds(), clock_skew_ms=0)
+    records = load_records(directory, cluster.get_max_staleness_seconds(), clock_skew_ms=0)
+    records.execute(f"SET VARIABLE retention = {cluster.get_config()['settings']['retention_seconds'] * 10**6}")
+    return records

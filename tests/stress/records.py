@@ -4,7 +4,6 @@ import json
 import re
 import time
 from array import array
-from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import IntEnum
@@ -49,7 +48,7 @@ class RecordWriter:
     def __init__(self, machine: Machine, name: str) -> None:
         self.path_prefix = f"{machine.output_directory}/{machine.index}-{name}"
         self.operation_values, self.file_count = array("q"), 0
-        self.error_counts: Counter[tuple[str, str, str]] = Counter()
+        self.machine = machine
 
     def add_operation(self, values: Sequence[int]) -> None:
         self.operation_values.extend(values)
@@ -63,9 +62,11 @@ class RecordWriter:
         pyarrow.parquet.write_table(table, path, compression="zstd", use_dictionary=False)
         self.operation_values, self.file_count = array("q"), self.file_count + 1
 
-    def add_error(self, client: str, code: str, message: str) -> None:
-        """Errors that differ only in their numbers are counted together."""
-        self.error_counts[client, code, re.sub(r"\d[\da-f]*", "N", " ".join(message.split()))[:300]] += 1
+    def add_error(self, client: str, code: str, message: str, compute_index: int | None, start_time: int) -> None:
+        """`start_time` is the earliest time at which a fault could cause the error. Numbers in `message` become N."""
+        message = re.sub(r"\d[\da-f]*", "N", " ".join(message.split()))[:300]
+        times = {"start_time": start_time, "end_time": self.machine.get_time()}
+        self.add_json("errors", client=client, code=code, message=message, compute_index=compute_index, **times)
 
     def add_json(self, table_name: str, **row: object) -> None:
         with open(f"{self.path_prefix}.{table_name}.json", "a") as stream:
@@ -74,5 +75,3 @@ class RecordWriter:
     def close(self) -> None:
         if self.operation_values:
             self.flush_operations()
-        for (client, code, message), count in self.error_counts.items():
-            self.add_json("errors", client=client, code=code, message=message, count=count)

@@ -62,7 +62,7 @@ class SessionGroup:
         _, blocked_tasks = await asyncio.wait(tasks, timeout=STOP_TIMEOUT_SECONDS)
         for task in tasks:
             if task in blocked_tasks:
-                self.writer.add_error("session", "blocked", "no reply within STOP_TIMEOUT_SECONDS of the stop")
+                self.writer.add_error("session", "blocked", "no reply within STOP_TIMEOUT_SECONDS of the stop", None, 0)
                 task.cancel()
             else:
                 task.result()
@@ -74,16 +74,17 @@ class SessionGroup:
         generator = self.workload.generator
         await asyncio.sleep(generator.random() * self.options.connection_count / 100)
         while not self.is_stopping:
+            start_time = self.options.machine.get_time()
             try:
                 url = self.options.postgres_urls[compute_index]
                 connection = await Connection.connect(url, is_prepared=generator.random() < 0.9)
             except psycopg.OperationalError as error:
-                self.writer.add_error("connect", "08001", str(error))
+                self.writer.add_error("connect", "08001", str(error), compute_index, start_time)
                 await asyncio.sleep(ERROR_DELAY_SECONDS * 10 * generator.random())
                 continue
             try:
                 has_timeout = client_index // len(self.options.postgres_urls) % CLIENTS_PER_STATEMENT_TIMEOUT == 1
-                await Session(self, connection, compute_index).run_operations(has_timeout)
+                await Session(self, connection, compute_index).run_operations(has_timeout, start_time)
             finally:
                 connection.close()
 
@@ -94,12 +95,15 @@ class Session:
     def __init__(self, group: SessionGroup, connection: Connection, compute_index: int) -> None:
         self.group, self.connection, self.compute_index = group, connection, compute_index
         self.generator, self.session_id, self.sequence = group.workload.generator, next(group.session_ids), 0
-        self.outcome = Outcome.REFUSED
+        self.outcome, self.isolation_level = Outcome.REFUSED, "READ COMMITTED"
         self.reply: tuple[int, ...] = NO_REPLY
 
-    async def run_operations(self, has_timeout: bool) -> None:
+    async def run_operations(self, has_timeout: bool, start_time: int) -> None:
         options, due_time = self.group.options, time.monotonic()
         while not self.group.is_stopping and self.connection.is_open():
+            # A fault while the connection is idle shows in the next operation.
+            previous_start_time, start_time = start_time, options.machine.get_time()
+            self.isolation_level = "READ COMMITTED"
             try:
                 if self.connection.is_in_transaction():
                     await self.connection.execute("ROLLBACK")
@@ -108,11 +112,12 @@ class Session:
                 await self.record_operation(self.group.workload.create_request())
             except StatementError as error:
                 code = "timeout" if has_timeout and error.sqlstate == "57014" else error.sqlstate
-                self.group.writer.add_error("session", code, str(error))
+                code = "conflict" if code == "40001" and self.isolation_level != "READ COMMITTED" else code
+                self.group.writer.add_error("session", code, str(error), self.compute_index, previous_start_time)
                 if self.outcome == Outcome.UNKNOWN:
                     # An application keeps a usable connection.
                     self.session_id, self.outcome = next(self.group.session_ids), Outcome.REFUSED
-                if code not in ("40001", "P0001", "timeout", "claimed"):
+                if code not in ("40001", "conflict", "P0001", "timeout", "claimed"):
                     await asyncio.sleep(ERROR_DELAY_SECONDS)
             if options.rate:
                 now = time.monotonic()
@@ -151,6 +156,7 @@ class Session:
     async def run_interactive(self, kind: Kind, parameters: tuple[int, ...]) -> None:
         self.outcome = Outcome.REFUSED
         level = "SERIALIZABLE" if kind == Kind.ADVANCE_COUNTER else self.generator.choice(ISOLATION_LEVELS)
+        self.isolation_level = level
         await self.connection.execute(f"BEGIN ISOLATION LEVEL {level}")
         self.reply = await self.fetch_reply(kind, parameters)
         if kind == Kind.LOAD_EVENTS:

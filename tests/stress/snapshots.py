@@ -57,6 +57,12 @@ class SnapshotReader:
         self.transaction: psycopg.Connection[Row] | None = None
         self.transaction_deadline = 0.0
         self.transaction_rows: list[Row] = []
+        # The node of the current read, and when its position, transaction or attachment began.
+        self.compute_index, self.start_time = 0, 0
+
+    def choose_compute_index(self) -> int:
+        self.compute_index = self.choose_node_index("compute")
+        return self.compute_index
 
     def choose_node_index(self, role: str) -> int:
         return random.randrange(len(self.cluster.get_node_names(role)))
@@ -81,13 +87,14 @@ class SnapshotReader:
 
     def read_position(self) -> None:
         """Reads an earlier LSN, whose rows have since moved to another tier. Its times are those of taking the LSN."""
-        compute_index = self.choose_node_index("compute")
+        compute_index = self.choose_compute_index()
         if not self.positions or random.random() < 0.3:
             with self.cluster.connect_postgres(compute_index) as connection:
                 start_time = self.machine.get_time()
                 [(lsn,)] = connection.execute("SELECT waterline.current_lsn()")
                 self.positions.append((start_time, self.machine.get_time(), lsn))
         start_time, end_time, lsn = random.choice(self.positions)
+        self.start_time = start_time
         engine: Engine = "postgres" if random.random() < 0.3 else "query-server"
         rows = self.cluster.query(SNAPSHOT_QUERY, engine, compute_index, at_lsn=lsn)
         self.add_snapshot(engine, (start_time, end_time), rows, lsn)
@@ -98,12 +105,13 @@ class SnapshotReader:
             # An error ends the transaction.
             deadline, self.transaction_deadline = self.transaction_deadline, 0
             if sorted(self.transaction.execute(SNAPSHOT_QUERY)) != self.transaction_rows:
-                self.writer.add_error("postgres", "wrong", "the snapshot of a transaction has changed")
+                self.writer.add_error("postgres", "wrong", "the snapshot of a transaction has changed", None, 0)
             self.transaction_deadline = deadline
             return
         if self.transaction:
             self.transaction.close()
-        self.transaction = self.cluster.connect_postgres(self.choose_node_index("compute"))
+        self.start_time = self.machine.get_time()
+        self.transaction = self.cluster.connect_postgres(self.choose_compute_index())
         self.transaction.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
         start_time = self.machine.get_time()
         self.transaction_rows = sorted(self.transaction.execute(SNAPSHOT_QUERY))
@@ -123,10 +131,12 @@ class SnapshotReader:
         self.is_attached = self.name == "old-attachment"
 
     def read_snapshot(self) -> None:
+        if not (self.transaction or self.is_attached):
+            self.start_time = self.machine.get_time()
         try:
             match self.name:
                 case "postgres" | "query-server":
-                    self.read_newest(self.name, self.choose_node_index("compute"))
+                    self.read_newest(self.name, self.choose_compute_index())
                 case "position":
                     self.read_position()
                 case "transaction":
@@ -134,10 +144,12 @@ class SnapshotReader:
                 case _:
                     self.read_catalog()
         except psycopg.Error as error:
-            self.writer.add_error("postgres", error.sqlstate or "08006", str(error))
+            self.writer.add_error(
+                "postgres", error.sqlstate or "08006", str(error), self.compute_index, self.start_time
+            )
         except (duckdb.Error, adbc_driver_manager.Error, OSError) as error:
             code = "unexpected" if re.search(UNEXPECTED_ERROR_PATTERN, str(error)) else type(error).__name__
-            self.writer.add_error("analytics", code, str(error))
+            self.writer.add_error("analytics", code, str(error), None, self.start_time)
 
 
 def run_reader(cluster: Cluster, machine: Machine, name: str, interval_seconds: float, stop_event: Event) -> None:

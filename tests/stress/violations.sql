@@ -24,8 +24,31 @@ WHERE (outcome_name = 'acknowledged' OR o.customer_id + o.order_id + o.product_i
 CREATE OR REPLACE TEMPORARY VIEW violation_undocumented_error AS
 FROM errors
 WHERE (client <> 'analytics' OR code = 'unexpected')
-  AND NOT regexp_full_match(code, '08...|57P0[1235]|40001|53100|58000|58030|P0001|timeout|claimed')
+  AND NOT regexp_full_match(code, '08...|57P0[1235]|40001|53100|58000|58030|P0001|timeout|claimed|conflict')
   AND NOT (client = 'postgres' AND code = '72000');
+
+-- The roles whose faults explain each error. A fault of the client's own compute node explains those with 'compute'.
+CREATE OR REPLACE TEMPORARY TABLE error_causes AS FROM (VALUES
+    ('0800[036]|57P0[125]', ['compute']),
+    ('08001|08007|57P03|40001|58000|72000', ['compute', 'log', 'pageserver']),
+    ('58030', ['object-store']),
+    ('53100', ['disk-budget']),
+    ('analytics', ['log', 'pageserver', 'transcoder', 'metadata', 'query', 'object-store'])
+) AS error_causes (code_pattern, roles);
+
+-- Only a local run records its faults. A `node_name` can also be a role, which stands for each of its nodes.
+CREATE OR REPLACE TEMPORARY VIEW violation_error_without_cause AS
+SELECT e.* FROM errors AS e
+JOIN error_causes ON regexp_full_match(CASE client WHEN 'analytics' THEN client ELSE code END, code_pattern)
+WHERE EXISTS (FROM faults)
+  AND NOT ((code = '72000' OR client = 'analytics') AND e.end_time - e.start_time > getvariable('retention'))
+  -- The position of an attachment may be nearly stale when it is made.
+  AND NOT (client = 'analytics' AND message LIKE '%position N is stale%')
+  AND NOT EXISTS (
+      FROM faults AS f
+      WHERE f.start_time <= e.end_time AND e.start_time <= f.end_time
+        AND list_contains(roles, regexp_replace(node_name, '-\d+$', ''))
+        AND (node_name NOT LIKE 'compute-%' OR node_name = 'compute-' || compute_index));
 
 -- The faults were repaired before the end of the record, and yet a compute node commits nothing in its last 30 s.
 CREATE OR REPLACE TEMPORARY VIEW violation_compute_node_did_not_recover AS
