@@ -8,6 +8,6 @@ Found by a model that tested the core under faults and overload.
 
 **Fix.** An attempt that lasted over a second and ended with a move of shards restarts the timeout.
 
-**Cost.** A failover in a real outage can restart `retry_timeout_ms`.
+**Cost.** None, since the fix of `layout_change_restarts_retry_timeout`.
 
 **Test.** `tests/regressions/test_lock_wait_fails_in_rolling_restart.py`, which fails on a0916a8.

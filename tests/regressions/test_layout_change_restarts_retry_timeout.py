@@ -26,7 +26,6 @@ def check_failure_time(cluster: Cluster, is_paused: bool) -> None:
                 cluster.resume_node(*node_names)
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_paused_page_servers(start_cluster) -> None:
     check_failure_time(start_cluster(computes=1), is_paused=True)
 

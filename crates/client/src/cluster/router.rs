@@ -243,9 +243,16 @@ impl Router {
                 }
             }
             let Some(error) = last_error else { return Ok(()) };
-            // The failure of a lock wait is a new one. Such an attempt outlasts the timeout, or lasts until shards move.
+            // The failure of a lock wait is a new one. Such an attempt outlasts the timeout, or lasts until shards move
+            // while its server answers probes.
             let has_moved = error.kind == ErrorKind::WrongNode || self.routes.read().layout_lsn != layout_lsn;
-            let min_wait = if has_moved { MIN_INTERRUPTED_WAIT.min(self.retry_timeout) } else { self.retry_timeout };
+            let is_responsive = |(server, group): &(Option<Arc<Server>>, ShardSet)| {
+                group.iter().all(|shard| !shards.contains(shard))
+                    || server.as_ref().is_some_and(|server| !server.is_suspected.load(Ordering::Relaxed))
+            };
+            let was_interrupted = has_moved && groups.iter().all(is_responsive);
+            let min_wait =
+                if was_interrupted { MIN_INTERRUPTED_WAIT.min(self.retry_timeout) } else { self.retry_timeout };
             if attempt_start.is_none_or(|start| start.elapsed() > min_wait) {
                 first_failure = Some(Instant::now());
             }
