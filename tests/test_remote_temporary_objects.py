@@ -81,6 +81,32 @@ GROUPS = [
             "REASSIGN OWNED BY {role} TO postgres; DROP ROLE {role}",
             "REASSIGN OWNED BY {role} TO postgres; DROP OWNED BY {role}; DROP ROLE {role}",
             "CREATE ROLE new_{role}; REASSIGN OWNED BY {role} TO new_{role}; DROP OWNED BY {role}; DROP ROLE {role}",
+            "BEGIN; SAVEPOINT first; DROP OWNED BY {role}; ROLLBACK TO first; CREATE TABLE carts (); COMMIT",
+            "BEGIN; SAVEPOINT first; DROP OWNED BY {role}; ROLLBACK TO first; DROP TABLE returns; COMMIT",
+            "REASSIGN OWNED BY {role} TO {role}; DROP ROLE {role}",
+        ]
+        + [
+            "CREATE ROLE new_{role}; " + commit + "REASSIGN OWNED BY {role} TO new_{role}; " + change
+            for commit in ("", "COMMIT; ")
+            for change in (
+                "DROP ROLE new_{role}",
+                "DROP OWNED BY {role}, new_{role}; DROP ROLE {role}, new_{role}",
+                """DROP OWNED BY {role}; DROP ROLE {role};
+                   REASSIGN OWNED BY new_{role} TO postgres; DROP ROLE new_{role}""",
+            )
+        ],
+    ),
+    (
+        """CREATE ROLE new_{role} SUPERUSER; SET ROLE {role}; CREATE TABLE carts (id serial);
+           CREATE TEMPORARY TABLE drafts (LIKE carts INCLUDING ALL);
+           SET ROLE new_{role}; CREATE TEMPORARY VIEW totals AS TABLE drafts; RESET ROLE""",
+        "SELECT relname FROM pg_class WHERE relnamespace = pg_my_temp_schema() ORDER BY 1",
+        [
+            "DROP OWNED BY {role}",
+            "DROP OWNED BY {role} CASCADE; DROP ROLE {role}, new_{role}",
+            "DROP OWNED BY {role} CASCADE; REASSIGN OWNED BY new_{role} TO postgres",
+            "DROP OWNED BY {role}, new_{role}",
+            "DROP OWNED BY new_{role}, {role}",
         ],
     ),
 ]

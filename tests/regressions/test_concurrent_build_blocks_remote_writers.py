@@ -29,7 +29,6 @@ def check_insert_completes(cluster: Cluster, statement: str) -> None:
 @pytest.mark.parametrize(
     "statement", ["CREATE INDEX CONCURRENTLY ON orders (total)", "REINDEX INDEX CONCURRENTLY by_total"]
 )
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_insert_during_build(shared_cluster: Cluster, statement: str):
     check_insert_completes(shared_cluster, statement)
 

@@ -2,8 +2,6 @@
 
 from concurrent.futures import wait
 
-import pytest
-
 from harness import Cluster
 from harness.sessions import get_summary, open_sessions
 
@@ -19,7 +17,6 @@ def check_transactions_commit(cluster: Cluster, statement: str) -> None:
         assert get_summary(grant) != "40P01"
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_database_setting(shared_cluster: Cluster):
     check_transactions_commit(shared_cluster, "ALTER DATABASE postgres SET work_mem = '5MB'")
 

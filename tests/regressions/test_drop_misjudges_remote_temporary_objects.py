@@ -47,7 +47,6 @@ def check_drop_outcome(cluster: Cluster, case: str, compute_index: int) -> None:
 
 
 @pytest.mark.parametrize("case", CASES)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_objects_on_other_node(shared_cluster: Cluster, case: str):
     check_drop_outcome(shared_cluster, case, compute_index=1)
 

@@ -24,7 +24,6 @@ def check_later_table_remains(cluster: Cluster, statement: str, compute_index: i
 
 
 @pytest.mark.parametrize("statement", STATEMENTS)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_table_on_other_node(cluster: Cluster, statement: str):
     check_later_table_remains(cluster, statement, compute_index=1)
 

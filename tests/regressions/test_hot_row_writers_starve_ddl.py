@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Cluster
+from harness.sessions import open_sessions
 
 WRITER_COUNT = 8
 # The seconds for which each transaction locks the row, and the `lock_timeout` of the DDL.
@@ -38,7 +39,6 @@ def add_column_beside_writers(cluster: Cluster, compute_index: int, lock_seconds
 
 
 @pytest.mark.parametrize("case", CASES)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_writers_on_other_node(shared_cluster: Cluster, case):
     add_column_beside_writers(shared_cluster, 1, *case)
 
@@ -46,3 +46,14 @@ def test_writers_on_other_node(shared_cluster: Cluster, case):
 @pytest.mark.parametrize("case", CASES)
 def test_writers_on_same_node_control(shared_cluster: Cluster, case):
     add_column_beside_writers(shared_cluster, 0, *case)
+
+
+def test_row_holder_passes_queued_request(shared_cluster: Cluster):
+    """The table's holder waits for a row whose holder is queued behind the DDL, so the request must leave the queue."""
+    with open_sessions(shared_cluster, 0, 1, 1) as (migration, table_holder, row_holder):
+        migration.run_checked("CREATE TABLE orders (); CREATE TABLE counters AS SELECT 1 AS id")
+        row_holder.run_checked("BEGIN; SELECT FROM counters FOR UPDATE")
+        row_lock = table_holder.start_blocked("BEGIN; TABLE orders; SELECT FROM counters FOR UPDATE; COMMIT")
+        change = migration.start_blocked("ALTER TABLE orders ADD note text")
+        row_holder.run_checked("TABLE orders; COMMIT")
+        assert [row_lock.result().sqlstate, change.result().sqlstate] == [None, None]

@@ -44,7 +44,6 @@ def interrupt_lock_waits(cluster: Cluster, interruption: str, reader_compute_ind
 
 
 @pytest.mark.parametrize("interruption", ["cancel", "terminate", "kill"])
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_node_survives_interrupted_remote_wait(cluster: Cluster, interruption: str):
     interrupt_lock_waits(cluster, interruption, reader_compute_index=1)
 

@@ -72,7 +72,7 @@ unsafe extern "C-unwind" fn observe_object_access(
     // The single-user process that prepares a new data directory has no sessions, although the gateway may still list old ones.
     if is_drop && pg_sys::IsUnderPostmaster && object != pg_sys::MyDatabaseId && !is_template(object) {
         close_sessions(object, IS_DROP_FORCED.get());
-        crate::ddl::begin_database_drop();
+        crate::ddl::begin_database_drop(object);
     }
 }
 

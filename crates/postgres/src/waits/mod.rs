@@ -6,6 +6,7 @@
 mod local_waits;
 mod reporter;
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU32, Ordering};
 
@@ -47,15 +48,24 @@ unsafe fn is_waiting_for_storage(process: *mut pg_sys::PGPROC) -> bool {
     }
 }
 
-/// Returns whether `pid` waits for a lock of PostgreSQL, and no holder waits for any lock, another node or the catalog.
-pub unsafe fn waits_for_running_holders(pid: i32) -> bool {
-    let mut waits = local_waits::list_local_waits();
-    waits.retain(|wait| (*wait.waiter).pid == pid);
-    !waits.is_empty()
-        && !waits.iter().filter_map(|wait| pg_sys::BackendPidGetProc(wait.holder_pid).as_mut()).any(|holder| {
-            let events = [LOCK_WAIT_EVENT, crate::ddl::peers::PEER_WAIT_EVENT, pg_sys::PG_WAIT_EXTENSION];
-            !holder.waitLock.is_null() || events.contains(&get_wait_event(holder).load(Ordering::Relaxed))
-        })
+/// Returns the processes that hold or await a lock of PostgreSQL ahead of `pid`.
+pub unsafe fn list_local_holders(pid: i32) -> BTreeSet<i32> {
+    let waits = local_waits::list_local_waits().into_iter();
+    waits.filter(|wait| (*wait.waiter).pid == pid).map(|wait| wait.holder_pid).collect()
+}
+
+/// Returns whether one of `pids` waits for another node, the catalog or a lock, except for a row that another of them holds.
+pub unsafe fn has_external_wait(pids: &BTreeSet<i32>) -> bool {
+    let waits = LazyCell::new(|| store::try_run_separately(|storage| block_on(storage.list_lock_waits())));
+    pids.iter().filter_map(|&pid| pg_sys::BackendPidGetProc(pid).as_mut()).any(|process| {
+        !process.waitLock.is_null()
+            || match get_wait_event(process).load(Ordering::Relaxed) {
+                LOCK_WAIT_EVENT => {
+                    !waits.as_ref().is_ok_and(|waits| list_holder_pids(waits, process.pid).is_subset(pids))
+                }
+                event => [crate::ddl::peers::PEER_WAIT_EVENT, pg_sys::PG_WAIT_EXTENSION].contains(&event),
+            }
+    })
 }
 
 /// Returns the processes that block the transactions of `pid` in storage.

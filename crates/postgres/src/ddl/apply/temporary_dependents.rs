@@ -8,14 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use pgrx::pg_sys::{self, DependencyType, FormData_pg_attribute, ObjectAddress};
 use serde::{Deserialize, Serialize};
 
+use super::temporary_owners::OwnerChange;
 use super::{temporary_children, temporary_owners};
 use crate::ddl::catalog::{self, Catalog, DependencyForm, RowChange, get_form, to_string};
 use crate::ddl::statements::type_changes::{has_same_type, list_temporary_users};
 use crate::error::Report;
 use crate::local::BackendLocal;
 
-/// The temporary objects that the served transaction has dropped by CASCADE, and that exist until its entry is applied. Each
-/// has the index of that request.
+/// The temporary objects that the served transaction has dropped by CASCADE or DROP OWNED, and that exist until its entry is
+/// applied. Each has the index of that request.
 static CASCADED_OBJECTS: BackendLocal<RefCell<BTreeMap<CatalogObject, usize>>> =
     BackendLocal::new(RefCell::new(BTreeMap::new()));
 
@@ -39,18 +40,17 @@ pub enum ObjectChange {
     AlterTypeRestrict,
     ValidateDomain,
     /// DROP OWNED or REASSIGN OWNED, of a role.
-    ChangeOwned,
-    DropRole {
-        /// An `OwnerChange` of the transaction will free the role of its objects in the current database.
-        is_disowned: bool,
-        /// One will also remove its privileges there.
-        is_revoked: bool,
-    },
+    ChangeOwned(OwnerChange),
+    DropRole,
 }
 
 impl CatalogObject {
     pub fn new(catalog: pg_sys::Oid, oid: pg_sys::Oid) -> Self {
         Self { catalog: catalog.into(), oid: oid.into(), column: 0 }
+    }
+
+    pub fn from_address(address: ObjectAddress) -> Self {
+        Self { column: address.objectSubId, ..Self::new(address.classId, address.objectId) }
     }
 
     pub fn to_address(self) -> ObjectAddress {
@@ -109,15 +109,19 @@ impl CatalogObject {
         for (row, _) in self.list_temporary_dependents() {
             let dependent = Self::from_dependent(&row);
             for object in [dependent, dependent.find_deletion_target()] {
-                if !CASCADED_OBJECTS.borrow().contains_key(&object) {
-                    CASCADED_OBJECTS.borrow_mut().insert(object, request_index);
-                    object.record_cascade(request_index);
-                }
+                object.record_drop(request_index);
             }
         }
     }
 
-    fn is_cascaded(self) -> bool {
+    pub unsafe fn record_drop(self, request_index: usize) {
+        if !CASCADED_OBJECTS.borrow().contains_key(&self) {
+            CASCADED_OBJECTS.borrow_mut().insert(self, request_index);
+            self.record_cascade(request_index);
+        }
+    }
+
+    pub fn is_cascaded(self) -> bool {
         [self, Self { column: 0, ..self }].iter().any(|object| CASCADED_OBJECTS.borrow().contains_key(object))
     }
 
@@ -133,6 +137,7 @@ impl CatalogObject {
 /// Waits for the users of the dependent temporary objects, and raises PostgreSQL's error if one forbids its change.
 pub unsafe fn check_changes(changes: &[(CatalogObject, ObjectChange)], request_index: usize) {
     CASCADED_OBJECTS.borrow_mut().retain(|_, index| *index < request_index);
+    temporary_owners::truncate_changes(request_index);
     for &(object, change) in changes {
         let find_table = |tables: Vec<pg_sys::Oid>| {
             let tables =
@@ -156,10 +161,8 @@ pub unsafe fn check_changes(changes: &[(CatalogObject, ObjectChange)], request_i
             ObjectChange::ValidateDomain => {
                 refuse_for(find_table(list_temporary_users(object.oid.into())), "0A000", "validate")
             }
-            ObjectChange::ChangeOwned => temporary_owners::lock_objects(object.oid),
-            ObjectChange::DropRole { is_disowned, is_revoked } => {
-                temporary_owners::check_role_is_unused(object.oid, is_disowned, is_revoked)
-            }
+            ObjectChange::ChangeOwned(action) => temporary_owners::record_change(object.oid, action, request_index),
+            ObjectChange::DropRole => temporary_owners::check_role_is_unused(object.oid),
         }
     }
 }

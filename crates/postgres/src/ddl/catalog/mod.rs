@@ -20,6 +20,7 @@ pub const ATTRIBUTE: u32 = 1249;
 pub const ATTRIBUTE_DEFAULT: u32 = 2604;
 pub const CLASS: u32 = 1259;
 pub const DATABASE: u32 = 1262;
+pub const DB_ROLE_SETTING: u32 = 2964;
 pub const DEPEND: u32 = 2608;
 pub const ENUM: u32 = 3501;
 pub const INDEX: u32 = 2610;

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use super::libpq::{Failure, PeerConnection};
 use super::{Peer, PeerRequest, RESPONSE_TIMEOUT, build_query, connect, liveness};
+use crate::ddl::statements::concurrent_index;
 use crate::transaction::is_interrupted;
 
 /// A request that is not extended for this long leaves the queue and is sent again, which lets the requests behind it pass.
@@ -28,7 +29,9 @@ impl Peer {
         let (request, timeout_ms) = (build_query(request), get_timeout().as_millis().max(1));
         self.connection
             .send_query(&format!("SAVEPOINT locks; SET LOCAL lock_timeout = {timeout_ms}; {request}; RELEASE locks"))?;
-        let (mut response_deadline, mut extension_connection, mut can_extend) = (get_response_deadline(), None, true);
+        let (mut response_deadline, mut extension_connection) = (get_response_deadline(), None);
+        // PostgreSQL's concurrent build blocks no writer, so a holder's client may wait for a writer behind the request.
+        let mut can_extend = !concurrent_index::is_running_build();
         let result = loop {
             match self.connection.finish_query(response_deadline.min(Instant::now() + EXTENSION_INTERVAL)) {
                 Err(Failure::Timeout) if Instant::now() < response_deadline => {}

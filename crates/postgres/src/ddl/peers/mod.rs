@@ -25,7 +25,6 @@ use waterline_types::{ClusterId, Lsn, SequenceId};
 use self::libpq::{Failure, PeerConnection};
 use self::nodes::Node;
 use crate::ddl::apply::temporary_dependents::{CatalogObject, ObjectChange};
-use crate::ddl::apply::temporary_owners::OwnerChange;
 use crate::ddl::catalog::store::{self, HistoryEntry};
 use crate::ddl::catalog::to_string;
 use crate::ddl::locks::{HeldLock, TopOwnerScope};
@@ -79,7 +78,8 @@ pub enum PeerRequest {
     Prepare {
         version: u64,
         entry: Option<HistoryEntry>,
-        owner_changes: Vec<OwnerChange>,
+        /// The number of `CheckTemporaryDependents` requests that were not rolled back.
+        request_count: usize,
     },
     Apply {
         version: u64,

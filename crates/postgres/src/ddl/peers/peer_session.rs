@@ -70,10 +70,10 @@ unsafe fn serve_request(request: PeerRequest) {
                 }
             }
         }
-        PeerRequest::Prepare { version, entry, owner_changes } => {
+        PeerRequest::Prepare { version, entry, request_count } => {
             progress::wait_for_version(version - 1);
             APPLY_LOCK.acquire();
-            apply::temporary_owners::begin_changes(owner_changes);
+            apply::temporary_owners::begin_changes(request_count);
             entry.iter().for_each(|entry| apply::apply_changes(entry));
             IS_ENTRY_WRITTEN.set(entry.is_some());
             IS_PREPARED.set(true);
@@ -120,7 +120,7 @@ pub unsafe fn end_transaction(is_committed: bool) {
         IS_ENTRY_WRITTEN.set(false);
         expire_sequence_ranges();
         HAS_EXCLUDED_WRITERS.set(false);
-        apply::temporary_owners::clear_changes();
+        apply::temporary_owners::truncate_changes(0);
         apply::temporary_dependents::clear_cascaded_objects();
         nodes::end_peer_transaction();
     }

@@ -15,6 +15,7 @@ use crate::ddl::shared::{PeerTransaction, get_state};
 use crate::error::Report;
 use crate::local::BackendLocal;
 use crate::pool::interrupts::disable_timeout;
+use crate::waits;
 
 const CHECK_INTERVAL_MS: c_int = 10;
 
@@ -23,11 +24,17 @@ static TIMER: BackendLocal<Cell<Option<c_int>>> = BackendLocal::new(Cell::new(No
 unsafe extern "C-unwind" {
     fn RegisterTimeout(id: c_int, handler: unsafe extern "C" fn()) -> c_int;
     fn enable_timeout_every(id: c_int, first_time: pg_sys::TimestampTz, interval_ms: c_int);
+    /// The wrapper in `pg_sys` changes the exception stack, which a signal handler must not do.
+    fn GetCurrentTimestamp() -> pg_sys::TimestampTz;
 }
 
 /// Runs in a signal handler, which sets the latch.
 unsafe extern "C" fn cancel_expired_wait() {
-    let is_expired = |entry: &PeerTransaction| entry.wait_deadline.load(SeqCst) <= pg_sys::GetCurrentTimestamp();
+    // A FATAL error does not drop `TimerScope`, so the timer still fires after `MyProc` has become null.
+    if pg_sys::proc_exit_inprogress {
+        return;
+    }
+    let is_expired = |entry: &PeerTransaction| entry.wait_deadline.load(SeqCst) <= GetCurrentTimestamp();
     if !(*pg_sys::MyProc).waitLock.is_null() && find_peer_transaction().is_some_and(is_expired) {
         (pg_sys::QueryCancelPending, pg_sys::InterruptPending) = (1, 1);
     }
@@ -54,7 +61,7 @@ pub unsafe fn run_with_deadline(serve_request: impl FnOnce()) {
     let timer = TIMER.get().unwrap_or_else(|| RegisterTimeout(USER_TIMEOUT, cancel_expired_wait));
     TIMER.set(Some(timer));
     let scope = TimerScope(timer, (&raw mut pg_sys::LockTimeout).replace(0));
-    let deadline = pg_sys::GetCurrentTimestamp() + i64::from(scope.1) * 1000;
+    let deadline = GetCurrentTimestamp() + i64::from(scope.1) * 1000;
     entry.wait_deadline.store(deadline, SeqCst);
     enable_timeout_every(timer, deadline, CHECK_INTERVAL_MS);
     serve_request();
@@ -64,11 +71,18 @@ pub unsafe fn run_with_deadline(serve_request: impl FnOnce()) {
 }
 
 /// Lets the session with `token` wait for `timeout` from now. Fails if that does not wait, since its response may have been lost.
-/// Also fails if it waits for a process that is blocked itself, which may need a request behind it in the queue to pass.
+/// Also fails if its holders are blocked and none has ended since the last call. They may need a request behind it in the queue
+/// to pass.
 pub unsafe fn extend_wait(token: u64, timeout: Duration) {
-    let entry = get_state().peer_transactions.iter().find(|entry| {
-        entry.token.load(SeqCst) == token && crate::waits::waits_for_running_holders(entry.pid.load(SeqCst))
-    });
+    /// A session extends only one attempt.
+    static HOLDER_COUNT: BackendLocal<Cell<usize>> = BackendLocal::new(Cell::new(0));
+    let can_extend = |pid| {
+        let holders = waits::list_local_holders(pid);
+        let has_advanced = holders.len() < HOLDER_COUNT.replace(holders.len());
+        !holders.is_empty() && (has_advanced || !waits::has_external_wait(&holders))
+    };
+    let mut entries = get_state().peer_transactions.iter();
+    let entry = entries.find(|entry| entry.token.load(SeqCst) == token && can_extend(entry.pid.load(SeqCst)));
     let entry = entry.unwrap_or_else(|| Report::new("55P03", "the lock wait cannot be extended").raise());
-    entry.wait_deadline.store(pg_sys::GetCurrentTimestamp() + timeout.as_micros() as i64, SeqCst);
+    entry.wait_deadline.store(GetCurrentTimestamp() + timeout.as_micros() as i64, SeqCst);
 }

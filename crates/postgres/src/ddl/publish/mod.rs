@@ -133,8 +133,8 @@ unsafe fn publish_changes() {
     descriptors::discard_temporary_storage(&captured);
     local_objects::remove_local_rows(&mut captured);
     // Other nodes commit a change of their temporary objects only together with an entry, which may be empty.
-    let owner_changes = remote_dependents::list_owner_changes();
-    if captured.is_empty() && owner_changes.is_empty() {
+    let has_owner_changes = remote_dependents::has_owner_changes();
+    if captured.is_empty() && !has_owner_changes {
         return;
     }
     captured.iter().for_each(|each| refusals::check_catalog(each.catalog.oid));
@@ -149,7 +149,7 @@ unsafe fn publish_changes() {
     let writer_locks = ddl_locks.iter().filter(|lock| lock.excludes_writers());
     let altered_relations = writer_locks.filter_map(HeldLock::get_relation_oid).collect();
     let has_only_statistics = cluster_locks.is_empty()
-        && owner_changes.is_empty()
+        && !has_owner_changes
         && statistics::are_statistics(captured.iter().map(|each| each.catalog.oid));
     if !cluster_locks.is_empty() {
         // A phase of a concurrent index build or drop has outwaited the local backends, but not their commits.
@@ -194,7 +194,7 @@ unsafe fn publish_changes() {
     peers::broadcast(&PeerRequest::Prepare {
         version: head.version + 1,
         entry: is_reversible.then_some(entry),
-        owner_changes,
+        request_count: remote_dependents::get_request_count(),
     });
     // A cancellation skips the nodes that had not answered, where a transaction may conflict with the entry.
     pgrx::check_for_interrupts!();

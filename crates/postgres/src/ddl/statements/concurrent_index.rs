@@ -21,8 +21,13 @@ use crate::local::BackendLocal;
 
 /// The indexes that the running statement has made ready for writers.
 static READY_INDEXES: BackendLocal<RefCell<Vec<Oid>>> = BackendLocal::new(RefCell::new(Vec::new()));
+static IS_BUILDING: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 /// The user and the security context that `rebuild_index` has replaced.
 static ORIGINAL_USER: BackendLocal<Cell<Option<(Oid, i32)>>> = BackendLocal::new(Cell::new(None));
+
+pub fn is_running_build() -> bool {
+    IS_BUILDING.get()
+}
 
 pub unsafe fn is_concurrent_build(statement: *mut Node) -> bool {
     match (*statement).type_ {
@@ -176,7 +181,10 @@ unsafe fn check_reindex_privilege(statement: &pg_sys::ReindexStmt) {
 /// later, so after an error the index is withdrawn from writers, who would fail on the same rows.
 unsafe fn run_with_cleanup(run_statement: impl FnOnce()) {
     READY_INDEXES.take();
-    let Err(panic) = catch_unwind(AssertUnwindSafe(run_statement)) else { return };
+    let was_building = IS_BUILDING.replace(true);
+    let result = catch_unwind(AssertUnwindSafe(run_statement));
+    IS_BUILDING.set(was_building);
+    let Err(panic) = result else { return };
     let indexes = READY_INDEXES.take();
     if indexes.is_empty() || !matches!(panic.downcast_ref(), Some(CaughtError::PostgresError(_))) {
         resume_unwind(panic);

@@ -10,7 +10,7 @@ use waterline_types::record::CatalogChange;
 use waterline_types::{Lsn, TableDescriptor};
 
 use crate::ddl::catalog::store::{self, CATALOG_ROWS, StoredRow};
-use crate::ddl::catalog::{self, Catalog, RowChange, get_form, to_string};
+use crate::ddl::catalog::{self, Catalog, OpenRelation, RowChange, get_form, to_string};
 use crate::ddl::locks::fence;
 use crate::ddl::peers::{self, PeerRequest};
 use crate::ddl::publish::capture::{CapturedCatalog, RowState};
@@ -61,9 +61,26 @@ pub unsafe fn check_template_is_unused(template: Oid) {
 }
 
 /// Must run before `dropdb` changes anything. That cannot be rolled back, so a cancellation has no effect from here on.
-pub unsafe fn begin_database_drop() {
+pub unsafe fn begin_database_drop(database: Oid) {
+    wait_for_row_writers(database);
     if !IS_DROPPING_DATABASE.replace(true) {
         pg_sys::QueryCancelHoldoffCount += 1;
+    }
+}
+
+/// `dropdb` would wait for these transactions after its first write, when a lock timeout costs a rebuild of the node.
+unsafe fn wait_for_row_writers(database: Oid) {
+    for oid in [catalog::DATABASE, catalog::DB_ROLE_SETTING] {
+        let relation = OpenRelation::open(oid.into(), pg_sys::AccessShareLock);
+        for row in catalog::scan_catalog(&relation, Oid::INVALID, &mut [catalog::build_oid_key(1, database)]) {
+            let header = &*(*row).t_data;
+            let writer = header.t_choice.t_heap.t_xmax;
+            if u32::from(header.t_infomask) & (pg_sys::HEAP_XMAX_INVALID | pg_sys::HEAP_XMAX_IS_MULTI) == 0
+                && !pg_sys::TransactionIdIsCurrentTransactionId(writer)
+            {
+                pg_sys::XactLockTableWait(writer, relation.0, &raw mut (*row).t_self, pg_sys::XLTW_Oper::XLTW_Delete);
+            }
+        }
     }
 }
 

@@ -19,9 +19,8 @@ pub(super) static UNCHECKED_CHANGES: BackendLocal<RefCell<Vec<(CatalogObject, Ob
     BackendLocal::new(RefCell::new(Vec::new()));
 /// The subtransaction of each request that the transaction has sent and not rolled back.
 static REQUESTS: BackendLocal<RefCell<Vec<SubTransactionId>>> = BackendLocal::new(RefCell::new(Vec::new()));
-/// Other nodes apply these when the transaction commits.
-static OWNER_CHANGES: BackendLocal<RefCell<Vec<(SubTransactionId, OwnerChange)>>> =
-    BackendLocal::new(RefCell::new(Vec::new()));
+/// The subtransaction of each DROP OWNED and REASSIGN OWNED, which other nodes apply when the transaction commits.
+static OWNER_CHANGES: BackendLocal<RefCell<Vec<SubTransactionId>>> = BackendLocal::new(RefCell::new(Vec::new()));
 
 /// Returns how `statement` drops objects. For the commands of ALTER TABLE, see `assign_drop_behaviors`.
 pub unsafe fn classify_drops(statement: *mut Node) -> ObjectChange {
@@ -57,8 +56,16 @@ pub unsafe fn list_drop_targets(statement: *mut Node) -> Vec<(CatalogObject, Obj
 }
 
 /// Gives each recorded drop the behavior of its command. A command drops its target after the objects that depend on it.
-pub fn assign_drop_behaviors(mut targets: &[(CatalogObject, ObjectChange)]) {
-    let mut command_change = ObjectChange::DropRestrict;
+pub unsafe fn assign_drop_behaviors(mut targets: &[(CatalogObject, ObjectChange)]) {
+    let mut command_change = match targets.last() {
+        // The columns of typed tables follow the last attribute. If there are any, all commands have CASCADE.
+        Some(&(target, change))
+            if pg_sys::get_rel_relkind(target.oid.into()) as u8 == pg_sys::RELKIND_COMPOSITE_TYPE =>
+        {
+            change
+        }
+        _ => ObjectChange::DropRestrict,
+    };
     let mut changes = UNCHECKED_CHANGES.borrow_mut();
     for (object, change) in changes.iter_mut().rev().filter(|(_, change)| matches!(change, ObjectChange::DropRestrict))
     {
@@ -86,12 +93,11 @@ pub unsafe fn record_owner_changes(statement: *mut Node) {
         }
         _ => return,
     };
+    OWNER_CHANGES.borrow_mut().push(pg_sys::GetCurrentSubTransactionId());
     for role in iter_pointers(roles).map(|role| pg_sys::get_rolespec_oid(role, false)) {
-        let change = OwnerChange { role: role.into(), new_owner, behavior };
-        OWNER_CHANGES.borrow_mut().push((pg_sys::GetCurrentSubTransactionId(), change));
-        UNCHECKED_CHANGES
-            .borrow_mut()
-            .push((CatalogObject::new(pg_sys::AuthIdRelationId, role), ObjectChange::ChangeOwned));
+        let change = ObjectChange::ChangeOwned(OwnerChange { new_owner, behavior });
+        // It comes first, because the temporary objects that it drops do not restrict the statement's other drops.
+        UNCHECKED_CHANGES.borrow_mut().insert(0, (CatalogObject::new(pg_sys::AuthIdRelationId, role), change));
     }
 }
 
@@ -100,18 +106,14 @@ pub fn has_owner_changes() -> bool {
     !OWNER_CHANGES.borrow().is_empty()
 }
 
-pub fn list_owner_changes() -> Vec<OwnerChange> {
-    OWNER_CHANGES.borrow().iter().map(|&(_, change)| change).collect()
+pub fn get_request_count() -> usize {
+    REQUESTS.borrow().len()
 }
 
 /// Must run while `object` still has its rows in `pg_depend`.
 pub unsafe fn record_change(object: CatalogObject, change: ObjectChange) {
     if object.catalog == pg_sys::AuthIdRelationId.to_u32() {
-        let changes: Vec<_> = list_owner_changes().into_iter().filter(|change| change.role == object.oid).collect();
-        let is_revoked = changes.iter().any(|change| change.new_owner.is_none());
-        UNCHECKED_CHANGES
-            .borrow_mut()
-            .push((object, ObjectChange::DropRole { is_disowned: !changes.is_empty(), is_revoked }));
+        UNCHECKED_CHANGES.borrow_mut().push((object, ObjectChange::DropRole));
     } else if !pg_sys::IsSharedRelation(object.catalog.into())
         && !locks::is_created_object(object.oid)
         && object.find_temporary_owner().is_none()
@@ -128,14 +130,14 @@ pub fn clear_changes() {
 /// The subtransactions inside `subtransaction` have higher ids.
 pub fn roll_back_changes(subtransaction: SubTransactionId) {
     REQUESTS.borrow_mut().retain(|&id| id < subtransaction);
-    OWNER_CHANGES.borrow_mut().retain(|&(id, _)| id < subtransaction);
+    OWNER_CHANGES.borrow_mut().retain(|&id| id < subtransaction);
 }
 
 /// Must run once all nodes hold the statement's locks, which keep new dependent objects from being created.
 pub unsafe fn check_recorded_changes() {
     let changes = UNCHECKED_CHANGES.take();
     if !changes.is_empty() {
-        let request_index = REQUESTS.borrow().len();
+        let request_index = get_request_count();
         REQUESTS.borrow_mut().push(pg_sys::GetCurrentSubTransactionId());
         peers::run_locking_request(
             &PeerRequest::CheckTemporaryDependents { changes, request_index },
