@@ -2,16 +2,15 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from harness import Cluster, wait_until
 
 WAITERS = "SELECT 1 FROM pg_locks WHERE NOT granted"
 
 
-def verify_beside_statement(cluster: Cluster, statement: str) -> None:
+def verify_beside_statement(cluster: Cluster, statement: str) -> str:
     cluster.query("CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE drafts (id int PRIMARY KEY)")
     cluster.query("CREATE DATABASE scratch")
+    cluster.run_psql("-c", "CREATE TABLE notes (id int PRIMARY KEY)", database="scratch")
     cluster.tier()
     with ThreadPoolExecutor(1) as executor:
         with cluster.connect_postgres() as connection:
@@ -21,11 +20,16 @@ def verify_beside_statement(cluster: Cluster, statement: str) -> None:
             wait_until(lambda: cluster.query(WAITERS), "the check of orders")
             cluster.query(statement)
         assert "recomputed the entries of" in verification.result()
+        return verification.result()
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_dropped_database(start_cluster) -> None:
     verify_beside_statement(start_cluster(computes=1), "DROP DATABASE scratch")
+
+
+def test_renamed_database_is_verified(start_cluster) -> None:
+    output = verify_beside_statement(start_cluster(computes=1), "ALTER DATABASE scratch RENAME TO archive")
+    assert "recomputed the entries of 3 indexes" in output
 
 
 def test_dropped_table_control(start_cluster) -> None:

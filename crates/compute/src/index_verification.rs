@@ -42,14 +42,27 @@ pub async fn verify_indexes(config: &ClusterConfig, read_lsn: Option<u64>) -> In
 
 impl Verifier<'_> {
     async fn verify_databases(&self, report: &mut IndexReport) -> Result<()> {
+        let mut databases = self.client.list_databases().await?.into_iter();
+        while let Some((oid, name)) = databases.next() {
+            let Err(error) = self.verify_database(oid, &name, report).await else { continue };
+            // DROP DATABASE WITH (FORCE) ends sessions before it commits, and a new connection waits for its lock.
+            drop(self.client.run_query(&name, "SELECT").await);
+            match self.client.list_databases().await {
+                // The database was dropped or renamed.
+                Ok(current) if !current.contains(&(oid, name)) => databases = current.into_iter(),
+                _ => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    async fn verify_database(&self, database_oid: u32, database: &str, report: &mut IndexReport) -> Result<()> {
         let query =
             "SELECT oid, oid::regclass FROM pg_class WHERE relkind = 'i' AND relpersistence <> 't' AND oid >= 16384";
-        for (database_oid, database) in self.client.list_databases().await? {
-            for (oid, name) in self.client.list_objects(&database, query).await? {
-                if !report.visited_indexes.contains(&(database_oid, oid)) {
-                    self.verify_index(&database, oid, &name, report).await?;
-                    report.visited_indexes.insert((database_oid, oid));
-                }
+        for (oid, name) in self.client.list_objects(database, query).await? {
+            if !report.visited_indexes.contains(&(database_oid, oid)) {
+                self.verify_index(database, oid, &name, report).await?;
+                report.visited_indexes.insert((database_oid, oid));
             }
         }
         Ok(())

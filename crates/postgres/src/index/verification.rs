@@ -12,6 +12,7 @@ use super::layout::{IndexKind, IndexLayout};
 use super::reverse_entries::{build_reverse_key, build_reverse_row};
 use crate::ddl::catalog::OpenRelation;
 use crate::error::Report;
+use crate::ffi::get_attributes;
 use crate::scan::RowReader;
 use crate::{ddl, relation, snapshot};
 
@@ -67,12 +68,25 @@ unsafe fn resolve_snapshot(table: Relation, index: Relation) -> Option<Snapshot>
     let snapshot = relation::is_stored(table).then(|| snapshot::resolve(pg_sys::GetActiveSnapshot()))?;
     let is_usable =
         (*(*index).rd_index).indisvalid && [table, index].iter().all(|&each| ddl::exists_at(each, snapshot.lsn));
-    let has_changed_row_reference = || {
-        snapshot.lsn < ddl::get_schema_lsn()
-            && IndexLayout::new(index).list_referenced_columns().is_none()
-            && !ddl::past::has_same_attributes((*table).rd_id, snapshot.lsn)
+    let has_same_input_types = || {
+        snapshot.lsn >= ddl::get_schema_lsn()
+            || list_input_types(table, index)
+                .into_iter()
+                .all(|oid| ddl::past::has_same_type_definition(oid, snapshot.lsn))
     };
-    (is_usable && !has_changed_row_reference()).then_some(snapshot)
+    (is_usable && has_same_input_types()).then_some(snapshot)
+}
+
+/// Returns the types of the columns, or of the whole row, that an `index` with expressions or a predicate refers to.
+unsafe fn list_input_types(table: Relation, index: Relation) -> Vec<Oid> {
+    let layout = IndexLayout::new(index);
+    match layout.referenced_columns {
+        _ if !layout.is_computed => Vec::new(),
+        Some(positions) => {
+            positions.iter().map(|&position| get_attributes((*table).rd_att)[position].atttypid).collect()
+        }
+        None => vec![(*(*table).rd_rel).reltype],
+    }
 }
 
 unsafe fn has_expected_entries(table: Relation, index: Relation, snapshot: Snapshot) -> bool {

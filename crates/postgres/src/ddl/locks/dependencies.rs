@@ -47,7 +47,7 @@ pub unsafe fn list_locks() -> Vec<HeldLock> {
 }
 
 /// Adds `type_oid` and the types inside it, unless they are built in.
-unsafe fn add_nested_types(type_oid: Oid, types: &mut BTreeSet<u32>) {
+pub unsafe fn add_nested_types(type_oid: Oid, types: &mut BTreeSet<u32>) {
     if type_oid.to_u32() < FIRST_USER_OID || !types.insert(type_oid.into()) {
         return;
     }

@@ -15,7 +15,7 @@ use waterline_types::{Lsn, TableId};
 pub use self::queries::{PlannerSettings, check_copy, check_plan, restrict_relation};
 use self::rows::PastCatalog;
 use crate::ddl::catalog::{self, get_form, has_new_storage};
-use crate::ddl::locks::dependencies::list_nested_types;
+use crate::ddl::locks::dependencies::{add_nested_types, list_nested_types};
 use crate::ffi::{get_attributes, with_temporary_context};
 use crate::{relation, settings, table};
 
@@ -76,7 +76,7 @@ pub unsafe fn has_same_row_types(relation: Relation, lsn: Lsn) -> bool {
 }
 
 /// A stored value or key of a composite type has one field for each attribute, by position.
-pub unsafe fn has_same_attributes(row_relation: pg_sys::Oid, lsn: Lsn) -> bool {
+unsafe fn has_same_attributes(row_relation: pg_sys::Oid, lsn: Lsn) -> bool {
     let past = PastCatalog(lsn);
     let describe = |each: &FormData_pg_attribute| {
         (each.attnum > 0 && !each.attisdropped).then_some((
@@ -91,6 +91,21 @@ pub unsafe fn has_same_attributes(row_relation: pg_sys::Oid, lsn: Lsn) -> bool {
     old_attributes.collect::<BTreeSet<_>>().into_iter().eq(get_attributes(descriptor).iter().filter_map(describe))
 }
 
+/// Returns whether `type_oid` and the types inside it have the attributes, attribute names and enum labels of `lsn`.
+/// A function such as `to_jsonb` depends on all three.
+pub unsafe fn has_same_type_definition(type_oid: pg_sys::Oid, lsn: Lsn) -> bool {
+    let mut types = BTreeSet::new();
+    add_nested_types(type_oid, &mut types);
+    let has_same_name = |old: &FormData_pg_attribute| {
+        old.attisdropped || pg_sys::get_attnum(old.attrelid, old.attname.data.as_ptr()) == old.attnum
+    };
+    let row_relations = types.iter().map(|&oid| pg_sys::get_typ_typrelid(oid.into()));
+    row_relations.filter(|&oid| oid != pg_sys::Oid::INVALID).all(|oid| {
+        has_same_attributes(oid, lsn)
+            && PastCatalog(lsn).list_forms(catalog::ATTRIBUTE, Some(oid)).into_iter().all(has_same_name)
+    }) && has_same_enum_labels(&types, lsn)
+}
+
 /// Returns whether the current definition of `table` decodes the rows that its storage of `lsn` holds.
 pub unsafe fn has_same_row_format(table: Relation, lsn: Lsn) -> bool {
     let past = PastCatalog(lsn);
@@ -102,11 +117,11 @@ pub unsafe fn has_same_row_format(table: Relation, lsn: Lsn) -> bool {
             return false;
         }
     }
-    if !has_same_row_types(table, lsn) {
-        return false;
-    }
-    let types = list_nested_types(table);
-    let labels = past.list_forms::<FormData_pg_enum>(catalog::ENUM, None);
+    has_same_row_types(table, lsn) && has_same_enum_labels(&list_nested_types(table), lsn)
+}
+
+unsafe fn has_same_enum_labels(types: &BTreeSet<u32>, lsn: Lsn) -> bool {
+    let labels = PastCatalog(lsn).list_forms::<FormData_pg_enum>(catalog::ENUM, None);
     labels.iter().filter(|label| types.contains(&label.enumtypid.to_u32())).all(|label| {
         catalog::find_cached_row(pg_sys::SysCacheIdentifier::ENUMOID, label.oid).is_some_and(|row| {
             name_data_to_str(&get_form::<FormData_pg_enum>(row).enumlabel) == name_data_to_str(&label.enumlabel)
