@@ -1,5 +1,6 @@
 """A copy of a pin that a0916a8 took during a pending detach must show the parent without that partition."""
 
+import re
 from collections.abc import Iterator
 
 import pytest
@@ -24,13 +25,11 @@ def restored_position() -> Iterator[tuple[Cluster, int]]:
             restored.stop()
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_query_server(restored_position: tuple[Cluster, int]) -> None:
     cluster, lsn = restored_position
     assert cluster.query("TABLE orders", "query-server", at_lsn=lsn) == [(101,)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_catalog(restored_position: tuple[Cluster, int]) -> None:
     cluster, lsn = restored_position
     token = cluster.get_config()["credentials"]["analytics_token"]
@@ -44,3 +43,21 @@ def test_later_position_control(restored_position: tuple[Cluster, int]) -> None:
     cluster.tier()
     for engine in ("postgres", "query-server", "duckdb"):
         assert cluster.query("TABLE orders", engine) == [(101,)]
+
+
+def test_upgrade_by_restore_in_place() -> None:
+    with extract_archive(2, "-pinned-detach") as directory, reserve_ports() as base_port:
+        cluster = Cluster(directory)
+        cluster.run_local("create", f"--base-port={base_port}")
+        try:
+            for node_name in set(cluster.get_node_names()) - {"object-store"}:
+                if (directory / node_name).exists():
+                    cluster.delete_node_data(node_name)
+            [next_lsn] = map(int, re.findall(r"continues at LSN (\d+)", cluster.run_command("restore")))
+            cluster.start()
+            assert cluster.query("TABLE orders") == [(101,)]
+            cluster.tier()
+            for lsn in range(next_lsn - 1, cluster.get_current_lsn() + 1):
+                assert cluster.query("TABLE orders", "query-server", at_lsn=lsn) == [(101,)], lsn
+        finally:
+            cluster.stop()

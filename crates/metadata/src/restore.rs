@@ -12,6 +12,7 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use waterline_columnar::manifest::format::{REPLACED_PREFIX, list_checkpoints, list_deltas};
 use waterline_columnar::manifest::{CatalogEdit, Edit, FoldEdit, Manifest, ManifestReader, NewFiles};
+use waterline_columnar::postgres_catalog::{correct_visibility, may_predate_upgrade};
 use waterline_columnar::{
     DataFile, DataFileWriter, DeleteFile, FileId, FileInfo, FileReader, View, WriterOptions, convert_store_error,
     write_delete_file,
@@ -171,8 +172,15 @@ impl RestoreCopy {
         }
         let (manifest, lsn) = (self.view.get_manifest(), self.view.get_lsn());
         let mut edit = FoldEdit::default();
-        for (table, descriptor) in manifest.get_descriptors_at(lsn) {
-            self.copy_table(&descriptor, &mut edit.files).await?;
+        let mut descriptors = manifest.get_descriptors_at(lsn);
+        for descriptor in descriptors.values() {
+            self.copy_table(descriptor, &mut edit.files).await?;
+        }
+        // The new identity does not record that the descriptors are of an earlier format.
+        if may_predate_upgrade(&self.view) {
+            descriptors = correct_visibility(&self.view, &descriptors).await?;
+        }
+        for (table, descriptor) in descriptors {
             edit.catalog_edits.push(CatalogEdit { lsn, table, descriptor: Some(descriptor) });
         }
         let mut writer = take_over(&self.target, draw_identity(manifest), Epoch::default(), Lsn::ZERO).await?;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use waterline_protocol::analytics::Tables;
-use waterline_types::{Result, TableId};
+use waterline_types::{Lsn, Result, TableId};
 
 use super::{DEFAULT_DATABASE_OID, PG_CLASS, PG_DATABASE, RowSource, get_storage_id, scan_catalog};
 use crate::View;
@@ -15,10 +15,14 @@ const PG_INHERITS: u32 = 2611;
 const INHDETACHPENDING: usize = 12;
 const TEMPLATE1_OID: u32 = 1;
 
-/// Returns whether `view` has no commit after the cluster got its identity, which no earlier format has.
+/// Returns whether `view` may precede the catalog change that corrects the descriptors. That change is the first commit
+/// after the cluster got its identity, which no earlier format has. A restore by copy stores corrected descriptors.
 pub fn may_predate_upgrade(view: &View) -> bool {
-    let control = &view.get_manifest().control;
-    control.cluster.as_ref().is_none_or(|cluster| view.get_lsn().min(control.commit_lsn) <= cluster.first_lsn)
+    let (control, lsn) = (&view.get_manifest().control, view.get_lsn());
+    let Some(cluster) = &control.cluster else { return true };
+    // A restore in place resets `first_lsn`, and can itself be the upgrade.
+    let upgrade_lsn = control.skipped_ranges.first().map_or(cluster.first_lsn, |range| range.end);
+    lsn.min(control.commit_lsn) <= upgrade_lsn || upgrade_lsn > Lsn(1) && lsn < control.schema_lsn
 }
 
 /// Returns `tables`, which are those of `snapshot`, with `parent` and `is_hidden` as the current format sets them.
