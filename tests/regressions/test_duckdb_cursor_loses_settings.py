@@ -28,10 +28,29 @@ def connection(shared_cluster: Cluster) -> Iterator[duckdb.DuckDBPyConnection]:
 
 
 @pytest.mark.parametrize("name", QUERIES)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_cursor(connection: duckdb.DuckDBPyConnection, name: str) -> None:
     with connection.cursor() as cursor:
         assert cursor.execute(QUERIES[name]).fetchall() == [(1,)]
+
+
+def test_cursor_has_global_settings(connection: duckdb.DuckDBPyConnection) -> None:
+    with connection.cursor() as cursor:
+        assert cursor.execute("SELECT current_setting('httpfs_enable_credential_refresh')").fetchall() == [(False,)]
+        assert cursor.execute("SELECT unnest([1, NULL]) ORDER BY 1 DESC").fetchall() == [(None,), (1,)]
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SET search_path = 'waterline.public,memory.main'",
+        pytest.param(
+            "USE waterline.public", marks=pytest.mark.xfail(reason="known issue", strict=True, raises=AssertionError)
+        ),
+    ],
+)
+def test_like_with_default_schema(connection: duckdb.DuckDBPyConnection, statement: str) -> None:
+    with connection.cursor() as cursor:
+        assert cursor.execute(statement).execute(QUERIES["like"]).fetchall() == [(1,)]
 
 
 def test_connection_control(shared_cluster: Cluster, connection: duckdb.DuckDBPyConnection) -> None:

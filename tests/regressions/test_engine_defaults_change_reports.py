@@ -24,7 +24,33 @@ CASES = [
     ),
     ("clickhouse", "except_default_mode = 'DISTINCT'", "SELECT region FROM orders EXCEPT SELECT NULL"),
     ("clickhouse", "prefer_column_name_to_alias = 1", "SELECT cents * 2 AS cents FROM orders WHERE cents > 300"),
+    (
+        "clickhouse",
+        "intersect_default_mode = 'DISTINCT'",
+        "SELECT region FROM orders INTERSECT SELECT region FROM orders WHERE id < 3",
+    ),
+    ("clickhouse", "union_default_mode = 'DISTINCT'", "SELECT id FROM orders UNION SELECT order_id FROM refunds"),
+    (
+        "clickhouse",
+        "group_by_use_nulls = 1",
+        """SELECT total FROM (SELECT coalesce(region, '') AS name, sum(cents) AS total FROM orders
+           GROUP BY ROLLUP (name)) WHERE name IS NULL""",
+    ),
+    (
+        "clickhouse",
+        "aggregate_functions_null_for_empty = 1",
+        "SELECT min(coalesce(cents, 1)), count(*), count(DISTINCT id) FROM orders WHERE id > 3",
+    ),
+    ("clickhouse", "cast_keep_nullable = 1", "SELECT id, CAST(nullif(cents, 199) AS bigint) FROM orders"),
 ]
+# The settings that are not printed, each with the queries that it would make wrong.
+HARMFUL_SETTINGS = {
+    "integer_division = true": [
+        "SELECT sum(cents::bigint) / count(*) FROM orders WHERE id < 3",
+        "SELECT ceil(extract(month FROM date '2024-04-01') / 3)",
+    ],
+    "prefer_column_name_to_alias = 1": ["SELECT -cents AS cents FROM orders ORDER BY cents LIMIT 1"],
+}
 for_each_case = pytest.mark.parametrize(("engine", "setting", "sql"), CASES, ids=[case[1].split()[0] for case in CASES])
 
 
@@ -49,11 +75,24 @@ def check_report(cluster: Cluster, engine: str, sql: str, setting: str | None) -
 
 
 @for_each_case
-@pytest.mark.xfail(reason="known issue", strict=True)
-def test_printed_settings(cluster: Cluster, engine: str, setting: str, sql: str) -> None:
+def test_printed_settings(
+    cluster: Cluster, engine: str, setting: str, sql: str, request: pytest.FixtureRequest
+) -> None:
+    if setting in HARMFUL_SETTINGS:
+        request.applymarker(pytest.mark.xfail(reason="known issue", strict=True, raises=AssertionError))
     check_report(cluster, engine, sql, None)
 
 
 @for_each_case
 def test_added_setting_control(cluster: Cluster, engine: str, setting: str, sql: str) -> None:
     check_report(cluster, engine, sql, setting)
+
+
+@pytest.mark.parametrize(
+    ("engine", "setting", "sql"),
+    [(engine, setting, sql) for engine, setting, _ in CASES for sql in HARMFUL_SETTINGS.get(setting, [])],
+)
+def test_harmful_setting_is_omitted(cluster: Cluster, engine: str, setting: str, sql: str) -> None:
+    check_report(cluster, engine, sql, None)
+    with pytest.raises(AssertionError):
+        check_report(cluster, engine, sql, setting)

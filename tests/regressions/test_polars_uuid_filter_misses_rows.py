@@ -9,51 +9,42 @@ from harness import Cluster
 from harness.readers import execute_python_settings
 
 ORDER_ID = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"
+KNOWN_ISSUE = pytest.mark.xfail(reason="known issue", strict=True, raises=AssertionError)
 
 
 @pytest.fixture(scope="module")
 def refunds(start_shared_cluster) -> polars.LazyFrame:
     cluster: Cluster = start_shared_cluster(computes=1)
-    cluster.query(f"CREATE TABLE refunds AS SELECT '{ORDER_ID}'::uuid AS order_id, 1999 AS cents")
+    cluster.query(
+        f"CREATE TABLE refunds AS SELECT '{ORDER_ID}'::uuid AS order_id, 1999 AS cents, date '2024-01-01' AS paid_on"
+    )
     cluster.tier()
     assert cluster.query(f"SELECT cents FROM refunds WHERE order_id = '{ORDER_ID}'") == [(1999,)]
     scan_table = execute_python_settings(cluster.run_command("connect", "polars"))["scan_table"]
     return scan_table("public.refunds")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True, raises=polars.exceptions.InvalidOperationError)
+@KNOWN_ISSUE
 def test_text_constant(refunds: polars.LazyFrame) -> None:
     assert refunds.sql(f"SELECT cents FROM self WHERE order_id = '{ORDER_ID}'").collect().rows() == [(1999,)]
 
 
 @pytest.mark.parametrize(
-    "sql",
-    [
-        *(f"SELECT cents FROM self WHERE order_id {operator} $1" for operator in ("=", "<>", ">=", "IS DISTINCT FROM")),
-        "SELECT cents FROM self WHERE $1 < order_id",
-        "SELECT cents FROM self WHERE order_id = $1::uuid",
-        "SELECT cents FROM self WHERE order_id BETWEEN $1 AND $1",
-        "SELECT sum(CASE WHEN order_id = $1 THEN cents END) FROM self",
-        "SELECT * FROM (SELECT order_id AS id FROM self LIMIT 5) AS recent WHERE id = $1",
-        "SELECT a.cents FROM self AS a JOIN self AS b ON a.cents = b.cents WHERE b.order_id = $1",
-    ],
+    "constant", [pytest.param(f"'{ORDER_ID}'", marks=KNOWN_ISSUE), f"x'{uuid.UUID(ORDER_ID).hex}'"]
 )
-def test_comparison_with_text_is_refused(refunds: polars.LazyFrame, sql: str) -> None:
-    with pytest.raises(polars.exceptions.InvalidOperationError, match=r"uuid column '(order_)?id'.*uuid\.UUID"):
-        refunds.sql(sql.replace("$1", f"'{ORDER_ID}'")).collect()
+def test_having(refunds: polars.LazyFrame, constant: str) -> None:
+    sql = f"SELECT order_id AS id, sum(cents) AS total FROM self GROUP BY order_id HAVING order_id = {constant}"
+    assert refunds.sql(sql).collect().height == 1
 
 
-def test_each_execution_method_refuses(refunds: polars.LazyFrame, tmp_path) -> None:
-    selected = refunds.filter(order_id=ORDER_ID)
-    for execute_query in (
-        lambda: polars.collect_all(iter([refunds, selected])),
-        lambda: list(selected.collect_batches()),
-        lambda: selected.sink_parquet(tmp_path / "refunds.parquet"),
-        lambda: refunds.collect().filter(order_id=ORDER_ID),
-        refunds.rename({"order_id": "id"}).filter(id=ORDER_ID).collect,
-    ):
-        with pytest.raises(polars.exceptions.InvalidOperationError, match="uuid column"):
-            execute_query()
+@KNOWN_ISSUE
+def test_join_suffix(refunds: polars.LazyFrame) -> None:
+    assert refunds.join(refunds, on="cents", suffix="_other").filter(order_id_other=ORDER_ID).collect().height == 1
+
+
+def test_plan_that_cannot_be_formatted(refunds: polars.LazyFrame) -> None:
+    max_date = polars.lit(2**31 - 1, dtype=polars.Date)
+    assert refunds.collect().filter(polars.col("paid_on") < max_date).height == 1
 
 
 def test_other_comparisons_control(refunds: polars.LazyFrame, tmp_path) -> None:

@@ -15,10 +15,13 @@ def check_filter(cluster: Cluster, condition: str) -> None:
 
 
 @pytest.mark.parametrize("condition", ["name = 'a\tb'", "name NOT IN ('a\tb', 'c')", "name LIKE 'a\t%'"])
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_tab(shared_cluster: Cluster, condition: str) -> None:
     check_filter(shared_cluster, condition)
 
 
 def test_space_control(shared_cluster: Cluster) -> None:
     check_filter(shared_cluster, "name = 'a b'")
+
+
+def test_tab_between_tokens_control(shared_cluster: Cluster) -> None:
+    check_filter(shared_cluster, "\tname\tNOT\tIN\t('a b',\t'c')\t")

@@ -86,7 +86,7 @@ pub async fn print_connection_settings(arguments: &ConnectArguments) -> Result<(
         Engine::Postgres => connection.format_postgres_service(&config),
         Engine::Duckdb => connection.format_duckdb(),
         Engine::Pyiceberg => connection.format_pyiceberg(),
-        Engine::Polars => format!("{}\n{POLARS_UUIDS}\n{POLARS_FUNCTION}", connection.format_pyiceberg()),
+        Engine::Polars => format!("{}\n{POLARS_FUNCTION}", connection.format_pyiceberg()),
         Engine::Clickhouse => connection.format_clickhouse(&store.endpoint, &store.bucket),
         Engine::Trino => {
             let key = arguments.object_store_key.then_some(config.analytics.engine_key.as_ref());
@@ -102,7 +102,6 @@ pub async fn print_connection_settings(arguments: &ConnectArguments) -> Result<(
 const PYICEBERG_FILTERS: &str = include_str!("pyiceberg_filters.py");
 const PYICEBERG_PATTERNS: &str = include_str!("pyiceberg_patterns.py");
 const PYICEBERG_CONSTANTS: &str = include_str!("pyiceberg_constants.py");
-const POLARS_UUIDS: &str = include_str!("polars_uuids.py");
 const POLARS_FUNCTION: &str = include_str!("polars_scan.py");
 
 impl Connection<'_> {
@@ -127,6 +126,8 @@ impl Connection<'_> {
         )
     }
 
+    /// A cursor is another connection, which shares only the global settings and the attached databases. A
+    /// connection's own time zone overrides the global one.
     fn format_duckdb(&self) -> String {
         let tls = self.format_tls_option(|path| format!("SET GLOBAL ca_cert_file = {};\n", quote_sql(path)));
         let [uri, database, token] = [self.uri, self.database, self.token].map(quote_sql);
@@ -134,9 +135,11 @@ impl Connection<'_> {
         let macros = macros.map(|(operator, function)| format_like_macro(operator, function)).concat();
         format!(
             "{tls}SET TimeZone = 'UTC';\n\
+             SET GLOBAL TimeZone = 'UTC';\n\
+             SET GLOBAL default_null_order = 'nulls_last_on_asc_first_on_desc';\n\
              {macros}\
              LOAD httpfs;\n\
-             SET httpfs_enable_credential_refresh = false;\n\
+             SET GLOBAL httpfs_enable_credential_refresh = false;\n\
              USE memory.main;\n\
              DETACH DATABASE IF EXISTS waterline;\n\
              ATTACH {database} AS waterline (TYPE iceberg, ENDPOINT {uri}, TOKEN {token});\n\
@@ -155,7 +158,8 @@ impl Connection<'_> {
     }
 
     /// ClickHouse shows a `timestamp` in the session's time zone. Its condition cache identifies a column by file and
-    /// name, and a schema change can give that name to another column of the same file.
+    /// name, and a schema change can give that name to another column of the same file. The other settings select
+    /// standard SQL's NULL values and set operations.
     fn format_clickhouse(&self, endpoint: &str, bucket: &str) -> String {
         let values = [
             format!("{}/v1", self.uri),
@@ -168,6 +172,10 @@ impl Connection<'_> {
             "SET allow_database_iceberg = 1;\n\
              SET session_timezone = 'UTC';\n\
              SET use_query_condition_cache = 0;\n\
+             SET join_use_nulls = 1, group_by_use_nulls = 1;\n\
+             SET aggregate_functions_null_for_empty = 1, cast_keep_nullable = 1;\n\
+             SET except_default_mode = 'DISTINCT', intersect_default_mode = 'DISTINCT';\n\
+             SET union_default_mode = 'DISTINCT';\n\
              DROP DATABASE IF EXISTS waterline;\n\
              CREATE DATABASE waterline ENGINE = DataLakeCatalog({uri})\n\
              SETTINGS catalog_type = 'rest', warehouse = {database}, auth_header = {header},\n    \
@@ -217,10 +225,12 @@ impl Connection<'_> {
 
 /// Gives a DuckDB operator PostgreSQL's default escape character. Only the built-in operator prunes files and follows a
 /// collation, so it still serves the patterns without one.
+/// A cursor sees only the macro in `memory.main`, and after `USE` a connection sees only its temporary one.
 fn format_like_macro(operator: &str, function: &str) -> String {
     format!(
-        "CREATE OR REPLACE TEMP MACRO \"{operator}\"(string, pattern) AS if(contains(pattern::text, '\\'),\n    \
-         {function}_escape(string, pattern, '\\'), system.main.\"{operator}\"(string, pattern));\n"
+        "CREATE MACRO IF NOT EXISTS memory.main.\"{operator}\"(string, pattern) AS if(contains(pattern::text, '\\'),\n    \
+         {function}_escape(string, pattern, '\\'), system.main.\"{operator}\"(string, pattern));\n\
+         CREATE OR REPLACE TEMP MACRO \"{operator}\"(string, pattern) AS memory.main.\"{operator}\"(string, pattern);\n"
     )
 }
 

@@ -1,6 +1,6 @@
 import polars
 from pyiceberg.schema import Schema
-from pyiceberg.types import IntegerType, LongType, UUIDType
+from pyiceberg.types import IntegerType, LongType
 
 
 def scan_table(name):
@@ -11,6 +11,4 @@ def scan_table(name):
         field.model_copy(update=as_long) if field.field_type == IntegerType() else field for field in schema.fields
     )
     table.metadata = table.metadata.model_copy(update={"schemas": [Schema(*fields, schema_id=schema.schema_id)]})
-    uuid_names = (field.name for field in schema.fields if field.field_type == UUIDType())
-    uuid_column_names.update(uuid_names)  # noqa: F821
     return polars.scan_iceberg(table)

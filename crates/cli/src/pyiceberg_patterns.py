@@ -30,3 +30,5 @@ def translate_like(condition, pattern):
 if pyiceberg_version.startswith("0.12."):
     parse_like.__wrapped__ = inspect.unwrap(filter_parser._evaluate_like_statement)
     filter_parser._evaluate_like_statement = parse_like
+    # By default pyparsing expands each tab to spaces, also inside a string constant.
+    filter_parser.boolean_expression.parse_with_tabs()
