@@ -33,7 +33,6 @@ def insert_documents(cluster: Cluster, max_depth: int) -> int:
 
 
 @pytest.mark.parametrize("statement", STATEMENTS)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_nested_jsonb(cluster: Cluster, statement: str):
     row_count = insert_documents(cluster, REFUSED_DEPTH)
     with cluster.connect_postgres() as connection:

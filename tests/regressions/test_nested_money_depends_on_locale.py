@@ -48,13 +48,11 @@ def check_round_trip(cluster: Cluster, container: str, writer_locale: str, reade
 
 
 @pytest.mark.parametrize("container", CONTAINERS)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_amount_is_unchanged(localized_cluster: Cluster, container: str):
     check_round_trip(localized_cluster, container, "es_CL.utf8", "C")
 
 
 @pytest.mark.parametrize("writer_locale, reader_locale", [("de_DE.utf8", "C"), ("C", "en_GB.utf8")])
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_row_is_readable(localized_cluster: Cluster, writer_locale: str, reader_locale: str):
     check_round_trip(localized_cluster, "array", writer_locale, reader_locale)
 

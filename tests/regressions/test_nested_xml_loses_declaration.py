@@ -30,7 +30,6 @@ def check_search(cluster: Cluster, options_type: str) -> None:
 
 
 @pytest.mark.parametrize("container", CONTAINERS)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_nested_xml(cluster: Cluster, container: str):
     check_document(cluster, *CONTAINERS[container])
 
@@ -39,7 +38,6 @@ def test_nested_xml_control(cluster: Cluster):
     check_document(cluster, "xml", "%s::xml", "content")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_nested_tsquery(cluster: Cluster):
     check_search(cluster, "json")
 

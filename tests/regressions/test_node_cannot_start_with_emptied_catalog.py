@@ -21,7 +21,6 @@ def restart_after_statements(cluster: Cluster, statements: list[str]) -> None:
 
 
 @pytest.mark.parametrize("case", CASES)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_restart_after_last_drop(cluster: Cluster, case: str):
     restart_after_statements(cluster, CASES[case])
 

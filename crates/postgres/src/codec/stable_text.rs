@@ -53,6 +53,8 @@ pub fn install_hooks() {
         F_ENUM_IN enum_in => parse_enum_value,
         F_TIMESTAMP_IN timestamp_in => parse_timestamp | check_time_literal,
         F_TIMESTAMPTZ_IN timestamptz_in => parse_timestamp_with_zone | check_time_literal,
+        F_CASH_IN cash_in => super::money::parse_money,
+        F_CASH_OUT cash_out => super::money::format_money,
         F_ACLITEMIN aclitemin => parse_privileges,
         F_ACLITEMOUT aclitemout => format_privileges,
         F_REGCLASSOUT regclassout => pg_sys::oidout,

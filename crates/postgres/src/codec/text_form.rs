@@ -15,6 +15,7 @@ unsafe extern "C" {
 }
 
 unsafe extern "C-unwind" {
+    fn assign_max_stack_depth(kilobytes: c_int, extra: *mut std::ffi::c_void);
     fn datum_image_eq(left: Datum, right: Datum, is_by_value: bool, length: c_int) -> bool;
     fn datumEstimateSpace(datum: Datum, is_null: bool, is_by_value: bool, length: c_int) -> usize;
     fn datumSerialize(datum: Datum, is_null: bool, is_by_value: bool, length: c_int, output: &mut *mut u8);
@@ -84,6 +85,28 @@ impl Drop for CanonicalSettings {
     }
 }
 
+/// Lifts `max_stack_depth` to the size of the stack until it is dropped. Parsing a nested value can take more of it than
+/// building the value did.
+struct FullStackScope;
+
+impl FullStackScope {
+    unsafe fn enter() -> Self {
+        let kilobytes = (pg_sys::get_stack_depth_rlimit() - pg_sys::STACK_DEPTH_SLOP as isize) / 1024;
+        assign_max_stack_depth(
+            kilobytes.try_into().unwrap_or(c_int::MAX).max(pg_sys::max_stack_depth),
+            std::ptr::null_mut(),
+        );
+        Self
+    }
+}
+
+impl Drop for FullStackScope {
+    fn drop(&mut self) {
+        // SAFETY: the call only stores the parameter's own value.
+        unsafe { assign_max_stack_depth(pg_sys::max_stack_depth, std::ptr::null_mut()) };
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TextForm {
     type_oid: Oid,
@@ -122,11 +145,10 @@ impl TextForm {
             let datum = if length == -1 { pg_sys::pg_detoast_datum(datum.cast_mut_ptr()).into() } else { datum };
             let equality = &mut definition.eq_opr_finfo;
             let is_exact = self.try_parse(text).is_some_and(|parsed| {
-                if has_nan {
+                if has_nan || equality.fn_oid == Oid::INVALID {
                     return call_guarded!(datum_image_eq(datum, parsed, is_by_value, length));
                 }
-                equality.fn_oid == Oid::INVALID
-                    || pg_sys::FunctionCall2Coll(equality, pg_sys::DEFAULT_COLLATION_OID, datum, parsed).value() != 0
+                pg_sys::FunctionCall2Coll(equality, pg_sys::DEFAULT_COLLATION_OID, datum, parsed).value() != 0
             });
             if is_exact {
                 return Value::Bytes(text).encode(row);
@@ -143,7 +165,7 @@ impl TextForm {
         if let Ok(text) = CStr::from_bytes_until_nul(bytes) {
             return call_guarded!(datumRestore(&mut bytes[text.count_bytes() + 1..].as_ptr(), &mut false));
         }
-        let _settings = CanonicalSettings::install();
+        let _scopes = (CanonicalSettings::install(), FullStackScope::enter());
         self.try_parse(bytes).unwrap_or_else(|| {
             let text = String::from_utf8_lossy(bytes);
             raise_error(error!(Corrupt, "the stored text {text:?} is not a value of type {}", self.type_oid.to_u32()))

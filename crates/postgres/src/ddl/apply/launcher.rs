@@ -203,7 +203,9 @@ impl Launcher {
                 return Err(error!(Unavailable, "the catalog of database {database} was not loaded"));
             }
         }
+        // No worker has run if every object was dropped.
         get_state().advance(head.version, Lsn::ZERO);
+        get_state().mark_visible(head.version, Lsn::ZERO);
         for database in databases.into_iter().filter(|&database| database != 0) {
             self.upgrade_descriptors(database, head.version, lsn);
         }
