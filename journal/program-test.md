@@ -116,3 +116,11 @@ The last hour, at 26b406f on six machines for ten minutes each, had 30,946 valid
 
 SERIALIZABLE, timeouts and cancellation, COPY, partitions, tables without a primary key, and the values of sequences. A 40P01
 is accepted without a check for a cycle. An undecided history can be a real fault: on 37e69a6 several were.
+
+## After the fixes of lock waits
+
+Two runs, from seeds 783110392 and 235325382, had 16,347 valid histories, 8 undecided and 1 invalid. A model read those nine reports. The
+replies of each undecided one agreed with the order of its commits, which is no proof.
+
+The invalid one, `235325400-10-0`, is a fault of the checker, and is invalid with `--stock` too. A rollback to a savepoint undid the rename of
+a table that was being replaced. The replay then added its breakpoint trigger to the old table, and that lock blocked a writer. It is not fixed.
