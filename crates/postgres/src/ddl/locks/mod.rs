@@ -150,6 +150,10 @@ impl HeldLock {
     }
 
     pub unsafe fn release(self) {
+        if self.is_barrier {
+            BARRIER_HOLDERS.borrow_mut().remove(&self);
+            return;
+        }
         pg_sys::LockRelease(&self.to_tag(), self.mode as i32, false);
     }
 

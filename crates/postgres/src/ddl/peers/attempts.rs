@@ -2,8 +2,11 @@
 
 use std::time::{Duration, Instant};
 
+use pgrx::pg_sys;
+
 use super::libpq::{Failure, PeerConnection};
 use super::{Peer, PeerRequest, RESPONSE_TIMEOUT, build_query, connect, liveness};
+use crate::ddl::locks::HeldLock;
 use crate::ddl::statements::concurrent_index;
 use crate::transaction::is_interrupted;
 
@@ -14,6 +17,19 @@ const EXTENSION_INTERVAL: Duration = Duration::from_millis(200);
 
 fn get_remaining_time(deadline: Option<Instant>) -> Duration {
     deadline.map_or(Duration::MAX, |deadline| deadline.saturating_duration_since(Instant::now()))
+}
+
+unsafe fn needs_retry(result: &Result<(), Failure>, deadline: Option<Instant>) -> bool {
+    matches!(result, Err(Failure::Statement { sqlstate, .. }) if sqlstate == "55P03")
+        && get_remaining_time(deadline) >= Duration::from_millis(1)
+        && !is_interrupted()
+}
+
+/// Returns the table whose writers `request` excludes for a concurrent index build.
+fn find_indexed_table(request: &PeerRequest) -> Option<u32> {
+    let PeerRequest::Lock { locks, .. } = request else { return None };
+    let lock = locks.iter().find(|lock| lock.mode == pg_sys::ShareLock && lock.excludes_writers())?;
+    lock.get_relation_oid().filter(|_| concurrent_index::is_running_build())
 }
 
 impl Peer {
@@ -29,9 +45,7 @@ impl Peer {
         let (request, timeout_ms) = (build_query(request), get_timeout().as_millis().max(1));
         self.connection
             .send_query(&format!("SAVEPOINT locks; SET LOCAL lock_timeout = {timeout_ms}; {request}; RELEASE locks"))?;
-        let (mut response_deadline, mut extension_connection) = (get_response_deadline(), None);
-        // PostgreSQL's concurrent build blocks no writer, so a holder's client may wait for a writer behind the request.
-        let mut can_extend = !concurrent_index::is_running_build();
+        let (mut response_deadline, mut extension_connection, mut can_extend) = (get_response_deadline(), None, true);
         let result = loop {
             match self.connection.finish_query(response_deadline.min(Instant::now() + EXTENSION_INTERVAL)) {
                 Err(Failure::Timeout) if Instant::now() < response_deadline => {}
@@ -67,16 +81,34 @@ impl Peer {
     }
 
     /// Returns `Failure::Statement` if `request` was refused, and any other failure if the node is lost.
-    pub(super) unsafe fn run_attempts(
+    pub(super) unsafe fn run_request(
         &mut self,
         request: &PeerRequest,
         deadline: Option<Instant>,
     ) -> Result<(), Failure> {
+        let Some(table) = find_indexed_table(request) else { return self.run_attempts(request, deadline) };
+        // PostgreSQL's concurrent build blocks no writer, so a holder's client may wait for a writer behind the request. After
+        // `queue_timeout` it therefore waits for the holders outside the queue. That doubles to outlast overlapping writers.
+        let mut queue_timeout = MAX_LOCK_ATTEMPT_TIMEOUT;
+        // The session has kept the holders of the build's first barrier, whose mode is SHARE.
+        let locks = vec![HeldLock::for_barrier(table.into()).with_mode(pg_sys::ShareRowExclusiveLock)];
+        let barrier_request = PeerRequest::WaitForLocks { locks };
+        loop {
+            let queue_deadline = Instant::now() + queue_timeout.min(get_remaining_time(deadline));
+            let result = self.run_attempts(request, Some(queue_deadline));
+            if !needs_retry(&result, deadline) {
+                return result;
+            }
+            self.run_attempts(&barrier_request, deadline)?;
+            queue_timeout *= 2;
+        }
+    }
+
+    unsafe fn run_attempts(&mut self, request: &PeerRequest, deadline: Option<Instant>) -> Result<(), Failure> {
         let mut attempt_timeout = FIRST_LOCK_ATTEMPT_TIMEOUT;
         loop {
             let result = self.attempt_request(request, attempt_timeout, deadline);
-            let is_timeout = matches!(&result, Err(Failure::Statement { sqlstate, .. }) if sqlstate == "55P03");
-            if !is_timeout || get_remaining_time(deadline) < Duration::from_millis(1) || is_interrupted() {
+            if !needs_retry(&result, deadline) {
                 return result;
             }
             attempt_timeout = (2 * attempt_timeout).min(MAX_LOCK_ATTEMPT_TIMEOUT);

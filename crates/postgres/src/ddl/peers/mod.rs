@@ -340,7 +340,7 @@ unsafe fn try_locking_request(
     let deadline = timeout.map(|timeout| Instant::now() + timeout);
     peers.retain_mut(|peer| {
         let is_selected = result.is_ok() && node_name.is_none_or(|name| name == peer.node.name);
-        match is_selected.then(|| peer.run_attempts(request, deadline)) {
+        match is_selected.then(|| peer.run_request(request, deadline)) {
             None | Some(Ok(())) => true,
             // A node that cannot reach the log is skipped.
             Some(Err(Failure::Statement { sqlstate, message })) if sqlstate != "58000" => {

@@ -16,7 +16,8 @@ use crate::ddl::catalog::{self, FIRST_USER_OID, OpenRelation, get_form, scan_cat
 use crate::ddl::locks::HeldLock;
 use crate::ddl::peers;
 use crate::ddl::publish::capture::{CapturedCatalog, RowState};
-
+use crate::error::Report;
+use crate::ffi::iter_pointers;
 use crate::local::BackendLocal;
 
 /// The indexes that the running statement has made ready for writers.
@@ -50,6 +51,7 @@ pub unsafe fn run_build(
     let Some(indexes) = split_reindex(statement) else { return run_with_cleanup(|| run_statement(plan)) };
     event_triggers::run_with_triggers(statement, || {
         pg_sys::PreventInTransactionBlock(is_top_level, c"REINDEX CONCURRENTLY".as_ptr());
+        check_reindex_options(&*statement.cast());
         check_reindex_privilege(&*statement.cast());
         for index in indexes {
             run_with_cleanup(|| rebuild_index(&*statement.cast(), index));
@@ -139,6 +141,26 @@ unsafe fn switch_to_superuser() {
 pub unsafe fn restore_user() {
     if let Some((user, security_context)) = ORIGINAL_USER.take() {
         pg_sys::SetUserIdAndSecContext(user, security_context);
+    }
+}
+
+/// PostgreSQL never sees the options of a split statement that selects no index.
+unsafe fn check_reindex_options(statement: &pg_sys::ReindexStmt) {
+    let mut tablespace_name = None;
+    for option in iter_pointers::<pg_sys::DefElem>(statement.params) {
+        match catalog::to_string((*option).defname).as_str() {
+            "concurrently" | "verbose" => _ = pg_sys::defGetBoolean(option),
+            "tablespace" => tablespace_name = Some(pg_sys::defGetString(option)),
+            name => Report::new("42601", format!("unrecognized REINDEX option \"{name}\"")).raise(),
+        }
+    }
+    if let Some(name) = tablespace_name {
+        let (tablespace, role) = (pg_sys::get_tablespace_oid(name, false), pg_sys::GetUserId());
+        if tablespace != pg_sys::MyDatabaseTableSpace {
+            let result =
+                pg_sys::object_aclcheck(pg_sys::TableSpaceRelationId, tablespace, role, pg_sys::ACL_CREATE.into());
+            pg_sys::aclcheck_error(result, pg_sys::ObjectType::OBJECT_TABLESPACE, name);
+        }
     }
 }
 
