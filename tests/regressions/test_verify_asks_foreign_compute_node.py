@@ -27,7 +27,6 @@ def check_backup_with_outdated_index(start_cluster, directory: Path, is_source_r
         backup.run_command("verify")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_running_source(start_cluster, tmp_path: Path) -> None:
     check_backup_with_outdated_index(start_cluster, tmp_path, is_source_running=True)
 

@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use clap::Args;
+use waterline_columnar::manifest::ManifestReader;
 use waterline_columnar::open_object_store;
 use waterline_compute::index_verification::{IndexReport, verify_indexes};
 use waterline_metadata::verify::{Report, verify_objects, verify_rows};
@@ -36,12 +37,21 @@ pub async fn verify_bucket(arguments: &VerifyArguments) -> Result<()> {
         watermark.0 > 0 || manifest.epoch.0 > 0,
         "the bucket has no database under this prefix; if `restore --from` was interrupted, run it again"
     );
-    let Report { table_count, index_count, file_count, row_count, mut errors } =
-        if arguments.quick { verify_objects(&*store, &manifest).await } else { verify_rows(store, manifest).await };
+    let Report { table_count, index_count, file_count, row_count, mut errors } = if arguments.quick {
+        verify_objects(&*store, &manifest).await
+    } else {
+        verify_rows(store.clone(), manifest).await
+    };
     let read_lsn = (!arguments.position.is_latest()).then_some(lsn.0);
     // A compute node cannot read damaged files either.
     let should_recompute = !arguments.quick && !arguments.bucket_only && errors.is_empty();
-    let indexes = if should_recompute { verify_indexes(&config, read_lsn).await } else { IndexReport::default() };
+    let indexes = if should_recompute {
+        // The manifest of an earlier position may precede an upgrade or a restore, which assigns the id.
+        let latest = ManifestReader::new(store).load_latest().await?;
+        verify_indexes(&config, latest.cluster.as_ref().map(|cluster| cluster.id), read_lsn).await
+    } else {
+        IndexReport::default()
+    };
     errors.extend(indexes.errors);
     errors.iter().for_each(|error| eprintln!("{error}"));
     ensure!(errors.is_empty(), "found {} problems in manifest {number} at watermark {watermark}", errors.len());

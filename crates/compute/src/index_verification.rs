@@ -2,8 +2,9 @@
 
 use std::collections::HashSet;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use waterline_protocol::{ClusterConfig, Role};
+use waterline_types::ClusterId;
 
 use crate::psql::PsqlClient;
 
@@ -23,16 +24,23 @@ pub struct IndexReport {
 
 struct Verifier<'a> {
     client: PsqlClient<'a>,
+    cluster_id: Option<ClusterId>,
     read_lsn: Option<u64>,
 }
 
-/// Reads at `read_lsn`, or at the current position if that is `None`.
-pub async fn verify_indexes(config: &ClusterConfig, read_lsn: Option<u64>) -> IndexReport {
+/// Reads at `read_lsn`, or at the current position if that is `None`. Uses only nodes of the bucket's `cluster_id`.
+pub async fn verify_indexes(
+    config: &ClusterConfig,
+    cluster_id: Option<ClusterId>,
+    read_lsn: Option<u64>,
+) -> IndexReport {
     let mut report =
         IndexReport { interruption: Some(anyhow!("the cluster has no compute node")), ..Default::default() };
     for node in config.iter_nodes(Role::Compute) {
-        report.interruption =
-            Verifier { client: PsqlClient { config, node }, read_lsn }.verify_databases(&mut report).await.err();
+        report.interruption = Verifier { client: PsqlClient { config, node }, cluster_id, read_lsn }
+            .verify_databases(&mut report)
+            .await
+            .err();
         if report.interruption.is_none() {
             break;
         }
@@ -57,6 +65,7 @@ impl Verifier<'_> {
     }
 
     async fn verify_database(&self, database_oid: u32, database: &str, report: &mut IndexReport) -> Result<()> {
+        self.check_cluster_id(database).await?;
         let query =
             "SELECT oid, oid::regclass FROM pg_class WHERE relkind = 'i' AND relpersistence <> 't' AND oid >= 16384";
         for (oid, name) in self.client.list_objects(database, query).await? {
@@ -65,6 +74,18 @@ impl Verifier<'_> {
                 report.visited_indexes.insert((database_oid, oid));
             }
         }
+        Ok(())
+    }
+
+    /// The configuration of a copy may have the addresses and the secret of its source.
+    async fn check_cluster_id(&self, database: &str) -> Result<()> {
+        let output = self.client.run_query(database, "SELECT waterline.get_cluster_id()").await?;
+        let node_cluster_id = output.map_err(anyhow::Error::msg)?;
+        ensure!(
+            self.cluster_id.is_some_and(|id| id.to_string() == node_cluster_id),
+            "{} belongs to cluster {node_cluster_id}, which is not the cluster of the bucket's newest manifest",
+            self.client.node.name
+        );
         Ok(())
     }
 

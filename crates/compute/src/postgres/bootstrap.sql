@@ -25,6 +25,10 @@ LANGUAGE c STRICT AS 'libwaterline', 'waterline_verify_index';
 
 ALTER EXTENSION waterline ADD FUNCTION waterline.verify_index;
 
+CREATE FUNCTION waterline.get_cluster_id() RETURNS text LANGUAGE c AS 'libwaterline', 'waterline_get_cluster_id';
+
+ALTER EXTENSION waterline ADD FUNCTION waterline.get_cluster_id;
+
 -- The other two databases are copied again, so that all three have the same catalog.
 ALTER DATABASE template0 IS_TEMPLATE false;
 

@@ -6,6 +6,7 @@ mod transaction_ids;
 
 use pgrx::pg_sys::{Datum, FunctionCallInfo};
 
+use crate::error::OrRaise;
 use crate::{ddl, index, snapshot, table};
 
 /// Exports `$name` as a version-1 function, with the record `$info_name` that PostgreSQL looks for.
@@ -27,6 +28,9 @@ export_function!(waterline_table_handler, pg_finfo_waterline_table_handler, |_| 
 export_function!(waterline_current_lsn, pg_finfo_waterline_current_lsn, |_| snapshot::fetch_newest_lsn().0.into());
 export_function!(waterline_serve_peer, pg_finfo_waterline_serve_peer, ddl::serve_peer);
 export_function!(waterline_verify_index, pg_finfo_waterline_verify_index, verify_index);
+export_function!(waterline_get_cluster_id, pg_finfo_waterline_get_cluster_id, |_| {
+    pgrx::rust_str_to_text_p(&ddl::peers::nodes::get_cluster_id().or_raise().to_string()).into_pg().into()
+});
 
 unsafe fn verify_index(call: FunctionCallInfo) -> Datum {
     let arguments = (*call).args.as_slice(2);
