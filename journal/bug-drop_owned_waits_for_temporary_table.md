@@ -1,0 +1,10 @@
+# DROP OWNED waits for a remote temporary table
+
+Found by a model that fixed `drop_misjudges_remote_temporary_objects`. Open.
+
+**Symptom.** DROP OWNED waits for a reader on another node, although it only revokes a privilege. PostgreSQL does not.
+
+**Cause.** Since 46a78b8 the statement reaches other nodes' temporary objects, and locks each table that it will change at its commit. Without the lock, that commit could
+fail on a concurrent change of the table. No fix was built.
+
+**Test.** `tests/regressions/test_drop_owned_waits_for_temporary_table.py`.
