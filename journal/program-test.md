@@ -122,5 +122,7 @@ is accepted without a check for a cycle. An undecided history can be a real faul
 Two runs, from seeds 783110392 and 235325382, had 16,347 valid histories, 8 undecided and 1 invalid. A model read those nine reports. The
 replies of each undecided one agreed with the order of its commits, which is no proof.
 
-The invalid one, `235325400-10-0`, is a fault of the checker, and is invalid with `--stock` too. A rollback to a savepoint undid the rename of
-a table that was being replaced. The replay then added its breakpoint trigger to the old table, and that lock blocked a writer. It is not fixed.
+The invalid one, `235325400-10-0`, was a fault of the checker, and was invalid with `--stock` too. A rollback to a savepoint undid the rename of
+a table that was being replaced. The replay then added its breakpoint trigger to the old table, and that lock blocked a writer.
+An event trigger now adds it within CREATE TABLE. Of 12 repetitions with `--stock`, 8 were invalid and 4 undecided before (with a search
+timeout of 10 s), and all are valid now.

@@ -9,11 +9,10 @@ from programs import runner
 from programs.checker import Outcome, check_history
 from programs.model import ConnectionHistory, History, Operation, Program, Request, Session, Statement
 from programs.routines import APPEND_RESULT
-from programs.schema import format_replay_trigger
 from programs.targets import CLUSTER_OPTIONS, COMPUTE_COUNT, ClusterTarget, Target
 
 SEEDS = {"stalls": 5, "ddl": 7, "ddl-and-restart": 26}
-SCHEMA_SQL = f"CREATE TABLE parents (id int PRIMARY KEY, link int, amount int){format_replay_trigger('parents')}"
+SCHEMA_SQL = "CREATE TABLE parents (id int PRIMARY KEY, link int, amount int)"
 INITIAL_ROWS_SQL = "TRUNCATE parents; INSERT INTO parents VALUES (1, 1, 0)"
 LOCK_SQL = "SELECT id FROM parents WHERE id = 1 FOR UPDATE"
 
@@ -89,3 +88,14 @@ def test_checker_decides_a_failed_commit_at_the_end_of_a_pipeline(reference_url,
     program = Program((), INITIAL_ROWS_SQL, (), ())
     outcome, mismatch = check_history(runner.get_replay(reference_url), SCHEMA_SQL, program, history)
     assert outcome == expected, mismatch
+
+
+@pytest.mark.parametrize("ending", ["ROLLBACK TO first", "RELEASE first"])
+def test_replay_trigger_is_created_with_its_table(reference_url: str, ending: str) -> None:
+    """A later CREATE TRIGGER would lock the old table after the rollback, and so block writers only in the replay."""
+    replay = runner.get_replay(reference_url)
+    replay.restart_program(SCHEMA_SQL, Program((), INITIAL_ROWS_SQL, (), ()), [], breaks_at_rows=False)
+    sql = f"""BEGIN; SAVEPOINT first;
+        ALTER TABLE parents RENAME TO old_parents; CREATE TABLE parents (LIKE old_parents INCLUDING ALL); {ending};
+        SELECT tgname FROM pg_trigger WHERE tgrelid = 'parents'::regclass; ROLLBACK"""
+    assert replay.controller.run_query(sql) == ["A"]

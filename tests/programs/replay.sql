@@ -50,3 +50,20 @@ BEGIN
     PERFORM replay.break_at_row('');
     RETURN NULL;
 END $$;
+
+-- Runs within CREATE TABLE, so it takes no further lock, and no rollback separates the trigger from its table.
+-- Triggers fire in the order of their names, so "A" precedes those of foreign keys.
+CREATE FUNCTION replay.add_write_trigger() RETURNS event_trigger LANGUAGE plpgsql AS $$
+DECLARE
+    table_name text;
+BEGIN
+    FOR table_name IN SELECT object_identity FROM pg_event_trigger_ddl_commands()
+        WHERE command_tag = 'CREATE TABLE' AND schema_name = 'program'
+    LOOP
+        EXECUTE format('CREATE TRIGGER "A" AFTER INSERT OR UPDATE OR DELETE ON %s
+            FOR EACH ROW EXECUTE FUNCTION replay.report_write()', table_name);
+    END LOOP;
+END $$;
+
+CREATE EVENT TRIGGER add_write_trigger ON ddl_command_end WHEN TAG IN ('CREATE TABLE')
+    EXECUTE FUNCTION replay.add_write_trigger();

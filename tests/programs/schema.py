@@ -19,13 +19,6 @@ def format_schema_creation(name: str, schema_sql: str) -> str:
     return f"DROP SCHEMA IF EXISTS {name} CASCADE; CREATE SCHEMA {name}; {grant}; {schema_sql}"
 
 
-def format_replay_trigger(table: str) -> str:
-    """Triggers fire in the order of their names, so this one precedes those of foreign keys."""
-    events = "INSERT OR UPDATE OR DELETE"
-    action = "FOR EACH ROW EXECUTE FUNCTION replay.report_write()"
-    return f'/*+; CREATE OR REPLACE TRIGGER "A" AFTER {events} ON {table} {action}*/'
-
-
 def generate_trigger(chooser: Chooser, name: str) -> str:
     event = chooser.choice(("AFTER INSERT", "AFTER UPDATE", "BEFORE UPDATE", "AFTER INSERT OR UPDATE OR DELETE"))
     return (
@@ -58,7 +51,7 @@ def generate_schema(chooser: Chooser) -> str:
             ("int", "int", "int", "quantity", "int CHECK (amount < 150)", "int CHECK (amount >= 0)")
         )
         columns = f"id int PRIMARY KEY, link int, amount {amount_type}"
-        statements.append(f"CREATE TABLE {table} ({columns}){format_replay_trigger(table)}")
+        statements.append(f"CREATE TABLE {table} ({columns})")
         if table != "children" and chooser.random() < 0.3:
             statements.append(f"ALTER TABLE {table} ADD CONSTRAINT {table}_link UNIQUE (link)")
         elif chooser.random() < 0.8:
@@ -114,7 +107,7 @@ def generate_ddl(grammar: StatementGrammar) -> list[str]:
         [
             f"{alter_table} RENAME TO old_{number}",
             f"CREATE TABLE {table} (LIKE old_{number} INCLUDING ALL)",
-            f"DO $$ BEGIN GRANT ALL ON {table} TO {ROLE}{format_replay_trigger(table)}; END $$",
+            f"DO $$ BEGIN GRANT ALL ON {table} TO {ROLE}; END $$",
             f"INSERT INTO {table} SELECT * FROM old_{number}",
             f"DROP TABLE old_{number}",
         ],
