@@ -284,6 +284,18 @@ impl<S: Storage> Transaction<S> {
         self.get_row_columns(table, key, ColumnMask::ALL, snapshot).await
     }
 
+    /// Reads a row of a scan with [`ScanOptions::is_sample`] again. SERIALIZABLE does not validate this read either.
+    pub async fn get_sampled_row(&mut self, table: TableId, key: &Bytes, snapshot: Snapshot) -> Result<Option<Row>> {
+        if let Some(write) = self.writes.get(table, key, snapshot.command)? {
+            return Ok(write.into_row());
+        }
+        let version = match self.get_local_version(table, key, ColumnMask::ALL, snapshot.lsn) {
+            None => self.fetch_versions(table, vec![key.clone()], ColumnMask::ALL, snapshot.lsn).await?.pop().flatten(),
+            version => version,
+        };
+        Ok(version.map(Row::from))
+    }
+
     /// Like `get_columns`, for one key.
     pub async fn get_row_columns(
         &mut self,

@@ -28,6 +28,8 @@ pub struct ScanOptions {
     pub reads_ahead: bool,
     /// Divide the rows among all scans that have this id. They must have equal ranges, positions and options.
     pub shared_id: Option<SharedScanId>,
+    /// The rows affect only planner statistics, so SERIALIZABLE does not validate them.
+    pub is_sample: bool,
 }
 
 enum Source {
@@ -74,7 +76,9 @@ impl<S: Storage> Transaction<S> {
         let source = if prefetched_rows.is_some() || range.is_empty() || self.new_tables.contains(&table) {
             Source::Exhausted
         } else {
-            self.track_read(table, snapshot.lsn, || range.clone());
+            if !options.is_sample {
+                self.track_read(table, snapshot.lsn, || range.clone());
+            }
             Source::Unopened(ScanSpec { table, range: range.clone(), lsn: snapshot.lsn, options })
         };
         Scan { table, range, direction, snapshot, source, committed_rows: prefetched_rows.unwrap_or_default() }

@@ -155,6 +155,7 @@ impl SlotScan {
             },
             reads_ahead: is_long && !self.is_repeated,
             shared_id: self.shared_state.as_ref().map(|state| state.id),
+            is_sample: false,
         };
         if options.shared_id.is_some() || !hints.join.is_null() || hints.locking.is_some() {
             pending_parameters = Default::default();

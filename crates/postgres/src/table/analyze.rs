@@ -95,7 +95,11 @@ impl Sampler {
                 None,
                 KeySet::from_ranges([range]),
                 self.snapshot,
-                ScanOptions { row_count_hint: self.run_length.try_into().ok(), ..ScanOptions::default() },
+                ScanOptions {
+                    row_count_hint: self.run_length.try_into().ok(),
+                    is_sample: true,
+                    ..ScanOptions::default()
+                },
             );
             self.run = Some((reader, self.run_length));
         }

@@ -92,7 +92,7 @@ pub unsafe extern "C-unwind" fn fetch_value_slice(
     let WideValue { identifier, position, snapshot } = VALUES.borrow()[value_id.to_u32() as usize];
     let handle = handle::get_handle(identifier);
     let version = transaction::with(|transaction| {
-        block_on(transaction.get(handle.table, &handle.key, snapshot))?
+        block_on(transaction.get_sampled_row(handle.table, &handle.key, snapshot))?
             .ok_or_else(|| error!(Internal, "the sampled row {:?} is absent at LSN {}", handle.key, snapshot.lsn))
     });
     let codec = relation::get_layout(table).codec.project(Some(&[position]));
