@@ -1,0 +1,57 @@
+"""Autocommit updates of one hot row must queue for it, and not fail with 40001 in READ COMMITTED."""
+
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+
+import psycopg
+import pytest
+
+from harness import Cluster
+
+MAX_BACKENDS = 40
+CLIENT_COUNT = 80
+DURATION_SECONDS = 3
+SCHEMA = """DROP SCHEMA public CASCADE; CREATE SCHEMA public; CREATE EXTENSION hstore;
+    CREATE TABLE products (id int PRIMARY KEY, stock int, token text, attributes hstore);
+    INSERT INTO products VALUES (1, 1000000, '', '');
+    CREATE FUNCTION decrement_in_plpgsql(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 - 1; END';
+    CREATE FUNCTION decrement_in_sql(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 - 1'"""
+ASSIGNMENTS = {
+    "immutable": "stock = decrement_in_plpgsql(stock)",
+    "inlined": "stock = decrement_in_sql(stock), token = md5(token)",
+    "extension_operator": "attributes = attributes || 'color => red'",
+}
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster) -> Cluster:
+    return start_shared_cluster({"settings.max_backends": MAX_BACKENDS}, computes=1)
+
+
+def count_errors(cluster: Cluster, statement: str) -> Counter[str | None]:
+    def run_client(connection: psycopg.Connection) -> Counter[str | None]:
+        errors: Counter[str | None] = Counter()
+        while time.monotonic() < deadline:
+            try:
+                connection.execute(statement)
+            except psycopg.Error as error:
+                errors[error.sqlstate] += 1
+        return errors
+
+    cluster.query(SCHEMA)
+    with ExitStack() as stack, ThreadPoolExecutor(CLIENT_COUNT) as executor:
+        connections = [stack.enter_context(cluster.connect_postgres()) for _ in range(CLIENT_COUNT)]
+        deadline = time.monotonic() + DURATION_SECONDS
+        return sum(executor.map(run_client, connections), Counter())
+
+
+@pytest.mark.parametrize("case", ASSIGNMENTS)
+@pytest.mark.xfail(reason="known issue", strict=True)
+def test_update_that_calls_a_function(cluster: Cluster, case: str) -> None:
+    assert count_errors(cluster, f"UPDATE products SET {ASSIGNMENTS[case]} WHERE id = 1") == {}
+
+
+def test_builtin_function_control(cluster: Cluster) -> None:
+    assert count_errors(cluster, "UPDATE products SET stock = stock - 1, token = md5(token) WHERE id = 1") == {}

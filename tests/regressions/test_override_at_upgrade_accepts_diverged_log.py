@@ -1,0 +1,74 @@
+"""An override at the first start after the upgrade fails if the bucket has commits that the surviving log lacks."""
+
+import os
+import time
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+import pytest
+
+from harness import ENGINES, Cluster, CommandError, wait_until
+from harness.network import Network, create_network
+from harness.paths import WATERLINE_BINARY
+
+ORDER_COUNT = 100
+QUERY = "SELECT count(*) - count(DISTINCT order_id + 0) FROM refunds"
+FORMAT_2_BINARY = os.environ.get("WATERLINE_FORMAT_2_BINARY", "")
+pytestmark = pytest.mark.skipif(not FORMAT_2_BINARY, reason="WATERLINE_FORMAT_2_BINARY is not set")
+
+
+class EarlierCluster(Cluster):
+    binary = Path(FORMAT_2_BINARY)
+
+
+def kill_leader_with_unreplicated_commits(cluster: Cluster, network: Network, leader: str) -> None:
+    with ExitStack() as stack:
+        connections = [stack.enter_context(closing(cluster.connect_postgres())) for _ in range(ORDER_COUNT)]
+        for order_id, connection in enumerate(connections):
+            connection.execute(f"BEGIN; INSERT INTO refunds VALUES ({order_id}, {order_id})".encode())
+            connection.execute("TABLE refunds")
+        network.set_blocked_links((leader, name) for name in cluster.get_node_names("log") if name != leader)
+        for connection in connections:
+            connection.pgconn.send_query(b"COMMIT")
+        time.sleep(0.3)
+        cluster.kill_node("compute-0", leader)
+
+
+def check_override(cluster: Cluster) -> None:
+    with create_network(cluster) as network:
+        cluster.query("CREATE TABLE refunds (id int PRIMARY KEY, order_id int UNIQUE)")
+        cluster.tier()
+        old_leader = wait_until(cluster.get_leader, "a log leader")
+        kill_leader_with_unreplicated_commits(cluster, network, old_leader)
+        insert = f"INSERT INTO refunds SELECT 1000 + id, id FROM generate_series(0, {ORDER_COUNT - 1}) AS id"
+        cluster.query(insert, compute_index=1)
+        cluster.tier()
+
+    cluster.binary = WATERLINE_BINARY
+    emptied_name, lost_name = (name for name in cluster.get_node_names("log") if name != old_leader)
+    cluster.delete_node_data(emptied_name)
+    cluster.delete_node_data(lost_name)
+    cluster.restart_node(*set(cluster.get_node_names()) - {lost_name}, is_waiting=False)
+    wait_until(lambda: cluster.run_command("log members").count("unconfirmed") == 2, "two log nodes")
+    try:
+        cluster.run_command("log accept-data-loss-risk")
+    except CommandError as error:
+        # A log that ends below the watermark does not campaign.
+        assert "is fenced" in str(error) or "no log leader" in str(error)
+        return
+    cluster.start()
+    cluster.tier()
+    duplicate_counts = {engine: cluster.query(QUERY, engine)[0][0] for engine in ENGINES}
+    assert duplicate_counts == dict.fromkeys(ENGINES, 0)
+
+
+@pytest.mark.xfail(reason="known issue", strict=True)
+def test_disk_of_a_deposed_leader_of_the_earlier_build(tmp_path):
+    # In about one attempt of three the commits do not reach the old leader's disk in time.
+    for attempt in range(3):
+        with EarlierCluster.create(tmp_path / str(attempt)) as cluster:
+            check_override(cluster)
+
+
+def test_disk_of_a_deposed_leader_of_this_build_control(cluster):
+    check_override(cluster)
