@@ -3,5 +3,7 @@
 - **Found by:** A model that read the caveats in the project's own docs.
 - **Symptom:** A rule's first action waits for a row and updates it. Its second sees one version, where PostgreSQL shows that of the snapshot too.
 - **Cause:** An own write hides the committed version of its key.
-- **Open,** and not attempted. Scans, index entries and row handles all assume one visible row for each primary key.
+- **Open.** Two fixes were built, and both pass the test. They were compared with stock PostgreSQL for 13 second actions.
+- **Failed:** Scans, point reads and index scans also returned the committed version if an own write had replaced a newer one. After an UPDATE or DELETE, 18 of 26 cases agreed, against 7 before. But a second action that updates or deletes, which agrees today, failed with 27000, and a bitmap scan lost the own version.
+- **Also failed:** Following the old version to the own write under its lock, and keeping both versions in a bitmap scan, repaired those. With four changes by the holder, all 104 cases after an UPDATE or DELETE agreed, but only 26 of 52 after an upsert. That exposed [a late snapshot](bug-rule_action_follows_wait.md); the comparison was not repeated with its fix. By the code, two gaps remain: an insert records no replaced version, and a scan that continues in another pass does so after its last key, which skips the second version. A mistake in the condition would show duplicate primary keys to queries without rules, so it was not kept.
 - **Test:** `tests/regressions/test_rule_action_misses_old_version.py`.

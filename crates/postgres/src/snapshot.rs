@@ -344,9 +344,9 @@ pub unsafe fn align_query_snapshot(query: &pg_sys::QueryDesc) {
     }
 }
 
-/// Numbers the snapshot of a query that is starting. A cursor's or a transaction's snapshot outlives the client's
-/// message, so it gets its position at once.
-pub unsafe fn register_query(snapshot: pg_sys::Snapshot, is_cursor: bool) {
+/// Numbers the snapshot of a query that is starting. A transaction's snapshot gets its position at once, and so does
+/// one that `is_used_later`, by a cursor or by another action of a rule.
+pub unsafe fn register_query(snapshot: pg_sys::Snapshot, is_used_later: bool) {
     if snapshot.is_null() || (*snapshot).snapshot_type != pg_sys::SnapshotType::SNAPSHOT_MVCC || parallel::is_worker() {
         return;
     }
@@ -355,7 +355,7 @@ pub unsafe fn register_query(snapshot: pg_sys::Snapshot, is_cursor: bool) {
         (*pg_sys::GetLatestSnapshot()).speculativeToken = LATEST;
         POSITIONS.borrow_mut().is_latest_marked = true;
     }
-    if is_cursor || is_transaction_snapshot {
+    if is_used_later || is_transaction_snapshot {
         get_snapshot_lsn(snapshot);
     }
 }

@@ -7,6 +7,7 @@ mod notices;
 mod past_position;
 mod result_rows;
 mod reuse;
+mod rules;
 
 use std::cell::Cell;
 use std::ffi::{c_char, c_int};
@@ -204,7 +205,7 @@ unsafe extern "C-unwind" fn start_query(query: *mut QueryDesc, flags: c_int) {
     if QUERY_DEPTH.get() == 0 {
         snapshot::align_query_snapshot(&*query);
     }
-    snapshot::register_query((*query).snapshot, is_cursor);
+    snapshot::register_query((*query).snapshot, is_cursor || rules::needs_position(&*(*query).plannedstmt));
     speculation::check_result_relations((*query).estate);
     if !may_reuse {
         hints::annotate_plan(query, flags, is_cursor);
