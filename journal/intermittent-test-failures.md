@@ -7,3 +7,8 @@ Each failed once in a run with 26 workers, whose tracebacks were lost. Repeating
 | `test_write_fails_after_a_failover_took_the_advisory_lock` | 2 of 60 | The write succeeded. By the code, it preceded the owner's new epoch, before which nobody else can get the lock. | Another session first takes the lock. |
 | `test_feed_serves_replaced_entries.py` | 1 of 44 | Its set-up timed out waiting for another leader. A forced election changed the leader in 2 of 24 tries. | Blocking one direction changes it in 11 of 24, but showed the bug on a0916a8 in 2 of 7 runs instead of 4 of 4. So the set-up may now take 360 s instead of 60. A hand-over is refused with a node cut off. |
 | `test_column_renamed_to_a_generated_name_is_refused_until_purged` | 1 of 20 | It read a position from before the purge. By the code, that keeps its old files once a later commit is folded. | It reads the newest position. |
+
+## `test_stress_test_checks_the_records_of_two_client_machines`
+
+It failed once on an overloaded machine, because neither recorder had recorded an operation. Their 8 s began before the client processes had started, which
+presumably took longer than that; this was not reproduced. The duration now begins at the first commit, and a recorder without one fails.

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from faults.injector import KINDS, ROLES, Schedule
 from faults.runner import CLUSTER_OPTIONS
-from harness import Cluster
+from harness import Cluster, wait_until
 from harness.command import run_main
 from stress.checker import check_records, load_records
 from stress.local_run import STRESS_SETTINGS, record_under_faults
@@ -81,6 +81,8 @@ def run_prepare(arguments: argparse.Namespace, directory: Path) -> None:
 def run_record(arguments: argparse.Namespace, directory: Path) -> None:
     cluster, machine = Cluster(directory, arguments.config), create_machine(arguments.machine, directory)
     with record_load(cluster, machine, create_load(arguments)) as recorder:
+        # The client processes can take longer to start than the whole duration.
+        wait_until(lambda: sum(recorder.count_commits()), "the first commit")
         start_time, previous_count = time.monotonic(), 0
         while (elapsed := time.monotonic() - start_time) < arguments.duration:
             time.sleep(interval := min(PROGRESS_INTERVAL_SECONDS, arguments.duration - elapsed))
