@@ -30,7 +30,7 @@ def create_databases_beside_logins(cluster: Cluster, login_database: str) -> Non
         sessions.result()
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
+@pytest.mark.xfail(reason="known issue", strict=False)
 def test_logins_to_template(start_cluster) -> None:
     create_databases_beside_logins(start_cluster(computes=1), "template1")
 

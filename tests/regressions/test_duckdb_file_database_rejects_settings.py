@@ -31,7 +31,6 @@ def check_query(settings: str, database: str, is_read_only: bool) -> None:
 
 
 @pytest.mark.parametrize("is_read_only", [False, True])
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_file_database(settings: str, tmp_path: Path, is_read_only: bool) -> None:
     database = str(tmp_path / "reports.duckdb")
     duckdb.connect(database).close()

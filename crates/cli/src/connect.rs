@@ -137,6 +137,7 @@ impl Connection<'_> {
             "{tls}SET TimeZone = 'UTC';\n\
              SET GLOBAL TimeZone = 'UTC';\n\
              SET GLOBAL default_null_order = 'nulls_last_on_asc_first_on_desc';\n\
+             ATTACH IF NOT EXISTS ':memory:' AS memory (READ_WRITE);\n\
              {macros}\
              LOAD httpfs;\n\
              SET GLOBAL httpfs_enable_credential_refresh = false;\n\
