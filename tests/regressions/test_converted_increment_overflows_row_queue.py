@@ -46,7 +46,6 @@ def count_errors(cluster: Cluster, are_increments_enabled: bool) -> Counter[str 
         return sum(executor.map(run_client, connections), Counter())
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_increment_before_update_of_hot_row(cluster: Cluster) -> None:
     assert count_errors(cluster, are_increments_enabled=True) == {}
 
