@@ -136,4 +136,4 @@ def test_deleted_rows_do_not_split_their_batches(shared_cluster: Cluster) -> Non
         other.run_checked("COMMIT")
         assert get_summary(future) == "DELETE 500"
         # Each deleted row takes one request to look for a move, and one to read the retention floor.
-        assert count_requests() - old_count < 2 * 1500 + 500
+        assert 0 < count_requests() - old_count < 2 * 1500 + 500

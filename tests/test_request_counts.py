@@ -45,5 +45,5 @@ def test_requests_are_batched(loaded_cluster: Cluster, name: str) -> None:
         connection.execute("SET enable_seqscan = off; BEGIN")
         old_count = count_requests()
         connection.execute(STATEMENTS[name].encode())
-        assert count_requests() - old_count < ROW_COUNT / 2
+        assert 0 < count_requests() - old_count < ROW_COUNT / 2
         connection.execute("ROLLBACK")

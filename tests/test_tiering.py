@@ -416,10 +416,9 @@ def test_counts_level_off_under_steady_load(start_cluster, is_full_size, evictio
 
     # Linear growth would make the last quarter's median 2.3 times the second's.
     assert find_growth(("files", "of orders", "per data file", "objects", "KiB", "per fold"), 1.5, 8) == {}
-    # In a short run by budget, no order is evicted until late, so the second quarter has no ratio.
-    if eviction == "by_command" or medians["cold keys"][1] >= 10:
-        assert eviction == "by_budget" or medians["GETs per cold key"][1] > 0
-        assert find_growth(("per cold key",), 1.5, 8) == {}
+    # In a short run by budget, no order is evicted until late.
+    assert eviction == "by_budget" or medians["GETs per cold key"][1] > 0
+    assert find_growth(("per cold key",), 1.5, 8) == {}
     assert max(values[3] for name, values in medians.items() if name.endswith("resident MiB")) < 512
     if duration_seconds >= MIN_STEADY_MEMORY_SECONDS:
         assert find_growth(("anonymous MiB",), 1.05, 8) == {}

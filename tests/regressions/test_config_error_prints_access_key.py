@@ -41,3 +41,16 @@ def test_store_error_omits_a_password_in_the_endpoint(tmp_path: Path):
         with pytest.raises(CommandError, match="http://") as error:
             cluster.run_command("files")
     assert SECRET not in str(error.value)
+
+
+def test_error_omits_a_password_with_a_slash(tmp_path: Path):
+    cluster = Cluster(tmp_path)
+    with reserve_ports() as base_port:
+        cluster.run_local("create", f"--base-port={base_port}")
+        # Under either reading of the URL, it names a reserved port.
+        user_information = f"127.0.0.1:{base_port}/{SECRET}@"
+        cluster.replace_config(cluster.config_path.read_text().replace('"http://', f'"http://{user_information}'))
+        with pytest.raises(CommandError) as error:
+            cluster.run_command("files")
+    assert SECRET not in str(error.value)
+    assert "without a user and password" in str(error.value)

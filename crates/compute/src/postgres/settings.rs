@@ -80,8 +80,10 @@ pub fn render_settings(
         Some(user_libraries) => format!("{PRELOADED_LIBRARIES},{user_libraries}"),
     };
     let get_count = |name, default| {
-        let count = find_setting(user_lines, name).map_or(Ok(default), str::parse::<u32>);
-        count.with_context(|| format!("{name} in postgres_settings is not a non-negative integer"))
+        // PostgreSQL rounds a fraction.
+        let count = find_setting(user_lines, name)
+            .map_or(Ok(default), |text| text.parse::<f64>().map(|count| count.round() as u32));
+        count.with_context(|| format!("{name} in postgres_settings is not a decimal number"))
     };
     let worker_count = get_count("max_worker_processes", DEFAULT_WORKER_COUNT)?;
     let parallel_worker_count = get_count("max_parallel_workers", DEFAULT_PARALLEL_WORKER_COUNT)?.min(worker_count);

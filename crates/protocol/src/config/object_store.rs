@@ -34,6 +34,10 @@ fn deserialize_endpoint<'de, D: Deserializer<'de>>(deserializer: D) -> Result<St
     if let Some(length) = url[authority_start..].split('/').next().and_then(|authority| authority.rfind('@')) {
         url.drain(authority_start..=authority_start + length);
     }
+    // A password with a slash cannot be told from a port and a path.
+    if url.contains('@') {
+        return Err(serde::de::Error::custom("expected a URL without a user and password; in a path, write @ as %40"));
+    }
     Ok(url)
 }
 
