@@ -10,7 +10,7 @@ use pgrx::pg_sys::{self, Datum, FunctionCallInfo, QueryDesc};
 use crate::builtin::{BuiltinFunction, replace_function};
 use crate::error::OrRaise;
 use crate::local::BackendLocal;
-use crate::{ffi, snapshot};
+use crate::{ffi, snapshot, transaction};
 
 /// From the outermost.
 static RUNNING_QUERIES: BackendLocal<RefCell<Vec<*const QueryDesc>>> = BackendLocal::new(RefCell::new(Vec::new()));
@@ -54,16 +54,24 @@ unsafe extern "C-unwind" fn call_sleep(call: FunctionCallInfo) -> Datum {
 /// Must precede each wait that may come before the first read of a running query.
 #[inline]
 pub unsafe fn prepare_wait(kind: WaitKind) {
-    let needs_position =
-        |query: &&QueryDesc| snapshot::lacks_position(query.snapshot) && may_read_after(&*query.plannedstmt, kind);
-    let query = RUNNING_QUERIES.borrow().iter().map(|&query| &*query).rfind(needs_position);
-    if let Some(query) = query {
+    let needs_position = |&(index, query): &(usize, &QueryDesc)| {
+        snapshot::lacks_position(query.snapshot) && may_read_after(&*query.plannedstmt, kind, index == 0)
+    };
+    let query = RUNNING_QUERIES.borrow().iter().rev().map(|&query| &*query).enumerate().find(needs_position);
+    if let Some((_, query)) = query
+        && can_wait()
+    {
         snapshot::assign_positions_through(query.snapshot);
     }
 }
 
+/// Returns false after a hand-over, when a wait and the request for a position would both fail the speculation.
+pub(super) fn can_wait() -> bool {
+    transaction::with_active(|transaction| transaction.is_dependent()) != Some(true)
+}
+
 /// A plan lists the functions that are not built in, but not their volatility. So each may read at its snapshot, or wait.
-unsafe fn may_read_after(statement: &pg_sys::PlannedStmt, kind: WaitKind) -> bool {
+unsafe fn may_read_after(statement: &pg_sys::PlannedStmt, kind: WaitKind, is_innermost: bool) -> bool {
     let function_count = ffi::iter_pointers::<pg_sys::PlanInvalItem>(statement.invalItems)
         .filter(|&item| (*item).cacheId == pg_sys::SysCacheIdentifier::PROCOID as i32)
         .count();
@@ -74,7 +82,7 @@ unsafe fn may_read_after(statement: &pg_sys::PlannedStmt, kind: WaitKind) -> boo
         // One function alone either is volatile and takes its own snapshots, or does not write.
         WaitKind::RowLock => source_count > 1,
         // A position would cost each INSERT of a loop a round trip, for the checks of the previous one.
-        WaitKind::InsertCheck => source_count > 1 && !ends_with_only_insertion(statement),
+        WaitKind::InsertCheck => source_count > 1 && !(is_innermost && ends_with_only_insertion(statement)),
     }
 }
 

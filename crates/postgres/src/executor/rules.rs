@@ -2,13 +2,12 @@
 
 use pgrx::pg_sys;
 
-use crate::{ffi, relation, transaction};
+use crate::{ffi, relation};
 
 /// Returns whether the snapshot of `statement` must get its position before the statement can wait.
 #[inline]
 pub unsafe fn needs_position(statement: &pg_sys::PlannedStmt) -> bool {
-    // After a hand-over nothing waits, and the request for a position would fail the speculation.
-    may_share_snapshot(statement) && transaction::with_active(|transaction| transaction.is_dependent()) != Some(true)
+    may_share_snapshot(statement) && super::late_reads::can_wait()
 }
 
 /// Returns whether another query may read at the snapshot of `statement` after it.
