@@ -31,7 +31,7 @@ def cluster(start_shared_cluster) -> Cluster:
     return start_shared_cluster({"settings.max_backends": MAX_BACKENDS}, computes=1)
 
 
-def count_errors(cluster: Cluster, statement: str) -> Counter[str | None]:
+def count_errors(cluster: Cluster, statement: str, schema: str = SCHEMA, setup_sql: str = "") -> Counter[str | None]:
     def run_client(connection: psycopg.Connection) -> Counter[str | None]:
         errors: Counter[str | None] = Counter()
         while time.monotonic() < deadline:
@@ -41,9 +41,11 @@ def count_errors(cluster: Cluster, statement: str) -> Counter[str | None]:
                 errors[error.sqlstate] += 1
         return errors
 
-    cluster.query(SCHEMA)
+    cluster.query(schema)
     with ExitStack() as stack, ThreadPoolExecutor(CLIENT_COUNT) as executor:
         connections = [stack.enter_context(cluster.connect_postgres()) for _ in range(CLIENT_COUNT)]
+        for connection in connections:
+            connection.execute(setup_sql)
         deadline = time.monotonic() + DURATION_SECONDS
         return sum(executor.map(run_client, connections), Counter())
 
