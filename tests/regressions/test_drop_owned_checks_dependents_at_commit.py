@@ -1,0 +1,42 @@
+"""DROP OWNED must check the dependents of another compute node's temporary objects as they are at the statement."""
+
+import uuid
+
+import pytest
+
+from harness import Cluster
+from harness.sessions import open_sessions
+
+VIEW = "CREATE TEMP VIEW report AS SELECT FROM staging, orders"
+POLICY = "ALTER TABLE orders OWNER TO {role}; CREATE POLICY own_rows ON staging TO {role} USING (id IN (TABLE orders))"
+# The definition of the dependent object, and each statement of the transaction with its expected result.
+CASES = {
+    "existing_view": (VIEW, [("DROP OWNED BY {role}", "2BP01")]),
+    "dropped_view": (
+        VIEW,
+        [("DROP TABLE orders CASCADE", "DROP TABLE"), ("DROP OWNED BY {role}", "DROP OWNED"), ("COMMIT", "COMMIT")],
+    ),
+    "dropped_policy": (f"ALTER TABLE staging OWNER TO postgres; {POLICY}", [("DROP OWNED BY {role}", "DROP OWNED")]),
+}
+
+
+def check_results(cluster: Cluster, compute_index: int, case: str) -> None:
+    role, (definition, steps) = f"clerk_{uuid.uuid4().hex}", CASES[case]
+    with open_sessions(cluster, 0, compute_index) as (administrator, table_session):
+        administrator.run_checked(f"CREATE ROLE {role}; CREATE TABLE orders (id int)")
+        table_session.run_checked(f"CREATE TEMP TABLE staging (id int); ALTER TABLE staging OWNER TO {role}")
+        table_session.run_checked(definition.format(role=role))
+        administrator.run_checked("BEGIN")
+        for statement, expected in steps:
+            assert administrator.run(statement.format(role=role)) == expected, statement
+
+
+@pytest.mark.parametrize("case", CASES)
+@pytest.mark.xfail(reason="known issue", strict=True)
+def test_objects_on_other_node(shared_cluster: Cluster, case: str):
+    check_results(shared_cluster, 1, case)
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_objects_on_same_node_control(shared_cluster: Cluster, case: str):
+    check_results(shared_cluster, 0, case)
