@@ -55,7 +55,6 @@ def check_upgrade(cluster: Cluster, lost_record_count: int) -> None:
     check_orders(cluster)
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_override_with_a_disk_that_ended_below_the_watermark(tmp_path):
     with EarlierCluster.create(tmp_path / "cluster") as cluster:
         check_upgrade(cluster, lost_record_count=2)

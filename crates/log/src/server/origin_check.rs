@@ -5,11 +5,12 @@
 
 use std::time::Duration;
 
-use waterline_columnar::manifest::ManifestReader;
+use waterline_columnar::manifest::{Manifest, ManifestReader};
 use waterline_columnar::open_object_store;
 use waterline_protocol::NodeContext;
 use waterline_protocol::batch::decode_batch;
 use waterline_types::control::Layout;
+use waterline_types::record::SingletonRole;
 use waterline_types::{ControlState, ErrorKind, Lsn, Record, Result, error};
 
 use crate::consensus::{EntrySource, RecoveredLog};
@@ -24,6 +25,7 @@ const REMEDY: &str = "Check object_store.endpoint, bucket and prefix. Keep the d
 struct LogSummary {
     checkpoint_state: ControlState,
     activations: Vec<(Lsn, Record)>,
+    logged_watermark: Lsn,
     committed_lsn: Lsn,
     last_lsn: Lsn,
 }
@@ -58,7 +60,9 @@ fn read_summary(recovered: &RecoveredLog, source: &dyn EntrySource) -> Result<Op
     let checkpoint_state: ControlState =
         if checkpoint.index == 0 { ControlState::default() } else { postcard::from_bytes(&checkpoint.state)? };
     let (lsn, mut has_id) = (checkpoint_state.lsn, checkpoint_state.cluster.is_some());
-    let mut summary = LogSummary { checkpoint_state, activations: Vec::new(), committed_lsn: lsn, last_lsn: lsn };
+    let logged_watermark = checkpoint_state.watermark.lsn;
+    let mut summary =
+        LogSummary { checkpoint_state, activations: Vec::new(), logged_watermark, committed_lsn: lsn, last_lsn: lsn };
     let mut next_index = checkpoint.index + 1;
     while !has_id && next_index <= recovered.last_index {
         for entry in source.read_entries(next_index, recovered.last_index + 1, MAX_READ_BYTES)? {
@@ -66,6 +70,7 @@ fn read_summary(recovered: &RecoveredLog, source: &dyn EntrySource) -> Result<Op
             let Payload::Batch(header) = Payload::decode(&entry.payload)? else { continue };
             decode_batch(&entry.payload, |lsn, record| match record {
                 Record::Activate { .. } => summary.activations.push((lsn, record)),
+                Record::Watermark(watermark) => summary.logged_watermark = watermark.lsn,
                 Record::AssignClusterId(_) => has_id = true,
                 _ => {}
             })?;
@@ -81,7 +86,37 @@ fn read_summary(recovered: &RecoveredLog, source: &dyn EntrySource) -> Result<Op
 impl LogSummary {
     async fn compare_with_bucket(&self, context: &NodeContext) -> Result<Option<String>> {
         let reader = ManifestReader::new(open_object_store(&context.config.object_store)?);
-        let problem = self.compare_state(&reader.load_latest().await?.control)?;
+        let head = reader.load_latest().await?;
+        let mismatch = match self.compare_singletons(&reader, &head).await {
+            Err(error) if error.kind == ErrorKind::WrongCluster && self.logged_watermark <= head.watermark => error,
+            result => return result,
+        };
+        // `head` is of a later epoch if the other log nodes have started first.
+        if !self.has_activated_writer(&head)
+            && !reader
+                .load_first_for_lsn(self.logged_watermark)
+                .await
+                .is_ok_and(|fold| self.has_activated_writer(&fold))
+        {
+            return Err(mismatch);
+        }
+        Ok((head.watermark > self.last_lsn)
+            .then(|| format!("waits for another node to lead, because its log ends below LSN {}", head.watermark)))
+    }
+
+    /// An override in format 1 or 2 assigns LSNs again, and no fold applies the activations below the old watermark. So
+    /// one equal singleton suffices, as does the writer's epoch if `manifest` itself lacks that epoch's activation.
+    fn has_activated_writer(&self, manifest: &Manifest) -> bool {
+        let log_layout = self.build_layout(manifest.watermark);
+        let writers =
+            [&log_layout, &manifest.control.layout].map(|layout| layout.singletons.get(&SingletonRole::Metadata));
+        let [Some(logged @ (_, logged_epoch)), Some(folded @ (_, folded_epoch))] = writers else { return false };
+        (self.checkpoint_state.lsn..=self.last_lsn).contains(&manifest.watermark)
+            && (logged == folded || (*logged_epoch == manifest.epoch && *folded_epoch < manifest.epoch))
+    }
+
+    async fn compare_singletons(&self, reader: &ManifestReader, head: &Manifest) -> Result<Option<String>> {
+        let problem = self.compare_state(&head.control)?;
         // As a follower, a foreign log would be kept if its last index and term were also those of a leader's entry.
         // The fold that covers the log's end may have later activations, so the one of its last activation is compared too.
         let singletons = self.build_layout(self.committed_lsn).singletons;
@@ -129,14 +164,13 @@ impl LogSummary {
 
 #[cfg(test)]
 mod tests {
-    use waterline_types::ProcessId;
-    use waterline_types::record::SingletonRole;
+    use waterline_types::{Epoch, ProcessId};
 
     use super::*;
 
     fn build_activation(incarnation: u64) -> Record {
-        let process = ProcessId { node: "transcoder-0".into(), incarnation };
-        Record::Activate { role: SingletonRole::Transcoder, process }
+        let process = ProcessId { node: "metadata-0".into(), incarnation };
+        Record::Activate { role: SingletonRole::Metadata, process }
     }
 
     fn build_state(activation: Option<(u64, u64)>, lsn: u64) -> ControlState {
@@ -147,14 +181,36 @@ mod tests {
         ControlState { lsn: Lsn(lsn), ..state }
     }
 
-    #[test]
-    fn only_a_log_with_the_state_at_the_watermark_can_campaign() {
-        let summary = LogSummary {
+    fn build_summary() -> LogSummary {
+        LogSummary {
             checkpoint_state: build_state(Some((5, 1)), 10),
             activations: vec![(Lsn(20), build_activation(2)), (Lsn(35), build_activation(3))],
+            logged_watermark: Lsn(10),
             committed_lsn: Lsn(30),
             last_lsn: Lsn(40),
-        };
+        }
+    }
+
+    #[test]
+    fn epoch_identifies_the_writer_only_if_its_activation_was_not_folded() {
+        for (activation, epoch, watermark, expected) in [
+            (Some((5, 1)), 20, 25, true),
+            (Some((20, 2)), 20, 25, true),
+            (Some((20, 9)), 20, 25, false),
+            (Some((5, 1)), 5, 25, false),
+            (Some((5, 9)), 20, 15, false),
+            (Some((5, 1)), 35, 41, false),
+            (None, 20, 20, false),
+        ] {
+            let control = build_state(activation, watermark).into();
+            let manifest = Manifest { control, epoch: Epoch(epoch), watermark: Lsn(watermark), ..Manifest::default() };
+            assert_eq!(build_summary().has_activated_writer(&manifest), expected, "{activation:?} at {watermark}");
+        }
+    }
+
+    #[test]
+    fn only_a_log_with_the_state_at_the_watermark_can_campaign() {
+        let summary = build_summary();
         // `None` means that the node does not start.
         for (activation, watermark, can_campaign) in [
             (Some((5, 1)), 10, Some(true)),
