@@ -62,7 +62,6 @@ def check_override(cluster: Cluster) -> None:
     assert duplicate_counts == dict.fromkeys(ENGINES, 0)
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_disk_of_a_deposed_leader_of_the_earlier_build(tmp_path):
     # In about one attempt of three the commits do not reach the old leader's disk in time.
     for attempt in range(3):

@@ -3,8 +3,6 @@
 import time
 from contextlib import ExitStack, closing
 
-import pytest
-
 from harness import Cluster, CommandError, wait_until
 from harness.network import Network, create_network
 
@@ -65,7 +63,6 @@ def check_restored_sequences(cluster: Cluster, has_later_fold: bool) -> None:
     assert {name: ids for name, ids in ids_by_table.items() if len(set(ids)) != 2} == {}
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_sequence_ranges_that_only_the_old_leader_has(cluster):
     check_restored_sequences(cluster, has_later_fold=True)
 

@@ -5,8 +5,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 
-import pytest
-
 from harness import ENGINES, Cluster, CommandError, wait_until
 from harness.network import Network, create_network
 
@@ -69,7 +67,6 @@ def check_override(cluster: Cluster, put_delay_ms: int) -> None:
         assert duplicate_counts == dict.fromkeys(ENGINES, 0)
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_fold_arrives_during_the_override(start_cluster):
     # In about one attempt of three the commits do not reach the old leader's disk in time.
     for _ in range(3):

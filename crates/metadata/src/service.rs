@@ -12,7 +12,7 @@ use waterline_columnar::{FileId, convert_store_error, get_root_uri};
 use waterline_protocol::log::GetControlState;
 use waterline_protocol::{LogClient, NodeContext};
 use waterline_types::record::Watermark;
-use waterline_types::{Epoch, Error, ErrorKind, Record, Result, error};
+use waterline_types::{Epoch, Error, ErrorKind, Lsn, Record, Result, error};
 
 use crate::expiry_clock::ExpiryClock;
 use crate::maintenance;
@@ -97,12 +97,14 @@ pub struct ActiveService {
 
 /// Takes over the manifest and serves `requests` until another writer takes over.
 pub async fn serve_epoch(node: Arc<Node>, epoch: Epoch, requests: &mut mpsc::Receiver<MetadataRequest>) -> Result<()> {
-    check_log_reaches_manifest(&node).await?;
+    let max_watermark = check_log_reaches_manifest(&node).await?;
     // Before this node's clock reaches a manifest.
     node.read_expiry_clock();
     let observed_node = node.clone();
     let observe_error = Box::new(move |error: &Error| observed_node.report_error(error));
-    let writer = ManifestWriter::take_over(node.store.clone(), node.reader.clone(), epoch, observe_error).await?;
+    let (store, reader, cluster) = (node.store.clone(), node.reader.clone(), node.reader.get_cluster().cloned());
+    let writer =
+        ManifestWriter::take_over_for_cluster(store, reader, cluster, epoch, max_watermark, observe_error).await?;
     tracing::info!(%epoch, manifest = writer.get_head().number, "took over the manifest");
     // The bucket that the log was fenced for may have been a mistake in the configuration.
     node.log.submit(Record::FenceCluster(None)).await?;
@@ -145,7 +147,8 @@ async fn watch_bucket(node: &Node) -> Error {
 }
 
 /// Covers what the cluster id does not: a log that has lost its end, and manifests of a format without an id.
-async fn check_log_reaches_manifest(node: &Node) -> Result<()> {
+/// The result is that of [`check_folded_records`].
+async fn check_log_reaches_manifest(node: &Node) -> Result<Lsn> {
     let manifest = node.reader.load_latest().await?;
     let control = node.log.call_leader(&GetControlState).await?;
     if manifest.watermark > control.lsn {

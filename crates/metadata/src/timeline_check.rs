@@ -6,25 +6,26 @@
 use waterline_columnar::manifest::Manifest;
 use waterline_protocol::LogFeed;
 use waterline_protocol::log::FeedFilter;
+use waterline_types::record::LeaseHolder;
 use waterline_types::{ControlState, ErrorKind, Lsn, Result, error};
 
 use crate::service::Node;
 
 /// Fails with `ClusterFenced` unless the log's records above its last watermark lead to the state of `head`.
-pub async fn check_folded_records(node: &Node, head: &Manifest, log_state: &ControlState) -> Result<()> {
+///
+/// Returns the highest watermark that the result holds for: an earlier timeline's fold may still reach the bucket.
+pub async fn check_folded_records(node: &Node, head: &Manifest, log_state: &ControlState) -> Result<Lsn> {
     let (logged_lsn, watermark) = (log_state.watermark.lsn, head.watermark);
-    if head.cluster.is_none() || head.cluster == log_state.cluster || watermark <= logged_lsn {
-        return Ok(());
+    let [head_timelines, log_timelines] = [&head.cluster, &log_state.cluster]
+        .map(|cluster| cluster.as_ref().map_or(&[][..], |cluster| &cluster.timeline_starts));
+    if head_timelines == log_timelines {
+        return Ok(Lsn::MAX);
     }
-    let expected = &head.control;
+    if watermark <= logged_lsn {
+        return Ok(logged_lsn);
+    }
     match replay_records(node, logged_lsn, watermark).await {
-        // The sessions have the position and outcome of each client's last transactions.
-        Ok(state)
-            if (state.commit_lsn, &state.write_lsns, &state.sessions, &state.open_intents)
-                == (expected.commit_lsn, &expected.write_lsns, &expected.sessions, &expected.open_intents) =>
-        {
-            Ok(())
-        }
+        Ok(state) if select_compared_fields(&state) == select_compared_fields(&head.control) => Ok(watermark),
         Err(error) if error.kind != ErrorKind::SnapshotTooOld => Err(error),
         _ => Err(error!(
             ClusterFenced,
@@ -32,6 +33,16 @@ pub async fn check_folded_records(node: &Node, head: &Manifest, log_state: &Cont
              that `waterline log accept-data-loss-risk` has kept. Stop every node, and continue with `waterline restore`"
         )),
     }
+}
+
+/// Returns what identifies the folded commits, and what a restore takes from the manifest. The sessions have the position
+/// and outcome of each client's last transactions.
+fn select_compared_fields(state: &ControlState) -> impl PartialEq {
+    let mut sessions = state.sessions.clone();
+    // A manifest of an earlier format may lack this field.
+    sessions.values_mut().for_each(|session| session.missed_change_lsn = Lsn::ZERO);
+    let pins: Vec<_> = state.leases.iter().filter(|(holder, _)| matches!(holder, LeaseHolder::Pin(_))).collect();
+    (state.commit_lsn, &state.write_lsns, sessions, &state.open_intents, &state.sequences, pins, &state.purge_requests)
 }
 
 async fn replay_records(node: &Node, base_lsn: Lsn, last_lsn: Lsn) -> Result<ControlState> {

@@ -46,7 +46,7 @@ impl ManifestWriter {
     }
 
     /// With a `reader` that is bound to no log, `cluster` replaces the one that has written the bucket so far.
-    /// Nothing is committed if the watermark is above `max_watermark`, which means that another restore has finished.
+    /// Nothing is committed if the watermark is above `max_watermark`, the highest that the caller has checked.
     pub(crate) async fn take_over_for_cluster(
         store: Arc<dyn ObjectStore>,
         reader: Arc<ManifestReader>,
