@@ -3,7 +3,6 @@
 import time
 
 import pyarrow.fs
-import pytest
 
 from harness import Cluster
 from harness.bucket import list_bucket, open_bucket
@@ -24,8 +23,8 @@ def restart_metadata_service(cluster: Cluster, prefix: str) -> None:
     cluster.restart_node("metadata-0", is_waiting=False)
 
 
-def check_tiering_resumes(start_cluster, wrong_prefix: str) -> None:
-    cluster = start_cluster({"object_store.prefix": "original"})
+def check_tiering_resumes(start_cluster, wrong_prefix: str, retention_seconds: int = 7200) -> None:
+    cluster = start_cluster({"object_store.prefix": "original", "settings.retention_seconds": retention_seconds})
     cluster.query("CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders SELECT generate_series(1, 100)")
     cluster.run_command("tier", "--compact")
     time.sleep(4)
@@ -39,9 +38,12 @@ def check_tiering_resumes(start_cluster, wrong_prefix: str) -> None:
     assert cluster.query("SELECT count(*) FROM orders") == [(200,)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_metadata_service_with_a_copy_of_the_prefix(start_cluster):
     check_tiering_resumes(start_cluster, "copy")
+
+
+def test_retention_ends_while_the_metadata_service_has_the_copy(start_cluster):
+    check_tiering_resumes(start_cluster, "copy", retention_seconds=6)
 
 
 def test_metadata_service_with_an_empty_prefix_control(start_cluster):

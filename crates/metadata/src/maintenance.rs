@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use waterline_columnar::manifest::format::list_checkpoints;
 use waterline_columnar::manifest::{CompactionEdit, Edit, Manifest};
 use waterline_protocol::log::GetControlState;
@@ -28,11 +29,30 @@ async fn wait_for_manifest(node: &Node, predicate: impl Fn(&Manifest) -> bool) -
     manifest.expect("the node holds the sender").clone().expect("the predicate requires a manifest")
 }
 
-/// Logs a watermark record for the newest manifest, whenever there is a new one.
+/// Until the fold of its activation record, the writer may be in a copy of the bucket. A transcoder publishes only after
+/// it has read the writer's newest manifest in its own bucket.
+fn is_activation_folded(manifest: &Manifest) -> bool {
+    manifest.epoch.0 <= manifest.watermark.0
+}
+
+/// Returns whether all deltas after the last logged manifest are known to be fences that keep the cluster's identity.
+async fn has_only_unlogged_fences(node: &Node, head: &Manifest) -> bool {
+    let Ok(log_state) = node.log.call_leader(&GetControlState).await else { return false };
+    let deltas = node.reader.read_deltas(log_state.watermark.manifest_number + 1..=head.number);
+    head.control.cluster == head.cluster
+        && deltas.all(|delta| std::future::ready(delta.is_ok_and(|delta| matches!(delta.edit, Edit::Fence)))).await
+}
+
+/// Logs a watermark record for the newest manifest, whenever there is a new one. Every node requires a logged manifest,
+/// so fences that may be in a copy of the bucket are left to the record of the next fold.
 pub async fn log_watermarks(node: Arc<Node>) {
     let mut logged_number = 0;
     loop {
         let manifest = wait_for_manifest(&node, |manifest| manifest.number > logged_number).await;
+        if !is_activation_folded(&manifest) && has_only_unlogged_fences(&node, &manifest).await {
+            logged_number = manifest.number;
+            continue;
+        }
         match node.log.submit(Record::Watermark(manifest.to_watermark())).await {
             Ok(_) => logged_number = manifest.number,
             Err(error) => {
@@ -142,7 +162,7 @@ async fn remove_expired_files(service: &ActiveService, retention_floor: Lsn) -> 
     let move_files = manifest.tables.get(&MOVED_ROWS).into_iter().flat_map(|files| files.get_data_files().values());
     let inputs: Vec<_> =
         move_files.filter(|file| file.info.max_lsn <= retention_floor).map(|file| file.get_id()).collect();
-    if !inputs.is_empty() {
+    if !inputs.is_empty() && is_activation_folded(&manifest) {
         let expiry = CompactionEdit { table: MOVED_ROWS, inputs, ..CompactionEdit::default() };
         service.publish_edit(Edit::Compactions(vec![Arc::new(expiry)])).await?;
     } else if manifest.watermark <= retention_floor && manifest.has_fold_history() {
