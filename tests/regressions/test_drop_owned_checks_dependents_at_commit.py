@@ -16,8 +16,14 @@ CASES = {
         VIEW,
         [("DROP TABLE orders CASCADE", "DROP TABLE"), ("DROP OWNED BY {role}", "DROP OWNED"), ("COMMIT", "COMMIT")],
     ),
+    "dropped_own_view": (
+        VIEW + "; ALTER VIEW report OWNER TO {role}; CREATE TEMP VIEW summary AS TABLE report",
+        [("DROP TABLE orders CASCADE", "DROP TABLE"), ("DROP OWNED BY {role}", "DROP OWNED"), ("COMMIT", "COMMIT")],
+    ),
     "dropped_policy": (f"ALTER TABLE staging OWNER TO postgres; {POLICY}", [("DROP OWNED BY {role}", "DROP OWNED")]),
 }
+OPEN_CASES = ["existing_view", "dropped_policy"]
+KNOWN_ISSUE = pytest.mark.xfail(reason="known issue", strict=True)
 
 
 def check_results(cluster: Cluster, compute_index: int, case: str) -> None:
@@ -31,8 +37,9 @@ def check_results(cluster: Cluster, compute_index: int, case: str) -> None:
             assert administrator.run(statement.format(role=role)) == expected, statement
 
 
-@pytest.mark.parametrize("case", CASES)
-@pytest.mark.xfail(reason="known issue", strict=True)
+@pytest.mark.parametrize(
+    "case", [pytest.param(case, marks=KNOWN_ISSUE if case in OPEN_CASES else ()) for case in CASES]
+)
 def test_objects_on_other_node(shared_cluster: Cluster, case: str):
     check_results(shared_cluster, 1, case)
 
@@ -40,3 +47,16 @@ def test_objects_on_other_node(shared_cluster: Cluster, case: str):
 @pytest.mark.parametrize("case", CASES)
 def test_objects_on_same_node_control(shared_cluster: Cluster, case: str):
     check_results(shared_cluster, 0, case)
+
+
+@pytest.mark.parametrize("compute_index", [0, 1])
+def test_rolled_back_cascade_keeps_view(shared_cluster: Cluster, compute_index: int):
+    role = f"clerk_{uuid.uuid4().hex}"
+    with open_sessions(shared_cluster, 0, compute_index) as (administrator, table_session):
+        administrator.run_checked(f"CREATE ROLE {role}; CREATE TABLE orders (id int)")
+        table_session.run_checked(f"CREATE TEMP TABLE staging (id int); ALTER TABLE staging OWNER TO {role}")
+        table_session.run_checked("CREATE TEMP VIEW report AS TABLE orders")
+        administrator.run_checked("BEGIN; SAVEPOINT attempt; DROP TABLE orders CASCADE; ROLLBACK TO attempt")
+        administrator.run_checked(f"DROP OWNED BY {role}; COMMIT")
+        assert table_session.run("SELECT count(*) FROM report") == "0"
+        assert table_session.run("TABLE staging") == "42P01"

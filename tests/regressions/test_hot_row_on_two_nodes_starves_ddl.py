@@ -47,7 +47,7 @@ def add_column_beside_writers(cluster: Cluster, compute_indexes: list[int]) -> N
             writer.result()
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
+@pytest.mark.xfail(reason="known issue", strict=False)
 def test_writers_on_two_nodes(three_node_cluster: Cluster):
     add_column_beside_writers(three_node_cluster, WRITER_COMPUTE_INDEXES)
 

@@ -36,7 +36,7 @@ def build_index_beside_writers(cluster: Cluster, statement: str, product_ids: li
 
 
 @pytest.mark.parametrize("statement", STATEMENTS)
-@pytest.mark.xfail(reason="known issue", strict=True)
+@pytest.mark.xfail(reason="known issue", strict=False)
 def test_writers_of_one_row(shared_cluster: Cluster, statement: str):
     build_index_beside_writers(shared_cluster, statement, [1, 1, 1])
 

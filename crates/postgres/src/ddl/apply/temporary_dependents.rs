@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::temporary_owners::OwnerChange;
 use super::{temporary_children, temporary_owners};
 use crate::ddl::catalog::{self, Catalog, DependencyForm, RowChange, get_form, to_string};
+use crate::ddl::locks::HeldLock;
 use crate::ddl::statements::type_changes::{has_same_type, list_temporary_users};
 use crate::error::Report;
 use crate::local::BackendLocal;
@@ -18,6 +19,10 @@ use crate::local::BackendLocal;
 /// The temporary objects that the served transaction has dropped by CASCADE or DROP OWNED, and that exist until its entry is
 /// applied. Each has the index of that request.
 static CASCADED_OBJECTS: BackendLocal<RefCell<BTreeMap<CatalogObject, usize>>> =
+    BackendLocal::new(RefCell::new(BTreeMap::new()));
+
+/// The locks on temporary objects, which the sender cannot name. Each has the index of the first request that took it.
+static DELETION_LOCKS: BackendLocal<RefCell<BTreeMap<HeldLock, usize>>> =
     BackendLocal::new(RefCell::new(BTreeMap::new()));
 
 /// An `ObjectAddress`.
@@ -93,10 +98,19 @@ impl CatalogObject {
             .collect()
     }
 
+    pub unsafe fn acquire_deletion_lock(self, request_index: usize) {
+        pg_sys::AcquireDeletionLock(&self.to_address(), 0);
+        self.record_deletion_lock(request_index);
+    }
+
+    unsafe fn record_deletion_lock(self, request_index: usize) {
+        DELETION_LOCKS.borrow_mut().entry(HeldLock::for_deletion(self.catalog, self.oid)).or_insert(request_index);
+    }
+
     /// Locks the temporary objects that depend on this one, and returns one that its drop would need CASCADE for.
-    unsafe fn lock_dependents(self) -> Option<Self> {
+    unsafe fn lock_dependents(self, request_index: usize) -> Option<Self> {
         for (_, owner) in self.list_temporary_dependents() {
-            pg_sys::AcquireDeletionLock(&owner.to_address(), 0);
+            owner.acquire_deletion_lock(request_index);
         }
         // The holder of a lock may have dropped its object.
         let needs_cascade = |row: &DependencyForm| {
@@ -144,7 +158,13 @@ pub unsafe fn check_changes(changes: &[(CatalogObject, ObjectChange)], request_i
                 tables.into_iter().filter(|&oid| pg_sys::get_rel_relkind(oid) as u8 == pg_sys::RELKIND_RELATION);
             tables.map(|oid| CatalogObject::new(pg_sys::RelationRelationId, oid)).find(|table| !table.is_cascaded())
         };
-        let find_child = || find_table(temporary_children::lock_children(object.oid.into()));
+        let find_child = || {
+            let children = temporary_children::lock_children(object.oid.into());
+            for &child in &children {
+                CatalogObject::new(pg_sys::RelationRelationId, child).record_deletion_lock(request_index);
+            }
+            find_table(children)
+        };
         let refuse_for = |dependent: Option<CatalogObject>, sqlstate, action| {
             if let Some([name, dependent]) = dependent.map(|each| [object, each].map(|each| each.format_description()))
             {
@@ -152,9 +172,13 @@ pub unsafe fn check_changes(changes: &[(CatalogObject, ObjectChange)], request_i
             }
         };
         match change {
-            ObjectChange::DropCascade => _ = object.lock_dependents().inspect(|_| object.record_cascade(request_index)),
-            ObjectChange::DropRestrict => refuse_for(object.lock_dependents(), "2BP01", "drop"),
-            ObjectChange::AlterColumnType => refuse_for(object.lock_dependents(), "0A000", "alter the type of"),
+            ObjectChange::DropCascade => {
+                _ = object.lock_dependents(request_index).inspect(|_| object.record_cascade(request_index))
+            }
+            ObjectChange::DropRestrict => refuse_for(object.lock_dependents(request_index), "2BP01", "drop"),
+            ObjectChange::AlterColumnType => {
+                refuse_for(object.lock_dependents(request_index), "0A000", "alter the type of")
+            }
             ObjectChange::AlterChildren => refuse_for(find_child(), "0A000", "alter"),
             ObjectChange::RenameInChildren => _ = find_child(),
             ObjectChange::AlterTypeRestrict => refuse_for(find_child(), "2BP01", "alter"),
@@ -165,6 +189,18 @@ pub unsafe fn check_changes(changes: &[(CatalogObject, ObjectChange)], request_i
             ObjectChange::DropRole => temporary_owners::check_role_is_unused(object.oid),
         }
     }
+}
+
+/// Returns and forgets the locks that none of the first `request_count` requests took.
+pub fn take_deletion_locks(request_count: usize) -> Vec<HeldLock> {
+    DELETION_LOCKS.borrow_mut().extract_if(.., |_, index| *index >= request_count).map(|(lock, _)| lock).collect()
+}
+
+/// Drops the whole objects that the first `request_count` requests have cascaded to, unless they are already dropped.
+pub unsafe fn drop_cascaded_objects(request_count: usize) {
+    let objects = CASCADED_OBJECTS.borrow().clone().into_iter().filter(|&(_, index)| index < request_count);
+    let targets = objects.map(|(object, _)| object.find_deletion_target());
+    drop_objects(targets.filter(|target| target.column == 0 && target.find_temporary_owner().is_some()).collect());
 }
 
 pub fn clear_cascaded_objects() {
@@ -196,6 +232,10 @@ pub unsafe fn drop_dependents(changes: &[RowChange]) {
         let dependents = objects.flat_map(|object| object.list_temporary_dependents());
         targets.extend(dependents.map(|(row, _)| CatalogObject::from_dependent(&row).find_deletion_target()));
     }
+    drop_objects(targets);
+}
+
+unsafe fn drop_objects(targets: BTreeSet<CatalogObject>) {
     let addresses = pg_sys::new_object_addresses();
     targets.iter().for_each(|target| pg_sys::add_exact_object_address(&target.to_address(), addresses));
     let flags = pg_sys::PERFORM_DELETION_INTERNAL | pg_sys::PERFORM_DELETION_QUIETLY;

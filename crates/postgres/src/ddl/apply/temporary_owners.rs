@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use pgrx::pg_sys::{self, Oid};
 use serde::{Deserialize, Serialize};
 
-use super::temporary_dependents::CatalogObject;
+use super::temporary_dependents::{CatalogObject, drop_cascaded_objects};
 use crate::ddl::catalog::{self, OpenRelation, build_oid_key, get_form, to_string};
 use crate::error::Report;
 use crate::ffi::call_guarded;
@@ -114,7 +114,7 @@ pub unsafe fn record_change(role: u32, action: OwnerChange, request_index: usize
     let mut dependents = list_dependents(role);
     dependents.retain(|&(_, dependency_type)| action.new_owner.is_none() || dependency_type == OWNER_DEPENDENCY);
     for owner in dependents.iter().filter_map(|(object, _)| object.find_temporary_owner()) {
-        pg_sys::AcquireDeletionLock(&owner.to_address(), 0);
+        owner.acquire_deletion_lock(request_index);
     }
     // The holder of a lock may have dropped its object, or changed the owner.
     let dependents = &dependents & &list_dependents(role);
@@ -150,6 +150,10 @@ pub unsafe fn begin_changes(request_count: usize) {
 pub unsafe fn apply_pending_changes() {
     let (mut changes, mut dropped_objects) = (PENDING_CHANGES.take(), pg_sys::new_object_addresses());
     while let Some(change) = changes.pop_front_if(|change| !change.is_owner_missing()) {
+        if change.action.new_owner.is_none() && change.action.behavior == pg_sys::DropBehavior::DROP_RESTRICT {
+            // What an earlier statement has dropped must not restrict this one.
+            drop_cascaded_objects(change.request_index);
+        }
         change.apply_to_temporary_objects(dropped_objects);
         // The objects of one statement's roles may depend on each other.
         if changes.front().is_none_or(|next_change| next_change.request_index != change.request_index) {

@@ -98,6 +98,15 @@ impl HeldLock {
         Self { tag_type: LockTagType::LOCKTAG_RELATION as u8, fields, mode, is_barrier: false }
     }
 
+    /// Returns the lock that `AcquireDeletionLock` takes on an object of the current database.
+    pub unsafe fn for_deletion(catalog: u32, oid: u32) -> Self {
+        let lock = Self::for_relation(oid.into(), pg_sys::AccessExclusiveLock);
+        if catalog == pg_sys::RelationRelationId.to_u32() {
+            return lock;
+        }
+        Self { tag_type: LockTagType::LOCKTAG_OBJECT as u8, fields: (lock.fields.0, catalog, oid, 0), ..lock }
+    }
+
     /// Returns a lock that waits for the current users of `table`, and blocks nobody.
     pub unsafe fn for_barrier(table: pg_sys::Oid) -> Self {
         Self { is_barrier: true, ..Self::for_relation(table, pg_sys::AccessExclusiveLock) }

@@ -28,7 +28,7 @@ use crate::ddl::apply::temporary_dependents::{CatalogObject, ObjectChange};
 use crate::ddl::catalog::store::{self, HistoryEntry};
 use crate::ddl::catalog::to_string;
 use crate::ddl::locks::{HeldLock, TopOwnerScope};
-use crate::ddl::statements::restarts;
+use crate::ddl::statements::{remote_dependents, restarts};
 use crate::error::{OrRaise, Report};
 use crate::local::BackendLocal;
 use crate::settings;
@@ -73,6 +73,8 @@ pub enum PeerRequest {
     /// Releases those of the locks that are held.
     Unlock {
         locks: Vec<HeldLock>,
+        /// As in `Prepare`. The locks of the later requests are released too.
+        request_count: usize,
     },
     /// Writes the entry `version` without committing it. `entry` is `None` if that could not be undone.
     Prepare {
@@ -477,10 +479,12 @@ pub unsafe fn release_unheld_locks() {
     {
         let locks: Vec<_> = state.requested_locks.extract_if(.., |lock| !lock.is_held()).collect();
         state.granted_locks.retain(|lock| !locks.contains(lock));
-        if let Some(peers) = state.active.as_mut().filter(|_| !locks.is_empty()) {
+        let needs_unlock = remote_dependents::take_rollback_flag() || !locks.is_empty();
+        if let Some(peers) = state.active.as_mut().filter(|_| needs_unlock) {
             // The current owner accepts no more resources, and a wait needs one for a moment.
             let _owner = TopOwnerScope::enter();
-            run_on_all(peers, &build_query(&PeerRequest::Unlock { locks }));
+            let request_count = remote_dependents::get_request_count();
+            run_on_all(peers, &build_query(&PeerRequest::Unlock { locks, request_count }));
         }
     }
 }

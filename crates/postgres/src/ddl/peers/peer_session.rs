@@ -61,7 +61,8 @@ unsafe fn serve_request(request: PeerRequest) {
                 lock.release();
             }
         }
-        PeerRequest::Unlock { locks } => {
+        PeerRequest::Unlock { mut locks, request_count } => {
+            locks.extend(apply::temporary_dependents::take_deletion_locks(request_count));
             expire_sequence_ranges();
             let _owner = TopOwnerScope::enter();
             for lock in locks {
@@ -121,6 +122,7 @@ pub unsafe fn end_transaction(is_committed: bool) {
         expire_sequence_ranges();
         HAS_EXCLUDED_WRITERS.set(false);
         apply::temporary_owners::truncate_changes(0);
+        apply::temporary_dependents::take_deletion_locks(0);
         apply::temporary_dependents::clear_cascaded_objects();
         nodes::end_peer_transaction();
     }

@@ -1,6 +1,6 @@
 //! Has the other nodes check their temporary objects against what a statement changes (`apply::temporary_dependents`).
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use pgrx::pg_sys::{self, DropBehavior, Node, NodeTag, SubTransactionId};
 
@@ -19,6 +19,8 @@ pub(super) static UNCHECKED_CHANGES: BackendLocal<RefCell<Vec<(CatalogObject, Ob
     BackendLocal::new(RefCell::new(Vec::new()));
 /// The subtransaction of each request that the transaction has sent and not rolled back.
 static REQUESTS: BackendLocal<RefCell<Vec<SubTransactionId>>> = BackendLocal::new(RefCell::new(Vec::new()));
+/// Whether other nodes still hold the locks of a request that was rolled back.
+static HAS_ROLLED_BACK_REQUEST: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 /// The subtransaction of each DROP OWNED and REASSIGN OWNED, which other nodes apply when the transaction commits.
 static OWNER_CHANGES: BackendLocal<RefCell<Vec<SubTransactionId>>> = BackendLocal::new(RefCell::new(Vec::new()));
 
@@ -125,11 +127,18 @@ pub unsafe fn record_change(object: CatalogObject, change: ObjectChange) {
 pub fn clear_changes() {
     UNCHECKED_CHANGES.borrow_mut().clear();
     roll_back_changes(0);
+    HAS_ROLLED_BACK_REQUEST.set(false);
+}
+
+pub fn take_rollback_flag() -> bool {
+    HAS_ROLLED_BACK_REQUEST.take()
 }
 
 /// The subtransactions inside `subtransaction` have higher ids.
 pub fn roll_back_changes(subtransaction: SubTransactionId) {
-    REQUESTS.borrow_mut().retain(|&id| id < subtransaction);
+    if REQUESTS.borrow_mut().extract_if(.., |id| *id >= subtransaction).count() > 0 {
+        HAS_ROLLED_BACK_REQUEST.set(true);
+    }
     OWNER_CHANGES.borrow_mut().retain(|&id| id < subtransaction);
 }
 
@@ -137,6 +146,7 @@ pub fn roll_back_changes(subtransaction: SubTransactionId) {
 pub unsafe fn check_recorded_changes() {
     let changes = UNCHECKED_CHANGES.take();
     if !changes.is_empty() {
+        crate::ddl::release::register_callback();
         let request_index = get_request_count();
         REQUESTS.borrow_mut().push(pg_sys::GetCurrentSubTransactionId());
         peers::run_locking_request(
