@@ -1,0 +1,45 @@
+"""An UPDATE must read other tables at its own snapshot, however many statements wait for its row."""
+
+import time
+from collections import Counter
+from contextlib import ExitStack
+
+import psycopg
+import pytest
+
+from harness.stock_postgres import run_stock_postgres
+from test_overload_queues import receive_outcome
+
+SCHEMA = """DROP SCHEMA public CASCADE; CREATE SCHEMA public;
+    CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (1, 1000);
+    CREATE TABLE prices (id int PRIMARY KEY, amount int); INSERT INTO prices VALUES (1, 10)"""
+CHARGE = b"""UPDATE accounts SET balance = balance - amount FROM prices
+    WHERE accounts.id = 1 AND prices.id = 1 AND balance > 0 RETURNING amount"""
+ARRIVAL_SECONDS = 3
+
+
+def check_prices(url: str, client_count: int) -> None:
+    with ExitStack() as stack, psycopg.connect(url, autocommit=True) as holder:
+        holder.execute(SCHEMA)
+        waiters = [stack.enter_context(psycopg.connect(url, autocommit=True)).pgconn for _ in range(client_count)]
+        with holder.transaction():
+            holder.execute("UPDATE accounts SET balance = 2000")
+            for waiter in waiters:
+                waiter.send_query(CHARGE)
+            time.sleep(ARRIVAL_SECONDS)
+            holder.execute("UPDATE prices SET amount = 20")
+        assert Counter(map(receive_outcome, waiters)) == {b"10": client_count}
+
+
+@pytest.mark.xfail(reason="known issue", strict=True)
+def test_more_waiters_than_row_tickets(shared_cluster) -> None:
+    check_prices(shared_cluster.get_postgres_url(), 12)
+
+
+def test_eight_waiters_control(shared_cluster) -> None:
+    check_prices(shared_cluster.get_postgres_url(), 8)
+
+
+def test_stock_postgres_control() -> None:
+    with run_stock_postgres() as url:
+        check_prices(url, 12)
