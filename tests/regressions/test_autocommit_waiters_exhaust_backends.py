@@ -43,7 +43,6 @@ def check_termination_of_holder(cluster: Cluster, statement: str) -> None:
 
 
 @pytest.mark.parametrize("case", STATEMENTS)
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_operator_terminates_the_holder(cluster: Cluster, case: str) -> None:
     check_termination_of_holder(cluster, STATEMENTS[case])
 

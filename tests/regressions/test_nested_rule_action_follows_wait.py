@@ -43,7 +43,6 @@ def check_price(url: str, command: str) -> None:
 
 
 @pytest.mark.parametrize("command", ["UPDATE", "DELETE"])
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_inner_rule_of_another_command(shared_cluster, command: str) -> None:
     check_price(shared_cluster.get_postgres_url(), command)
 

@@ -5,7 +5,6 @@ from collections import Counter
 from contextlib import ExitStack
 
 import psycopg
-import pytest
 
 from harness.stock_postgres import run_stock_postgres
 from test_overload_queues import receive_outcome
@@ -31,7 +30,6 @@ def check_prices(url: str, client_count: int) -> None:
         assert Counter(map(receive_outcome, waiters)) == {b"10": client_count}
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_more_waiters_than_row_tickets(shared_cluster) -> None:
     check_prices(shared_cluster.get_postgres_url(), 12)
 

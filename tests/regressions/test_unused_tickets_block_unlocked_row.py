@@ -4,7 +4,6 @@ import time
 from contextlib import ExitStack
 
 import psycopg
-import pytest
 
 from harness.stock_postgres import run_stock_postgres
 from test_overload_queues import receive_outcome
@@ -51,7 +50,6 @@ def check_update_of_unlocked_row(url: str, caller_count: int) -> None:
                 receive_outcome(waiter.pgconn)
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_update_of_unlocked_row(shared_cluster) -> None:
     check_update_of_unlocked_row(shared_cluster.get_postgres_url(), TICKET_COUNT)
 

@@ -82,9 +82,6 @@ pub enum Request {
         through: Lsn,
     },
     ListLockWaits,
-    /// Takes a ticket in the gateway's row queue for a lock that will be requested after the speculation has ended. If the
-    /// queue is full, this fails the speculation, so that the batch waits without a backend.
-    AdmitLock(LockTarget),
     ReportWaits(ReportWaits),
     /// Continues in the background if an owner does not answer within `ROLLBACK_WAIT`.
     Release(RangeInclusive<u32>),

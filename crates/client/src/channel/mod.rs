@@ -211,7 +211,6 @@ impl Storage for Channel {
                     .map(Reply::ChangedColumns)
             }
             Request::ListLockWaits => Box::pin(self.client.list_lock_waits()).await.map(Reply::LockWaits),
-            Request::AdmitLock(_) => Ok(Reply::Done),
             Request::ReportWaits(report) => Box::pin(self.client.report_waits(report)).await.map(Reply::Victims),
             Request::ReleaseEventually(request_numbers, held_shards) => {
                 Box::pin(self.release_eventually(request_numbers, held_shards)).await

@@ -104,13 +104,7 @@ impl<S: Storage> Transaction<S> {
 
     /// Must precede the lock on a row that the caller has read. Ends the speculation unless the lock is held or can be
     /// deferred. After a wait it would fail, and run again with a snapshot that has the holder's commit.
-    pub async fn prepare_version_lock(
-        &mut self,
-        table: TableId,
-        key: &Bytes,
-        mode: LockMode,
-        wait_policy: WaitPolicy,
-    ) -> Result<()> {
+    pub async fn prepare_version_lock(&mut self, table: TableId, key: &Bytes, mode: LockMode) -> Result<()> {
         let can_defer = |cache: &RowCache| {
             cache.get_newest_version(table, key, ColumnMask::ALL).is_some()
                 && !cache.is_contended(table, key, Conflict::for_lock(mode))
@@ -120,10 +114,6 @@ impl<S: Storage> Transaction<S> {
             || self.has_own_write_since(table, key, 0)?
         {
             return Ok(());
-        }
-        if wait_policy != WaitPolicy::NoWait {
-            let target = LockTarget { table, key: key.clone(), mode, returns_row: false };
-            self.execute_request(Access::Independent, |_| Request::AdmitLock(target)).await?;
         }
         self.validate_speculation().await
     }

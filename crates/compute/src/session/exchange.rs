@@ -9,7 +9,6 @@ use waterline_client::{Channel, WaitPolicy};
 use waterline_types::{Lsn, Result, error};
 
 use super::attempt::Execution;
-use super::control::{Command, iter_commands};
 use super::follow::predict_unnamed_statement;
 use super::relay::Relay;
 use super::retry::RetryThrottle;
@@ -31,8 +30,10 @@ struct Exchange<'a> {
     execution: &'a mut Execution,
     retry_throttle: &'a mut RetryThrottle,
     relay: Option<Relay>,
-    /// Kept for the request that continues an expired wait or follows `AdmitLock`, which can no longer be queued.
-    retained_ticket: Option<Ticket<'static>>,
+    /// Kept for the request that continues the wait, which can no longer be queued.
+    expired_wait_ticket: Option<Ticket<'static>>,
+    /// Only a wait has made the batch unrepeatable, so no row refuses it. That wait could keep its backend for as long.
+    has_expired_wait: bool,
     /// The position at which the gateway has checked the batch's inserts.
     checked_lsn: Lsn,
     message_count: usize,
@@ -120,7 +121,8 @@ impl PooledSession {
             state: &self.state,
             retry_throttle: &mut self.retry_throttle,
             relay: None,
-            retained_ticket: None,
+            expired_wait_ticket: None,
+            has_expired_wait: false,
             checked_lsn: Lsn::ZERO,
             message_count: 0,
             execution,
@@ -203,37 +205,32 @@ impl Exchange<'_> {
                 prediction.observe_request(request, self.channel);
             }
             match self.admit_lock_request(request) {
-                Ok(ticket) if matches!(request, Request::AdmitLock(_)) => self.retained_ticket = ticket,
                 Ok(ticket) => request_ticket = ticket,
                 Err(error) => return self.backend.link.send_message(&Err::<Reply, _>(error)).await.map(|()| None),
             }
         }
         let event = self.backend.link.serve_message(&self.scheduler.gateway, self.channel, message).await;
         if self.channel.has_expired_wait() {
-            self.retained_ticket = request_ticket.or(self.retained_ticket.take());
+            self.has_expired_wait = true;
+            self.expired_wait_ticket = request_ticket.or(self.expired_wait_ticket.take());
         }
         event
     }
 
     /// Returns the ticket under which `request` may wait for a row, if it is such a request.
     fn admit_lock_request(&mut self, request: &Request) -> Result<Option<Ticket<'static>>> {
-        let (targets, is_repeatable) = match request {
-            Request::AdmitLock(target) => (std::slice::from_ref(target), true),
-            Request::LockInSpeculation(_, locks) | Request::Lock(locks) if locks.wait_policy != WaitPolicy::NoWait => {
-                (&locks.targets[..], locks.is_speculative || matches!(request, Request::LockInSpeculation(..)))
-            }
-            _ => return Ok(None),
-        };
-        let [target] = targets else { return Ok(None) };
+        let (Request::LockInSpeculation(_, locks) | Request::Lock(locks)) = request else { return Ok(None) };
+        let ([target], false) = (&locks.targets[..], locks.wait_policy == WaitPolicy::NoWait) else { return Ok(None) };
         let lock = (target.table, target.key.clone(), std::mem::discriminant(&target.mode));
-        let own_tickets = [&mut self.retained_ticket, &mut self.execution.row_ticket];
+        let own_tickets = [&mut self.expired_wait_ticket, &mut self.execution.row_ticket];
         let own_ticket = own_tickets.into_iter().find_map(|ticket| ticket.take_if(|ticket| ticket.lock == lock));
         let mut ticket = own_ticket.unwrap_or_else(|| self.scheduler.row_queues.take_ticket(lock));
+        let is_repeatable = locks.is_speculative || matches!(request, Request::LockInSpeculation(..));
         if ticket.is_queued() && is_repeatable && self.execution.contended_lock.is_none() {
             self.execution.row_ticket = Some(ticket);
             Err(error!(SerializationFailure, "the batch will wait for the row without a backend"))
         } else if ticket.is_queued()
-            && !ticket.try_overflow(self.scheduler.frontend.sessions.count_clients(), !self.has_transaction_block())
+            && !ticket.try_overflow(self.scheduler.frontend.sessions.count_clients(), self.has_expired_wait)
         {
             self.retry_throttle.record_refusal();
             Err(error!(
@@ -243,14 +240,6 @@ impl Exchange<'_> {
         } else {
             Ok(Some(ticket))
         }
-    }
-
-    /// Returns whether the batch continues or begins a block. It misses a BEGIN that follows another statement in one
-    /// message, or that arrives later in a stream.
-    fn has_transaction_block(&self) -> bool {
-        let calls = self.execution.batch.iter_calls(|name| self.state.get_statement_text(name));
-        self.state.is_in_transaction
-            || calls.flat_map(|call| iter_commands(call.text)).any(|command| matches!(command, Command::Begin(..)))
     }
 
     async fn handle_event(&mut self, event: BackendEvent) -> Result<(), End> {

@@ -13,11 +13,13 @@ pub unsafe fn needs_position(statement: &pg_sys::PlannedStmt) -> bool {
 /// Returns whether another query may read at the snapshot of `statement` after it.
 #[inline]
 unsafe fn may_share_snapshot(statement: &pg_sys::PlannedStmt) -> bool {
-    // The range table of an action includes the target of the original statement.
+    // The range table of an action includes the target of the original statement, whose command may differ.
+    let commands = [pg_sys::CmdType::CMD_INSERT, pg_sys::CmdType::CMD_UPDATE, pg_sys::CmdType::CMD_DELETE];
     let has_rewritten_target = || {
         ffi::iter_pointers::<pg_sys::RangeTblEntry>(statement.rtable)
             .filter(|&entry| (*entry).rellockmode == pg_sys::RowExclusiveLock as i32)
-            .any(|entry| count_queries(relation::open_relation((*entry).relid).as_ptr(), statement.commandType) > 1)
+            .map(|entry| relation::open_relation((*entry).relid))
+            .any(|target| commands.iter().any(|&command| count_queries(target.as_ptr(), command) > 1))
     };
     !statement.canSetTag || statement.commandType != pg_sys::CmdType::CMD_SELECT && has_rewritten_target()
 }

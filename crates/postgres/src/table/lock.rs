@@ -184,7 +184,7 @@ pub unsafe fn lock_version(
     let mode = if is_replaced { LockMode::NoKeyUpdate } else { mode };
     let policy = if is_waiting { ddl::get_wait_policy() } else { WaitPolicy::NoWait };
     if speculation::is_speculating() {
-        transaction::with(|transaction| block_on(transaction.prepare_version_lock(layout.id, &row.key, mode, policy)));
+        transaction::with(|transaction| block_on(transaction.prepare_version_lock(layout.id, &row.key, mode)));
     }
     let mark = transaction::with(|transaction| Ok(transaction.create_lock_mark()));
     let Some(newest) = try_lock_key(layout.id, &row.key, mode, policy, true) else { return Outcome::WouldBlock };
