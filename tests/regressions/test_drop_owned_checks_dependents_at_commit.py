@@ -60,3 +60,23 @@ def test_rolled_back_cascade_keeps_view(shared_cluster: Cluster, compute_index: 
         administrator.run_checked(f"DROP OWNED BY {role}; COMMIT")
         assert table_session.run("SELECT count(*) FROM report") == "0"
         assert table_session.run("TABLE staging") == "42P01"
+
+
+@pytest.mark.parametrize("compute_index", [0, 1])
+def test_only_owner_revokes_grant(shared_cluster: Cluster, compute_index: int):
+    guest, owner = f"guest_{uuid.uuid4().hex}", f"owner_{uuid.uuid4().hex}"
+    privilege_query = f"SELECT has_table_privilege('{guest}', 'staging', 'SELECT')::int"
+    with open_sessions(shared_cluster, 0, compute_index) as (administrator, table_session):
+        administrator.run_checked(f"CREATE ROLE {guest}; CREATE ROLE {owner} IN ROLE {guest}")
+        table_session.run_checked(
+            f"SET ROLE {owner}; CREATE TEMP TABLE staging (id serial); CREATE TYPE pg_temp.status AS ENUM ();"
+            f"CREATE FUNCTION pg_temp.get_rank() RETURNS int RETURN 1; GRANT SELECT, UPDATE (id) ON staging TO {guest};"
+            f"GRANT ALL ON staging_id_seq TO {guest}; GRANT ALL ON TYPE status TO {guest};"
+            f"GRANT ALL ON FUNCTION pg_temp.get_rank TO {guest}"
+        )
+        administrator.run_checked(f"SET ROLE {guest}; DROP OWNED BY {guest}; RESET ROLE")
+        assert table_session.run(privilege_query) == "1"
+        assert administrator.run(f"SET ROLE {guest}; DROP OWNED BY {guest}; RESET ROLE; DROP ROLE {guest}") == "2BP01"
+        administrator.run_checked(f"SET ROLE {owner}; DROP OWNED BY {guest}; RESET ROLE")
+        assert table_session.run(privilege_query) == "0"
+        administrator.run_checked(f"DROP ROLE {guest}")

@@ -93,6 +93,8 @@ pub unsafe fn check_role_is_unused(role: u32) {
 /// DROP OWNED, or REASSIGN OWNED if it has a `new_owner`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct OwnerChange {
+    /// The `current_user` of the statement.
+    pub user: u32,
     pub new_owner: Option<u32>,
     pub behavior: pg_sys::DropBehavior::Type,
 }
@@ -117,7 +119,12 @@ pub unsafe fn record_change(role: u32, action: OwnerChange, request_index: usize
         owner.acquire_deletion_lock(request_index);
     }
     // The holder of a lock may have dropped its object, or changed the owner.
-    let dependents = &dependents & &list_dependents(role);
+    let mut dependents = &dependents & &list_dependents(role);
+    // The commit revokes as the object's owner, which requires `action.user` to have that role's privileges.
+    dependents.retain(|&(object, dependency_type)| {
+        dependency_type != PRIVILEGE_DEPENDENCY
+            || pg_sys::object_ownercheck(object.catalog.into(), object.oid.into(), action.user.into())
+    });
     for &(object, dependency_type) in &dependents {
         if action.new_owner.is_none() && dependency_type == OWNER_DEPENDENCY {
             object.record_drop(request_index);

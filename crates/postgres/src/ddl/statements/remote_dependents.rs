@@ -97,7 +97,7 @@ pub unsafe fn record_owner_changes(statement: *mut Node) {
     };
     OWNER_CHANGES.borrow_mut().push(pg_sys::GetCurrentSubTransactionId());
     for role in iter_pointers(roles).map(|role| pg_sys::get_rolespec_oid(role, false)) {
-        let change = ObjectChange::ChangeOwned(OwnerChange { new_owner, behavior });
+        let change = ObjectChange::ChangeOwned(OwnerChange { user: pg_sys::GetUserId().into(), new_owner, behavior });
         // It comes first, because the temporary objects that it drops do not restrict the statement's other drops.
         UNCHECKED_CHANGES.borrow_mut().insert(0, (CatalogObject::new(pg_sys::AuthIdRelationId, role), change));
     }
