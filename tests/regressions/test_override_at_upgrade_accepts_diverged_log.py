@@ -1,37 +1,21 @@
 """An override at the first start after the upgrade fails if the bucket has commits that the surviving log lacks."""
 
 import os
-import time
-from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
 
 from harness import ENGINES, Cluster, CommandError, wait_until
-from harness.network import Network, create_network
+from harness.network import create_network
 from harness.paths import WATERLINE_BINARY
+from regressions.test_override_misses_late_fold import ORDER_COUNT, QUERY, kill_leader_with_unreplicated_commits
 
-ORDER_COUNT = 100
-QUERY = "SELECT count(*) - count(DISTINCT order_id + 0) FROM refunds"
 FORMAT_2_BINARY = os.environ.get("WATERLINE_FORMAT_2_BINARY", "")
 pytestmark = pytest.mark.skipif(not FORMAT_2_BINARY, reason="WATERLINE_FORMAT_2_BINARY is not set")
 
 
 class EarlierCluster(Cluster):
     binary = Path(FORMAT_2_BINARY)
-
-
-def kill_leader_with_unreplicated_commits(cluster: Cluster, network: Network, leader: str) -> None:
-    with ExitStack() as stack:
-        connections = [stack.enter_context(closing(cluster.connect_postgres())) for _ in range(ORDER_COUNT)]
-        for order_id, connection in enumerate(connections):
-            connection.execute(f"BEGIN; INSERT INTO refunds VALUES ({order_id}, {order_id})".encode())
-            connection.execute("TABLE refunds")
-        network.set_blocked_links((leader, name) for name in cluster.get_node_names("log") if name != leader)
-        for connection in connections:
-            connection.pgconn.send_query(b"COMMIT")
-        time.sleep(0.3)
-        cluster.kill_node("compute-0", leader)
 
 
 def check_override(cluster: Cluster) -> None:
