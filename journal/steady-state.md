@@ -109,3 +109,9 @@ last quarter, and stayed under half their budget.
 Both forms ran at 6a907d9, each alone on a 4-core virtual machine. The form that evicts by budget passed. The one that evicts by command failed the check of
 memory by 2 MiB, on one page server of three. Its medians for each ten minutes were 79, 91, 100, 102, 118, 129, 131, 136, 139, 139, 136 and 136 MiB. The other two ended
 at 103 and 105. So it is one step between minutes 40 and 70, and no trend; what took that memory is unknown. The check was left as it is.
+
+## The fourth two-hour run
+
+The form that evicts by command ran on a development build of ddf9c8c, on a shared machine with a load average of 25 to 190. The counts stayed level, and the page servers
+passed the check of memory. The run failed it for two log nodes (160, 159, 158, 178 and 228, 234, 236, 261 MiB by quarter) and the compactor (266, 245, 246, 271).
+Each rose only in the last quarter. The cause is unknown, and the final check of invariants was not reached. The check was left as it is.
