@@ -1,13 +1,16 @@
 # What the bug fixes since a0916a8 cost in speed
 
-847586c, with the fixes, against a0916a8. A function call takes 8% more CPU time on the compute nodes and 5 to 6% more in all; every new run took more
-than every old one. The median rates of the function form and the flash sale are 2% lower, and that of reads by key 3% lower. Each is just below the
-old build's range, but the two builds' ranges overlap. The interactive form's median rate is within the old range. A bulk `upsert` takes 16% longer.
+10c3cd80, with the fixes, against a0916a8. The ratios of the median rates are 1.05 for the function form, 0.98 for the interactive form, 1.50 for
+the flash sale and 0.79 for reads by key. The median times of bulk writes are 9 to 78% longer. **The host was contended in the first three of the six
+runs, two of them of a0916a8, so the ratios are unreliable and the higher rates show no gain.** In reads by key, `copy`, `update-join` and `upsert`,
+every new run was slower than both old ones.
 
 ## Method
 
 Release builds with default settings, alone on a 32-core AMD EPYC virtual machine with 128 GiB. The builds alternated, a0916a8 first, for three
-runs each, with no warm-up round. A run is these commands and the script below, each on a new cluster. Every command exited with status 0.
+runs each, with no warm-up round. A run is these commands and the script below, each on a new cluster. Every command that ran exited with status 0.
+The last two commands run after the script, and are skipped if the run has already taken 200 and 195 s. The first run of a0916a8 skipped both (`-` in
+the tables), so its medians for reads by key and bulk writes are of two runs.
 
 ```sh
 cargo xtask bench --clients 512 --duration 15
@@ -37,13 +40,14 @@ END
 
 The host had other tenants. The time that the machine's CPUs waited for it is known only for a whole run:
 
-| Seconds | a0916a8, runs 1 / 2 / 3 | 847586c, runs 1 / 2 / 3 |
+| Seconds | a0916a8, runs 1 / 2 / 3 | 10c3cd80, runs 1 / 2 / 3 |
 |---|---|---|
-| Elapsed | 185 / 189 / 188 | 187 / 189 / 183 |
-| CPU time | 1,495 / 1,457 / 1,496 | 1,540 / 1,513 / 1,509 |
-| CPUs waiting for the host | 20 / 46 / 21 | 9 / 15 / 11 |
+| Elapsed | 207 / 205 / 187 | 231 / 172 / 173 |
+| CPU time | 1,369 / 1,352 / 1,473 | 1,524 / 1,505 / 1,509 |
+| CPUs waiting for the host | 134 / 225 / 33 | 106 / 3 / 16 |
 
-Every run of a0916a8 waited longer than every run of 847586c, which may favour the new build.
+a0916a8 waited longer in every pair of runs, which favours the new build in the three transaction workloads. Reads by key and bulk writes have the
+opposite bias: only the new build has a slow first run, in which stock PostgreSQL also took 1.5 to 3 times as long as in that build's other runs.
 
 *Ratio* is the new median over the old one. *Outside* marks a new median of Waterline's outside the range of the old build's runs.
 
@@ -51,92 +55,99 @@ Every run of a0916a8 waited longer than every run of 847586c, which may favour t
 
 CPU time and bytes are per transaction, for all replicas. CPU time in all includes the load generator.
 
-| Figure | a0916a8, runs 1 / 2 / 3 | Median | 847586c, runs 1 / 2 / 3 | Median | Ratio | Outside |
+| Figure | a0916a8, runs 1 / 2 / 3 | Median | 10c3cd80, runs 1 / 2 / 3 | Median | Ratio | Outside |
 |---|---|---|---|---|---|---|
-| Function form: per second | 67,437 / 62,476 / 62,328 | 62,476 | 64,372 / 61,387 / 60,713 | 61,387 | 0.98 | **worse** |
-| p99, ms | 15.89 / 15.89 / 15.89 | 15.89 | 15.27 / 16.37 / 16.53 | 16.37 | 1.03 | **worse** |
-| CPU µs, compute nodes | 203.0 / 205.3 / 208.2 | 205.3 | 219.3 / 220.9 / 224.8 | 220.9 | 1.08 | **worse** |
-| CPU µs, in all | 309.7 / 312.4 / 315.9 | 312.4 | 323.9 / 328.5 / 333.9 | 328.5 | 1.05 | **worse** |
-| Bytes written | 1,531 / 1,331 / 1,376 | 1,376 | 1,326 / 1,349 / 1,376 | 1,349 | 0.98 |  |
-| Interactive form: per second | 17,087 / 16,615 / 18,676 | 17,087 | 18,506 / 17,095 / 17,888 | 17,888 | 1.05 |  |
-| p99, ms | 56.78 / 57.35 / 51.40 | 56.78 | 50.39 / 54.02 / 52.43 | 52.43 | 0.92 |  |
-| CPU µs, compute nodes | 898.0 / 895.7 / 861.5 | 895.7 | 899.3 / 940.2 / 921.9 | 921.9 | 1.03 | **worse** |
-| CPU µs, in all | 1,224.3 / 1,225.1 / 1,176.7 | 1,224.3 | 1,213.3 / 1,271.5 / 1,241.8 | 1,241.8 | 1.01 | **worse** |
-| Bytes written | 1,951 / 2,055 / 2,058 | 2,055 | 2,086 / 2,122 / 2,140 | 2,122 | 1.03 | **worse** |
-| Flash sale: per second | 56,899 / 55,696 / 57,301 | 56,899 | 55,501 / 55,385 / 57,279 | 55,501 | 0.98 | **worse** |
-| p99, ms | 17.55 / 17.90 / 16.86 | 17.55 | 17.55 / 18.26 / 17.55 | 17.55 | 1.00 |  |
-| CPU µs, compute nodes | 225.1 / 226.2 / 228.6 | 226.2 | 245.8 / 243.6 / 241.5 | 243.6 | 1.08 | **worse** |
-| CPU µs, in all | 351.0 / 350.4 / 350.9 | 350.9 | 375.4 / 371.8 / 362.0 | 371.8 | 1.06 | **worse** |
-| Bytes written | 2,390 / 2,414 / 2,322 | 2,390 | 2,428 / 2,417 / 2,372 | 2,417 | 1.01 | **worse** |
-| Reads by key: per second | 69,178 / 66,771 / 64,851 | 66,771 | 64,488 / 62,669 / 68,360 | 64,488 | 0.97 | **worse** |
+| Function form: per second | 29,634 / 57,063 / 58,838 | 57,063 | 37,768 / 62,580 / 59,780 | 59,780 | 1.05 | better |
+| p99, ms | 34.18 / 24.86 / 17.55 | 24.86 | 32.20 / 16.37 / 17.20 | 17.20 | 0.69 | better |
+| CPU µs, compute nodes | 330.3 / 212.6 / 213.0 | 213.0 | 296.4 / 216.3 / 226.7 | 226.7 | 1.06 |  |
+| CPU µs, in all | 532.0 / 326.5 / 324.5 | 326.5 | 461.3 / 319.7 / 337.5 | 337.5 | 1.03 |  |
+| Bytes written | 1,112 / 1,361 / 1,386 | 1,361 | 1,259 / 1,372 / 1,336 | 1,336 | 0.98 |  |
+| Interactive form: per second | 19,148 / 8,665 / 18,007 | 18,007 | 10,328 / 18,317 / 17,668 | 17,668 | 0.98 |  |
+| p99, ms | 53.49 / 110.59 / 55.11 | 55.11 | 99.12 / 51.40 / 54.02 | 54.02 | 0.98 |  |
+| CPU µs, compute nodes | 834.6 / 1,424.5 / 871.3 | 871.3 | 1,502.6 / 910.9 / 935.8 | 935.8 | 1.07 |  |
+| CPU µs, in all | 1,133.4 / 1,938.7 / 1,191.8 | 1,191.8 | 2,009.5 / 1,226.2 / 1,257.5 | 1,257.5 | 1.06 |  |
+| Bytes written | 1,880 / 2,092 / 2,095 | 2,092 | 2,676 / 2,195 / 1,969 | 2,195 | 1.05 | **worse** |
+| Flash sale: per second | 36,725 / 27,906 / 59,422 | 36,725 | 30,171 / 57,854 / 55,222 | 55,222 | 1.50 |  |
+| p99, ms | 25.87 / 34.18 / 16.37 | 25.87 | 31.88 / 17.03 / 18.08 | 18.08 | 0.70 |  |
+| CPU µs, compute nodes | 280.5 / 308.5 / 220.8 | 280.5 | 359.6 / 243.3 / 245.6 | 245.6 | 0.88 |  |
+| CPU µs, in all | 447.0 / 490.3 / 337.4 | 447.0 | 570.8 / 366.2 / 376.2 | 376.2 | 0.84 |  |
+| Bytes written | 2,271 / 2,027 / 2,190 | 2,190 | 2,352 / 2,403 / 2,552 | 2,403 | 1.10 | **worse** |
+| Reads by key: per second | - / 82,377 / 71,016 | 76,696.5 | 29,092 / 66,032 / 60,742 | 60,742 | 0.79 | **worse** |
 
 ## Reports
 
 Each run's figure is the median of five executions after a first one.
 
-| Figure | a0916a8, runs 1 / 2 / 3 | Median | 847586c, runs 1 / 2 / 3 | Median | Ratio | Outside |
+| Figure | a0916a8, runs 1 / 2 / 3 | Median | 10c3cd80, runs 1 / 2 / 3 | Median | Ratio | Outside |
 |---|---|---|---|---|---|---|
-| Report 1, ms | 113 / 169 / 84 | 113 | 90 / 74 / 77 | 77 | 0.68 | better |
-| Report 2, ms | 52 / 53 / 53 | 53 | 49 / 49 / 59 | 49 | 0.92 | better |
-| Report 3, ms | 320 / 307 / 275 | 307 | 287 / 377 / 193 | 287 | 0.93 |  |
-| Report 4, ms | 115 / 70 / 74 | 74 | 76 / 81 / 86 | 81 | 1.09 |  |
-| Report 5, ms | 59 / 64 / 62 | 62 | 61 / 58 / 65 | 61 | 0.98 |  |
+| Report 1, ms | 145 / 92 / 78 | 92 | 115 / 75 / 97 | 97 | 1.05 |  |
+| Report 2, ms | 66 / 49 / 51 | 51 | 57 / 47 / 51 | 51 | 1.00 |  |
+| Report 3, ms | 402 / 240 / 241 | 241 | 391 / 326 / 247 | 326 | 1.35 |  |
+| Report 4, ms | 86 / 63 / 123 | 86 | 133 / 119 / 68 | 119 | 1.38 |  |
+| Report 5, ms | 108 / 59 / 58 | 59 | 169 / 74 / 65 | 74 | 1.25 |  |
 
 ## Bulk writes
 
 Each run's figure is one execution on 200,000 rows. Speed is stock PostgreSQL's time over Waterline's, in the same run.
 
-| Figure | a0916a8, runs 1 / 2 / 3 | Median | 847586c, runs 1 / 2 / 3 | Median | Ratio | Outside |
+| Figure | a0916a8, runs 1 / 2 / 3 | Median | 10c3cd80, runs 1 / 2 / 3 | Median | Ratio | Outside |
 |---|---|---|---|---|---|---|
-| `copy`: ms | 506 / 582 / 544 | 544 | 508 / 556 / 474 | 508 | 0.93 |  |
-| PostgreSQL, ms | 712 / 703 / 822 | 712 | 676 / 745 / 675 | 676 | 0.95 |  |
-| Speed | 1.41 / 1.21 / 1.51 | 1.41 | 1.33 / 1.34 / 1.42 | 1.34 | 0.95 |  |
-| `update-all`: ms | 506 / 645 / 627 | 627 | 596 / 612 / 554 | 596 | 0.95 |  |
-| PostgreSQL, ms | 1,511 / 1,480 / 1,610 | 1,511 | 1,585 / 1,593 / 1,620 | 1,593 | 1.05 |  |
-| Speed | 2.99 / 2.30 / 2.57 | 2.57 | 2.66 / 2.60 / 2.93 | 2.66 | 1.04 |  |
-| `update-join`: ms | 214 / 235 / 220 | 220 | 242 / 280 / 217 | 242 | 1.10 | **worse** |
-| PostgreSQL, ms | 313 / 261 / 256 | 261 | 404 / 296 / 309 | 309 | 1.18 |  |
-| Speed | 1.46 / 1.11 / 1.16 | 1.16 | 1.67 / 1.06 / 1.43 | 1.43 | 1.23 |  |
-| `upsert`: ms | 235 / 239 / 236 | 236 | 241 / 298 / 273 | 273 | 1.16 | **worse** |
-| PostgreSQL, ms | 161 / 187 / 169 | 169 | 289 / 201 / 171 | 201 | 1.19 |  |
-| Speed | 0.69 / 0.78 / 0.71 | 0.71 | 1.20 / 0.68 / 0.63 | 0.68 | 0.96 | **worse** |
-| `delete-half`: ms | 326 / 331 / 306 | 326 | 403 / 351 / 286 | 351 | 1.08 | **worse** |
-| PostgreSQL, ms | 86 / 105 / 79 | 86 | 123 / 86 / 81 | 86 | 1.00 |  |
-| Speed | 0.26 / 0.32 / 0.26 | 0.26 | 0.31 / 0.25 / 0.28 | 0.28 | 1.08 |  |
-| `lock-tenth`: ms | 168 / 156 / 146 | 156 | 155 / 157 / 142 | 155 | 0.99 |  |
-| PostgreSQL, ms | 52 / 50 / 53 | 52 | 44 / 60 / 36 | 44 | 0.85 |  |
-| Speed | 0.31 / 0.32 / 0.36 | 0.32 | 0.29 / 0.38 / 0.25 | 0.29 | 0.91 | **worse** |
+| `copy`: ms | - / 457 / 473 | 465 | 956 / 546 / 535 | 546 | 1.17 | **worse** |
+| PostgreSQL, ms | - / 725 / 757 | 741 | 1,181 / 701 / 731 | 731 | 0.99 |  |
+| Speed | - / 1.59 / 1.60 | 1.595 | 1.24 / 1.28 / 1.37 | 1.28 | 0.80 | **worse** |
+| `update-all`: ms | - / 481 / 584 | 532.5 | 1,594 / 692 / 572 | 692 | 1.30 | **worse** |
+| PostgreSQL, ms | - / 1,419 / 1,515 | 1,467 | 4,453 / 1,558 / 1,480 | 1,558 | 1.06 |  |
+| Speed | - / 2.95 / 2.59 | 2.77 | 2.79 / 2.25 / 2.59 | 2.59 | 0.94 |  |
+| `update-join`: ms | - / 182 / 262 | 222 | 607 / 267 / 396 | 396 | 1.78 | **worse** |
+| PostgreSQL, ms | - / 243 / 287 | 265 | 742 / 301 / 294 | 301 | 1.14 |  |
+| Speed | - / 1.34 / 1.10 | 1.22 | 1.22 / 1.13 / 0.74 | 1.13 | 0.93 |  |
+| `upsert`: ms | - / 220 / 245 | 232.5 | 643 / 298 / 266 | 298 | 1.28 | **worse** |
+| PostgreSQL, ms | - / 186 / 196 | 191 | 497 / 183 / 196 | 196 | 1.03 |  |
+| Speed | - / 0.85 / 0.80 | 0.825 | 0.77 / 0.62 / 0.74 | 0.74 | 0.90 | **worse** |
+| `delete-half`: ms | - / 245 / 356 | 300.5 | 722 / 332 / 377 | 377 | 1.25 | **worse** |
+| PostgreSQL, ms | - / 76 / 133 | 104.5 | 137 / 81 / 82 | 82 | 0.78 |  |
+| Speed | - / 0.31 / 0.37 | 0.34 | 0.19 / 0.24 / 0.22 | 0.22 | 0.65 | **worse** |
+| `lock-tenth`: ms | - / 136 / 158 | 147 | 439 / 150 / 160 | 160 | 1.09 | **worse** |
+| PostgreSQL, ms | - / 34 / 60 | 47 | 83 / 53 / 54 | 54 | 1.15 |  |
+| Speed | - / 0.25 / 0.38 | 0.315 | 0.19 / 0.35 / 0.34 | 0.34 | 1.08 |  |
 
 ## Interpretation
 
 No fix was measured by itself and no profile was taken, so the causes are guesses.
 
+The third pair of runs is the only one in which both builds waited less than 100 s for the host. It was chosen after the measurement.
+
+| Third run of 10c3cd80 over that of a0916a8 | Function form | Interactive form | Flash sale | Reads by key |
+|---|---|---|---|---|
+| Rate | 1.02 | 0.98 | 0.93 | 0.86 |
+| CPU time on compute nodes | 1.06 | 1.07 | 1.11 | |
+
 | Difference | Evidence | Guess at the cause |
 |---|---|---|
-| CPU time on compute nodes: 8% more for function calls, 3% more for interactive transactions | The ranges do not overlap. The medians differ by 16 to 26 µs per transaction. | Checks that now run for each statement or commit, such as those of [a table lock's release](bug-table_lock_released_before_commit.md) and [PL/pgSQL notices](bug-notice_after_duplicate.md). |
-| Rates of function calls and reads by key, 2 to 3% lower | Lower in eight of the nine pairs of runs, but the medians differ by less than the old build's runs do. | The same checks. |
-| `upsert`, 16% longer | The ranges do not overlap, but stock PostgreSQL took 19% longer in the same runs. | The narrower conditions for [locking ahead](bug-rows_locked_ahead.md), or noise. |
-| `update-join` and `delete-half`, 10% and 8% longer | The ranges overlap. | Noise: stock PostgreSQL's own ratios range from 0.85 to 1.19. |
-| `lock-tenth`, 9% slower against PostgreSQL | Waterline's median time is unchanged. | Noise in PostgreSQL's time. |
-| Bytes written by the interactive form, 3% more | The ranges do not overlap. | None. |
-| Reports 1 and 2, 32% and 8% shorter | The ranges overlap. | None. |
+| CPU time on compute nodes, 6 to 7% more in the standard mix | The ranges overlap, but the third pair agrees, and 847586c took 3 to 8% more. | Checks that now run for each statement or commit, such as those of [a table lock's release](bug-table_lock_released_before_commit.md) and [PL/pgSQL notices](bug-notice_after_duplicate.md). |
+| Reads by key, 21% lower | The ranges do not overlap. The best new run is 7% below the worst old one. But a0916a8 itself ran at 64,851 to 69,178 in the comparison with 847586c. | The same checks, and noise. |
+| `copy`, `upsert` and `update-join`, 17%, 28% and 78% longer | The ranges do not overlap. In the third pair they took 13%, 9% and 51% longer, while PostgreSQL's times differed by less than 4%. | For the last two, the narrower conditions for [locking ahead](bug-rows_locked_ahead.md). |
+| `update-all`, `delete-half` and `lock-tenth`, 30%, 25% and 9% longer; reports 3 to 5, 25 to 38% longer | The ranges overlap. | Noise. |
+| Flash sale, 50% higher rate | Two runs of a0916a8 were contended, and its third was faster than every new run. | Noise. |
+| Bytes written by the flash sale, 10% more | The ranges do not overlap, but a0916a8 wrote 2,322 to 2,414 in the comparison with 847586c. | None. |
 
-## The earlier comparison
+## Earlier comparisons
 
-7fe6fc6, with fewer fixes, was compared with a0916a8 by the same method, but with three executions of each bulk write. That machine was noisier:
-its CPUs waited 6 to 311 s for the host in a run. `git show 404a605:journal/cost-of-bug-fixes.md` has every run.
+Two builds with fewer fixes were compared with a0916a8 by the same method, 7fe6fc6 with three executions of each bulk write.
+`git show 404a605:journal/cost-of-bug-fixes.md` has every run of 7fe6fc6, and `git show 5547e80f:journal/cost-of-bug-fixes.md` of 847586c.
 
-| Median of 7fe6fc6 over that of a0916a8 | Function form | Interactive form | Flash sale | Reads by key |
-|---|---|---|---|---|
-| Rate | 0.83 | 1.12 | 1.02 | 0.92 |
-| CPU time on compute nodes | 1.04 | 0.97 | 1.05 | |
+| Median over that of a0916a8 | 7fe6fc6 | 847586c |
+|---|---|---|
+| Rate: function form / interactive form / flash sale / reads by key | 0.83 / 1.12 / 1.02 / 0.92 | 0.98 / 1.05 / 0.98 / 0.97 |
+| CPU time on compute nodes: function form / interactive form / flash sale | 1.04 / 0.97 / 1.05 | 1.08 / 1.03 / 1.08 |
+| Times of reports | 0.58 to 1.35 | 0.68 to 1.09 |
+| Times of bulk writes | 0.96 to 1.16 | 0.93 to 1.16 |
 
-The ratios of the reports' times were 0.58 to 1.35, and those of the bulk writes' times 0.96 to 1.16. Neither the function form's 17% lower rate
-nor report 3's 35% longer time recurred with 847586c.
+The CPUs waited 6 to 311 s for the host in a run of the first comparison, and 9 to 46 s in the second, the least noisy of the three.
 
 ## Not measured
 
-Fixes after 847586c are not measured. The peer with standbys, separate machines, overload, cold reads, DuckDB and the other shapes were not repeated.
+Fixes after 10c3cd80 are not measured. The peer with standbys, separate machines, overload, cold reads, DuckDB and the other shapes were not repeated.
 Nor do these commands aim at the statements that lost a fast path, such as these, whose entries count the requests:
 
 - Bulk changes with [a BEFORE trigger or an assigned unique column](bug-rows_locked_ahead.md), [a correlated WITH query](bug-recheck_reads_cte_of_other_row.md) or
