@@ -14,6 +14,7 @@ import psycopg
 import pytest
 
 from harness import Cluster, CommandError, reserve_ports, wait_until
+from harness.live_files import get_directory_size
 
 SMALL_CLUSTER = {"computes": 1, "page_servers": 2, "compactors": 0}
 CREATE_TABLE = "CREATE TABLE items (id bigint PRIMARY KEY, body bytea)"
@@ -73,10 +74,6 @@ class Writer:
 
 def get_problem(cluster: Cluster, node_name: str) -> str:
     return cluster.get_node_status(node_name).get("problem") or ""
-
-
-def get_directory_size(directory: Path) -> int:
-    return sum(path.stat().st_size for path in directory.iterdir())
 
 
 def rebuild_from_log(cluster: Cluster) -> None:

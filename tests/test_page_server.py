@@ -10,6 +10,7 @@ import psycopg
 import pytest
 
 from harness import Cluster, wait_until
+from harness.live_files import get_directory_size
 from harness.workload import LoadOptions, PgbenchRun, check_invariants, load_history
 
 MIB = 1024 * 1024
@@ -58,11 +59,7 @@ def get_metric(cluster: Cluster, name: str) -> list[float]:
 
 
 def get_layer_bytes(cluster: Cluster, node_name: str) -> int:
-    byte_count = 0
-    for path in (cluster.directory / node_name / "layers").iterdir():
-        with suppress(FileNotFoundError):
-            byte_count += path.stat().st_size
-    return byte_count
+    return get_directory_size(cluster.directory / node_name / "layers")
 
 
 def test_eviction_keeps_the_disk_budget(start_replica_pair):

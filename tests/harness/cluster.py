@@ -18,6 +18,7 @@ import psycopg
 
 from harness import engines
 from harness.engines import Engine, Row
+from harness.live_files import read_live_files
 from harness.paths import POSTGRES_BIN_DIRECTORY, WATERLINE_BINARY
 from harness.polling import wait_until
 from harness.ports import reserve_ports
@@ -214,7 +215,7 @@ class Cluster:
     # The local object store
 
     def list_objects(self, pattern: str = "*") -> list[Path]:
-        return sorted(path for path in (self.directory / "object-store/objects").rglob(pattern) if path.is_file())
+        return list(read_live_files(self.directory / "object-store/objects", Path.stat, f"**/{pattern}"))
 
     def set_object_store_faults(self, faults: Mapping[str, object]) -> None:
         """Replaces the injected faults, for example with `{"rules": [{"action": "fail"}]}`. `{}` clears them."""

@@ -1,14 +1,12 @@
 """Reads the layer files of running page servers."""
 
-from contextlib import suppress
 from pathlib import Path
 
 from .cluster import Cluster
+from .live_files import read_live_files
 
 
 def list_layers_with_value(cluster: Cluster, value: str) -> list[Path]:
-    """LZ4 stores a random value as it is. Lists again if a merge replaces a listed file."""
-    while True:
-        with suppress(FileNotFoundError):
-            paths = cluster.directory.glob("pageserver-*/layers/*.layer")
-            return [path for path in paths if value.encode() in path.read_bytes()]
+    """LZ4 stores a random value as it is."""
+    contents = read_live_files(cluster.directory, Path.read_bytes, "pageserver-*/layers/*.layer")
+    return [path for path, content in contents.items() if value.encode() in content]
