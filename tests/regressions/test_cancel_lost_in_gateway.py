@@ -5,7 +5,7 @@ import threading
 import psutil
 import psycopg
 
-from harness import Cluster
+from harness import Cluster, wait_until
 
 SCHEMA = """
     CREATE TABLE accounts (id int PRIMARY KEY, balance int);
@@ -23,8 +23,20 @@ def run_with_cancel(cluster: Cluster, stall_seconds: float, connection, sql: str
     servers = [psutil.Process(cluster.get_node_status(name)["pid"]) for name in cluster.get_node_names("pageserver")]
     for server in servers:
         server.suspend()
-    timers = [threading.Timer(stall_seconds, server.resume) for server in servers]
-    timers.append(threading.Timer(CANCEL_DELAY_SECONDS, connection.cancel_safe))
+
+    # A busy machine can delay any of these threads, which must not reorder the statement, the request and the resume.
+    def cancel_statement() -> None:
+        wait_until(lambda: connection.info.transaction_status == psycopg.pq.TransactionStatus.ACTIVE, "the statement")
+        connection.cancel_safe()
+
+    def resume_servers() -> None:
+        if stall_seconds > CANCEL_DELAY_SECONDS:
+            cancel_timer.join()
+        for server in servers:
+            server.resume()
+
+    cancel_timer = threading.Timer(CANCEL_DELAY_SECONDS, cancel_statement)
+    timers = [cancel_timer, threading.Timer(stall_seconds, resume_servers)]
     for timer in timers:
         timer.start()
     try:

@@ -1,6 +1,7 @@
 """Damage to the temporary file of a large transaction must fail that transaction, not change what it commits."""
 
 import os
+from contextlib import suppress
 from pathlib import Path
 
 import psutil
@@ -13,13 +14,23 @@ ROW_COUNT = 30_000
 NOTE = "refund 100"
 
 
+def list_deleted_files(pid: int) -> list[Path]:
+    """The process may exit or close a descriptor during the listing."""
+    paths = []
+    with suppress(FileNotFoundError, ProcessLookupError, PermissionError):
+        for path in Path(f"/proc/{pid}/fd").iterdir():
+            with suppress(FileNotFoundError):
+                target = os.readlink(path)
+                if "/base/" in target and target.endswith("(deleted)"):
+                    paths.append(path)
+    return paths
+
+
 def find_spill_files(cluster: Cluster) -> list[Path]:
     """The files have no name, so they are opened through the descriptors of the node's backends."""
     paths = []
     for process in psutil.Process(cluster.get_node_status("compute-0")["pid"]).children(recursive=True):
-        for path in Path(f"/proc/{process.pid}/fd").glob("*"):
-            if path.is_file() and "/base/" in os.readlink(path) and os.readlink(path).endswith("(deleted)"):
-                paths.append(path)
+        paths += list_deleted_files(process.pid)
     return [path for path in paths if NOTE.encode() in path.read_bytes()]
 
 

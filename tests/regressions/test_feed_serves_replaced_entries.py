@@ -81,7 +81,7 @@ def run_partition(start_cluster, document_bytes: int) -> None:
             connection.execute("INSERT INTO documents VALUES ('')")
         # The proxies deliver held bytes when a link heals, which TCP does not after a long partition. So another leader
         # must reach log-2 before the first one's held messages do.
-        first_leader = cluster.get_leader()
+        first_leader = wait_until(cluster.get_leader, "a log leader")
         # About one election in twelve changes the leader.
         wait_until(lambda: force_election(cluster, network, partition) != first_leader, "another leader", 360)
         time.sleep(2)

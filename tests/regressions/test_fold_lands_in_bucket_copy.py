@@ -13,9 +13,15 @@ def copy_prefix(cluster: Cluster, new_prefix: str) -> None:
     config = cluster.get_config()["object_store"]
     source = open_bucket(cluster, config["read_write"])
     target = pyarrow.fs.SubTreeFileSystem(f"{config['bucket']}/{new_prefix}", source.base_fs)
-    for key in list_bucket(cluster):
+    # The collector can replace a listed delta with a checkpoint that the listing lacks.
+    contents = wait_until(
+        lambda: {key: source.open_input_file(key).read() for key in list_bucket(cluster)},
+        "a read of all listed objects",
+        ignored_errors=(OSError,),
+    )
+    for key, content in contents.items():
         with target.open_output_stream(key, compression=None) as output:
-            output.write(source.open_input_file(key).read())
+            output.write(content)
 
 
 def restart_with_prefix(cluster: Cluster, node_name: str, prefix: str) -> None:

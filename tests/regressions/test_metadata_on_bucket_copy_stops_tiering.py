@@ -2,19 +2,8 @@
 
 import time
 
-import pyarrow.fs
-
 from harness import Cluster
-from harness.bucket import list_bucket, open_bucket
-
-
-def copy_prefix(cluster: Cluster, new_prefix: str) -> None:
-    config = cluster.get_config()["object_store"]
-    source = open_bucket(cluster, config["read_write"])
-    target = pyarrow.fs.SubTreeFileSystem(f"{config['bucket']}/{new_prefix}", source.base_fs)
-    for key in list_bucket(cluster):
-        with target.open_output_stream(key, compression=None) as output:
-            output.write(source.open_input_file(key).read())
+from regressions.test_fold_lands_in_bucket_copy import copy_prefix
 
 
 def restart_metadata_service(cluster: Cluster, prefix: str) -> None:

@@ -22,6 +22,11 @@ def describe_files(directory: Path) -> dict[Path, tuple[int, int]]:
     return {path: (path.lstat().st_ino, path.lstat().st_mtime_ns) for path in directory.rglob("*")}
 
 
+def is_tree_stopped(root: psutil.Process) -> bool:
+    threads = [thread for process in (root, *root.children(recursive=True)) for thread in process.threads()]
+    return {psutil.Process(thread.id).status() for thread in threads} <= {psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE}
+
+
 @pytest.mark.parametrize(("first_name", "second_name"), NODE_PAIRS)
 def test_second_node_fails_before_it_changes_a_file(cluster: Cluster, first_name: str, second_name: str) -> None:
     cluster.query("CREATE TABLE items AS SELECT 1 AS id")
@@ -32,8 +37,7 @@ def test_second_node_fails_before_it_changes_a_file(cluster: Cluster, first_name
     second_directory.symlink_to(first_directory)
     cluster.pause_node(first_name)
     # A thread finishes its write before it stops.
-    threads = [psutil.Process(thread.id) for thread in process.threads()]
-    wait_until(lambda: all(thread.status() == psutil.STATUS_STOPPED for thread in threads))
+    wait_until(lambda: is_tree_stopped(process), "the pause", ignored_errors=(psutil.NoSuchProcess,))
     expected_files = describe_files(first_directory)
     cluster.restart_node(second_name, is_waiting=False)
     wait_until(

@@ -1,12 +1,10 @@
 """The override fails if the bucket has commits that the surviving log lacks, however long that log is."""
 
-import time
-from contextlib import ExitStack, closing
-
 import pytest
 
 from harness import ENGINES, Cluster, CommandError, wait_until
 from harness.network import create_network
+from regressions.test_override_misses_late_fold import kill_leader_with_unreplicated_commits
 
 SCHEMA = "CREATE TABLE refunds (id int PRIMARY KEY, order_id int UNIQUE)"
 
@@ -19,16 +17,7 @@ def check_override_fails(cluster: Cluster, unreplicated_count: int) -> None:
         followers = [name for name in cluster.get_node_names("log") if name != old_leader]
 
         # The leader's machine fails with commits that no follower has. None of them is acknowledged.
-        with ExitStack() as stack:
-            connections = [stack.enter_context(closing(cluster.connect_postgres())) for _ in range(unreplicated_count)]
-            for order_id, connection in enumerate(connections):
-                connection.execute(f"BEGIN; INSERT INTO refunds VALUES ({order_id}, {order_id})".encode())
-                connection.execute("TABLE refunds")
-            network.set_blocked_links((old_leader, name) for name in followers)
-            for connection in connections:
-                connection.pgconn.send_query(b"COMMIT")
-            time.sleep(0.3)
-            cluster.kill_node("compute-0", old_leader)
+        kill_leader_with_unreplicated_commits(cluster, network, old_leader, unreplicated_count)
 
         # The other two go on. The application repeats the refunds, and they reach the bucket.
         cluster.query("INSERT INTO refunds SELECT 1000 + id, id FROM generate_series(0, 99) AS id", compute_index=1)

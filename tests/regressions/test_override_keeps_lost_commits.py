@@ -9,6 +9,7 @@ import psycopg
 import pytest
 
 from harness import Cluster, CommandError, wait_until
+from harness.live_files import read_live_files
 
 SETTINGS = {"settings.fold_interval_ms": 3_600_000, "settings.retry_timeout_ms": 3000}
 ORDERS_QUERY = "SELECT id FROM orders ORDER BY id"
@@ -22,13 +23,21 @@ def create_orders(start_cluster) -> Cluster:
     return cluster
 
 
+def copy_log_directory(source_directory: Path, target_directory: Path) -> None:
+    """The running node may rename a listed file."""
+    target_directory.mkdir(mode=0o700)
+    for path, content in read_live_files(source_directory, Path.read_bytes).items():
+        if path.suffix != ".spare":
+            (target_directory / path.relative_to(source_directory)).write_bytes(content)
+
+
 @contextmanager
 def lose_commits(cluster: Cluster, backup_directory: Path) -> Iterator[None]:
     """Leaves two log nodes running without a leader. They lack `LOST_IDS` and all that the block has logged."""
-    leader = cluster.get_leader()
+    leader = wait_until(cluster.get_leader, "a log leader")
     old, lagging = (name for name in cluster.get_node_names("log") if name != leader)
     cluster.kill_node(lagging)
-    shutil.copytree(cluster.directory / old, backup_directory, ignore=shutil.ignore_patterns("*.spare"))
+    copy_log_directory(cluster.directory / old, backup_directory)
     with cluster.connect_postgres() as connection:
         for order_id in LOST_IDS:
             connection.execute(f"INSERT INTO orders VALUES ({order_id})")

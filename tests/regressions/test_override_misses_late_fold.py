@@ -4,6 +4,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
+from itertools import product
 
 from harness import ENGINES, Cluster, CommandError, wait_until
 from harness.network import Network, create_network
@@ -14,13 +15,17 @@ MANIFEST_PUTS = {"methods": ["PUT"], "key_contains": "manifest/"}
 QUERY = "SELECT count(*) - count(DISTINCT order_id + 0) FROM refunds"
 
 
-def kill_leader_with_unreplicated_commits(cluster: Cluster, network: Network, leader: str) -> None:
+def kill_leader_with_unreplicated_commits(
+    cluster: Cluster, network: Network, leader: str, commit_count: int = ORDER_COUNT
+) -> None:
     with ExitStack() as stack:
-        connections = [stack.enter_context(closing(cluster.connect_postgres())) for _ in range(ORDER_COUNT)]
+        connections = [stack.enter_context(closing(cluster.connect_postgres())) for _ in range(commit_count)]
         for order_id, connection in enumerate(connections):
             connection.execute(f"BEGIN; INSERT INTO refunds VALUES ({order_id}, {order_id})".encode())
             connection.execute("TABLE refunds")
-        network.set_blocked_links((leader, name) for name in cluster.get_node_names("log") if name != leader)
+        followers = [name for name in cluster.get_node_names("log") if name != leader]
+        # If an election precedes the kill, compute-0 must not send its commits again to the new leader.
+        network.set_blocked_links(product([leader, "compute-0"], followers))
         for connection in connections:
             connection.pgconn.send_query(b"COMMIT")
         time.sleep(0.3)

@@ -2,11 +2,13 @@
 
 import secrets
 import time
+from pathlib import Path
 
 import psycopg
 import pytest
 
-from harness import Cluster
+from harness import Cluster, wait_until
+from harness.live_files import read_live_files
 
 ROW_COUNT = 20_000
 # Longer than the age at which a page server flushes its memory table, and than the sweep of its column cache.
@@ -14,8 +16,7 @@ FLUSH_SECONDS = 12
 
 
 def count_stored_values(cluster: Cluster, values: list[str]) -> int:
-    paths = [path for name in cluster.get_node_names("pageserver") for path in (cluster.directory / name).rglob("*")]
-    contents = b"".join(path.read_bytes() for path in paths if path.is_file())
+    contents = b"".join(read_live_files(cluster.directory, Path.read_bytes, "pageserver-*/**/*").values())
     return sum(value[4:-4].encode() in contents for value in values)
 
 
@@ -29,7 +30,7 @@ def count_values_after_purge(cluster: Cluster, interrupts_drop: bool) -> int:
                 copy.write_row(row)
         owner.execute("CREATE INDEX by_passport ON customers (passport_number)")
         time.sleep(FLUSH_SECONDS)
-        assert count_stored_values(cluster, sample) > 50
+        wait_until(lambda: count_stored_values(cluster, sample) > 50, "the layer files")
         if interrupts_drop:
             reader.execute("BEGIN; SELECT FROM customers LIMIT 1")
             owner.execute("SET lock_timeout = '1s'")

@@ -2,14 +2,17 @@
 
 import time
 
+from harness import wait_until
+
 
 def check_addition(start_cluster, is_directory_emptied: bool) -> None:
     cluster = start_cluster(computes=1)
-    node_name = next(name for name in cluster.get_node_names("log") if name != cluster.get_leader())
+    leader = wait_until(cluster.get_leader, "a log leader")
+    node_name = next(name for name in cluster.get_node_names("log") if name != leader)
     cluster.run_command("log remove", node_name)
     cluster.query("CREATE TABLE orders AS SELECT 1 AS id")
     time.sleep(3)
-    assert "add it with `waterline log add`" in " ".join(cluster.get_status()["problems"])
+    wait_until(lambda: "add it with `waterline log add`" in str(cluster.get_status()["problems"]), "the problem", 30)
     if is_directory_emptied:
         cluster.kill_node(node_name)
         cluster.delete_node_data(node_name)

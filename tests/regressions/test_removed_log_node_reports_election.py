@@ -8,7 +8,8 @@ from harness import Cluster, CommandError, wait_until
 @pytest.mark.parametrize("is_running", [True, False])
 def test_removed_node_reports_that_it_is_not_a_member(start_cluster, is_running: bool) -> None:
     cluster: Cluster = start_cluster(computes=1, page_servers=1)
-    name = next(name for name in cluster.get_node_names("log") if name != cluster.get_leader())
+    leader = wait_until(cluster.get_leader, "a log leader")
+    name = next(name for name in cluster.get_node_names("log") if name != leader)
     if not is_running:
         cluster.kill_node(name)
     cluster.run_command("log remove", name)
@@ -26,7 +27,7 @@ def test_removed_node_reports_that_it_is_not_a_member(start_cluster, is_running:
 
 def test_removed_node_does_not_count_toward_an_override(start_cluster) -> None:
     cluster: Cluster = start_cluster(computes=1, page_servers=1)
-    leader = cluster.get_leader()
+    leader = wait_until(cluster.get_leader, "a log leader")
     removed, remaining = (name for name in cluster.get_node_names("log") if name != leader)
     cluster.run_command("log remove", removed)
     wait_until(lambda: "is not a member" in (cluster.get_node_status(removed).get("problem") or ""))

@@ -2,11 +2,11 @@
 
 import time
 
-from harness import Cluster
+from harness import Cluster, wait_until
 
 
 def check_removed_node(cluster: Cluster, is_restarted: bool) -> None:
-    leader_name = cluster.get_leader()
+    leader_name = wait_until(cluster.get_leader, "a log leader")
     node_name = next(name for name in cluster.get_node_names("log") if name != leader_name)
     cluster.run_command("log remove", node_name)
     time.sleep(2)

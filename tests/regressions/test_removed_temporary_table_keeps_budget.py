@@ -4,6 +4,7 @@ import psycopg
 import pytest
 
 from harness import Cluster
+from harness.live_files import get_directory_size
 
 MIB = 1 << 20
 ROWS_QUERY = "SELECT repeat(md5(i::text), 30) FROM generate_series(1, 1000) AS a, generate_series(1, {}) AS i"
@@ -24,8 +25,7 @@ def can_create_report(cluster: Cluster, holder_statements: list[str]) -> bool:
     with cluster.connect_postgres() as holder, cluster.connect_postgres() as other:
         for statement in ["BEGIN", *holder_statements]:
             holder.execute(statement)
-        files = (cluster.directory / "compute-0").rglob("t[0-9]*_[0-9]*")
-        assert sum(path.stat().st_size for path in files) < MIB
+        assert get_directory_size(cluster.directory / "compute-0", "**/t[0-9]*_[0-9]*") < MIB
         try:
             other.execute(f"{CREATE_REPORT}; DROP TABLE report")
         except psycopg.errors.DiskFull:

@@ -9,7 +9,7 @@ from unittest.mock import patch
 import psycopg
 import pytest
 
-from harness import Cluster
+from harness import Cluster, wait_until
 
 pytestmark = pytest.mark.skipif(not shutil.which("cc"), reason="the stalled disk needs a C compiler")
 
@@ -40,7 +40,8 @@ def run_follower_fault(cluster: Cluster, is_disk_stalled: bool) -> None:
         preload_stalled_disk(cluster, node_name)
     # After a start, pageserver-0 and pageserver-2 read the log from the first follower.
     cluster.restart_node(*cluster.get_node_names("pageserver"))
-    follower = next(name for name in cluster.get_node_names("log") if name != cluster.get_leader())
+    leader = wait_until(cluster.get_leader, "a log leader")
+    follower = next(name for name in cluster.get_node_names("log") if name != leader)
     stall_path = cluster.directory / f"{follower}.stall"
     with cluster.connect_postgres() as connection:
         connection.execute(

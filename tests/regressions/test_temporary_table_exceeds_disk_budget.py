@@ -6,6 +6,7 @@ import psycopg
 import pytest
 
 from harness import Cluster, wait_until
+from harness.live_files import get_directory_size
 
 MIB = 1 << 20
 DISK_BUDGET_BYTES = 64 * MIB
@@ -21,7 +22,7 @@ def small_cluster(start_shared_cluster) -> Cluster:
 
 
 def measure_directory(cluster: Cluster) -> int:
-    return sum(path.stat().st_size for path in (cluster.directory / "compute-0").rglob("*") if path.is_file())
+    return get_directory_size(cluster.directory / "compute-0")
 
 
 def test_temporary_table_stays_within_the_budget(small_cluster):
