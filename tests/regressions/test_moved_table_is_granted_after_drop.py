@@ -108,9 +108,16 @@ def test_drop_below_retention(start_cluster, has_later_pin: bool) -> None:
     cluster.query("CREATE TABLE orders (id int)")
     wait_until(lambda: not any(delta.exists() for delta in deltas), "the collection of the manifests")
     if not has_later_pin:
-        cluster.set_object_store_faults(
-            {"rules": [{"action": "fail", "methods": ["PUT"], "key_contains": "manifest/"}]}
-        )
+        bucket_name, file_name = cluster.get_config()["object_store"]["bucket"], path.rpartition("/")[2]
+        # A deletion that is already in progress would bypass the rules.
+        wait_until(lambda: not cluster.list_objects(file_name), "the collection of the later file")
+        rules = [
+            {"action": "fail", "methods": ["PUT"], "key_contains": "manifest/"},
+            # The first match applies. A bulk deletion is a POST without a key, and the upload one with a key.
+            {"action": "delay_reply", "methods": ["POST"], "key_contains": file_name},
+            {"action": "fail", "methods": ["DELETE", "POST"], "key_contains": bucket_name},
+        ]
+        cluster.set_object_store_faults({"rules": rules})
         with bucket.open_output_stream(path) as output:
             output.write(content)
         assert read_pinned_table(cluster, "salaries") == [(1,)]
