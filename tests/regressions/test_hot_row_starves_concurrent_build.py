@@ -5,8 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import Cluster
-from harness.sessions import Session, open_sessions
+from harness import Cluster, wait_until
+from harness.sessions import Session, get_summary, open_sessions
 
 LOCK_SECONDS = 0.05
 STATEMENTS = ["CREATE INDEX CONCURRENTLY ON products (price)", "REINDEX INDEX CONCURRENTLY by_price"]
@@ -36,7 +36,6 @@ def build_index_beside_writers(cluster: Cluster, statement: str, product_ids: li
 
 
 @pytest.mark.parametrize("statement", STATEMENTS)
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_writers_of_one_row(shared_cluster: Cluster, statement: str):
     build_index_beside_writers(shared_cluster, statement, [1, 1, 1])
 
@@ -44,3 +43,19 @@ def test_writers_of_one_row(shared_cluster: Cluster, statement: str):
 @pytest.mark.parametrize("statement", STATEMENTS)
 def test_writers_of_missing_row_control(shared_cluster: Cluster, statement: str):
     build_index_beside_writers(shared_cluster, statement, [4, 4, 4])
+
+
+def test_deadlock_with_row_holder_is_detected(shared_cluster: Cluster):
+    with open_sessions(shared_cluster, 0, 0) as (migration, holder):
+        holder.run_checked("""CREATE TABLE products (id int PRIMARY KEY, price int);
+            INSERT INTO products SELECT id, id FROM generate_series(1, 1500) AS id;
+            CREATE FUNCTION wait_at_first_row(price int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
+                'BEGIN IF price = 1 THEN PERFORM pg_advisory_xact_lock(1500); END IF; RETURN price; END';
+            SELECT pg_advisory_lock(1500)""")
+        build = migration.start("CREATE INDEX CONCURRENTLY ON products (wait_at_first_row(price))")
+        wait_query = f"SELECT wait_event FROM pg_stat_activity WHERE pid = {migration.pid}"
+        wait_until(lambda: shared_cluster.query(wait_query) == [("advisory",)], "the build's first row")
+        holder.run_checked("BEGIN; SELECT FROM products WHERE id = 1500 FOR UPDATE; SELECT pg_advisory_unlock(1500)")
+        table_lock_result = holder.run("LOCK TABLE products IN SHARE UPDATE EXCLUSIVE MODE")
+        holder.run_checked("ROLLBACK")
+        assert (table_lock_result, get_summary(build)) in [("LOCK TABLE", "40P01"), ("40P01", "CREATE INDEX")]

@@ -23,7 +23,8 @@ use crate::scan::RowReader;
 use crate::{ddl, handle, relation, slot, snapshot};
 
 const ROWS_PER_TRANSACTION: usize = 1024;
-/// Only a transaction of one row waits for a lock, and so briefly that no writer becomes a deadlock's victim.
+/// Only a transaction of one row waits for a lock. Once it holds that row, it waits so briefly that no writer becomes a
+/// deadlock's victim.
 const SINGLE_ROW_WAIT: WaitPolicy = WaitPolicy::Timeout(Duration::from_millis(20));
 const COMMAND: CommandId = 0;
 
@@ -67,12 +68,13 @@ struct Backfill {
 
 impl Backfill {
     unsafe fn index_rows(&self, keys: &[Bytes]) {
+        let mut has_deadlocked = false;
         while let Err(error) = store::try_run_separately(|storage| self.commit_entries(storage, keys)) {
-            if !matches!(
-                error.kind,
-                ErrorKind::LockNotAvailable | ErrorKind::Deadlock | ErrorKind::SerializationFailure
-            ) {
-                raise_error(error);
+            match error.kind {
+                ErrorKind::LockNotAvailable | ErrorKind::SerializationFailure => {}
+                // A retry resolves a cycle through the row's queue, but not one through this session's own locks.
+                ErrorKind::Deadlock if !has_deadlocked => has_deadlocked = true,
+                _ => raise_error(error),
             }
             pgrx::check_for_interrupts!();
             if keys.len() > 1 {
@@ -82,9 +84,13 @@ impl Backfill {
     }
 
     unsafe fn commit_entries(&self, storage: &mut Storage, keys: &[Bytes]) -> Result<()> {
-        let wait_policy = if keys.len() == 1 { SINGLE_ROW_WAIT } else { WaitPolicy::NoWait };
+        // The wait for the row holds no lock. A timeout would lose its position in the queue of a hot row.
+        let (row_wait_policy, wait_policy) = match keys {
+            [_] => (WaitPolicy::Block, SINGLE_ROW_WAIT),
+            _ => (WaitPolicy::NoWait, WaitPolicy::NoWait),
+        };
         let (table_id, index_id) = (relation::get_storage_id(self.table), self.layout.id);
-        let mut rows = block_on(storage.lock_many(table_id, keys, LockMode::Share, wait_policy, false))?;
+        let mut rows = block_on(storage.lock_many(table_id, keys, LockMode::Share, row_wait_policy, false))?;
         if self.layout.has_reverse_entries {
             // A writer may have indexed a row under another value than this session would compute.
             for (row, reverse_entry) in rows.iter_mut().zip(self.layout.read_reverse_entries(storage, keys)?) {
