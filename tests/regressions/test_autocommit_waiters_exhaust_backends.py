@@ -12,11 +12,18 @@ MAX_BACKENDS = 40
 CLIENT_COUNT = 50
 ARRIVAL_SECONDS = 5
 SCHEMA = """DROP SCHEMA public CASCADE; CREATE SCHEMA public;
-    CREATE TABLE products (id int PRIMARY KEY, sku text, stock int); INSERT INTO products VALUES (1, 'a', 1000)"""
+    CREATE TABLE products (id int PRIMARY KEY, sku text, stock int); INSERT INTO products VALUES (1, 'a', 1000);
+    CREATE PROCEDURE update_after_rollback() LANGUAGE plpgsql AS
+        'BEGIN ROLLBACK; UPDATE products SET stock = stock - 1 WHERE id = 1; END'"""
+SPECULATIVE_STATEMENTS = {
+    "ended_speculation": "UPDATE products SET stock = stock - (SELECT 1) WHERE id = 1",
+    "discarded_attempt": "CALL update_after_rollback()",
+}
 STATEMENTS = {
     "other_column": "UPDATE products SET stock = stock - 1 WHERE sku = 'a'",
     "for_update": "SELECT FROM products WHERE id = 1 FOR UPDATE",
     "do": "DO $$ BEGIN UPDATE products SET stock = 0 WHERE id = 1; END $$",
+    **SPECULATIVE_STATEMENTS,
 }
 
 

@@ -19,11 +19,9 @@ def cluster(start_shared_cluster) -> Cluster:
     return start_shared_cluster({"settings.max_backends": MAX_BACKENDS}, computes=1)
 
 
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_increment_before_update_of_hot_row(cluster: Cluster) -> None:
     assert count_errors(cluster, "SELECT sell_product()", SCHEMA, "SET waterline.enable_increments = on") == {}
 
 
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_without_increments(cluster: Cluster) -> None:
     assert count_errors(cluster, "SELECT sell_product()", SCHEMA, "SET waterline.enable_increments = off") == {}

@@ -8,7 +8,10 @@ from contextlib import ExitStack
 import psycopg
 import pytest
 
-from harness import Cluster
+from harness import Cluster, wait_until
+from regressions.test_autocommit_waiters_exhaust_backends import SCHEMA as PRODUCTS_SCHEMA
+from regressions.test_autocommit_waiters_exhaust_backends import SPECULATIVE_STATEMENTS
+from test_overload_queues import receive_outcome, send_queries
 
 MAX_BACKENDS = 40
 CLIENT_COUNT = 80
@@ -63,10 +66,23 @@ def test_serial_key_without_foreign_key_control(cluster: Cluster) -> None:
     assert count_errors(cluster, "place_order", "SELECT", SCHEMA.replace("REFERENCES customers", "")) == {}
 
 
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_wait_for_another_row(cluster: Cluster) -> None:
     assert count_errors(cluster, "reserve_product", "SELECT FROM customers FOR UPDATE") == {}
 
 
 def test_no_wait_for_another_row_control(cluster: Cluster) -> None:
     assert count_errors(cluster, "reserve_product", "SELECT FROM customers") == {}
+
+
+@pytest.mark.parametrize("case", SPECULATIVE_STATEMENTS)
+def test_more_waiters_than_the_limit_for_blocks(cluster: Cluster, case: str) -> None:
+    waiter_count = MAX_BACKENDS // 2
+    cluster.query(PRODUCTS_SCHEMA)
+    with ExitStack() as stack:
+        holder, *_ = [stack.enter_context(cluster.connect_postgres()) for _ in range(CLIENT_COUNT)]
+        with holder.transaction():
+            holder.execute("SELECT FROM products FOR UPDATE")
+            waiters = send_queries(stack, cluster, SPECULATIVE_STATEMENTS[case].encode(), waiter_count)
+            wait_until(lambda: f"{waiter_count} transactions wait" in cluster.run_command("status"), "all lock waits")
+        assert list(map(receive_outcome, waiters)) == [None] * waiter_count
+    assert cluster.query("SELECT stock FROM products") == [(1000 - waiter_count,)]

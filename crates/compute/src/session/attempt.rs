@@ -53,6 +53,8 @@ pub struct Execution {
     pub arrival_time_ns: u64,
     /// A backend has run the batch.
     pub has_run: bool,
+    /// An earlier attempt has speculated and failed.
+    pub was_discarded: bool,
     /// A cancel request arrived during the last execution.
     was_canceled: bool,
     /// The backend reported an error in the last execution, which may have left before the rest of the output.
@@ -118,6 +120,7 @@ impl PooledSession {
             contended_lock: None,
             arrival_time_ns: get_monotonic_ns(),
             has_run: false,
+            was_discarded: false,
             was_canceled: false,
             has_failed: false,
         };
@@ -386,6 +389,7 @@ impl PooledSession {
 impl Execution {
     fn discard_attempt(&mut self, completion: Completion, next_attempt: Attempt) -> Option<Bytes> {
         assert!(self.attempt != Attempt::Final && !completion.is_in_transaction && !completion.is_pinned);
+        self.was_discarded = true;
         self.unused_sequence_values = completion.taken_sequence_values;
         if !self.row_ticket.as_ref().is_some_and(Ticket::is_queued) {
             self.attempt = if self.attempt == Attempt::Cached { next_attempt } else { Attempt::Final };

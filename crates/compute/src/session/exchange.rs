@@ -16,7 +16,7 @@ use super::state::PortableState;
 use super::{End, PooledSession};
 use crate::frontend::{ClientStream, Session};
 use crate::pool::Backend;
-use crate::row_queues::Ticket;
+use crate::row_queues::{OverflowLimit, Ticket};
 use crate::scheduler::Scheduler;
 
 struct Exchange<'a> {
@@ -32,8 +32,7 @@ struct Exchange<'a> {
     relay: Option<Relay>,
     /// Kept for the request that continues the wait, which can no longer be queued.
     expired_wait_ticket: Option<Ticket<'static>>,
-    /// Only a wait has made the batch unrepeatable, so no row refuses it. That wait could keep its backend for as long.
-    has_expired_wait: bool,
+    overflow_limit: OverflowLimit,
     /// The position at which the gateway has checked the batch's inserts.
     checked_lsn: Lsn,
     message_count: usize,
@@ -122,7 +121,7 @@ impl PooledSession {
             retry_throttle: &mut self.retry_throttle,
             relay: None,
             expired_wait_ticket: None,
-            has_expired_wait: false,
+            overflow_limit: if execution.was_discarded { OverflowLimit::PerNode } else { OverflowLimit::PerRow },
             checked_lsn: Lsn::ZERO,
             message_count: 0,
             execution,
@@ -204,6 +203,9 @@ impl Exchange<'_> {
             if let Some(prediction) = &mut self.execution.prediction {
                 prediction.observe_request(request, self.channel);
             }
+            if matches!(request, Request::Validate(..)) {
+                self.overflow_limit = self.overflow_limit.max(OverflowLimit::PerNode);
+            }
             match self.admit_lock_request(request) {
                 Ok(ticket) => request_ticket = ticket,
                 Err(error) => return self.backend.link.send_message(&Err::<Reply, _>(error)).await.map(|()| None),
@@ -211,7 +213,7 @@ impl Exchange<'_> {
         }
         let event = self.backend.link.serve_message(&self.scheduler.gateway, self.channel, message).await;
         if self.channel.has_expired_wait() {
-            self.has_expired_wait = true;
+            self.overflow_limit = OverflowLimit::Unlimited;
             self.expired_wait_ticket = request_ticket.or(self.expired_wait_ticket.take());
         }
         event
@@ -230,7 +232,7 @@ impl Exchange<'_> {
             self.execution.row_ticket = Some(ticket);
             Err(error!(SerializationFailure, "the batch will wait for the row without a backend"))
         } else if ticket.is_queued()
-            && !ticket.try_overflow(self.scheduler.frontend.sessions.count_clients(), self.has_expired_wait)
+            && !ticket.try_overflow(self.scheduler.frontend.sessions.count_clients(), self.overflow_limit)
         {
             self.retry_throttle.record_refusal();
             Err(error!(
