@@ -10,6 +10,8 @@ mod private_view;
 mod settings;
 
 use std::cell::Cell;
+use std::fs::{File, TryLockError};
+use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixListener;
 use std::path::PathBuf;
@@ -41,6 +43,8 @@ const GATEWAY_SOCKET_FILE: &str = "gateway.sock";
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a start waits for the PostgreSQL processes that have outlived a killed node.
+const ORPHAN_EXIT_TIMEOUT: Duration = Duration::from_secs(30);
 const EXTENSION_CONTROL: &str = "default_version = '1'\nschema = pg_catalog\ncomment = 'Waterline storage'\n";
 
 pub struct Instance {
@@ -49,7 +53,7 @@ pub struct Instance {
     installation: Installation,
     account: Account,
     data_directory: PathBuf,
-    node_directory: std::fs::File,
+    node_directory: File,
 }
 
 pub struct Server<'a> {
@@ -79,7 +83,7 @@ impl Instance {
             installation,
             account,
             data_directory,
-            node_directory: std::fs::File::open(node_directory)?,
+            node_directory: File::open(node_directory)?,
         })
     }
 
@@ -129,14 +133,42 @@ impl Instance {
         command
     }
 
+    /// An orphaned `initdb` writes and deletes by absolute path, so it would damage a new directory. It holds a lock on
+    /// its directory until it exits. Other orphans use their working directory, and can only add files to the old one.
+    async fn remove_data_directory(&self) -> std::io::Result<()> {
+        let deadline = Instant::now() + ORPHAN_EXIT_TIMEOUT;
+        let directory = File::open(&self.data_directory)?;
+        let is_locked = || matches!(directory.try_lock(), Err(TryLockError::WouldBlock));
+        if is_locked() {
+            tracing::info!("waiting for the initdb of an earlier start to exit");
+        }
+        while is_locked() && Instant::now() < deadline {
+            tokio::time::sleep(STATUS_POLL_INTERVAL).await;
+        }
+        loop {
+            match std::fs::remove_dir_all(&self.data_directory) {
+                Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty && Instant::now() < deadline => {
+                    tokio::time::sleep(STATUS_POLL_INTERVAL).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
     async fn create_data_directory(&self) -> anyhow::Result<()> {
         if self.data_directory.exists() {
-            std::fs::remove_dir_all(&self.data_directory)
+            self.remove_data_directory()
+                .await
                 .with_context(|| format!("cannot remove {}", self.data_directory.display()))?;
         }
         std::fs::create_dir(&self.data_directory)?;
         self.account.take_ownership(&self.data_directory)?;
+        let directory = File::open(&self.data_directory)?;
+        // Some network file systems have no locks, which the node has already logged.
+        let _ = directory.try_lock();
         let mut initdb = self.build_command("initdb");
+        // It reads no input, and inherits the lock with the descriptor.
+        initdb.stdin(directory);
         initdb.args(["--username=postgres", "--auth=reject", "--encoding=UTF8", "--locale=C", "--no-sync"]);
         initdb.args(["--locale-provider=builtin", "--builtin-locale=C.UTF-8", "--no-data-checksums"]);
         run_to_completion(initdb, "").await.context("initdb failed")
@@ -174,7 +206,7 @@ impl Instance {
         let mut backend = self.build_command("postgres");
         backend.args(["--single", "-j", "-O", "-c", "exit_on_error=on", "-c", "log_min_error_statement=panic"]);
         // PostgreSQL's working directory is the data directory.
-        backend.args(["-c", "extension_control_path=/proc/self/cwd", "template1"]);
+        backend.args(["-c", "extension_control_path=/proc/self/cwd", "template1"]).stdin(Stdio::piped());
         run_to_completion(backend, &script).await.context("cannot install the extension")
     }
 }
@@ -187,9 +219,11 @@ pub fn derive_peer_password(config: &waterline_protocol::ClusterConfig) -> Strin
 }
 
 async fn run_to_completion(mut command: Command, input: &str) -> anyhow::Result<()> {
-    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
-    // A write fails only if the child has exited, which its status reports.
-    let _ = child.stdin.take().expect("stdin is piped").write_all(input.as_bytes()).await;
+    let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
+    if let Some(mut stdin) = child.stdin.take() {
+        // A write fails only if the child has exited, which its status reports.
+        let _ = stdin.write_all(input.as_bytes()).await;
+    }
     let output = child.wait_with_output().await?;
     ensure!(output.status.success(), "{}: {}", output.status, String::from_utf8_lossy(&output.stderr).trim());
     Ok(())
