@@ -39,8 +39,9 @@ the reading of reports on Waterline, showed these:
 - Two states that differed only in which rows SKIP LOCKED had skipped had one hash. So had two REPEATABLE READ snapshots
   that were taken before and after a wait.
 
-The last run, `--stock --seed 6000 --duration 600`, had one false alarm in 17,000 histories. It remains: several sessions waited
-for one row while its holder replaced a function, and each kept the old function. The replay allows one waiter at a time.
+The last run, `--stock --seed 6000 --duration 600`, had one false alarm in 17,000 histories: several sessions waited
+for one row while its holder replaced a function, and each kept the old function. The replay then allowed one waiter at a time.
+It [now allows several](program-test-hour.md), but that history was not checked again.
 
 ## Finding the known faults
 

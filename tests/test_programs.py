@@ -77,6 +77,23 @@ def test_checker_decides_a_call_beside_a_writer(reference_url, first_sql, start_
     assert outcome == expected, mismatch
 
 
+@pytest.mark.parametrize(("start_time", "expected"), [(3, Outcome.VALID), (6, Outcome.INVALID)])
+def test_checker_decides_snapshots_of_two_table_lock_waiters(reference_url, start_time, expected):
+    """Both readers miss the holder's row, which is right only if they started before its commit."""
+    sqls = ("BEGIN", "LOCK TABLE parents", "INSERT INTO parents VALUES (2, 2, 0)")
+    holder = [
+        Operation(Request(tuple(map(Statement, sqls))), 1, 2, ["C BEGIN", "C LOCK TABLE", "C INSERT 0 1", "Z T"]),
+        Operation(Request((Statement("COMMIT"),)), 4, 5, ["C COMMIT", "Z I"]),
+    ]
+    session = Session(0, (Request((Statement("SET default_transaction_isolation = 'REPEATABLE READ'"),)),))
+    request = Request((Statement("SELECT id FROM parents"),))
+    reader = ConnectionHistory(session, [Operation(request, start_time, 7, ["T id:23", "D 1", "C SELECT 1", "Z I"])])
+    history = History([ConnectionHistory(Session(0), holder), reader, reader])
+    program = Program((), INITIAL_ROWS_SQL, (), ())
+    outcome, mismatch = check_history(runner.get_replay(reference_url), SCHEMA_SQL, program, history)
+    assert outcome == expected, mismatch
+
+
 @pytest.mark.parametrize(("is_allowed", "expected"), [(True, Outcome.VALID), (False, Outcome.INVALID)])
 def test_checker_decides_a_failed_commit_at_the_end_of_a_pipeline(reference_url, is_allowed, expected):
     sqls = ("BEGIN", "REVOKE ALL ON parents FROM PUBLIC", "INSERT INTO parents VALUES (2, 2, 0)", "COMMIT")

@@ -16,6 +16,8 @@ from programs.replay import Replay
 SEARCH_TIMEOUT_SECONDS = 60
 # The part of the timeout in which statements are atomic.
 ATOMIC_SEARCH_FRACTION = 0.05
+# The additional time, relative to the timeout, in which several backends may wait for locks.
+MULTIPLE_WAITER_SEARCH_FRACTION = 0.5
 # The order of a heap scan varies, so a schedule does not always lead to the same state.
 MAX_DIVERGENCE_COUNT = 3
 
@@ -139,9 +141,16 @@ def check_history(
     replay: Replay, schema_sql: str, program: Program, history: History, timeout_seconds: float = SEARCH_TIMEOUT_SECONDS
 ) -> tuple[Outcome, str]:
     """Returns the outcome, and the mismatch of the schedule that came closest."""
+    # A lock wait is nearly equivalent to a wait at the previous breakpoint. Two waiters would race when they wake.
     for is_exhaustive, fraction in ((False, ATOMIC_SEARCH_FRACTION), (True, 1 - ATOMIC_SEARCH_FRACTION)):
-        execution = Execution(replay, schema_sql, program, history, is_exhaustive)
+        execution = Execution(replay, schema_sql, program, history, is_exhaustive, max_waiters=int(is_exhaustive))
         outcome = Search(execution).find_schedule(timeout_seconds * fraction)
         if outcome == Outcome.VALID:
-            break
+            return outcome, ""
+    # No breakpoint separates a statement's snapshot from its table locks, so some histories need several waiters.
+    # Their races can hide a schedule from this search, so only a valid outcome counts.
+    if execution.has_exceeded_max_waiters:
+        unlimited = Execution(replay, schema_sql, program, history, True, max_waiters=len(history.connections))
+        if Search(unlimited).find_schedule(timeout_seconds * MULTIPLE_WAITER_SEARCH_FRACTION) == Outcome.VALID:
+            return Outcome.VALID, ""
     return outcome, execution.closest_mismatch[1]

@@ -101,7 +101,7 @@ class Execution:
     """A replay that is compared with the history after each transition."""
 
     def __init__(
-        self, replay: Replay, schema_sql: str, program: Program, history: History, is_exhaustive: bool
+        self, replay: Replay, schema_sql: str, program: Program, history: History, is_exhaustive: bool, max_waiters: int
     ) -> None:
         """Unless `is_exhaustive`, statements are atomic, which suffices for most histories and has far fewer states."""
         self.replay = replay
@@ -109,6 +109,8 @@ class Execution:
         self.program = program
         self.history = history
         self.is_exhaustive = is_exhaustive
+        self.max_waiters = max_waiters
+        self.has_exceeded_max_waiters = False
         self.expected = [list_expected_replies(connection, history) for connection in history.connections]
         # For each connection, the requests that have not completed.
         self.queues: list[list[ExpectedReply]] = []
@@ -219,8 +221,8 @@ class Execution:
             self.active_indexes.remove(index)
             self.failing_indexes.discard(index)
             del self.queues[index][0]
-        # A lock wait is nearly equivalent to a wait at the previous breakpoint. Two waiters would race when they wake.
-        if backend.status == Status.RUNNING and self.count_waiters() > int(self.is_exhaustive):
+        if backend.status == Status.RUNNING and self.count_waiters() > self.max_waiters:
+            self.has_exceeded_max_waiters = True
             return self.record_mismatch(index, "waits for a lock")
         return True
 
