@@ -114,4 +114,15 @@ at 103 and 105. So it is one step between minutes 40 and 70, and no trend; what 
 
 The form that evicts by command ran on a development build of ddf9c8c, on a shared machine with a load average of 25 to 190. The counts stayed level, and the page servers
 passed the check of memory. The run failed it for two log nodes (160, 159, 158, 178 and 228, 234, 236, 261 MiB by quarter) and the compactor (266, 245, 246, 271).
-Each rose only in the last quarter. The cause is unknown, and the final check of invariants was not reached. The check was left as it is.
+The final check of invariants was not reached. The check of memory was left as it is. Neither the samples nor the code show a leak.
+
+**The log nodes** each rose once, by 22 to 29 MiB within five minutes, and were level for the remaining 30 to 50 minutes. A structure that grew with the log would
+grow on all three at once, but the steps came in the order of the nodes, 11 minutes apart. That is the pace of the kernel's `khugepaged`, which fills partly used
+huge pages: it scanned 16 MiB in 10 s on that machine, and so needs 640 s for each node's arena of 1 GiB. The log nodes and the compactor have the default budget,
+and so huge pages. The page servers have none. In a further run of that workload, `/proc/PID/pagemap` showed 26 to 40 MiB missing from each log node's partly
+used huge pages after 19 minutes, which is about the size of the steps. No step occurred in that time, so the cause is inferred and was not observed.
+The two caches of entries have a limit of 64 MiB each, and the indexes of positions shrink with the log's truncation.
+
+**The compactor** keeps only the manifest and a cache of 1/32 of its budget between jobs. Its samples depend on the running job, and range from 209 to 457 MiB. The last
+quarter's median is 2% above the first's. Its last ten samples were all at least 275 MiB, which is unexplained but fits the same cause: in the further run, about 70 MiB
+were missing from its partly used huge pages.
