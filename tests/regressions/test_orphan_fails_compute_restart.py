@@ -43,13 +43,10 @@ def orphan_suspended_initdb(cluster: Cluster) -> psutil.Process | None:
 def test_restart_waits_for_orphaned_initdb(start_cluster) -> None:
     cluster: Cluster = start_cluster(computes=1)
     initdb = wait_until(lambda: orphan_suspended_initdb(cluster), "a running initdb")
-    data_directory = cluster.directory / NODE_NAME / "postgres"
+    ready_path = cluster.directory / NODE_NAME / "postgres/waterline.ready"
     try:
         spawn_node(cluster)
-        wait_until(
-            lambda: "waiting for the initdb" in cluster.read_log(NODE_NAME)
-            or (data_directory / "waterline.ready").exists()
-        )
+        wait_until(lambda: "waiting for the initdb" in cluster.read_log(NODE_NAME) or ready_path.exists())
     finally:
         with suppress(psutil.NoSuchProcess):
             initdb.resume()
