@@ -1,9 +1,10 @@
 """DROP without CASCADE must not silently remove data from a temporary table of a node that is paused meanwhile."""
 
+import psutil
 import pytest
 
 from harness import Cluster, wait_until
-from harness.sessions import open_sessions
+from harness.sessions import get_process_id, open_sessions
 
 
 def read_after_drop(cluster: Cluster, is_paused: bool) -> str:
@@ -19,10 +20,58 @@ def read_after_drop(cluster: Cluster, is_paused: bool) -> str:
         return reader.run("TABLE quotes")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_paused_node(cluster: Cluster) -> None:
     assert read_after_drop(cluster, is_paused=True) == "1,10"
 
 
 def test_running_node_control(cluster: Cluster) -> None:
     assert read_after_drop(cluster, is_paused=False) == "1,10"
+
+
+SCHEMA = "CREATE DOMAIN price AS int; CREATE TABLE orders (id int, total int)"
+QUOTES = "CREATE TEMPORARY TABLE quotes AS SELECT 1 AS id, 10::price"
+
+
+def test_only_current_dependencies_restrict(cluster: Cluster) -> None:
+    with open_sessions(cluster, 0, 1) as (dropper, reader):
+        dropper.run_checked(f"{SCHEMA}; CREATE DOMAIN weight AS int")
+        reader.run_checked(f"{QUOTES}; CREATE TEMPORARY VIEW order_ids AS SELECT id FROM orders")
+        reader.run_checked("CREATE TEMPORARY TABLE parcels (grams weight)")
+        reader.run_checked("DROP TABLE parcels")
+        cluster.pause_node("compute-1")
+        assert dropper.run("DROP TABLE orders") == "2BP01"
+        assert dropper.run("ALTER TABLE orders DROP id") == "2BP01"
+        dropper.run_checked(
+            """BEGIN; SAVEPOINT attempt; DROP TABLE orders; ROLLBACK TO attempt;
+               ALTER TABLE orders DROP total; DROP DOMAIN weight; DROP DOMAIN price CASCADE; COMMIT"""
+        )
+        cluster.resume_node("compute-1")
+        wait_until(lambda: reader.run("TABLE quotes") == "1", "the cascade on compute-1")
+        assert reader.run("TABLE order_ids") == "SELECT 0"
+
+
+def test_node_resumes_before_commit(cluster: Cluster) -> None:
+    with open_sessions(cluster, 0, 1) as (dropper, reader):
+        dropper.run_checked(SCHEMA)
+        reader.run_checked(QUOTES)
+        cluster.pause_node("compute-1")
+        dropper.run_checked("BEGIN; DROP DOMAIN price")
+        cluster.resume_node("compute-1")
+        wait_until(lambda: reader.run("SELECT 1") == "1", "the recovery of compute-1")
+        assert dropper.run("COMMIT") == "2BP01"
+        wait_until(lambda: reader.run("TABLE quotes") == "1,10", "a read of both columns")
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_ended_session_restricts_nothing(cluster: Cluster, is_restarted: bool) -> None:
+    cluster.query(SCHEMA)
+    with cluster.connect_postgres(1) as reader:
+        reader.execute(QUOTES)
+        backend = psutil.Process(get_process_id(reader))
+        if is_restarted:
+            cluster.kill_node("compute-1")
+            cluster.restart_node("compute-1")
+    wait_until(lambda: not backend.is_running(), "the exit of the reader's backend")
+    cluster.pause_node("compute-1")
+    cluster.query("DROP DOMAIN price")
+    cluster.resume_node("compute-1")

@@ -62,15 +62,15 @@ impl CatalogObject {
         ObjectAddress { classId: self.catalog.into(), objectId: self.oid.into(), objectSubId: self.column }
     }
 
-    fn from_dependent(row: &DependencyForm) -> Self {
+    pub fn from_dependent(row: &DependencyForm) -> Self {
         Self { catalog: row.classid.into(), oid: row.objid.into(), column: row.objsubid }
     }
 
-    fn from_referenced(row: &DependencyForm) -> Self {
+    pub fn from_referenced(row: &DependencyForm) -> Self {
         Self { catalog: row.refclassid.into(), oid: row.refobjid.into(), column: row.refobjsubid }
     }
 
-    unsafe fn format_description(self) -> String {
+    pub unsafe fn format_description(self) -> String {
         pg_sys::getObjectDescription(&self.to_address(), true).as_ref().map(|text| to_string(text)).unwrap_or_default()
     }
 
@@ -223,7 +223,7 @@ unsafe fn find_removed_object(catalog: &Catalog, change: &RowChange) -> Option<C
     })
 }
 
-/// Must run before `changes` are applied. A node that the statement skipped drops its objects even without CASCADE.
+/// Must run before `changes` are applied. For a node that the statement skipped, see `temporary_references`.
 pub unsafe fn drop_dependents(changes: &[RowChange]) {
     let mut targets = BTreeSet::new();
     for changes in changes.chunk_by(|left, right| left.catalog == right.catalog) {

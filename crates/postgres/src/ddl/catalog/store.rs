@@ -28,7 +28,7 @@ pub type Storage = Transaction<Connection>;
 
 pub const CATALOG_ROWS: TableId = TableId(1);
 pub const HISTORY: TableId = TableId(2);
-/// The address of each compute node, by name.
+/// The address of each compute node, by name, and the rows of `temporary_references`.
 pub const NODES: TableId = TableId(3);
 /// Has no rows. Its keys name cluster-wide locks.
 pub const LOCKS: TableId = TableId::OBJECT_LOCKS;

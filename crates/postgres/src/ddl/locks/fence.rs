@@ -35,6 +35,7 @@ pub enum LockKind {
     DatabaseName,
     ConcurrentStatement,
     ReferencedByDetach,
+    TemporaryReferences,
 }
 
 /// The tables whose writers the current transaction has excluded.

@@ -142,6 +142,8 @@ impl Refusal {
 struct Peer {
     node: Node,
     connection: PeerConnection,
+    /// The session has missed earlier requests of the transaction.
+    is_late: bool,
 }
 
 #[derive(Default)]
@@ -225,7 +227,11 @@ impl Peer {
             }
             Some(result) => result,
         };
-        result.inspect_err(|failure| report_skipped(&node, failure)).ok().map(|connection| Self { node, connection })
+        result.inspect_err(|failure| report_skipped(&node, failure)).ok().map(|connection| Self {
+            node,
+            connection,
+            is_late: false,
+        })
     }
 
     unsafe fn run_query(&mut self, query: &str, timeout: Duration) -> Result<(), Failure> {
@@ -274,6 +280,13 @@ pub fn is_granted(lock: &HeldLock) -> bool {
 /// Returns the names of the nodes that hold the current transaction's locks, this one included.
 pub unsafe fn list_locking_nodes() -> Vec<String> {
     PEERS.borrow().active.iter().flatten().map(|peer| peer.node.name.clone()).chain([nodes::get_own_name()]).collect()
+}
+
+/// Returns those of `list_locking_nodes` that have served every request of the current transaction.
+pub unsafe fn list_unskipped_nodes() -> Vec<String> {
+    let is_late =
+        |name: &String| PEERS.borrow().active.iter().flatten().any(|peer| peer.is_late && peer.node.name == *name);
+    list_locking_nodes().into_iter().filter(|name| !is_late(name)).collect()
 }
 
 /// Returns whether a registered node does not hold the current transaction's locks.
@@ -417,7 +430,7 @@ pub unsafe fn add_late_nodes() {
         if let Some(mut peer) = Peer::begin(node, None)
             && peer.attempt_request(&request, Duration::ZERO, None).is_ok()
         {
-            PEERS.borrow_mut().active.get_or_insert_default().push(peer);
+            PEERS.borrow_mut().active.get_or_insert_default().push(Peer { is_late: true, ..peer });
         }
     }
 }

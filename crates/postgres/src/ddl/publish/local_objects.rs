@@ -39,6 +39,11 @@ pub fn end_transaction(is_committed: bool) {
 
 pub unsafe fn remove_local_rows(captured: &mut Vec<CapturedCatalog>) {
     while find_local_objects(captured) {}
+    if let Some(dependencies) = captured.iter().find(|each| each.catalog.oid == catalog::DEPEND) {
+        let new_rows = dependencies.rows.iter().filter(|row| row.state == RowState::Inserted);
+        new_rows.for_each(|row| check_dependency(&dependencies.catalog, row.tuple));
+        super::temporary_references::store_new_references(dependencies);
+    }
     for CapturedCatalog { catalog, rows } in captured.iter_mut() {
         let get_oids =
             |state| rows.iter().filter(move |row| row.state == state).map(|row| catalog.get_oid(row.tuple, 0));
@@ -46,11 +51,6 @@ pub unsafe fn remove_local_rows(captured: &mut Vec<CapturedCatalog>) {
             let mut dropped_oids = DROPPED_OIDS.borrow_mut();
             dropped_oids.extend(get_oids(RowState::Deleted).chain(get_oids(RowState::Transient)));
             get_oids(RowState::Inserted).for_each(|oid| _ = dropped_oids.remove(&oid));
-        }
-        if catalog.oid == catalog::DEPEND {
-            rows.iter()
-                .filter(|row| row.state == RowState::Inserted)
-                .for_each(|row| check_dependency(catalog, row.tuple));
         }
         let regranted_relations = if catalog.oid == catalog::CLASS { find_regranted(catalog, rows) } else { vec![] };
         let columns = OidColumns::find(catalog);

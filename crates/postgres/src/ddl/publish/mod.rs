@@ -7,6 +7,7 @@
 pub mod capture;
 pub mod descriptors;
 pub mod local_objects;
+pub mod temporary_references;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -198,6 +199,7 @@ unsafe fn publish_changes() {
     });
     // A cancellation skips the nodes that had not answered, where a transaction may conflict with the entry.
     pgrx::check_for_interrupts!();
+    temporary_references::check_dropped_objects(&remote_dependents::list_restricted_drops());
     if !has_only_statistics {
         add_catalog_change(peers::build_invalidation());
     }

@@ -1,6 +1,7 @@
 //! Has the other nodes check their temporary objects against what a statement changes (`apply::temporary_dependents`).
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 
 use pgrx::pg_sys::{self, DropBehavior, Node, NodeTag, SubTransactionId};
 
@@ -19,6 +20,9 @@ pub(super) static UNCHECKED_CHANGES: BackendLocal<RefCell<Vec<(CatalogObject, Ob
     BackendLocal::new(RefCell::new(Vec::new()));
 /// The subtransaction of each request that the transaction has sent and not rolled back.
 static REQUESTS: BackendLocal<RefCell<Vec<SubTransactionId>>> = BackendLocal::new(RefCell::new(Vec::new()));
+/// The objects that those requests drop without CASCADE, each with its subtransaction.
+static RESTRICTED_DROPS: BackendLocal<RefCell<Vec<(SubTransactionId, CatalogObject)>>> =
+    BackendLocal::new(RefCell::new(Vec::new()));
 /// Whether other nodes still hold the locks of a request that was rolled back.
 static HAS_ROLLED_BACK_REQUEST: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 /// The subtransaction of each DROP OWNED and REASSIGN OWNED, which other nodes apply when the transaction commits.
@@ -112,6 +116,10 @@ pub fn get_request_count() -> usize {
     REQUESTS.borrow().len()
 }
 
+pub fn list_restricted_drops() -> BTreeSet<CatalogObject> {
+    RESTRICTED_DROPS.borrow().iter().map(|&(_, object)| object).collect()
+}
+
 /// Must run while `object` still has its rows in `pg_depend`.
 pub unsafe fn record_change(object: CatalogObject, change: ObjectChange) {
     if object.catalog == pg_sys::AuthIdRelationId.to_u32() {
@@ -140,6 +148,7 @@ pub fn roll_back_changes(subtransaction: SubTransactionId) {
         HAS_ROLLED_BACK_REQUEST.set(true);
     }
     OWNER_CHANGES.borrow_mut().retain(|&id| id < subtransaction);
+    RESTRICTED_DROPS.borrow_mut().retain(|&(id, _)| id < subtransaction);
 }
 
 /// Must run once all nodes hold the statement's locks, which keep new dependent objects from being created.
@@ -148,7 +157,10 @@ pub unsafe fn check_recorded_changes() {
     if !changes.is_empty() {
         crate::ddl::release::register_callback();
         let request_index = get_request_count();
-        REQUESTS.borrow_mut().push(pg_sys::GetCurrentSubTransactionId());
+        let subtransaction = pg_sys::GetCurrentSubTransactionId();
+        REQUESTS.borrow_mut().push(subtransaction);
+        let drops = changes.iter().filter(|(_, change)| matches!(change, ObjectChange::DropRestrict));
+        RESTRICTED_DROPS.borrow_mut().extend(drops.map(|&(object, _)| (subtransaction, object)));
         peers::run_locking_request(
             &PeerRequest::CheckTemporaryDependents { changes, request_index },
             settings::get_lock_timeout(),
