@@ -61,6 +61,7 @@ use self::publish::local_objects;
 pub use self::publish::{prepare_commit, record_commit, record_unknown_outcome};
 pub use self::statements::databases::begin_database_drop;
 pub use self::statements::partitions::has_pending_triggers;
+pub use self::statements::restarts::{prepare_trigger_call, record_notice};
 pub use self::statements::type_changes::{check_arbiter_index, may_await_rebuild};
 use self::statements::{concurrent_index, concurrent_queues, databases, refusals, remote_dependents, sequence_rewrite};
 pub use self::statements::{is_running_reindex, run_utility};
@@ -150,6 +151,7 @@ unsafe extern "C-unwind" fn observe_transaction(event: pg_sys::XactEvent::Type, 
     sequence_rewrite::clear_copied_sequences();
     local_objects::end_transaction(is_committed);
     concurrent_queues::end_transaction();
+    statements::event_triggers::end_transaction();
     databases::end_transaction(is_committed);
 }
 

@@ -193,7 +193,9 @@ pub fn find_field(body: &[u8], field_type: u8) -> &[u8] {
 }
 
 pub fn put_message(message_type: u8, body: &[u8]) {
-    if message_type == NOTICE_RESPONSE && !checks::are_deferred() && !crate::executor::prepare_notice() {
+    if message_type == NOTICE_RESPONSE
+        && (!checks::are_deferred() && !crate::executor::prepare_notice() || !crate::ddl::record_notice(body))
+    {
         OUTPUT.borrow_mut().is_reporting = true;
         return;
     }

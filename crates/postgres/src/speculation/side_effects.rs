@@ -177,6 +177,7 @@ pub unsafe fn prepare_call(function_oid: Oid) {
         crate::snapshot::disable_position_reuse();
     }
     pool::function_cache::check_call_context(function_oid);
+    crate::ddl::prepare_trigger_call(function_oid);
 }
 
 #[pg_guard]

@@ -49,7 +49,7 @@ pub unsafe fn run_build(
         lock_named_relation(&*statement.cast());
     }
     let Some(indexes) = split_reindex(statement) else { return run_with_cleanup(|| run_statement(plan)) };
-    event_triggers::run_with_triggers(statement, || {
+    event_triggers::run_with_triggers(statement, |_| {
         pg_sys::PreventInTransactionBlock(is_top_level, c"REINDEX CONCURRENTLY".as_ptr());
         check_reindex_options(&*statement.cast());
         check_reindex_privilege(&*statement.cast());

@@ -6,7 +6,7 @@ pub mod concurrent_queues;
 mod database_drop;
 mod database_names;
 pub mod databases;
-mod event_triggers;
+pub mod event_triggers;
 mod index_changes;
 pub mod partitions;
 mod queues;
@@ -148,9 +148,6 @@ pub unsafe fn run_utility(
     // An index build would start parallel workers before the table access method can refuse it.
     pg_sys::max_parallel_maintenance_workers = 0;
     object_ids::renew_lease().or_raise();
-    if RUNNING_KIND.get() != StatementKind::Other {
-        return run_attempt(plan, kind, context, run_statement);
-    }
     if tag == NodeTag::T_LockStmt {
         // PostgreSQL's own check accepts the subtransaction of `restarts` as a block.
         let is_top_level = context == pg_sys::ProcessUtilityContext::PROCESS_UTILITY_TOPLEVEL;
@@ -158,7 +155,29 @@ pub unsafe fn run_utility(
     }
     // The rollback of a transaction releases the portal's cached plan.
     let plan = pg_sys::copyObjectImpl(plan.cast()).cast::<pg_sys::PlannedStmt>();
-    restarts::run_with_restarts((*plan).utilityStmt, || run_attempt(plan, kind, context, &run_statement));
+    let (statement, subcommand_context) =
+        ((*plan).utilityStmt, pg_sys::ProcessUtilityContext::PROCESS_UTILITY_SUBCOMMAND);
+    let defers_triggers = context != subcommand_context && event_triggers::defers_triggers(statement);
+    let run_statement = |plan, is_read_only_tree, context| {
+        run_statement(plan, is_read_only_tree, if defers_triggers { subcommand_context } else { context })
+    };
+    let run_attempts = |begin_attempt: &dyn Fn()| {
+        let run_attempt = || {
+            begin_attempt();
+            run_attempt(plan, kind, context, run_statement);
+        };
+        if RUNNING_KIND.get() == StatementKind::Other || restarts::has_fired_trigger() && context != subcommand_context
+        {
+            restarts::run_with_restarts(statement, run_attempt);
+        } else {
+            run_attempt();
+        }
+    };
+    if defers_triggers {
+        event_triggers::run_with_triggers(statement, run_attempts);
+    } else {
+        run_attempts(&|| ());
+    }
 }
 
 unsafe fn run_attempt(
@@ -190,27 +209,19 @@ unsafe fn run_attempt(
     {
         return;
     }
-    let run_plans = |context| {
-        if concurrent_index::is_concurrent_build((*plan).utilityStmt) {
-            concurrent_index::run_build(plan, is_top_level, |plan| run_statement(plan, true, context));
-        } else {
-            run_statement(plan, true, context);
-        }
-        if kind == StatementKind::Definition && !is_subcommand {
-            remote_dependents::assign_drop_behaviors(&drop_targets);
-            adaptations::finish_statement((*plan).utilityStmt);
-        }
-        if let Some(plan) = foreign_key_plan {
-            pg_sys::CommandCounterIncrement();
-            run_statement(plan, true, context);
-            adaptations::finish_statement((*plan).utilityStmt);
-        }
-    };
-    if !is_subcommand && event_triggers::defers_triggers((*plan).utilityStmt) {
-        let context = pg_sys::ProcessUtilityContext::PROCESS_UTILITY_SUBCOMMAND;
-        event_triggers::run_with_triggers((*plan).utilityStmt, || run_plans(context));
+    if concurrent_index::is_concurrent_build((*plan).utilityStmt) {
+        concurrent_index::run_build(plan, is_top_level, |plan| run_statement(plan, true, context));
     } else {
-        run_plans(context);
+        run_statement(plan, true, context);
+    }
+    if kind == StatementKind::Definition && !is_subcommand {
+        remote_dependents::assign_drop_behaviors(&drop_targets);
+        adaptations::finish_statement((*plan).utilityStmt);
+    }
+    if let Some(plan) = foreign_key_plan {
+        pg_sys::CommandCounterIncrement();
+        run_statement(plan, true, context);
+        adaptations::finish_statement((*plan).utilityStmt);
     }
     if let Some(locks) = queue_locks {
         concurrent_queues::retain_until_transaction_ends(locks);

@@ -9,15 +9,18 @@ use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::time::Instant;
 
+use bytes::Bytes;
 use pgrx::pg_sys::panic::CaughtError;
 use pgrx::pg_sys::{self, Node, NodeTag, Oid};
 
 use super::adaptations::find_shared_relation;
-use super::{concurrent_index, partitions, queues, type_changes};
+use super::{concurrent_index, event_triggers, partitions, queues, type_changes};
 use crate::ddl::locks::{HeldLock, fence};
 use crate::ddl::peers;
 use crate::error::Report;
 use crate::local::BackendLocal;
+
+const MAX_NOTICE_COUNT: usize = 1024;
 
 /// What is rolled back to release the locks of a statement.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,20 +41,51 @@ pub struct Attempt {
     pub first_yield_time: Option<Instant>,
     /// The indexes that an earlier attempt had to rebuild.
     outdated_indexes: BTreeSet<u32>,
+    /// The first notices of this attempt, and those of earlier attempts that this one has not repeated.
+    notices: Vec<Bytes>,
+    earlier_notices: Vec<Bytes>,
 }
 
 static ATTEMPT: BackendLocal<RefCell<Option<Attempt>>> = BackendLocal::new(RefCell::new(None));
 static SCOPE: BackendLocal<Cell<Option<RollbackScope>>> = BackendLocal::new(Cell::new(None));
+/// The statement of `SCOPE` has called a trigger, so it must not run again.
+static HAS_FIRED_TRIGGER: BackendLocal<Cell<bool>> = BackendLocal::new(Cell::new(false));
 /// The request whose error is being raised.
 static YIELDED_REQUEST: BackendLocal<RefCell<Option<LockRequest>>> = BackendLocal::new(RefCell::new(None));
 
 /// Returns whether an error that is raised now reaches a statement that can start again.
 pub unsafe fn can_restart() -> bool {
     let current_level = pg_sys::GetCurrentTransactionNestLevel();
-    SCOPE.get().is_some_and(|scope| match scope {
-        RollbackScope::Subtransaction { nesting_level } => nesting_level == current_level,
-        RollbackScope::Transaction { initial_id } => initial_id != (*pg_sys::MyProc).vxid.lxid && current_level == 1,
-    })
+    !has_fired_trigger()
+        && SCOPE.get().is_some_and(|scope| match scope {
+            RollbackScope::Subtransaction { nesting_level } => nesting_level == current_level,
+            RollbackScope::Transaction { initial_id } => {
+                initial_id != (*pg_sys::MyProc).vxid.lxid && current_level == 1
+            }
+        })
+}
+
+pub fn has_fired_trigger() -> bool {
+    HAS_FIRED_TRIGGER.get()
+}
+
+/// Must run before the call of `function`. A trigger's effects may survive a rollback, so its statement first gets its locks on
+/// all nodes, and does not yield afterwards.
+#[inline]
+pub unsafe fn prepare_trigger_call(function: Oid) {
+    if can_restart() && [pg_sys::TRIGGEROID, pg_sys::EVENT_TRIGGEROID].contains(&pg_sys::get_func_rettype(function)) {
+        fence::acquire_cluster_locks();
+        HAS_FIRED_TRIGGER.set(true);
+    }
+}
+
+/// Returns false if an earlier attempt of the running statement has sent the notice `body`.
+pub fn record_notice(body: &[u8]) -> bool {
+    let Some(attempt) = &mut *ATTEMPT.borrow_mut() else { return true };
+    if attempt.notices.len() < MAX_NOTICE_COUNT {
+        attempt.notices.push(Bytes::copy_from_slice(body));
+    }
+    attempt.earlier_notices.extract_if(.., |notice| notice == body).next().is_none()
 }
 
 /// Returns whether a savepoint or an exception block lets the transaction continue after an error.
@@ -69,12 +103,12 @@ pub fn get_attempt() -> Attempt {
     ATTEMPT.borrow().clone().unwrap_or_default()
 }
 
-/// Clears `ATTEMPT`.
-struct AttemptScope;
+/// Restores `ATTEMPT`.
+struct AttemptScope(Option<Attempt>);
 
 impl Drop for AttemptScope {
     fn drop(&mut self) {
-        ATTEMPT.take();
+        ATTEMPT.replace(self.0.take());
     }
 }
 
@@ -92,8 +126,10 @@ pub unsafe fn restart_unless_free(table: Oid, index: Oid) {
 
 /// `lock_timeout` also limits the time since the first yield, because each attempt may wait for less than that.
 unsafe fn wait_for_restart((node_name, locks): LockRequest) {
-    let first_yield_time =
-        ATTEMPT.borrow_mut().as_mut().map(|attempt| *attempt.first_yield_time.get_or_insert_with(Instant::now));
+    let first_yield_time = ATTEMPT.borrow_mut().as_mut().map(|attempt| {
+        attempt.earlier_notices.append(&mut attempt.notices);
+        *attempt.first_yield_time.get_or_insert_with(Instant::now)
+    });
     if first_yield_time.zip(crate::settings::get_lock_timeout()).is_some_and(|(time, timeout)| time.elapsed() > timeout)
     {
         fence::raise_lock_refusal(Oid::INVALID, fence::get_wait_policy());
@@ -103,23 +139,38 @@ unsafe fn wait_for_restart((node_name, locks): LockRequest) {
 
 /// Calls `run_attempt`, which runs `statement`, until it has not yielded.
 pub unsafe fn run_with_restarts(statement: *mut Node, run_attempt: impl Fn()) {
-    use NodeTag::*;
-    let mut names = queues::list_locked_names(statement);
-    names.retain(|name| !name.is_null());
-    let relation = names.iter().find_map(|&name| find_shared_relation(name));
-    ATTEMPT.replace(Some(Attempt { named_relations: queues::list_named_relations(statement), ..Attempt::default() }));
-    let _scope = AttemptScope;
+    let attempt = Attempt { named_relations: queues::list_named_relations(statement), ..Attempt::default() };
+    let _scope = AttemptScope(ATTEMPT.replace(Some(attempt)));
     let run_attempt = || {
         get_attempt().outdated_indexes.into_iter().for_each(|index| _ = type_changes::lock_stored_index(index.into()));
         run_attempt();
     };
+    match select_restart_method(statement) {
+        RestartMethod::None => run_attempt(),
+        RestartMethod::Subtransaction => run_in_subtransaction(run_attempt),
+        RestartMethod::OwnTransactions => run_in_own_transactions(run_attempt),
+    }
+}
+
+#[derive(PartialEq, Eq)]
+pub enum RestartMethod {
+    None,
+    Subtransaction,
+    OwnTransactions,
+}
+
+pub unsafe fn select_restart_method(statement: *mut Node) -> RestartMethod {
+    use NodeTag::*;
+    let mut names = queues::list_locked_names(statement);
+    names.retain(|name| !name.is_null());
+    let relation = names.iter().find_map(|&name| find_shared_relation(name));
     match (*statement).type_ {
         // A temporary view may lead to permanent tables.
-        T_LockStmt => run_in_subtransaction(run_attempt),
-        _ if relation.is_none() && !names.is_empty() || has_committed_phases(statement) => run_attempt(),
+        T_LockStmt => RestartMethod::Subtransaction,
+        _ if relation.is_none() && !names.is_empty() || has_committed_phases(statement) => RestartMethod::None,
         // These commit after each table, and running them twice does no harm.
         T_VacuumStmt | T_ClusterStmt | T_ReindexStmt if relation.is_none_or(|oid| partitions::is_partitioned(oid)) => {
-            run_in_own_transactions(run_attempt)
+            RestartMethod::OwnTransactions
         }
         T_AlterDomainStmt
         | T_AlterObjectSchemaStmt
@@ -145,12 +196,12 @@ pub unsafe fn run_with_restarts(statement: *mut Node, run_attempt: impl Fn()) {
         | T_RenameStmt
         | T_RuleStmt
         | T_TruncateStmt
-        | T_ViewStmt => run_in_subtransaction(run_attempt),
+        | T_ViewStmt => RestartMethod::Subtransaction,
         // PostgreSQL refuses the use of a label that a subtransaction has added.
         T_AlterEnumStmt if !(*statement.cast::<pg_sys::AlterEnumStmt>()).oldVal.is_null() => {
-            run_in_subtransaction(run_attempt)
+            RestartMethod::Subtransaction
         }
-        _ => run_attempt(),
+        _ => RestartMethod::None,
     }
 }
 
@@ -163,9 +214,10 @@ pub unsafe fn has_committed_phases(statement: *mut Node) -> bool {
 }
 
 fn try_attempt(scope: RollbackScope, run_attempt: impl Fn()) -> std::thread::Result<()> {
-    let enclosing_scope = SCOPE.replace(Some(scope));
+    let (enclosing_scope, had_fired_trigger) = (SCOPE.replace(Some(scope)), HAS_FIRED_TRIGGER.take());
     let result = catch_unwind(AssertUnwindSafe(run_attempt));
     SCOPE.set(enclosing_scope);
+    HAS_FIRED_TRIGGER.set(had_fired_trigger);
     result
 }
 
@@ -209,5 +261,6 @@ unsafe fn run_in_own_transactions(run_attempt: impl Fn()) {
         wait_for_restart(request);
         // The statement pops the snapshot that it starts with.
         pg_sys::PushActiveSnapshot(pg_sys::GetTransactionSnapshot());
+        event_triggers::suspend_triggers();
     }
 }
