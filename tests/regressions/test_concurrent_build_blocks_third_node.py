@@ -32,7 +32,6 @@ def check_insert_completes(cluster: Cluster, long_writer_index: int, late_writer
         assert completed, f"the INSERT on compute-{late_writer_index} waited for over {WRITE_TIMEOUT_SECONDS} seconds"
 
 
-@pytest.mark.xfail(reason="known issue", strict=False)
 def test_insert_on_third_node(three_node_cluster: Cluster):
     check_insert_completes(three_node_cluster, long_writer_index=2, late_writer_index=1)
 

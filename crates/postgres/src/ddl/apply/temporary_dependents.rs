@@ -103,6 +103,14 @@ impl CatalogObject {
         self.record_deletion_lock(request_index);
     }
 
+    /// Excludes DDL on this object, but no query.
+    pub unsafe fn acquire_revocation_lock(self, request_index: usize) {
+        let lock = HeldLock::for_deletion(self.catalog, self.oid).with_mode(pg_sys::ShareUpdateExclusiveLock);
+        lock.acquire();
+        DELETION_LOCKS.borrow_mut().entry(lock).or_insert(request_index);
+        pg_sys::AcceptInvalidationMessages();
+    }
+
     unsafe fn record_deletion_lock(self, request_index: usize) {
         DELETION_LOCKS.borrow_mut().entry(HeldLock::for_deletion(self.catalog, self.oid)).or_insert(request_index);
     }

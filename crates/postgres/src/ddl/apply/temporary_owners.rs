@@ -115,8 +115,12 @@ static PENDING_CHANGES: BackendLocal<RefCell<VecDeque<PendingChange>>> =
 pub unsafe fn record_change(role: u32, action: OwnerChange, request_index: usize) {
     let mut dependents = list_dependents(role);
     dependents.retain(|&(_, dependency_type)| action.new_owner.is_none() || dependency_type == OWNER_DEPENDENCY);
-    for owner in dependents.iter().filter_map(|(object, _)| object.find_temporary_owner()) {
-        owner.acquire_deletion_lock(request_index);
+    for &(object, dependency_type) in &dependents {
+        match object.find_temporary_owner() {
+            Some(owner) if dependency_type == PRIVILEGE_DEPENDENCY => owner.acquire_revocation_lock(request_index),
+            Some(owner) => owner.acquire_deletion_lock(request_index),
+            None => {}
+        }
     }
     // The holder of a lock may have dropped its object, or changed the owner.
     let mut dependents = &dependents & &list_dependents(role);

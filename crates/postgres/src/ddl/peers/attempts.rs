@@ -5,9 +5,11 @@ use std::time::{Duration, Instant};
 use pgrx::pg_sys;
 
 use super::libpq::{Failure, PeerConnection};
-use super::{Peer, PeerRequest, RESPONSE_TIMEOUT, build_query, connect, liveness};
+use super::{
+    Peer, PeerRequest, RESPONSE_TIMEOUT, Refusal, broadcast, build_query, connect, liveness, try_locking_request,
+};
 use crate::ddl::locks::HeldLock;
-use crate::ddl::statements::concurrent_index;
+use crate::ddl::statements::{concurrent_index, remote_dependents};
 use crate::transaction::is_interrupted;
 
 /// A request that is not extended for this long leaves the queue and is sent again, which lets the requests behind it pass.
@@ -19,17 +21,40 @@ fn get_remaining_time(deadline: Option<Instant>) -> Duration {
     deadline.map_or(Duration::MAX, |deadline| deadline.saturating_duration_since(Instant::now()))
 }
 
-unsafe fn needs_retry(result: &Result<(), Failure>, deadline: Option<Instant>) -> bool {
-    matches!(result, Err(Failure::Statement { sqlstate, .. }) if sqlstate == "55P03")
-        && get_remaining_time(deadline) >= Duration::from_millis(1)
-        && !is_interrupted()
+unsafe fn needs_retry(sqlstate: &str, deadline: Option<Instant>) -> bool {
+    sqlstate == "55P03" && get_remaining_time(deadline) >= Duration::from_millis(1) && !is_interrupted()
 }
 
-/// Returns the table whose writers `request` excludes for a concurrent index build.
-fn find_indexed_table(request: &PeerRequest) -> Option<u32> {
+/// Returns the table whose writers `request` excludes for a concurrent index build, and that lock.
+fn find_indexed_table(request: &PeerRequest) -> Option<(u32, HeldLock)> {
     let PeerRequest::Lock { locks, .. } = request else { return None };
     let lock = locks.iter().find(|lock| lock.mode == pg_sys::ShareLock && lock.excludes_writers())?;
-    lock.get_relation_oid().filter(|_| concurrent_index::is_running_build())
+    lock.get_relation_oid().filter(|_| concurrent_index::is_running_build()).zip(Some(*lock))
+}
+
+/// Runs the `Lock` request `request` on every node.
+pub(super) unsafe fn try_lock_nodes(request: &PeerRequest, timeout: Option<Duration>) -> Result<(), Refusal> {
+    let Some((table, share_lock)) = find_indexed_table(request) else {
+        return try_locking_request(request, timeout, None);
+    };
+    // PostgreSQL's concurrent build blocks no writer, so a holder's client may wait for a writer that the request blocks, on any
+    // node. After `queue_timeout` it therefore waits for the holders without a lock. That doubles to outlast overlapping writers.
+    let (deadline, mut queue_timeout) = (timeout.map(|timeout| Instant::now() + timeout), MAX_LOCK_ATTEMPT_TIMEOUT);
+    // The session has kept the holders of the build's first barrier, whose mode is SHARE.
+    let locks = vec![HeldLock::for_barrier(table.into()).with_mode(pg_sys::ShareRowExclusiveLock)];
+    let barrier_request = PeerRequest::WaitForLocks { locks };
+    loop {
+        match try_locking_request(request, Some(queue_timeout.min(get_remaining_time(deadline))), None) {
+            Err(refusal) if needs_retry(refusal.sqlstate, deadline) => {
+                let request_count = remote_dependents::get_request_count();
+                broadcast(&PeerRequest::Unlock { locks: vec![share_lock], request_count });
+                let remaining_time = deadline.map(|_| get_remaining_time(deadline));
+                try_locking_request(&barrier_request, remaining_time, Some(&refusal.node_name))?;
+            }
+            result => return result,
+        }
+        queue_timeout *= 2;
+    }
 }
 
 impl Peer {
@@ -86,29 +111,10 @@ impl Peer {
         request: &PeerRequest,
         deadline: Option<Instant>,
     ) -> Result<(), Failure> {
-        let Some(table) = find_indexed_table(request) else { return self.run_attempts(request, deadline) };
-        // PostgreSQL's concurrent build blocks no writer, so a holder's client may wait for a writer behind the request. After
-        // `queue_timeout` it therefore waits for the holders outside the queue. That doubles to outlast overlapping writers.
-        let mut queue_timeout = MAX_LOCK_ATTEMPT_TIMEOUT;
-        // The session has kept the holders of the build's first barrier, whose mode is SHARE.
-        let locks = vec![HeldLock::for_barrier(table.into()).with_mode(pg_sys::ShareRowExclusiveLock)];
-        let barrier_request = PeerRequest::WaitForLocks { locks };
-        loop {
-            let queue_deadline = Instant::now() + queue_timeout.min(get_remaining_time(deadline));
-            let result = self.run_attempts(request, Some(queue_deadline));
-            if !needs_retry(&result, deadline) {
-                return result;
-            }
-            self.run_attempts(&barrier_request, deadline)?;
-            queue_timeout *= 2;
-        }
-    }
-
-    unsafe fn run_attempts(&mut self, request: &PeerRequest, deadline: Option<Instant>) -> Result<(), Failure> {
         let mut attempt_timeout = FIRST_LOCK_ATTEMPT_TIMEOUT;
         loop {
             let result = self.attempt_request(request, attempt_timeout, deadline);
-            if !needs_retry(&result, deadline) {
+            if !matches!(&result, Err(Failure::Statement { sqlstate, .. }) if needs_retry(sqlstate, deadline)) {
                 return result;
             }
             attempt_timeout = (2 * attempt_timeout).min(MAX_LOCK_ATTEMPT_TIMEOUT);

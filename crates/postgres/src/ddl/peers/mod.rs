@@ -324,7 +324,7 @@ pub unsafe fn acquire_locks_within(locks: &[HeldLock], timeout: Option<Duration>
     let restarts::Attempt { named_relations, first_yield_time, .. } = restarts::get_attempt();
     let request =
         PeerRequest::Lock { locks: locks.clone(), can_yield, named_relations, is_restart: first_yield_time.is_some() };
-    if let Err(refusal) = try_locking_request(&request, timeout, None) {
+    if let Err(refusal) = attempts::try_lock_nodes(&request, timeout) {
         if can_yield && refusal.sqlstate == "40P01" {
             restarts::record_yielded_request(refusal.node_name.clone(), locks);
         }
@@ -385,7 +385,12 @@ unsafe fn run_on_all(peers: &mut Vec<Peer>, query: &str) -> Option<Report> {
         let report = match &failure {
             Failure::Statement { sqlstate, message } if sqlstate == "55006" => Report::new("55006", message),
             Failure::Statement { sqlstate, message } if sqlstate == "2BP01" => Report::new("2BP01", message),
-            Failure::Statement { sqlstate, .. } if sqlstate == "55P03" || sqlstate == "40P01" => {
+            // GRANT takes no lock that conflicts with another change of privileges, and that error has no SQLSTATE of its own.
+            Failure::Statement { sqlstate, message }
+                if sqlstate == "55P03"
+                    || sqlstate == "40P01"
+                    || message == "tuple concurrently updated" && remote_dependents::has_owner_changes() =>
+            {
                 Report::new("40001", "could not serialize access due to a concurrent schema change")
             }
             _ => {
