@@ -208,7 +208,7 @@ def test_object_store_outage_stops_only_what_needs_it(start_cluster, is_full_siz
         return cluster.query("UPDATE counters SET value = value + 1 RETURNING value")
 
     check_hot_and_cold_reads()
-    for value, node_name in enumerate([cluster.get_leader(), "pageserver-0"], start=1):
+    for value, node_name in enumerate([wait_until(cluster.get_leader, "a log leader"), "pageserver-0"], start=1):
         cluster.kill_node(node_name)
         assert wait_until(increment_counters, ignored_errors=(psycopg.errors.SerializationFailure,)) == [(value,)] * 300
         cluster.restart_node(node_name, is_waiting=node_name.startswith("log"))

@@ -66,7 +66,7 @@ def new_cluster(tmp_path: Path) -> Iterator[Cluster]:
 def test_files_lists_log_ranges_and_verify_finds_damage(cluster):
     create_items(cluster)
     cluster.query("UPDATE items SET quantity = 11 WHERE id <= 3")
-    update_lsn = cluster.get_status()["commit_lsn"]
+    update_lsn = cluster.get_commit_lsn()
     cluster.tier()
     files = {
         file["kind"]: file for file in json.loads(cluster.run_command("files", "--json", "--table=items"))["files"]
@@ -160,7 +160,7 @@ def test_restore_in_place_after_losing_every_disk(cluster):
     create_items(cluster)
     pinned_lsn = int(cluster.run_command("pin create", "before").split()[1])
     cluster.query("DELETE FROM items WHERE id <= 100")
-    expected_rows, commit_lsn = cluster.query(ITEMS_QUERY), cluster.get_status()["commit_lsn"]
+    expected_rows, commit_lsn = cluster.query(ITEMS_QUERY), cluster.get_commit_lsn()
     cluster.tier()
     cluster.kill_node("transcoder-0")
     cluster.query("DELETE FROM items")

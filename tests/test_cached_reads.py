@@ -8,6 +8,7 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.engines import Row
+from harness.polling import wait_until
 
 Connections = list[psycopg.Connection[Row]]
 ROUND_COUNT = 12
@@ -102,7 +103,7 @@ def test_row_cache_follows_the_log_across_changes_of_leader(cluster: Cluster) ->
             (cluster.pause_node, cluster.resume_node),
             (cluster.kill_node, cluster.restart_node),
         ):
-            leader = str(cluster.get_leader())
+            leader = wait_until(cluster.get_leader, "a log leader")
             stop_node(leader)
             check_reads()
             start_node(leader)

@@ -5,6 +5,7 @@ import io
 import os
 import socket
 import stat
+from contextlib import suppress
 
 import psutil
 import psycopg
@@ -45,7 +46,10 @@ def test_defaults_keep_secrets_private_and_listeners_on_loopback(shared_cluster)
     keys = (config["object_store"][name]["secret_access_key"] for name in ("read_write", "read_only"))
     secrets = [*config["credentials"].values(), *keys]
     processes = list_processes(shared_cluster)
-    texts = [" ".join(process.cmdline()) for process in processes if not has_exited(process)]
+    texts = []
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            texts.append(" ".join(process.cmdline()))
     texts += [shared_cluster.read_log(name) for name in shared_cluster.get_node_names()]
     texts.append(shared_cluster.send_request(config["node"][0]["admin_address"], "/cluster"))
     texts.append(shared_cluster.run_command("status", "--json"))

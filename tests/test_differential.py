@@ -38,10 +38,6 @@ def tiering_cluster(start_shared_cluster) -> Cluster:
     return start_shared_cluster({"settings.fold_interval_ms": 50})
 
 
-def count_compactions(cluster: Cluster) -> float:
-    return cluster.get_metrics("compactor-0").get("waterline_compactions_total", 0)
-
-
 def check_statement(oracle: Oracle, history: list[str]) -> None:
     actual, expected = oracle.run_on_both(history[-1])
     sqlstates = [outcome.sqlstate or "" for outcome in (actual, expected)]
@@ -56,7 +52,7 @@ def check_statement(oracle: Oracle, history: list[str]) -> None:
 
 def run_random_statements(cluster: Cluster, oracle: Oracle, seed: int) -> None:
     generator, history = StatementGenerator(seed), []
-    compaction_count = count_compactions(cluster)
+    compaction_count = cluster.count_compactions()
     for statement in generator.generate_schema():
         history.append(statement)
         check_statement(oracle, history)
@@ -75,7 +71,7 @@ def run_random_statements(cluster: Cluster, oracle: Oracle, seed: int) -> None:
         if number % STATEMENTS_PER_TIERING == 0:
             cluster.tier(evict=generator.draw_boolean(0.7))
     check_statement(oracle, [*history, "COMMIT"])
-    wait_until(lambda: count_compactions(cluster) > compaction_count, "a compaction")
+    wait_until(lambda: cluster.count_compactions() > compaction_count, "a compaction")
     cluster.tier(evict=True)
     for table_name in TABLE_NAMES:
         oracle.check_on_all_nodes(f"TABLE {table_name}")

@@ -103,7 +103,7 @@ def damage_disk(directory: Path, damage: str, backup_directory: Path) -> None:
 def test_a_damaged_node_cannot_elect_a_leader_that_lacks_commits(start_cluster, tmp_path, damage):
     cluster = start_cluster({"settings.fold_interval_ms": 3_600_000}, **SMALL_CLUSTER)
     writer = Writer(cluster)
-    leader = cluster.get_leader()
+    leader = wait_until(cluster.get_leader, "a log leader")
     damaged, lagging = (name for name in cluster.get_node_names("log") if name != leader)
     writer.insert_items(50)
     shutil.copytree(cluster.directory / damaged, tmp_path / "backup", ignore=shutil.ignore_patterns("*.spare"))
@@ -119,7 +119,7 @@ def test_a_damaged_node_cannot_elect_a_leader_that_lacks_commits(start_cluster, 
 
     cluster.restart_node(leader)
     wait_until(lambda: len(get_followers(cluster)) == 2, "the repair")
-    cluster.kill_node(cluster.get_leader())
+    cluster.kill_node(wait_until(cluster.get_leader, "a log leader"))
     rebuild_from_log(cluster)
     writer.insert_items(10)
     writer.check_rows()
@@ -266,7 +266,7 @@ def test_refused_commits_take_no_space_in_the_log(start_cluster):
     cluster.kill_node("transcoder-0")
     with pytest.raises(psycopg.errors.DiskFull, match=r"disk budget of log.*no transcoder is running"):
         writer.insert_items(100_000)
-    leader = cluster.get_leader()
+    leader = wait_until(cluster.get_leader, "a log leader")
     entry_count = cluster.get_metrics(leader)["waterline_log_entries_total"]
     with cluster.connect_postgres() as connection:
         for _ in range(500):

@@ -133,7 +133,7 @@ def test_log_and_bucket_hold_the_only_copy(start_cluster, is_full_size, is_tiere
 
 def test_folds_happen_without_a_command(cluster):
     cluster.query("CREATE TABLE events (id integer PRIMARY KEY); INSERT INTO events VALUES (1), (2)")
-    commit_lsn = cluster.get_status()["commit_lsn"]
+    commit_lsn = cluster.get_commit_lsn()
     wait_until(lambda: cluster.get_status()["watermark_lsn"] >= commit_lsn, "a fold")
     wait_until(lambda: cluster.get_status()["analytics_lag_seconds"] == 0, "no lag")
     assert cluster.query("SELECT sum(id) FROM events", "duckdb") == [(3,)]

@@ -36,7 +36,7 @@ def test_requests_do_not_grow_with_the_number_of_tables(start_cluster) -> None:
         cluster.query("".join(f"UPDATE {table} SET amount = amount + 1 WHERE id = {row_id};" for table in TABLES))
         cluster.tier()
     cluster.run_command("tier", "--compact")
-    assert cluster.get_metrics("compactor-0")["waterline_compactions_total"] >= 2 * TABLE_COUNT
+    wait_until(lambda: cluster.count_compactions() >= 2 * TABLE_COUNT, "two compactions of each table")
     assert count_puts(cluster) < 2 * TABLE_COUNT
     check_tables(cluster, FOLD_COUNT)
     assert cluster.list_objects("*.pack")

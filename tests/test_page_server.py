@@ -80,7 +80,8 @@ def test_transaction_larger_than_the_disk_budget_commits(start_replica_pair):
     insert_items(cluster, range(100_000))
 
     check_items(cluster, range(0, 100_000, 499))
-    assert all("cannot store a large transaction" in cluster.read_log(f"pageserver-{index}") for index in range(2))
+    for name in cluster.get_node_names("pageserver"):
+        wait_until(lambda name=name: "cannot store a large transaction" in cluster.read_log(name), f"replay on {name}")
 
 
 def test_owner_with_stalled_replay_loses_its_locks(start_replica_pair):
@@ -135,6 +136,8 @@ def test_corrupt_pages_on_both_replicas_are_repaired(start_replica_pair):
     create_items(cluster)
     insert_items(cluster, range(20_000))
     cluster.tier()
+    commit_lsn = cluster.get_commit_lsn()
+    wait_until(lambda: min(get_metric(cluster, "waterline_pageserver_applied_lsn")) >= commit_lsn, "both layer files")
     for path in cluster.directory.glob("pageserver-*/layers/*"):
         # A running page server renames and deletes files.
         with suppress(FileNotFoundError), path.open("r+b") as file:

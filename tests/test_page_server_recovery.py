@@ -51,7 +51,7 @@ def count_cold_reads(cluster: Cluster, ids: range, expected_quantities: dict[int
 
 def wait_for_checkpoints(cluster: Cluster) -> None:
     cluster.tier()
-    commit_lsn = cluster.get_status()["commit_lsn"]
+    commit_lsn = cluster.get_commit_lsn()
     for name in cluster.get_node_names("pageserver"):
         wait_until(lambda name=name: sum_metric(cluster, "checkpoint_lsn", [name]) >= commit_lsn, "a checkpoint")
 

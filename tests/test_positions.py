@@ -16,7 +16,7 @@ def test_every_position_equals_the_model_until_it_expires(start_cluster, is_full
     history = RandomHistory(cluster, seed)
     history.run_folds(fold_count)
     cluster.run_command("tier", "--compact", "--evict")
-    assert cluster.get_metrics("compactor-0")["waterline_compactions_total"] > 0
+    wait_until(cluster.count_compactions, "a compaction")
     history.run_folds(2)
     for _ in range(6):
         history.run_transaction()

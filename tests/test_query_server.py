@@ -12,6 +12,7 @@ import pytest
 
 from harness import Cluster, CommandError, wait_until
 from harness.engines import connect_flight_sql
+from harness.live_files import read_live_files
 from harness.paths import WATERLINE_BINARY
 
 GROUPED_ROWS = "(SELECT id, id % 100 AS bucket FROM generate_series(1, 200000) AS id)"
@@ -142,7 +143,8 @@ def count_running_statements(cluster: Cluster) -> float:
 def is_query_server_idle(cluster: Cluster) -> bool:
     """A cancelled statement leaves the gauge before its tasks have yielded."""
     pid = cluster.get_node_status("query-0")["pid"]
-    states = [path.read_text().rsplit(") ")[-1][0] for path in Path(f"/proc/{pid}/task").glob("*/stat")]
+    stat_lines = read_live_files(Path(f"/proc/{pid}/task"), Path.read_text, "*/stat").values()
+    states = [line.rsplit(") ")[-1][0] for line in stat_lines]
     return "R" not in states and count_running_statements(cluster) == 0
 
 

@@ -50,10 +50,6 @@ def list_files(cluster: Cluster, *arguments: object) -> list[dict[str, Any]]:
     return files
 
 
-def count_compactions(cluster: Cluster) -> float:
-    return cluster.get_metrics("compactor-0").get("waterline_compactions_total", 0)
-
-
 class Transfers(threading.Thread):
     """Moves money between random accounts. Each transfer keeps the sum of balances and adds 2 to that of versions."""
 
@@ -101,8 +97,8 @@ def check_column_files(cluster: Cluster, row_count: int) -> None:
 
 
 def wait_for_compactions(cluster: Cluster, count: int) -> None:
-    expected_count = count_compactions(cluster) + count
-    wait_until(lambda: count_compactions(cluster) >= expected_count, f"{count} compactions", timeout_seconds=1800)
+    expected_count = cluster.count_compactions() + count
+    wait_until(lambda: cluster.count_compactions() >= expected_count, f"{count} compactions", timeout_seconds=1800)
 
 
 def wait_until_only_live_files_remain(cluster: Cluster, timeout_seconds: int = 300) -> None:
@@ -119,8 +115,8 @@ def test_standby_takes_over_from_killed_and_paused_nodes(start_cluster, role):
     create_accounts(cluster, 5000)
 
     def wait_for_progress() -> None:
-        commit_lsn = cluster.get_status()["commit_lsn"]
-        wait_until(lambda: cluster.get_status()["watermark_lsn"] > commit_lsn, "a fold by the standby")
+        commit_lsn = cluster.get_commit_lsn()
+        wait_until(lambda: (cluster.get_status()["watermark_lsn"] or 0) > commit_lsn, "a fold by the standby")
 
     with run_transfers(cluster, 5000):
         killed_node = wait_until(lambda: cluster.get_leader(role))

@@ -126,9 +126,10 @@ def test_insert_waits_for_a_concurrent_insert(server_urls, ending):
     def run_on_server(url):
         with ExitStack() as stack, psycopg.connect(url, autocommit=True) as monitor:
             holder = open_block(stack, url)
-            setup = f"SET statement_timeout = {1500 if ending == 'timeout' else 60_000}"
-            waiter = open_block(stack, url, setup + "; SET idle_in_transaction_session_timeout = 1200")
             run_query(holder, "INSERT INTO items VALUES (1, 1)")
+            # `monitor` must get a backend and observe the lock wait within `statement_timeout`.
+            setup = f"SET statement_timeout = {5000 if ending == 'timeout' else 60_000}"
+            waiter = open_block(stack, url, setup + "; SET idle_in_transaction_session_timeout = 4000")
             sql = "INSERT INTO items VALUES (1, 2) RETURNING code"
             waiter.socket.sendall(build_query(sql))
             waiters = "FROM pg_stat_activity WHERE state = 'active' AND wait_event_type = 'Lock' AND query = %s"
@@ -144,11 +145,11 @@ def test_insert_waits_for_a_concurrent_insert(server_urls, ending):
 
 
 def test_block_keeps_the_time_and_the_timeout_of_its_begin(shared_cluster: Cluster):
+    open_blocks_sql = "SELECT query FROM pg_stat_activity WHERE state = 'idle in transaction'"
+    wait_until(lambda: shared_cluster.query(open_blocks_sql) == [], "the sessions of the previous test to end")
     with ExitStack() as stack:
         client = open_block(stack, shared_cluster.get_postgres_url())
-        assert shared_cluster.query("SELECT query FROM pg_stat_activity WHERE state = 'idle in transaction'") == [
-            ("BEGIN",)
-        ]
+        assert shared_cluster.query(open_blocks_sql) == [("BEGIN",)]
         time.sleep(0.2)
         sql = "SELECT statement_timestamp() - now() BETWEEN '0.2 s' AND '1 min'"
         assert dict(run_query(client, sql))[b"D"].endswith(b"t")
@@ -158,7 +159,8 @@ def test_block_keeps_the_time_and_the_timeout_of_its_begin(shared_cluster: Clust
 
 
 def test_failure_in_a_queue_aborts_the_block(start_cluster):
-    cluster = start_cluster({"settings.max_backends": 20, "settings.max_queue_wait_ms": 1000}, computes=1)
+    # `max_queue_wait_ms` also applies while each of the first 20 clients waits for its backend to start.
+    cluster = start_cluster({"settings.max_backends": 20, "settings.max_queue_wait_ms": 10_000}, computes=1)
     with ExitStack() as stack:
         clients = [open_block(stack, cluster.get_postgres_url()) for _ in range(21)]
         replies = [run_query(client, "SELECT") for client in clients]

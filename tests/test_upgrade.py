@@ -8,7 +8,7 @@ import duckdb
 import psycopg
 import pytest
 
-from harness import ENGINES, Cluster
+from harness import ENGINES, Cluster, wait_until
 from harness.engines import Row, attach_catalog, create_duckdb, normalize_rows
 from harness.oracle import run_statement
 from harness.ports import reserve_ports
@@ -134,7 +134,7 @@ def test_old_cluster_opens_whole_and_accepts_writes(old_cluster: Cluster, stock,
         for sql in ("ALTER TABLE scalars ADD COLUMN added int DEFAULT 7", "CREATE INDEX ON orders (total)"):
             assert run_statement(connection, sql) == run_statement(stock, sql), sql
     old_cluster.run_command("tier", "--compact")
-    assert old_cluster.get_metrics("compactor-0")["waterline_compactions_total"] > 0
+    wait_until(old_cluster.count_compactions, "a compaction")
     old_cluster.stop()
     old_cluster.start()
     check_all_engines(old_cluster, stock)

@@ -118,7 +118,10 @@ class Comparison:
         expression = (
             generator.generate_expression(random.choice([*ALL_KINDS, "bool", "text", "timestamp"]), depth) + "::text"
         )
-        outcomes = self.postgres.execute("SELECT * FROM evaluate(%s)", [expression]).fetchall()
+        with self.postgres.transaction():
+            # The session's `statement_timeout` only skips slow queries. Here it would fail the run.
+            self.postgres.execute(f"SET LOCAL statement_timeout = '{TIMEOUT_SECONDS}s'")
+            outcomes = self.postgres.execute("SELECT * FROM evaluate(%s)", [expression]).fetchall()
         if expected := [(row_id, result) for row_id, result, has_failed in outcomes if not has_failed]:
             self.check_result(
                 f"SELECT id, {expression} FROM facts WHERE id IN ({', '.join(str(row[0]) for row in expected)})",

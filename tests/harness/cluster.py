@@ -173,8 +173,12 @@ class Cluster:
     def is_healthy(self) -> bool:
         return all(node["state"] == "running" for node in self.get_status()["nodes"])
 
+    def get_commit_lsn(self, timeout_seconds: float = 120) -> int:
+        """Waits for a log leader, because the status has no `commit_lsn` during an election."""
+        return int(wait_until(lambda: self.get_status()["commit_lsn"], "a log leader", timeout_seconds))
+
     def wait_for_fold(self, timeout_seconds: float) -> None:
-        commit_lsn = wait_until(lambda: self.get_status()["commit_lsn"], "a log leader", timeout_seconds)
+        commit_lsn = self.get_commit_lsn(timeout_seconds)
         wait_until(lambda: (self.get_status()["watermark_lsn"] or 0) >= commit_lsn, "a fold", timeout_seconds)
 
     def get_max_staleness_seconds(self) -> int:
@@ -193,6 +197,10 @@ class Cluster:
         text = self.send_request(self.get_node_config(node_name)["admin_address"], "/metrics", token)
         samples = (line.rsplit(" ", 1) for line in text.splitlines() if line and not line.startswith("#"))
         return {name: float(value) for name, value in samples}
+
+    def count_compactions(self) -> float:
+        """The compactor counts a job after publishing it, so the count can lag `waterline tier --compact`."""
+        return self.get_metrics("compactor-0").get("waterline_compactions_total", 0)
 
     def read_log(self, node_name: str) -> str:
         path = self.directory / "logs" / f"{node_name}.log"

@@ -15,7 +15,8 @@ def read_live_files(directory: Path, read_file: Callable[[Path], Value], pattern
     Lists again if a file or subdirectory disappears, because its contents may have moved to an unlisted file.
     """
     while True:
-        with suppress(FileNotFoundError):
+        # A read in /proc fails with ESRCH if the thread exits after the file was opened.
+        with suppress(FileNotFoundError, ProcessLookupError):
             paths = sorted(directory.glob(pattern))
             return {path: read_file(path) for path in paths if stat.S_ISREG(path.lstat().st_mode)}
 
