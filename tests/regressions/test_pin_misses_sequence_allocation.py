@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 from harness import Cluster
 
 VALUE_COUNT = 5000
@@ -37,7 +35,6 @@ def check_restored_sequence(start_cluster, has_later_write: bool) -> None:
     assert next_value > last_value
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_nextval_is_the_last_transaction(start_cluster):
     check_restored_sequence(start_cluster, has_later_write=False)
 

@@ -53,7 +53,8 @@ pub async fn run_command(command: PinCommand) -> Result<()> {
             ensure!(!control.leases.contains_key(&holder), exists_message);
             let lsn = match at_lsn.map(Lsn) {
                 Some(lsn) => lsn,
-                None => request_fold(&config, &transport, log.get_read_position().await?.commit_lsn).await?,
+                // A transaction that only allocates sequence values does not advance `commit_lsn`.
+                None => request_fold(&config, &transport, control.lsn).await?,
             };
             ensure!(
                 at_lsn.is_none() || lsn <= control.lsn,
