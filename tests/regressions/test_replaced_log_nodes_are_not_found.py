@@ -3,7 +3,6 @@
 import time
 
 import psutil
-import pytest
 
 from harness import Cluster, reserve_ports, wait_until
 
@@ -41,7 +40,6 @@ def check_nodes_resume(start_cluster, replaced_count: int) -> None:
         assert cluster.query("TABLE orders", compute_index=1) == [(1,)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_all_log_nodes_are_replaced(start_cluster):
     check_nodes_resume(start_cluster, replaced_count=3)
 
@@ -63,7 +61,6 @@ def check_replacement_without_faults(start_cluster, log_node_count: int) -> None
         cluster.run_command("tier", "--timeout=30")
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_only_log_node_is_replaced(start_cluster):
     check_replacement_without_faults(start_cluster, log_node_count=1)
 

@@ -58,6 +58,8 @@ pub(crate) struct LogNode {
     pub peer: Peer<LogRequest>,
     /// When the last status request started or ended. The timeout is absent while one is in progress.
     status_poll: Mutex<(Instant, Option<ConnectionTimeout>)>,
+    /// Whether the last completed status request failed.
+    is_unreachable: AtomicBool,
     /// Nodes are asked to confirm read positions in the order of this number.
     confirmation_rank: AtomicU64,
 }
@@ -111,6 +113,7 @@ impl Directory {
             name: name.clone(),
             peer: Peer::for_node(&self.transport, name, address),
             status_poll: Mutex::new((Instant::now(), Some(ConnectionTimeout::default()))),
+            is_unreachable: AtomicBool::new(false),
             confirmation_rank: AtomicU64::new(0),
         };
         self.nodes.iter().find(|slot| slot.get_or_init(create_node).name == *name);
@@ -130,8 +133,16 @@ impl Directory {
 
     async fn poll_status(self: Arc<Self>, index: usize, mut timeout: ConnectionTimeout) {
         let node = self.get_node(index);
-        if let Some(status) = timeout.request_status(&node.peer).await {
+        let status = timeout.request_status(&node.peer).await;
+        node.is_unreachable.store(status.is_none(), Ordering::Relaxed);
+        if let Some(status) = status {
             self.observe_status(&status);
+        } else if self.iter_nodes().all(|node| node.is_unreachable.load(Ordering::Relaxed)) {
+            // All may have been replaced. The configuration file is only a fallback: after a restore it may list the
+            // nodes of another cluster, which a client that is bound to no history would accept.
+            for node in self.transport.list_nodes().iter().filter(|node| node.role == Role::Log) {
+                self.add_node(&node.name, &node.address);
+            }
         }
         *node.status_poll.lock() = (Instant::now(), Some(timeout));
     }
