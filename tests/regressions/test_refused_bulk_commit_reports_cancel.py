@@ -29,7 +29,6 @@ def count_sqlstates(start_cluster, isolation_level: str) -> dict[str | None, int
     return dict(sqlstate_counts)
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_refused_serializable_update_reports_full_disk(start_cluster) -> None:
     assert count_sqlstates(start_cluster, "serializable") == {"53100": ATTEMPT_COUNT}
 

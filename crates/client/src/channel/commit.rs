@@ -31,6 +31,10 @@ impl Channel {
             self.end_reads();
             return Ok(Prepared::Reply(Reply::Done));
         }
+        // A refused intent aborts the transaction, after which a lock request fails without the cause.
+        if let Some(transaction) = &mut self.open_transaction {
+            transaction.background.wait_for_intents(0).await?;
+        }
         // The insert checks must see the rows that their table was created with. `Lsn::MAX` accepts any schema.
         if request.schema_lsn != Lsn::MAX {
             self.client.0.router.observe_schema_change(request.schema_lsn);
@@ -58,7 +62,6 @@ impl Channel {
         for reads in std::mem::take(&mut request.serializable_reads) {
             Box::pin(self.validate_reads(reads)).await?;
         }
-        self.get_or_begin_transaction().1.background.wait_for_intents(0).await?;
         self.build_commit(*request).map(Prepared::Commit)
     }
 
