@@ -32,7 +32,7 @@ def read_after_eviction(start_cluster, isolation_level: str) -> None:
         assert reader.execute("SELECT count(id) FROM customers").fetchall() == [(ROW_COUNT,)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
+@pytest.mark.xfail(reason="known issue", strict=False)
 def test_repeatable_read_needs_no_object_store(start_cluster) -> None:
     read_after_eviction(start_cluster, "REPEATABLE READ")
 

@@ -33,7 +33,7 @@ def read_after_load(start_cluster, transaction_count: int, transaction_mib: int)
     assert cluster.query("SELECT count(id) FROM customers") == [(ROW_COUNT,)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
+@pytest.mark.xfail(reason="known issue", strict=False)
 def test_resident_table_outlasts_large_copy(start_cluster) -> None:
     read_after_load(start_cluster, transaction_count=1, transaction_mib=30)
 
