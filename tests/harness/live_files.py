@@ -23,4 +23,6 @@ def read_live_files(directory: Path, read_file: Callable[[Path], Value], pattern
 
 def get_directory_size(directory: Path, pattern: str = "**/*") -> int:
     """Returns the total length in bytes of the files that `read_live_files` selects."""
+    # `glob` yields nothing for a missing directory, whose size would then satisfy any upper limit.
+    assert directory.is_dir(), f"{directory} is not a directory"
     return sum(status.st_size for status in read_live_files(directory, Path.stat, pattern).values())
