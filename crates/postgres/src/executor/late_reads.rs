@@ -70,12 +70,10 @@ pub(super) fn can_wait() -> bool {
     transaction::with_active(|transaction| transaction.is_dependent()) != Some(true)
 }
 
-/// A plan lists the functions that are not built in. Each may read at its snapshot, or wait.
+/// A plan lists the functions that are not built in, but not their volatility. So each may read at its snapshot, or wait.
 unsafe fn may_read_after(statement: &pg_sys::PlannedStmt, kind: WaitKind, is_innermost: bool) -> bool {
     let function_count = ffi::iter_pointers::<pg_sys::PlanInvalItem>(statement.invalItems)
         .filter(|&item| (*item).cacheId == pg_sys::SysCacheIdentifier::PROCOID as i32)
-        // A position prevents the lock by key, without which a batch cannot wait for a hot row in the gateway.
-        .filter(|&item| !(matches!(kind, WaitKind::RowLock) && is_immutable_function(&*item)))
         .count();
     let source_count = function_count + usize::from(!statement.relationOids.is_null());
     match kind {
@@ -86,26 +84,6 @@ unsafe fn may_read_after(statement: &pg_sys::PlannedStmt, kind: WaitKind, is_inn
         // A position would cost each INSERT of a loop a round trip, for the checks of the previous one.
         WaitKind::InsertCheck => source_count > 1 && !(is_innermost && ends_with_only_insertion(statement)),
     }
-}
-
-/// `item` has only the hash of the function's OID. A wrong inverse, as of another hash function, returns false.
-unsafe fn is_immutable_function(item: &pg_sys::PlanInvalItem) -> bool {
-    let (function_oid, zero) = (pg_sys::Oid::from(invert_oid_hash(item.hashValue)), Datum::null());
-    pg_sys::GetSysCacheHashValue(item.cacheId, function_oid.into(), zero, zero, zero) == item.hashValue && {
-        let tuple = pg_sys::SearchSysCache1(item.cacheId, function_oid.into());
-        let Some(row) = pg_sys::heap_tuple_get_struct::<pg_sys::FormData_pg_proc>(tuple).as_ref() else { return false };
-        let volatility = row.provolatile as u8;
-        pg_sys::ReleaseSysCache(tuple);
-        volatility == pg_sys::PROVOLATILE_IMMUTABLE
-    }
-}
-
-/// The system caches hash an OID with MurmurHash3's 32-bit finalizer, which is a bijection. The factors are the inverses
-/// of its factors modulo 2^32.
-fn invert_oid_hash(hash: u32) -> u32 {
-    let hash = (hash ^ (hash >> 16)).wrapping_mul(0x7ed1_b41d);
-    let hash = (hash ^ (hash >> 13) ^ (hash >> 26)).wrapping_mul(0xa5cb_9243);
-    hash ^ (hash >> 16)
 }
 
 unsafe fn ends_with_only_insertion(statement: &pg_sys::PlannedStmt) -> bool {
