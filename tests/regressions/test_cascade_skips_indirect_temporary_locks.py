@@ -2,8 +2,6 @@
 
 import uuid
 
-import pytest
-
 from harness import Cluster
 from harness.sessions import open_sessions
 
@@ -26,7 +24,6 @@ def check_detached_table(cluster: Cluster, compute_index: int, has_drop_owned: b
         assert (result, table_session.run("TABLE staging")) in [("55P03", "42P01"), ("ALTER TABLE", "7")]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_detached_table_on_other_node(shared_cluster: Cluster):
     check_detached_table(shared_cluster, 1, has_drop_owned=True)
 
@@ -50,7 +47,6 @@ def check_reader_waits(cluster: Cluster, compute_index: int) -> None:
         assert table_session.run("SELECT count(state) FROM staging") == "55P03"
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
 def test_reader_on_other_node(shared_cluster: Cluster):
     check_reader_waits(shared_cluster, 1)
 

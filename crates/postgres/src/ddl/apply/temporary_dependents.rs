@@ -127,7 +127,9 @@ impl CatalogObject {
         self.list_temporary_dependents().into_iter().find_map(|(row, owner)| needs_cascade(&row).then_some(owner))
     }
 
+    /// The locks keep a recorded object from removing its dependency before the commit.
     unsafe fn record_cascade(self, request_index: usize) {
+        self.lock_dependents(request_index);
         for (row, _) in self.list_temporary_dependents() {
             let dependent = Self::from_dependent(&row);
             for object in [dependent, dependent.find_deletion_target()] {
@@ -180,9 +182,7 @@ pub unsafe fn check_changes(changes: &[(CatalogObject, ObjectChange)], request_i
             }
         };
         match change {
-            ObjectChange::DropCascade => {
-                _ = object.lock_dependents(request_index).inspect(|_| object.record_cascade(request_index))
-            }
+            ObjectChange::DropCascade => object.record_cascade(request_index),
             ObjectChange::DropRestrict => refuse_for(object.lock_dependents(request_index), "2BP01", "drop"),
             ObjectChange::AlterColumnType => {
                 refuse_for(object.lock_dependents(request_index), "0A000", "alter the type of")
