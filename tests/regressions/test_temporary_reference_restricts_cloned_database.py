@@ -1,0 +1,30 @@
+"""A temporary table must not restrict a DROP in another database, whose objects have the same OIDs after a clone."""
+
+import pytest
+
+from harness import Cluster
+
+
+def drop_domain_in_clone(cluster: Cluster, is_paused: bool) -> None:
+    cluster.query("CREATE DATABASE source")
+    with cluster.connect_postgres(0, "source") as connection:
+        connection.execute("CREATE DOMAIN price AS int")
+    cluster.query("CREATE DATABASE clone TEMPLATE source")
+    with cluster.connect_postgres(1, "source") as reader, cluster.connect_postgres(0, "clone") as dropper:
+        reader.execute("CREATE TEMPORARY TABLE quotes (amount price)")
+        if is_paused:
+            cluster.pause_node("compute-1")
+        try:
+            assert dropper.execute("DROP DOMAIN price").statusmessage == "DROP DOMAIN"
+        finally:
+            if is_paused:
+                cluster.resume_node("compute-1")
+
+
+@pytest.mark.xfail(reason="known issue", strict=False)
+def test_paused_node(cluster: Cluster) -> None:
+    drop_domain_in_clone(cluster, is_paused=True)
+
+
+def test_running_node_control(cluster: Cluster) -> None:
+    drop_domain_in_clone(cluster, is_paused=False)
