@@ -3,5 +3,5 @@
 - **Found by** a model that read 7a3aa6b1.
 - **Symptom.** The statement succeeds and the view is gone (42P01). With the node running, it fails with 0A000.
 - **Cause.** `check_dropped_objects` receives only `DropRestrict` changes, and the skipped node must apply the entry.
-- **No fix attempted.** Passing it `AlterColumnType` too would extend `stopped_node_restricts_drop` to a statement that has no CASCADE.
+- **Failed.** [Passing it `AlterColumnType` too](bug-paused_node_skips_temporary_alter_checks.md) extends `stopped_node_restricts_drop` to a statement that has no CASCADE.
 - **Test.** `tests/regressions/test_paused_node_loses_temporary_view.py`.
