@@ -1,26 +1,25 @@
-"""A temporary object that no longer exists must not make a DROP need CASCADE."""
+"""The temporary objects of a killed node must not restrict a DROP."""
 
+import psycopg
 import pytest
 
 from harness import Cluster
-from harness.sessions import open_sessions
 
 
-def drop_after_kill(cluster: Cluster, is_restarted: bool) -> str:
-    with open_sessions(cluster, 0) as (dropper,):
-        dropper.run_checked("CREATE DOMAIN price AS int")
-        with cluster.connect_postgres(1, dbname=dropper.run("SELECT current_database()")) as reader:
-            reader.execute("CREATE TEMPORARY TABLE quotes AS SELECT 10::price")
-            cluster.kill_node("compute-1")
-        if is_restarted:
-            cluster.restart_node("compute-1")
-        return dropper.run("DROP DOMAIN price")
+def drop_domain_after_kill(cluster: Cluster, column_type: str) -> None:
+    cluster.query("CREATE DOMAIN price AS int")
+    connection = cluster.connect_postgres(1)
+    connection.execute(f"CREATE TEMPORARY TABLE quotes (amount {column_type})")
+    cluster.kill_node("compute-1")
+    connection.close()
+    cluster.query("DROP DOMAIN price")
+    assert cluster.query("SELECT to_regtype('price')") == [(None,)]
 
 
-@pytest.mark.xfail(reason="known issue", strict=True)
-def test_stopped_node(cluster: Cluster) -> None:
-    assert drop_after_kill(cluster, is_restarted=False) == "DROP DOMAIN"
+@pytest.mark.xfail(reason="known issue", raises=psycopg.errors.DependentObjectsStillExist, strict=True)
+def test_killed_node(cluster: Cluster) -> None:
+    drop_domain_after_kill(cluster, "price")
 
 
-def test_restarted_node_control(cluster: Cluster) -> None:
-    assert drop_after_kill(cluster, is_restarted=True) == "DROP DOMAIN"
+def test_independent_table_control(cluster: Cluster) -> None:
+    drop_domain_after_kill(cluster, "int")
