@@ -147,10 +147,29 @@ The CPUs waited 6 to 311 s for the host in a run of the first comparison, and 9 
 
 ## Not measured
 
-Fixes after 10c3cd80 are not measured. The peer with standbys, separate machines, overload, cold reads, DuckDB and the other shapes were not repeated.
+Fixes after 10c3cd80 are measured only [in part](#b20fea5c). The peer with standbys, separate machines, overload, cold reads, DuckDB and the other shapes were not repeated.
 Nor do these commands aim at the statements that lost a fast path, such as these, whose entries count the requests:
 
 - Bulk changes with [a BEFORE trigger or an assigned unique column](bug-rows_locked_ahead.md), [a correlated WITH query](bug-recheck_reads_cte_of_other_row.md) or
   [run-time partition pruning](bug-recheck_prunes_wrong_partition.md) make one lock request for each row.
 - [An upsert that updates through a secondary index](bug-upsert_false_deadlock.md) takes about five round trips instead of two.
 - [Each later statement of a streamed pipeline](bug-pipeline_stale_read.md) requests a position.
+
+## b20fea5c
+
+The same method, with only the two forms and the reports. Each cell has runs 1 / 2 / 3.
+
+| Figure | a0916a8 | b20fea5c | Ratio |
+|---|---|---|---|
+| CPUs waiting for the host, s | 4 / 86 / 28 | 7 / 11 / 21 | |
+| Function form: per second | 70,291 / 48,510 / 59,704 | 64,047 / 59,600 / 59,452 | 1.00 |
+| p99, ms | 14.82 / 20.58 / 17.20 | 15.57 / 17.03 / 16.86 | 0.98 |
+| Interactive form: per second | 18,850 / 15,757 / 17,782 | 16,930 / 17,845 / 17,984 | 1.00 |
+| p99, ms | 51.40 / 62.10 / 53.49 | 57.92 / 53.49 / 51.91 | 1.00 |
+| Report 1, ms | 142 / 80 / 87 | 119 / 94 / 80 | 1.08 |
+| Report 2, ms | 52 / 51 / 54 | 47 / 52 / 50 | 0.96 |
+| Report 3, ms | 273 / 302 / 301 | 199 / 261 / 308 | 0.87 |
+| Report 4, ms | 70 / 82 / 128 | 70 / 79 / 81 | 0.96 |
+| Report 5, ms | 106 / 59 / 177 | 57 / 65 / 109 | 0.61 |
+
+In the first pair, which was the least contended, the rates' ratios are 0.91 and 0.90.
